@@ -1,0 +1,38 @@
+add_library(stackbond_options INTERFACE)
+target_include_directories(stackbond_options INTERFACE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+target_include_directories(stackbond_options SYSTEM INTERFACE ${PROJECT_BINARY_DIR}/generated)
+target_compile_definitions(stackbond_options INTERFACE STACKBOND_VERSION="${PROJECT_VERSION}")
+target_compile_options(stackbond_options INTERFACE -Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+# g++ 12 reports false positives for these in std::string, std::vector and std::optional at -O2.
+target_compile_options(stackbond_options INTERFACE
+  $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow>)
+
+# Adds the static library stackbond_<name> from the .cpp files of `directory`. ARGN lists its dependencies.
+function(stackbond_add_library name directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  if(sources)
+    add_library(stackbond_${name} STATIC ${sources})
+    target_link_libraries(stackbond_${name} PUBLIC stackbond_options ${ARGN})
+  else()
+    add_library(stackbond_${name} INTERFACE)
+    target_link_libraries(stackbond_${name} INTERFACE stackbond_options ${ARGN})
+  endif()
+endfunction()
+
+# Adds the static library stackbond_<name> from the .proto files in ARGN, which are relative to src/.
+function(stackbond_add_proto_library name)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  foreach(proto ${ARGN})
+    string(REGEX REPLACE "\\.proto$" ".pb" stem ${output_directory}/${proto})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc --cpp_out=${output_directory} -I ${PROJECT_SOURCE_DIR}/src ${proto}
+      DEPENDS ${PROJECT_SOURCE_DIR}/src/${proto})
+    list(APPEND sources ${stem}.cc)
+  endforeach()
+  add_library(stackbond_${name} STATIC ${sources})
+  target_include_directories(stackbond_${name} SYSTEM PUBLIC ${output_directory})
+  target_link_libraries(stackbond_${name} PUBLIC protobuf::libprotobuf)
+endfunction()

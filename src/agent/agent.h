@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/address.h"
+#include "base/random.h"
+#include "crypto/keys.h"
+#include "multilink/link.h"
+
+namespace stackbond {
+
+struct AgentOptions {
+  BundleId bundle_id{};
+  KeyPair keys;
+  // The public key of the group's identity.
+  Key group_public_key{};
+  // One element per channel, 1 to max_channel_count.
+  std::vector<ChannelPolicy> channel_policies;
+  LinkOptions link;
+};
+
+// The outputs of an Agent. These functions must not call back into it.
+class AgentListener : public LinkListener {
+ public:
+  // A session was accepted. Upstream sequence numbers restart at 0.
+  virtual void handle_session_started(const SubscriberAddresses& addresses) = 0;
+  // The addresses must no longer be used.
+  virtual void handle_session_ended() = 0;
+  // Downstream sequence numbers restart at 0.
+  virtual void handle_term_started(Term /*term*/, ServerId /*owner*/) {}
+
+  // A join of `channel` starts with its first request and ends with exactly one of the other two calls.
+  virtual void handle_join_started(ChannelIndex /*channel*/) {}
+  virtual void handle_join_accepted(ChannelIndex /*channel*/) {}
+  virtual void handle_join_refused(ChannelIndex /*channel*/, RefusalReason /*reason*/, Duration /*retry_delay*/) {}
+};
+
+// The protocol logic of a site: it joins, follows the bundle from owner to owner, and carries packets through a Link.
+// It dials in its first poll().
+class Agent {
+ public:
+  Agent(AgentOptions options, PacketPool& pool, AgentListener& listener, RandomSource& random);
+  Agent(const Agent&) = delete;
+  Agent& operator=(const Agent&) = delete;
+  ~Agent();
+
+  // Queues an upstream IP packet. Without a session it is dropped.
+  void enqueue_packet(ByteView packet, TimePoint now);
+  void handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now);
+  // Every channel is available at first. An unavailable channel, such as one without an interface, sends nothing.
+  void set_channel_available(ChannelIndex channel, bool is_available, TimePoint now);
+  TimePoint poll(TimePoint now);
+
+  [[nodiscard]] std::optional<Term> get_term() const;
+  [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;
+  [[nodiscard]] const Counters<DropReason>& get_drop_counters() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace stackbond

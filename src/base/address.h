@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace stackbond {
+
+// An IPv6 address, or an IPv4 address in its IPv4-mapped form.
+struct IpAddress {
+  std::array<uint8_t, 16> bytes{};
+
+  // `value` is in host byte order.
+  static IpAddress from_ipv4(uint32_t value);
+  // `bytes` has 4 or 16 bytes; any other size gives the unspecified address.
+  static IpAddress from_bytes(ByteView bytes);
+  static std::optional<IpAddress> parse(std::string_view text);
+
+  [[nodiscard]] bool is_ipv4() const {
+    constexpr std::array<uint8_t, 12> prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+    return std::equal(prefix.begin(), prefix.end(), bytes.begin());
+  }
+  [[nodiscard]] uint32_t to_ipv4() const { return boost::endian::load_big_u32(&bytes[12]); }
+  // Returns 4 bytes for IPv4 and 16 for IPv6.
+  [[nodiscard]] ByteView get_bytes() const { return ByteView(bytes).last(is_ipv4() ? 4 : 16); }
+  [[nodiscard]] std::string to_string() const;
+
+  friend auto operator<=>(const IpAddress&, const IpAddress&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const IpAddress& address) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), address.bytes);
+  }
+};
+
+struct IpPrefix {
+  IpAddress address;
+  // Counted within the address family: at most 32 for IPv4.
+  uint8_t length = 0;
+
+  // Parses "ADDRESS/LENGTH".
+  static std::optional<IpPrefix> parse(std::string_view text);
+  [[nodiscard]] std::string to_string() const;
+
+  friend bool operator==(const IpPrefix&, const IpPrefix&) = default;
+};
+
+struct SocketAddress {
+  IpAddress address;
+  uint16_t port = 0;
+
+  // Parses "192.0.2.1:4700" or "[2001:db8::1]:4700".
+  static std::optional<SocketAddress> parse(std::string_view text);
+  [[nodiscard]] std::string to_string() const;
+
+  friend auto operator<=>(const SocketAddress&, const SocketAddress&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const SocketAddress& value) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), value.address, value.port);
+  }
+};
+
+// Both ends of a UDP flow.
+struct DatagramPath {
+  SocketAddress local;
+  SocketAddress remote;
+
+  friend bool operator==(const DatagramPath&, const DatagramPath&) = default;
+};
+
+// What the ledger binds to a subscriber. 0 means that the family has no binding.
+struct SubscriberAddresses {
+  // In host byte order.
+  uint32_t ipv4_address = 0;
+  // The upper 64 bits of the subscriber's IPv6 /64 prefix.
+  uint64_t ipv6_prefix = 0;
+
+  // Returns the address PREFIX::1, which the agent assigns to its TUN device.
+  [[nodiscard]] IpAddress get_ipv6_address() const;
+
+  friend bool operator==(const SubscriberAddresses&, const SubscriberAddresses&) = default;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,15 @@
+#include "base/check.h"
+
+#include <fmt/core.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace stackbond {
+
+void abort_on_failed_check(const char* condition, const char* file, int line) {
+  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, condition);
+  std::abort();
+}
+
+}  // namespace stackbond

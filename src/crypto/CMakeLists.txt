@@ -1,0 +1,1 @@
+stackbond_add_library(crypto . stackbond_base PkgConfig::sodium OpenSSL::Crypto)

@@ -1,0 +1,1 @@
+stackbond_add_library(gateway . stackbond_ledger stackbond_wire stackbond_wire_proto)

@@ -1,0 +1,37 @@
+#include "ledger/keys.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "base/random.h"
+
+namespace stackbond {
+
+PartitionIndex get_partition_index(BundleId bundle_id) {
+  return static_cast<PartitionIndex>(mix_bits(to_underlying(bundle_id)) % partition_count);
+}
+
+std::string make_member_key(ServerId server_id) { return fmt::format("{}{}", member_prefix, to_underlying(server_id)); }
+
+std::string make_gateway_key(GatewayId gateway_id) {
+  return fmt::format("{}{}", gateway_prefix, to_underlying(gateway_id));
+}
+
+std::string make_partition_prefix(PartitionIndex partition_index) {
+  return fmt::format("{}{:04}/", bundle_prefix, partition_index);
+}
+
+std::string make_bundle_key(BundleId bundle_id) {
+  return fmt::format("{}{}", make_partition_prefix(get_partition_index(bundle_id)), to_underlying(bundle_id));
+}
+
+std::optional<uint32_t> parse_key_id(std::string_view key) {
+  const std::string_view digits = key.substr(key.rfind('/') + 1);
+  uint32_t id = 0;
+  const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), id);
+  if (error != std::errc() || end != digits.data() + digits.size()) return std::nullopt;
+  return id;
+}
+
+}  // namespace stackbond

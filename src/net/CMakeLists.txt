@@ -1,0 +1,1 @@
+stackbond_add_library(net . stackbond_base PkgConfig::mnl Threads::Threads)

@@ -1,0 +1,1 @@
+stackbond_add_library(server . stackbond_group stackbond_multilink)

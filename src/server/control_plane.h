@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/io.h"
+#include "base/random.h"
+#include "ledger/store.h"
+#include "server/server_options.h"
+#include "server/worker_messages.h"
+
+namespace stackbond {
+
+struct ControlEnvironment {
+  // Sends from the control address.
+  DatagramSender& control_sender;
+  // Connections accepted at the control address.
+  StreamTransport& management_streams;
+  Store& store;
+  RandomSource& random;
+  // Passes a command to Worker::handle_command(), in order and without loss or blocking.
+  std::function<void(uint16_t worker_index, WorkerCommand)> post_command;
+};
+
+// The control thread of a server: membership, auctions, ledger commits, handshakes and management queries.
+class ControlPlane {
+ public:
+  // `options` must outlive the control plane. The store must run no callback after its destruction.
+  ControlPlane(const ServerOptions& options, ControlEnvironment environment, TimePoint now);
+  ControlPlane(const ControlPlane&) = delete;
+  ControlPlane& operator=(const ControlPlane&) = delete;
+  ~ControlPlane();
+
+  void handle_control_datagram(ByteView datagram, TimePoint now);
+  void handle_worker_event(uint16_t worker_index, WorkerEvent event, TimePoint now);
+  void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
+  void handle_stream_closed(StreamId stream_id);
+  // Also call this after the store has run callbacks.
+  TimePoint poll(TimePoint now);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace stackbond

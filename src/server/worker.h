@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/io.h"
+#include "base/random.h"
+#include "server/channel_quota.h"
+#include "server/server_options.h"
+#include "server/worker_messages.h"
+
+namespace stackbond {
+
+struct WorkerEnvironment {
+  // Sends from a published address, given as the local end of the path.
+  DatagramSender& site_sender;
+  // Sends from the tunnel address.
+  DatagramSender& tunnel_sender;
+  StreamTransport& trunks;
+  RandomSource& random;
+  // Shared by the workers of the server.
+  ChannelQuota& channel_quota;
+  // Passes an event to ControlPlane::handle_worker_event(), in order and without loss or blocking.
+  std::function<void(WorkerEvent)> post_event;
+  // Returns the number of posted events that the control thread has not handled. The worker uses it to shed load.
+  std::function<size_t()> get_event_backlog;
+};
+
+// The data plane of one thread. It forwards and owns the bundles whose identifier modulo the worker count is its index.
+class Worker {
+ public:
+  // `options` must outlive the worker.
+  Worker(const ServerOptions& options, uint16_t worker_index, WorkerEnvironment environment);
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker();
+
+  // The caller selects the worker of a site or tunnel datagram by the value at worker_selector_offset.
+  void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now);
+  void handle_tunnel_datagram(ByteView datagram, TimePoint now);
+  void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
+  void handle_stream_closed(StreamId stream_id, TimePoint now);
+  void handle_command(WorkerCommand command, TimePoint now);
+  // Reports the thread's recent CPU use, from 0 to 1.
+  void set_cpu_utilization(double utilization);
+  TimePoint poll(TimePoint now);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace stackbond

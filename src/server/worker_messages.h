@@ -1,0 +1,110 @@
+#pragma once
+
+// What the control thread and the workers of one server send to each other.
+
+#include <map>
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/io.h"
+#include "crypto/keys.h"
+#include "wire/management.pb.h"
+#include "wire/reasons.h"
+
+namespace stackbond {
+
+// Where a worker finds the active members and the gateways.
+struct RoutingTable {
+  struct Peer {
+    SocketAddress tunnel_address;
+    uint16_t worker_count = 1;
+  };
+
+  Incarnation incarnation{};
+  std::map<ServerId, Peer> peers;
+  std::map<GatewayId, SocketAddress> gateways;
+};
+
+struct UpdateRoutes {
+  std::shared_ptr<const RoutingTable> table;
+};
+
+// The epoch is committed. The worker replaces any earlier state of the bundle and claims it at the gateway.
+struct InstallBundle {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  SessionId session_id{};
+  Key session_secret{};
+  SubscriberAddresses addresses;
+  GatewayId gateway_id{};
+};
+
+struct RemoveBundle {
+  BundleId bundle_id{};
+};
+
+struct SendToSite {
+  DatagramPath path;
+  Bytes datagram;
+};
+
+struct QueryBundles {
+  StreamId stream_id{};
+  std::vector<BundleId> bundle_ids;
+};
+
+using WorkerCommand = std::variant<UpdateRoutes, InstallBundle, RemoveBundle, SendToSite, QueryBundles>;
+
+STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded, datagrams_sent_direct,
+                     datagrams_relayed, channels_refused, trunk_disconnects);
+
+// Sent periodically. It also proves that the worker makes progress.
+struct WorkerStatus {
+  std::vector<GatewayId> reachable_gateways;
+  double cpu_utilization = 0;
+  size_t buffer_bytes = 0;
+  size_t peak_buffer_bytes = 0;
+  size_t channel_count = 0;
+  Counters<WorkerCounter> counters;
+  Counters<DropReason> drops;
+};
+
+// A join request, a confirmation, or the start of a data datagram that has no current term here.
+struct SiteRequestReceived {
+  ServerId ingress_id{};
+  DatagramPath path;
+  Bytes datagram;
+  bool is_ingress_full = false;
+};
+
+// The gateway accepted the claim. `announcement` tells the agent of the new term.
+struct BundleClaimed {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  Bytes announcement;
+};
+
+// The gateway knows a higher epoch. The worker has dropped the bundle.
+struct BundleFenced {
+  BundleId bundle_id{};
+  Epoch epoch{};
+};
+
+// Every channel has been silent for idle_timeout. The worker keeps the bundle until RemoveBundle.
+struct BundleIdle {
+  BundleId bundle_id{};
+  Epoch epoch{};
+};
+
+struct BundlesQueried {
+  StreamId stream_id{};
+  std::vector<management::OwnedBundle> bundles;
+};
+
+using WorkerEvent =
+    std::variant<WorkerStatus, SiteRequestReceived, BundleClaimed, BundleFenced, BundleIdle, BundlesQueried>;
+
+}  // namespace stackbond

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <variant>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "crypto/keys.h"
+#include "wire/reasons.h"
+
+namespace stackbond {
+
+// One thread of a server. `worker_index` is control_thread_index for the control thread.
+struct PeerThread {
+  ServerId server_id{};
+  uint16_t worker_index = 0;
+
+  friend bool operator==(const PeerThread&, const PeerThread&) = default;
+};
+
+inline constexpr uint16_t control_thread_index = 0xffff;
+inline constexpr size_t peer_envelope_overhead = 48;
+
+// Seals and opens the UDP datagrams between servers. Each thread has one instance, whose key derives from the group key
+// and a random salt. The destination's worker index is the 32-bit value at worker_selector_offset.
+class PeerEnvelope {
+ public:
+  struct Message {
+    ServerId sender{};
+    // Valid until the next call of open().
+    ByteView payload;
+  };
+
+  PeerEnvelope(const Key& group_key, PeerThread self, RandomSource& random);
+  ~PeerEnvelope();
+
+  // `output` has payload.size() + peer_envelope_overhead bytes.
+  void seal(PeerThread destination, ByteView payload, MutableByteView output);
+  // Rejects a datagram that is malformed, forged, replayed or addressed to another thread.
+  std::variant<Message, DropReason> open(ByteView datagram);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/counters.h"
+
+namespace stackbond {
+
+// The values of these enumerations are wire format: append only.
+
+// Why a packet was not delivered.
+//   passed         Every live channel had passed the gap.
+//   gap_timeout    The gap blocked a later packet for gap_timeout.
+//   owner_failure  The packet was in flight at an owner that lost the bundle.
+//   no_owner       The gateway had no owner to send the packet to.
+//   core_port      The gateway's core port rejected the packet.
+//   unconfirmed    The packet may have been delivered; a site lost power or a gateway failed.
+//   source_address The packet did not have the subscriber's source address. Not part of the loss counter.
+STACKBOND_NAMED_ENUM(LossReason, passed, gap_timeout, owner_failure, no_owner, core_port, unconfirmed, source_address);
+
+// Why a join was refused. Only channel_limit applies to one channel; the others apply to the bundle.
+STACKBOND_NAMED_ENUM(RefusalReason, server_full, channel_limit, no_address, no_quorum, unknown_subscriber,
+                     removed_subscriber, no_gateway, owner_unreachable);
+
+// Why a datagram was dropped.
+STACKBOND_NAMED_ENUM(DropReason, malformed, unsupported_version, forged, replayed, stale_term, unknown_bundle,
+                     hop_limit, overload);
+
+}  // namespace stackbond

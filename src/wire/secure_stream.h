@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/io.h"
+#include "base/random.h"
+#include "crypto/keys.h"
+
+namespace stackbond {
+
+enum class StreamPurpose : uint8_t { trunk, management };
+
+inline constexpr size_t max_stream_message_size = 1 << 20;
+
+// Authenticated, encrypted messages over one TCP connection between holders of the group key. Each side first sends a
+// version, the purpose and a random nonce. The keys derive from both nonces, so a recorded connection cannot be
+// replayed.
+class SecureStream {
+ public:
+  // The connecting side passes `purpose` and sends its hello at once. The accepting side passes nothing.
+  SecureStream(const Key& group_key, std::optional<StreamPurpose> purpose, StreamTransport& transport,
+               StreamId stream_id, RandomSource& random);
+  SecureStream(SecureStream&& other) noexcept;
+  SecureStream& operator=(SecureStream&& other) noexcept;
+  ~SecureStream();
+
+  // Calls `handle_message` for each complete message; it may call send_message(). Returns false on a wrong version, a
+  // wrong key, an oversized message or a false result of `handle_message`. The caller must then close the stream.
+  [[nodiscard]] bool handle_data(ByteView data, const std::function<bool(ByteView)>& handle_message);
+
+  // True once the peer's hello has arrived. Only a message proves that the peer has the key.
+  [[nodiscard]] bool is_ready() const;
+  // Requires is_ready(). An empty message is valid.
+  void send_message(ByteView message);
+  // Requires is_ready().
+  [[nodiscard]] StreamPurpose get_purpose() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stackbond
