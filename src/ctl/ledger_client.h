@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "ledger/records.pb.h"
+#include "ledger/store.h"
+
+namespace stackbond {
+
+class EtcdStore;
+
+// Blocking access to a Store. Every function throws std::runtime_error on a timeout or a record that does not parse.
+class LedgerClient {
+ public:
+  // Runs the store's callbacks until `is_done` returns true, or throws std::runtime_error.
+  using WaitFunction = std::function<void(const std::function<bool()>& is_done)>;
+
+  // For any store. A simulator advances its virtual time in `wait_until`.
+  LedgerClient(Store& store, WaitFunction wait_until);
+  // `timeout` applies to each step of an operation, not to a whole bulk operation.
+  explicit LedgerClient(EtcdStore& store, Duration timeout = 10s);
+
+  std::map<ServerId, ledger::MemberRecord> list_members();
+  std::map<GatewayId, ledger::GatewayRecord> list_gateways();
+  // Includes removed subscribers.
+  std::map<BundleId, ledger::BundleRecord> list_bundles();
+
+  // Returns the keys under `prefix` from a linearizable read.
+  std::vector<KeyValue> read_prefix(const std::string& prefix);
+  // Returns one entry per key, in order. A key that does not exist has revision 0.
+  std::vector<KeyValue> read_keys(const std::vector<std::string>& keys);
+  // Commits `transactions` concurrently and returns their results in order. Unlike in Store, `is_applied` is also true
+  // if the written keys that have a condition already hold the written values.
+  std::vector<TransactionResult> commit_transactions(const std::vector<Transaction>& transactions);
+
+ private:
+  Store& store_;
+  WaitFunction wait_until_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,1 @@
+stackbond_add_library(etcd . stackbond_ledger PkgConfig::grpc Threads::Threads)
