@@ -1,0 +1,167 @@
+#pragma once
+
+// The contents of a scenario file. docs/scenarios.md describes every key.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/counters.h"
+#include "base/time.h"
+
+namespace stackbond::lab {
+
+// Down is core to site; up is site to core.
+STACKBOND_NAMED_ENUM(Direction, down, up);
+inline constexpr std::array both_directions{Direction::down, Direction::up};
+
+template <typename T>
+struct PerDirection {
+  T down{};
+  T up{};
+
+  T& operator[](Direction direction) { return direction == Direction::down ? down : up; }
+  const T& operator[](Direction direction) const { return direction == Direction::down ? down : up; }
+};
+
+// Traffic stops at the end of a scenario's duration, and the run continues for this long.
+inline constexpr Duration drain_duration = 5s;
+
+struct ChannelProfile {
+  std::string name;
+  PerDirection<double> rate_mbps;
+  Duration delay{};
+  Duration jitter{};
+  double spread_percent = 0;
+  double loss_percent = 0;
+  double loss_burst_packets = 1;
+  Duration queue_duration{};
+  size_t mtu_bytes = 1500;
+  // A period of 0 disables the feature.
+  Duration outage_period{};
+  Duration outage_duration{};
+  Duration nat_rebind_period{};
+};
+
+struct SiteGroup {
+  std::string name;
+  size_t count = 0;
+  // One index into Scenario::profiles per channel.
+  std::vector<size_t> profile_indexes;
+  Duration dial_start{};
+  Duration dial_window{};
+  PerDirection<bool> has_bulk_tcp;
+};
+
+struct PacketMixEntry {
+  size_t size = 0;
+  double percent = 0;
+};
+
+struct TrafficModel {
+  PerDirection<double> rate_mbps;
+  double zipf_exponent = 0;
+  double site_cap_percent = 0;
+  Duration burst_on{};
+  Duration burst_off{};
+  PerDirection<std::vector<PacketMixEntry>> packet_mix;
+  double interactive_sites_percent = 0;
+  size_t interactive_packet_size = 0;
+  Duration interactive_interval{};
+};
+
+STACKBOND_NAMED_ENUM(FaultKind, server_crash, server_pause, server_partition, channel_stall, channel_blackhole,
+                     channel_slowdown, site_power_loss, ledger_stop, gateway_crash);
+
+// As seen from the selected servers or sites. For a channel, outbound is up.
+STACKBOND_NAMED_ENUM(FaultDirection, both, outbound, inbound);
+
+// most_bundles    The server without an active fault that owns the most bundles; the lowest index on a tie.
+// ledger_leader   The server that hosts the ledger's leader.
+// ledger_follower Like most_bundles, among the servers that host a follower of the ledger.
+// no_ledger       Like most_bundles, among the servers that host no member of the ledger.
+// listed          Fault::server_indexes.
+STACKBOND_NAMED_ENUM(ServerSelector, most_bundles, ledger_leader, ledger_follower, no_ledger, listed);
+
+// `listed` refers to Fault::peer_indexes.
+STACKBOND_NAMED_ENUM(PartitionPeers, servers, core, sites, all, listed);
+
+struct Fault {
+  FaultKind kind{};
+  Duration start{};
+  // Empty: until the end of the run.
+  std::optional<Duration> duration;
+  FaultDirection direction = FaultDirection::both;
+
+  // Server faults.
+  ServerSelector server_selector = ServerSelector::listed;
+  std::vector<size_t> server_indexes;
+  PartitionPeers peers = PartitionPeers::all;
+  std::vector<size_t> peer_indexes;
+
+  // Channel and site faults.
+  std::optional<size_t> group_index;
+  std::optional<size_t> profile_index;
+  double sites_percent = 0;
+  double rate_percent = 100;
+  Duration redial_window{};
+
+  // gateway_crash.
+  size_t gateway_index = 0;
+
+  [[nodiscard]] bool is_server_fault() const { return kind <= FaultKind::server_partition; }
+  // True for the faults that the sites and their channels implement. The deployment implements the others.
+  [[nodiscard]] bool is_site_fault() const {
+    return kind >= FaultKind::channel_stall && kind <= FaultKind::site_power_loss;
+  }
+};
+
+struct ServerSettings {
+  size_t count = 0;
+  size_t max_bundles = 0;
+  // Empty: the default of stackbond-server.
+  std::optional<size_t> max_channels;
+  std::optional<size_t> max_buffer_mib;
+  // Confines all servers together to this many CPUs.
+  std::optional<size_t> cpu_count;
+  // The seed bids of the first servers; the others bid "default".
+  std::vector<std::string> seed_bids;
+};
+
+struct Scenario {
+  uint64_t seed = 0;
+  Duration duration{};
+  Duration warmup{};
+  // The group counts, servers.max_bundles and the traffic rates already include both factors.
+  double scale = 1;
+  double traffic_scale = 1;
+  std::optional<double> max_interactive_pps;
+  ServerSettings servers;
+  // In file order.
+  std::vector<ChannelProfile> profiles;
+  std::vector<SiteGroup> groups;
+  TrafficModel traffic;
+  // Ordered by start time, then in file order.
+  std::vector<Fault> faults;
+};
+
+// The command-line options of `run` and `simulate`.
+struct ScenarioOverrides {
+  std::optional<double> scale;
+  std::optional<double> traffic_scale;
+  std::optional<double> max_interactive_pps;
+  std::optional<uint64_t> seed;
+};
+
+// Parse, validate and scale a scenario. They throw ConfigError.
+Scenario load_scenario(const std::filesystem::path& path, const ScenarioOverrides& overrides = {});
+Scenario parse_scenario(const std::filesystem::path& path, std::string_view text,
+                        const ScenarioOverrides& overrides = {});
+
+// Reads only the [[faults]] of a file, whose servers, groups and profiles refer to those of `scenario`.
+std::vector<Fault> load_faults(const std::filesystem::path& path, const Scenario& scenario);
+
+}  // namespace stackbond::lab
