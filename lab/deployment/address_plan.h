@@ -1,0 +1,70 @@
+#pragma once
+
+// The addresses inside a lab. Every lab has its own namespaces, so all labs use the same ones.
+
+#include <cstdint>
+
+#include "base/address.h"
+
+namespace stackbond::lab {
+
+inline constexpr size_t max_server_count = 200;
+inline constexpr size_t max_gateway_count = 32;
+
+inline constexpr uint16_t published_port = 4700;
+inline constexpr uint16_t geneve_port = 6081;
+
+// The public addresses of channels: 10.128.0.0/9.
+inline constexpr uint32_t channel_address_base = 0x0a800000;
+inline constexpr uint32_t channel_address_count = 1U << 23;
+inline constexpr const char* channel_prefix = "10.128.0.0/9";
+
+inline constexpr const char* published_prefix = "192.0.2.0/24";
+inline constexpr const char* core_ipv4_address = "198.18.0.1";
+inline constexpr const char* core_ipv4_prefix = "198.18.0.0/15";
+inline constexpr const char* core_ipv6_address = "2001:db8:ffff::1";
+inline constexpr const char* core_ipv6_prefix = "2001:db8:ffff::/48";
+
+// A host on the fabric, 10.0.0.0/16.
+struct FabricHost {
+  enum class Role : uint8_t { server, gateway, core, sites, management };
+
+  Role role{};
+  size_t index = 0;
+
+  [[nodiscard]] IpAddress get_address() const {
+    return IpAddress::from_ipv4(0x0a000001 + (static_cast<uint32_t>(role) << 8) + static_cast<uint32_t>(index));
+  }
+
+  friend auto operator<=>(const FabricHost&, const FabricHost&) = default;
+};
+
+inline constexpr FabricHost core_host{FabricHost::Role::core};
+inline constexpr FabricHost sites_host{FabricHost::Role::sites};
+inline constexpr FabricHost management_host{FabricHost::Role::management};
+constexpr FabricHost get_server_host(size_t index) { return {FabricHost::Role::server, index}; }
+constexpr FabricHost get_gateway_host(size_t index) { return {FabricHost::Role::gateway, index}; }
+
+// With ECMP, every server has the address of `index` 0. With DNS, each server has its own.
+inline SocketAddress get_published_address(size_t index = 0) {
+  return {IpAddress::from_ipv4(0xc0000201 + static_cast<uint32_t>(index)), published_port};
+}
+
+// For management queries.
+inline SocketAddress get_control_address(size_t server_index) {
+  return {get_server_host(server_index).get_address(), 4701};
+}
+inline SocketAddress get_trunk_address(size_t gateway_index) {
+  return {get_gateway_host(gateway_index).get_address(), 4703};
+}
+
+// A gateway sends upstream packets from its Geneve address to get_core_geneve_address(INDEX), and accepts downstream
+// packets from there. Each gateway has its own port at the core, so each can have its own socket and thread.
+inline SocketAddress get_gateway_geneve_address(size_t gateway_index) {
+  return {get_gateway_host(gateway_index).get_address(), geneve_port};
+}
+inline SocketAddress get_core_geneve_address(size_t gateway_index) {
+  return {core_host.get_address(), static_cast<uint16_t>(geneve_port + gateway_index)};
+}
+
+}  // namespace stackbond::lab

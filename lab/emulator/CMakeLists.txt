@@ -1,0 +1,1 @@
+stackbond_add_library(emulator . stackbond_scenario)
