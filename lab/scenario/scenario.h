@@ -119,6 +119,10 @@ struct Fault {
   }
 };
 
+// ecmp One published address on every server, behind a multipath route.
+// dns  One published address per server, so replies return through the server that a channel dialed.
+STACKBOND_NAMED_ENUM(Publication, ecmp, dns);
+
 struct ServerSettings {
   size_t count = 0;
   size_t max_bundles = 0;
@@ -129,6 +133,12 @@ struct ServerSettings {
   std::optional<size_t> cpu_count;
   // The seed bids of the first servers; the others bid "default".
   std::vector<std::string> seed_bids;
+  size_t worker_count = 1;
+  bool is_direct_return_enabled = true;
+  Publication publication = Publication::ecmp;
+  size_t fabric_mtu = 9000;
+  // Empty: chosen by the command.
+  std::optional<size_t> gateway_count;
 };
 
 struct Scenario {
