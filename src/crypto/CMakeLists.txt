@@ -1,1 +1,16 @@
 stackbond_add_library(crypto . stackbond_base PkgConfig::sodium OpenSSL::Crypto)
+
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  set(is_x86_64 ON)
+else()
+  set(is_x86_64 OFF)
+endif()
+option(STACKBOND_USE_IPSEC_MB "Encrypt packets with intel-ipsec-mb (x86-64 only) instead of OpenSSL" ${is_x86_64})
+
+if(STACKBOND_USE_IPSEC_MB)
+  find_library(ipsec_mb_library IPSec_MB REQUIRED)
+  target_sources(stackbond_crypto PRIVATE backend/aead_ipsec_mb.cpp)
+  target_link_libraries(stackbond_crypto PRIVATE ${ipsec_mb_library})
+else()
+  target_sources(stackbond_crypto PRIVATE backend/aead_openssl.cpp)
+endif()

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 
@@ -14,6 +15,13 @@ inline constexpr size_t aead_tag_size = 16;
 struct Nonce {
   uint32_t stream = 0;
   uint64_t counter = 0;
+
+  [[nodiscard]] std::array<uint8_t, 12> to_bytes() const {
+    std::array<uint8_t, 12> bytes{};
+    boost::endian::store_big_u32(bytes.data(), stream);
+    boost::endian::store_big_u64(&bytes[4], counter);
+    return bytes;
+  }
 };
 
 // AES-128-GCM under the first 16 bytes of a key. One thread uses an instance at a time.

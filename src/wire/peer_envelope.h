@@ -21,6 +21,8 @@ struct PeerThread {
 
 inline constexpr uint16_t control_thread_index = 0xffff;
 inline constexpr size_t peer_envelope_overhead = 48;
+// Beyond this many sending threads, a receiver discards the key and replay window of the least recently heard one.
+inline constexpr size_t max_peer_sender_count = 8192;
 
 // Seals and opens the UDP datagrams between servers. Each thread has one instance, whose key derives from the group key
 // and a random salt. The destination's worker index is the 32-bit value at worker_selector_offset.

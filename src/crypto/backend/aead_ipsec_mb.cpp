@@ -1,0 +1,62 @@
+#include <intel-ipsec-mb.h>
+#include <sodium.h>
+
+#include "crypto/aead.h"
+
+namespace stackbond {
+namespace {
+
+// The GCM functions read only the manager's function table, so all threads share one.
+IMB_MGR* get_manager() {
+  static IMB_MGR* const manager = [] {
+    IMB_MGR* result = alloc_mb_mgr(0);
+    STACKBOND_CHECK(result != nullptr);
+    init_mb_mgr_auto(result, nullptr);
+    STACKBOND_CHECK(imb_get_errno(result) == 0 && "this CPU needs a build with -DSTACKBOND_USE_IPSEC_MB=OFF");
+    return result;
+  }();
+  return manager;
+}
+
+bool are_tags_equal(const uint8_t* first, const uint8_t* second) {
+  using boost::endian::load_little_u64;
+  // One branch on the combined difference: the time does not depend on the position of a mismatch.
+  return ((load_little_u64(first) ^ load_little_u64(second)) |
+          (load_little_u64(first + 8) ^ load_little_u64(second + 8))) == 0;
+}
+
+}  // namespace
+
+struct Aead::State {
+  alignas(64) gcm_key_data key_schedule{};
+
+  ~State() { sodium_memzero(&key_schedule, sizeof key_schedule); }
+};
+
+Aead::Aead(const Key& key) : state_(std::make_unique<State>()) {
+  IMB_AES128_GCM_PRE(get_manager(), key.data(), &state_->key_schedule);
+}
+
+Aead::Aead(Aead&& other) noexcept = default;
+Aead& Aead::operator=(Aead&& other) noexcept = default;
+Aead::~Aead() = default;
+
+void Aead::seal(Nonce nonce, ByteView associated_data, ByteView plaintext, MutableByteView output) const {
+  STACKBOND_CHECK(output.size() == plaintext.size() + aead_tag_size);
+  gcm_context_data context;
+  IMB_AES128_GCM_ENC(get_manager(), &state_->key_schedule, &context, output.data(), plaintext.data(), plaintext.size(),
+                     nonce.to_bytes().data(), associated_data.data(), associated_data.size(), &output[plaintext.size()],
+                     aead_tag_size);
+}
+
+bool Aead::open(Nonce nonce, ByteView associated_data, ByteView sealed, MutableByteView output) const {
+  if (sealed.size() < aead_tag_size) return false;
+  STACKBOND_CHECK(output.size() == sealed.size() - aead_tag_size);
+  gcm_context_data context;
+  std::array<uint8_t, aead_tag_size> tag{};
+  IMB_AES128_GCM_DEC(get_manager(), &state_->key_schedule, &context, output.data(), sealed.data(), output.size(),
+                     nonce.to_bytes().data(), associated_data.data(), associated_data.size(), tag.data(), tag.size());
+  return are_tags_equal(tag.data(), &sealed[output.size()]);
+}
+
+}  // namespace stackbond

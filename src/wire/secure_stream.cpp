@@ -1,0 +1,137 @@
+#include "wire/secure_stream.h"
+
+#include "crypto/aead.h"
+#include "wire/channel_header.h"
+
+// The byte format is in docs/cluster-security.md.
+
+namespace stackbond {
+namespace {
+
+constexpr size_t hello_size = 32;
+constexpr size_t hello_nonce_size = hello_size - 2;
+constexpr size_t length_size = sizeof(uint32_t);
+
+using MessageHandler = std::function<bool(ByteView)>;
+
+struct Direction {
+  Aead cipher;
+  uint64_t message_count = 0;
+};
+
+}  // namespace
+
+struct SecureStream::State {
+  Key group_key;
+  bool is_connecting_side;
+  StreamPurpose purpose;
+  StreamTransport* transport;
+  StreamId stream_id;
+  std::array<uint8_t, hello_nonce_size> local_nonce;
+  // Both are set once the peer's hello has arrived.
+  std::optional<Direction> sending;
+  std::optional<Direction> receiving;
+  // The start of a hello or record whose end has not arrived.
+  Bytes partial_unit;
+  Bytes plaintext;
+
+  [[nodiscard]] std::array<uint8_t, hello_size> make_hello() const {
+    std::array<uint8_t, hello_size> hello{wire_version, to_underlying(purpose)};
+    std::ranges::copy(local_nonce, hello.end() - hello_nonce_size);
+    return hello;
+  }
+
+  void send_hello() const {
+    std::ranges::copy(make_hello(), transport->append_stream_data(stream_id, hello_size).begin());
+  }
+
+  // Returns the size of the hello or record that starts with `prefix`, or a lower bound while its length field is
+  // incomplete. Returns nothing if the record is oversized.
+  [[nodiscard]] std::optional<size_t> get_unit_size(ByteView prefix) const {
+    if (!receiving) return hello_size;
+    if (prefix.size() < length_size) return length_size;
+    const size_t message_size = ByteReader(prefix).read<uint32_t>();
+    if (message_size > max_stream_message_size) return std::nullopt;
+    return length_size + message_size + aead_tag_size;
+  }
+
+  bool handle_hello(ByteView peer_hello) {
+    ByteReader reader(peer_hello);
+    if (reader.read<uint8_t>() != wire_version) return false;
+    const auto peer_purpose = reader.read<StreamPurpose>();
+    if (is_connecting_side ? peer_purpose != purpose : peer_purpose > StreamPurpose::management) return false;
+    purpose = peer_purpose;
+    if (!is_connecting_side) send_hello();
+
+    const auto local_hello = make_hello();
+    std::array<uint8_t, 2 * hello_size> transcript{};
+    ByteWriter writer(transcript);
+    writer.write_bytes(is_connecting_side ? local_hello : peer_hello);
+    writer.write_bytes(is_connecting_side ? peer_hello : local_hello);
+    sending = Direction{Aead(derive_key(group_key, "stackbond stream from connecting side", transcript))};
+    receiving = Direction{Aead(derive_key(group_key, "stackbond stream from accepting side", transcript))};
+    if (!is_connecting_side) std::swap(sending, receiving);
+    return true;
+  }
+
+  bool handle_unit(ByteView unit, const MessageHandler& handle_message) {
+    if (!receiving) return handle_hello(unit);
+    const size_t message_size = unit.size() - length_size - aead_tag_size;
+    if (plaintext.size() < message_size) plaintext.resize(message_size);
+    const MutableByteView message = MutableByteView(plaintext).first(message_size);
+    const Nonce nonce{.counter = receiving->message_count++};
+    return receiving->cipher.open(nonce, unit.first(length_size), unit.subspan(length_size), message) &&
+           handle_message(message);
+  }
+};
+
+SecureStream::SecureStream(const Key& group_key, std::optional<StreamPurpose> purpose, StreamTransport& transport,
+                           StreamId stream_id, RandomSource& random)
+    : state_(std::make_unique<State>(State{group_key, purpose.has_value(), purpose.value_or(StreamPurpose::trunk),
+                                           &transport, stream_id, random.generate_array<hello_nonce_size>()})) {
+  if (purpose) state_->send_hello();
+}
+
+SecureStream::SecureStream(SecureStream&& other) noexcept = default;
+SecureStream& SecureStream::operator=(SecureStream&& other) noexcept = default;
+SecureStream::~SecureStream() = default;
+
+bool SecureStream::handle_data(ByteView data, const MessageHandler& handle_message) {
+  State& state = *state_;
+  Bytes& partial_unit = state.partial_unit;
+  ByteReader reader(data);
+  while (true) {
+    // A record that lies wholly inside `data` is decrypted from there, without a copy.
+    const ByteView prefix = partial_unit.empty() ? data.last(reader.get_remaining_size()) : ByteView(partial_unit);
+    const std::optional<size_t> unit_size = state.get_unit_size(prefix);
+    if (!unit_size) return false;
+    if (prefix.size() >= *unit_size) {
+      const ByteView unit = partial_unit.empty() ? reader.read_bytes(*unit_size) : prefix;
+      if (!state.handle_unit(unit, handle_message)) return false;
+      partial_unit.clear();
+    } else if (reader.get_remaining_size() > 0) {
+      const ByteView part = reader.read_bytes(std::min(*unit_size - partial_unit.size(), reader.get_remaining_size()));
+      partial_unit.insert(partial_unit.end(), part.begin(), part.end());
+    } else {
+      return true;
+    }
+  }
+}
+
+bool SecureStream::is_ready() const { return state_->sending.has_value(); }
+
+void SecureStream::send_message(ByteView message) {
+  STACKBOND_CHECK(is_ready() && message.size() <= max_stream_message_size);
+  const MutableByteView record =
+      state_->transport->append_stream_data(state_->stream_id, length_size + message.size() + aead_tag_size);
+  ByteWriter(record).write(static_cast<uint32_t>(message.size()));
+  const Nonce nonce{.counter = state_->sending->message_count++};
+  state_->sending->cipher.seal(nonce, record.first(length_size), message, record.subspan(length_size));
+}
+
+StreamPurpose SecureStream::get_purpose() const {
+  STACKBOND_CHECK(is_ready());
+  return state_->purpose;
+}
+
+}  // namespace stackbond

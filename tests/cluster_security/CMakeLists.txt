@@ -1,0 +1,1 @@
+stackbond_add_tests(cluster_security stackbond_wire)

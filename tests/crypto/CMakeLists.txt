@@ -1,0 +1,1 @@
+stackbond_add_tests(crypto stackbond_crypto nlohmann_json::nlohmann_json)
