@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/time.h"
+#include "net/file_descriptor.h"
+
+namespace stackbond {
+
+// A level-triggered epoll loop for one thread. A handler does a bounded amount of work and is called again in the next
+// iteration if its descriptor is still ready, so no descriptor starves another.
+class EventLoop {
+ public:
+  using Handler = std::function<void()>;
+
+  EventLoop();
+
+  // `handle_readable` is also called for an error or a hang-up. `handle_writable` is called only while
+  // set_write_interest() is on. Handlers may add and remove descriptors, their own included.
+  void add_descriptor(int descriptor, Handler handle_readable, Handler handle_writable = {});
+  void set_write_interest(int descriptor, bool is_interested);
+  // Call this before closing the descriptor.
+  void remove_descriptor(int descriptor);
+
+  // Calls `handler` in the next run_once(), which then does not block.
+  void defer_call(Handler handler);
+
+  // Waits until a descriptor is ready or `deadline` has passed, and calls the handlers. Returns the number of ready
+  // descriptors.
+  size_t run_once(TimePoint deadline);
+
+ private:
+  struct Registration {
+    Handler handle_readable;
+    Handler handle_writable;
+    bool has_write_interest = false;
+    bool is_removed = false;
+  };
+
+  FileDescriptor epoll_;
+  // Indexed by descriptor.
+  std::vector<std::unique_ptr<Registration>> registrations_;
+  // Kept until the end of the iteration, because its events may still point to them.
+  std::vector<std::unique_ptr<Registration>> removed_registrations_;
+  std::vector<Handler> deferred_calls_;
+};
+
+// An eventfd with which any thread wakes an event loop.
+class Notifier {
+ public:
+  Notifier();
+
+  void notify() const;
+  // Makes the descriptor unreadable until the next notify().
+  void reset() const;
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,137 @@
+#include "net/netlink.h"
+
+#include <libmnl/libmnl.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+
+#include <array>
+#include <cerrno>
+
+#include "net/file_descriptor.h"
+#include "net/native_address.h"
+
+namespace stackbond {
+namespace {
+
+NetlinkSocket open_netlink_socket(int flags, unsigned groups) {
+  NetlinkSocket socket(mnl_socket_open2(NETLINK_ROUTE, flags | SOCK_CLOEXEC), mnl_socket_close);
+  if (!socket) throw_system_error("cannot open a netlink socket");
+  check_system_call(mnl_socket_bind(socket.get(), groups, MNL_SOCKET_AUTOPID), "cannot bind a netlink socket");
+  return socket;
+}
+
+class Request {
+ public:
+  template <typename Header>
+  Request(uint16_t type, const Header& header) : message_(mnl_nlmsg_put_header(buffer_.data())) {
+    message_->nlmsg_type = type;
+    message_->nlmsg_flags =
+        NLM_F_REQUEST | NLM_F_ACK | (type == RTM_NEWADDR || type == RTM_NEWROUTE ? NLM_F_CREATE : 0);
+    std::memcpy(mnl_nlmsg_put_extra_header(message_, sizeof header), &header, sizeof header);
+  }
+
+  void add_address(uint16_t type, const IpAddress& address) {
+    mnl_attr_put(message_, type, address.get_bytes().size(), address.get_bytes().data());
+  }
+  [[nodiscard]] nlmsghdr* get_message() const { return message_; }
+
+ private:
+  alignas(nlmsghdr) std::array<uint8_t, 256> buffer_{};
+  nlmsghdr* message_;
+};
+
+bool is_already_applied(uint16_t request_type, int error_number) {
+  return error_number == EEXIST || (request_type == RTM_DELROUTE && error_number == ESRCH) ||
+         (request_type == RTM_DELADDR && error_number == EADDRNOTAVAIL);
+}
+
+}  // namespace
+
+Netlink::Netlink() : socket_(open_netlink_socket(0, 0)) {}
+
+void Netlink::set_link_up(unsigned interface_index, uint32_t mtu, uint32_t queue_length) {
+  const Request request(
+      RTM_NEWLINK,
+      ifinfomsg{.ifi_index = static_cast<int>(interface_index), .ifi_flags = IFF_UP, .ifi_change = IFF_UP});
+  mnl_attr_put_u32(request.get_message(), IFLA_MTU, mtu);
+  mnl_attr_put_u32(request.get_message(), IFLA_TXQLEN, queue_length);
+  send_request(request.get_message(), "cannot bring the interface up");
+}
+
+void Netlink::disable_link_local_address(unsigned interface_index) {
+  const Request request(RTM_NEWLINK, ifinfomsg{.ifi_index = static_cast<int>(interface_index)});
+  nlmsghdr* message = request.get_message();
+  nlattr* families = mnl_attr_nest_start(message, IFLA_AF_SPEC);
+  nlattr* ipv6 = mnl_attr_nest_start(message, AF_INET6);
+  mnl_attr_put_u8(message, IFLA_INET6_ADDR_GEN_MODE, IN6_ADDR_GEN_MODE_NONE);
+  mnl_attr_nest_end(message, ipv6);
+  mnl_attr_nest_end(message, families);
+  send_request(message, "cannot disable the IPv6 link-local address");
+}
+
+void Netlink::add_address(unsigned interface_index, const IpPrefix& address) {
+  change_address(RTM_NEWADDR, interface_index, address, "cannot add the address " + address.to_string());
+}
+
+void Netlink::remove_address(unsigned interface_index, const IpPrefix& address) {
+  change_address(RTM_DELADDR, interface_index, address, "cannot remove the address " + address.to_string());
+}
+
+void Netlink::add_route(unsigned interface_index, const IpPrefix& destination) {
+  change_route(RTM_NEWROUTE, interface_index, destination, "cannot add the route " + destination.to_string());
+}
+
+void Netlink::remove_route(unsigned interface_index, const IpPrefix& destination) {
+  change_route(RTM_DELROUTE, interface_index, destination, "cannot remove the route " + destination.to_string());
+}
+
+void Netlink::change_address(uint16_t type, unsigned interface_index, const IpPrefix& address,
+                             std::string_view action) {
+  Request request(type, ifaddrmsg{.ifa_family = static_cast<uint8_t>(get_address_family(address.address)),
+                                  .ifa_prefixlen = address.length,
+                                  .ifa_flags = static_cast<uint8_t>(address.address.is_ipv4() ? 0 : IFA_F_NODAD),
+                                  .ifa_index = interface_index});
+  request.add_address(IFA_LOCAL, address.address);
+  request.add_address(IFA_ADDRESS, address.address);
+  send_request(request.get_message(), action);
+}
+
+void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination,
+                           std::string_view action) {
+  Request request(type, rtmsg{.rtm_family = static_cast<uint8_t>(get_address_family(destination.address)),
+                              .rtm_dst_len = destination.length,
+                              .rtm_table = RT_TABLE_MAIN,
+                              .rtm_protocol = RTPROT_STATIC,
+                              .rtm_scope = RT_SCOPE_LINK,
+                              .rtm_type = RTN_UNICAST});
+  request.add_address(RTA_DST, destination.address);
+  mnl_attr_put_u32(request.get_message(), RTA_OIF, interface_index);
+  // The lowest metric of each family: IPv6 replaces 0 with 1024.
+  mnl_attr_put_u32(request.get_message(), RTA_PRIORITY, destination.address.is_ipv4() ? 0 : 1);
+  send_request(request.get_message(), action);
+}
+
+void Netlink::send_request(nlmsghdr* message, std::string_view action) {
+  message->nlmsg_seq = ++last_sequence_;
+  check_system_call(mnl_socket_sendto(socket_.get(), message, message->nlmsg_len), action);
+  alignas(nlmsghdr) std::array<uint8_t, 1024> reply{};
+  const ssize_t size = check_system_call(mnl_socket_recvfrom(socket_.get(), reply.data(), reply.size()), action);
+  if (mnl_cb_run(reply.data(), size, last_sequence_, mnl_socket_get_portid(socket_.get()), nullptr, nullptr) < 0 &&
+      !is_already_applied(message->nlmsg_type, errno)) {
+    throw_system_error(action);
+  }
+}
+
+InterfaceMonitor::InterfaceMonitor()
+    : socket_(open_netlink_socket(SOCK_NONBLOCK, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR)) {}
+
+int InterfaceMonitor::get_descriptor() const { return mnl_socket_get_fd(socket_.get()); }
+
+void InterfaceMonitor::discard_notifications() {
+  constexpr int max_notification_count = 256;
+  for (int count = 0; count < max_notification_count; ++count) {
+    if (recv(get_descriptor(), nullptr, 0, MSG_TRUNC) < 0 && errno != ENOBUFS) return;
+  }
+}
+
+}  // namespace stackbond

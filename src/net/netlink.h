@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "base/address.h"
+
+struct mnl_socket;
+struct nlmsghdr;
+
+namespace stackbond {
+
+using NetlinkSocket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
+
+// Configures interfaces in the network namespace of the constructing thread. Every function throws std::system_error.
+// Adding what exists, or removing what does not, succeeds.
+class Netlink {
+ public:
+  Netlink();
+
+  void set_link_up(unsigned interface_index, uint32_t mtu, uint32_t queue_length);
+  // Without a link-local address the kernel sends no router solicitations. Call this before set_link_up().
+  void disable_link_local_address(unsigned interface_index);
+
+  void add_address(unsigned interface_index, const IpPrefix& address);
+  void remove_address(unsigned interface_index, const IpPrefix& address);
+
+  // The route takes precedence over other routes of the main table to the same destination, which stay in place.
+  void add_route(unsigned interface_index, const IpPrefix& destination);
+  void remove_route(unsigned interface_index, const IpPrefix& destination);
+
+ private:
+  void change_address(uint16_t type, unsigned interface_index, const IpPrefix& address, std::string_view action);
+  void change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination, std::string_view action);
+  void send_request(nlmsghdr* message, std::string_view action);
+
+  NetlinkSocket socket_;
+  uint32_t last_sequence_ = 0;
+};
+
+// A descriptor that becomes readable when an interface or an address of the network namespace changes.
+class InterfaceMonitor {
+ public:
+  // Throws std::system_error.
+  InterfaceMonitor();
+
+  [[nodiscard]] int get_descriptor() const;
+  // The caller reads the current state afterwards, so a notification lost to an overflow does no harm.
+  void discard_notifications();
+
+ private:
+  NetlinkSocket socket_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "net/file_descriptor.h"
+
+namespace stackbond {
+
+// Blocks SIGTERM and SIGINT and ignores SIGPIPE. Returns a descriptor that is readable once either of the first two is
+// pending. Call this before starting a thread, so that every thread inherits the signal mask.
+FileDescriptor open_termination_signals();
+
+}  // namespace stackbond

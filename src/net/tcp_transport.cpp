@@ -1,0 +1,151 @@
+#include "net/tcp_transport.h"
+
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "net/native_address.h"
+#include "net/socket_calls.h"
+
+namespace stackbond {
+namespace {
+
+// These bound the work for one descriptor in one loop iteration.
+constexpr size_t max_read_size = size_t{256} << 10;
+constexpr int max_accept_count = 16;
+
+// Keepalives only reclaim the descriptors of vanished peers. The protocols detect failures much sooner.
+void set_stream_options(int descriptor) {
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1, "TCP_NODELAY");
+  set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1, "SO_KEEPALIVE");
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 30, "TCP_KEEPIDLE");
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 5, "TCP_KEEPINTVL");
+}
+
+FileDescriptor start_connection(const SocketAddress& remote) {
+  FileDescriptor descriptor = open_socket(remote.address, SOCK_STREAM);
+  set_stream_options(descriptor.get());
+  const NativeAddress native = to_native_address(remote);
+  if (connect(descriptor.get(), &native.generic, native.get_size()) < 0 && errno != EINPROGRESS) {
+    throw_system_error("connect failed");
+  }
+  return descriptor;
+}
+
+}  // namespace
+
+TcpTransport::TcpTransport(EventLoop& loop, StreamHandlers handlers)
+    : loop_(loop), handlers_(std::move(handlers)), input_(max_read_size) {}
+
+SocketAddress TcpTransport::start_listening(const SocketAddress& address, size_t max_stream_count) {
+  listener_ = open_socket(address.address, SOCK_STREAM);
+  max_stream_count_ = max_stream_count;
+  set_socket_option(listener_.get(), SOL_SOCKET, SO_REUSEADDR, 1, "SO_REUSEADDR");
+  // Accepted sockets inherit these.
+  set_stream_options(listener_.get());
+  const SocketAddress bound_address = bind_socket(listener_.get(), address);
+  check_system_call(listen(listener_.get(), SOMAXCONN), "cannot listen on " + address.to_string());
+  loop_.add_descriptor(listener_.get(), [this] { accept_connections(); });
+  return bound_address;
+}
+
+StreamId TcpTransport::connect_stream(const SocketAddress& remote) {
+  const StreamId stream_id{++last_stream_id_};
+  try {
+    add_stream(stream_id, start_connection(remote));
+  } catch (const std::system_error& error) {
+    spdlog::debug("cannot connect to {}: {}", remote.to_string(), error.what());
+    // A stream without a socket, so that close_stream() can still cancel the report.
+    streams_[stream_id] = std::make_unique<Stream>();
+    loop_.defer_call([this, stream_id] { report_failure(stream_id); });
+  }
+  return stream_id;
+}
+
+MutableByteView TcpTransport::append_stream_data(StreamId stream_id, size_t size) {
+  Stream* stream = find_stream(stream_id);
+  if (stream == nullptr) {
+    discarded_output_.resize(size);
+    return discarded_output_;
+  }
+  if (!std::exchange(stream->is_write_scheduled, true)) pending_stream_ids_.push_back(stream_id);
+  const size_t offset = stream->output.size();
+  stream->output.resize(offset + size, boost::container::default_init);
+  return {stream->output.data() + offset, size};
+}
+
+size_t TcpTransport::get_backlog_size(StreamId stream_id) const {
+  const Stream* stream = find_stream(stream_id);
+  return stream == nullptr ? 0 : stream->output.size() - stream->written_size;
+}
+
+void TcpTransport::close_stream(StreamId stream_id) {
+  if (get_backlog_size(stream_id) > 0) write_stream(stream_id);
+  remove_stream(stream_id);
+}
+
+void TcpTransport::flush() {
+  for (const StreamId stream_id : pending_stream_ids_) write_stream(stream_id);
+  pending_stream_ids_.clear();
+}
+
+TcpTransport::Stream* TcpTransport::find_stream(StreamId stream_id) const {
+  const auto found = streams_.find(stream_id);
+  return found == streams_.end() ? nullptr : found->second.get();
+}
+
+void TcpTransport::add_stream(StreamId stream_id, FileDescriptor descriptor) {
+  loop_.add_descriptor(
+      descriptor.get(), [this, stream_id] { read_stream(stream_id); }, [this, stream_id] { write_stream(stream_id); });
+  auto& stream = streams_[stream_id] = std::make_unique<Stream>();
+  stream->descriptor = std::move(descriptor);
+}
+
+bool TcpTransport::remove_stream(StreamId stream_id) {
+  const Stream* stream = find_stream(stream_id);
+  if (stream == nullptr) return false;
+  if (stream->descriptor.is_open()) loop_.remove_descriptor(stream->descriptor.get());
+  streams_.erase(stream_id);
+  return true;
+}
+
+void TcpTransport::accept_connections() {
+  for (int count = 0; count < max_accept_count; ++count) {
+    FileDescriptor descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!descriptor.is_open()) return;
+    if (streams_.size() < max_stream_count_) add_stream(StreamId{++last_stream_id_}, std::move(descriptor));
+  }
+}
+
+void TcpTransport::read_stream(StreamId stream_id) {
+  const ssize_t size = recv(find_stream(stream_id)->descriptor.get(), input_.data(), input_.size(), 0);
+  if (size > 0) {
+    handlers_.handle_data(stream_id, ByteView(input_).first(size));
+  } else if (size == 0 || errno != EAGAIN) {
+    report_failure(stream_id);
+  }
+}
+
+void TcpTransport::write_stream(StreamId stream_id) {
+  Stream* stream = find_stream(stream_id);
+  if (stream == nullptr || !stream->descriptor.is_open()) return;
+  OutputBuffer& output = stream->output;
+  const ssize_t size = send(stream->descriptor.get(), output.data() + stream->written_size,
+                            output.size() - stream->written_size, MSG_NOSIGNAL);
+  // A failed socket is also readable, so read_stream() reports it after the data that it still holds.
+  stream->written_size += std::max<ssize_t>(size, 0);
+  // Compacting only when half of the buffer is written keeps the cost per byte constant.
+  if (2 * stream->written_size >= output.size()) {
+    output.erase(output.begin(), output.begin() + static_cast<ptrdiff_t>(std::exchange(stream->written_size, 0)));
+  }
+  stream->is_write_scheduled = !output.empty();
+  loop_.set_write_interest(stream->descriptor.get(), stream->is_write_scheduled);
+}
+
+void TcpTransport::report_failure(StreamId stream_id) {
+  if (remove_stream(stream_id)) handlers_.handle_closed(stream_id);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/container/vector.hpp>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/io.h"
+#include "net/event_loop.h"
+
+namespace stackbond {
+
+// Called from EventLoop::run_once() only. Both may call the transport.
+struct StreamHandlers {
+  std::function<void(StreamId, ByteView)> handle_data;
+  std::function<void(StreamId)> handle_closed;
+};
+
+// Non-blocking TCP connections with TCP_NODELAY and keepalives. An unknown or closed StreamId is ignored.
+class TcpTransport final : public StreamTransport {
+ public:
+  // `loop` must outlive the transport and must not run after its destruction.
+  TcpTransport(EventLoop& loop, StreamHandlers handlers);
+
+  // Accepts connections on `address`, and closes each new one at once while `max_stream_count` streams are open.
+  // Returns the bound address. Throws std::system_error.
+  SocketAddress start_listening(const SocketAddress& address, size_t max_stream_count);
+
+  StreamId connect_stream(const SocketAddress& remote) override;
+  MutableByteView append_stream_data(StreamId stream_id, size_t size) override;
+  [[nodiscard]] size_t get_backlog_size(StreamId stream_id) const override;
+  // Queued data that the kernel does not accept at once is discarded.
+  void close_stream(StreamId stream_id) override;
+
+  // Writes what was appended. The loop writes whatever the kernel does not accept now.
+  void flush();
+
+ private:
+  using OutputBuffer = boost::container::vector<uint8_t>;
+
+  struct Stream {
+    FileDescriptor descriptor;
+    OutputBuffer output;
+    // The prefix of `output` that the kernel has accepted.
+    size_t written_size = 0;
+    // The stream is in pending_stream_ids_ or waits for its socket to become writable.
+    bool is_write_scheduled = false;
+  };
+
+  [[nodiscard]] Stream* find_stream(StreamId stream_id) const;
+  void add_stream(StreamId stream_id, FileDescriptor descriptor);
+  bool remove_stream(StreamId stream_id);
+  void accept_connections();
+  void read_stream(StreamId stream_id);
+  void write_stream(StreamId stream_id);
+  void report_failure(StreamId stream_id);
+
+  EventLoop& loop_;
+  StreamHandlers handlers_;
+  FileDescriptor listener_;
+  size_t max_stream_count_ = 0;
+  uint64_t last_stream_id_ = 0;
+  absl::flat_hash_map<StreamId, std::unique_ptr<Stream>> streams_;
+  std::vector<StreamId> pending_stream_ids_;
+  Bytes input_;
+  Bytes discarded_output_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "net/file_descriptor.h"
+
+namespace stackbond {
+
+// A non-blocking TUN device that carries plain IP packets.
+class TunDevice {
+ public:
+  // Creates the device in the calling thread's network namespace, or attaches to a persistent one. Does not bring it
+  // up. Throws std::system_error.
+  explicit TunDevice(const std::string& name);
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] unsigned get_interface_index() const { return interface_index_; }
+
+  // Returns the next packet, valid until the next call, or nothing if none is queued. Throws std::system_error if the
+  // device was deleted.
+  std::optional<ByteView> read_packet();
+  // Returns true if the kernel took the packet.
+  bool write_packet(ByteView packet);
+
+ private:
+  FileDescriptor descriptor_;
+  unsigned interface_index_ = 0;
+  Bytes input_;
+};
+
+}  // namespace stackbond

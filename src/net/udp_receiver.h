@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "net/native_address.h"
+#include "net/udp_socket.h"
+
+namespace stackbond {
+
+struct ReceivedDatagram {
+  DatagramPath path;
+  ByteView payload;
+};
+
+// The buffers for recvmmsg(). One instance serves all sockets of a thread.
+class UdpReceiver {
+ public:
+  // A message is one datagram or one GRO batch. Each takes 64 KiB of address space.
+  explicit UdpReceiver(size_t max_message_count = 64);
+
+  // Reads one batch without blocking and splits GRO batches. The result is valid until the next call.
+  std::span<const ReceivedDatagram> receive_batch(const UdpSocket& socket);
+  // True if the last batch used every buffer, so that the socket probably has more.
+  [[nodiscard]] bool is_batch_full() const { return message_count_ == messages_.size(); }
+
+ private:
+  struct Slot {
+    NativeAddress source;
+    iovec buffer;
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int))> control;
+  };
+
+  void reset_message(size_t index);
+  void split_message(size_t index, const SocketAddress& local_address);
+
+  std::unique_ptr<uint8_t[]> buffers_;  // NOLINT(modernize-avoid-c-arrays): uninitialized, so that pages stay untouched
+  std::vector<Slot> slots_;
+  std::vector<mmsghdr> messages_;
+  size_t message_count_ = 0;
+  std::vector<ReceivedDatagram> datagrams_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,176 @@
+#include "net/udp_sender.h"
+
+#include <absl/hash/hash.h>
+#include <netinet/udp.h>
+
+#include <bit>
+#include <cerrno>
+
+namespace stackbond {
+namespace {
+
+constexpr size_t queue_byte_capacity = size_t{512} << 10;
+// UIO_MAXIOV, the limit of one sendmmsg().
+constexpr size_t queue_datagram_capacity = 1024;
+// UDP_MAX_SEGMENTS before Linux 6.9.
+constexpr size_t max_segment_count = 64;
+
+template <typename T>
+void append_control_value(msghdr& header, int level, int type, const T& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(header.msg_control) + header.msg_controllen);
+  std::memset(control, 0, CMSG_SPACE(sizeof value));
+  control->cmsg_len = CMSG_LEN(sizeof value);
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+void append_source_address(msghdr& header, const SocketAddress& source) {
+  const NativeAddress native = to_native_address(source);
+  if (source.address.is_ipv4()) {
+    append_control_value(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = native.ipv4.sin_addr});
+  } else {
+    append_control_value(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = native.ipv6.sin6_addr});
+  }
+}
+
+// The segment size exceeds the MTU, or the route's device cannot segment.
+bool is_segmentation_error(int error_number) {
+  return error_number == EINVAL || error_number == EMSGSIZE || error_number == EIO;
+}
+
+}  // namespace
+
+UdpSender::UdpSender(const UdpSocket& socket, const UdpSenderOptions& options)
+    : socket_(socket), options_(options), buffer_(queue_byte_capacity) {
+  // Messages point into these.
+  batches_.reserve(queue_datagram_capacity);
+  vectors_.reserve(2 * queue_datagram_capacity);
+}
+
+bool UdpSender::has_capacity(size_t size) const {
+  return datagrams_.size() < queue_datagram_capacity && buffer_used_size_ + size <= buffer_.size();
+}
+
+MutableByteView UdpSender::append_datagram(const DatagramPath& path, size_t size) {
+  STACKBOND_CHECK(size <= buffer_.size());
+  if (!has_capacity(size)) flush();
+  datagrams_.push_back({path, static_cast<uint32_t>(buffer_used_size_), static_cast<uint32_t>(size)});
+  buffer_used_size_ += size;
+  return MutableByteView(buffer_).subspan(buffer_used_size_ - size, size);
+}
+
+std::span<const uint32_t> UdpSender::flush() {
+  failed_indexes_.clear();
+  if (datagrams_.empty()) return {};
+  batch_table_.assign(std::bit_ceil(2 * datagrams_.size()), no_index);
+  for (uint32_t index = 0; index < datagrams_.size(); ++index) add_to_batch(index);
+  for (Batch& batch : batches_) messages_.push_back({.msg_hdr = build_message(batch)});
+  send_messages();
+  counters_.sent_datagrams += datagrams_.size() - failed_indexes_.size();
+  buffer_used_size_ = 0;
+  datagrams_.clear();
+  batches_.clear();
+  vectors_.clear();
+  messages_.clear();
+  return failed_indexes_;
+}
+
+void UdpSender::add_to_batch(uint32_t index) {
+  const Datagram& datagram = datagrams_[index];
+  const size_t mask = batch_table_.size() - 1;
+  size_t slot = absl::HashOf(datagram.path.local, datagram.path.remote) & mask;
+  while (batch_table_[slot] != no_index && datagrams_[batches_[batch_table_[slot]].first_index].path != datagram.path) {
+    slot = (slot + 1) & mask;
+  }
+  uint32_t& batch_index = batch_table_[slot];
+  if (batch_index != no_index && can_extend(batches_[batch_index], datagram)) {
+    Batch& batch = batches_[batch_index];
+    datagrams_[batch.last_index].next_index = index;
+    batch.last_index = index;
+    ++batch.datagram_count;
+  } else {
+    batch_index = static_cast<uint32_t>(batches_.size());
+    batches_.push_back({.first_index = index, .last_index = index, .datagram_count = 1});
+  }
+}
+
+bool UdpSender::can_extend(const Batch& batch, const Datagram& datagram) const {
+  const Datagram& first = datagrams_[batch.first_index];
+  return datagram.size > 0 && datagram.size <= first.size && datagrams_[batch.last_index].size == first.size &&
+         first.size <= options_.max_segment_size && batch.datagram_count < max_segment_count &&
+         size_t{batch.datagram_count} * first.size + datagram.size <= max_udp_payload_size &&
+         read_selector(datagram) == read_selector(first);
+}
+
+uint32_t UdpSender::read_selector(const Datagram& datagram) const {
+  if (!options_.selector_offset || *options_.selector_offset + sizeof(uint32_t) > datagram.size) return 0;
+  return boost::endian::load_big_u32(&buffer_[datagram.offset + *options_.selector_offset]);
+}
+
+msghdr UdpSender::build_message(Batch& batch) {
+  const size_t first_vector_index = vectors_.size();
+  const uint8_t* previous_end = nullptr;
+  for (uint32_t index = batch.first_index, count = 0; count < batch.datagram_count; ++count) {
+    const Datagram& datagram = datagrams_[index];
+    uint8_t* data = buffer_.data() + datagram.offset;
+    if (data != previous_end) vectors_.push_back({data, 0});
+    vectors_.back().iov_len += datagram.size;
+    previous_end = data + datagram.size;
+    index = datagram.next_index;
+  }
+  const Datagram& first = datagrams_[batch.first_index];
+  batch.destination = to_native_address(first.path.remote);
+  msghdr header{.msg_name = &batch.destination,
+                .msg_namelen = batch.destination.get_size(),
+                .msg_iov = &vectors_[first_vector_index],
+                .msg_iovlen = vectors_.size() - first_vector_index,
+                .msg_control = batch.control.data()};
+  if (socket_.has_per_datagram_address()) append_source_address(header, first.path.local);
+  if (batch.datagram_count > 1) {
+    append_control_value(header, IPPROTO_UDP, UDP_SEGMENT, static_cast<uint16_t>(first.size));
+  }
+  return header;
+}
+
+void UdpSender::send_messages() {
+  size_t index = 0;
+  while (index < messages_.size()) {
+    // After a partial result, the next call starts at the rejected message and reports its error.
+    const int sent_count = sendmmsg(socket_.get_descriptor(), &messages_[index], messages_.size() - index, 0);
+    if (sent_count > 0) {
+      index += sent_count;
+      counters_.sent_messages += sent_count;
+      continue;
+    }
+    const Batch& batch = batches_[index++];
+    if (batch.datagram_count > 1 && is_segmentation_error(errno)) {
+      send_separately(batch);
+    } else {
+      for (uint32_t failed = batch.first_index; failed != no_index; failed = datagrams_[failed].next_index) {
+        record_failure(failed);
+      }
+    }
+  }
+}
+
+void UdpSender::send_separately(const Batch& batch) {
+  for (uint32_t index = batch.first_index; index != no_index; index = datagrams_[index].next_index) {
+    Batch single{.first_index = index, .last_index = index, .datagram_count = 1};
+    const msghdr header = build_message(single);
+    if (sendmsg(socket_.get_descriptor(), &header, 0) < 0) {
+      record_failure(index);
+    } else {
+      ++counters_.sent_messages;
+    }
+  }
+}
+
+void UdpSender::record_failure(uint32_t index) {
+  counters_.last_error_number = errno;
+  ++counters_.failed_datagrams;
+  failed_indexes_.push_back(index);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/io.h"
+#include "net/native_address.h"
+#include "net/udp_socket.h"
+
+namespace stackbond {
+
+struct UdpSenderOptions {
+  // A larger datagram is sent alone. The kernel fragments no GSO segment, so on a socket that allows fragmentation this
+  // should be the largest payload within the MTU.
+  size_t max_segment_size = max_udp_payload_size;
+  // For a receiver that uses open_steered_sockets(): datagrams share a GSO batch only if their 32-bit values at this
+  // offset are equal.
+  std::optional<size_t> selector_offset;
+};
+
+struct UdpSendCounters {
+  uint64_t sent_datagrams = 0;
+  // Each is one datagram or one GSO batch.
+  uint64_t sent_messages = 0;
+  uint64_t failed_datagrams = 0;
+  int last_error_number = 0;
+};
+
+// Queues datagrams and sends them with sendmmsg(). The datagrams of one path become GSO batches, even if other paths
+// interleave with them, and keep their order. A datagram that the kernel rejects is dropped and counted, and affects no
+// other. Never blocks.
+class UdpSender final : public DatagramSender {
+ public:
+  // `socket` must outlive the sender.
+  explicit UdpSender(const UdpSocket& socket, const UdpSenderOptions& options = {});
+
+  // Calls flush() first if the queue is full. `path.local` matters only if the socket has per-datagram addresses.
+  MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
+  // Returns false if append_datagram() would call flush().
+  [[nodiscard]] bool has_capacity(size_t size) const;
+
+  // Sends the queue. Returns the queue indexes of the rejected datagrams, valid until the next call on this sender.
+  std::span<const uint32_t> flush();
+
+  [[nodiscard]] const UdpSendCounters& get_counters() const { return counters_; }
+
+ private:
+  static constexpr uint32_t no_index = UINT32_MAX;
+
+  struct Datagram {
+    DatagramPath path;
+    uint32_t offset = 0;
+    uint32_t size = 0;
+    // The next datagram of the same batch.
+    uint32_t next_index = no_index;
+  };
+
+  // Datagrams of one path and size. Only the last may be shorter.
+  struct Batch {
+    uint32_t first_index = 0;
+    uint32_t last_index = 0;
+    uint32_t datagram_count = 0;
+    NativeAddress destination;
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(uint16_t))> control;
+  };
+
+  void add_to_batch(uint32_t index);
+  [[nodiscard]] bool can_extend(const Batch& batch, const Datagram& datagram) const;
+  [[nodiscard]] uint32_t read_selector(const Datagram& datagram) const;
+  msghdr build_message(Batch& batch);
+  void send_messages();
+  void send_separately(const Batch& batch);
+  void record_failure(uint32_t index);
+
+  const UdpSocket& socket_;
+  UdpSenderOptions options_;
+  Bytes buffer_;
+  size_t buffer_used_size_ = 0;
+  std::vector<Datagram> datagrams_;
+  std::vector<Batch> batches_;
+  // An open-addressing hash table from a path to the index of its latest batch.
+  std::vector<uint32_t> batch_table_;
+  std::vector<iovec> vectors_;
+  std::vector<mmsghdr> messages_;
+  std::vector<uint32_t> failed_indexes_;
+  UdpSendCounters counters_;
+};
+
+}  // namespace stackbond
