@@ -16,9 +16,9 @@ namespace stackbond {
 //   source_address The packet did not have the subscriber's source address. Not part of the loss counter.
 STACKBOND_NAMED_ENUM(LossReason, passed, gap_timeout, owner_failure, no_owner, core_port, unconfirmed, source_address);
 
-// Why a join was refused. Only channel_limit applies to one channel; the others apply to the bundle.
+// Why a channel's join was refused. `timeout` means that the group could not decide in time, as during a failover.
 STACKBOND_NAMED_ENUM(RefusalReason, server_full, channel_limit, no_address, no_quorum, unknown_subscriber,
-                     removed_subscriber, no_gateway, owner_unreachable);
+                     removed_subscriber, no_gateway, timeout);
 
 // Why a datagram was dropped.
 STACKBOND_NAMED_ENUM(DropReason, malformed, unsupported_version, forged, replayed, stale_term, unknown_bundle,

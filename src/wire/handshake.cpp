@@ -1,0 +1,144 @@
+#include "wire/handshake.h"
+
+namespace stackbond {
+namespace {
+
+constexpr std::string_view confirmation_label = "confirmation";
+constexpr std::string_view announcement_label = "announcement";
+constexpr std::string_view channel_refusal_label = "channel refusal";
+
+struct ConfirmationBody {
+  SessionId session_id{};
+  // Makes the confirmation as large as the announcement that answers it.
+  std::array<uint8_t, 12> padding{};
+  STACKBOND_FIELDS(session_id, padding);
+};
+
+struct AnnouncementBody {
+  uint32_t claim_index = 0;
+  std::array<uint8_t, 16> salt{};
+  STACKBOND_FIELDS(claim_index, salt);
+};
+
+// Returns header, body and a MAC over both.
+template <typename Body>
+Bytes seal_datagram(const ChannelHeader& header, const Body& body, const Key& secret, std::string_view label) {
+  Bytes datagram = make_datagram(header, encode_to_bytes(body));
+  const Mac mac = compute_mac(secret, label, datagram);
+  datagram.insert(datagram.end(), mac.begin(), mac.end());
+  return datagram;
+}
+
+template <typename Body>
+std::optional<Body> parse_body(ByteView datagram) {
+  if (datagram.size() != channel_header_size + get_encoded_size(Body{}) + sizeof(Mac)) return std::nullopt;
+  return decode_from_bytes<Body>(datagram.subspan(channel_header_size));
+}
+
+template <typename Body>
+std::optional<Body> open_datagram(ByteView datagram, const Key& secret, std::string_view label) {
+  const auto body = parse_body<Body>(datagram);
+  if (body && verify_mac(secret, label, datagram.first(datagram.size() - sizeof(Mac)), datagram.last(sizeof(Mac)))) {
+    return body;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Refusal make_refusal(RefusalReason reason) {
+  switch (reason) {
+    case RefusalReason::timeout:
+      return {reason, 100};
+    case RefusalReason::channel_limit:
+      return {reason, 250};
+    case RefusalReason::no_quorum:
+    case RefusalReason::no_gateway:
+      return {reason, 1000};
+    case RefusalReason::server_full:
+    case RefusalReason::no_address:
+    case RefusalReason::unknown_subscriber:
+      return {reason, 3000};
+    case RefusalReason::removed_subscriber:
+      break;
+  }
+  return {reason, 60000};
+}
+
+Bytes make_noise_prologue(BundleId bundle_id) {
+  constexpr std::string_view protocol_name = "stackbond";
+  Bytes prologue(protocol_name.size() + sizeof wire_version + sizeof bundle_id);
+  ByteWriter writer(prologue);
+  writer.write_bytes(view_bytes(protocol_name));
+  writer.write(wire_version);
+  writer.write(bundle_id);
+  return prologue;
+}
+
+Bytes make_datagram(const ChannelHeader& header, ByteView body) {
+  Bytes datagram(channel_header_size + body.size());
+  ByteWriter writer(datagram);
+  write_channel_header(header, writer);
+  writer.write_bytes(body);
+  return datagram;
+}
+
+uint64_t get_request_id(ByteView datagram) {
+  return ByteReader(datagram.subspan(channel_header_size)).read<uint64_t>();
+}
+
+SessionKeys SessionKeys::from_handshake(const NoiseResult& result) {
+  return {SessionId{ByteReader(result.handshake_hash).read<uint64_t>() | 1},
+          derive_key(result.initiator_key, "session", result.responder_key)};
+}
+
+Bytes make_confirmation(const SessionKeys& session, BundleId bundle_id, ServerId owner, ChannelIndex channel) {
+  return seal_datagram({.type = DatagramType::confirmation, .channel = channel, .owner = owner, .bundle_id = bundle_id},
+                       ConfirmationBody{session.id}, session.secret, confirmation_label);
+}
+
+std::optional<SessionId> parse_confirmation(ByteView datagram) {
+  const auto body = parse_body<ConfirmationBody>(datagram);
+  return body ? std::optional(body->session_id) : std::nullopt;
+}
+
+bool verify_confirmation(const Key& session_secret, ByteView datagram) {
+  return open_datagram<ConfirmationBody>(datagram, session_secret, confirmation_label).has_value();
+}
+
+Key Announcement::derive_upstream_key(const Key& session_secret) const {
+  return derive_key(session_secret, "upstream", encode_to_bytes(*this));
+}
+
+Key Announcement::derive_downstream_key(const Key& session_secret) const {
+  return derive_key(session_secret, "downstream", encode_to_bytes(*this));
+}
+
+Bytes seal_announcement(const Announcement& announcement, const Key& session_secret) {
+  const ChannelHeader header{.type = DatagramType::announcement,
+                             .owner = announcement.owner,
+                             .bundle_id = announcement.bundle_id,
+                             .epoch = announcement.term.epoch};
+  return seal_datagram(header, AnnouncementBody{announcement.term.claim_index, announcement.salt}, session_secret,
+                       announcement_label);
+}
+
+std::optional<Announcement> open_announcement(ByteView datagram, const Key& session_secret) {
+  const auto parsed = parse_channel_header(datagram);
+  const auto* header = std::get_if<ChannelHeader>(&parsed);
+  const auto body = open_datagram<AnnouncementBody>(datagram, session_secret, announcement_label);
+  if (header == nullptr || !body) return std::nullopt;
+  return Announcement{header->bundle_id, header->owner, {header->epoch, body->claim_index}, body->salt};
+}
+
+Bytes seal_channel_refusal(const ChannelHeader& refused_header, const Key& session_secret) {
+  ChannelHeader header = refused_header;
+  header.type = DatagramType::channel_refusal;
+  return seal_datagram(header, make_refusal(RefusalReason::channel_limit), session_secret, channel_refusal_label);
+}
+
+std::optional<Refusal> open_channel_refusal(ByteView datagram, const Key& session_secret) {
+  return open_datagram<Refusal>(datagram, session_secret, channel_refusal_label);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,82 @@
+#pragma once
+
+// The datagrams between an agent and the group that are not data, and the keys that they establish.
+
+#include <array>
+#include <optional>
+
+#include "crypto/keys.h"
+#include "crypto/noise.h"
+#include "wire/channel_header.h"
+#include "wire/codec.h"
+
+namespace stackbond {
+
+struct JoinRequestPayload {
+  // The session that the agent wants to resume, or 0.
+  SessionId previous_session_id{};
+  // Makes the request at least as large as any reply.
+  std::array<uint8_t, 24> padding{};
+  STACKBOND_FIELDS(previous_session_id, padding);
+};
+
+struct Refusal {
+  RefusalReason reason{};
+  uint32_t retry_delay_ms = 0;
+  STACKBOND_FIELDS(reason, retry_delay_ms);
+};
+
+struct JoinResponsePayload {
+  bool is_accepted = false;
+  SubscriberAddresses addresses;
+  Refusal refusal;
+  STACKBOND_FIELDS(is_accepted, addresses, refusal);
+};
+
+inline constexpr size_t join_request_size = channel_header_size + noise_request_overhead + 32;
+// An announcement may follow in the same datagram.
+inline constexpr size_t join_response_size = channel_header_size + noise_response_overhead + 18;
+static_assert(join_response_size + announcement_size <= join_request_size, "a reply must not exceed its request");
+
+// Returns the reason with its retry delay.
+Refusal make_refusal(RefusalReason reason);
+
+// Binds a handshake to the wire version and the bundle.
+Bytes make_noise_prologue(BundleId bundle_id);
+Bytes make_datagram(const ChannelHeader& header, ByteView body);
+// Identifies the repeats of one request. `datagram` has join_request_size bytes.
+uint64_t get_request_id(ByteView datagram);
+
+struct SessionKeys {
+  SessionId id{};
+  Key secret{};
+
+  static SessionKeys from_handshake(const NoiseResult& result);
+};
+
+// Proves that the agent has the secret of a pending session.
+Bytes make_confirmation(const SessionKeys& session, BundleId bundle_id, ServerId owner, ChannelIndex channel);
+std::optional<SessionId> parse_confirmation(ByteView datagram);
+bool verify_confirmation(const Key& session_secret, ByteView datagram);
+
+// Tells the agent of a term.
+struct Announcement {
+  BundleId bundle_id{};
+  ServerId owner{};
+  Term term;
+  std::array<uint8_t, 16> salt{};
+
+  [[nodiscard]] Key derive_upstream_key(const Key& session_secret) const;
+  [[nodiscard]] Key derive_downstream_key(const Key& session_secret) const;
+  STACKBOND_FIELDS(bundle_id, owner, term, salt);
+};
+
+Bytes seal_announcement(const Announcement& announcement, const Key& session_secret);
+std::optional<Announcement> open_announcement(ByteView datagram, const Key& session_secret);
+
+// Refuses the channel of the data datagram with `refused_header`. The refusal repeats that header's term, channel and
+// datagram number.
+Bytes seal_channel_refusal(const ChannelHeader& refused_header, const Key& session_secret);
+std::optional<Refusal> open_channel_refusal(ByteView datagram, const Key& session_secret);
+
+}  // namespace stackbond

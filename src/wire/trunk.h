@@ -1,0 +1,140 @@
+#pragma once
+
+// The records of a trunk between a worker and a gateway. A SecureStream message is a series of records, each an 8-bit
+// type followed by its fields. An empty message is a heartbeat, which the gateway answers with an empty message.
+
+#include <variant>
+
+#include "wire/codec.h"
+#include "wire/secure_stream.h"
+#include "wire/trunk_account.h"
+
+namespace stackbond::trunk {
+
+struct Claim {
+  BundleId bundle_id{};
+  Term term;
+  Incarnation incarnation{};
+  SessionId session_id{};
+  SubscriberAddresses addresses;
+  // The owner's copy from an earlier term of this epoch. Only a gateway that has restarted uses it.
+  std::optional<BundleAccount> account;
+  STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, account);
+};
+
+struct UpstreamPacket {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  SequenceNumber sequence = 0;
+  ByteView packet;
+  STACKBOND_FIELDS(bundle_id, epoch, sequence, packet);
+};
+
+// From the owner: reassembly skipped `range`. From the gateway: `range` is settled and did not reach the core.
+struct Skip {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  SequenceRange range;
+  LossReason reason{};
+  STACKBOND_FIELDS(bundle_id, epoch, range, reason);
+};
+
+struct Checkpoint {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  uint64_t queue_dropped_count = 0;
+  std::optional<SiteReport> report;
+  STACKBOND_FIELDS(bundle_id, epoch, queue_dropped_count, report);
+};
+
+struct ClaimAccepted {
+  BundleId bundle_id{};
+  Term term;
+  BundleAccount account;
+  STACKBOND_FIELDS(bundle_id, term, account);
+};
+
+// The gateway accepts nothing more for `epoch` from this owner.
+struct Fenced {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  STACKBOND_FIELDS(bundle_id, epoch);
+};
+
+struct DownstreamPacket {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  ByteView packet;
+  STACKBOND_FIELDS(bundle_id, epoch, packet);
+};
+
+// Every lower upstream packet was written to the core or named in a Skip.
+struct Confirmation {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  SequenceNumber next_sequence = 0;
+  STACKBOND_FIELDS(bundle_id, epoch, next_sequence);
+};
+
+// The type of a record is its index in the list for its direction.
+template <typename... Records>
+struct RecordList {
+  template <typename Record>
+  static constexpr uint8_t get_type() {
+    constexpr std::array matches{std::is_same_v<Record, Records>...};
+    static_assert((std::is_same_v<Record, Records> || ...), "Record does not travel in this direction");
+    return static_cast<uint8_t>(std::ranges::find(matches, true) - matches.begin());
+  }
+
+  // Calls `handle_record` for each record of `message`. Returns false at the first malformed one.
+  template <typename Handler>
+  static bool parse_message(ByteView message, Handler&& handle_record) {
+    ByteReader reader(message);
+    while (reader.get_remaining_size() > 0) {
+      const auto type = reader.read<uint8_t>();
+      if (!((type == get_type<Records>() && parse_record<Records>(reader, handle_record)) || ...)) return false;
+    }
+    return true;
+  }
+
+ private:
+  template <typename Record, typename Handler>
+  static bool parse_record(ByteReader& reader, Handler& handle_record) {
+    Record record;
+    decode_value(reader, record);
+    if (reader.is_valid()) handle_record(record);
+    return reader.is_valid();
+  }
+};
+
+using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint>;
+using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation>;
+
+// Collects records into messages.
+template <typename Records>
+class MessageWriter {
+ public:
+  template <typename Record>
+  void append_record(const Record& record, SecureStream& stream) {
+    const size_t record_size = 1 + get_encoded_size(record);
+    if (size_ + record_size > max_message_size) flush(stream);
+    if (size_ + record_size > buffer_.size()) buffer_.resize(size_ + record_size);
+    ByteWriter writer(MutableByteView(buffer_).subspan(size_));
+    writer.write(Records::template get_type<Record>());
+    encode_value(writer, record);
+    size_ += record_size;
+  }
+
+  void flush(SecureStream& stream) {
+    if (size_ > 0) stream.send_message(ByteView(buffer_).first(std::exchange(size_, 0)));
+  }
+
+ private:
+  // Small enough to stay in the L2 cache between encryption and the copy to the kernel.
+  static constexpr size_t max_message_size = size_t{60} << 10;
+
+  Bytes buffer_;
+  size_t size_ = 0;
+};
+
+}  // namespace stackbond::trunk

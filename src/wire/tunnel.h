@@ -1,0 +1,26 @@
+#pragma once
+
+// The records of a tunnel datagram between two workers. A PeerEnvelope protects each datagram.
+
+#include "wire/codec.h"
+
+namespace stackbond {
+
+// The ingress server is the one at which a channel enters the group.
+//   forward             Ingress to owner: a datagram of a channel that has a slot at the ingress server.
+//   forward_unadmitted  Ingress to owner: a datagram of a channel that has no slot.
+//   admit               Owner to ingress: that datagram again, because it is authentic.
+//   forward_refused     Ingress to owner: that datagram once more, because no slot is free.
+//   relay               Owner to ingress: a datagram to send to the site.
+//   release             Owner to ingress: a channel header that names a channel whose slot is no longer needed.
+STACKBOND_NAMED_ENUM(TunnelRecordKind, forward, forward_unadmitted, admit, forward_refused, relay, release);
+
+struct TunnelRecord {
+  TunnelRecordKind kind{};
+  // As seen by the ingress server.
+  DatagramPath path;
+  ByteView datagram;
+  STACKBOND_FIELDS(kind, path, datagram);
+};
+
+}  // namespace stackbond
