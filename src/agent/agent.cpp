@@ -1,0 +1,352 @@
+#include "agent/agent.h"
+
+#include <algorithm>
+
+#include "wire/handshake.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration rejoin_interval = 500ms;
+// After this much silence the agent also sends join requests, in case its session or its owner no longer exists.
+constexpr Duration rejoin_timeout = 2s;
+constexpr Duration initial_port_timeout = 1s;
+constexpr Duration max_port_timeout = 8s;
+constexpr Duration max_retry_delay = 300s;
+
+// Seven requests fit into the 1 s join limit after a geostationary round trip. Once a term exists, the link's probes
+// join the channel too.
+Duration get_request_interval(Duration elapsed, bool has_term) {
+  if (elapsed > 10s) return 250ms;
+  return has_term || elapsed > 1s ? 100ms : 50ms;
+}
+
+}  // namespace
+
+class Agent::Impl {
+ public:
+  Impl(AgentOptions options, PacketPool& pool, AgentListener& listener, RandomSource& random)
+      : options_(std::move(options)),
+        pool_(pool),
+        listener_(listener),
+        random_(random),
+        channels_(options_.channel_policies.size()) {}
+
+  void enqueue_packet(ByteView packet, TimePoint now) {
+    if (session_) {
+      session_->link.enqueue_packet(packet, now);
+    } else {
+      listener_.handle_packet_dropped(packet);
+    }
+  }
+
+  void handle_datagram(ChannelIndex index, ByteView datagram, TimePoint now) {
+    const auto parsed = parse_channel_header(datagram);
+    const auto* header = std::get_if<ChannelHeader>(&parsed);
+    const auto drop_reason = header != nullptr ? dispatch_datagram(index, *header, datagram, now)
+                                               : std::optional(std::get<DropReason>(parsed));
+    if (drop_reason) ++drops_[*drop_reason];
+  }
+
+  void set_channel_available(ChannelIndex index, bool is_available, TimePoint now) {
+    Channel& channel = channels_.at(index);
+    if (is_available == (channel.state != JoinState::unavailable)) return;
+    if (session_) session_->link.close_channel(index, now);
+    channel.state = is_available ? JoinState::waiting : JoinState::unavailable;
+    channel.next_send_time = now;
+  }
+
+  TimePoint poll(TimePoint now) {
+    TimePoint deadline = session_ ? poll_rejoin(now) : no_deadline;
+    for (ChannelIndex index = 0; index < channels_.size(); ++index) {
+      deadline = std::min(deadline, poll_channel(index, now));
+    }
+    return session_ ? std::min(deadline, session_->link.poll(now)) : deadline;
+  }
+
+  [[nodiscard]] std::optional<Term> get_term() const { return session_ ? session_->term : std::nullopt; }
+
+  [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex index) const {
+    return session_ ? session_->link.get_channel_status(index) : ChannelStatus{};
+  }
+
+  [[nodiscard]] const Counters<DropReason>& get_drop_counters() const { return drops_; }
+
+ private:
+  enum class JoinState : uint8_t { unavailable, waiting, joining, joined };
+
+  struct Channel {
+    JoinState state = JoinState::waiting;
+    // Waiting: when the next join starts. Otherwise: when the next request or confirmation is due.
+    TimePoint next_send_time = distant_past;
+    TimePoint join_start_time;
+    // When a channel without an acceptance moves to a new source port, and thereby to another server.
+    TimePoint port_deadline = no_deadline;
+    Duration port_timeout = initial_port_timeout;
+    // The datagram number of the latest channel refusal in this term.
+    std::optional<uint32_t> refused_datagram_number;
+  };
+
+  struct Session {
+    Session(Impl& agent, const NoiseInitiator& accepted_handshake, TimePoint now)
+        : handshake(accepted_handshake),
+          link(LinkRole::agent, agent.options_.link, agent.pool_, agent.listener_, now) {}
+
+    // Channels that have not joined repeat this request, and each receives `response`.
+    NoiseInitiator handshake;
+    Bytes response;
+    SessionKeys keys;
+    ServerId accepting_owner{};
+    std::optional<Term> term;
+    Link link;
+  };
+
+  std::optional<DropReason> dispatch_datagram(ChannelIndex index, const ChannelHeader& header, ByteView datagram,
+                                              TimePoint now) {
+    if (index >= channels_.size() || header.bundle_id != options_.bundle_id) return DropReason::unknown_bundle;
+    if (header.type == DatagramType::join_response) return handle_join_response(index, header, datagram, now);
+    if (!session_) return DropReason::stale_term;
+    if (header.type == DatagramType::announcement) return handle_announcement(index, datagram, now);
+    if (!session_->term || !header.matches_term(*session_->term)) return DropReason::stale_term;
+    if (header.channel != index) return DropReason::malformed;
+    if (header.type == DatagramType::channel_refusal) return handle_channel_refusal(header, datagram, now);
+    if (header.type != DatagramType::data) return DropReason::malformed;
+    const ReceiveResult result = session_->link.handle_datagram(header, datagram, now);
+    if (!result.drop_reason) accept_channel(index, now);
+    return result.drop_reason;
+  }
+
+  std::optional<DropReason> handle_join_response(ChannelIndex index, const ChannelHeader& header, ByteView datagram,
+                                                 TimePoint now) {
+    if (datagram.size() < join_response_size) return DropReason::malformed;
+    const ByteView message = datagram.first(join_response_size).subspan(channel_header_size);
+    if (!session_ || !std::ranges::equal(message, session_->response)) {
+      auto response = handshake_ ? handshake_->read_response(message) : std::nullopt;
+      const bool is_for_open_handshake = response.has_value();
+      if (!response && session_) response = session_->handshake.read_response(message);
+      if (!response) return DropReason::forged;
+      const auto payload = decode_from_bytes<JoinResponsePayload>(response->payload);
+      if (!payload) return DropReason::malformed;
+      if (!payload->is_accepted) {
+        handle_refusal(index, payload->refusal, now);
+        return std::nullopt;
+      }
+      // A second acceptance of the session's request means that a server has lost that session's pending state.
+      if (!is_for_open_handshake) return DropReason::replayed;
+      start_session(*response, message, header.owner, payload->addresses, now);
+    }
+    accept_channel(index, now);
+    if (datagram.size() == join_response_size) return std::nullopt;
+    return handle_announcement(index, datagram.subspan(join_response_size), now);
+  }
+
+  void start_session(const NoiseInitiator::Response& response, ByteView message, ServerId owner,
+                     const SubscriberAddresses& addresses, TimePoint now) {
+    if (session_) listener_.handle_session_ended();
+    session_ = std::make_unique<Session>(*this, *handshake_, now);
+    handshake_.reset();
+    session_->response.assign(message.begin(), message.end());
+    session_->keys = SessionKeys::from_handshake(response.result);
+    session_->accepting_owner = owner;
+    // A refusal of the bundle no longer applies, and joined channels must confirm the session.
+    for (Channel& channel : channels_) channel.next_send_time = now;
+    listener_.handle_session_started(addresses);
+  }
+
+  void end_session() {
+    session_.reset();
+    handshake_.reset();
+    for (Channel& channel : channels_) {
+      if (channel.state == JoinState::joined) channel.state = JoinState::waiting;
+    }
+    listener_.handle_session_ended();
+  }
+
+  std::optional<DropReason> handle_announcement(ChannelIndex index, ByteView datagram, TimePoint now) {
+    const auto announcement = open_announcement(datagram, session_->keys.secret);
+    if (!announcement) return DropReason::forged;
+    if (announcement->term < session_->term) return DropReason::stale_term;
+    if (announcement->term != session_->term) start_term(*announcement, now);
+    accept_channel(index, now);
+    return std::nullopt;
+  }
+
+  void start_term(const Announcement& announcement, TimePoint now) {
+    session_->term = announcement.term;
+    session_->link.start_term({.bundle_id = options_.bundle_id,
+                               .owner = announcement.owner,
+                               .term = announcement.term,
+                               .send_key = announcement.derive_upstream_key(session_->keys.secret),
+                               .receive_key = announcement.derive_downstream_key(session_->keys.secret)},
+                              now);
+    for (ChannelIndex index = 0; index < channels_.size(); ++index) {
+      Channel& channel = channels_[index];
+      channel.refused_datagram_number.reset();
+      if (channel.state == JoinState::joining || channel.state == JoinState::joined) open_channel(index, now);
+    }
+    listener_.handle_term_started(announcement.term, announcement.owner);
+  }
+
+  void open_channel(ChannelIndex index, TimePoint now) {
+    if (get_term()) session_->link.open_channel(index, options_.channel_policies[index], now);
+  }
+
+  void accept_channel(ChannelIndex index, TimePoint now) {
+    Channel& channel = channels_[index];
+    if (channel.state != JoinState::joining) return;
+    channel.state = JoinState::joined;
+    channel.next_send_time = now;
+    channel.port_deadline = no_deadline;
+    channel.port_timeout = initial_port_timeout;
+    listener_.handle_join_accepted(index);
+  }
+
+  void handle_refusal(ChannelIndex index, const Refusal& refusal, TimePoint now) {
+    if (refusal.reason == RefusalReason::removed_subscriber && session_) end_session();
+    if (channels_[index].state == JoinState::joining) {
+      refuse_channel(index, refusal, now);
+    } else if (session_ && handshake_) {
+      next_rejoin_time_ = now + draw_retry_delay(refusal);
+    }
+  }
+
+  std::optional<DropReason> handle_channel_refusal(const ChannelHeader& header, ByteView datagram, TimePoint now) {
+    const auto refusal = open_channel_refusal(datagram, session_->keys.secret);
+    if (!refusal) return DropReason::forged;
+    Channel& channel = channels_[header.channel];
+    if (channel.refused_datagram_number) {
+      // Serial number arithmetic on 24 bits.
+      const uint32_t distance = (header.datagram_number - *channel.refused_datagram_number) & 0xffffff;
+      if (distance == 0 || distance >= 0x800000) return DropReason::replayed;
+    }
+    channel.refused_datagram_number = header.datagram_number;
+    if (channel.state == JoinState::joined) {
+      // The channel's datagrams asked a full server for a slot.
+      channel.state = JoinState::joining;
+      listener_.handle_join_started(header.channel);
+    }
+    if (channel.state == JoinState::joining) refuse_channel(header.channel, *refusal, now);
+    return std::nullopt;
+  }
+
+  void refuse_channel(ChannelIndex index, const Refusal& refusal, TimePoint now) {
+    Channel& channel = channels_[index];
+    const Duration retry_delay = draw_retry_delay(refusal);
+    channel.state = JoinState::waiting;
+    channel.next_send_time = now + retry_delay;
+    // Both reasons can be particular to the server that this port reaches.
+    if (refusal.reason == RefusalReason::channel_limit || refusal.reason == RefusalReason::no_quorum) {
+      channel.port_deadline = now;
+    }
+    if (session_ && refusal.reason == RefusalReason::channel_limit) session_->link.close_channel(index, now);
+    listener_.handle_join_refused(index, refusal.reason, retry_delay);
+  }
+
+  // Adds up to 50%, so that refused sites do not return together.
+  Duration draw_retry_delay(const Refusal& refusal) {
+    const Duration delay =
+        std::clamp<Duration>(std::chrono::milliseconds(refusal.retry_delay_ms), 10ms, max_retry_delay);
+    return delay + Duration(random_.generate_uint64() % static_cast<uint64_t>(delay.count() / 2));
+  }
+
+  TimePoint poll_channel(ChannelIndex index, TimePoint now) {
+    Channel& channel = channels_[index];
+    const bool has_term = get_term().has_value();
+    if (channel.state == JoinState::unavailable || (channel.state == JoinState::joined && has_term)) return no_deadline;
+    if (now < channel.next_send_time) return channel.next_send_time;
+
+    const bool is_new_join = channel.state == JoinState::waiting;
+    // With a term, the link changes the port of an open channel.
+    if (is_new_join || !has_term) rotate_port_if_due(index, now);
+    if (is_new_join) {
+      channel.state = JoinState::joining;
+      channel.join_start_time = now;
+      open_channel(index, now);
+      listener_.handle_join_started(index);
+    }
+    if (channel.state == JoinState::joined) {
+      send_datagram(index, make_confirmation(session_->keys, options_.bundle_id, session_->accepting_owner, index));
+    } else {
+      send_join_request(index, session_ ? session_->handshake : get_open_handshake());
+    }
+    return channel.next_send_time = now + get_request_interval(now - channel.join_start_time, has_term);
+  }
+
+  void rotate_port_if_due(ChannelIndex index, TimePoint now) {
+    Channel& channel = channels_[index];
+    if (now >= channel.port_deadline) {
+      listener_.request_new_port(index);
+      channel.port_timeout = std::min(2 * channel.port_timeout, max_port_timeout);
+      channel.port_deadline = no_deadline;
+    }
+    channel.port_deadline = std::min(channel.port_deadline, now + channel.port_timeout);
+  }
+
+  TimePoint poll_rejoin(TimePoint now) {
+    const TimePoint silence_deadline = session_->link.get_last_receive_time() + rejoin_timeout;
+    if (now < silence_deadline) {
+      handshake_.reset();
+      return next_rejoin_time_ = silence_deadline;
+    }
+    if (now < next_rejoin_time_) return next_rejoin_time_;
+    for (ChannelIndex index = 0; index < channels_.size(); ++index) {
+      if (channels_[index].state != JoinState::unavailable) send_join_request(index, get_open_handshake());
+    }
+    return next_rejoin_time_ = now + rejoin_interval;
+  }
+
+  const NoiseInitiator& get_open_handshake() {
+    if (!handshake_) {
+      const JoinRequestPayload payload{session_ ? session_->keys.id : SessionId{}};
+      handshake_ = std::make_unique<NoiseInitiator>(options_.keys, options_.group_public_key,
+                                                    random_.generate_array<sizeof(Key)>(),
+                                                    make_noise_prologue(options_.bundle_id), encode_to_bytes(payload));
+    }
+    return *handshake_;
+  }
+
+  void send_join_request(ChannelIndex index, const NoiseInitiator& handshake) {
+    const ChannelHeader header{.type = DatagramType::join_request, .channel = index, .bundle_id = options_.bundle_id};
+    send_datagram(index, make_datagram(header, handshake.get_request()));
+  }
+
+  void send_datagram(ChannelIndex index, const Bytes& datagram) {
+    std::ranges::copy(datagram, listener_.append_datagram(index, datagram.size()).begin());
+  }
+
+  AgentOptions options_;
+  PacketPool& pool_;
+  AgentListener& listener_;
+  RandomSource& random_;
+  std::vector<Channel> channels_;
+  std::unique_ptr<Session> session_;
+  // The request that has no acceptance yet. With a session, it asks to resume that session.
+  std::unique_ptr<NoiseInitiator> handshake_;
+  TimePoint next_rejoin_time_ = distant_past;
+  Counters<DropReason> drops_;
+};
+
+Agent::Agent(AgentOptions options, PacketPool& pool, AgentListener& listener, RandomSource& random)
+    : impl_(std::make_unique<Impl>(std::move(options), pool, listener, random)) {}
+
+Agent::~Agent() = default;
+
+void Agent::enqueue_packet(ByteView packet, TimePoint now) { impl_->enqueue_packet(packet, now); }
+
+void Agent::handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now) {
+  impl_->handle_datagram(channel, datagram, now);
+}
+
+void Agent::set_channel_available(ChannelIndex channel, bool is_available, TimePoint now) {
+  impl_->set_channel_available(channel, is_available, now);
+}
+
+TimePoint Agent::poll(TimePoint now) { return impl_->poll(now); }
+
+std::optional<Term> Agent::get_term() const { return impl_->get_term(); }
+
+ChannelStatus Agent::get_channel_status(ChannelIndex channel) const { return impl_->get_channel_status(channel); }
+
+const Counters<DropReason>& Agent::get_drop_counters() const { return impl_->get_drop_counters(); }
+
+}  // namespace stackbond
