@@ -1,0 +1,213 @@
+#include "gateway/fence.h"
+
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+// Downstream packets for a trunk with a larger backlog are dropped and counted.
+constexpr size_t max_trunk_backlog_size = size_t{4} << 20;
+
+void fill_direction_counters(PacketCounts counts, management::DirectionCounters& output) {
+  output.set_delivered_packets(counts.delivered);
+  output.set_queue_dropped_packets(counts.queue_dropped);
+  output.set_source_rejected_packets(std::exchange(counts.undelivered[LossReason::source_address], 0));
+  output.set_lost_packets(counts.undelivered.get_total());
+  counts.undelivered.add_to_map(*output.mutable_lost_packets_by_reason());
+  output.mutable_lost_packets_by_reason()->erase(std::string(get_name(LossReason::source_address)));
+}
+
+}  // namespace
+
+void Fence::apply_record(BundleId bundle_id, const ledger::BundleRecord& record, bool is_initial) {
+  Bundle& bundle = get_or_create_bundle(bundle_id, get_addresses(record));
+  if (is_initial) bundle.initial_session_id = SessionId{record.session().id()};
+  const Epoch epoch{record.epoch()};
+  const bool has_owner = record.owner_id() != 0;
+  if (epoch > bundle.epoch || (epoch == bundle.epoch && !has_owner)) {
+    raise_fence(bundle, epoch, has_owner ? Incarnation{record.owner_incarnation()} : Incarnation{});
+    bundle.is_released = !has_owner && !record.is_resigned();
+  }
+}
+
+bool Fence::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message) {
+  Trunk& trunk = trunks_.try_emplace(stream_id, Trunk{stream_id, &stream}).first->second;
+  if (message.empty()) stream.send_message({});
+  const bool is_valid =
+      trunk::OwnerRecords::parse_message(message, [&](const auto& record) { handle_record(trunk, record); });
+  write_to_core();
+  return is_valid;
+}
+
+void Fence::remove_trunk(StreamId stream_id) {
+  const auto entry = trunks_.find(stream_id);
+  if (entry == trunks_.end()) return;
+  for (auto& [bundle_id, bundle] : bundles_) {
+    if (bundle.trunk == &entry->second) bundle.trunk = nullptr;
+  }
+  trunks_.erase(entry);
+}
+
+void Fence::handle_core_packet(ByteView packet) {
+  ++counters_[GatewayCounter::core_packets_received];
+  Bundle* bundle = addresses_.find_destination(packet);
+  if (bundle == nullptr) {
+    ++counters_[GatewayCounter::unknown_destination_packets];
+  } else if (packet.size() > max_packet_size) {
+    ++counters_[GatewayCounter::oversized_packets];
+  } else if (bundle->trunk == nullptr) {
+    bundle->account.record_no_owner();
+  } else if (streams_.get_backlog_size(bundle->trunk->stream_id) > max_trunk_backlog_size) {
+    bundle->account.record_trunk_overflow();
+  } else {
+    ++counters_[GatewayCounter::downstream_packets];
+    bundle->account.record_handed_to_owner();
+    bundle->trunk->send_record(trunk::DownstreamPacket{bundle->id, bundle->epoch, packet});
+  }
+}
+
+void Fence::flush_trunks() {
+  for (auto& [stream_id, trunk] : trunks_) trunk.writer.flush(*trunk.stream);
+}
+
+void Fence::handle_record(Trunk& trunk, const trunk::Claim& claim) {
+  write_to_core();
+  Bundle& bundle = get_or_create_bundle(claim.bundle_id, claim.addresses);
+  if (claim.term.epoch > bundle.epoch) raise_fence(bundle, claim.term.epoch, claim.incarnation);
+  if (claim.term.epoch < bundle.epoch || claim.incarnation != bundle.incarnation ||
+      claim.term.claim_index < bundle.min_claim_index) {
+    ++counters_[GatewayCounter::claims_rejected];
+    trunk.send_record(trunk::Fenced{claim.bundle_id, claim.term.epoch});
+    return;
+  }
+  const bool is_first_claim = bundle.account.get_session_id() == SessionId{};
+  if (is_first_claim && claim.account) {
+    bundle.account.restore(*claim.account);
+  } else if (bundle.account.get_session_id() != claim.session_id) {
+    bundle.account.start_session(claim.session_id, claim.session_id != bundle.initial_session_id);
+  }
+  bundle.account.start_term();
+  bundle.expected_sequence = bundle.account.get_position();
+  bundle.min_claim_index = claim.term.claim_index + 1;
+  bundle.trunk = &trunk;
+  bundle.is_released = false;
+  ++counters_[GatewayCounter::claims_accepted];
+  trunk.send_record(trunk::ClaimAccepted{claim.bundle_id, claim.term, bundle.account});
+}
+
+void Fence::handle_record(Trunk& trunk, const trunk::UpstreamPacket& packet) {
+  Bundle* bundle = find_claimed_bundle(trunk, packet.bundle_id, packet.epoch);
+  if (bundle == nullptr) return;
+  if (packet.sequence != bundle->expected_sequence) return count_sequence_error(*bundle);
+  bundle->expected_sequence = packet.sequence + 1;
+  if (has_source_address(packet.packet, bundle->addresses)) {
+    write_batch_.push_back({packet.bundle_id, packet.epoch, packet.sequence, packet.packet});
+    write_batch_bundles_.push_back(bundle);
+  } else {
+    write_to_core();
+    settle_undelivered(*bundle, {packet.sequence, packet.sequence + 1}, LossReason::source_address);
+  }
+}
+
+void Fence::handle_record(Trunk& trunk, const trunk::Skip& skip) {
+  Bundle* bundle = find_claimed_bundle(trunk, skip.bundle_id, skip.epoch);
+  if (bundle == nullptr) return;
+  if (skip.range.end < skip.range.begin || skip.range.begin != bundle->expected_sequence.value_or(skip.range.begin)) {
+    return count_sequence_error(*bundle);
+  }
+  bundle->expected_sequence = skip.range.end;
+  write_to_core();
+  settle_undelivered(*bundle, skip.range, skip.reason);
+}
+
+void Fence::handle_record(Trunk& trunk, const trunk::Checkpoint& checkpoint) {
+  if (Bundle* bundle = find_claimed_bundle(trunk, checkpoint.bundle_id, checkpoint.epoch)) {
+    bundle->account.apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.report);
+  }
+}
+
+Fence::Bundle& Fence::get_or_create_bundle(BundleId bundle_id, const SubscriberAddresses& addresses) {
+  Bundle& bundle = bundles_[bundle_id];
+  bundle.id = bundle_id;
+  // A binding never changes once it exists.
+  if (bundle.addresses == SubscriberAddresses{}) {
+    bundle.addresses = addresses;
+    addresses_.insert(addresses, bundle);
+  }
+  return bundle;
+}
+
+Fence::Bundle* Fence::find_claimed_bundle(const Trunk& trunk, BundleId bundle_id, Epoch epoch) {
+  const auto entry = bundles_.find(bundle_id);
+  if (entry != bundles_.end() && entry->second.trunk == &trunk && entry->second.epoch == epoch) return &entry->second;
+  ++counters_[GatewayCounter::stale_epoch_records];
+  return nullptr;
+}
+
+void Fence::raise_fence(Bundle& bundle, Epoch epoch, Incarnation incarnation) {
+  if (bundle.trunk != nullptr) bundle.trunk->send_record(trunk::Fenced{bundle.id, bundle.epoch});
+  bundle.trunk = nullptr;
+  bundle.epoch = epoch;
+  bundle.incarnation = incarnation;
+  bundle.min_claim_index = 0;
+}
+
+void Fence::count_sequence_error(Bundle& bundle) {
+  ++bundle.sequence_error_count;
+  ++counters_[GatewayCounter::sequence_errors];
+}
+
+void Fence::settle_undelivered(Bundle& bundle, SequenceRange range, LossReason reason) {
+  bundle.account.record_undelivered(range, reason);
+  bundle.trunk->send_record(trunk::Skip{bundle.id, bundle.epoch, range, reason});
+}
+
+// Writes before it confirms: the agent frees a packet once it is confirmed.
+void Fence::write_to_core() {
+  if (write_batch_.empty()) return;
+  core_port_.write_packets(write_batch_);
+  for (size_t index = 0; index < write_batch_.size(); ++index) {
+    const CorePacket& packet = write_batch_[index];
+    Bundle& bundle = *write_batch_bundles_[index];
+    if (packet.is_written) {
+      ++counters_[GatewayCounter::upstream_packets];
+      bundle.account.record_delivered(packet.sequence + 1);
+      bundle.needs_confirmation = true;
+    } else {
+      settle_undelivered(bundle, {packet.sequence, packet.sequence + 1}, LossReason::core_port);
+    }
+  }
+  for (Bundle* bundle : write_batch_bundles_) {
+    if (!std::exchange(bundle->needs_confirmation, false)) continue;
+    bundle->trunk->send_record(trunk::Confirmation{bundle->id, bundle->epoch, *bundle->account.get_position()});
+  }
+  write_batch_.clear();
+  write_batch_bundles_.clear();
+}
+
+void Fence::fill_status(management::GatewayStatus& status) const {
+  status.set_trunk_count(static_cast<uint32_t>(trunks_.size()));
+  status.set_bundle_count(static_cast<uint32_t>(
+      std::ranges::count_if(bundles_, [](const auto& entry) { return entry.second.trunk != nullptr; })));
+  counters_.add_to_map(*status.mutable_counters());
+}
+
+void Fence::add_bundle_counters(BundleId bundle_id, management::Response& response) const {
+  const auto entry = bundles_.find(bundle_id);
+  if (entry == bundles_.end()) return;
+  const Bundle& bundle = entry->second;
+  management::BundleCounters& output = *response.add_bundle_counters();
+  output.set_bundle_id(to_underlying(bundle_id));
+  output.set_epoch(to_underlying(bundle.epoch));
+  output.set_sequence_errors(bundle.sequence_error_count);
+  fill_direction_counters(bundle.account.get_upstream_counts(), *output.mutable_up());
+  PacketCounts down = bundle.account.get_downstream_counts();
+  if (bundle.is_released) {
+    down.undelivered[LossReason::unconfirmed] += bundle.account.get_pending_count();
+  } else {
+    output.mutable_down()->set_pending_packets(bundle.account.get_pending_count());
+  }
+  fill_direction_counters(down, *output.mutable_down());
+}
+
+}  // namespace stackbond

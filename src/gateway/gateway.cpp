@@ -1,0 +1,106 @@
+#include "gateway/gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/fence.h"
+#include "ledger/keys.h"
+#include "wire/stream_acceptor.h"
+
+namespace stackbond {
+namespace {
+
+constexpr int max_query_bundle_count = 2000;
+
+}  // namespace
+
+class Gateway::Impl {
+ public:
+  Impl(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port, RandomSource& random)
+      : fence(streams, core_port),
+        acceptor(
+            options.group_key, streams, random,
+            [this](StreamId stream_id, SecureStream& stream, ByteView message) {
+              return handle_message(stream_id, stream, message);
+            },
+            [this](StreamId stream_id) { fence.remove_trunk(stream_id); }),
+        options_(std::move(options)),
+        store_(store) {
+    store_.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& update) { handle_watch_update(update); });
+    register_gateway(0);
+  }
+
+  Fence fence;
+  StreamAcceptor acceptor;
+
+ private:
+  void register_gateway(Revision revision) {
+    ledger::GatewayRecord record;
+    record.set_name(options_.name);
+    record.set_trunk_address(options_.trunk_address.to_string());
+    const std::string key = make_gateway_key(options_.gateway_id);
+    const std::string value = record.SerializeAsString();
+    store_.commit_transaction({{{key, revision}}, {{key, value}}}, [this, value](const TransactionResult& result) {
+      if (!result.is_applied && result.current[0].value != value) register_gateway(result.current[0].revision);
+    });
+  }
+
+  void handle_watch_update(const WatchUpdate& update) {
+    for (const KeyValue& entry : update.entries) {
+      const auto bundle_id = parse_key_id(entry.key);
+      ledger::BundleRecord record;
+      if (!bundle_id || entry.revision == 0 || !record.ParseFromString(entry.value)) continue;
+      if (GatewayId(record.gateway_id()) == options_.gateway_id)
+        fence.apply_record(BundleId{*bundle_id}, record, !is_ready_);
+    }
+    if (!std::exchange(is_ready_, true)) spdlog::info("gateway ready name={}", options_.name);
+  }
+
+  bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message) {
+    if (stream.get_purpose() == StreamPurpose::management) return answer_query(stream, message);
+    // An owner sends only heartbeats until one is answered, so no claim precedes the ledger's epochs.
+    if (!is_ready_) return message.empty();
+    return fence.handle_trunk_message(stream_id, stream, message);
+  }
+
+  bool answer_query(SecureStream& stream, ByteView message) const {
+    management::Request request;
+    if (!request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+        request.bundle_ids_size() > max_query_bundle_count) {
+      return false;
+    }
+    management::Response response;
+    management::GatewayStatus& status = *response.mutable_gateway();
+    status.set_is_ready(is_ready_);
+    fence.fill_status(status);
+    (*status.mutable_counters())["streams_rejected"] = acceptor.get_rejected_count();
+    for (const uint32_t bundle_id : request.bundle_ids()) fence.add_bundle_counters(BundleId{bundle_id}, response);
+    stream.send_message(view_bytes(response.SerializeAsString()));
+    return true;
+  }
+
+  GatewayOptions options_;
+  Store& store_;
+  // The fence has the epochs of a linearizable read that began after any predecessor had stopped.
+  bool is_ready_ = false;
+};
+
+Gateway::Gateway(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port,
+                 RandomSource& random)
+    : impl_(std::make_unique<Impl>(std::move(options), store, streams, core_port, random)) {}
+
+Gateway::~Gateway() = default;
+
+void Gateway::handle_core_packet(ByteView packet) { impl_->fence.handle_core_packet(packet); }
+
+void Gateway::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
+  impl_->acceptor.handle_stream_data(stream_id, data, now);
+}
+
+void Gateway::handle_stream_closed(StreamId stream_id) { impl_->acceptor.handle_stream_closed(stream_id); }
+
+TimePoint Gateway::poll(TimePoint now) {
+  impl_->fence.flush_trunks();
+  return impl_->acceptor.poll(now);
+}
+
+}  // namespace stackbond
