@@ -1,0 +1,103 @@
+#include "group/bid_book.h"
+
+#include <algorithm>
+
+namespace stackbond {
+namespace {
+
+// A channel that needs no forwarding is worth this share of a server's bundle slots.
+constexpr double local_channel_bonus = 0.01;
+// CPU or buffer utilization limits the headroom only above 75%, or sooner on a nearly empty server.
+constexpr double utilization_weight = 4;
+
+}  // namespace
+
+uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count) {
+  if (bidder_count <= 1) return max_bundles;
+  return std::max<uint32_t>(1, static_cast<uint32_t>(uint64_t{max_bundles} * (bidder_count - 1) / bidder_count));
+}
+
+bool BidBook::ensure_fresh_bids(std::span<const ServerId> preferred_ids) {
+  if (context_.now >= round_deadline_) close_round();
+  if (context_.now < expiry_time_) return true;
+  if (round_deadline_ == no_deadline) open_round(preferred_ids);
+  return false;
+}
+
+void BidBook::open_round(std::span<const ServerId> preferred_ids) {
+  std::vector<ServerId> bidder_ids = directory_.get_active_ids();
+  if (bidder_ids.size() > max_round_size) {
+    const uint64_t salt = context_.random.generate_uint64();
+    const auto preferred = preferred_ids.first(std::min(preferred_ids.size(), max_round_size / 2));
+    std::ranges::sort(bidder_ids, {}, [&](ServerId server_id) {
+      return std::pair(std::ranges::find(preferred, server_id) == preferred.end(),
+                       mix_bits(salt + to_underlying(server_id)));
+    });
+    bidder_ids.resize(max_round_size);
+  }
+  round_ = context_.random.generate_uint64() >> 32;
+  round_deadline_ = context_.now + round_timeout;
+  bids_.clear();
+  ++context_.counters[ControlCounter::bid_rounds];
+  for (const ServerId server_id : bidder_ids) {
+    messenger_.add_message(server_id).mutable_bid_request()->set_round(round_);
+    if (!silent_ids_.contains(server_id)) awaited_ids_.insert(server_id);
+  }
+}
+
+void BidBook::close_round() {
+  silent_ids_.merge(awaited_ids_);
+  awaited_ids_.clear();
+  round_deadline_ = no_deadline;
+  expiry_time_ = context_.now + bid_lifetime;
+}
+
+void BidBook::handle_bid(ServerId sender, const control::Bid& bid) {
+  if (bid.round() != round_) return;
+  bids_.try_emplace(sender, Entry{bid});
+  silent_ids_.erase(sender);
+  if (awaited_ids_.erase(sender) > 0 && awaited_ids_.empty()) close_round();
+}
+
+void BidBook::discard_bid(ServerId server_id) {
+  bids_.erase(server_id);
+  silent_ids_.insert(server_id);
+}
+
+std::variant<ServerId, RefusalReason> BidBook::select_winner(const Lot& lot) {
+  RefusalReason reason = bids_.empty() ? RefusalReason::timeout : RefusalReason::no_gateway;
+  std::optional<std::tuple<uint32_t, double, ServerId>> best;
+  for (const auto& [server_id, entry] : bids_) {
+    const control::Bid& bid = entry.bid;
+    if (std::ranges::count(bid.gateway_ids(), to_underlying(lot.gateway_id)) == 0 ||
+        !directory_.is_active(server_id, Incarnation{bid.incarnation()})) {
+      continue;
+    }
+    if (bid.bundle_count() + entry.award_count >= (lot.is_orphan ? bid.max_bundles() : bid.max_new_bundles())) {
+      if (reason == RefusalReason::no_gateway) reason = RefusalReason::server_full;
+    } else if (std::ranges::count(lot.excluded_ids, server_id) > 0) {
+      reason = RefusalReason::timeout;
+    } else {
+      best = std::max(best, std::optional(std::tuple(bid.seed(), compute_headroom(server_id, entry, lot), server_id)));
+    }
+  }
+  if (!best) return reason;
+  ++bids_[std::get<ServerId>(*best)].award_count;
+  return std::get<ServerId>(*best);
+}
+
+double BidBook::compute_headroom(ServerId server_id, const Entry& entry, const Lot& lot) const {
+  // The other coordinators see the same bids, so each own award stands for one by each of them.
+  const auto coordinator_count = static_cast<double>(std::min(directory_.get_active_ids().size(), max_round_size));
+  const double max_bundles = entry.bid.max_bundles();
+  const double slot_headroom = 1 - entry.bid.bundle_count() / max_bundles;
+  const double load_headroom = utilization_weight * (1 - entry.bid.utilization_percent() / 100.0);
+  return std::min(slot_headroom, load_headroom) - entry.award_count * coordinator_count / max_bundles +
+         local_channel_bonus * static_cast<double>(std::ranges::count(lot.ingress_ids, server_id));
+}
+
+Incarnation BidBook::get_incarnation(ServerId server_id) const {
+  return Incarnation{bids_.at(server_id).bid.incarnation()};
+}
+
+}  // namespace stackbond

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <variant>
+
+#include "group/messenger.h"
+
+namespace stackbond {
+
+// Returns how many bundles a server may own before it declines those that are not orphans. The rest of `max_bundles` is
+// its share of the orphans of one failed server.
+uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count);
+
+// What an auction is for.
+struct Lot {
+  GatewayId gateway_id{};
+  bool is_orphan = false;
+  // The ingress server of each channel that has dialed.
+  std::span<const ServerId> ingress_ids;
+  // Servers that have declined this bundle.
+  std::span<const ServerId> excluded_ids;
+};
+
+// Collects bids in rounds and selects winners. A bid describes the server and not a bundle, so one round serves every
+// auction of the next 100 ms.
+class BidBook {
+ public:
+  static constexpr Duration round_timeout = 50ms;
+  static constexpr Duration bid_lifetime = 100ms;
+  // A larger group is sampled.
+  static constexpr size_t max_round_size = 32;
+
+  BidBook(ControlContext& context, const Directory& directory, Messenger& messenger)
+      : context_(context), directory_(directory), messenger_(messenger) {}
+
+  // Returns whether a round has closed recently. If not, opens one, which includes `preferred_ids`, unless one is open.
+  bool ensure_fresh_bids(std::span<const ServerId> preferred_ids);
+  // Returns when the open round closes at the latest.
+  [[nodiscard]] TimePoint get_round_deadline() const { return round_deadline_; }
+  void handle_bid(ServerId sender, const control::Bid& bid);
+  // Forgets the bid of a server that did not answer an award.
+  void discard_bid(ServerId server_id);
+
+  // Returns the best bidder and charges the award to its bid, or returns why there is none.
+  std::variant<ServerId, RefusalReason> select_winner(const Lot& lot);
+  // Requires a bid from `server_id`.
+  [[nodiscard]] Incarnation get_incarnation(ServerId server_id) const;
+
+ private:
+  struct Entry {
+    control::Bid bid;
+    uint32_t award_count = 0;
+  };
+
+  void open_round(std::span<const ServerId> preferred_ids);
+  void close_round();
+  [[nodiscard]] double compute_headroom(ServerId server_id, const Entry& entry, const Lot& lot) const;
+
+  ControlContext& context_;
+  const Directory& directory_;
+  Messenger& messenger_;
+  uint64_t round_ = 0;
+  TimePoint round_deadline_ = no_deadline;
+  TimePoint expiry_time_ = distant_past;
+  std::set<ServerId> awaited_ids_;
+  // Members that missed a round. Later rounds ask them but do not wait for them.
+  std::set<ServerId> silent_ids_;
+  std::map<ServerId, Entry> bids_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,85 @@
+#include "group/directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "group/seed_bid.h"
+#include "ledger/keys.h"
+
+namespace stackbond {
+
+Directory::Directory(ControlContext& context) {
+  context.start_watch(std::string(group_prefix), [this](const WatchUpdate& update) { handle_update(update); });
+}
+
+const Member* Directory::find_member(ServerId server_id) const {
+  const auto entry = members_.find(server_id);
+  return entry == members_.end() ? nullptr : &entry->second;
+}
+
+Revision Directory::get_member_revision(ServerId server_id) const {
+  const Member* member = find_member(server_id);
+  return member == nullptr ? 0 : member->revision;
+}
+
+bool Directory::is_active(ServerId server_id, Incarnation incarnation) const {
+  const Member* member = find_member(server_id);
+  return member != nullptr && member->is_active() && member->get_incarnation() == incarnation;
+}
+
+bool Directory::has_active_owner(const ledger::BundleRecord& record) const {
+  return is_active(ServerId(record.owner_id()), Incarnation{record.owner_incarnation()});
+}
+
+bool Directory::is_orphan(const ledger::BundleRecord& record) const {
+  if (record.is_removed()) return false;
+  return record.owner_id() == 0 ? record.is_resigned() : !has_active_owner(record);
+}
+
+void Directory::handle_update(const WatchUpdate& update) {
+  if (update.is_snapshot) {
+    members_.clear();
+    gateways_.clear();
+  }
+  for (const KeyValue& entry : update.entries) {
+    const auto id = parse_key_id(entry.key);
+    if (id && entry.key.starts_with(member_prefix)) apply_member(ServerId(*id), entry);
+    if (id && entry.key.starts_with(gateway_prefix)) apply_gateway(GatewayId(*id), entry);
+  }
+  active_ids_.clear();
+  bidder_count_ = 0;
+  for (const auto& [server_id, member] : members_) {
+    if (member.is_active()) active_ids_.push_back(server_id);
+    if (SeedBid::parse(member.record.seed_bid()).value_or(SeedBid()).get_value()) ++bidder_count_;
+  }
+  is_loaded_ = true;
+  has_changed_ = true;
+}
+
+void Directory::apply_member(ServerId server_id, const KeyValue& entry) {
+  members_.erase(server_id);
+  if (entry.revision == 0) return;
+  ledger::MemberRecord record;
+  const bool is_parsed = record.ParseFromString(entry.value);
+  const auto control_address = SocketAddress::parse(record.control_address());
+  const auto tunnel_address = SocketAddress::parse(record.tunnel_address());
+  if (!is_parsed || !control_address || !tunnel_address || record.worker_count() == 0) {
+    spdlog::error("ignoring a malformed member record key={}", entry.key);
+    return;
+  }
+  members_[server_id] = {std::move(record), entry.revision, *control_address, *tunnel_address};
+}
+
+void Directory::apply_gateway(GatewayId gateway_id, const KeyValue& entry) {
+  gateways_.erase(gateway_id);
+  if (entry.revision == 0) return;
+  ledger::GatewayRecord record;
+  const auto address =
+      record.ParseFromString(entry.value) ? SocketAddress::parse(record.trunk_address()) : std::nullopt;
+  if (!address) {
+    spdlog::error("ignoring a malformed gateway record key={}", entry.key);
+    return;
+  }
+  gateways_[gateway_id] = *address;
+}
+
+}  // namespace stackbond

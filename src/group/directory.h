@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/address.h"
+#include "group/control_context.h"
+#include "ledger/records.pb.h"
+
+namespace stackbond {
+
+struct Member {
+  ledger::MemberRecord record;
+  Revision revision = 0;
+  SocketAddress control_address;
+  SocketAddress tunnel_address;
+
+  [[nodiscard]] bool is_active() const { return !record.is_evicted(); }
+  [[nodiscard]] Incarnation get_incarnation() const { return Incarnation{record.incarnation()}; }
+};
+
+// This server's copy of the ledger's members and gateways. It may lag, so a decision that relies on it is committed on
+// the condition that the member records have not changed.
+class Directory {
+ public:
+  explicit Directory(ControlContext& context);
+
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  // Returns whether the directory has changed since the previous call.
+  bool take_change() { return std::exchange(has_changed_, false); }
+
+  // Includes evicted members.
+  [[nodiscard]] const std::map<ServerId, Member>& get_members() const { return members_; }
+  [[nodiscard]] const std::vector<ServerId>& get_active_ids() const { return active_ids_; }
+  [[nodiscard]] const std::map<GatewayId, SocketAddress>& get_gateways() const { return gateways_; }
+  // Returns the number of members, evicted or not, that are not forward-only.
+  [[nodiscard]] size_t get_bidder_count() const { return bidder_count_; }
+
+  [[nodiscard]] const Member* find_member(ServerId server_id) const;
+  // Returns 0 for an unknown server.
+  [[nodiscard]] Revision get_member_revision(ServerId server_id) const;
+  [[nodiscard]] bool is_active(ServerId server_id, Incarnation incarnation) const;
+  [[nodiscard]] bool has_active_owner(const ledger::BundleRecord& record) const;
+  // An orphan has lost its owner while its site may still be connected.
+  [[nodiscard]] bool is_orphan(const ledger::BundleRecord& record) const;
+
+ private:
+  void handle_update(const WatchUpdate& update);
+  void apply_member(ServerId server_id, const KeyValue& entry);
+  void apply_gateway(GatewayId gateway_id, const KeyValue& entry);
+
+  std::map<ServerId, Member> members_;
+  std::vector<ServerId> active_ids_;
+  std::map<GatewayId, SocketAddress> gateways_;
+  size_t bidder_count_ = 0;
+  bool is_loaded_ = false;
+  bool has_changed_ = false;
+};
+
+}  // namespace stackbond

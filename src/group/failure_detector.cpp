@@ -1,0 +1,123 @@
+#include "group/failure_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration accusation_lifetime = 3 * FailureDetector::heartbeat_interval;
+// When most of a member's monitors have failed too, one monitor that nobody contradicts evicts it after this time.
+constexpr Duration lone_eviction_timeout = 1500ms;
+constexpr Duration contradiction_lifetime = 1s;
+
+}  // namespace
+
+void FailureDetector::handle_directory_change() {
+  std::vector<ServerId> ring = directory_.get_active_ids();
+  std::ranges::sort(ring, {}, [](ServerId server_id) { return mix_bits(to_underlying(server_id)); });
+  const auto self = std::ranges::find(ring, context_.self_id);
+  auto previous_targets = std::exchange(targets_, {});
+  if (self == ring.end()) return;
+
+  const auto self_index = static_cast<size_t>(self - ring.begin());
+  const size_t count = std::min(monitor_count, ring.size() - 1);
+  for (size_t distance = 1; distance <= count; ++distance) {
+    const size_t target_index = self_index + ring.size() - distance;
+    const ServerId target_id = ring[target_index % ring.size()];
+    const Incarnation incarnation = directory_.find_member(target_id)->get_incarnation();
+    Target& target = targets_[target_id] = std::move(previous_targets[target_id]);
+    if (target.incarnation != incarnation) target = {.incarnation = incarnation, .last_answered_time = context_.now};
+    target.other_monitors.clear();
+    for (size_t offset = 1; offset <= count; ++offset) {
+      if (offset != distance) target.other_monitors.push_back(ring[(target_index + offset) % ring.size()]);
+    }
+  }
+}
+
+void FailureDetector::handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response) {
+  const auto entry = targets_.find(sender);
+  const TimePoint send_time{Duration(response.request_send_time())};
+  if (entry == targets_.end() || send_time > context_.now) return;
+  if (Incarnation{response.incarnation()} != entry->second.incarnation) return;
+  entry->second.last_answered_time = std::max(entry->second.last_answered_time, send_time);
+}
+
+void FailureDetector::handle_testimony(ServerId sender, const control::Testimony& testimony) {
+  const auto entry = targets_.find(ServerId(testimony.server_id()));
+  if (entry == targets_.end() || entry->second.incarnation != Incarnation{testimony.incarnation()}) return;
+  Target& target = entry->second;
+  if (!testimony.is_silent()) {
+    target.accusation_times.erase(sender);
+    target.last_contradiction_time = context_.now;
+    return;
+  }
+  target.accusation_times[sender] = context_.now;
+  if (is_silent(target)) {
+    evict_if_agreed(entry->first, target);
+  } else {
+    send_testimony(sender, entry->first, target);
+  }
+}
+
+TimePoint FailureDetector::poll() {
+  const TimePoint now = context_.now;
+  if (now < next_heartbeat_time_) return next_heartbeat_time_;
+  // The time for which this monitor was stalled does not count against its targets.
+  const Duration lateness = now - next_heartbeat_time_;
+  last_heartbeat_time_ = now;
+  for (auto& [target_id, target] : targets_) {
+    if (lateness > heartbeat_interval) target.last_answered_time = std::min(now, target.last_answered_time + lateness);
+    messenger_.add_message(target_id).mutable_heartbeat_request()->set_send_time(now.time_since_epoch().count());
+    if (!is_silent(target)) continue;
+    for (const ServerId monitor_id : target.other_monitors) send_testimony(monitor_id, target_id, target);
+    evict_if_agreed(target_id, target);
+  }
+  return next_heartbeat_time_ = now + heartbeat_interval;
+}
+
+bool FailureDetector::is_silent(const Target& target) const {
+  return last_heartbeat_time_ - target.last_answered_time >= silence_timeout;
+}
+
+void FailureDetector::send_testimony(ServerId destination, ServerId target_id, const Target& target) {
+  control::Testimony& testimony = *messenger_.add_message(destination).mutable_testimony();
+  testimony.set_server_id(to_underlying(target_id));
+  testimony.set_incarnation(to_underlying(target.incarnation));
+  testimony.set_is_silent(is_silent(target));
+}
+
+void FailureDetector::evict_if_agreed(ServerId target_id, Target& target) {
+  // Without a quorum the transaction would wait, and could evict a member that has long recovered.
+  if (target.is_evicting || !membership_.is_member() || !context_.has_quorum()) return;
+  const auto accusation_count =
+      1 + std::ranges::count_if(target.other_monitors, [&](ServerId monitor_id) {
+        const auto entry = target.accusation_times.find(monitor_id);
+        return entry != target.accusation_times.end() && context_.now - entry->second <= accusation_lifetime;
+      });
+  const bool has_majority = 2 * accusation_count > std::ssize(target.other_monitors) + 1;
+  const bool is_uncontradicted = last_heartbeat_time_ - target.last_answered_time >= lone_eviction_timeout &&
+                                 context_.now - target.last_contradiction_time >= contradiction_lifetime;
+  if ((!has_majority && !is_uncontradicted) || !directory_.is_active(target_id, target.incarnation)) return;
+
+  target.is_evicting = true;
+  const Member& member = *directory_.find_member(target_id);
+  ledger::MemberRecord record = member.record;
+  record.set_is_evicted(true);
+  const std::string key = make_member_key(target_id);
+  context_.commit_transaction(
+      {{{key, member.revision}, membership_.make_condition()}, {{key, record.SerializeAsString()}}},
+      [this, target_id, name = record.name()](const TransactionResult& result) {
+        if (result.is_applied) {
+          ++context_.counters[ControlCounter::evictions_committed];
+          spdlog::warn("evicted a silent member: name={}", name);
+        } else if (const auto entry = targets_.find(target_id); entry != targets_.end()) {
+          entry->second.is_evicting = false;
+        }
+      });
+}
+
+}  // namespace stackbond

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "group/membership.h"
+#include "group/messenger.h"
+
+namespace stackbond {
+
+// Monitors the members that precede this one on a hash ring, and evicts one that is silent at a majority of its
+// monitors.
+class FailureDetector {
+ public:
+  static constexpr Duration heartbeat_interval = 50ms;
+  static constexpr Duration silence_timeout = 300ms;
+  static constexpr size_t monitor_count = 5;
+
+  FailureDetector(ControlContext& context, const Directory& directory, const Membership& membership,
+                  Messenger& messenger)
+      : context_(context), directory_(directory), membership_(membership), messenger_(messenger) {}
+
+  void handle_directory_change();
+  void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response);
+  void handle_testimony(ServerId sender, const control::Testimony& testimony);
+  TimePoint poll();
+
+ private:
+  struct Target {
+    Incarnation incarnation{};
+    // The target's monitors other than this server.
+    std::vector<ServerId> other_monitors;
+    // When the latest answered request was sent. A late answer therefore proves nothing.
+    TimePoint last_answered_time;
+    std::map<ServerId, TimePoint> accusation_times;
+    TimePoint last_contradiction_time = distant_past;
+    bool is_evicting = false;
+  };
+
+  [[nodiscard]] bool is_silent(const Target& target) const;
+  void send_testimony(ServerId destination, ServerId target_id, const Target& target);
+  void evict_if_agreed(ServerId target_id, Target& target);
+
+  ControlContext& context_;
+  const Directory& directory_;
+  const Membership& membership_;
+  Messenger& messenger_;
+  std::map<ServerId, Target> targets_;
+  TimePoint next_heartbeat_time_ = distant_past;
+  // When this monitor last sent heartbeats, which is when it last judged its targets.
+  TimePoint last_heartbeat_time_ = distant_past;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,77 @@
+#include "group/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration probation_time = 500ms;
+constexpr Duration min_hold_down = 1s;
+constexpr Duration max_hold_down = 8s;
+// The hold-down doubles with each eviction that follows a shorter membership than this.
+constexpr Duration stable_membership_time = 10s;
+
+}  // namespace
+
+Membership::Membership(ControlContext& context, const Directory& directory, ledger::MemberRecord record,
+                       std::function<void()> handle_eviction)
+    : context_(context),
+      directory_(directory),
+      record_(std::move(record)),
+      handle_eviction_(std::move(handle_eviction)) {}
+
+TimePoint Membership::poll(bool is_healthy) {
+  observe_own_revision(directory_.get_member_revision(context_.self_id));
+  if (is_member() || is_registering_) return no_deadline;
+  if (context_.now < hold_down_deadline_) return hold_down_deadline_;
+  if (is_healthy && directory_.is_loaded()) commit_registration();
+  return no_deadline;
+}
+
+void Membership::observe_own_revision(Revision revision) {
+  highest_observed_revision_ = std::max(highest_observed_revision_, revision);
+  if (!revision_ || highest_observed_revision_ <= *revision_) return;
+  revision_.reset();
+  const bool was_stable = context_.now - registration_time_ >= stable_membership_time;
+  hold_down_ = was_stable ? min_hold_down : std::clamp(2 * hold_down_, min_hold_down, max_hold_down);
+  hold_down_deadline_ = context_.now + hold_down_;
+  ++context_.counters[ControlCounter::own_evictions];
+  spdlog::warn("this server was evicted, or another one uses its id: name={} hold_down_ms={}", record_.name(),
+               to_milliseconds(hold_down_));
+  handle_eviction_();
+}
+
+bool Membership::is_established() const { return is_member() && context_.now - registration_time_ >= probation_time; }
+
+Incarnation Membership::get_incarnation() const {
+  return Incarnation{is_member() || is_registering_ ? record_.incarnation() : 0};
+}
+
+Transaction::Condition Membership::make_condition() const {
+  return {make_member_key(context_.self_id), revision_.value_or(-1)};
+}
+
+void Membership::commit_registration() {
+  is_registering_ = true;
+  record_.set_incarnation(context_.random.generate_uint64() | 1);
+  const std::string key = make_member_key(context_.self_id);
+  const std::string value = record_.SerializeAsString();
+  context_.commit_transaction(
+      {{{key, highest_observed_revision_}}, {{key, value}}}, [this, value](const TransactionResult& result) {
+        is_registering_ = false;
+        const Revision revision = result.is_applied ? result.revision : result.current[0].revision;
+        if (result.is_applied || result.current[0].value == value) {
+          revision_ = revision;
+          registration_time_ = context_.now;
+          spdlog::info("joined the group: name={} incarnation={:016x}", record_.name(), record_.incarnation());
+        }
+        if (revision == 0) highest_observed_revision_ = 0;
+        observe_own_revision(revision);
+      });
+}
+
+}  // namespace stackbond

@@ -1,0 +1,76 @@
+#include "group/messenger.h"
+
+namespace stackbond {
+namespace {
+
+// Fits an MTU of 1,500 over IPv6.
+constexpr size_t max_batch_size = 1500 - 48 - peer_envelope_overhead;
+// A field tag and a length of up to two bytes.
+constexpr size_t message_framing_size = 3;
+
+}  // namespace
+
+Messenger::Messenger(ControlContext& context, const Directory& directory, const Key& group_key,
+                     SocketAddress local_address, DatagramSender& sender, Handler handle_message)
+    : context_(context),
+      directory_(directory),
+      envelope_(group_key, {context.self_id, control_thread_index}, context.random),
+      local_address_(local_address),
+      sender_(sender),
+      handle_message_(std::move(handle_message)) {}
+
+control::Message& Messenger::add_message(ServerId destination) { return *outbox_[destination].add_messages(); }
+
+void Messenger::handle_datagram(ByteView datagram) {
+  const auto opened = envelope_.open(datagram);
+  const auto* envelope = std::get_if<PeerEnvelope::Message>(&opened);
+  control::Batch batch;
+  if (envelope == nullptr) {
+    ++context_.drops[std::get<DropReason>(opened)];
+  } else if (!batch.ParseFromArray(envelope->payload.data(), static_cast<int>(envelope->payload.size()))) {
+    ++context_.drops[DropReason::malformed];
+  } else {
+    for (const control::Message& message : batch.messages()) handle_message_(envelope->sender, message);
+  }
+}
+
+bool Messenger::deliver_local_messages() {
+  const auto node = outbox_.extract(context_.self_id);
+  if (node.empty()) return false;
+  for (const control::Message& message : node.mapped().messages()) handle_message_(context_.self_id, message);
+  return true;
+}
+
+void Messenger::flush() {
+  for (auto& [destination, queued] : outbox_) {
+    control::Batch batch;
+    size_t batch_size = 0;
+    for (control::Message& message : *queued.mutable_messages()) {
+      const size_t message_size = message.ByteSizeLong() + message_framing_size;
+      if (batch_size > 0 && batch_size + message_size > max_batch_size) {
+        send_batch(destination, batch);
+        batch.Clear();
+        batch_size = 0;
+      }
+      ++context_.counters[ControlCounter::control_messages_sent];
+      if (message.has_heartbeat_request() || message.has_heartbeat_response()) {
+        ++context_.counters[ControlCounter::heartbeat_messages_sent];
+      }
+      batch_size += message_size;
+      *batch.add_messages() = std::move(message);
+    }
+    send_batch(destination, batch);
+  }
+  outbox_.clear();
+}
+
+void Messenger::send_batch(ServerId destination, const control::Batch& batch) {
+  const Member* member = directory_.find_member(destination);
+  if (member == nullptr) return;
+  const std::string payload = batch.SerializeAsString();
+  envelope_.seal(
+      {destination, control_thread_index}, view_bytes(payload),
+      sender_.append_datagram({local_address_, member->control_address}, payload.size() + peer_envelope_overhead));
+}
+
+}  // namespace stackbond

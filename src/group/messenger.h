@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/io.h"
+#include "group/directory.h"
+#include "wire/control.pb.h"
+#include "wire/peer_envelope.h"
+
+namespace stackbond {
+
+// Sends control messages to members, this server included, batched per destination.
+class Messenger {
+ public:
+  using Handler = std::function<void(ServerId sender, const control::Message&)>;
+
+  Messenger(ControlContext& context, const Directory& directory, const Key& group_key, SocketAddress local_address,
+            DatagramSender& sender, Handler handle_message);
+
+  // Returns a message for the caller to fill. It is sent by the next flush().
+  control::Message& add_message(ServerId destination);
+
+  void handle_datagram(ByteView datagram);
+  // Handles the messages that this server has addressed to itself. Returns whether there were any.
+  bool deliver_local_messages();
+  void flush();
+
+ private:
+  void send_batch(ServerId destination, const control::Batch& batch);
+
+  ControlContext& context_;
+  const Directory& directory_;
+  PeerEnvelope envelope_;
+  SocketAddress local_address_;
+  DatagramSender& sender_;
+  Handler handle_message_;
+  std::map<ServerId, control::Batch> outbox_;
+};
+
+}  // namespace stackbond
