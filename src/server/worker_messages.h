@@ -16,14 +16,18 @@
 
 namespace stackbond {
 
-// Where a worker finds the active members and the gateways.
+inline uint16_t get_worker_index(BundleId bundle_id, uint16_t worker_count) {
+  return static_cast<uint16_t>(to_underlying(bundle_id) % worker_count);
+}
+
+// Where a worker finds the members and the gateways.
 struct RoutingTable {
   struct Peer {
     SocketAddress tunnel_address;
     uint16_t worker_count = 1;
+    bool is_active = false;
   };
 
-  Incarnation incarnation{};
   std::map<ServerId, Peer> peers;
   std::map<GatewayId, SocketAddress> gateways;
 };
@@ -36,6 +40,7 @@ struct UpdateRoutes {
 struct InstallBundle {
   BundleId bundle_id{};
   Epoch epoch{};
+  Incarnation incarnation{};
   SessionId session_id{};
   Key session_secret{};
   SubscriberAddresses addresses;

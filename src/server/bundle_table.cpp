@@ -1,0 +1,124 @@
+#include "server/bundle_table.h"
+
+#include <spdlog/spdlog.h>
+
+namespace stackbond {
+
+void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now) {
+  for (const auto& [gateway_id, address] : gateways) {
+    trunks_
+        .try_emplace(gateway_id, environment_.options.group_key, address, streams_, environment_.random,
+                     make_trunk_callbacks(gateway_id))
+        .first->second.set_address(address, now);
+  }
+}
+
+void BundleTable::install_bundle(const InstallBundle& installation) {
+  // The server bids only for the gateways that all of its workers have reported.
+  TrunkClient& trunk = trunks_.at(installation.gateway_id);
+  Entry& entry = entries_[installation.bundle_id];
+  if (entry.bundle) entry.bundle->release_slots();
+  entry.bundle = std::make_unique<OwnedBundle>(installation, environment_, trunk);
+  if (trunk.is_connected()) entry.bundle->send_claim();
+}
+
+OwnedBundle* BundleTable::find_bundle(BundleId bundle_id) {
+  const auto entry = entries_.find(bundle_id);
+  if (entry == entries_.end()) return nullptr;
+  request_poll(bundle_id, entry->second);
+  return entry->second.bundle.get();
+}
+
+void BundleTable::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
+  receive_time_ = now;
+  if (TrunkClient* trunk = find_trunk(stream_id)) trunk->handle_stream_data(data, now);
+}
+
+void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint now) {
+  if (TrunkClient* trunk = find_trunk(stream_id)) trunk->handle_stream_closed(now);
+}
+
+TimePoint BundleTable::poll(TimePoint now) {
+  while (const auto timer = timers_.pop_expired(now)) {
+    const auto entry = entries_.find(timer->second);
+    if (entry == entries_.end() || entry->second.queued_deadline != timer->first) continue;
+    entry->second.queued_deadline = no_deadline;
+    request_poll(timer->second, entry->second);
+  }
+  for (const BundleId bundle_id : bundles_to_poll_) {
+    const auto entry = entries_.find(bundle_id);
+    if (entry == entries_.end()) continue;
+    entry->second.needs_poll = false;
+    timers_.schedule(bundle_id, entry->second.bundle->poll(now), entry->second.queued_deadline);
+  }
+  bundles_to_poll_.clear();
+  TimePoint deadline = timers_.get_next_deadline();
+  for (auto& [gateway_id, trunk] : trunks_) deadline = std::min(deadline, trunk.poll(now));
+  return deadline;
+}
+
+std::vector<GatewayId> BundleTable::get_reachable_gateways() const {
+  std::vector<GatewayId> gateway_ids;
+  for (const auto& [gateway_id, trunk] : trunks_) {
+    if (trunk.is_reachable()) gateway_ids.push_back(gateway_id);
+  }
+  return gateway_ids;
+}
+
+TrunkClient::Callbacks BundleTable::make_trunk_callbacks(GatewayId gateway_id) {
+  return {.handle_connected =
+              [this, gateway_id] {
+                for (OwnedBundle* bundle : list_bundles(gateway_id)) bundle->send_claim();
+              },
+          .handle_disconnected =
+              [this, gateway_id] {
+                ++counters_[WorkerCounter::trunk_disconnects];
+                spdlog::warn("trunk disconnected: gateway_id={}", to_underlying(gateway_id));
+                for (OwnedBundle* bundle : list_bundles(gateway_id)) bundle->handle_trunk_disconnected();
+              },
+          .handle_message =
+              [this](ByteView message) {
+                return trunk::GatewayRecords::parse_message(message,
+                                                            [this](const auto& record) { handle_record(record); });
+              }};
+}
+
+TrunkClient* BundleTable::find_trunk(StreamId stream_id) {
+  for (auto& [gateway_id, trunk] : trunks_) {
+    if (trunk.get_stream_id() == stream_id) return &trunk;
+  }
+  return nullptr;
+}
+
+std::vector<OwnedBundle*> BundleTable::list_bundles(GatewayId gateway_id) {
+  const TrunkClient& trunk = trunks_.at(gateway_id);
+  std::vector<OwnedBundle*> bundles;
+  for (const auto& [bundle_id, entry] : entries_) {
+    if (&entry.bundle->get_trunk() == &trunk) bundles.push_back(entry.bundle.get());
+  }
+  std::ranges::sort(bundles, {}, &OwnedBundle::get_id);
+  return bundles;
+}
+
+void BundleTable::request_poll(BundleId bundle_id, Entry& entry) {
+  if (!std::exchange(entry.needs_poll, true)) bundles_to_poll_.push_back(bundle_id);
+}
+
+template <typename Record>
+void BundleTable::handle_record(const Record& record) {
+  OwnedBundle* bundle = find_bundle(record.bundle_id);
+  if (bundle != nullptr && bundle->get_epoch() == record.epoch) bundle->handle_record(record, receive_time_);
+}
+
+void BundleTable::handle_record(const trunk::ClaimAccepted& record) {
+  if (OwnedBundle* bundle = find_bundle(record.bundle_id)) bundle->handle_record(record, receive_time_);
+}
+
+void BundleTable::handle_record(const trunk::Fenced& record) {
+  const OwnedBundle* bundle = find_bundle(record.bundle_id);
+  if (bundle == nullptr || bundle->get_epoch() != record.epoch) return;
+  remove_bundle(record.bundle_id);
+  environment_.post_event(BundleFenced{record.bundle_id, record.epoch});
+}
+
+}  // namespace stackbond

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/timer_queue.h"
+#include "server/owned_bundle.h"
+
+namespace stackbond {
+
+// The bundles of one worker, with their timers and the trunks to their gateways.
+class BundleTable {
+ public:
+  BundleTable(BundleEnvironment environment, StreamTransport& streams, Counters<WorkerCounter>& counters)
+      : environment_(std::move(environment)), streams_(streams), counters_(counters) {}
+
+  void set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now);
+  void install_bundle(const InstallBundle& installation);
+  void remove_bundle(BundleId bundle_id) { entries_.erase(bundle_id); }
+  // The next poll() polls the returned bundle.
+  OwnedBundle* find_bundle(BundleId bundle_id);
+
+  void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
+  void handle_stream_closed(StreamId stream_id, TimePoint now);
+  TimePoint poll(TimePoint now);
+
+  [[nodiscard]] std::vector<GatewayId> get_reachable_gateways() const;
+
+ private:
+  struct Entry {
+    std::unique_ptr<OwnedBundle> bundle;
+    TimePoint queued_deadline = no_deadline;
+    bool needs_poll = false;
+  };
+
+  TrunkClient::Callbacks make_trunk_callbacks(GatewayId gateway_id);
+  TrunkClient* find_trunk(StreamId stream_id);
+  // Returns the bundles of `gateway_id` in identifier order.
+  std::vector<OwnedBundle*> list_bundles(GatewayId gateway_id);
+  void request_poll(BundleId bundle_id, Entry& entry);
+
+  template <typename Record>
+  void handle_record(const Record& record);
+  void handle_record(const trunk::ClaimAccepted& record);
+  void handle_record(const trunk::Fenced& record);
+
+  BundleEnvironment environment_;
+  StreamTransport& streams_;
+  Counters<WorkerCounter>& counters_;
+  // A trunk is never removed, so bundles may refer to it.
+  std::map<GatewayId, TrunkClient> trunks_;
+  absl::flat_hash_map<BundleId, Entry> entries_;
+  std::vector<BundleId> bundles_to_poll_;
+  TimerQueue<BundleId> timers_;
+  // The arrival time of the trunk data being handled.
+  TimePoint receive_time_;
+};
+
+}  // namespace stackbond

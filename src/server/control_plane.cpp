@@ -1,0 +1,269 @@
+#include "server/control_plane.h"
+
+#include "group/failure_detector.h"
+#include "server/health_monitor.h"
+#include "server/join_tracker.h"
+#include "server/query_service.h"
+#include "server/request_router.h"
+
+namespace stackbond {
+namespace {
+
+ledger::MemberRecord make_member_record(const ServerOptions& options) {
+  ledger::MemberRecord record;
+  record.set_name(options.name);
+  record.set_control_address(options.control_address.to_string());
+  record.set_tunnel_address(options.tunnel_address.to_string());
+  record.set_worker_count(options.worker_count);
+  record.set_seed_bid(options.seed_bid.to_string());
+  record.set_max_bundles(options.max_bundles);
+  return record;
+}
+
+}  // namespace
+
+// Connects the components of the control thread, and dispatches messages and worker events to them.
+class ControlPlane::Impl {
+ public:
+  Impl(const ServerOptions& options, ControlEnvironment environment, TimePoint now)
+      : options_(options),
+        post_command_(std::move(environment.post_command)),
+        context_(options.server_id, environment.store, environment.random, now),
+        directory_(context_),
+        messenger_(context_, directory_, options.group_key, options.control_address, environment.control_sender,
+                   [this](ServerId sender, const control::Message& message) { handle_message(sender, message); }),
+        membership_(context_, directory_, make_member_record(options), [this] { ownership_.drop_all_bundles(); }),
+        failure_detector_(context_, directory_, membership_, messenger_),
+        cache_(context_, directory_,
+               [this](BundleId bundle_id, const VersionedRecord& record) {
+                 auctioneer_.handle_record_change(bundle_id, record);
+               }),
+        auctioneer_(
+            context_, directory_, cache_, messenger_,
+            {[this](ServerId owner_id, const SiteRequest& request) { router_.forward_request(owner_id, request); },
+             [this](const SiteRequest& request, RefusalReason reason) { handshaker_.refuse_join(request, reason); }}),
+        handshaker_(context_, options, messenger_),
+        ownership_(
+            context_, membership_, messenger_, handshaker_,
+            [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
+        router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, auctioneer_),
+        join_tracker_(context_, handshaker_),
+        health_(options),
+        queries_(
+            options, environment.management_streams, environment.random,
+            [this](management::ServerStatus& status) { fill_status(status); }, post_command_) {}
+
+  void handle_control_datagram(ByteView datagram, TimePoint now) {
+    context_.now = now;
+    messenger_.handle_datagram(datagram);
+  }
+
+  void handle_worker_event(uint16_t worker_index, WorkerEvent event, TimePoint now) {
+    context_.now = now;
+    std::visit([&](auto& value) { handle_event(worker_index, std::move(value)); }, event);
+  }
+
+  void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
+    context_.now = now;
+    queries_.get_acceptor().handle_stream_data(stream_id, data, now);
+  }
+
+  void handle_stream_closed(StreamId stream_id) { queries_.get_acceptor().handle_stream_closed(stream_id); }
+
+  TimePoint poll(TimePoint now) {
+    context_.now = now;
+    context_.run_store_callbacks();
+    TimePoint deadline = membership_.poll(health_.is_healthy(now));
+    if (directory_.take_change()) handle_directory_change();
+    deadline = std::min({deadline, failure_detector_.poll(), queries_.get_acceptor().poll(now)});
+    do {
+      deadline = std::min({deadline, auctioneer_.poll(), join_tracker_.poll()});
+      router_.send_acknowledgements();
+    } while (messenger_.deliver_local_messages());
+    messenger_.flush();
+    return deadline;
+  }
+
+ private:
+  void handle_directory_change() {
+    auto table = std::make_shared<RoutingTable>();
+    table->gateways = directory_.get_gateways();
+    for (const auto& [server_id, member] : directory_.get_members()) {
+      table->peers[server_id] = {member.tunnel_address, static_cast<uint16_t>(member.record.worker_count()),
+                                 member.is_active()};
+    }
+    for (uint16_t index = 0; index < options_.worker_count; ++index) post_command_(index, UpdateRoutes{table});
+    failure_detector_.handle_directory_change();
+    cache_.handle_directory_change();
+    auctioneer_.handle_directory_change();
+  }
+
+  void handle_message(ServerId sender, const control::Message& message) {
+    switch (message.body_case()) {
+      case control::Message::kHeartbeatRequest:
+        return answer_heartbeat(sender, message.heartbeat_request());
+      case control::Message::kHeartbeatResponse:
+        return handle_heartbeat_response(sender, message.heartbeat_response());
+      case control::Message::kTestimony:
+        return failure_detector_.handle_testimony(sender, message.testimony());
+      case control::Message::kBidRequest:
+        return answer_bid_request(sender, message.bid_request());
+      case control::Message::kBid:
+        return auctioneer_.handle_bid(sender, message.bid());
+      case control::Message::kAward:
+        return ownership_.handle_award(sender, message.award(), make_bid(),
+                                       parse_site_request(message.award().request()));
+      case control::Message::kAwardResponse:
+        return auctioneer_.handle_award_response(sender, message.award_response());
+      case control::Message::kSiteRequest:
+        return router_.handle_peer_request(sender, message.site_request());
+      case control::Message::kSiteRequestAck:
+        return router_.handle_acknowledgement(sender);
+      case control::Message::kSiteReply:
+        return send_site_reply(message.site_reply());
+      case control::Message::BODY_NOT_SET:
+        ++context_.drops[DropReason::unsupported_version];
+    }
+  }
+
+  void answer_heartbeat(ServerId sender, const control::HeartbeatRequest& request) {
+    if (!health_.is_healthy(context_.now)) return;
+    control::HeartbeatResponse& response = *messenger_.add_message(sender).mutable_heartbeat_response();
+    response.set_request_send_time(request.send_time());
+    response.set_incarnation(to_underlying(membership_.get_incarnation()));
+    // Peers resign bundles on this report, so only a server that could own them makes it.
+    if (can_bid()) add_reachable_gateways(response);
+  }
+
+  void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response) {
+    failure_detector_.handle_heartbeat_response(sender, response);
+    for (const GatewayId gateway_id : health_.handle_peer_heartbeat(response, context_.now)) {
+      ownership_.resign_bundles(gateway_id);
+    }
+  }
+
+  void answer_bid_request(ServerId sender, const control::BidRequest& request) {
+    control::Bid& bid = *messenger_.add_message(sender).mutable_bid() = make_bid();
+    bid.set_round(request.round());
+  }
+
+  [[nodiscard]] bool can_bid() const {
+    return membership_.is_established() && context_.has_quorum() && health_.is_healthy(context_.now);
+  }
+
+  [[nodiscard]] control::Bid make_bid() const {
+    // A forward-only server bids like one that is always full.
+    const uint32_t max_bundles = options_.seed_bid.get_value() ? options_.max_bundles : 0;
+    control::Bid bid;
+    bid.set_incarnation(to_underlying(membership_.get_incarnation()));
+    bid.set_seed(options_.seed_bid.get_value().value_or(0));
+    bid.set_max_bundles(max_bundles);
+    bid.set_max_new_bundles(std::min(max_bundles, get_max_new_bundles(max_bundles, directory_.get_bidder_count())));
+    bid.set_bundle_count(ownership_.get_bundle_count());
+    bid.set_utilization_percent(static_cast<uint32_t>(100 * health_.get_utilization()));
+    if (can_bid()) add_reachable_gateways(bid);
+    return bid;
+  }
+
+  template <typename Message>
+  void add_reachable_gateways(Message& message) const {
+    for (const GatewayId gateway_id : health_.get_reachable_gateways())
+      message.add_gateway_ids(to_underlying(gateway_id));
+  }
+
+  void send_site_reply(const control::SiteReply& reply) {
+    const ByteView datagram = view_bytes(reply.datagram());
+    const auto parsed = parse_channel_header(datagram);
+    const auto* header = std::get_if<ChannelHeader>(&parsed);
+    const auto path = decode_from_bytes<DatagramPath>(view_bytes(reply.path()));
+    if (header == nullptr || !path) {
+      ++context_.drops[DropReason::malformed];
+      return;
+    }
+    if (!reply.is_provisional())
+      join_tracker_.handle_reply(header->bundle_id, static_cast<ChannelIndex>(reply.channel()));
+    post_bundle_command(header->bundle_id, SendToSite{*path, Bytes(datagram.begin(), datagram.end())});
+  }
+
+  void handle_event(uint16_t worker_index, WorkerStatus status) {
+    health_.handle_worker_status(worker_index, std::move(status), context_.now);
+    ownership_.set_reachable_gateways(health_.get_reachable_gateways());
+  }
+
+  void handle_event(uint16_t /*worker_index*/, const SiteRequestReceived& event) {
+    control::SiteRequest message;
+    message.set_ingress_id(to_underlying(event.ingress_id));
+    message.set_path(to_byte_string(encode_to_bytes(event.path)));
+    message.set_datagram(to_byte_string(event.datagram));
+    const auto request = parse_site_request(std::move(message));
+    if (!request) {
+      ++context_.drops[DropReason::malformed];
+    } else if (event.is_ingress_full) {
+      handshaker_.refuse_join(*request, RefusalReason::channel_limit);
+    } else {
+      if (request->is_join()) join_tracker_.handle_request(*request);
+      router_.route_request(*request);
+    }
+  }
+
+  void handle_event(uint16_t /*worker_index*/, BundleClaimed event) { ownership_.handle_event(std::move(event)); }
+  void handle_event(uint16_t /*worker_index*/, const BundleFenced& event) { ownership_.handle_event(event); }
+  void handle_event(uint16_t /*worker_index*/, const BundleIdle& event) { ownership_.handle_event(event); }
+  void handle_event(uint16_t /*worker_index*/, BundlesQueried event) { queries_.handle_event(std::move(event)); }
+
+  void post_bundle_command(BundleId bundle_id, WorkerCommand command) {
+    post_command_(get_worker_index(bundle_id, options_.worker_count), std::move(command));
+  }
+
+  void fill_status(management::ServerStatus& status) const {
+    const size_t gateway_count = directory_.get_gateways().size();
+    status.set_is_ready(can_bid() && gateway_count > 0 && health_.get_reachable_gateways().size() == gateway_count);
+    status.set_has_quorum(context_.has_quorum());
+    status.set_bundle_count(ownership_.get_bundle_count());
+    status.set_max_bundles(options_.max_bundles);
+    health_.fill_status(status);
+    context_.counters.add_to_map(*status.mutable_counters());
+    context_.drops.add_to_map(*status.mutable_dropped_datagrams());
+    handshaker_.get_refusal_counters().add_to_map(*status.mutable_refusals());
+    for (const uint64_t count : join_tracker_.get_histogram()) status.add_join_time_histogram(count);
+  }
+
+  const ServerOptions& options_;
+  std::function<void(uint16_t, WorkerCommand)> post_command_;
+  ControlContext context_;
+  Directory directory_;
+  Messenger messenger_;
+  Membership membership_;
+  FailureDetector failure_detector_;
+  PartitionCache cache_;
+  Auctioneer auctioneer_;
+  Handshaker handshaker_;
+  Ownership ownership_;
+  RequestRouter router_;
+  JoinTracker join_tracker_;
+  HealthMonitor health_;
+  QueryService queries_;
+};
+
+ControlPlane::ControlPlane(const ServerOptions& options, ControlEnvironment environment, TimePoint now)
+    : impl_(std::make_unique<Impl>(options, std::move(environment), now)) {}
+
+ControlPlane::~ControlPlane() = default;
+
+void ControlPlane::handle_control_datagram(ByteView datagram, TimePoint now) {
+  impl_->handle_control_datagram(datagram, now);
+}
+
+void ControlPlane::handle_worker_event(uint16_t worker_index, WorkerEvent event, TimePoint now) {
+  impl_->handle_worker_event(worker_index, std::move(event), now);
+}
+
+void ControlPlane::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
+  impl_->handle_stream_data(stream_id, data, now);
+}
+
+void ControlPlane::handle_stream_closed(StreamId stream_id) { impl_->handle_stream_closed(stream_id); }
+
+TimePoint ControlPlane::poll(TimePoint now) { return impl_->poll(now); }
+
+}  // namespace stackbond

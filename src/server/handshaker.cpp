@@ -1,0 +1,101 @@
+#include "server/handshaker.h"
+
+namespace stackbond {
+namespace {
+
+Bytes make_secret_context(BundleId bundle_id, const ledger::Session& session) {
+  return encode_to_bytes(std::array<uint64_t, 2>{to_underlying(bundle_id), session.id()});
+}
+
+}  // namespace
+
+std::optional<Handshaker::Identity> Handshaker::authenticate_join(const SiteRequest& request) {
+  const CacheEntry* entry = read_request(request);
+  if (entry == nullptr) return std::nullopt;
+  return Identity{entry->responder.get_initiator_public_key(), entry->previous_session_id};
+}
+
+std::optional<ledger::Session> Handshaker::create_session(const SiteRequest& request,
+                                                          const SubscriberAddresses& addresses) {
+  const CacheEntry* entry = read_request(request);
+  if (entry == nullptr) return std::nullopt;
+  const auto response = write_response(*entry, {.is_accepted = true, .addresses = addresses});
+  const SessionKeys keys = SessionKeys::from_handshake(response.result);
+  ledger::Session session;
+  session.set_id(to_underlying(keys.id));
+  session.set_request_id(get_request_id(request.get_datagram()));
+  session.set_response(to_byte_string(response.message));
+  session.set_wrapped_secret(to_byte_string(wrap_secret(
+      options_.group_key, keys.secret, make_secret_context(request.header.bundle_id, session), context_.random)));
+  return session;
+}
+
+std::optional<Key> Handshaker::unwrap_session_secret(BundleId bundle_id, const ledger::Session& session) const {
+  return unwrap_secret(options_.group_key, view_bytes(session.wrapped_secret()),
+                       make_secret_context(bundle_id, session));
+}
+
+void Handshaker::refuse_join(const SiteRequest& request, RefusalReason reason, bool is_provisional) {
+  CacheEntry* entry = read_request(request);
+  if (entry == nullptr) return;
+  if (entry->refusal_reason != reason) {
+    entry->refusal_reason = reason;
+    entry->refusal_message = write_response(*entry, {.refusal = make_refusal(reason)}).message;
+  }
+  ++refusals_[reason];
+  send_reply(request, make_join_response(request, entry->refusal_message), is_provisional);
+}
+
+void Handshaker::accept_join(const SiteRequest& request, const ledger::Session& session, ByteView announcement) {
+  Bytes datagram = make_join_response(request, view_bytes(session.response()));
+  datagram.insert(datagram.end(), announcement.begin(), announcement.end());
+  send_reply(request, datagram);
+}
+
+void Handshaker::send_reply(const SiteRequest& request, ByteView datagram, bool is_provisional) {
+  control::SiteReply& reply = *messenger_.add_message(request.get_ingress_id()).mutable_site_reply();
+  reply.set_path(request.message.path());
+  reply.set_datagram(datagram.data(), datagram.size());
+  reply.set_channel(request.header.channel);
+  reply.set_is_provisional(is_provisional);
+}
+
+Handshaker::CacheEntry* Handshaker::read_request(const SiteRequest& request) {
+  if (context_.now >= rotation_time_) {
+    caches_[1] = std::exchange(caches_[0], {});
+    handshake_count_ = 0;
+    rotation_time_ = context_.now + 1s;
+  }
+  const ByteView message = request.get_datagram().subspan(channel_header_size);
+  std::pair key(request.header.bundle_id, to_byte_string(message));
+  for (auto& cache : caches_) {
+    if (const auto entry = cache.find(key); entry != cache.end()) return &entry->second;
+  }
+  if (++handshake_count_ > max_handshakes_per_second) {
+    ++context_.drops[DropReason::overload];
+    return nullptr;
+  }
+  auto responder = NoiseResponder::read_request(options_.identity, make_noise_prologue(key.first), message);
+  const auto payload = responder ? decode_from_bytes<JoinRequestPayload>(responder->get_payload()) : std::nullopt;
+  if (!payload) {
+    ++context_.drops[DropReason::forged];
+    return nullptr;
+  }
+  return &caches_[0]
+              .emplace(std::move(key), CacheEntry{std::move(*responder), payload->previous_session_id})
+              .first->second;
+}
+
+NoiseResponder::Response Handshaker::write_response(const CacheEntry& entry, const JoinResponsePayload& payload) {
+  return entry.responder.write_response(context_.random.generate_array<sizeof(Key)>(), encode_to_bytes(payload));
+}
+
+Bytes Handshaker::make_join_response(const SiteRequest& request, ByteView message) const {
+  return make_datagram({.type = DatagramType::join_response,
+                        .channel = request.header.channel,
+                        .owner = context_.self_id,
+                        .bundle_id = request.header.bundle_id},
+                       message);
+}
+
+}  // namespace stackbond

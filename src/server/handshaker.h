@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <optional>
+
+#include "group/messenger.h"
+#include "group/site_request.h"
+#include "server/server_options.h"
+#include "wire/handshake.h"
+
+namespace stackbond {
+
+// The responder's side of the Noise handshake, and the replies to site requests. It caches recent requests, so the
+// repeats of a request cost no public-key operation.
+class Handshaker {
+ public:
+  // New requests beyond this rate are dropped and counted.
+  static constexpr size_t max_handshakes_per_second = 4000;
+
+  struct Identity {
+    Key public_key{};
+    SessionId previous_session_id{};
+
+    [[nodiscard]] bool matches_record(const ledger::BundleRecord& record) const {
+      return std::ranges::equal(public_key, view_bytes(record.public_key()));
+    }
+  };
+
+  Handshaker(ControlContext& context, const ServerOptions& options, Messenger& messenger)
+      : context_(context), options_(options), messenger_(messenger) {}
+
+  // Returns whose join request this is. Returns nothing, and counts a drop, if it is not authentic.
+  std::optional<Identity> authenticate_join(const SiteRequest& request);
+  // Returns a new session that answers `request`, or nothing where authenticate_join() does.
+  std::optional<ledger::Session> create_session(const SiteRequest& request, const SubscriberAddresses& addresses);
+  [[nodiscard]] std::optional<Key> unwrap_session_secret(BundleId bundle_id, const ledger::Session& session) const;
+
+  // Sends an authenticated refusal if `request` is an authentic join request.
+  void refuse_join(const SiteRequest& request, RefusalReason reason, bool is_provisional = false);
+  void accept_join(const SiteRequest& request, const ledger::Session& session, ByteView announcement);
+  // Replies through the request's ingress server.
+  void send_reply(const SiteRequest& request, ByteView datagram, bool is_provisional = false);
+
+  [[nodiscard]] const Counters<RefusalReason>& get_refusal_counters() const { return refusals_; }
+
+ private:
+  struct CacheEntry {
+    NoiseResponder responder;
+    SessionId previous_session_id{};
+    std::optional<RefusalReason> refusal_reason;
+    Bytes refusal_message;
+  };
+
+  CacheEntry* read_request(const SiteRequest& request);
+  NoiseResponder::Response write_response(const CacheEntry& entry, const JoinResponsePayload& payload);
+  [[nodiscard]] Bytes make_join_response(const SiteRequest& request, ByteView message) const;
+
+  ControlContext& context_;
+  const ServerOptions& options_;
+  Messenger& messenger_;
+  // The requests of the current and of the previous second, by bundle and Noise message.
+  std::array<absl::flat_hash_map<std::pair<BundleId, std::string>, CacheEntry>, 2> caches_;
+  TimePoint rotation_time_ = distant_past;
+  size_t handshake_count_ = 0;
+  Counters<RefusalReason> refusals_;
+};
+
+}  // namespace stackbond

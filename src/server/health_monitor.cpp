@@ -1,0 +1,72 @@
+#include "server/health_monitor.h"
+
+#include <algorithm>
+
+namespace stackbond {
+namespace {
+
+constexpr Duration worker_progress_timeout = 300ms;
+// Longer than the spread of the times at which the servers notice that a gateway has failed or returned.
+constexpr Duration resignation_delay = 250ms;
+constexpr Duration max_report_gap = 150ms;
+
+}  // namespace
+
+void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus status, TimePoint now) {
+  workers_.at(worker_index) = {std::move(status), now};
+  reachable_gateways_.clear();
+  for (const GatewayId gateway_id : workers_[0].status.reachable_gateways) {
+    const auto is_reached = [&](const WorkerState& worker) {
+      return std::ranges::count(worker.status.reachable_gateways, gateway_id) > 0;
+    };
+    if (std::ranges::all_of(workers_, is_reached)) reachable_gateways_.insert(gateway_id);
+  }
+}
+
+std::vector<GatewayId> HealthMonitor::handle_peer_heartbeat(const control::HeartbeatResponse& response, TimePoint now) {
+  std::vector<GatewayId> lost_gateways;
+  for (const uint32_t id : response.gateway_ids()) {
+    const auto gateway_id = static_cast<GatewayId>(id);
+    if (reachable_gateways_.contains(gateway_id)) {
+      peer_reports_.erase(gateway_id);
+      continue;
+    }
+    PeerReports& reports = peer_reports_[gateway_id];
+    if (now - reports.last_time > max_report_gap) reports.first_time = now;
+    reports.last_time = now;
+    if (now - reports.first_time >= resignation_delay) {
+      reports.first_time = now;
+      lost_gateways.push_back(gateway_id);
+    }
+  }
+  return lost_gateways;
+}
+
+bool HealthMonitor::is_healthy(TimePoint now) const {
+  return std::ranges::all_of(
+      workers_, [&](const WorkerState& worker) { return now - worker.report_time < worker_progress_timeout; });
+}
+
+double HealthMonitor::get_utilization() const {
+  const double worker_buffer_bytes = static_cast<double>(options_.max_buffer_bytes) / options_.worker_count;
+  double utilization = 0;
+  for (const WorkerState& worker : workers_) {
+    utilization = std::max({utilization, worker.status.cpu_utilization,
+                            static_cast<double>(worker.status.buffer_bytes) / worker_buffer_bytes});
+  }
+  return std::min(utilization, 1.0);
+}
+
+void HealthMonitor::fill_status(management::ServerStatus& status) const {
+  status.set_max_buffer_bytes(options_.max_buffer_bytes);
+  status.set_max_channels(options_.max_channels);
+  for (const WorkerState& worker : workers_) {
+    status.set_channel_count(status.channel_count() + static_cast<uint32_t>(worker.status.channel_count));
+    status.set_buffer_bytes(status.buffer_bytes() + worker.status.buffer_bytes);
+    status.set_peak_buffer_bytes(status.peak_buffer_bytes() + worker.status.peak_buffer_bytes);
+    worker.status.counters.add_to_map(*status.mutable_counters());
+    worker.status.drops.add_to_map(*status.mutable_dropped_datagrams());
+  }
+}
+
+}  // namespace stackbond

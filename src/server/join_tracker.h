@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "base/timer_queue.h"
+#include "server/handshaker.h"
+
+namespace stackbond {
+
+// Follows the join requests that enter the group at this server until a reply leaves through it. It refuses a join that
+// the group does not answer in time, so no failure elsewhere leaves a site without an answer.
+class JoinTracker {
+ public:
+  // Leaves a geostationary round trip and two lost requests within the 1 s join limit.
+  static constexpr Duration answer_timeout = 250ms;
+
+  JoinTracker(ControlContext& context, Handshaker& handshaker) : context_(context), handshaker_(handshaker) {}
+
+  void handle_request(const SiteRequest& request);
+  void handle_reply(BundleId bundle_id, ChannelIndex channel);
+  TimePoint poll();
+
+  // Element i counts the joins answered after i ms.
+  [[nodiscard]] const std::vector<uint64_t>& get_histogram() const { return histogram_; }
+
+ private:
+  using JoinKey = std::pair<BundleId, ChannelIndex>;
+
+  struct Join {
+    SiteRequest request;
+    TimePoint start_time;
+    TimePoint deadline = no_deadline;
+  };
+
+  void refuse_join(const JoinKey& key, Join& join);
+
+  ControlContext& context_;
+  Handshaker& handshaker_;
+  absl::flat_hash_map<JoinKey, Join> joins_;
+  TimerQueue<JoinKey> timers_;
+  std::vector<uint64_t> histogram_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,160 @@
+#include "server/owned_bundle.h"
+
+#include "wire/handshake.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration checkpoint_interval = 500ms;
+constexpr Duration idle_event_interval = 2s;
+
+}  // namespace
+
+void OwnedBundle::send_claim() {
+  term_ = {get_epoch(), claim_count_++};
+  trunk_.send_record(trunk::Claim{get_id(), term_, installation_.incarnation, installation_.session_id,
+                                  installation_.addresses, account_});
+}
+
+void OwnedBundle::handle_trunk_disconnected() {
+  if (!link_) return;
+  account_->apply_checkpoint(link_->get_queue_dropped_count(), link_->get_site_report());
+  if (const auto position = account_->get_position(); position && forwarded_below_) {
+    account_->record_undelivered({*position, *forwarded_below_}, LossReason::unconfirmed);
+  }
+  link_.reset();
+  channels_ = {};
+}
+
+void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint now) {
+  if (record.term != term_ || link_) return;
+  account_ = record.account;
+  forwarded_below_ = account_->get_position();
+  last_checkpoint_ = {};
+  const Announcement announcement{get_id(), environment_.options.server_id, term_,
+                                  environment_.random.generate_array<sizeof(Announcement::salt)>()};
+  link_.emplace(LinkRole::owner, environment_.options.link, environment_.pool, static_cast<LinkListener&>(*this), now);
+  link_->start_term({.bundle_id = get_id(),
+                     .owner = announcement.owner,
+                     .term = term_,
+                     .send_key = announcement.derive_downstream_key(get_session_secret()),
+                     .receive_key = announcement.derive_upstream_key(get_session_secret()),
+                     .first_receive_sequence = account_->get_position()},
+                    now);
+  acknowledge_packets(now);
+  environment_.post_event(BundleClaimed{get_id(), get_epoch(), seal_announcement(announcement, get_session_secret())});
+}
+
+void OwnedBundle::handle_record(const trunk::DownstreamPacket& record, TimePoint now) {
+  if (!link_ || record.packet.empty() || record.packet.size() > max_packet_size) return;
+  account_->record_handed_to_owner();
+  link_->enqueue_packet(record.packet, now);
+}
+
+void OwnedBundle::handle_record(const trunk::Skip& record, TimePoint now) {
+  if (!link_) return;
+  account_->record_undelivered(record.range, record.reason);
+  acknowledge_packets(now);
+}
+
+void OwnedBundle::handle_record(const trunk::Confirmation& record, TimePoint now) {
+  if (!link_) return;
+  account_->record_delivered(record.next_sequence);
+  acknowledge_packets(now);
+}
+
+void OwnedBundle::acknowledge_packets(TimePoint now) {
+  if (const auto position = account_->get_position()) {
+    link_->acknowledge_packets(*position, account_->get_undelivered_ranges(), now);
+  }
+}
+
+std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, const DatagramPath& path,
+                                                       const ChannelHeader& header, ByteView datagram, TimePoint now) {
+  const ReceiveResult result = link_->handle_datagram(header, datagram, now);
+  std::optional<ChannelPath>& channel = channels_[header.channel];
+  if (result.drop_reason || (channel && !result.is_newest)) return result.drop_reason;
+  if (channel && channel->ingress_id != ingress_id) release_slot(header.channel);
+  channel = environment_.transport.select_path(ingress_id, path, header.requests_relay);
+  link_->open_channel(header.channel, ChannelPolicy::normal, now);
+  return std::nullopt;
+}
+
+TimePoint OwnedBundle::poll(TimePoint now) {
+  if (!link_) return no_deadline;
+  const TimePoint link_deadline = link_->poll(now);
+  return std::min({link_deadline, poll_checkpoint(now), poll_idle_timeout(now)});
+}
+
+TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
+  const trunk::Checkpoint checkpoint{get_id(), get_epoch(), link_->get_queue_dropped_count(), link_->get_site_report()};
+  if (checkpoint.queue_dropped_count == last_checkpoint_.queue_dropped_count &&
+      checkpoint.report == last_checkpoint_.report) {
+    return no_deadline;
+  }
+  if (now < next_checkpoint_time_) return next_checkpoint_time_;
+  next_checkpoint_time_ = now + checkpoint_interval;
+  last_checkpoint_ = checkpoint;
+  account_->apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.report);
+  trunk_.send_record(checkpoint);
+  return no_deadline;
+}
+
+TimePoint OwnedBundle::poll_idle_timeout(TimePoint now) {
+  const TimePoint deadline =
+      std::max(link_->get_last_receive_time() + environment_.options.idle_timeout, next_idle_event_time_);
+  if (now < deadline) return deadline;
+  environment_.post_event(BundleIdle{get_id(), get_epoch()});
+  return next_idle_event_time_ = now + idle_event_interval;
+}
+
+void OwnedBundle::release_slots() {
+  for (ChannelIndex channel = 0; channel < max_channel_count; ++channel) {
+    if (channels_[channel]) release_slot(channel);
+  }
+}
+
+void OwnedBundle::release_slot(ChannelIndex channel) {
+  environment_.release_slot(channels_[channel]->ingress_id, {.channel = channel, .bundle_id = get_id()});
+}
+
+MutableByteView OwnedBundle::append_datagram(ChannelIndex channel, size_t size) {
+  STACKBOND_CHECK(channels_[channel].has_value());
+  return environment_.transport.append_site_datagram(get_id(), *channels_[channel], size);
+}
+
+void OwnedBundle::deliver_packet(SequenceNumber sequence, ByteView packet) {
+  forwarded_below_ = sequence + 1;
+  trunk_.send_record(trunk::UpstreamPacket{get_id(), get_epoch(), sequence, packet});
+}
+
+void OwnedBundle::skip_packets(SequenceRange range, LossReason reason) {
+  forwarded_below_ = range.end;
+  trunk_.send_record(trunk::Skip{get_id(), get_epoch(), range, reason});
+}
+
+management::OwnedBundle OwnedBundle::describe() const {
+  management::OwnedBundle description;
+  description.set_bundle_id(to_underlying(get_id()));
+  description.set_epoch(to_underlying(get_epoch()));
+  for (ChannelIndex index = 0; index < max_channel_count; ++index) {
+    if (!channels_[index]) continue;
+    const ChannelStatus status = link_->get_channel_status(index);
+    management::Channel& channel = *description.add_channels();
+    channel.set_index(index);
+    channel.set_state(std::string(get_name(status.state)));
+    channel.set_server_id(to_underlying(channels_[index]->ingress_id));
+    channel.set_site_address(channels_[index]->path.remote.to_string());
+    channel.set_is_relayed(channels_[index]->is_relayed);
+    channel.set_rtt_ms(to_milliseconds(status.rtt));
+    channel.set_rate_bits_per_second(status.rate_bits_per_second);
+    channel.set_max_datagram_size(static_cast<uint32_t>(status.max_datagram_size));
+    channel.set_sent_bytes(status.sent_bytes);
+    channel.set_received_bytes(status.received_bytes);
+    channel.set_sent_datagrams(status.sent_datagrams);
+    channel.set_lost_datagrams(status.lost_datagrams);
+  }
+  return description;
+}
+
+}  // namespace stackbond

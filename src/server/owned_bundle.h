@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+
+#include "multilink/link.h"
+#include "server/site_transport.h"
+#include "server/trunk_client.h"
+
+namespace stackbond {
+
+// What the bundles of one worker share.
+struct BundleEnvironment {
+  const ServerOptions& options;
+  PacketPool& pool;
+  SiteTransport& transport;
+  RandomSource& random;
+  std::function<void(WorkerEvent)> post_event;
+  // Frees a channel's slot at the ingress server.
+  std::function<void(ServerId ingress_id, const ChannelHeader&)> release_slot;
+};
+
+// The data plane of one bundle in one epoch. It connects the bundle's Link to its channels' paths and to its trunk.
+class OwnedBundle final : private LinkListener {
+ public:
+  OwnedBundle(const InstallBundle& installation, BundleEnvironment& environment, TrunkClient& trunk)
+      : installation_(installation), environment_(environment), trunk_(trunk) {}
+
+  [[nodiscard]] BundleId get_id() const { return installation_.bundle_id; }
+  [[nodiscard]] Epoch get_epoch() const { return installation_.epoch; }
+  [[nodiscard]] const TrunkClient& get_trunk() const { return trunk_; }
+  [[nodiscard]] const Key& get_session_secret() const { return installation_.session_secret; }
+  [[nodiscard]] bool has_term(const ChannelHeader& header) const { return link_ && header.matches_term(term_); }
+
+  // Asks the gateway for a new term. Requires a connected trunk.
+  void send_claim();
+  // Ends the term. Upstream packets that the gateway has not confirmed may or may not have reached the core.
+  void handle_trunk_disconnected();
+  void handle_record(const trunk::ClaimAccepted& record, TimePoint now);
+  void handle_record(const trunk::DownstreamPacket& record, TimePoint now);
+  void handle_record(const trunk::Skip& record, TimePoint now);
+  void handle_record(const trunk::Confirmation& record, TimePoint now);
+
+  // These two require has_term(header).
+  std::optional<DropReason> handle_datagram(ServerId ingress_id, const DatagramPath& path, const ChannelHeader& header,
+                                            ByteView datagram, TimePoint now);
+  [[nodiscard]] std::optional<DropReason> verify_datagram(const ChannelHeader& header, ByteView datagram) const {
+    return link_->verify_datagram(header, datagram);
+  }
+
+  TimePoint poll(TimePoint now);
+  void release_slots();
+  [[nodiscard]] management::OwnedBundle describe() const;
+
+ private:
+  MutableByteView append_datagram(ChannelIndex channel, size_t size) override;
+  void deliver_packet(SequenceNumber sequence, ByteView packet) override;
+  void skip_packets(SequenceRange range, LossReason reason) override;
+
+  void acknowledge_packets(TimePoint now);
+  TimePoint poll_checkpoint(TimePoint now);
+  TimePoint poll_idle_timeout(TimePoint now);
+  void release_slot(ChannelIndex channel);
+
+  InstallBundle installation_;
+  BundleEnvironment& environment_;
+  TrunkClient& trunk_;
+  Term term_;
+  uint32_t claim_count_ = 0;
+  // Exists from the gateway's acceptance of a claim until the trunk disconnects.
+  std::optional<Link> link_;
+  std::array<std::optional<ChannelPath>, max_channel_count> channels_;
+  // A copy of the gateway's account.
+  std::optional<BundleAccount> account_;
+  // Every lower upstream sequence number of this term has been sent to the gateway.
+  std::optional<SequenceNumber> forwarded_below_;
+  trunk::Checkpoint last_checkpoint_;
+  TimePoint next_checkpoint_time_ = distant_past;
+  TimePoint next_idle_event_time_ = distant_past;
+};
+
+}  // namespace stackbond

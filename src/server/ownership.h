@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "group/membership.h"
+#include "server/handshaker.h"
+#include "server/worker_messages.h"
+
+namespace stackbond {
+
+// The control side of the bundles that this server owns or was awarded: it commits epochs and sessions, installs them
+// in the workers, and answers joins. Each bundle has at most one commit in flight, and only a commit's result changes
+// its record.
+class Ownership {
+ public:
+  using CommandSink = std::function<void(BundleId, WorkerCommand)>;
+
+  Ownership(ControlContext& context, Membership& membership, Messenger& messenger, Handshaker& handshaker,
+            CommandSink post_command)
+      : context_(context),
+        membership_(membership),
+        messenger_(messenger),
+        handshaker_(handshaker),
+        post_command_(std::move(post_command)) {}
+
+  // Includes awards in progress.
+  [[nodiscard]] uint32_t get_bundle_count() const { return static_cast<uint32_t>(bundles_.size()); }
+  [[nodiscard]] bool has_bundle(BundleId bundle_id) const { return bundles_.contains(bundle_id); }
+
+  // `bid` is what this server would bid now. `request` is the award's join request, if it has one.
+  void handle_award(ServerId coordinator_id, const control::Award& award, const control::Bid& bid,
+                    const std::optional<SiteRequest>& request);
+  // Requires has_bundle().
+  void serve_request(const SiteRequest& request);
+
+  void handle_event(BundleClaimed event);
+  void handle_event(const BundleFenced& event);
+  void handle_event(const BundleIdle& event);
+  void set_reachable_gateways(std::set<GatewayId> gateway_ids) { reachable_gateways_ = std::move(gateway_ids); }
+  // Hands every bundle of `gateway_id` back to the coordinators.
+  void resign_bundles(GatewayId gateway_id);
+  void drop_all_bundles();
+
+ private:
+  struct Bundle {
+    BundleId id{};
+    ledger::BundleRecord record;
+    Revision revision = 0;
+    // Identifies the commit in flight; 0 if there is none.
+    uint64_t commit_id = 0;
+    // The epoch that the worker has; 0 before the first commit.
+    Epoch installed_epoch{};
+    // The gateway fenced installed_epoch while a commit was in flight.
+    bool is_fenced = false;
+    // Empty until the gateway has accepted the claim of installed_epoch.
+    Bytes announcement;
+    // The coordinator to notify if the award's commit fails.
+    ServerId coordinator_id{};
+    TimePoint last_join_time = distant_past;
+    WaitingRequests waiting;
+  };
+
+  bool accept_award(ServerId coordinator_id, const control::Award& award, const control::Bid& bid,
+                    const std::optional<SiteRequest>& request);
+  void serve_join(Bundle& bundle, const SiteRequest& request);
+  void serve_confirmation(Bundle& bundle, const SiteRequest& request);
+  void send_announcement(Bundle& bundle, const SiteRequest& request);
+  void serve_waiting_requests(Bundle& bundle);
+  // Adds a session for `request` to `record`, unless the request is a repeat, a replay or a resumption.
+  bool add_session(ledger::BundleRecord& record, const SiteRequest& request);
+  void release_bundle(Bundle& bundle, bool is_resigned);
+
+  void commit_record(Bundle& bundle, ledger::BundleRecord record,
+                     std::optional<Transaction::Condition> extra_condition = std::nullopt);
+  void handle_commit_result(Bundle& bundle, const ledger::BundleRecord& proposed, const TransactionResult& result);
+  void install_bundle(Bundle& bundle);
+  void drop_bundle(Bundle& bundle);
+  Bundle* find_installed_bundle(BundleId bundle_id, Epoch epoch);
+  void send_award_response(ServerId coordinator_id, BundleId bundle_id, bool is_accepted);
+
+  ControlContext& context_;
+  Membership& membership_;
+  Messenger& messenger_;
+  Handshaker& handshaker_;
+  CommandSink post_command_;
+  std::map<BundleId, Bundle> bundles_;
+  std::set<GatewayId> reachable_gateways_;
+  uint64_t last_commit_id_ = 0;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,57 @@
+#include "server/query_service.h"
+
+namespace stackbond {
+namespace {
+
+constexpr int max_query_bundle_count = 500;
+
+}  // namespace
+
+QueryService::QueryService(const ServerOptions& options, StreamTransport& streams, RandomSource& random,
+                           std::function<void(management::ServerStatus&)> fill_status,
+                           std::function<void(uint16_t, WorkerCommand)> post_command)
+    : worker_count_(options.worker_count),
+      fill_status_(std::move(fill_status)),
+      post_command_(std::move(post_command)),
+      acceptor_(
+          options.group_key, streams, random,
+          [this](StreamId stream_id, SecureStream& stream, ByteView message) {
+            return handle_request(stream_id, stream, message);
+          },
+          [this](StreamId stream_id) { queries_.erase(stream_id); }) {}
+
+bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream, ByteView message) {
+  management::Request request;
+  if (stream.get_purpose() != StreamPurpose::management || queries_.contains(stream_id) ||
+      !request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+      request.bundle_ids_size() > max_query_bundle_count) {
+    return false;
+  }
+  std::map<uint16_t, std::vector<BundleId>> ids_by_worker;
+  for (const uint32_t id : request.bundle_ids()) {
+    ids_by_worker[get_worker_index(BundleId{id}, worker_count_)].push_back(BundleId{id});
+  }
+  queries_[stream_id].pending_worker_count = ids_by_worker.size();
+  for (auto& [worker_index, ids] : ids_by_worker) post_command_(worker_index, QueryBundles{stream_id, std::move(ids)});
+  respond_if_complete(stream_id);
+  return true;
+}
+
+void QueryService::handle_event(BundlesQueried event) {
+  const auto entry = queries_.find(event.stream_id);
+  if (entry == queries_.end()) return;
+  for (auto& bundle : event.bundles) *entry->second.response.add_owned_bundles() = std::move(bundle);
+  --entry->second.pending_worker_count;
+  respond_if_complete(event.stream_id);
+}
+
+void QueryService::respond_if_complete(StreamId stream_id) {
+  Query& query = queries_.at(stream_id);
+  if (query.pending_worker_count > 0) return;
+  fill_status_(*query.response.mutable_server());
+  (*query.response.mutable_server()->mutable_counters())["streams_rejected"] = acceptor_.get_rejected_count();
+  acceptor_.find_stream(stream_id)->send_message(view_bytes(query.response.SerializeAsString()));
+  queries_.erase(stream_id);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "server/server_options.h"
+#include "server/worker_messages.h"
+#include "wire/stream_acceptor.h"
+
+namespace stackbond {
+
+// Answers management queries. The state of a bundle's channels comes from its worker.
+class QueryService {
+ public:
+  QueryService(const ServerOptions& options, StreamTransport& streams, RandomSource& random,
+               std::function<void(management::ServerStatus&)> fill_status,
+               std::function<void(uint16_t worker_index, WorkerCommand)> post_command);
+
+  void handle_event(BundlesQueried event);
+  StreamAcceptor& get_acceptor() { return acceptor_; }
+
+ private:
+  struct Query {
+    management::Response response;
+    size_t pending_worker_count = 0;
+  };
+
+  bool handle_request(StreamId stream_id, const SecureStream& stream, ByteView message);
+  void respond_if_complete(StreamId stream_id);
+
+  uint16_t worker_count_;
+  std::function<void(management::ServerStatus&)> fill_status_;
+  std::function<void(uint16_t, WorkerCommand)> post_command_;
+  StreamAcceptor acceptor_;
+  // A connection has one query at a time.
+  std::map<StreamId, Query> queries_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,103 @@
+#include "server/site_transport.h"
+
+#include "wire/channel_header.h"
+
+namespace stackbond {
+namespace {
+
+constexpr size_t ipv6_and_udp_header_size = 48;
+
+}  // namespace
+
+SiteTransport::SiteTransport(const ServerOptions& options, uint16_t worker_index, DatagramSender& site_sender,
+                             DatagramSender& tunnel_sender, RandomSource& random, Counters<WorkerCounter>& counters)
+    : options_(options),
+      site_sender_(site_sender),
+      tunnel_sender_(tunnel_sender),
+      counters_(counters),
+      envelope_(options.group_key, {options.server_id, worker_index}, random),
+      max_payload_size_(options.fabric_mtu - ipv6_and_udp_header_size - peer_envelope_overhead),
+      discard_buffer_(max_channel_datagram_size) {}
+
+void SiteTransport::set_routes(const RoutingTable& table) {
+  flush();
+  peers_.clear();
+  for (const auto& [server_id, route] : table.peers) {
+    if (server_id == options_.server_id) continue;
+    Peer& peer = peers_[server_id];
+    peer.is_active = route.is_active;
+    for (uint16_t index = 0; index < route.worker_count; ++index) {
+      peer.tunnels.push_back({{server_id, index}, route.tunnel_address});
+    }
+  }
+}
+
+bool SiteTransport::is_active_peer(ServerId server_id) const {
+  const auto entry = peers_.find(server_id);
+  return entry != peers_.end() && entry->second.is_active;
+}
+
+bool SiteTransport::is_published(const SocketAddress& address) const {
+  return std::ranges::find(options_.published_addresses, address) != options_.published_addresses.end();
+}
+
+ChannelPath SiteTransport::select_path(ServerId ingress_id, const DatagramPath& path, bool requests_relay) const {
+  const bool is_direct = ingress_id == options_.server_id ||
+                         (options_.is_direct_return_enabled && !requests_relay && is_published(path.local));
+  return {ingress_id, path, !is_direct};
+}
+
+MutableByteView SiteTransport::append_site_datagram(BundleId bundle_id, const ChannelPath& channel, size_t size) {
+  if (channel.is_relayed)
+    return append_record(channel.ingress_id, bundle_id, TunnelRecordKind::relay, channel.path, size);
+  ++counters_[WorkerCounter::datagrams_sent_direct];
+  return site_sender_.append_datagram(channel.path, size);
+}
+
+void SiteTransport::send_from_ingress(const DatagramPath& path, ByteView datagram) {
+  // The path may come from before a restart with other addresses.
+  if (is_published(path.local)) site_sender_.send_datagram(path, datagram);
+}
+
+void SiteTransport::send_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record) {
+  const MutableByteView output =
+      append_record(destination, bundle_id, record.kind, record.path, record.datagram.size());
+  std::ranges::copy(record.datagram, output.begin());
+}
+
+MutableByteView SiteTransport::append_record(ServerId destination, BundleId bundle_id, TunnelRecordKind kind,
+                                             const DatagramPath& path, size_t datagram_size) {
+  const auto entry = peers_.find(destination);
+  if (entry == peers_.end()) return MutableByteView(discard_buffer_).first(datagram_size);
+  std::vector<Tunnel>& tunnels = entry->second.tunnels;
+  Tunnel& tunnel = tunnels[get_worker_index(bundle_id, static_cast<uint16_t>(tunnels.size()))];
+
+  const size_t record_size = get_encoded_size(TunnelRecord{kind, path}) + datagram_size;
+  if (tunnel.size + record_size > max_payload_size_) flush_tunnel(tunnel);
+  if (tunnel.size + record_size > tunnel.buffer.size()) tunnel.buffer.resize(tunnel.size + record_size);
+  if (!std::exchange(tunnel.is_queued, true)) queued_tunnels_.push_back(&tunnel);
+  ByteWriter writer(MutableByteView(tunnel.buffer).subspan(tunnel.size));
+  tunnel.size += record_size;
+  encode_value(writer, kind);
+  encode_value(writer, path);
+  writer.write(static_cast<uint16_t>(datagram_size));
+  return writer.reserve(datagram_size);
+}
+
+void SiteTransport::flush() {
+  for (Tunnel* tunnel : queued_tunnels_) {
+    flush_tunnel(*tunnel);
+    tunnel->is_queued = false;
+  }
+  queued_tunnels_.clear();
+}
+
+void SiteTransport::flush_tunnel(Tunnel& tunnel) {
+  if (tunnel.size == 0) return;
+  const ByteView payload = ByteView(tunnel.buffer).first(std::exchange(tunnel.size, 0));
+  envelope_.seal(tunnel.destination, payload,
+                 tunnel_sender_.append_datagram({options_.tunnel_address, tunnel.address},
+                                                payload.size() + peer_envelope_overhead));
+}
+
+}  // namespace stackbond

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "server/server_options.h"
+#include "server/worker_messages.h"
+#include "wire/peer_envelope.h"
+#include "wire/tunnel.h"
+
+namespace stackbond {
+
+// How the owner reaches one channel of a site.
+struct ChannelPath {
+  ServerId ingress_id{};
+  // As seen by the ingress server.
+  DatagramPath path;
+  // Datagrams go back through the ingress server instead of straight to the site.
+  bool is_relayed = false;
+};
+
+// A worker's outputs towards sites: directly, or in the tunnels to the workers of other servers.
+class SiteTransport {
+ public:
+  SiteTransport(const ServerOptions& options, uint16_t worker_index, DatagramSender& site_sender,
+                DatagramSender& tunnel_sender, RandomSource& random, Counters<WorkerCounter>& counters);
+
+  void set_routes(const RoutingTable& table);
+  [[nodiscard]] bool is_active_peer(ServerId server_id) const;
+  [[nodiscard]] bool is_published(const SocketAddress& address) const;
+  // Chooses between direct and relayed return for a channel whose datagram arrived as described.
+  [[nodiscard]] ChannelPath select_path(ServerId ingress_id, const DatagramPath& path, bool requests_relay) const;
+
+  // The caller fills the result before its next call.
+  MutableByteView append_site_datagram(BundleId bundle_id, const ChannelPath& channel, size_t size);
+  // Sends a datagram for which this server is the ingress.
+  void send_from_ingress(const DatagramPath& path, ByteView datagram);
+  void send_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record);
+  std::variant<PeerEnvelope::Message, DropReason> open_tunnel_datagram(ByteView datagram) {
+    return envelope_.open(datagram);
+  }
+  // Seals and sends the partly filled tunnel datagrams.
+  void flush();
+
+ private:
+  struct Tunnel {
+    PeerThread destination;
+    SocketAddress address;
+    Bytes buffer;
+    size_t size = 0;
+    bool is_queued = false;
+  };
+
+  struct Peer {
+    bool is_active = false;
+    // One per worker of the peer.
+    std::vector<Tunnel> tunnels;
+  };
+
+  MutableByteView append_record(ServerId destination, BundleId bundle_id, TunnelRecordKind kind,
+                                const DatagramPath& path, size_t datagram_size);
+  void flush_tunnel(Tunnel& tunnel);
+
+  const ServerOptions& options_;
+  DatagramSender& site_sender_;
+  DatagramSender& tunnel_sender_;
+  Counters<WorkerCounter>& counters_;
+  PeerEnvelope envelope_;
+  size_t max_payload_size_;
+  absl::flat_hash_map<ServerId, Peer> peers_;
+  std::vector<Tunnel*> queued_tunnels_;
+  // Receives the datagrams for servers that are not in the routing table.
+  Bytes discard_buffer_;
+};
+
+}  // namespace stackbond

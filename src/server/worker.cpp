@@ -1,0 +1,240 @@
+#include "server/worker.h"
+
+#include "server/bundle_table.h"
+#include "server/ingress_table.h"
+#include "wire/handshake.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration status_interval = 50ms;
+// Backlogs of the control thread beyond which requests are dropped. Data for a stale term is dropped first.
+constexpr size_t max_backlog_for_joins = 2048;
+constexpr size_t max_backlog_for_stale_data = 512;
+// A channel's data for a stale term reaches the control thread at most this often.
+constexpr Duration stale_data_interval = 20ms;
+constexpr size_t stale_data_filter_size = 4096;
+
+}  // namespace
+
+// Routes each datagram: to a bundle of this worker, through a tunnel, or to the control thread.
+class Worker::Impl {
+ public:
+  Impl(const ServerOptions& options, uint16_t worker_index, WorkerEnvironment environment)
+      : options_(options),
+        environment_(std::move(environment)),
+        pool_(options.max_buffer_bytes / options.worker_count),
+        transport_(options, worker_index, environment_.site_sender, environment_.tunnel_sender, environment_.random,
+                   status_.counters),
+        ingress_(environment_.channel_quota),
+        bundles_({options, pool_, transport_, environment_.random, environment_.post_event,
+                  [this](ServerId ingress_id, const ChannelHeader& header) { release_slot(ingress_id, header); }},
+                 environment_.trunks, status_.counters),
+        stale_data_filter_(stale_data_filter_size) {}
+
+  void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now) {
+    ++status_.counters[WorkerCounter::site_datagrams_received];
+    const auto header = parse_header(datagram);
+    if (!header) return;
+    if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram);
+    const bool is_admitted = ingress_.refresh_slot(*header, now);
+    const TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path,
+                              datagram};
+    if (transport_.is_active_peer(header->owner)) {
+      ++status_.counters[WorkerCounter::datagrams_forwarded];
+      transport_.send_record(header->owner, header->bundle_id, record);
+    } else {
+      handle_forwarded_datagram(options_.server_id, *header, record, now);
+    }
+  }
+
+  void handle_tunnel_datagram(ByteView datagram, TimePoint now) {
+    const auto opened = transport_.open_tunnel_datagram(datagram);
+    const auto* message = std::get_if<PeerEnvelope::Message>(&opened);
+    if (message == nullptr) return count_drop(std::get<DropReason>(opened));
+    for (ByteReader reader(message->payload); reader.get_remaining_size() > 0;) {
+      TunnelRecord record;
+      decode_value(reader, record);
+      if (!reader.is_valid()) return count_drop(DropReason::malformed);
+      if (const auto header = parse_header(record.datagram))
+        handle_tunnel_record(message->sender, *header, record, now);
+    }
+  }
+
+  void handle_command(const UpdateRoutes& command, TimePoint now) {
+    transport_.set_routes(*command.table);
+    bundles_.set_gateways(command.table->gateways, now);
+  }
+
+  void handle_command(const InstallBundle& command, TimePoint /*now*/) { bundles_.install_bundle(command); }
+
+  void handle_command(const RemoveBundle& command, TimePoint /*now*/) { bundles_.remove_bundle(command.bundle_id); }
+
+  void handle_command(const SendToSite& command, TimePoint /*now*/) {
+    transport_.send_from_ingress(command.path, command.datagram);
+  }
+
+  void handle_command(const QueryBundles& command, TimePoint /*now*/) {
+    BundlesQueried event{command.stream_id};
+    for (const BundleId bundle_id : command.bundle_ids) {
+      if (const OwnedBundle* bundle = bundles_.find_bundle(bundle_id)) event.bundles.push_back(bundle->describe());
+    }
+    environment_.post_event(std::move(event));
+  }
+
+  BundleTable& get_bundles() { return bundles_; }
+  void set_cpu_utilization(double utilization) { status_.cpu_utilization = utilization; }
+
+  TimePoint poll(TimePoint now) {
+    const TimePoint deadline = bundles_.poll(now);
+    transport_.flush();
+    if (now >= next_status_time_) post_status(now);
+    return std::min(deadline, next_status_time_);
+  }
+
+ private:
+  struct StaleDataEntry {
+    uint64_t key = 0;
+    TimePoint next_time = distant_past;
+  };
+
+  std::optional<ChannelHeader> parse_header(ByteView datagram) {
+    const auto parsed = parse_channel_header(datagram);
+    if (const auto* header = std::get_if<ChannelHeader>(&parsed)) return *header;
+    count_drop(std::get<DropReason>(parsed));
+    return std::nullopt;
+  }
+
+  void handle_handshake_datagram(const DatagramPath& path, const ChannelHeader& header, ByteView datagram) {
+    const bool is_join = header.type == DatagramType::join_request && datagram.size() == join_request_size;
+    const bool is_confirmation = header.type == DatagramType::confirmation && datagram.size() == announcement_size;
+    if (!is_join && !is_confirmation) return count_drop(DropReason::malformed);
+    if (environment_.get_event_backlog() > max_backlog_for_joins) return count_drop(DropReason::overload);
+    environment_.post_event(SiteRequestReceived{options_.server_id, path, Bytes(datagram.begin(), datagram.end()),
+                                                is_join && !ingress_.can_admit_channel(header)});
+  }
+
+  void handle_tunnel_record(ServerId sender, const ChannelHeader& header, const TunnelRecord& record, TimePoint now) {
+    switch (record.kind) {
+      case TunnelRecordKind::forward:
+      case TunnelRecordKind::forward_unadmitted:
+      case TunnelRecordKind::forward_refused:
+        return handle_forwarded_datagram(sender, header, record, now);
+      case TunnelRecordKind::admit:
+        return transport_.send_record(sender, header.bundle_id,
+                                      {admit_channel(header, now), record.path, record.datagram});
+      case TunnelRecordKind::relay:
+        ++status_.counters[WorkerCounter::datagrams_relayed];
+        return transport_.send_from_ingress(record.path, record.datagram);
+      case TunnelRecordKind::release:
+        return ingress_.release_slot(header);
+    }
+  }
+
+  void handle_forwarded_datagram(ServerId ingress_id, const ChannelHeader& header, TunnelRecord record, TimePoint now) {
+    OwnedBundle* bundle = bundles_.find_bundle(header.bundle_id);
+    if (bundle == nullptr || !bundle->has_term(header)) return handle_stale_data(ingress_id, header, record, now);
+    if (bundle->get_trunk().is_congested()) return count_drop(DropReason::overload);
+    if (record.kind != TunnelRecordKind::forward) {
+      if (const auto drop_reason = bundle->verify_datagram(header, record.datagram)) return count_drop(*drop_reason);
+    }
+    if (record.kind == TunnelRecordKind::forward_unadmitted) {
+      if (ingress_id != options_.server_id) {
+        return transport_.send_record(ingress_id, header.bundle_id,
+                                      {TunnelRecordKind::admit, record.path, record.datagram});
+      }
+      record.kind = admit_channel(header, now);
+    }
+    if (record.kind == TunnelRecordKind::forward_refused)
+      return refuse_channel(*bundle, ingress_id, header, record.path);
+    if (const auto drop_reason = bundle->handle_datagram(ingress_id, record.path, header, record.datagram, now)) {
+      count_drop(*drop_reason);
+    }
+  }
+
+  TunnelRecordKind admit_channel(const ChannelHeader& header, TimePoint now) {
+    if (ingress_.try_admit_channel(header, now)) return TunnelRecordKind::forward;
+    ++status_.counters[WorkerCounter::channels_refused];
+    return TunnelRecordKind::forward_refused;
+  }
+
+  void refuse_channel(const OwnedBundle& bundle, ServerId ingress_id, const ChannelHeader& header,
+                      const DatagramPath& path) {
+    const Bytes refusal = seal_channel_refusal(header, bundle.get_session_secret());
+    const ChannelPath channel = transport_.select_path(ingress_id, path, /*requests_relay=*/true);
+    std::ranges::copy(refusal, transport_.append_site_datagram(header.bundle_id, channel, refusal.size()).begin());
+  }
+
+  void release_slot(ServerId ingress_id, const ChannelHeader& header) {
+    if (ingress_id == options_.server_id) return ingress_.release_slot(header);
+    std::array<uint8_t, channel_header_size> datagram{};
+    ByteWriter writer(datagram);
+    write_channel_header(header, writer);
+    transport_.send_record(ingress_id, header.bundle_id, {TunnelRecordKind::release, {}, datagram});
+  }
+
+  // The control thread finds the current owner, which answers with an announcement.
+  void handle_stale_data(ServerId ingress_id, const ChannelHeader& header, const TunnelRecord& record, TimePoint now) {
+    count_drop(DropReason::stale_term);
+    if (record.datagram.size() < announcement_size) return;
+    const uint64_t key = mix_bits(uint64_t{to_underlying(header.bundle_id)} << 32 | uint64_t{header.channel} << 16 |
+                                  record.path.remote.port);
+    StaleDataEntry& entry = stale_data_filter_[key % stale_data_filter_size];
+    if ((entry.key == key && now < entry.next_time) || environment_.get_event_backlog() > max_backlog_for_stale_data)
+      return;
+    entry = {key, now + stale_data_interval};
+    const ByteView start = record.datagram.first(announcement_size);
+    environment_.post_event(SiteRequestReceived{ingress_id, record.path, Bytes(start.begin(), start.end())});
+  }
+
+  void post_status(TimePoint now) {
+    next_status_time_ = now + status_interval;
+    ingress_.expire_slots(now);
+    status_.reachable_gateways = bundles_.get_reachable_gateways();
+    status_.buffer_bytes = pool_.get_used_bytes();
+    status_.peak_buffer_bytes = pool_.get_peak_bytes();
+    status_.channel_count = ingress_.size();
+    environment_.post_event(status_);
+  }
+
+  void count_drop(DropReason reason) { ++status_.drops[reason]; }
+
+  const ServerOptions& options_;
+  WorkerEnvironment environment_;
+  WorkerStatus status_;
+  PacketPool pool_;
+  SiteTransport transport_;
+  IngressTable ingress_;
+  BundleTable bundles_;
+  std::vector<StaleDataEntry> stale_data_filter_;
+  TimePoint next_status_time_ = distant_past;
+};
+
+Worker::Worker(const ServerOptions& options, uint16_t worker_index, WorkerEnvironment environment)
+    : impl_(std::make_unique<Impl>(options, worker_index, std::move(environment))) {}
+
+Worker::~Worker() = default;
+
+void Worker::handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now) {
+  impl_->handle_site_datagram(path, datagram, now);
+}
+
+void Worker::handle_tunnel_datagram(ByteView datagram, TimePoint now) { impl_->handle_tunnel_datagram(datagram, now); }
+
+void Worker::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
+  impl_->get_bundles().handle_stream_data(stream_id, data, now);
+}
+
+void Worker::handle_stream_closed(StreamId stream_id, TimePoint now) {
+  impl_->get_bundles().handle_stream_closed(stream_id, now);
+}
+
+void Worker::handle_command(WorkerCommand command, TimePoint now) {
+  std::visit([&](const auto& value) { impl_->handle_command(value, now); }, command);
+}
+
+void Worker::set_cpu_utilization(double utilization) { impl_->set_cpu_utilization(utilization); }
+
+TimePoint Worker::poll(TimePoint now) { return impl_->poll(now); }
+
+}  // namespace stackbond
