@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/ids.h"
 #include "lab/scenario/scenario.h"
 
 namespace stackbond::lab {
@@ -55,6 +56,24 @@ struct FaultTarget {
 // Returns the sites that the channel or site fault `scenario.faults[fault_index]` affects, in ascending order.
 std::vector<FaultTarget> select_fault_targets(const Scenario& scenario, size_t fault_index,
                                               std::span<const SitePlan> sites);
+
+struct SiteFault {
+  // Into Scenario::faults.
+  size_t fault_index = 0;
+  FaultTarget target;
+};
+
+// Everything that a run decides in advance.
+struct RunPlan {
+  Scenario scenario;
+  std::vector<SitePlan> sites;
+  // For each site, its channel and site faults in the order of Scenario::faults.
+  std::vector<std::vector<SiteFault>> site_faults;
+};
+
+RunPlan make_run_plan(Scenario scenario);
+
+inline BundleId get_bundle_id(size_t site_index) { return static_cast<BundleId>(site_index + 1); }
 
 enum class LedgerRole { none, follower, leader };
 

@@ -153,14 +153,14 @@ void ConfigValue::throw_mismatch(std::string_view expected) const {
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): toml++ limits the nesting depth.
-void ConfigValue::reject_unread_keys() const {
+void ConfigValue::reject_unknown_keys() const {
   if (node_->value.is_array()) {
-    for (const ConfigValue& element : to_array()) element.reject_unread_keys();
+    for (const ConfigValue& element : to_array()) element.reject_unknown_keys();
   } else if (const toml::table* table = node_->value.as_table()) {
     for (const auto& [key, child] : *table) {
       const ConfigValue value(document_, {child}, join_name(name_, key.str()));
       if (!document_->read_nodes.contains(&child)) value.throw_error("unknown key");
-      value.reject_unread_keys();
+      value.reject_unknown_keys();
     }
   }
 }

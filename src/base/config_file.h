@@ -64,6 +64,8 @@ class ConfigValue {
     return static_cast<T>(to_choice_index(choices));
   }
 
+  // Throws if a key below this value was never read.
+  void reject_unknown_keys() const;
   // Throws "FILE:LINE: NAME: cause", where NAME is the dotted path of this value.
   [[noreturn]] void throw_error(std::string_view cause) const;
 
@@ -76,7 +78,6 @@ class ConfigValue {
   [[nodiscard]] int64_t to_int64(int64_t min, int64_t max) const;
   [[nodiscard]] size_t to_choice_index(const std::vector<std::string_view>& choices) const;
   [[noreturn]] void throw_mismatch(std::string_view expected) const;
-  void reject_unread_keys() const;
 
   std::shared_ptr<Document> document_;
   // Hides toml++, which is slow to compile, from the users of this header.
@@ -92,7 +93,7 @@ class ConfigFile {
 
   [[nodiscard]] ConfigValue get_root() const { return root_; }
   // Throws if the file has a key, at any depth, that was never read. Call it last.
-  void reject_unknown_keys() const { root_.reject_unread_keys(); }
+  void reject_unknown_keys() const { root_.reject_unknown_keys(); }
 
  private:
   static ConfigValue parse_root(const std::filesystem::path& path, std::string_view text);

@@ -1,0 +1,38 @@
+#pragma once
+
+// Judges a history against the promises. It uses no code of the service except its plain types and time limits.
+//
+//   Checker checker(plan);
+//   EventSink& sink = checker.add_sink();
+//   ... a Workload records into `sink`; after the drain, so do the functions of observations.h ...
+//   const Findings findings = checker.finish();
+
+#include <memory>
+
+#include "lab/checker/events.h"
+#include "lab/checker/findings.h"
+#include "lab/scenario/plan.h"
+
+namespace stackbond::lab {
+
+class Checker {
+ public:
+  // `plan` must outlive the checker.
+  explicit Checker(const RunPlan& plan);
+  Checker(const Checker&) = delete;
+  Checker& operator=(const Checker&) = delete;
+  ~Checker();
+
+  // Returns a sink for one thread. Different sinks may be used concurrently for different sites. The events of one site
+  // must arrive in the order in which they happened, and those of the whole deployment from one thread at a time.
+  EventSink& add_sink();
+
+  // Call it once, after the last event.
+  Findings finish();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stackbond::lab

@@ -1,0 +1,167 @@
+#pragma once
+
+// The history of a run: everything that the checker may know. Times count from the start of the run.
+
+#include <cstdint>
+#include <variant>
+
+#include "base/ids.h"
+#include "lab/scenario/scenario.h"
+#include "wire/reasons.h"
+
+namespace stackbond::lab {
+
+// The flows of one site in one direction. Order is promised within each.
+inline constexpr uint8_t burst_flow_count = 4;
+inline constexpr uint8_t interactive_flow = burst_flow_count;
+// The two bulk TCP connections.
+inline constexpr uint8_t first_tcp_flow = interactive_flow + 1;
+inline constexpr uint8_t flow_count = first_tcp_flow + 2;
+
+// What an observer reads from the bytes of a packet.
+struct PacketSummary {
+  // Counts the packets offered to one site in one direction, from 0.
+  uint32_t id = 0;
+  // A hash of the whole packet except its ECN bits and header checksum.
+  uint32_t digest = 0;
+  uint16_t size = 0;
+};
+
+// The site (up) or the core (down) handed a packet to the service.
+struct PacketOffered {
+  Direction direction{};
+  uint8_t flow = 0;
+  PacketSummary packet;
+};
+
+// The agent gave an upstream packet its sequence number.
+struct PacketNumbered {
+  SequenceNumber sequence = 0;
+  uint32_t packet_id = 0;
+};
+
+// The agent dropped an upstream packet that had no sequence number.
+struct PacketDropped {
+  uint32_t packet_id = 0;
+};
+
+// A packet reached the core (up) or the site (down).
+struct PacketDelivered {
+  Direction direction{};
+  PacketSummary packet;
+  // Upstream only.
+  Epoch epoch{};
+  SequenceNumber sequence = 0;
+};
+
+// The agent skipped downstream sequence numbers.
+struct PacketsSkipped {
+  SequenceRange range;
+  LossReason reason{};
+};
+
+struct PacketsAcknowledged {
+  SequenceRange range;
+  // 0 or 1. Events have no bool fields, so that any bytes in a history file are valid values.
+  uint8_t is_delivered = 0;
+};
+
+struct SessionStarted {
+  uint32_t ipv4_address = 0;
+  uint64_t ipv6_prefix = 0;
+};
+struct SessionEnded {};
+struct PowerLost {};
+
+struct TermStarted {
+  Term term;
+  ServerId owner{};
+};
+
+struct JoinStarted {
+  ChannelIndex channel = 0;
+};
+struct JoinAccepted {
+  ChannelIndex channel = 0;
+};
+struct JoinRefused {
+  ChannelIndex channel = 0;
+  RefusalReason reason{};
+};
+
+// The fate of a datagram on a channel whose join is unanswered. Held by a stall or a pause counts as dropped.
+struct JoinDatagram {
+  ChannelIndex channel = 0;
+  Direction direction{};
+  uint8_t is_dropped = 0;
+};
+
+// The receiving application of a bulk TCP connection read `size` bytes.
+struct TcpDataRead {
+  Direction direction{};
+  uint32_t size = 0;
+};
+
+// The ledger or a server named the owner of an epoch. The time does not matter. An incarnation of 0 is unknown.
+struct OwnerObserved {
+  Epoch epoch{};
+  ServerId owner{};
+  Incarnation incarnation{};
+};
+
+// The gateway's counters of one direction after the drain.
+struct CountersRead {
+  Direction direction{};
+  uint64_t delivered_count = 0;
+  // Includes unconfirmed_count.
+  uint64_t lost_count = 0;
+  uint64_t unconfirmed_count = 0;
+  uint64_t queue_dropped_count = 0;
+  uint64_t pending_count = 0;
+  uint64_t source_rejected_count = 0;
+  uint64_t sequence_error_count = 0;
+};
+
+// The remaining events concern the whole deployment, and their site index is ignored.
+
+// The server fault `Scenario::faults[fault_index]` selected this server.
+struct ServerFaulted {
+  uint32_t fault_index = 0;
+  ServerId server{};
+};
+
+// From the event's time until `end`, faults left no way to give a bundle a working owner: the ledger had no quorum, a
+// gateway was down, or no server was usable. The resume time counts from `end`.
+struct ServiceOutage {
+  Duration end{};
+};
+
+// A gateway restarted, which resets its counters.
+struct GatewayFailed {};
+
+// A server reported more bundles or channels than its limit.
+struct LimitExceeded {
+  ServerId server{};
+  uint32_t count = 0;
+  uint32_t limit = 0;
+};
+
+// The order of the alternatives is the history file format: append only.
+using EventData = std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped,
+                               PacketsAcknowledged, SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted,
+                               JoinAccepted, JoinRefused, JoinDatagram, TcpDataRead, OwnerObserved, CountersRead,
+                               ServerFaulted, ServiceOutage, GatewayFailed, LimitExceeded>;
+
+struct Event {
+  Duration time{};
+  uint32_t site_index = 0;
+  EventData data;
+};
+
+class EventSink {
+ public:
+  virtual ~EventSink() = default;
+  virtual void record_event(const Event& event) = 0;
+};
+
+}  // namespace stackbond::lab

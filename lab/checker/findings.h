@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "lab/checker/events.h"
+#include "lab/checker/histogram.h"
+
+namespace stackbond::lab {
+
+// docs/checker.md defines each.
+STACKBOND_NAMED_ENUM(ViolationKind, single_owner, epoch_order, sequence_order, duplicate, corrupt_payload, early_skip,
+                     uncounted_loss, overcounted_loss, acknowledged_lost, address_reuse, join_time, resume_time,
+                     silent_refusal);
+
+// How a fault affected a bundle.
+STACKBOND_NAMED_ENUM(StallClass, owner_faulted, channel_affected, unaffected);
+
+// offered_bytes, delivered_bytes Of the packets offered after the warm-up.
+// measured_bytes, measured_packets Delivered between the warm-up and the end of the traffic.
+// offered_packets, delivered_packets Over the whole run.
+// The others are the sums of the gateways' counters.
+STACKBOND_NAMED_ENUM(TrafficCounter, offered_bytes, delivered_bytes, measured_bytes, measured_packets, offered_packets,
+                     delivered_packets, lost_packets, unconfirmed_packets, queue_dropped_packets, pending_packets);
+
+// connected       Sites with a session at the end.
+// refused         Sites without one, whose latest answer was a refusal.
+// sessions        Accepted sessions.
+// address_changes Sessions whose addresses differ from those of the site's previous session.
+// owner_changes   Terms whose owner differs from that of the session's previous term.
+// unchecked       Sites whose counters were not available, or were reset by a gateway fault.
+STACKBOND_NAMED_ENUM(SiteCounter, connected, refused, sessions, address_changes, owner_changes, unchecked);
+
+// excused        Joins that took over 1 s and whose time counts from the end of an outage.
+// late_in_warmup Joins that would be violations had they started after the warm-up.
+STACKBOND_NAMED_ENUM(JoinCounter, started, accepted, refused, excused, late_in_warmup);
+
+struct TcpGoodput {
+  size_t group_index = 0;
+  double mbps = 0;
+  double share_of_sum = 0;
+  double share_of_fastest = 0;
+};
+
+// The verdict and the measurements of a run.
+struct Findings {
+  static constexpr size_t max_example_count = 5;
+
+  Counters<ViolationKind> violations;
+  std::map<ViolationKind, std::vector<std::string>> examples;
+  PerDirection<Counters<TrafficCounter>> traffic;
+  Counters<SiteCounter> sites;
+  Counters<JoinCounter> joins;
+  Counters<RefusalReason> refusals;
+  Histogram join_times;
+  // Without the allowance for outages.
+  Histogram raw_join_times;
+  // One sample per fault and bundle with an interactive flow, indexed by StallClass.
+  std::array<Histogram, enumerator_count<StallClass>> stalls;
+  // From the crash or long pause of an owner until the site starts a term with another, for all of its bundles.
+  Histogram orphan_term_times;
+  Histogram interactive_delays;
+  // The sites that no channel or site fault selects, while no fault is active and while one is.
+  Histogram unaffected_delays_outside_faults;
+  Histogram unaffected_delays_during_faults;
+  std::vector<TcpGoodput> tcp_goodputs;
+
+  void add_violation(ViolationKind kind, uint64_t count, std::string example);
+  Findings& operator+=(const Findings& other);
+};
+
+}  // namespace stackbond::lab

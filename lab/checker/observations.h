@@ -1,0 +1,33 @@
+#pragma once
+
+// Turns what an operator can read, and the faults that were applied, into events.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "lab/checker/events.h"
+#include "ledger/records.pb.h"
+#include "wire/management.pb.h"
+
+namespace stackbond::lab {
+
+// Call it for any version of a bundle's record, in any order.
+void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record, EventSink& sink);
+// Call it at any time with a server's answer to a query, with or without bundles.
+void record_server_response(ServerId server_id, const management::Response& response, Duration time, EventSink& sink);
+// Call it once per gateway, after the drain, with its answer to a query for all bundles.
+void record_gateway_response(const management::Response& response, Duration time, EventSink& sink);
+
+struct FaultSelection {
+  // Into Scenario::faults.
+  size_t fault_index = 0;
+  // Empty for a fault that selects no server.
+  std::vector<size_t> server_indexes;
+};
+
+// Call it once with every fault that the deployment applied. `ledger_hosts` lists the servers with a ledger member.
+void record_deployment_faults(const Scenario& scenario, std::span<const FaultSelection> selections,
+                              std::span<const size_t> ledger_hosts, EventSink& sink);
+
+}  // namespace stackbond::lab
