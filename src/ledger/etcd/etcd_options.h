@@ -6,6 +6,8 @@
 
 namespace stackbond {
 
+class ConfigValue;
+
 struct EtcdOptions {
   // The client address of each member, as "HOST:PORT".
   std::vector<std::string> endpoints;
@@ -14,5 +16,8 @@ struct EtcdOptions {
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
 };
+
+// Reads the [ledger] table of a configuration file: read_etcd_options(root.get("ledger")). Throws ConfigError.
+EtcdOptions read_etcd_options(const ConfigValue& table);
 
 }  // namespace stackbond

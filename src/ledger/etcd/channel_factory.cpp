@@ -1,0 +1,53 @@
+#include "ledger/etcd/channel_factory.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/address.h"
+
+namespace stackbond::etcd {
+namespace {
+
+constexpr int reconnect_backoff_ms = 100;
+constexpr int connect_timeout_ms = 2000;
+
+std::string read_pem_file(const std::filesystem::path& path) {
+  if (path.empty()) return {};
+  std::ostringstream text;
+  if (!(text << std::ifstream(path).rdbuf()))
+    throw std::runtime_error(fmt::format("{} is unreadable or empty", path.string()));
+  return text.str();
+}
+
+// The address schemes bypass the DNS resolver.
+std::string make_target(const std::string& endpoint) {
+  const std::optional<SocketAddress> address = SocketAddress::parse(endpoint);
+  return (!address ? "dns:///" : address->address.is_ipv4() ? "ipv4:" : "ipv6:") + endpoint;
+}
+
+}  // namespace
+
+std::shared_ptr<grpc::ChannelCredentials> load_credentials(const EtcdOptions& options) {
+  if (options.ca_file.empty()) return grpc::InsecureChannelCredentials();
+  return grpc::SslCredentials({.pem_root_certs = read_pem_file(options.ca_file),
+                               .pem_private_key = read_pem_file(options.key_file),
+                               .pem_cert_chain = read_pem_file(options.certificate_file)});
+}
+
+Channel create_channel(const std::string& endpoint, const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, reconnect_backoff_ms);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, reconnect_backoff_ms);
+  // Despite its name, this argument is the timeout of one connection attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, connect_timeout_ms);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  arguments.SetMaxReceiveMessageSize(-1);
+  return grpc::CreateCustomChannel(make_target(endpoint), credentials, arguments);
+}
+
+}  // namespace stackbond::etcd

@@ -1,0 +1,87 @@
+#include "ledger/etcd/commit_queue.h"
+
+namespace stackbond::etcd {
+namespace {
+
+// A batch that is not full waits for the ones in flight, so batches grow with the load.
+constexpr size_t max_partial_attempt_count = 1;
+constexpr size_t max_attempt_count = 4;
+// A follower forwards a proposal once. If the leader has failed, the call hangs although the follower is healthy, so
+// the term is checked at this interval while an attempt is pending.
+constexpr Duration leader_check_interval = 50ms;
+// The timeout covers only a proposal that is lost without a change of member or term. It follows the latency.
+constexpr Duration min_attempt_timeout = 500ms;
+constexpr Duration max_attempt_timeout = 8s;
+
+}  // namespace
+
+CommitQueue::CommitQueue(RpcLoop& loop, MemberSelector& selector, ResultHandler handle_results)
+    : loop_(loop),
+      selector_(selector),
+      handle_results_(std::move(handle_results)),
+      attempt_timeout_(min_attempt_timeout) {}
+
+TimePoint CommitQueue::poll(TimePoint now) {
+  if (!selector_.is_healthy()) return no_deadline;
+  retry_lost_attempts(now);
+  if (now < backoff_.get_retry_time()) return backoff_.get_retry_time();
+  while (can_start_attempt()) start_attempt(now);
+  if (attempts_.empty()) return no_deadline;
+  const TimePoint check_time = std::max(attempts_.front().start_time, last_leader_check_time_) + leader_check_interval;
+  if (now < check_time) return check_time;
+  selector_.request_leader_check();
+  last_leader_check_time_ = now;
+  return now;
+}
+
+void CommitQueue::retry_lost_attempts(TimePoint now) {
+  for (auto next = attempts_.begin(); next != attempts_.end();) {
+    const auto attempt = next++;
+    if (attempt->channel != selector_.get_channel() || attempt->term < selector_.get_term()) {
+      requeue_attempt(attempt);
+    } else if (now >= attempt->expiry_time) {
+      attempt_timeout_ = std::min(2 * (attempt->expiry_time - attempt->start_time), max_attempt_timeout);
+      requeue_attempt(attempt);
+    }
+  }
+}
+
+bool CommitQueue::can_start_attempt() const {
+  const size_t limit = queue_.size() >= max_operation_count / 2 ? max_attempt_count : max_partial_attempt_count;
+  return !queue_.empty() && attempts_.size() < limit;
+}
+
+void CommitQueue::start_attempt(TimePoint now) {
+  attempts_.push_back({take_batch(queue_), selector_.get_channel(), selector_.get_term(), now, now + attempt_timeout_});
+  const auto attempt = std::prev(attempts_.end());
+  attempt->call = loop_.start_call<etcdserverpb::TxnResponse>(
+      attempt->channel, "/etcdserverpb.KV/Txn", encode_batch(attempt->batch),
+      [this, attempt](const grpc::Status& status, const etcdserverpb::TxnResponse& response) {
+        handle_response(attempt, status, response);
+      });
+}
+
+void CommitQueue::handle_response(AttemptIterator attempt, const grpc::Status& status,
+                                  const etcdserverpb::TxnResponse& response) {
+  const TimePoint now = read_monotonic_clock();
+  auto results = status.ok() ? decode_results(attempt->batch, response) : std::nullopt;
+  if (!results) {
+    selector_.report_failure(status.ok() ? grpc::Status(grpc::INTERNAL, "malformed transaction response") : status);
+    backoff_.record_failure(now);
+    return requeue_attempt(attempt);
+  }
+  selector_.report_success(response.header());
+  backoff_.record_success();
+  const Duration latency = now - attempt->start_time;
+  attempt_timeout_ =
+      std::clamp(std::max(4 * latency, attempt_timeout_ * 7 / 8), min_attempt_timeout, max_attempt_timeout);
+  handle_results_(std::move(attempt->batch), std::move(*results));
+  attempts_.erase(attempt);
+}
+
+void CommitQueue::requeue_attempt(AttemptIterator attempt) {
+  std::move(attempt->batch.rbegin(), attempt->batch.rend(), std::front_inserter(queue_));
+  attempts_.erase(attempt);
+}
+
+}  // namespace stackbond::etcd

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+
+#include "ledger/etcd/member_selector.h"
+#include "ledger/etcd/transaction_batch.h"
+
+namespace stackbond::etcd {
+
+// Sends transactions in batches and repeats each batch until its outcome is known.
+class CommitQueue {
+ public:
+  using ResultHandler = std::function<void(TransactionBatch, std::vector<TransactionResult>)>;
+
+  CommitQueue(RpcLoop& loop, MemberSelector& selector, ResultHandler handle_results);
+
+  void add_transaction(PendingTransaction transaction) { queue_.push_back(std::move(transaction)); }
+  TimePoint poll(TimePoint now);
+
+ private:
+  struct Attempt {
+    TransactionBatch batch;
+    Channel channel;
+    uint64_t term = 0;
+    TimePoint start_time;
+    TimePoint expiry_time;
+    CallHandle call;
+  };
+  using AttemptIterator = std::list<Attempt>::iterator;
+
+  void retry_lost_attempts(TimePoint now);
+  [[nodiscard]] bool can_start_attempt() const;
+  void start_attempt(TimePoint now);
+  void handle_response(AttemptIterator attempt, const grpc::Status& status, const etcdserverpb::TxnResponse& response);
+  void requeue_attempt(AttemptIterator attempt);
+
+  RpcLoop& loop_;
+  MemberSelector& selector_;
+  ResultHandler handle_results_;
+  std::deque<PendingTransaction> queue_;
+  // Oldest first.
+  std::list<Attempt> attempts_;
+  Backoff backoff_;
+  Duration attempt_timeout_;
+  TimePoint last_leader_check_time_ = distant_past;
+};
+
+}  // namespace stackbond::etcd

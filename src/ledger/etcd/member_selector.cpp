@@ -1,0 +1,153 @@
+#include "ledger/etcd/member_selector.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "ledger/etcd/channel_factory.h"
+#include "ledger/keys.h"
+
+namespace stackbond::etcd {
+namespace {
+
+// A serializable probe involves one member, and fails if that member has no leader.
+constexpr Duration probe_interval = 100ms;
+// A linearizable probe costs a round trip from the leader to every member, so only some probes are linearizable.
+constexpr Duration linearizable_probe_interval = 400ms;
+// After this long without an answer, the other members are probed too.
+constexpr Duration suspicion_delay = 100ms;
+// After another member's answer, the selected one has this long, plus twice that answer's latency, to answer as well.
+constexpr Duration takeover_delay = 20ms;
+// After this long the connection is replaced: TCP's retransmission backoff would outlast the end of a partition.
+constexpr Duration probe_timeout = 1s;
+constexpr Duration quorum_timeout = 1200ms;
+
+}  // namespace
+
+MemberSelector::MemberSelector(RpcLoop& loop, const EtcdOptions& options, ErrorHandler handle_error)
+    : loop_(loop), credentials_(load_credentials(options)), handle_error_(std::move(handle_error)) {
+  if (options.endpoints.empty()) throw std::runtime_error("the ledger needs at least one endpoint");
+  for (const std::string& endpoint : options.endpoints) {
+    members_.push_back({.endpoint = endpoint, .channel = create_channel(endpoint, credentials_)});
+  }
+  selected_index_ = random_() % members_.size();
+}
+
+TimePoint MemberSelector::poll(TimePoint now) {
+  const TimePoint deadline = is_healthy_ ? poll_selected_member(now) : poll_all_members(now);
+  return has_quorum(now) ? std::min(deadline, last_linearizable_time_ + quorum_timeout) : deadline;
+}
+
+bool MemberSelector::has_quorum(TimePoint now) const { return now < last_linearizable_time_ + quorum_timeout; }
+
+void MemberSelector::report_success(const etcdserverpb::ResponseHeader& header) {
+  record_linearizable_response(header);
+  last_response_time_ = last_linearizable_time_;
+}
+
+void MemberSelector::report_failure(const grpc::Status& status) {
+  handle_member_failure(selected_index_, status.error_message());
+}
+
+TimePoint MemberSelector::poll_selected_member(TimePoint now) {
+  const Member& member = members_[selected_index_];
+  if (!member.probe) {
+    const TimePoint probe_time = needs_leader_check_ ? now : last_response_time_ + probe_interval;
+    if (now < probe_time) return probe_time;
+    start_probe(selected_index_, needs_leader_check_ || now >= last_linearizable_time_ + linearizable_probe_interval,
+                now);
+    needs_leader_check_ = false;
+  }
+  if (now < member.probe_start_time + suspicion_delay) return member.probe_start_time + suspicion_delay;
+  is_healthy_ = false;
+  return now;
+}
+
+TimePoint MemberSelector::poll_all_members(TimePoint now) {
+  TimePoint deadline = no_deadline;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    if (now >= member.takeover_time) {
+      select_member(choose_replacement());
+      return now;
+    }
+    if (member.probe && now >= member.probe_start_time + probe_timeout) {
+      member.probe.reset();
+      member.channel = create_channel(member.endpoint, credentials_);
+      handle_member_failure(index, fmt::format("no response within {} ms", to_milliseconds(probe_timeout)));
+    }
+    const bool has_answered = member.takeover_time != no_deadline;
+    if (!has_answered && !member.probe && now >= member.backoff.get_retry_time()) start_probe(index, true, now);
+    deadline = std::min(deadline, has_answered   ? member.takeover_time
+                                  : member.probe ? member.probe_start_time + probe_timeout
+                                                 : member.backoff.get_retry_time());
+  }
+  return deadline;
+}
+
+void MemberSelector::start_probe(size_t index, bool is_linearizable, TimePoint now) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(std::string(ledger_prefix));
+  request.set_serializable(!is_linearizable);
+  Member& member = members_[index];
+  member.probe_start_time = now;
+  member.probe = loop_.start_call<etcdserverpb::RangeResponse>(
+      member.channel, "/etcdserverpb.KV/Range", request,
+      [this, index, is_linearizable](const grpc::Status& status, const etcdserverpb::RangeResponse& response) {
+        handle_probe_response(index, is_linearizable, status, response.header());
+      });
+}
+
+void MemberSelector::handle_probe_response(size_t index, bool is_linearizable, const grpc::Status& status,
+                                           const etcdserverpb::ResponseHeader& header) {
+  const TimePoint now = read_monotonic_clock();
+  Member& member = members_[index];
+  member.probe.reset();
+  if (!status.ok()) return handle_member_failure(index, status.error_message());
+  member.backoff.record_success();
+  if (is_linearizable) record_linearizable_response(header);
+  if (index != selected_index_) {
+    member.takeover_time = now + takeover_delay + 2 * (now - member.probe_start_time);
+    return;
+  }
+  last_response_time_ = now;
+  if (is_linearizable && !is_healthy_) select_member(index);
+}
+
+void MemberSelector::handle_member_failure(size_t index, const std::string& cause) {
+  members_[index].backoff.record_failure(read_monotonic_clock());
+  if (index == selected_index_) is_healthy_ = false;
+  handle_error_(fmt::format("{}: {}", members_[index].endpoint, cause));
+}
+
+void MemberSelector::record_linearizable_response(const etcdserverpb::ResponseHeader& header) {
+  last_linearizable_time_ = read_monotonic_clock();
+  term_ = header.raft_term();
+  revision_ = header.revision();
+}
+
+// The first member to answer is usually the leader. A random choice among all that answered spreads the clients.
+size_t MemberSelector::choose_replacement() {
+  std::vector<size_t> candidates;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (members_[index].takeover_time != no_deadline) candidates.push_back(index);
+  }
+  return candidates[random_() % candidates.size()];
+}
+
+void MemberSelector::select_member(size_t index) {
+  if (channel_ && index != selected_index_) {
+    spdlog::info("ledger member {} does not answer; using {}", members_[selected_index_].endpoint,
+                 members_[index].endpoint);
+  }
+  for (Member& member : members_) {
+    member.probe.reset();
+    member.backoff = {};
+    member.takeover_time = no_deadline;
+  }
+  selected_index_ = index;
+  channel_ = members_[index].channel;
+  last_response_time_ = read_monotonic_clock();
+  is_healthy_ = true;
+}
+
+}  // namespace stackbond::etcd

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "ledger/etcd/backoff.h"
+#include "ledger/etcd/etcd_api.pb.h"
+#include "ledger/etcd/etcd_options.h"
+#include "ledger/etcd/rpc_loop.h"
+#include "ledger/store.h"
+
+namespace stackbond::etcd {
+
+// Chooses the member that receives all requests, and probes it, because a paused or partitioned member gives no error.
+// A late probe alone changes nothing: the selection moves only to a member that answers while the selected one does
+// not. Slowness of the whole cluster therefore causes no reconnections. See journal/ledger.md.
+class MemberSelector {
+ public:
+  using ErrorHandler = std::function<void(std::string)>;
+
+  MemberSelector(RpcLoop& loop, const EtcdOptions& options, ErrorHandler handle_error);
+
+  TimePoint poll(TimePoint now);
+
+  // The selected member's channel. Null before the first successful probe. A change means that calls on the previous
+  // channel may never complete.
+  [[nodiscard]] const Channel& get_channel() const { return channel_; }
+  // False from a failed or late request until the next successful probe. Callers then start no request.
+  [[nodiscard]] bool is_healthy() const { return is_healthy_; }
+  [[nodiscard]] bool has_quorum(TimePoint now) const;
+  // The Raft term and the revision of the latest linearizable response.
+  [[nodiscard]] uint64_t get_term() const { return term_; }
+  [[nodiscard]] Revision get_revision() const { return revision_; }
+
+  // Callers report the outcome of each linearizable request on get_channel().
+  void report_success(const etcdserverpb::ResponseHeader& header);
+  void report_failure(const grpc::Status& status);
+  // Requests a linearizable probe at once, which reveals a new leader as soon as there is one.
+  void request_leader_check() { needs_leader_check_ = true; }
+
+ private:
+  struct Member {
+    std::string endpoint;
+    Channel channel;
+    CallHandle probe;
+    TimePoint probe_start_time;
+    Backoff backoff;
+    // While the selected member is suspected: this member has answered, and replaces it at that time.
+    TimePoint takeover_time = no_deadline;
+  };
+
+  TimePoint poll_selected_member(TimePoint now);
+  TimePoint poll_all_members(TimePoint now);
+  void start_probe(size_t index, bool is_linearizable, TimePoint now);
+  void handle_probe_response(size_t index, bool is_linearizable, const grpc::Status& status,
+                             const etcdserverpb::ResponseHeader& header);
+  void handle_member_failure(size_t index, const std::string& cause);
+  void record_linearizable_response(const etcdserverpb::ResponseHeader& header);
+  size_t choose_replacement();
+  void select_member(size_t index);
+
+  RpcLoop& loop_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  ErrorHandler handle_error_;
+  std::minstd_rand random_{std::random_device()()};
+  std::vector<Member> members_;
+  size_t selected_index_ = 0;
+  Channel channel_;
+
+  bool is_healthy_ = false;
+  TimePoint last_response_time_ = distant_past;
+  TimePoint last_linearizable_time_ = distant_past;
+  bool needs_leader_check_ = false;
+  uint64_t term_ = 0;
+  Revision revision_ = 0;
+};
+
+}  // namespace stackbond::etcd
