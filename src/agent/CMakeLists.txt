@@ -1,1 +1,2 @@
 stackbond_add_library(agent . stackbond_multilink)
+add_subdirectory(daemon)

@@ -1,5 +1,6 @@
 #include "base/address.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <arpa/inet.h>
 #include <fmt/core.h>
@@ -75,6 +76,26 @@ IpAddress SubscriberAddresses::get_ipv6_address() const {
   boost::endian::store_big_u64(result.bytes.data(), ipv6_prefix);
   result.bytes.back() = 1;
   return result;
+}
+
+std::optional<HostAndPort> HostAndPort::parse(std::string_view text) {
+  const auto parts = split_number_suffix(text, ':');
+  if (!parts || parts->second == 0 || parts->second > UINT16_MAX) return std::nullopt;
+  if (const auto address = SocketAddress::parse(text)) return HostAndPort{address->address.to_string(), address->port};
+  const std::string_view name = parts->first;
+  const auto is_name_character = [](char value) {
+    return absl::ascii_isalnum(value) || value == '-' || value == '.' || value == '_';
+  };
+  // A name without a letter is a mistyped IPv4 address.
+  if (!std::ranges::all_of(name, is_name_character) || std::ranges::none_of(name, absl::ascii_isalpha)) {
+    return std::nullopt;
+  }
+  return HostAndPort{std::string(name), static_cast<uint16_t>(parts->second)};
+}
+
+std::string HostAndPort::to_string() const {
+  const auto address = IpAddress::parse(host);
+  return address ? SocketAddress{*address, port}.to_string() : host + ":" + std::to_string(port);
 }
 
 }  // namespace stackbond

@@ -65,6 +65,16 @@ struct SocketAddress {
   }
 };
 
+// An IP address or a DNS name, with a port.
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+
+  // Parses "NAME:PORT" or a socket address. The port must be above 0.
+  static std::optional<HostAndPort> parse(std::string_view text);
+  [[nodiscard]] std::string to_string() const;
+};
+
 // Both ends of a UDP flow.
 struct DatagramPath {
   SocketAddress local;

@@ -136,6 +136,12 @@ SocketAddress ConfigValue::to_socket_address() const {
   return *address;
 }
 
+HostAndPort ConfigValue::to_host_and_port() const {
+  auto result = HostAndPort::parse(to_string());
+  if (!result) throw_mismatch("HOST:PORT");
+  return *std::move(result);
+}
+
 size_t ConfigValue::to_choice_index(const std::vector<std::string_view>& choices) const {
   const auto match = is_string() ? std::ranges::find(choices, to_string()) : choices.end();
   if (match == choices.end()) throw_mismatch(fmt::format("one of '{}'", fmt::join(choices, "', '")));

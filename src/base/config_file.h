@@ -51,6 +51,7 @@ class ConfigValue {
   [[nodiscard]] IpAddress to_ip_address() const;
   [[nodiscard]] IpPrefix to_ip_prefix() const;
   [[nodiscard]] SocketAddress to_socket_address() const;
+  [[nodiscard]] HostAndPort to_host_and_port() const;
 
   template <std::integral T = int64_t>
   [[nodiscard]] T to_integer(T min = std::numeric_limits<T>::min(), T max = std::numeric_limits<T>::max()) const {

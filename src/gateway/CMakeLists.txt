@@ -1,1 +1,2 @@
 stackbond_add_library(gateway . stackbond_ledger stackbond_wire stackbond_wire_proto)
+add_subdirectory(daemon)

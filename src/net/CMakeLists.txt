@@ -1,1 +1,1 @@
-stackbond_add_library(net . stackbond_base PkgConfig::mnl Threads::Threads)
+stackbond_add_library(net . stackbond_base stackbond_crypto PkgConfig::mnl Threads::Threads)

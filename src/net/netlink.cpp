@@ -41,6 +41,8 @@ class Request {
 };
 
 bool is_already_applied(uint16_t request_type, int error_number) {
+  // A kernel without IPv6 has no link-local address to disable.
+  if (request_type == RTM_NEWLINK) return error_number == EAFNOSUPPORT;
   return error_number == EEXIST || (request_type == RTM_DELROUTE && error_number == ESRCH) ||
          (request_type == RTM_DELADDR && error_number == EADDRNOTAVAIL);
 }
@@ -118,7 +120,7 @@ void Netlink::send_request(nlmsghdr* message, std::string_view action) {
   const ssize_t size = check_system_call(mnl_socket_recvfrom(socket_.get(), reply.data(), reply.size()), action);
   if (mnl_cb_run(reply.data(), size, last_sequence_, mnl_socket_get_portid(socket_.get()), nullptr, nullptr) < 0 &&
       !is_already_applied(message->nlmsg_type, errno)) {
-    throw_system_error(action);
+    throw_system_error(std::string(action) + (errno == EPERM ? " (it needs CAP_NET_ADMIN)" : ""));
   }
 }
 

@@ -9,16 +9,28 @@
 // This header must follow <net/if.h>.
 #include <linux/if_tun.h>
 
+#include "base/ids.h"
+#include "net/netlink.h"
+
 namespace stackbond {
 
 TunDevice::TunDevice(const std::string& name)
-    : descriptor_(check_system_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "cannot open /dev/net/tun")),
-      input_(65536) {
+    : descriptor_(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC)), input_(65536) {
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
-  check_system_call(ioctl(descriptor_.get(), TUNSETIFF, &request), "cannot open the TUN device " + name);
+  if (!descriptor_.is_open() || ioctl(descriptor_.get(), TUNSETIFF, &request) < 0) {
+    const bool is_denied = errno == EPERM || errno == EACCES || errno == ENOENT;
+    throw_system_error("cannot open the TUN device " + name +
+                       (is_denied ? " (it needs CAP_NET_ADMIN and access to /dev/net/tun)" : ""));
+  }
   interface_index_ = if_nametoindex(request.ifr_name);
+}
+
+void TunDevice::bring_up(uint32_t queue_length) const {
+  Netlink netlink;
+  netlink.disable_link_local_address(interface_index_);
+  netlink.set_link_up(interface_index_, max_packet_size, queue_length);
 }
 
 std::optional<ByteView> TunDevice::read_packet() {

@@ -18,9 +18,22 @@ class TunDevice {
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] unsigned get_interface_index() const { return interface_index_; }
 
+  // Sets the MTU to max_packet_size and brings the device up without a link-local address. The kernel queues up to
+  // `queue_length` packets for read_packet(). Throws std::system_error.
+  void bring_up(uint32_t queue_length) const;
+
   // Returns the next packet, valid until the next call, or nothing if none is queued. Throws std::system_error if the
   // device was deleted.
   std::optional<ByteView> read_packet();
+  // Calls `handle_packet(ByteView)` until none is queued, at most `max_count` times.
+  template <typename Handler>
+  void read_packets(size_t max_count, const Handler& handle_packet) {
+    for (size_t count = 0; count < max_count; ++count) {
+      const std::optional<ByteView> packet = read_packet();
+      if (!packet) return;
+      handle_packet(*packet);
+    }
+  }
   // Returns true if the kernel took the packet.
   bool write_packet(ByteView packet);
 

@@ -1,0 +1,133 @@
+#include "agent/daemon/agent_daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "agent/daemon/server_resolver.h"
+#include "agent/daemon/site_interface.h"
+#include "agent/daemon/uplink.h"
+
+namespace stackbond {
+namespace {
+
+constexpr size_t packet_pool_size = size_t{48} << 20;
+constexpr size_t max_packets_per_iteration = 128;
+// The kernel delays carrier notifications by up to a second, so an unavailable uplink is also polled.
+constexpr Duration uplink_retry_interval = 250ms;
+
+class AgentDaemon final : private AgentListener {
+ public:
+  explicit AgentDaemon(const AgentConfig& config)
+      : site_interface_(config.device, config.routes),
+        resolver_(config.server, loop_, [this] { refresh_uplinks(); }),
+        pool_(packet_pool_size),
+        agent_(config.options, pool_, *this, random_) {
+    const UplinkEnvironment environment{loop_, receiver_, random_, resolver_.get_addresses(),
+                                        std::bind_front(&Agent::handle_datagram, &agent_)};
+    for (const UplinkConfig& uplink : config.uplinks) {
+      const auto channel = static_cast<ChannelIndex>(uplinks_.size());
+      uplinks_.emplace_back(channel, uplink, environment);
+      agent_.set_channel_available(channel, false, read_monotonic_clock());
+    }
+    loop_.add_descriptor(site_interface_.get_device().get_descriptor(), [this] { read_site_packets(); });
+    loop_.add_descriptor(interface_monitor_.get_descriptor(), [this] {
+      interface_monitor_.discard_notifications();
+      refresh_uplinks();
+    });
+  }
+
+  void run(int termination_descriptor) {
+    bool is_running = true;
+    loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
+    while (is_running) loop_.run_once(poll_and_flush());
+  }
+
+ private:
+  void read_site_packets() {
+    const TimePoint now = read_monotonic_clock();
+    site_interface_.get_device().read_packets(max_packets_per_iteration, [&](ByteView packet) {
+      // A larger packet means that someone has raised the MTU of the device.
+      if (!packet.empty() && packet.size() <= max_packet_size) agent_.enqueue_packet(packet, now);
+    });
+  }
+
+  void refresh_uplinks() {
+    const TimePoint now = read_monotonic_clock();
+    next_refresh_time_ = no_deadline;
+    for (size_t index = 0; index < uplinks_.size(); ++index) {
+      const auto channel = static_cast<ChannelIndex>(index);
+      Uplink& uplink = uplinks_[index];
+      if (uplink.refresh_state()) {
+        // A replaced socket is a new path, which must not inherit the backoff of the old one.
+        agent_.set_channel_available(channel, false, now);
+        agent_.set_channel_available(channel, uplink.is_available(), now);
+      }
+      if (!uplink.is_available()) next_refresh_time_ = now + uplink_retry_interval;
+    }
+  }
+
+  TimePoint poll_and_flush() {
+    if (read_monotonic_clock() >= next_refresh_time_) refresh_uplinks();
+    const TimePoint now = read_monotonic_clock();
+    TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
+    for (Uplink& uplink : uplinks_) deadline = std::min(deadline, uplink.flush(now));
+    return deadline;
+  }
+
+  MutableByteView append_datagram(ChannelIndex channel, size_t size) override {
+    return uplinks_[channel].append_datagram(size);
+  }
+
+  void deliver_packet(SequenceNumber /*sequence*/, ByteView packet) override {
+    site_interface_.get_device().write_packet(packet);
+  }
+
+  void skip_packets(SequenceRange range, LossReason reason) override {
+    spdlog::debug("skipped {} downstream packets: {}", range.size(), get_name(reason));
+  }
+
+  void request_new_port(ChannelIndex channel) override { uplinks_[channel].change_port(); }
+
+  void handle_session_started(const SubscriberAddresses& addresses) override {
+    spdlog::info("a session has started");
+    logged_refusal_.reset();
+    site_interface_.configure_addresses(addresses);
+  }
+
+  void handle_session_ended() override {
+    spdlog::warn("the session has ended");
+    site_interface_.remove_addresses();
+  }
+
+  void handle_term_started(Term term, ServerId owner) override {
+    spdlog::info("server {} owns the bundle in epoch {}", to_underlying(owner), to_underlying(term.epoch));
+  }
+
+  void handle_join_accepted(ChannelIndex channel) override { spdlog::info("channel {} has joined", channel); }
+
+  void handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration retry_delay) override {
+    const bool is_repeated = std::exchange(logged_refusal_, reason) == reason;
+    spdlog::log(is_repeated ? spdlog::level::debug : spdlog::level::warn,
+                "channel {} was refused: {}; the next attempt is in {:.0f} ms", channel, get_name(reason),
+                to_milliseconds(retry_delay));
+  }
+
+  EventLoop loop_;
+  UdpReceiver receiver_;
+  SystemRandom random_;
+  SiteInterface site_interface_;
+  InterfaceMonitor interface_monitor_;
+  ServerResolver resolver_;
+  std::deque<Uplink> uplinks_;
+  TimePoint next_refresh_time_ = distant_past;
+  std::optional<RefusalReason> logged_refusal_;
+  PacketPool pool_;
+  Agent agent_;
+};
+
+}  // namespace
+
+void run_agent(const AgentConfig& config, int termination_descriptor) {
+  AgentDaemon(config).run(termination_descriptor);
+}
+
+}  // namespace stackbond

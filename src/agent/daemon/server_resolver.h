@@ -1,0 +1,43 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "net/event_loop.h"
+
+namespace stackbond {
+
+// Keeps the addresses of the published name current without blocking the event loop. A failed lookup keeps the
+// previous addresses.
+class ServerResolver {
+ public:
+  // `handle_resolved` is called from the loop after each successful lookup. An IP address needs no lookup.
+  ServerResolver(HostAndPort server, EventLoop& loop, EventLoop::Handler handle_resolved);
+
+  [[nodiscard]] const std::vector<SocketAddress>& get_addresses() const { return addresses_; }
+  // Starts a lookup if one is due, and returns the next deadline.
+  TimePoint poll(TimePoint now);
+
+ private:
+  struct LookupResult {
+    std::vector<SocketAddress> addresses;
+    std::string error;
+  };
+
+  static LookupResult resolve_name(const HostAndPort& server);
+  void handle_result(LookupResult result);
+
+  HostAndPort server_;
+  EventLoop::Handler handle_resolved_;
+  // Shared with the lookup thread, which may outlive the resolver.
+  std::shared_ptr<Notifier> notifier_ = std::make_shared<Notifier>();
+  std::future<LookupResult> pending_result_;
+  std::vector<SocketAddress> addresses_;
+  std::string last_error_;
+  TimePoint next_lookup_time_ = no_deadline;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,49 @@
+#include "agent/daemon/site_interface.h"
+
+#include <spdlog/spdlog.h>
+
+#include <system_error>
+
+namespace stackbond {
+
+SiteInterface::SiteInterface(const std::string& device_name, std::vector<IpPrefix> routes)
+    : device_(device_name), configured_routes_(std::move(routes)) {
+  constexpr uint32_t queue_length = 4096;
+  device_.bring_up(queue_length);
+}
+
+// A persistent device outlives the process, and must not keep an address that may be given to another subscriber.
+SiteInterface::~SiteInterface() { remove_addresses(); }
+
+void SiteInterface::configure_addresses(const SubscriberAddresses& addresses) {
+  std::vector<IpPrefix> prefixes;
+  if (addresses.ipv4_address != 0) prefixes.push_back({IpAddress::from_ipv4(addresses.ipv4_address), 32});
+  if (addresses.ipv6_prefix != 0) prefixes.push_back({addresses.get_ipv6_address(), 128});
+  if (prefixes == installed_addresses_) return;
+  remove_addresses();
+  installed_addresses_ = std::move(prefixes);
+  for (const IpPrefix& address : installed_addresses_) {
+    spdlog::info("the site has the address {}", address.to_string());
+    std::ranges::copy_if(configured_routes_, std::back_inserter(installed_routes_),
+                         [&](const IpPrefix& route) { return route.address.is_ipv4() == address.address.is_ipv4(); });
+  }
+  apply_to_prefixes(&Netlink::add_address, installed_addresses_);
+  apply_to_prefixes(&Netlink::add_route, installed_routes_);
+}
+
+void SiteInterface::remove_addresses() {
+  apply_to_prefixes(&Netlink::remove_route, std::exchange(installed_routes_, {}));
+  apply_to_prefixes(&Netlink::remove_address, std::exchange(installed_addresses_, {}));
+}
+
+void SiteInterface::apply_to_prefixes(Operation operation, const std::vector<IpPrefix>& prefixes) {
+  for (const IpPrefix& prefix : prefixes) {
+    try {
+      (netlink_.*operation)(device_.get_interface_index(), prefix);
+    } catch (const std::system_error& error) {
+      spdlog::error("{}", error.what());
+    }
+  }
+}
+
+}  // namespace stackbond

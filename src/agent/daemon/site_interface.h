@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "net/netlink.h"
+#include "net/tun_device.h"
+
+namespace stackbond {
+
+// The agent's TUN device. It has the subscriber's addresses and the configured routes only during a session.
+class SiteInterface {
+ public:
+  // Throws std::system_error.
+  SiteInterface(const std::string& device_name, std::vector<IpPrefix> routes);
+  ~SiteInterface();
+
+  // Replaces any earlier configuration. A step that fails, as IPv6 does on a host without it, is logged and skipped.
+  void configure_addresses(const SubscriberAddresses& addresses);
+  void remove_addresses();
+
+  TunDevice& get_device() { return device_; }
+
+ private:
+  using Operation = void (Netlink::*)(unsigned, const IpPrefix&);
+
+  void apply_to_prefixes(Operation operation, const std::vector<IpPrefix>& prefixes);
+
+  TunDevice device_;
+  Netlink netlink_;
+  std::vector<IpPrefix> configured_routes_;
+  std::vector<IpPrefix> installed_addresses_;
+  std::vector<IpPrefix> installed_routes_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "agent/daemon/uplink_state.h"
+#include "net/event_loop.h"
+#include "net/udp_endpoint.h"
+
+namespace stackbond {
+
+// What the uplinks of an agent share. Each referenced object must outlive them.
+struct UplinkEnvironment {
+  EventLoop& loop;
+  UdpReceiver& receiver;
+  RandomSource& random;
+  // The current addresses of the published name.
+  const std::vector<SocketAddress>& server_addresses;
+  // Called for each datagram from a dialed address.
+  std::function<void(ChannelIndex, ByteView, TimePoint)> handle_datagram;
+};
+
+// The sockets of one channel: the current one, and recent ones on which answers may still arrive.
+class Uplink {
+ public:
+  // The uplink is unavailable until the first refresh_state().
+  Uplink(ChannelIndex channel, UplinkConfig config, UplinkEnvironment environment);
+
+  // Compares the socket with the state of the interface. Returns true if it opened, replaced or closed the socket.
+  bool refresh_state();
+  [[nodiscard]] bool is_available() const { return current_port_ != nullptr; }
+  // Continues from a new source port, to a newly chosen server address.
+  void change_port();
+
+  // An unavailable uplink discards the datagram.
+  MutableByteView append_datagram(size_t size);
+  // Sends the appended datagrams and closes expired sockets. Returns the next deadline.
+  TimePoint flush(TimePoint now);
+
+ private:
+  struct Port {
+    Port(UdpSocket socket, const SocketAddress& server) : endpoint(std::move(socket)), server_address(server) {}
+
+    UdpEndpoint endpoint;
+    SocketAddress server_address;
+    TimePoint close_time = no_deadline;
+  };
+
+  [[nodiscard]] bool is_port_valid(const UplinkState& new_state) const;
+  [[nodiscard]] SocketAddress choose_server_address() const;
+  std::shared_ptr<Port> try_open_port();
+  void read_port(const Port& port) const;
+  void retire_current_port();
+  void close_oldest_port();
+
+  ChannelIndex channel_;
+  UplinkConfig config_;
+  UplinkEnvironment environment_;
+  UplinkState state_;
+  std::string logged_failure_;
+  std::shared_ptr<Port> current_port_;
+  std::deque<std::shared_ptr<Port>> retired_ports_;
+  Bytes discarded_datagram_;
+};
+
+}  // namespace stackbond

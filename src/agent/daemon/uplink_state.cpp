@@ -1,0 +1,57 @@
+#include "agent/daemon/uplink_state.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+
+#include <memory>
+#include <system_error>
+
+// This header must follow <net/if.h>.
+#include <linux/if.h>
+
+#include "net/native_address.h"
+#include "net/socket_calls.h"
+
+namespace stackbond {
+namespace {
+
+bool is_ipv6_link_local(const IpAddress& address) {
+  return address.bytes[0] == 0xfe && (address.bytes[1] & 0xc0) == 0x80;
+}
+
+UplinkState read_interface_state(const std::string& name) {
+  UplinkState state{.interface_index = if_nametoindex(name.c_str())};
+  if (state.interface_index == 0) throw std::runtime_error("interface " + name + " does not exist");
+  ifaddrs* list = nullptr;
+  check_system_call(getifaddrs(&list), "cannot list the interfaces");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list_owner(list, freeifaddrs);
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_name != name) continue;
+    // IFF_RUNNING follows the carrier with a delay of up to a second.
+    if ((entry->ifa_flags & IFF_LOWER_UP) == 0) throw std::runtime_error("interface " + name + " is down");
+    const sockaddr* native = entry->ifa_addr;
+    if (native == nullptr || (native->sa_family != AF_INET && native->sa_family != AF_INET6)) continue;
+    const IpAddress address = from_native_address(native).address;
+    if (!is_ipv6_link_local(address)) state.addresses.push_back(address);
+  }
+  return state;
+}
+
+}  // namespace
+
+UplinkState read_uplink_state(const UplinkConfig& config) {
+  try {
+    UplinkState state = config.interface.empty() ? UplinkState{} : read_interface_state(config.interface);
+    if (config.source_address) {
+      // Binding also covers local routes and IPv6 duplicate address detection, which the interface list does not show.
+      bind_socket(open_socket(*config.source_address, SOCK_DGRAM).get(), {*config.source_address, 0});
+      state.addresses = {*config.source_address};
+    }
+    if (state.addresses.empty()) throw std::runtime_error("interface " + config.interface + " has no address");
+    return state;
+  } catch (const std::runtime_error& error) {
+    return {.unavailability_cause = error.what()};
+  }
+}
+
+}  // namespace stackbond

@@ -1,0 +1,3 @@
+stackbond_add_library(gateway_daemon . stackbond_gateway stackbond_net stackbond_etcd)
+add_executable(stackbond-gateway main.cpp)
+target_link_libraries(stackbond-gateway PRIVATE stackbond_gateway_daemon)

@@ -1,0 +1,68 @@
+#include "gateway/daemon/gateway_daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/daemon/geneve_port.h"
+#include "gateway/daemon/tun_port.h"
+#include "ledger/etcd/etcd_store.h"
+#include "net/tcp_transport.h"
+
+namespace stackbond {
+namespace {
+
+// Each worker of each server has one trunk.
+constexpr size_t max_connection_count = 16384;
+constexpr size_t max_core_packets_per_iteration = 2048;
+
+std::unique_ptr<CoreInterface> open_core_port(const CorePortConfig& config) {
+  if (const auto* tun = std::get_if<TunPortConfig>(&config)) return std::make_unique<TunPort>(tun->device);
+  const auto& geneve = std::get<GenevePortConfig>(config);
+  return std::make_unique<GenevePort>(geneve.local_address, geneve.remote_address);
+}
+
+class GatewayDaemon {
+ public:
+  explicit GatewayDaemon(const GatewayConfig& config)
+      : core_port_(open_core_port(config.core_port)),
+        streams_(loop_,
+                 {[this](StreamId id, ByteView data) { gateway_.handle_stream_data(id, data, read_monotonic_clock()); },
+                  [this](StreamId id) { gateway_.handle_stream_closed(id); }}),
+        store_(config.ledger),
+        gateway_(config.options, store_, streams_, *core_port_, random_) {
+    streams_.start_listening(config.options.trunk_address, max_connection_count);
+    loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
+    loop_.add_descriptor(core_port_->get_descriptor(), [this] {
+      core_port_->read_packets(max_core_packets_per_iteration,
+                               [this](ByteView packet) { gateway_.handle_core_packet(packet); });
+    });
+  }
+
+  void run(int termination_descriptor) {
+    bool is_running = true;
+    loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
+    while (is_running) {
+      const TimePoint deadline = gateway_.poll(read_monotonic_clock());
+      streams_.flush();
+      loop_.run_once(deadline);
+    }
+  }
+
+ private:
+  EventLoop loop_;
+  SystemRandom random_;
+  std::unique_ptr<CoreInterface> core_port_;
+  TcpTransport streams_;
+  EtcdStore store_;
+  Gateway gateway_;
+};
+
+}  // namespace
+
+void run_gateway(const GatewayConfig& config, int termination_descriptor) {
+  GatewayDaemon daemon(config);
+  spdlog::info("{} (id {}) accepts trunks on {}", config.options.name, to_underlying(config.options.gateway_id),
+               config.options.trunk_address.to_string());
+  daemon.run(termination_descriptor);
+}
+
+}  // namespace stackbond

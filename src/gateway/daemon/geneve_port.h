@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/daemon/core_interface.h"
+#include "net/udp_endpoint.h"
+
+namespace stackbond {
+
+// Exchanges packets with one Geneve peer. Upstream packets carry their bundle, epoch and sequence number.
+class GenevePort final : public CoreInterface {
+ public:
+  // Accepts datagrams from any port of the IP address of `remote_address`, because a Geneve sender varies its source
+  // port. Throws std::system_error.
+  GenevePort(const SocketAddress& local_address, const SocketAddress& remote_address);
+
+  void write_packets(std::span<CorePacket> packets) override;
+  [[nodiscard]] int get_descriptor() const override { return endpoint_.get_socket().get_descriptor(); }
+  void read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) override;
+
+  [[nodiscard]] const SocketAddress& get_local_address() const { return path_.local; }
+
+ private:
+  void sort_into_runs(std::span<const CorePacket> packets);
+  void flush_queued_packets();
+  void count_rejected_datagram(const SocketAddress& source);
+
+  UdpEndpoint endpoint_;
+  UdpReceiver receiver_;
+  DatagramPath path_;
+  // Each element is a run index and a packet index.
+  std::vector<std::pair<uint32_t, uint32_t>> send_order_;
+  std::vector<CorePacket*> queued_packets_;
+  uint64_t rejected_datagram_count_ = 0;
+};
+
+}  // namespace stackbond

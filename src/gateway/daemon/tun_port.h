@@ -1,0 +1,22 @@
+#pragma once
+
+#include "gateway/daemon/core_interface.h"
+#include "net/tun_device.h"
+
+namespace stackbond {
+
+// Exchanges plain IP packets with the host's routing table.
+class TunPort final : public CoreInterface {
+ public:
+  // Throws std::system_error.
+  explicit TunPort(const std::string& device_name);
+
+  void write_packets(std::span<CorePacket> packets) override;
+  [[nodiscard]] int get_descriptor() const override { return device_.get_descriptor(); }
+  void read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) override;
+
+ private:
+  TunDevice device_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,51 @@
+#include "net/config_values.h"
+
+#include <fmt/format.h>
+#include <net/if.h>
+
+namespace stackbond {
+
+void check_config_version(const ConfigValue& root) {
+  const ConfigValue value = root.get("version");
+  const int64_t version = value.to_integer();
+  if (version != 1) value.throw_error(fmt::format("this release reads version 1, got {}", version));
+}
+
+Key read_configured_key(const ConfigValue& value) {
+  const std::filesystem::path path = value.to_path();
+  try {
+    return read_key_file(path);
+  } catch (const std::runtime_error& error) {
+    value.throw_error(error.what());
+  }
+}
+
+SocketAddress read_specific_address(const ConfigValue& value) {
+  const SocketAddress result = value.to_socket_address();
+  if (result.port == 0 || result.address == IpAddress{} || result.address == IpAddress::from_ipv4(0)) {
+    value.throw_error("expected a specific address and a port above 0, got " + result.to_string());
+  }
+  return result;
+}
+
+Duration read_gap_timeout(const ConfigValue& value) { return value.to_integer(10, 10'000) * 1ms; }
+
+std::string read_interface_name(const ConfigValue& value) {
+  std::string name = value.to_string();
+  if (name.empty() || name.size() >= IFNAMSIZ || name.find_first_of("/:% \t\n") != std::string::npos) {
+    value.throw_error(fmt::format("expected 1 to {} characters other than '/', ':', '%' and white space, got '{}'",
+                                  IFNAMSIZ - 1, name));
+  }
+  return name;
+}
+
+std::string read_process_name(const ConfigValue& value) {
+  constexpr size_t max_size = 64;
+  std::string name = value.to_string();
+  if (name.empty() || name.size() > max_size) {
+    value.throw_error(fmt::format("expected 1 to {} characters, got {}", max_size, name.size()));
+  }
+  return name;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,29 @@
+#pragma once
+
+// Settings that several programs' configuration files have. Each function throws ConfigError.
+
+#include <string>
+
+#include "base/config_file.h"
+#include "base/time.h"
+#include "crypto/keys.h"
+
+namespace stackbond {
+
+// Requires `version = 1`.
+void check_config_version(const ConfigValue& root);
+
+// Reads the key file whose path is `value`.
+Key read_configured_key(const ConfigValue& value);
+
+// Rejects a wildcard address and port 0, which no peer could be told to use.
+SocketAddress read_specific_address(const ConfigValue& value);
+
+Duration read_gap_timeout(const ConfigValue& value);
+
+std::string read_interface_name(const ConfigValue& value);
+
+// Reads the name of a server or a gateway.
+std::string read_process_name(const ConfigValue& value);
+
+}  // namespace stackbond

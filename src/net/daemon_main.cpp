@@ -1,0 +1,72 @@
+#include "net/daemon_main.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+
+#include "net/signals.h"
+
+namespace stackbond {
+namespace {
+
+constexpr int run_time_failure_status = 1;
+constexpr int bad_input_status = 2;
+
+struct Flags {
+  std::string config_path;
+  std::string log_level = "info";
+  bool is_check_only = false;
+};
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void run_daemon(const DaemonProgram& program, const Flags& flags) {
+  const DaemonFunction run = program.load_config(ConfigFile(flags.config_path));
+  if (flags.is_check_only) {
+    fmt::print("The configuration is valid.\n");
+    return;
+  }
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(program.name));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::set_level(spdlog::level::from_str(flags.log_level));
+  raise_descriptor_limit();
+  const FileDescriptor termination_signals = open_termination_signals();
+  spdlog::info("{} {} is starting", program.name, STACKBOND_VERSION);
+  run(termination_signals.get());
+  spdlog::info("{} has stopped", program.name);
+}
+
+}  // namespace
+
+int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& program) {
+  Flags flags;
+  CLI::App parser(program.description, program.name);
+  parser.set_version_flag("--version", program.name + " " STACKBOND_VERSION);
+  parser.add_option("--config", flags.config_path, "The TOML configuration file")->required()->type_name("FILE");
+  parser.add_flag("--check", flags.is_check_only, "Validate the configuration file and exit");
+  parser.add_option("--log-level", flags.log_level, "The least severe level written to standard error")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->capture_default_str();
+  try {
+    parser.parse(argument_count, arguments);
+    run_daemon(program, flags);
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? 0 : bad_input_status;
+  } catch (const ConfigError& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return bad_input_status;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}: {}\n", program.name, error.what());
+    return run_time_failure_status;
+  }
+}
+
+}  // namespace stackbond

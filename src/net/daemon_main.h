@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/config_file.h"
+
+namespace stackbond {
+
+// Runs until `termination_descriptor` is readable.
+using DaemonFunction = std::function<void(int termination_descriptor)>;
+
+struct DaemonProgram {
+  std::string name;
+  std::string description;
+  // Validates the file, changes nothing, and returns the daemon that the file describes.
+  std::function<DaemonFunction(const ConfigFile&)> load_config;
+};
+
+// The main function of a daemon: flags, logging, signals and error reports. Returns 0 after SIGTERM or SIGINT, 1 after
+// a failure at run time, and 2 for a wrong flag or configuration file.
+int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& program);
+
+}  // namespace stackbond

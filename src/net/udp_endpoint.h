@@ -1,0 +1,46 @@
+#pragma once
+
+#include "net/udp_drop_log.h"
+#include "net/udp_receiver.h"
+#include "net/udp_sender.h"
+
+namespace stackbond {
+
+// A socket with its send queue and its drop log.
+class UdpEndpoint {
+ public:
+  explicit UdpEndpoint(UdpSocket socket, const UdpSenderOptions& options = {})
+      : socket_(std::move(socket)), sender_(socket_, options) {}
+  UdpEndpoint(const UdpEndpoint&) = delete;
+  UdpEndpoint& operator=(const UdpEndpoint&) = delete;
+
+  [[nodiscard]] const UdpSocket& get_socket() const { return socket_; }
+  [[nodiscard]] UdpSender& get_sender() { return sender_; }
+
+  // Calls `handle_datagram(const ReceivedDatagram&, TimePoint now)` until the socket is empty or about `max_count`
+  // datagrams have been read. Reads the clock after each batch.
+  template <typename Handler>
+  void receive_datagrams(UdpReceiver& receiver, size_t max_count, Handler handle_datagram) const {
+    size_t count = 0;
+    while (count < max_count) {
+      const std::span<const ReceivedDatagram> datagrams = receiver.receive_batch(socket_);
+      const TimePoint now = read_monotonic_clock();
+      for (const ReceivedDatagram& datagram : datagrams) handle_datagram(datagram, now);
+      if (!receiver.is_batch_full()) return;
+      count += datagrams.size();
+    }
+  }
+
+  // Returns the result of UdpSender::flush().
+  std::span<const uint32_t> flush(TimePoint now) {
+    drop_log_.log_new_drops(socket_, sender_.get_counters(), now);
+    return sender_.flush();
+  }
+
+ private:
+  UdpSocket socket_;
+  UdpSender sender_;
+  UdpDropLog drop_log_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,3 @@
+stackbond_add_library(server_daemon . stackbond_server stackbond_net stackbond_etcd)
+add_executable(stackbond-server main.cpp)
+target_link_libraries(stackbond-server PRIVATE stackbond_server_daemon)

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/config_file.h"
+#include "ledger/etcd/etcd_options.h"
+#include "server/server_options.h"
+
+namespace stackbond {
+
+struct ServerConfig {
+  ServerOptions options;
+  EtcdOptions ledger;
+};
+
+// Throws ConfigError.
+ServerConfig read_server_config(const ConfigFile& file);
+
+}  // namespace stackbond

@@ -1,0 +1,113 @@
+#include "server/daemon/server_daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/etcd/etcd_store.h"
+#include "server/control_plane.h"
+#include "server/daemon/worker_thread.h"
+
+namespace stackbond {
+namespace {
+
+constexpr size_t max_management_connection_count = 128;
+// Heartbeat answers share the control socket with auctions, and should be read before the timers run.
+constexpr size_t max_datagrams_per_iteration = 1024;
+constexpr size_t max_events_per_iteration = 64;
+
+// The control thread, which owns the worker threads.
+class ServerDaemon {
+ public:
+  explicit ServerDaemon(const ServerConfig& config)
+      : channel_quota_(config.options.max_channels),
+        control_endpoint_(
+            UdpSocket({.local_address = config.options.control_address, .is_fragmentation_allowed = true}),
+            {.max_segment_size =
+                 get_udp_payload_size(config.options.control_address.address, config.options.fabric_mtu)}),
+        management_streams_(loop_, create_management_handlers()),
+        store_(config.ledger),
+        workers_(start_workers(config.options)),
+        control_plane_(config.options, create_environment(), read_monotonic_clock()) {
+    management_streams_.start_listening(config.options.control_address, max_management_connection_count);
+    add_descriptors();
+  }
+
+  void run(int termination_descriptor) {
+    bool is_running = true;
+    loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
+    while (is_running) loop_.run_once(poll_and_flush());
+  }
+
+ private:
+  std::vector<std::unique_ptr<WorkerThread>> start_workers(const ServerOptions& options) {
+    std::vector<std::unique_ptr<WorkerThread>> workers;
+    for (WorkerSockets& sockets : open_worker_sockets(options)) {
+      workers.push_back(std::make_unique<WorkerThread>(options, workers.size(), std::move(sockets), channel_quota_));
+    }
+    return workers;
+  }
+
+  StreamHandlers create_management_handlers() {
+    return {[this](StreamId id, ByteView data) { control_plane_.handle_stream_data(id, data, read_monotonic_clock()); },
+            [this](StreamId id) { control_plane_.handle_stream_closed(id); }};
+  }
+
+  ControlEnvironment create_environment() {
+    return {.control_sender = control_endpoint_.get_sender(),
+            .management_streams = management_streams_,
+            .store = store_,
+            .random = random_,
+            .post_command = [this](uint16_t worker_index, WorkerCommand command) {
+              workers_.at(worker_index)->get_commands().push(std::move(command));
+            }};
+  }
+
+  void add_descriptors() {
+    loop_.add_descriptor(control_endpoint_.get_socket().get_descriptor(), [this] {
+      control_endpoint_.receive_datagrams(receiver_, max_datagrams_per_iteration,
+                                          [this](const auto& datagram, TimePoint now) {
+                                            control_plane_.handle_control_datagram(datagram.payload, now);
+                                          });
+    });
+    loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
+    for (size_t index = 0; index < workers_.size(); ++index) {
+      loop_.add_descriptor(workers_[index]->get_events().get_descriptor(),
+                           [this, index] { read_worker_events(static_cast<uint16_t>(index)); });
+    }
+  }
+
+  void read_worker_events(uint16_t worker_index) {
+    workers_[worker_index]->get_events().consume_messages(max_events_per_iteration, [&](WorkerEvent event) {
+      control_plane_.handle_worker_event(worker_index, std::move(event), read_monotonic_clock());
+    });
+  }
+
+  TimePoint poll_and_flush() {
+    const TimePoint now = read_monotonic_clock();
+    TimePoint deadline = control_plane_.poll(now);
+    control_endpoint_.flush(now);
+    management_streams_.flush();
+    for (const auto& worker : workers_) deadline = std::min(deadline, worker->get_commands().flush(now));
+    return deadline;
+  }
+
+  EventLoop loop_;
+  UdpReceiver receiver_;
+  SystemRandom random_;
+  ChannelQuota channel_quota_;
+  UdpEndpoint control_endpoint_;
+  TcpTransport management_streams_;
+  EtcdStore store_;
+  std::vector<std::unique_ptr<WorkerThread>> workers_;
+  ControlPlane control_plane_;
+};
+
+}  // namespace
+
+void run_server(const ServerConfig& config, int termination_descriptor) {
+  ServerDaemon daemon(config);
+  spdlog::info("{} (id {}) runs with workers = {}", config.options.name, to_underlying(config.options.server_id),
+               config.options.worker_count);
+  daemon.run(termination_descriptor);
+}
+
+}  // namespace stackbond

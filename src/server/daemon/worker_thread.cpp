@@ -1,0 +1,127 @@
+#include "server/daemon/worker_thread.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+
+#include "wire/channel_header.h"
+
+namespace stackbond {
+namespace {
+
+constexpr size_t queue_capacity = 8192;
+// The work per descriptor and loop iteration. Each amounts to about a millisecond, as does one read from a trunk.
+constexpr size_t max_datagrams_per_iteration = 256;
+constexpr size_t max_commands_per_iteration = 128;
+
+UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options) {
+  return {.max_segment_size = get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu),
+          .selector_offset = worker_selector_offset};
+}
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec / 1000 * 1us;
+}
+
+}  // namespace
+
+std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
+  // One tunnel flow carries datagrams for every worker, and GRO would merge them into one batch for one socket.
+  const UdpOptions tunnel_options{.local_address = options.tunnel_address,
+                                  .is_fragmentation_allowed = true,
+                                  .is_gro_enabled = options.worker_count == 1};
+  std::vector<WorkerSockets> result;
+  for (UdpSocket& socket : open_steered_sockets(tunnel_options, options.worker_count, worker_selector_offset)) {
+    result.push_back({.tunnel_socket = std::move(socket)});
+  }
+  for (const SocketAddress& address : options.published_addresses) {
+    auto sockets = open_steered_sockets({.local_address = address}, options.worker_count, worker_selector_offset);
+    for (size_t index = 0; index < sockets.size(); ++index) {
+      result[index].site_sockets.push_back(std::move(sockets[index]));
+    }
+  }
+  return result;
+}
+
+WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, WorkerSockets sockets,
+                           ChannelQuota& channel_quota)
+    : tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options)),
+      trunks_(loop_,
+              {[this](StreamId id, ByteView data) { worker_.handle_stream_data(id, data, read_monotonic_clock()); },
+               [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }}),
+      commands_(queue_capacity),
+      events_(queue_capacity),
+      worker_(options, worker_index,
+              {.site_sender = *this,
+               .tunnel_sender = tunnel_endpoint_.get_sender(),
+               .trunks = trunks_,
+               .random = random_,
+               .channel_quota = channel_quota,
+               .post_event = [this](WorkerEvent event) { events_.push(std::move(event)); },
+               .get_event_backlog = [this] { return events_.get_backlog_size(); }}) {
+  for (UdpSocket& socket : sockets.site_sockets) site_endpoints_.emplace_back(std::move(socket));
+  add_descriptors();
+  thread_ = std::thread(&WorkerThread::run, this, worker_index);
+}
+
+WorkerThread::~WorkerThread() {
+  stop_notifier_.notify();
+  thread_.join();
+}
+
+MutableByteView WorkerThread::append_datagram(const DatagramPath& path, size_t size) {
+  for (UdpEndpoint& endpoint : site_endpoints_) {
+    if (endpoint.get_socket().get_local_address() == path.local)
+      return endpoint.get_sender().append_datagram(path, size);
+  }
+  // Only a peer with an outdated view names another local address. The site drops the datagram by its source.
+  return site_endpoints_.front().get_sender().append_datagram(path, size);
+}
+
+void WorkerThread::add_descriptors() {
+  for (const UdpEndpoint& endpoint : site_endpoints_) {
+    loop_.add_descriptor(endpoint.get_socket().get_descriptor(), [this, &endpoint] {
+      endpoint.receive_datagrams(receiver_, max_datagrams_per_iteration, [this](const auto& datagram, TimePoint now) {
+        worker_.handle_site_datagram(datagram.path, datagram.payload, now);
+      });
+    });
+  }
+  loop_.add_descriptor(tunnel_endpoint_.get_socket().get_descriptor(), [this] {
+    tunnel_endpoint_.receive_datagrams(
+        receiver_, max_datagrams_per_iteration,
+        [this](const auto& datagram, TimePoint now) { worker_.handle_tunnel_datagram(datagram.payload, now); });
+  });
+  loop_.add_descriptor(commands_.get_descriptor(), [this] {
+    commands_.consume_messages(max_commands_per_iteration, [this](WorkerCommand command) {
+      worker_.handle_command(std::move(command), read_monotonic_clock());
+    });
+  });
+  loop_.add_descriptor(stop_notifier_.get_descriptor(), [this] { is_running_ = false; });
+}
+
+void WorkerThread::run(uint16_t worker_index) {
+  pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index).c_str());
+  while (is_running_) loop_.run_once(poll_and_flush());
+}
+
+TimePoint WorkerThread::poll_and_flush() {
+  const TimePoint now = read_monotonic_clock();
+  measure_cpu_utilization(now);
+  const TimePoint deadline = worker_.poll(now);
+  trunks_.flush();
+  tunnel_endpoint_.flush(now);
+  for (UdpEndpoint& endpoint : site_endpoints_) endpoint.flush(now);
+  return std::min(deadline, events_.flush(now));
+}
+
+void WorkerThread::measure_cpu_utilization(TimePoint now) {
+  constexpr Duration sample_interval = 250ms;
+  if (now - cpu_sample_time_ < sample_interval) return;
+  const Duration cpu_time = read_thread_cpu_time();
+  const Duration used_time = cpu_time - std::exchange(sampled_cpu_time_, cpu_time);
+  const Duration elapsed_time = now - std::exchange(cpu_sample_time_, now);
+  worker_.set_cpu_utilization(std::min(1.0, to_seconds(used_time) / to_seconds(elapsed_time)));
+}
+
+}  // namespace stackbond

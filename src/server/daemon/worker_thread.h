@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <thread>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "net/message_queue.h"
+#include "net/tcp_transport.h"
+#include "net/udp_endpoint.h"
+#include "server/worker.h"
+
+namespace stackbond {
+
+struct WorkerSockets {
+  // One per published address.
+  std::vector<UdpSocket> site_sockets;
+  UdpSocket tunnel_socket;
+};
+
+// Returns the sockets of each worker, steered so that a datagram reaches the worker of its bundle. Throws
+// std::system_error.
+std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options);
+
+// Runs a Worker with its sockets on a thread of its own, from construction to destruction.
+class WorkerThread final : private DatagramSender {
+ public:
+  WorkerThread(const ServerOptions& options, uint16_t worker_index, WorkerSockets sockets, ChannelQuota& channel_quota);
+  ~WorkerThread() override;
+
+  // The control thread is the producer of the first and the consumer of the second.
+  MessageQueue<WorkerCommand>& get_commands() { return commands_; }
+  MessageQueue<WorkerEvent>& get_events() { return events_; }
+
+ private:
+  // Sends to a site from the socket of `path.local`.
+  MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
+
+  void add_descriptors();
+  void run(uint16_t worker_index);
+  TimePoint poll_and_flush();
+  void measure_cpu_utilization(TimePoint now);
+
+  EventLoop loop_;
+  UdpReceiver receiver_;
+  std::deque<UdpEndpoint> site_endpoints_;
+  UdpEndpoint tunnel_endpoint_;
+  TcpTransport trunks_;
+  MessageQueue<WorkerCommand> commands_;
+  MessageQueue<WorkerEvent> events_;
+  SystemRandom random_;
+  Worker worker_;
+  TimePoint cpu_sample_time_ = read_monotonic_clock();
+  Duration sampled_cpu_time_{};
+  Notifier stop_notifier_;
+  bool is_running_ = true;
+  std::thread thread_;
+};
+
+}  // namespace stackbond
