@@ -1,0 +1,51 @@
+#include <numeric>
+#include <thread>
+
+#include "net/message_queue.h"
+#include "tests/net/private_network.h"
+
+namespace stackbond {
+namespace {
+
+TEST(EventLoopTest, WaitsUntilTheDeadline) {
+  EventLoop loop;
+  const TimePoint deadline = read_monotonic_clock() + 1500us;
+  EXPECT_EQ(loop.run_once(deadline), 0);
+  EXPECT_GE(read_monotonic_clock(), deadline);
+}
+
+TEST(EventLoopTest, SkipsADescriptorRemovedInTheSameIteration) {
+  EventLoop loop;
+  const std::array<Notifier, 2> notifiers;
+  int call_count = 0;
+  for (const Notifier& notifier : notifiers) {
+    notifier.notify();
+    loop.add_descriptor(notifier.get_descriptor(), [&] {
+      for (const Notifier& removed : notifiers) loop.remove_descriptor(removed.get_descriptor());
+      ++call_count;
+    });
+  }
+  EXPECT_EQ(loop.run_once(no_deadline), 2);
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST(MessageQueueTest, KeepsOrderWhenTheRingOverflows) {
+  std::vector<int> expected(500);
+  std::iota(expected.begin(), expected.end(), 0);
+  MessageQueue<int> queue(16);
+  for (const int value : expected) queue.push(value);
+  EXPECT_EQ(queue.get_backlog_size(), expected.size());
+  const std::jthread producer([&](const std::stop_token& token) {
+    while (!token.stop_requested() && queue.flush(read_monotonic_clock()) != no_deadline) std::this_thread::yield();
+  });
+  EventLoop loop;
+  std::vector<int> received;
+  loop.add_descriptor(queue.get_descriptor(),
+                      [&] { queue.consume_messages(3, [&](int value) { received.push_back(value); }); });
+  ASSERT_TRUE(run_until(loop, [&] { return received.size() == expected.size(); }));
+  EXPECT_EQ(received, expected);
+  EXPECT_EQ(queue.get_backlog_size(), 0);
+}
+
+}  // namespace
+}  // namespace stackbond
