@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,15 @@
 namespace stackbond {
 
 class EtcdStore;
+
+// Throws std::runtime_error if the value of `entry` is not a Record.
+template <typename Record>
+Record parse_ledger_record(const KeyValue& entry) {
+  Record record;
+  if (!record.ParseFromString(entry.value))
+    throw std::runtime_error("ledger key " + entry.key + " holds no valid record");
+  return record;
+}
 
 // Blocking access to a Store. Every function throws std::runtime_error on a timeout or a record that does not parse.
 class LedgerClient {
@@ -34,8 +44,7 @@ class LedgerClient {
   std::vector<KeyValue> read_prefix(const std::string& prefix);
   // Returns one entry per key, in order. A key that does not exist has revision 0.
   std::vector<KeyValue> read_keys(const std::vector<std::string>& keys);
-  // Commits `transactions` concurrently and returns their results in order. Unlike in Store, `is_applied` is also true
-  // if the written keys that have a condition already hold the written values.
+  // Commits `transactions` concurrently and returns their results in order.
   std::vector<TransactionResult> commit_transactions(const std::vector<Transaction>& transactions);
 
  private:

@@ -12,28 +12,12 @@
 #include <string>
 #include <vector>
 
-#include "base/address.h"
 #include "base/ids.h"
 #include "crypto/keys.h"
+#include "ctl/address_pools.h"
 #include "ctl/ledger_client.h"
 
 namespace stackbond {
-
-struct Pool {
-  // /8 to /30. Addresses are bound in ascending order from the third one; the last one is not used.
-  IpPrefix ipv4_prefix;
-  // At most /63. The subscriber with the IPv4 address at offset N gets the /64 at offset N.
-  std::optional<IpPrefix> ipv6_prefix;
-  GatewayId gateway_id{};
-
-  friend bool operator==(const Pool&, const Pool&) = default;
-};
-
-struct PoolUsage {
-  Pool pool;
-  uint32_t bound_count = 0;
-  uint32_t capacity = 0;
-};
 
 struct NewSubscriber {
   std::string name;
@@ -45,9 +29,8 @@ struct Subscriber {
   ledger::BundleRecord record;
 };
 
-// Does nothing if the same pool exists. Rejects any other overlap.
-void add_pool(LedgerClient& client, const Pool& pool);
-std::vector<PoolUsage> list_pools(LedgerClient& client);
+// Accepts 1 to 64 ASCII letters, digits and the characters "-_.:@", beginning with a letter or a digit.
+void validate_subscriber_name(const std::string& name);
 
 // Returns the records in the order of `subscribers`. Identifiers are assigned in that order, from 1 in an empty ledger.
 // Each subscriber is bound in the non-full pool that has the fewest bindings; if all are full, its ipv4_address is 0.

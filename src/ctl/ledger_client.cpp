@@ -1,0 +1,93 @@
+#include "ctl/ledger_client.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <memory>
+#include <optional>
+
+#include "ledger/etcd/etcd_store.h"
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+template <typename Id, typename Record>
+std::map<Id, Record> list_records(LedgerClient& client, std::string_view prefix) {
+  std::map<Id, Record> records;
+  for (const KeyValue& entry : client.read_prefix(std::string(prefix))) {
+    if (const auto id = parse_key_id(entry.key)) records[static_cast<Id>(*id)] = parse_ledger_record<Record>(entry);
+  }
+  return records;
+}
+
+}  // namespace
+
+LedgerClient::LedgerClient(Store& store, WaitFunction wait_until) : store_(store), wait_until_(std::move(wait_until)) {}
+
+LedgerClient::LedgerClient(EtcdStore& store, Duration timeout)
+    : LedgerClient(store, [&store, timeout](const std::function<bool()>& is_done) {
+        if (store.run_until(is_done, timeout)) return;
+        const std::string cause = store.get_last_error();
+        throw std::runtime_error(fmt::format("the ledger did not answer within {} s{}{}", to_seconds(timeout),
+                                             cause.empty() ? "" : "; last error: ", cause));
+      }) {}
+
+std::map<ServerId, ledger::MemberRecord> LedgerClient::list_members() {
+  return list_records<ServerId, ledger::MemberRecord>(*this, member_prefix);
+}
+
+std::map<GatewayId, ledger::GatewayRecord> LedgerClient::list_gateways() {
+  return list_records<GatewayId, ledger::GatewayRecord>(*this, gateway_prefix);
+}
+
+std::map<BundleId, ledger::BundleRecord> LedgerClient::list_bundles() {
+  return list_records<BundleId, ledger::BundleRecord>(*this, bundle_prefix);
+}
+
+std::vector<KeyValue> LedgerClient::read_prefix(const std::string& prefix) {
+  std::optional<std::vector<KeyValue>> entries;
+  const WatchId watch_id = store_.start_watch(prefix, [&entries](WatchUpdate update) {
+    if (update.is_snapshot) entries = std::move(update.entries);
+  });
+  const absl::Cleanup cancellation = [this, watch_id] { store_.cancel_watch(watch_id); };
+  wait_until_([&entries] { return entries.has_value(); });
+  return std::move(*entries);
+}
+
+// A transaction that expects a key to be absent either succeeds or returns the key.
+std::vector<KeyValue> LedgerClient::read_keys(const std::vector<std::string>& keys) {
+  std::vector<Transaction> transactions;
+  transactions.reserve(keys.size());
+  for (const std::string& key : keys) transactions.push_back({.conditions = {{key, 0}}});
+  std::vector<KeyValue> entries;
+  for (TransactionResult& result : commit_transactions(transactions)) {
+    entries.push_back(result.is_applied ? KeyValue{.key = keys[entries.size()]} : std::move(result.current.front()));
+  }
+  return entries;
+}
+
+std::vector<TransactionResult> LedgerClient::commit_transactions(const std::vector<Transaction>& transactions) {
+  // Bounds the work between two timeout checks, and how far a bulk operation can delay the servers' commits.
+  constexpr size_t max_pending_count = 512;
+  struct Progress {
+    std::vector<TransactionResult> results;
+    size_t pending_count = 0;
+  };
+  // Shared, because callbacks may run after a timeout has ended this call.
+  const auto progress = std::make_shared<Progress>(Progress{std::vector<TransactionResult>(transactions.size())});
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    if (progress->pending_count >= max_pending_count) {
+      wait_until_([&progress] { return progress->pending_count < max_pending_count; });
+    }
+    ++progress->pending_count;
+    store_.commit_transaction(transactions[index], [progress, index](TransactionResult result) {
+      progress->results[index] = std::move(result);
+      --progress->pending_count;
+    });
+  }
+  wait_until_([&progress] { return progress->pending_count == 0; });
+  return std::move(progress->results);
+}
+
+}  // namespace stackbond

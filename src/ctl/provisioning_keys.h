@@ -1,0 +1,27 @@
+#pragma once
+
+// The ledger keys that only stackbondctl reads and writes. None is ever deleted.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/address.h"
+
+namespace stackbond {
+
+// The highest identifier that was reserved, in decimal.
+inline constexpr std::string_view last_id_key = "/stackbond/v1/provisioning/last_id";
+// Followed by 0, 1, 2 and so on. Each holds a PoolRecord.
+inline constexpr std::string_view pool_prefix = "/stackbond/v1/provisioning/pools/";
+// Followed by an IPv4 address or a name. Each holds a subscriber's identifier in decimal.
+inline constexpr std::string_view address_prefix = "/stackbond/v1/provisioning/addresses/";
+inline constexpr std::string_view name_prefix = "/stackbond/v1/provisioning/names/";
+
+inline std::string make_address_key(uint32_t ipv4_address) {
+  return std::string(address_prefix) + IpAddress::from_ipv4(ipv4_address).to_string();
+}
+
+inline std::string make_name_key(const std::string& name) { return std::string(name_prefix) + name; }
+
+}  // namespace stackbond
