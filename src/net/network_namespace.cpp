@@ -16,7 +16,7 @@ FileDescriptor open_namespace(const std::string& path) {
 }  // namespace
 
 void enter_network_namespace(const std::string& name) {
-  const FileDescriptor descriptor = open_namespace("/run/netns/" + name);
+  const FileDescriptor descriptor = open_namespace(name.starts_with('/') ? name : "/run/netns/" + name);
   const std::string action = "cannot enter the network namespace " + name + ", which needs CAP_SYS_ADMIN";
   check_system_call(setns(descriptor.get(), CLONE_NEWNET), action);
 }

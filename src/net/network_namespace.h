@@ -7,7 +7,7 @@
 namespace stackbond {
 
 // Moves the calling thread, and the threads that it starts later, into the namespace that `ip netns` knows as `name`.
-// Throws std::system_error.
+// `name` may also be the absolute path of a namespace file. Throws std::system_error.
 void enter_network_namespace(const std::string& name);
 
 // Enters a namespace until destruction. A socket stays in the namespace in which it was opened.
