@@ -20,6 +20,9 @@ function(stackbond_add_library name directory)
   endif()
 endfunction()
 
+# Everything that must be built before clang-tidy can parse the sources.
+add_custom_target(generated_headers)
+
 # Adds the static library stackbond_<name> from the .proto files in ARGN, which are relative to src/.
 function(stackbond_add_proto_library name)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
@@ -35,4 +38,5 @@ function(stackbond_add_proto_library name)
   add_library(stackbond_${name} STATIC ${sources})
   target_include_directories(stackbond_${name} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(stackbond_${name} PUBLIC protobuf::libprotobuf)
+  add_dependencies(generated_headers stackbond_${name})
 endfunction()

@@ -1,0 +1,25 @@
+#include "ctl/cli/context.h"
+
+#include "base/config_file.h"
+
+namespace stackbond::ctl {
+
+Config read_config(const std::filesystem::path& path) {
+  const ConfigFile file(path);
+  const ConfigValue root = file.get_root();
+  const ConfigValue version = root.get("version");
+  if (version.to_integer() != 1) version.throw_error("expected 1");
+  Config config{.ledger = read_etcd_options(root.get("ledger"))};
+  if (const auto name = root.find("network_namespace")) config.network_namespace = name->to_string();
+  const ConfigValue key_file = root.get("group_key_file");
+  const std::filesystem::path key_path = key_file.to_path();
+  file.reject_unknown_keys();
+  try {
+    config.group_key = read_key_file(key_path);
+  } catch (const std::runtime_error& error) {
+    key_file.throw_error(error.what());
+  }
+  return config;
+}
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "crypto/keys.h"
+#include "ctl/ledger_client.h"
+#include "ledger/etcd/etcd_store.h"
+
+namespace stackbond::ctl {
+
+struct Config {
+  Key group_key{};
+  // Empty: stay in the current one.
+  std::string network_namespace;
+  EtcdOptions ledger;
+};
+
+// Throws ConfigError.
+Config read_config(const std::filesystem::path& path);
+
+// What a command needs to reach the group.
+struct Context {
+  Context(const Config& config, Duration ledger_timeout, Duration process_timeout)
+      : group_key(config.group_key),
+        query_timeout(process_timeout),
+        store(config.ledger),
+        ledger(store, ledger_timeout) {}
+
+  Key group_key;
+  // For one request to a server or a gateway.
+  Duration query_timeout;
+  EtcdStore store;
+  LedgerClient ledger;
+};
+
+}  // namespace stackbond::ctl

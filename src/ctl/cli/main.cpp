@@ -1,0 +1,161 @@
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "base/config_file.h"
+#include "ctl/cli/provisioning_commands.h"
+#include "ctl/cli/show_commands.h"
+#include "net/network_namespace.h"
+
+namespace stackbond::ctl {
+namespace {
+
+constexpr int exit_failure = 1;
+constexpr int exit_bad_input = 2;
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", STACKBOND_VERSION);
+    app_.require_subcommand(0, 1);
+    app_.fallthrough();
+    app_.add_option("-c,--config", config_path_, "Configuration file")
+        ->envname("STACKBOND_CTL_CONFIG")
+        ->capture_default_str();
+    app_.add_flag("--json", prints_json_, "Print JSON");
+    app_.add_option("--timeout", ledger_timeout_s_, "Seconds to wait for each step in the ledger")
+        ->check(CLI::Range(0.01, 3600.0))
+        ->capture_default_str();
+    app_.add_option("--query-timeout", query_timeout_s_, "Seconds to wait for a server or a gateway")
+        ->check(CLI::Range(0.01, 3600.0))
+        ->capture_default_str();
+    add_key_commands(add_group("key", "Create and read key files"));
+    add_pool_commands(add_group("pool", "Manage address pools"));
+    add_subscriber_commands(add_group("subscriber", "Manage subscribers"));
+    add_show_commands(add_group("show", "Inspect the running group"));
+  }
+
+  int run_command(int argument_count, char** arguments) {
+    try {
+      app_.parse(argument_count, arguments);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : exit_bad_input;
+    }
+    const Report report = command_();
+    std::cout << (prints_json_ ? report.json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n' : report.text);
+    if (!std::cout.flush()) throw std::runtime_error("cannot write to standard output");
+    for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
+    return 0;
+  }
+
+ private:
+  CLI::App& add_group(const char* name, const char* description) {
+    return *app_.add_subcommand(name, description)->require_subcommand(1);
+  }
+
+  CLI::App* add_command(CLI::App& group, const char* name, const char* description,
+                        const std::function<Report()>& command) {
+    return group.add_subcommand(name, description)->callback([this, command] { command_ = command; });
+  }
+
+  void add_key_commands(CLI::App& group) {
+    add_command(group, "generate", "Write a new key to FILE and print its public key",
+                [this] { return run_key_generate(path_); })
+        ->add_option("FILE", path_, "Must not exist")
+        ->required();
+    add_command(group, "public", "Print the public key of the key in FILE", [this] { return run_key_public(path_); })
+        ->add_option("FILE", path_, "Key file")
+        ->required();
+  }
+
+  void add_pool_commands(CLI::App& group) {
+    CLI::App* add = add_command(group, "add", "Add an address pool", [this] {
+      const Pool pool = parse_pool(ipv4_prefix_, ipv6_prefix_, GatewayId{gateway_id_});
+      return run_pool_add(connect_to_group().ledger, pool);
+    });
+    add->add_option("PREFIX", ipv4_prefix_, "IPv4 prefix, such as 100.64.0.0/16")->required();
+    add->add_option("--ipv6", ipv6_prefix_, "IPv6 prefix from which each subscriber gets a /64");
+    add->add_option("--gateway", gateway_id_, "The id of the gateway that serves the pool")
+        ->check(CLI::Range(1, 65535))
+        ->required();
+    add_command(group, "list", "List the pools", [this] { return run_pool_list(connect_to_group().ledger); });
+  }
+
+  void add_subscriber_commands(CLI::App& group) {
+    CLI::App* add = add_command(group, "add", "Add subscribers and bind their addresses", [this] {
+      if (path_.empty() && public_key_.empty())
+        throw std::invalid_argument("expected NAME --public-key KEY, or --file FILE");
+      const auto subscribers =
+          path_.empty() ? std::vector{parse_subscriber(name_, public_key_)} : read_subscriber_file(path_);
+      return run_subscriber_add(connect_to_group().ledger, subscribers);
+    });
+    CLI::Option* name = add->add_option("NAME", name_, "Subscriber name");
+    add->add_option("--public-key", public_key_, "The site's public key in base64")->needs(name);
+    add->add_option("--file", path_, "File with one NAME PUBLIC_KEY pair per line")->excludes(name);
+    add_command(group, "remove", "Remove a subscriber and stop its traffic",
+                [this] { return run_subscriber_remove(connect_to_group().ledger, name_); })
+        ->add_option("NAME", name_, "Subscriber name")
+        ->required();
+    add_command(group, "list", "List the subscribers", [this] {
+      return run_subscriber_list(connect_to_group().ledger, includes_removed_);
+    })->add_flag("--all", includes_removed_, "Include removed subscribers");
+  }
+
+  void add_show_commands(CLI::App& group) {
+    add_command(group, "status", "Summarize the group (the default command)", command_);
+    add_command(group, "servers", "List the servers", [this] { return run_show_servers(connect_to_group()); });
+    add_command(group, "gateways", "List the gateways", [this] { return run_show_gateways(connect_to_group()); });
+    add_command(group, "bundles", "List each bundle's owner and epoch",
+                [this] { return run_show_bundles(connect_to_group()); });
+    add_command(group, "bundle", "Show one bundle's counters and channels",
+                [this] { return run_show_bundle(connect_to_group(), name_); })
+        ->add_option("NAME", name_, "Subscriber name")
+        ->required();
+  }
+
+  Context& connect_to_group() {
+    const Config config = read_config(config_path_);
+    // No other thread exists yet, so every later one inherits the namespace.
+    if (!config.network_namespace.empty()) enter_network_namespace(config.network_namespace);
+    const auto to_duration = [](double seconds) { return std::chrono::round<Duration>(seconds * 1s); };
+    return context_.emplace(config, to_duration(ledger_timeout_s_), to_duration(query_timeout_s_));
+  }
+
+  CLI::App app_{"Provisions and inspects a stackbond group.", "stackbondctl"};
+  std::function<Report()> command_ = [this] { return run_show_status(connect_to_group()); };
+  std::optional<Context> context_;
+
+  std::string config_path_ = "/etc/stackbond/ctl.toml";
+  bool prints_json_ = false;
+  double ledger_timeout_s_ = 10;
+  double query_timeout_s_ = 1;
+  std::string path_;
+  std::string name_;
+  std::string public_key_;
+  std::string ipv4_prefix_;
+  std::string ipv6_prefix_;
+  uint16_t gateway_id_ = 0;
+  bool includes_removed_ = false;
+};
+
+}  // namespace
+}  // namespace stackbond::ctl
+
+int main(int argument_count, char** arguments) {
+  // A retried ledger request is not worth a message, and a timeout's message has the last error.
+  spdlog::set_level(spdlog::level::off);
+  try {
+    return stackbond::ctl::CommandLine().run_command(argument_count, arguments);
+  } catch (const stackbond::ConfigError& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return stackbond::ctl::exit_bad_input;
+  } catch (const std::invalid_argument& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return stackbond::ctl::exit_bad_input;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return stackbond::ctl::exit_failure;
+  }
+}

@@ -1,0 +1,32 @@
+#include "ctl/cli/report.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+namespace stackbond::ctl {
+
+std::string format_value(const Json& value) {
+  if (value.is_null()) return "-";
+  if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
+  if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string format_table(const Json& rows, const std::vector<std::string>& keys, const std::string& indentation) {
+  std::vector<std::string> lines(rows.size() + 1, indentation);
+  size_t column_start = indentation.size();
+  for (const std::string& key : keys) {
+    size_t column_end = 0;
+    for (size_t index = 0; index < lines.size(); ++index) {
+      lines[index].resize(column_start, ' ');
+      lines[index] += index == 0 ? absl::AsciiStrToUpper(key) : format_value(rows[index - 1].value(key, Json()));
+      column_end = std::max(column_end, lines[index].size());
+    }
+    column_start = column_end + 2;
+  }
+  std::string text;
+  for (const std::string& line : lines) text += line + '\n';
+  return text;
+}
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace stackbond::ctl {
+
+using Json = nlohmann::ordered_json;
+
+// The result of a command, in both output formats.
+struct Report {
+  Json json;
+  std::string text;
+  // Printed on standard error in both formats.
+  std::vector<std::string> warnings;
+};
+
+// Returns a string without quotes, a number, "yes" or "no", or "-" for null.
+std::string format_value(const Json& value);
+
+// Returns one aligned line per object of `rows`, below a heading of the upper-case `keys`.
+std::string format_table(const Json& rows, const std::vector<std::string>& keys, const std::string& indentation = "");
+
+}  // namespace stackbond::ctl
