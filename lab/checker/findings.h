@@ -30,7 +30,7 @@ STACKBOND_NAMED_ENUM(TrafficCounter, offered_bytes, delivered_bytes, measured_by
 // sessions        Accepted sessions.
 // address_changes Sessions whose addresses differ from those of the site's previous session.
 // owner_changes   Terms whose owner differs from that of the session's previous term.
-// unchecked       Sites whose counters were not available, or were reset by a gateway fault.
+// unchecked       Sites whose counters were not checked, because a gateway fault reset counters.
 STACKBOND_NAMED_ENUM(SiteCounter, connected, refused, sessions, address_changes, owner_changes, unchecked);
 
 // excused        Joins that took over 1 s and whose time counts from the end of an outage.

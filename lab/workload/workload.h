@@ -56,7 +56,7 @@ struct WorkloadOptions {
 class Workload {
  public:
   // The references must outlive the workload. Agents draw their session keys from `random`.
-  Workload(const RunPlan& plan, WorkloadOptions options, WorkloadNetwork& network, EventSink& sink,
+  Workload(const RunPlan& plan, const WorkloadOptions& options, WorkloadNetwork& network, EventSink& sink,
            RandomSource& random);
   Workload(const Workload&) = delete;
   Workload& operator=(const Workload&) = delete;

@@ -1,0 +1,1 @@
+stackbond_add_library(checker . stackbond_scenario stackbond_ledger stackbond_wire_proto nlohmann_json::nlohmann_json)

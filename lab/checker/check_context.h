@@ -1,0 +1,56 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <vector>
+
+#include "lab/checker/findings.h"
+#include "lab/scenario/plan.h"
+
+namespace stackbond::lab {
+
+// The half-open interval [begin, end), counted from the start of the run.
+struct Interval {
+  Duration begin{};
+  Duration end{};
+
+  [[nodiscard]] bool contains(Duration time) const { return time >= begin && time < end; }
+  [[nodiscard]] bool overlaps(const Interval& other) const { return begin < other.end && other.begin < end; }
+  [[nodiscard]] Duration get_length() const { return end - begin; }
+};
+
+inline Duration get_run_end(const Scenario& scenario) { return scenario.duration + drain_duration; }
+
+// A fault without a duration outlasts the run.
+inline Interval get_fault_interval(const Scenario& scenario, const Fault& fault) {
+  return {fault.start, fault.start + fault.duration.value_or(2 * get_run_end(scenario))};
+}
+
+// What the events of the whole deployment have said.
+struct DeploymentHistory {
+  std::vector<ServerFaulted> server_faults;
+  std::vector<Interval> service_outages;
+  bool has_gateway_failed = false;
+};
+
+// The site and the time that a check concerns, and where its result goes.
+struct CheckContext {
+  const RunPlan& plan;
+  Findings& findings;
+  size_t site_index = 0;
+  Duration time{};
+
+  [[nodiscard]] const SitePlan& get_site() const { return plan.sites[site_index]; }
+  [[nodiscard]] bool is_measured() const { return time >= plan.scenario.warmup && time < plan.scenario.duration; }
+
+  template <typename... Arguments>
+  void report_violation(ViolationKind kind, uint64_t count, fmt::format_string<Arguments...> format,
+                        Arguments&&... arguments) const {
+    if (count == 0) return;
+    findings.add_violation(kind, count,
+                           fmt::format("site-{} at {:.3f} s: {}", site_index, to_seconds(time),
+                                       fmt::format(format, std::forward<Arguments>(arguments)...)));
+  }
+};
+
+}  // namespace stackbond::lab

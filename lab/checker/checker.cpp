@@ -1,0 +1,157 @@
+#include "lab/checker/checker.h"
+
+#include <deque>
+
+#include "lab/checker/continuity_check.h"
+#include "lab/checker/join_check.h"
+#include "lab/checker/ownership_check.h"
+#include "lab/checker/packet_check.h"
+
+namespace stackbond::lab {
+namespace {
+
+// Passes each event of one site to the checks that take it.
+class SiteChecks {
+ public:
+  template <typename Data>
+  void handle_event(const Data& event, const CheckContext& context) {
+    const auto forward_event = [&](auto& check) {
+      if constexpr (requires { check.handle_event(event, context); }) check.handle_event(event, context);
+    };
+    forward_event(upstream_);
+    forward_event(downstream_);
+    forward_event(joins_);
+    forward_event(continuity_);
+    forward_event(ownership_);
+  }
+
+  void handle_event(const PacketOffered& event, const CheckContext& context) {
+    event.direction == Direction::up ? upstream_.handle_offer(event, context)
+                                     : downstream_.handle_offer(event, context);
+    continuity_.handle_offer(event, context);
+  }
+
+  void handle_event(const PacketDelivered& event, const CheckContext& context) {
+    const std::optional<MissingPacket> packet = event.direction == Direction::up
+                                                    ? upstream_.handle_delivery(event, context)
+                                                    : downstream_.handle_delivery(event, context);
+    if (packet) continuity_.handle_delivery(event.direction, *packet, context);
+  }
+
+  void handle_event(const CountersRead& event, const CheckContext& context) {
+    counters_[event.direction] = event;
+    counter_read_time_ = context.time;
+    Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
+    traffic[TrafficCounter::lost_packets] += event.lost_count;
+    traffic[TrafficCounter::unconfirmed_packets] += event.unconfirmed_count;
+    traffic[TrafficCounter::queue_dropped_packets] += event.queue_dropped_count;
+    traffic[TrafficCounter::pending_packets] += event.pending_count;
+    context.report_violation(ViolationKind::sequence_order, event.sequence_error_count,
+                             "the gateway rejected {} packets that the owner sent out of sequence",
+                             event.sequence_error_count);
+  }
+
+  void finish(const DeploymentHistory& history, const CheckContext& context) {
+    if (continuity_.has_session()) {
+      ++context.findings.sites[SiteCounter::connected];
+    } else if (joins_.is_refused()) {
+      ++context.findings.sites[SiteCounter::refused];
+    }
+    check_conservation(history,
+                       {context.plan, context.findings, context.site_index, counter_read_time_.value_or(context.time)});
+    upstream_.finish(history, context);
+    joins_.finish(context);
+    continuity_.finish(history, context);
+  }
+
+  [[nodiscard]] std::span<const AddressLease> get_leases() const { return ownership_.get_leases(); }
+
+ private:
+  void check_conservation(const DeploymentHistory& history, const CheckContext& context) {
+    if (history.has_gateway_failed) {
+      ++context.findings.sites[SiteCounter::unchecked];
+      return;
+    }
+    const bool is_settled = continuity_.is_settled(history, context);
+    const bool has_lost_power = continuity_.has_lost_power();
+    check_counters(counters_.down, downstream_.compute_loss_bounds(), is_settled, has_lost_power, context);
+    check_counters(counters_.up, upstream_.compute_loss_bounds(context.time, is_settled), is_settled, has_lost_power,
+                   context);
+  }
+
+  UpstreamCheck upstream_;
+  DownstreamCheck downstream_;
+  JoinCheck joins_;
+  ContinuityCheck continuity_;
+  OwnershipCheck ownership_;
+  // Counters that an operator cannot read count nothing.
+  PerDirection<CountersRead> counters_{{Direction::down}, {Direction::up}};
+  std::optional<Duration> counter_read_time_;
+};
+
+class Sink final : public EventSink {
+ public:
+  Sink(const RunPlan& plan, std::vector<SiteChecks>& sites, DeploymentHistory& history)
+      : plan_(plan), sites_(sites), history_(history) {}
+
+  void record_event(const Event& event) override {
+    std::visit([&](const auto& data) { handle_event(event, data); }, event.data);
+  }
+
+  [[nodiscard]] const Findings& get_findings() const { return findings_; }
+
+ private:
+  template <typename Data>
+  void handle_event(const Event& event, const Data& data) {
+    sites_.at(event.site_index).handle_event(data, CheckContext{plan_, findings_, event.site_index, event.time});
+  }
+
+  void handle_event(const Event& /*event*/, const ServerFaulted& data) { history_.server_faults.push_back(data); }
+  void handle_event(const Event& /*event*/, const GatewayFailed& /*data*/) { history_.has_gateway_failed = true; }
+
+  void handle_event(const Event& event, const ServiceOutage& data) {
+    history_.service_outages.push_back({event.time, data.end});
+  }
+
+  void handle_event(const Event& event, const LimitExceeded& data) {
+    findings_.add_violation(
+        ViolationKind::silent_refusal, 1,
+        fmt::format("server-{} at {:.3f} s: accepted {} with a limit of {}", to_underlying(data.server) - 1,
+                    to_seconds(event.time), data.count, data.limit));
+  }
+
+  const RunPlan& plan_;
+  std::vector<SiteChecks>& sites_;
+  DeploymentHistory& history_;
+  Findings findings_;
+};
+
+}  // namespace
+
+struct Checker::State {
+  const RunPlan& plan;
+  std::vector<SiteChecks> sites;
+  DeploymentHistory history;
+  std::deque<Sink> sinks;
+};
+
+Checker::Checker(const RunPlan& plan) : state_(new State{plan, std::vector<SiteChecks>(plan.sites.size())}) {}
+
+Checker::~Checker() = default;
+
+EventSink& Checker::add_sink() { return state_->sinks.emplace_back(state_->plan, state_->sites, state_->history); }
+
+Findings Checker::finish() {
+  Findings findings;
+  for (const Sink& sink : state_->sinks) findings += sink.get_findings();
+  std::vector<AddressLease> leases;
+  for (size_t index = 0; index < state_->sites.size(); ++index) {
+    SiteChecks& site = state_->sites[index];
+    site.finish(state_->history, {state_->plan, findings, index, get_run_end(state_->plan.scenario)});
+    std::ranges::copy(site.get_leases(), std::back_inserter(leases));
+  }
+  check_address_reuse(std::move(leases), state_->plan, findings);
+  return findings;
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,109 @@
+#include "lab/checker/observations.h"
+
+#include <algorithm>
+#include <set>
+
+#include "lab/checker/check_context.h"
+
+namespace stackbond::lab {
+namespace {
+
+uint32_t get_site_index(uint32_t bundle_id) { return bundle_id - 1; }
+
+CountersRead convert_counters(Direction direction, const management::DirectionCounters& counters) {
+  const auto& reasons = counters.lost_packets_by_reason();
+  const auto unconfirmed = reasons.find(std::string(get_name(LossReason::unconfirmed)));
+  return {.direction = direction,
+          .delivered_count = counters.delivered_packets(),
+          .lost_count = counters.lost_packets(),
+          .unconfirmed_count = unconfirmed == reasons.end() ? 0 : unconfirmed->second,
+          .queue_dropped_count = counters.queue_dropped_packets(),
+          .pending_count = counters.pending_packets(),
+          .source_rejected_count = counters.source_rejected_packets()};
+}
+
+// Returns false if the faults that are active at `time` leave no ledger quorum, no gateway, no server that the sites
+// reach, or too few bundle slots.
+bool is_service_possible(const Scenario& scenario, std::span<const FaultSelection> selections,
+                         std::span<const size_t> ledger_hosts, Duration time) {
+  std::set<size_t> without_ledger;
+  std::set<size_t> without_bundles;
+  std::set<size_t> without_sites;
+  for (const auto& [fault_index, servers] : selections) {
+    const Fault& fault = scenario.faults[fault_index];
+    if (!get_fault_interval(scenario, fault).contains(time)) continue;
+    if (!fault.is_server_fault()) return false;
+    const PartitionPeers peers = fault.kind == FaultKind::server_partition ? fault.peers : PartitionPeers::all;
+    // Without its peers, or in a group that lists of peers have split, a server may be on the side of the minority.
+    if (peers != PartitionPeers::sites && peers != PartitionPeers::core)
+      without_ledger.insert(servers.begin(), servers.end());
+    if (peers != PartitionPeers::sites) without_bundles.insert(servers.begin(), servers.end());
+    if (peers == PartitionPeers::sites || peers == PartitionPeers::all)
+      without_sites.insert(servers.begin(), servers.end());
+  }
+  const auto is_failed = [&](size_t host) { return without_ledger.contains(host); };
+  const auto failed_host_count = static_cast<size_t>(std::ranges::count_if(ledger_hosts, is_failed));
+  const bool has_quorum = failed_host_count == 0 || 2 * failed_host_count < ledger_hosts.size();
+
+  size_t site_count = 0;
+  for (const SiteGroup& group : scenario.groups) site_count += group.count;
+  const ServerSettings& settings = scenario.servers;
+  // Admission reserves the slots of one server for orphans.
+  const size_t admitted_count = std::min(site_count, std::max<size_t>(settings.count - 1, 1) * settings.max_bundles);
+  const bool has_slots = (settings.count - without_bundles.size()) * settings.max_bundles >= admitted_count;
+  return has_quorum && has_slots && without_sites.size() < settings.count;
+}
+
+}  // namespace
+
+void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record, EventSink& sink) {
+  if (record.owner_id() == 0) return;
+  sink.record_event({{},
+                     get_site_index(to_underlying(bundle_id)),
+                     OwnerObserved{Epoch{record.epoch()}, static_cast<ServerId>(record.owner_id()),
+                                   Incarnation{record.owner_incarnation()}}});
+}
+
+void record_server_response(ServerId server_id, const management::Response& response, Duration time, EventSink& sink) {
+  const management::ServerStatus& status = response.server();
+  if (status.bundle_count() > status.max_bundles()) {
+    sink.record_event({time, 0, LimitExceeded{server_id, status.bundle_count(), status.max_bundles()}});
+  }
+  if (status.channel_count() > status.max_channels()) {
+    sink.record_event({time, 0, LimitExceeded{server_id, status.channel_count(), status.max_channels()}});
+  }
+  for (const management::OwnedBundle& bundle : response.owned_bundles()) {
+    sink.record_event({time, get_site_index(bundle.bundle_id()), OwnerObserved{Epoch{bundle.epoch()}, server_id}});
+  }
+}
+
+void record_gateway_response(const management::Response& response, Duration time, EventSink& sink) {
+  for (const management::BundleCounters& bundle : response.bundle_counters()) {
+    CountersRead up = convert_counters(Direction::up, bundle.up());
+    up.sequence_error_count = bundle.sequence_errors();
+    sink.record_event({time, get_site_index(bundle.bundle_id()), up});
+    sink.record_event({time, get_site_index(bundle.bundle_id()), convert_counters(Direction::down, bundle.down())});
+  }
+}
+
+void record_deployment_faults(const Scenario& scenario, std::span<const FaultSelection> selections,
+                              std::span<const size_t> ledger_hosts, EventSink& sink) {
+  std::set<Duration> boundaries;
+  for (const auto& [fault_index, servers] : selections) {
+    const Fault& fault = scenario.faults[fault_index];
+    const Interval interval = get_fault_interval(scenario, fault);
+    boundaries.insert({interval.begin, interval.end});
+    if (fault.kind == FaultKind::gateway_crash) sink.record_event({fault.start, 0, GatewayFailed{}});
+    for (const size_t index : servers) {
+      sink.record_event(
+          {fault.start, 0, ServerFaulted{static_cast<uint32_t>(fault_index), static_cast<ServerId>(index + 1)}});
+    }
+  }
+  std::optional<Duration> outage_start;
+  for (const Duration time : boundaries) {
+    if (outage_start) sink.record_event({*outage_start, 0, ServiceOutage{time}});
+    outage_start = is_service_possible(scenario, selections, ledger_hosts, time) ? std::nullopt : std::optional(time);
+  }
+}
+
+}  // namespace stackbond::lab

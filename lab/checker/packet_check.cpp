@@ -1,0 +1,250 @@
+#include "lab/checker/packet_check.h"
+
+#include <algorithm>
+
+#include "multilink/link_options.h"
+
+namespace stackbond::lab {
+namespace {
+
+// No packet may be skipped sooner than this after it received its sequence number.
+constexpr Duration min_skip_delay = std::min(LinkOptions{}.gap_timeout, LinkOptions{}.repair_deadline);
+// How long a loss may take to appear in the gateway's counters.
+constexpr Duration counter_delay = 2s;
+
+uint64_t compute_excess(uint64_t value, uint64_t limit) { return value > limit ? value - limit : 0; }
+
+}  // namespace
+
+void PacketMatcher::add_offer(const PacketOffered& event, const CheckContext& context) {
+  missing_[event.packet.id] = {.offer_time = context.time, .digest = event.packet.digest, .flow = event.flow};
+  next_id_ = event.packet.id + 1;
+  Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
+  ++traffic[TrafficCounter::offered_packets];
+  if (context.time >= context.plan.scenario.warmup) traffic[TrafficCounter::offered_bytes] += event.packet.size;
+}
+
+std::optional<MissingPacket> PacketMatcher::match_delivery(const PacketDelivered& event, const CheckContext& context) {
+  const uint32_t id = event.packet.id;
+  const std::string_view direction = get_name(event.direction);
+  const auto match = missing_.find(id);
+  if (match == missing_.end() && id < next_id_) {
+    context.report_violation(ViolationKind::duplicate, 1, "{} packet {} (sequence {}) was delivered or dropped before",
+                             direction, id, event.sequence);
+    return std::nullopt;
+  }
+  if (match == missing_.end() || match->second.digest != event.packet.digest) {
+    context.report_violation(ViolationKind::corrupt_payload, 1, "{} packet {} ({} bytes) matches no offered packet",
+                             direction, id, event.packet.size);
+    return std::nullopt;
+  }
+  const MissingPacket packet = match->second;
+  missing_.erase(match);
+  ++delivered_count_;
+
+  uint32_t& position = flow_positions_[packet.flow % flow_count];
+  if (id < position) {
+    context.report_violation(ViolationKind::sequence_order, 1, "{} packet {} of flow {} arrived after packet {}",
+                             direction, id, packet.flow, position - 1);
+  }
+  position = std::max(position, id + 1);
+
+  Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
+  ++traffic[TrafficCounter::delivered_packets];
+  if (packet.offer_time >= context.plan.scenario.warmup) traffic[TrafficCounter::delivered_bytes] += event.packet.size;
+  if (context.is_measured()) {
+    traffic[TrafficCounter::measured_bytes] += event.packet.size;
+    ++traffic[TrafficCounter::measured_packets];
+  }
+  return packet;
+}
+
+std::optional<MissingPacket> UpstreamCheck::handle_delivery(const PacketDelivered& event, const CheckContext& context) {
+  if (event.epoch < highest_epoch_) {
+    context.report_violation(ViolationKind::epoch_order, 1, "the core received epoch {} after epoch {}",
+                             to_underlying(event.epoch), to_underlying(highest_epoch_));
+  }
+  highest_epoch_ = std::max(highest_epoch_, event.epoch);
+  const std::optional<MissingPacket> packet = matcher_.match_delivery(event, context);
+  if (packet) check_position(event, *packet, context);
+  return packet;
+}
+
+void UpstreamCheck::check_position(const PacketDelivered& event, const MissingPacket& packet,
+                                   const CheckContext& context) {
+  if (packet.session_index == MissingPacket::no_session || packet.sequence != event.sequence) {
+    context.report_violation(ViolationKind::sequence_order, 1,
+                             "up packet {} reached the core as sequence {}, which the agent did not give it",
+                             event.packet.id, event.sequence);
+    return;
+  }
+  const std::pair position{packet.session_index, packet.sequence};
+  if (position_ && position < *position_) {
+    context.report_violation(ViolationKind::sequence_order, 1,
+                             "the core received sequence {} of session {} after sequence {} of session {}",
+                             position.second, position.first, position_->second, position_->first);
+    return;
+  }
+  position_ = position;
+  std::deque<NumberedPacket>& numbered = sessions_[packet.session_index].numbered;
+  for (; !numbered.empty() && numbered.front().sequence <= packet.sequence; numbered.pop_front()) {
+    if (numbered.front().sequence < packet.sequence) mark_skipped(numbered.front(), context.time);
+  }
+}
+
+void UpstreamCheck::mark_skipped(const NumberedPacket& packet, Duration time) {
+  const auto match = matcher_.get_missing().find(packet.id);
+  if (match == matcher_.get_missing().end() || match->second.skip_time != Duration::max()) return;
+  match->second.skip_time = time;
+  if (time - packet.time < min_skip_delay) early_skips_.push_back({time, packet});
+}
+
+void UpstreamCheck::handle_event(const PacketNumbered& event, const CheckContext& context) {
+  const auto match = matcher_.get_missing().find(event.packet_id);
+  if (match == matcher_.get_missing().end() || sessions_.empty()) return;
+  match->second.session_index = static_cast<uint32_t>(sessions_.size() - 1);
+  match->second.sequence = event.sequence;
+  sessions_.back().numbered.push_back({event.sequence, event.packet_id, context.time});
+}
+
+void UpstreamCheck::handle_event(const PacketDropped& event, const CheckContext& /*context*/) {
+  if (matcher_.get_missing().erase(event.packet_id) == 0) return;
+  ++dropped_count_;
+  if (!sessions_.empty()) ++sessions_.back().dropped_count;
+}
+
+void UpstreamCheck::handle_event(const PacketsAcknowledged& event, const CheckContext& context) {
+  if (sessions_.empty()) return;
+  Session& session = sessions_.back();
+  if (event.is_delivered == 0) {
+    auto packet = std::ranges::lower_bound(session.numbered, event.range.begin, {}, &NumberedPacket::sequence);
+    for (; packet != session.numbered.end() && packet->sequence < event.range.end; ++packet) {
+      mark_skipped(*packet, context.time);
+    }
+    return;
+  }
+  std::vector<SequenceRange>& ranges = session.acknowledged_as_delivered;
+  if (!ranges.empty() && ranges.back().end == event.range.begin) {
+    ranges.back().end = event.range.end;
+  } else {
+    ranges.push_back(event.range);
+  }
+}
+
+void UpstreamCheck::handle_event(const SessionStarted& /*event*/, const CheckContext& context) {
+  sessions_.push_back({.start_time = context.time});
+}
+
+void UpstreamCheck::finish(const DeploymentHistory& history, const CheckContext& context) {
+  uint64_t lost_count = 0;
+  std::pair<uint32_t, SequenceNumber> first_lost{UINT32_MAX, 0};
+  for (const auto& [id, packet] : matcher_.get_missing()) {
+    if (packet.session_index == MissingPacket::no_session) continue;
+    const std::vector<SequenceRange>& ranges = sessions_[packet.session_index].acknowledged_as_delivered;
+    const auto range = std::ranges::upper_bound(ranges, packet.sequence, {}, &SequenceRange::end);
+    if (range == ranges.end() || range->begin > packet.sequence) continue;
+    ++lost_count;
+    first_lost = std::min(first_lost, {packet.session_index, packet.sequence});
+  }
+  context.report_violation(ViolationKind::acknowledged_lost, lost_count,
+                           "{} acknowledged packets never reached the core, first sequence {} of session {}",
+                           lost_count, first_lost.second, first_lost.first);
+  if (history.has_gateway_failed) return;
+  for (const auto& [time, packet] : early_skips_) {
+    CheckContext{context.plan, context.findings, context.site_index, time}.report_violation(
+        ViolationKind::early_skip, 1, "up sequence {} was skipped {:.0f} ms after it was numbered", packet.sequence,
+        to_milliseconds(time - packet.time));
+  }
+}
+
+LossBounds UpstreamCheck::compute_loss_bounds(Duration read_time, bool is_settled) {
+  LossBounds bounds{.delivered_count = matcher_.get_delivered_count(),
+                    .min_missing_count = is_settled ? sessions_.back().dropped_count : 0,
+                    .max_missing_count = dropped_count_ + matcher_.get_missing().size()};
+  for (const auto& [id, packet] : matcher_.get_missing()) {
+    // Of an earlier session, a server can know only what it skipped. The rest ended with the agent.
+    const bool is_known = packet.skip_time <= read_time - counter_delay ||
+                          (is_settled && packet.offer_time >= sessions_.back().start_time);
+    const bool is_numbered = packet.session_index != MissingPacket::no_session;
+    bounds.min_lost_count += is_known && is_numbered ? 1 : 0;
+    bounds.max_lost_count += is_numbered ? 1 : 0;
+    bounds.min_missing_count += is_known ? 1 : 0;
+  }
+  return bounds;
+}
+
+std::optional<MissingPacket> DownstreamCheck::handle_delivery(const PacketDelivered& event,
+                                                              const CheckContext& context) {
+  const std::optional<MissingPacket> packet = matcher_.match_delivery(event, context);
+  advance_sequence({event.sequence, event.sequence + 1}, context);
+  if (packet) latest_offer_time_ = std::max(latest_offer_time_, packet->offer_time);
+  return packet;
+}
+
+void DownstreamCheck::handle_event(const PacketsSkipped& event, const CheckContext& context) {
+  advance_sequence(event.range, context);
+  skipped_count_ += event.range.size();
+  if (event.reason == LossReason::owner_failure) return;
+  // Only the owner knows which packet had the number, and since when. The skip is early if every candidate is recent.
+  const Duration latest_legal_time = context.time - min_skip_delay;
+  const auto is_old = [&](const auto& entry) { return entry.second.offer_time <= latest_legal_time; };
+  if (latest_offer_time_ <= latest_legal_time && std::ranges::any_of(matcher_.get_missing(), is_old)) return;
+  context.report_violation(ViolationKind::early_skip, event.range.size(),
+                           "down sequences [{}, {}) were skipped ({}) less than {} ms after they were numbered",
+                           event.range.begin, event.range.end, get_name(event.reason), to_milliseconds(min_skip_delay));
+}
+
+void DownstreamCheck::handle_event(const TermStarted& event, const CheckContext& context) {
+  if (event.term <= term_) {
+    context.report_violation(ViolationKind::epoch_order, 1, "the site started term {}.{} after term {}.{}",
+                             to_underlying(event.term.epoch), event.term.claim_index, to_underlying(term_.epoch),
+                             term_.claim_index);
+  }
+  term_ = event.term;
+  next_sequence_ = 0;
+}
+
+void DownstreamCheck::advance_sequence(SequenceRange range, const CheckContext& context) {
+  if (range.begin != next_sequence_) {
+    context.report_violation(ViolationKind::sequence_order, 1, "the site passed down sequence {} but expected {}",
+                             range.begin, next_sequence_);
+  }
+  next_sequence_ = std::max(next_sequence_, range.end);
+}
+
+LossBounds DownstreamCheck::compute_loss_bounds() {
+  const uint64_t missing_count = matcher_.get_missing().size();
+  return {matcher_.get_delivered_count(), skipped_count_, missing_count, missing_count, missing_count};
+}
+
+void check_counters(const CountersRead& counters, const LossBounds& bounds, bool is_settled, bool has_lost_power,
+                    const CheckContext& context) {
+  const uint64_t allowed_pending = is_settled ? 0 : counters.pending_count;
+  const uint64_t dropped_count = counters.queue_dropped_count + counters.source_rejected_count;
+  const uint64_t exact_lost_count = compute_excess(counters.lost_count, counters.unconfirmed_count);
+  const uint64_t uncounted = std::max({
+      compute_excess(bounds.min_lost_count, counters.lost_count + allowed_pending),
+      compute_excess(bounds.min_missing_count, counters.lost_count + dropped_count + allowed_pending),
+      compute_excess(counters.delivered_count, bounds.delivered_count),
+      counters.pending_count - allowed_pending,
+  });
+  const uint64_t overcounted = std::max({
+      compute_excess(exact_lost_count, bounds.max_lost_count),
+      compute_excess(exact_lost_count + dropped_count, bounds.max_missing_count),
+      has_lost_power ? 0 : counters.unconfirmed_count,
+      is_settled && uncounted == 0
+          ? compute_excess(bounds.delivered_count, counters.delivered_count + counters.unconfirmed_count)
+          : 0,
+  });
+  if (uncounted == 0 && overcounted == 0) return;
+  const std::string details = fmt::format(
+      "{} counters have delivered={} lost={} (unconfirmed={}) dropped={} pending={}; the history has delivered={} "
+      "lost={}..{} missing={}..{}",
+      get_name(counters.direction), counters.delivered_count, counters.lost_count, counters.unconfirmed_count,
+      dropped_count, counters.pending_count, bounds.delivered_count, bounds.min_lost_count, bounds.max_lost_count,
+      bounds.min_missing_count, bounds.max_missing_count);
+  context.report_violation(ViolationKind::uncounted_loss, uncounted, "{}", details);
+  context.report_violation(ViolationKind::overcounted_loss, overcounted, "{}", details);
+}
+
+}  // namespace stackbond::lab

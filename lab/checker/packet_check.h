@@ -1,0 +1,129 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "lab/checker/check_context.h"
+
+namespace stackbond::lab {
+
+// An offered packet that has not been delivered.
+struct MissingPacket {
+  static constexpr uint32_t no_session = UINT32_MAX;
+
+  Duration offer_time{};
+  uint32_t digest = 0;
+  uint8_t flow = 0;
+  // Upstream only: set when the agent numbers the packet.
+  uint32_t session_index = no_session;
+  SequenceNumber sequence = 0;
+  // Upstream only: when a later packet reached the core, or an acknowledgement called this one undelivered.
+  Duration skip_time = Duration::max();
+};
+
+// Matches the deliveries of one site and direction with its offers: payload, duplicates and order within each flow.
+class PacketMatcher {
+ public:
+  void add_offer(const PacketOffered& event, const CheckContext& context);
+  // Returns the offer of a packet's first delivery, and nothing for a duplicate or a corrupt packet.
+  std::optional<MissingPacket> match_delivery(const PacketDelivered& event, const CheckContext& context);
+
+  // Keyed by PacketSummary::id.
+  [[nodiscard]] absl::flat_hash_map<uint32_t, MissingPacket>& get_missing() { return missing_; }
+  [[nodiscard]] uint64_t get_delivered_count() const { return delivered_count_; }
+
+ private:
+  absl::flat_hash_map<uint32_t, MissingPacket> missing_;
+  uint32_t next_id_ = 0;
+  uint64_t delivered_count_ = 0;
+  // One more than the highest delivered identifier of each flow.
+  std::array<uint32_t, flow_count> flow_positions_{};
+};
+
+// What the checker knows about the packets of one site and direction that did not arrive.
+struct LossBounds {
+  uint64_t delivered_count = 0;
+  // The loss counter must be at least the first and, without `unconfirmed`, at most the second.
+  uint64_t min_lost_count = 0;
+  uint64_t max_lost_count = 0;
+  // The same for the sum of the loss counter and the queue drops.
+  uint64_t min_missing_count = 0;
+  uint64_t max_missing_count = 0;
+};
+
+// Follows the packets from a site to the core: epochs, sequence numbers, skips and acknowledgements.
+class UpstreamCheck {
+ public:
+  void handle_offer(const PacketOffered& event, const CheckContext& context) { matcher_.add_offer(event, context); }
+  std::optional<MissingPacket> handle_delivery(const PacketDelivered& event, const CheckContext& context);
+  void handle_event(const PacketNumbered& event, const CheckContext& context);
+  void handle_event(const PacketDropped& event, const CheckContext& context);
+  void handle_event(const PacketsAcknowledged& event, const CheckContext& context);
+  void handle_event(const SessionStarted& event, const CheckContext& context);
+
+  // Reports what only the end of the run can show.
+  void finish(const DeploymentHistory& history, const CheckContext& context);
+  // `is_settled`: the latest session has had the time to deliver or report everything before `read_time`.
+  LossBounds compute_loss_bounds(Duration read_time, bool is_settled);
+
+ private:
+  struct NumberedPacket {
+    SequenceNumber sequence = 0;
+    uint32_t id = 0;
+    Duration time{};
+  };
+
+  struct Session {
+    Duration start_time{};
+    // The packets that the core has not passed yet, in order.
+    std::deque<NumberedPacket> numbered;
+    std::vector<SequenceRange> acknowledged_as_delivered;
+    uint64_t dropped_count = 0;
+  };
+
+  struct EarlySkip {
+    Duration time{};
+    NumberedPacket packet;
+  };
+
+  void check_position(const PacketDelivered& event, const MissingPacket& packet, const CheckContext& context);
+  void mark_skipped(const NumberedPacket& packet, Duration time);
+
+  PacketMatcher matcher_;
+  std::vector<Session> sessions_;
+  uint64_t dropped_count_ = 0;
+  Epoch highest_epoch_{};
+  // The session index and the sequence number of the latest packet at the core.
+  std::optional<std::pair<uint32_t, SequenceNumber>> position_;
+  // Judged at the end, because a gateway fault excuses them.
+  std::vector<EarlySkip> early_skips_;
+};
+
+// Follows the packets from the core to a site: terms, sequence numbers and skips.
+class DownstreamCheck {
+ public:
+  void handle_offer(const PacketOffered& event, const CheckContext& context) { matcher_.add_offer(event, context); }
+  std::optional<MissingPacket> handle_delivery(const PacketDelivered& event, const CheckContext& context);
+  void handle_event(const PacketsSkipped& event, const CheckContext& context);
+  void handle_event(const TermStarted& event, const CheckContext& context);
+
+  LossBounds compute_loss_bounds();
+
+ private:
+  void advance_sequence(SequenceRange range, const CheckContext& context);
+
+  PacketMatcher matcher_;
+  Term term_;
+  SequenceNumber next_sequence_ = 0;
+  uint64_t skipped_count_ = 0;
+  // The latest offer time among the delivered packets. Every later sequence number was assigned after it.
+  Duration latest_offer_time_{};
+};
+
+// Holds a gateway's counters against the packets. A site that is not settled may have pending packets.
+void check_counters(const CountersRead& counters, const LossBounds& bounds, bool is_settled, bool has_lost_power,
+                    const CheckContext& context);
+
+}  // namespace stackbond::lab

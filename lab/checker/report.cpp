@@ -1,0 +1,203 @@
+#include "lab/checker/report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <numeric>
+
+namespace stackbond::lab {
+namespace {
+
+using NamedCounters = std::map<std::string, uint64_t>;
+
+Report divide_or_null(double dividend, double divisor) { return divisor > 0 ? Report(dividend / divisor) : Report(); }
+
+template <typename Enum>
+Report convert_counters(const Counters<Enum>& counters) {
+  Report result = Report::object();
+  for (size_t index = 0; index < counters.values.size(); ++index) {
+    result[std::string(get_name(static_cast<Enum>(index)))] = counters.values[index];
+  }
+  return result;
+}
+
+double sum_directions(const Findings& findings, TrafficCounter counter) {
+  return static_cast<double>(findings.traffic.down[counter] + findings.traffic.up[counter]);
+}
+
+double compute_median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+Report summarize_tcp(const Scenario& scenario, const Findings& findings) {
+  Report result;
+  for (size_t group_index = 0; group_index < scenario.groups.size(); ++group_index) {
+    for (const auto& [key, field] : {std::pair{"of_sum", &TcpGoodput::share_of_sum},
+                                     {"of_fastest", &TcpGoodput::share_of_fastest},
+                                     {"mbps", &TcpGoodput::mbps}}) {
+      std::vector<double> values;
+      for (const TcpGoodput& goodput : findings.tcp_goodputs) {
+        if (goodput.group_index == group_index) values.push_back(goodput.*field);
+      }
+      if (!values.empty()) result[scenario.groups[group_index].name][key] = compute_median(values);
+    }
+  }
+  return result;
+}
+
+Report summarize_bundle_counts(const std::vector<size_t>& counts) {
+  if (counts.empty()) return {};
+  return {{"min", std::ranges::min(counts)},
+          {"mean", std::accumulate(counts.begin(), counts.end(), 0.0) / static_cast<double>(counts.size())},
+          {"max", std::ranges::max(counts)}};
+}
+
+void add_server_figures(const Findings& findings, const DeploymentMeasurements& measurements, Report& report) {
+  if (measurements.server_statuses.empty()) return;
+  NamedCounters counters;
+  NamedCounters dropped_datagrams;
+  Histogram join_times;
+  uint64_t peak_buffer_bytes = 0;
+  for (const management::ServerStatus& status : measurements.server_statuses) {
+    for (const auto& [name, value] : status.counters()) counters[name] += value;
+    for (const auto& [name, value] : status.dropped_datagrams()) dropped_datagrams[name] += value;
+    for (int index = 0; index < status.join_time_histogram_size(); ++index) {
+      join_times.add(std::chrono::milliseconds(index), status.join_time_histogram(index));
+    }
+    peak_buffer_bytes = std::max(peak_buffer_bytes, status.peak_buffer_bytes());
+  }
+  const auto control_message_count =
+      static_cast<double>(counters["control_messages_sent"]) - static_cast<double>(counters["heartbeat_messages_sent"]);
+  report["auction_count"] = counters["auctions_won"];
+  report["eviction_count"] = counters["evictions_committed"];
+  report["server_join_ms"] = summarize_histogram(join_times);
+  report["control_messages_per_join"] =
+      divide_or_null(control_message_count, static_cast<double>(findings.joins[JoinCounter::started]));
+  report["control_messages_per_session"] =
+      divide_or_null(control_message_count, static_cast<double>(findings.sites[SiteCounter::sessions]));
+  report["bundles_per_server"] = summarize_bundle_counts(measurements.bundle_counts);
+  report["peak_server_buffer_bytes"] = peak_buffer_bytes;
+  report["server_counters"] = counters;
+  report["server_dropped_datagrams"] = dropped_datagrams;
+}
+
+void add_details(const Findings& findings, Report& report) {
+  report["joins"] = convert_counters(findings.joins);
+  report["raw_join_ms"] = summarize_histogram(findings.raw_join_times);
+  report["refusals"] = convert_counters(findings.refusals);
+  for (size_t index = 0; index < findings.stalls.size(); ++index) {
+    report["stall_ms"][std::string(get_name(static_cast<StallClass>(index)))] =
+        summarize_histogram(findings.stalls[index]);
+  }
+  report["orphan_term_ms"] = summarize_histogram(findings.orphan_term_times);
+  report["unaffected_interactive_delay_ms"] = {
+      {"outside_faults", summarize_histogram(findings.unaffected_delays_outside_faults)},
+      {"during_faults", summarize_histogram(findings.unaffected_delays_during_faults)}};
+  for (const Direction direction : both_directions) {
+    const std::string name(get_name(direction));
+    const Counters<TrafficCounter>& traffic = findings.traffic[direction];
+    report["delivery_ratio"][name] = divide_or_null(static_cast<double>(traffic[TrafficCounter::delivered_bytes]),
+                                                    static_cast<double>(traffic[TrafficCounter::offered_bytes]));
+    report["traffic"][name] = convert_counters(traffic);
+  }
+  report["violation_examples"] = Report::object();
+  for (const auto& [kind, texts] : findings.examples) report["violation_examples"][std::string(get_name(kind))] = texts;
+}
+
+// Formats numbers with few digits, and objects as "key value" pairs without their null values.
+std::string format_value(const Report& value) {  // NOLINT(misc-no-recursion): a report has three levels
+  if (value.is_number_float()) return fmt::format("{:.5g}", value.get<double>());
+  if (!value.is_object()) return value.is_null() ? "" : value.dump();
+  std::vector<std::string> parts;
+  for (const auto& [key, element] : value.items()) {
+    const std::string text = format_value(element);
+    if (!text.empty()) parts.push_back(element.is_object() ? fmt::format("{} ({})", key, text) : key + " " + text);
+  }
+  return value.value("count", 1) == 0 ? "" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
+}  // namespace
+
+Report summarize_histogram(const Histogram& histogram) {
+  const auto convert = [&](Duration value) {
+    return histogram.get_count() > 0 ? Report(to_milliseconds(value)) : Report();
+  };
+  return {{"count", histogram.get_count()},
+          {"p50", convert(histogram.get_percentile(50))},
+          {"p99", convert(histogram.get_percentile(99))},
+          {"max", convert(histogram.get_max())}};
+}
+
+Report make_report(const RunPlan& plan, const Findings& findings, const DeploymentMeasurements& measurements) {
+  const Scenario& scenario = plan.scenario;
+  const double delivered_gbit = sum_directions(findings, TrafficCounter::measured_bytes) * 8e-9;
+  const double cpu_seconds = measurements.cpu_seconds.value_or(0);
+  Report report{
+      {"seed", scenario.seed},
+      {"scale", scenario.scale},
+      {"traffic_scale", scenario.traffic_scale},
+      {"violations", convert_counters(findings.violations)},
+      {"sites",
+       {{"total", plan.sites.size()},
+        {"interactive", std::ranges::count(plan.sites, true, &SitePlan::is_interactive)}}},
+      {"delivery_ratio", nullptr},
+      {"unconfirmed_packets", static_cast<uint64_t>(sum_directions(findings, TrafficCounter::unconfirmed_packets))},
+      {"auction_count", nullptr},
+      {"delivered_gbps", delivered_gbit / to_seconds(scenario.duration - scenario.warmup)},
+      {"gbit_per_cpu_second", divide_or_null(delivered_gbit, cpu_seconds)},
+      {"packets_per_cpu_second",
+       divide_or_null(sum_directions(findings, TrafficCounter::measured_packets), cpu_seconds)},
+      {"join_ms", summarize_histogram(findings.join_times)},
+      {"orphan_stall_ms", summarize_histogram(findings.stalls[to_underlying(StallClass::owner_faulted)])},
+      {"interactive_delay_ms", summarize_histogram(findings.interactive_delays)},
+      {"tcp_goodput_share", summarize_tcp(scenario, findings)},
+      {"peak_server_memory_bytes", nullptr},
+      {"invalid_reasons", Report::array()},
+      {"failures", Report::array()}};
+  report["sites"].update(convert_counters(findings.sites));
+  if (measurements.peak_server_memory_bytes)
+    report["peak_server_memory_bytes"] = *measurements.peak_server_memory_bytes;
+  add_details(findings, report);
+  add_server_figures(findings, measurements, report);
+  return report;
+}
+
+std::string format_summary(const Report& report) {
+  std::string text;
+  for (const char* key : {"sites", "delivery_ratio", "delivered_gbps", "gbit_per_cpu_second", "joins", "join_ms",
+                          "server_join_ms", "auction_count", "eviction_count", "stall_ms", "orphan_term_ms",
+                          "interactive_delay_ms", "tcp_goodput_share", "peak_server_memory_bytes"}) {
+    const std::string value = format_value(report.value(key, Report()));
+    if (!value.empty()) text += fmt::format("{:<25} {}\n", key, value);
+  }
+  text += "\n";
+  for (const auto& [kind, count] : report.at("violations").items()) {
+    text += fmt::format("{:<25} {}\n", kind, count == 0 ? "ok" : fmt::format("VIOLATED {} times", count.dump()));
+    for (const Report& example : report.at("violation_examples").value(kind, Report::array())) {
+      text += fmt::format("    {}\n", example.get<std::string>());
+    }
+  }
+  for (const Report& failure : report.at("failures")) text += fmt::format("failure: {}\n", failure.get<std::string>());
+  for (const Report& reason : report.at("invalid_reasons"))
+    text += fmt::format("invalid: {}\n", reason.get<std::string>());
+  return text + fmt::format("\nresult: {}\n", std::array{"pass", "fail", "invalid"}.at(get_exit_status(report)));
+}
+
+int get_exit_status(const Report& report) {
+  if (!report.at("invalid_reasons").empty()) return 2;
+  const bool has_violation =
+      std::ranges::any_of(report.at("violations"), [](const Report& count) { return count != 0; });
+  return has_violation || !report.at("failures").empty() ? 1 : 0;
+}
+
+void write_report(const std::filesystem::path& path, const Report& report) {
+  std::ofstream file(path);
+  // A failure may quote a log that is not UTF-8.
+  file << report.dump(2, ' ', false, Report::error_handler_t::replace) << '\n' << std::flush;
+  if (!file) throw std::system_error(errno, std::generic_category(), fmt::format("cannot write {}", path.string()));
+}
+
+}  // namespace stackbond::lab

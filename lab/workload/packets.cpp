@@ -1,0 +1,112 @@
+#include "lab/workload/packets.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "base/random.h"
+
+namespace stackbond::lab {
+namespace {
+
+using boost::endian::load_big_u16;
+using boost::endian::store_big_u16;
+
+// 198.18.0.1.
+constexpr uint32_t core_address = 0xc6120001;
+constexpr uint16_t first_site_port = 40000;
+constexpr uint16_t first_core_port = 9000;
+constexpr uint8_t ipv4_without_options = 0x45;
+constexpr uint8_t tcp_protocol = 6;
+constexpr uint8_t udp_protocol = 17;
+
+constexpr size_t ip_identification_offset = 4;
+constexpr size_t ip_protocol_offset = 9;
+constexpr size_t ip_checksum_offset = 10;
+constexpr size_t ip_source_offset = 12;
+constexpr size_t ip_header_size = 20;
+constexpr size_t udp_payload_offset = 28;
+constexpr size_t tcp_checksum_offset = 36;
+constexpr size_t tcp_urgent_pointer_offset = 38;
+
+// Each payload is a slice of this table, at an offset that depends on the packet.
+constexpr size_t payload_offset_count = 4096;
+ByteView get_payload_table() {
+  static const auto table = SeededRandom(0).generate_array<payload_offset_count + max_packet_size>();
+  return table;
+}
+
+uint16_t complement_sum(uint32_t sum) {
+  sum = (sum & 0xffff) + (sum >> 16);
+  return static_cast<uint16_t>(~(sum + (sum >> 16)));
+}
+
+// Writes a 16-bit field and updates the checksum that covers it, as in RFC 1624.
+void replace_field(MutableByteView packet, size_t offset, uint16_t value, size_t checksum_offset) {
+  const auto read_complement = [&](size_t position) { return 0xffffU - load_big_u16(&packet[position]); };
+  store_big_u16(&packet[checksum_offset],
+                complement_sum(read_complement(checksum_offset) + read_complement(offset) + value));
+  store_big_u16(&packet[offset], value);
+}
+
+}  // namespace
+
+void write_udp_packet(const UdpPacketFields& fields, MutableByteView packet) {
+  constexpr uint16_t dont_fragment_flag = 0x4000;
+  constexpr uint8_t time_to_live = 64;
+  const bool is_up = fields.direction == Direction::up;
+  const auto site_port = static_cast<uint16_t>(first_site_port + fields.flow);
+  const auto core_port = static_cast<uint16_t>(first_core_port + fields.flow);
+  ByteWriter writer(packet);
+  writer.write(ipv4_without_options);
+  writer.write<uint8_t>(0);
+  writer.write(static_cast<uint16_t>(packet.size()));
+  writer.write<uint16_t>(0);
+  writer.write(dont_fragment_flag);
+  writer.write(time_to_live);
+  writer.write(udp_protocol);
+  writer.write<uint16_t>(0);
+  writer.write(is_up ? fields.site_address : core_address);
+  writer.write(is_up ? core_address : fields.site_address);
+  uint32_t sum = 0;
+  for (size_t offset = 0; offset < ip_header_size; offset += 2) sum += load_big_u16(&packet[offset]);
+  store_big_u16(&packet[ip_checksum_offset], complement_sum(sum));
+
+  writer.write(is_up ? site_port : core_port);
+  writer.write(is_up ? core_port : site_port);
+  writer.write(static_cast<uint16_t>(packet.size() - ip_header_size));
+  // No UDP checksum: the checker's digest covers the payload.
+  writer.write<uint16_t>(0);
+  writer.write(fields.id);
+  const size_t offset = mix_bits(uint64_t{fields.site_address} << 32 | fields.id) % payload_offset_count;
+  writer.write_bytes(get_payload_table().subspan(offset, writer.get_remaining_size()));
+}
+
+bool is_tcp_packet(ByteView packet) {
+  return packet.size() >= min_packet_size && packet[0] == ipv4_without_options &&
+         packet[ip_protocol_offset] == tcp_protocol;
+}
+
+void write_tcp_packet_id(uint32_t id, MutableByteView packet) {
+  replace_field(packet, ip_identification_offset, static_cast<uint16_t>(id), ip_checksum_offset);
+  replace_field(packet, tcp_urgent_pointer_offset, static_cast<uint16_t>(id >> 16), tcp_checksum_offset);
+}
+
+uint32_t read_packet_id(ByteView packet) {
+  if (packet.size() < min_packet_size) return UINT32_MAX;
+  if (!is_tcp_packet(packet)) return boost::endian::load_big_u32(&packet[udp_payload_offset]);
+  return uint32_t{load_big_u16(&packet[tcp_urgent_pointer_offset])} << 16 |
+         load_big_u16(&packet[ip_identification_offset]);
+}
+
+PacketSummary summarize_packet(ByteView packet) {
+  PacketSummary summary{.id = read_packet_id(packet), .size = static_cast<uint16_t>(packet.size())};
+  if (packet.size() < min_packet_size) return summary;
+  // A queue may set the ECN bits, which also changes the header checksum.
+  constexpr uint64_t ecn_mask = uint64_t{3} << 48;
+  const uint64_t seed = mix_bits(boost::endian::load_big_u64(packet.data()) & ~ecn_mask) + load_big_u16(&packet[8]);
+  const ByteView rest = packet.subspan(ip_source_offset);
+  summary.digest = static_cast<uint32_t>(XXH3_64bits(rest.data(), rest.size()) ^ mix_bits(seed));
+  return summary;
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,33 @@
+#pragma once
+
+// The subscriber packets that a workload offers. Each carries the identifier by which the checker follows it.
+
+#include "base/bytes.h"
+#include "lab/checker/events.h"
+
+namespace stackbond::lab {
+
+inline constexpr size_t min_packet_size = 40;
+
+struct UdpPacketFields {
+  Direction direction{};
+  // In host byte order.
+  uint32_t site_address = 0;
+  uint8_t flow = 0;
+  uint32_t id = 0;
+};
+
+// Fills `packet`, of min_packet_size to max_packet_size bytes, with an IPv4/UDP packet between a site and the core.
+void write_udp_packet(const UdpPacketFields& fields, MutableByteView packet);
+
+// True for an IPv4/TCP packet without IP options.
+bool is_tcp_packet(ByteView packet);
+// Puts `id` into two fields that the receiving kernel ignores, the IP identification and the urgent pointer, and
+// updates both checksums.
+void write_tcp_packet_id(uint32_t id, MutableByteView packet);
+
+// Returns UINT32_MAX for a packet that is too short.
+uint32_t read_packet_id(ByteView packet);
+PacketSummary summarize_packet(ByteView packet);
+
+}  // namespace stackbond::lab

@@ -1,0 +1,279 @@
+#include "lab/workload/site.h"
+
+#include <algorithm>
+
+#include "lab/workload/packets.h"
+
+namespace stackbond::lab {
+namespace {
+
+enum class SiteStream { keys, down_traffic, up_traffic, published_address };
+
+uint64_t derive_site_seed(const SitePlan& site, SiteStream stream) {
+  return derive_seed(site.seed, to_underlying(stream));
+}
+
+}  // namespace
+
+KeyPair derive_site_keys(const SitePlan& site) {
+  return KeyPair::from_private_key(
+      SeededRandom(derive_site_seed(site, SiteStream::keys)).generate_array<sizeof(Key)>());
+}
+
+Site::Site(SiteEnvironment& environment, size_t index)
+    : environment_(environment),
+      index_(index),
+      plan_(environment.plan.sites[index]),
+      dial_time_(plan_.dial_time),
+      bursts_{{environment.plan.scenario, Direction::down, plan_.bursts.down,
+               derive_site_seed(plan_, SiteStream::down_traffic)},
+              {environment.plan.scenario, Direction::up, plan_.bursts.up,
+               derive_site_seed(plan_, SiteStream::up_traffic)}} {
+  const Scenario& scenario = environment.plan.scenario;
+  channels_.reserve(plan_.channels.size());
+  for (const ChannelPlan& channel : plan_.channels) {
+    channels_.push_back(
+        {ChannelEmulator(scenario.profiles[channel.profile_index], channel, environment.options.start_time)});
+  }
+  if (plan_.is_interactive && plan_.interactive_phase < scenario.duration)
+    next_interactive_time_ = plan_.interactive_phase;
+  add_faults();
+}
+
+void Site::add_faults() {
+  for (const auto& [fault_index, target] : environment_.plan.site_faults[index_]) {
+    const Fault& fault = environment_.plan.scenario.faults[fault_index];
+    if (fault.kind == FaultKind::site_power_loss) {
+      power_changes_.push_back({fault.start});
+      if (fault.duration) power_changes_.push_back({fault.start + *fault.duration, target.redial_delay});
+    }
+    for (size_t channel = 0; channel < channels_.size(); ++channel) {
+      if ((target.channel_mask >> channel & 1) == 0) continue;
+      channels_[channel].emulator.add_fault(fault, environment_.options.start_time);
+    }
+  }
+  std::ranges::stable_sort(power_changes_, {}, &PowerChange::time);
+  std::ranges::reverse(power_changes_);
+}
+
+bool Site::run_schedule() {
+  const Scenario& scenario = environment_.plan.scenario;
+  const Duration elapsed = get_elapsed_time();
+  for (; !power_changes_.empty() && power_changes_.back().time <= elapsed; power_changes_.pop_back()) {
+    apply_power_change(power_changes_.back());
+  }
+  bool has_agent_input = dial_time_ <= elapsed;
+  if (has_agent_input) start_agent();
+
+  // The sources also advance while the site is offline, so that the offered packets do not depend on the join time.
+  while (next_interactive_time_ <= elapsed) {
+    for (const Direction direction : both_directions) {
+      has_agent_input |= offer_planned_packet(direction, interactive_flow, scenario.traffic.interactive_packet_size);
+    }
+    next_interactive_time_ += scenario.traffic.interactive_interval;
+    if (next_interactive_time_ >= scenario.duration) next_interactive_time_ = Duration::max();
+  }
+  for (const Direction direction : both_directions) {
+    for (BurstSource& source = bursts_[direction]; source.get_next().time <= elapsed; source.advance()) {
+      has_agent_input |= offer_planned_packet(direction, source.get_next().flow, source.get_next().size);
+    }
+  }
+  return has_agent_input;
+}
+
+TimePoint Site::get_schedule_deadline() const {
+  const Duration time = std::min({power_changes_.empty() ? Duration::max() : power_changes_.back().time, dial_time_,
+                                  next_interactive_time_, bursts_.down.get_next().time, bursts_.up.get_next().time});
+  return time == Duration::max() ? no_deadline : environment_.options.start_time + time;
+}
+
+TimePoint Site::poll_agent() { return agent_ ? agent_->poll(environment_.now) : no_deadline; }
+
+void Site::apply_power_change(const PowerChange& change) {
+  if (!change.redial_delay) {
+    ++active_power_loss_count_;
+    dial_time_ = Duration::max();
+    if (agent_) stop_agent();
+  } else if (--active_power_loss_count_ == 0) {
+    dial_time_ = change.time + *change.redial_delay;
+  }
+}
+
+void Site::start_agent() {
+  dial_time_ = Duration::max();
+  agent_.emplace(AgentOptions{.bundle_id = get_bundle_id(index_),
+                              .keys = derive_site_keys(plan_),
+                              .group_public_key = environment_.options.group_public_key,
+                              .channel_policies = std::vector(channels_.size(), ChannelPolicy::normal),
+                              .link = environment_.options.link},
+                 environment_.pool, *this, environment_.random);
+}
+
+void Site::stop_agent() {
+  agent_.reset();
+  if (address_) set_tcp_online(false);
+  address_.reset();
+  set_connected(false);
+  for (Channel& channel : channels_) {
+    ++channel.port_generation;
+    channel.is_joining = false;
+  }
+  record_event(PowerLost{});
+}
+
+void Site::set_connected(bool is_connected) {
+  if (is_connected == is_connected_) return;
+  is_connected_ = is_connected;
+  is_connected ? ++environment_.connected_count : --environment_.connected_count;
+}
+
+void Site::set_tcp_online(bool is_online) {
+  if (plan_.has_bulk_tcp.down || plan_.has_bulk_tcp.up) environment_.network.set_tcp_site_online(index_, is_online);
+}
+
+bool Site::offer_planned_packet(Direction direction, uint8_t flow, size_t size) {
+  if (!address_) return false;
+  if (direction == Direction::up) {
+    offer_udp_packet(direction, flow, size);
+    return true;
+  }
+  environment_.due_packets.push_back({this, static_cast<uint16_t>(size), flow});
+  return false;
+}
+
+void Site::offer_udp_packet(Direction direction, uint8_t flow, size_t size) {
+  if (!address_) return;
+  std::array<uint8_t, max_packet_size> buffer;
+  const MutableByteView packet = MutableByteView(buffer).first(size);
+  write_udp_packet({direction, *address_, flow, next_packet_ids_[direction]++}, packet);
+  offer_packet(direction, flow, packet);
+}
+
+void Site::offer_tcp_packet(Direction direction, Direction connection, MutableByteView packet) {
+  const bool is_offered = address_ && get_elapsed_time() < environment_.plan.scenario.duration;
+  if (!is_offered || !is_tcp_packet(packet) || packet.size() > max_packet_size) return;
+  write_tcp_packet_id(next_packet_ids_[direction]++, packet);
+  offer_packet(direction, first_tcp_flow + to_underlying(connection), packet);
+}
+
+void Site::offer_packet(Direction direction, uint8_t flow, ByteView packet) {
+  record_event(PacketOffered{direction, flow, summarize_packet(packet)});
+  if (direction == Direction::down) {
+    environment_.network.send_core_packet(index_, packet);
+  } else if (agent_) {
+    agent_->enqueue_packet(packet, environment_.now);
+  }
+}
+
+void Site::record_delivery(Direction direction, Epoch epoch, SequenceNumber sequence, ByteView packet) {
+  record_event(PacketDelivered{direction, summarize_packet(packet), epoch, sequence});
+  if (is_tcp_packet(packet)) environment_.network.deliver_tcp_packet(index_, direction, packet);
+}
+
+DatagramLabel Site::make_label(ChannelIndex channel, Direction direction) {
+  const Channel& state = channels_[channel];
+  return {this, channel, direction, state.port_generation, state.emulator.get_nat_generation(environment_.now)};
+}
+
+DatagramPath Site::get_path(const DatagramLabel& label) const {
+  const std::vector<SocketAddress>& published = environment_.options.published_addresses;
+  const uint64_t port_index = uint64_t{label.port_generation} * max_channel_count + label.channel;
+  const uint64_t choice =
+      published.size() > 1 ? derive_seed(derive_site_seed(plan_, SiteStream::published_address), port_index) : 0;
+  return {environment_.addresses.get_address({index_, label.channel}, label.port_generation + label.nat_generation),
+          published[choice % published.size()]};
+}
+
+MutableByteView Site::transmit_datagram(const DatagramLabel& label, size_t size) {
+  Channel& channel = channels_[label.channel];
+  const Transmission transmission =
+      channel.emulator.transmit(label.direction, size + udp_ipv4_header_size, environment_.now);
+  if (channel.is_joining) {
+    const bool is_dropped = transmission.drop_cause || transmission.is_stalled ||
+                            (label.direction == Direction::up && environment_.network.is_path_broken(get_path(label)));
+    record_event(JoinDatagram{label.channel, label.direction, is_dropped});
+  }
+  if (!transmission.drop_cause) return environment_.datagrams.append(transmission.time, label, size);
+  Bytes& buffer = environment_.discarded_datagram;
+  buffer.resize(std::max(buffer.size(), size));
+  return MutableByteView(buffer).first(size);
+}
+
+void Site::receive_datagram(ChannelIndex channel, const DatagramPath& path, ByteView datagram) {
+  if (channel >= channels_.size()) return;
+  // Like a NAT, the channel admits only replies to its current mapping.
+  const DatagramLabel label = make_label(channel, Direction::down);
+  if (path == get_path(label)) {
+    std::ranges::copy(datagram, transmit_datagram(label, datagram.size()).begin());
+  } else if (channels_[channel].is_joining && label.nat_generation > 0) {
+    record_event(JoinDatagram{channel, Direction::down, 1});
+  }
+}
+
+void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
+  if (label.direction == Direction::up) {
+    // The NAT is at the far end of the channel.
+    DatagramLabel current = label;
+    current.nat_generation = channels_[label.channel].emulator.get_nat_generation(environment_.now);
+    environment_.network.send_site_datagram(get_path(current), datagram);
+  } else if (agent_ && label.port_generation == channels_[label.channel].port_generation) {
+    agent_->handle_datagram(label.channel, datagram, environment_.now);
+  }
+}
+
+void Site::record_event(const EventData& data) {
+  environment_.sink.record_event({get_elapsed_time(), static_cast<uint32_t>(index_), data});
+}
+
+MutableByteView Site::append_datagram(ChannelIndex channel, size_t size) {
+  return transmit_datagram(make_label(channel, Direction::up), size);
+}
+
+void Site::deliver_packet(SequenceNumber sequence, ByteView packet) {
+  record_delivery(Direction::down, {}, sequence, packet);
+}
+
+void Site::skip_packets(SequenceRange range, LossReason reason) { record_event(PacketsSkipped{range, reason}); }
+
+void Site::handle_packet_numbered(SequenceNumber sequence, ByteView packet) {
+  record_event(PacketNumbered{sequence, read_packet_id(packet)});
+}
+
+void Site::handle_packet_dropped(ByteView packet) { record_event(PacketDropped{read_packet_id(packet)}); }
+
+void Site::handle_packets_acknowledged(SequenceRange range, bool is_delivered) {
+  record_event(PacketsAcknowledged{range, is_delivered});
+}
+
+void Site::request_new_port(ChannelIndex channel) { ++channels_[channel].port_generation; }
+
+void Site::handle_session_started(const SubscriberAddresses& addresses) {
+  if (!address_) set_tcp_online(true);
+  address_ = addresses.ipv4_address;
+  set_connected(true);
+  record_event(SessionStarted{addresses.ipv4_address, addresses.ipv6_prefix});
+}
+
+void Site::handle_session_ended() {
+  set_connected(false);
+  record_event(SessionEnded{});
+}
+
+void Site::handle_term_started(Term term, ServerId owner) { record_event(TermStarted{term, owner}); }
+
+void Site::handle_join_started(ChannelIndex channel) {
+  channels_[channel].is_joining = true;
+  record_event(JoinStarted{channel});
+}
+
+void Site::handle_join_accepted(ChannelIndex channel) {
+  channels_[channel].is_joining = false;
+  record_event(JoinAccepted{channel});
+}
+
+void Site::handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration /*retry_delay*/) {
+  channels_[channel].is_joining = false;
+  record_event(JoinRefused{channel, reason});
+}
+
+}  // namespace stackbond::lab
