@@ -201,6 +201,7 @@ MutableByteView Site::transmit_datagram(const DatagramLabel& label, size_t size)
 
 void Site::receive_datagram(ChannelIndex channel, const DatagramPath& path, ByteView datagram) {
   if (channel >= channels_.size()) return;
+  observe_owner(datagram);
   // Like a NAT, the channel admits only replies to its current mapping.
   const DatagramLabel label = make_label(channel, Direction::down);
   if (path == get_path(label)) {
@@ -208,6 +209,16 @@ void Site::receive_datagram(ChannelIndex channel, const DatagramPath& path, Byte
   } else if (channels_[channel].is_joining && label.nat_generation > 0) {
     record_event(JoinDatagram{channel, Direction::down, 1});
   }
+}
+
+// An agent ignores a second owner of its epoch, so the clear header is where a split owner shows.
+void Site::observe_owner(ByteView datagram) {
+  const auto parsed = parse_channel_header(datagram);
+  const auto* header = std::get_if<ChannelHeader>(&parsed);
+  if (header == nullptr || header->type != DatagramType::data) return;
+  if (header->epoch == latest_owner_.epoch && header->owner == latest_owner_.owner) return;
+  latest_owner_ = {header->epoch, header->owner};
+  record_event(latest_owner_);
 }
 
 void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {

@@ -98,6 +98,7 @@ class Site final : public AgentListener {
   void handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration retry_delay) override;
 
   void add_faults();
+  void observe_owner(ByteView datagram);
   void apply_power_change(const PowerChange& change);
   void start_agent();
   void stop_agent();
@@ -118,6 +119,7 @@ class Site final : public AgentListener {
   std::vector<Channel> channels_;
   std::optional<Agent> agent_;
   bool is_connected_ = false;
+  OwnerObserved latest_owner_;
   // From the first accepted join until the site loses power. Traffic is offered only then.
   std::optional<uint32_t> address_;
 
