@@ -3,6 +3,8 @@
 // The addresses inside a lab. Every lab has its own namespaces, so all labs use the same ones.
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/address.h"
 
@@ -36,6 +38,9 @@ struct FabricHost {
     return IpAddress::from_ipv4(0x0a000001 + (static_cast<uint32_t>(role) << 8) + static_cast<uint32_t>(index));
   }
 
+  // Such as "server-0" or "core".
+  [[nodiscard]] std::string get_name() const;
+
   friend auto operator<=>(const FabricHost&, const FabricHost&) = default;
 };
 
@@ -44,6 +49,16 @@ inline constexpr FabricHost sites_host{FabricHost::Role::sites};
 inline constexpr FabricHost management_host{FabricHost::Role::management};
 constexpr FabricHost get_server_host(size_t index) { return {FabricHost::Role::server, index}; }
 constexpr FabricHost get_gateway_host(size_t index) { return {FabricHost::Role::gateway, index}; }
+
+std::vector<FabricHost> list_fabric_hosts(size_t server_count, size_t gateway_count);
+
+// Returns the indexes of the servers that host a member of the ledger: 5, or 3 below five servers, evenly spread. With
+// fewer than three servers, an index repeats.
+std::vector<size_t> list_ledger_hosts(size_t server_count);
+
+// The gateways divide 100.64.0.0/10 evenly.
+IpPrefix get_ipv4_pool(size_t gateway_index, size_t gateway_count);
+IpPrefix get_ipv6_pool(size_t gateway_index);
 
 // With ECMP, every server has the address of `index` 0. With DNS, each server has its own.
 inline SocketAddress get_published_address(size_t index = 0) {

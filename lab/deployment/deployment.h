@@ -16,42 +16,12 @@
 #include "crypto/keys.h"
 #include "ctl/provisioning.h"
 #include "lab/deployment/address_plan.h"
+#include "lab/deployment/deployment_options.h"
+#include "lab/deployment/fault_effects.h"
 #include "lab/deployment/network_namespace.h"
-#include "lab/scenario/scenario.h"
 #include "wire/management.pb.h"
 
 namespace stackbond::lab {
-
-enum class CorePortKind { geneve, tun };
-
-struct DeploymentOptions {
-  ServerSettings servers;
-  // Applies where `servers` has no gateway count.
-  size_t default_gateway_count = 1;
-  CorePortKind core_port = CorePortKind::geneve;
-  // True: channel_prefix is local in the sites' namespace, so a socket there can send from any of its addresses with
-  // IP_PKTINFO. False: that namespace forwards, and the caller routes channel_prefix to a device.
-  bool has_local_channel_addresses = true;
-  // Receives keys, configuration files and logs. Empty: a file system in memory that ends with this process.
-  std::filesystem::path directory;
-  // Namespaces are named PREFIX-server-0 and so on. Empty: they have no names, and nothing outlives this process even
-  // if it is killed.
-  std::string namespace_prefix;
-  // Called on the deployment's thread after a server or gateway has restarted. It may call the deployment.
-  std::function<void()> handle_restart;
-};
-
-// A deployment fault that has started.
-struct AppliedFault {
-  Fault fault;
-  // The selected servers. Empty for ledger_stop and gateway_crash.
-  std::vector<size_t> server_indexes;
-  // The fault took effect between these two times, which are a few milliseconds apart.
-  TimePoint start_time;
-  TimePoint effective_time;
-  // Empty while the fault lasts.
-  std::optional<TimePoint> end_time;
-};
 
 // User and system time since the start, including processes that have ended.
 struct CpuSeconds {
@@ -80,11 +50,11 @@ class Deployment {
   // Applies each fault that is not a site fault at `origin` + fault.start, on the deployment's own thread.
   void schedule_faults(std::span<const Fault> faults, TimePoint origin);
   [[nodiscard]] std::vector<AppliedFault> get_applied_faults() const;
-  // True until every scheduled fault has started and every one with a duration has ended.
-  [[nodiscard]] bool has_pending_faults() const;
+  // True while a start or an end of a fault that is due by `until` has not been applied.
+  [[nodiscard]] bool has_pending_faults(TimePoint until = no_deadline) const;
 
   // Returns the index of the server that datagrams from `source` to `published_address` reach now, or nothing if no
-  // server is in rotation. One netlink request, about 10 us.
+  // server is in rotation. One netlink request. Requires has_local_channel_addresses.
   [[nodiscard]] std::optional<size_t> find_entry_server(const SocketAddress& source,
                                                         const SocketAddress& published_address) const;
   // True while a fault drops or holds datagrams between the sites and that server in either direction. Lock-free.
@@ -106,6 +76,8 @@ class Deployment {
   // Returns a description of each process that ended without a fault, with the end of its log, and of each fault that
   // could not be applied. Any entry must fail a run.
   [[nodiscard]] std::vector<std::string> get_failures() const;
+  // The part of get_failures() that is not about processes.
+  [[nodiscard]] std::vector<std::string> get_fault_failures() const;
 
   [[nodiscard]] const Key& get_group_public_key() const;
   // One address with ECMP; one per server with DNS.

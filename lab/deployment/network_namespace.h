@@ -6,12 +6,16 @@
 #include <string_view>
 #include <vector>
 
-#include "lab/deployment/descriptor.h"
+#include "lab/deployment/files.h"
+#include "net/tun_device.h"
 
 namespace stackbond::lab {
 
 // Throws std::runtime_error naming each missing one of CAP_NET_ADMIN, CAP_SYS_ADMIN and /dev/net/tun.
 void require_lab_privileges();
+
+// Removes `name` from `ip netns`, if it exists.
+void remove_namespace_name(const std::string& name);
 
 // A new network namespace whose loopback interface is up. Every function throws std::runtime_error on failure.
 class NetworkNamespace {
@@ -29,19 +33,18 @@ class NetworkNamespace {
   void run_ip_commands(const std::vector<std::string>& commands) const;
   // `key` is relative to /proc/sys/net, such as "ipv4/ip_forward".
   void set_sysctl(std::string_view key, std::string_view value) const;
-  // Selects CUBIC, and lets TCP buffers grow enough for windows of 16 MiB and more.
+  // Lets TCP buffers grow enough for windows of 16 MiB and more. The default congestion control stays the host's.
   void configure_bulk_tcp() const;
-  // Creates a non-blocking TUN device without packet information. It exists until the descriptor is closed.
-  [[nodiscard]] Descriptor open_tun_device(const std::string& device_name) const;
+  [[nodiscard]] TunDevice open_tun_device(const std::string& device_name) const;
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   // Returns a path by which other processes can open the namespace.
-  [[nodiscard]] std::filesystem::path get_path() const { return descriptor_.get_path(); }
+  [[nodiscard]] std::filesystem::path get_path() const { return get_descriptor_path(descriptor_); }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
  private:
   std::string name_;
-  Descriptor descriptor_;
+  FileDescriptor descriptor_;
 };
 
 }  // namespace stackbond::lab

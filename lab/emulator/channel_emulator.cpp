@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/random.h"
+#include "lab/scenario/trace.h"
 
 namespace stackbond::lab {
 namespace {
@@ -25,6 +26,7 @@ double ChannelEmulator::DirectionState::draw_uniform() {
 ChannelEmulator::ChannelEmulator(const ChannelProfile& profile, const ChannelPlan& plan, TimePoint start)
     : profile_(&profile),
       delay_(to_nanoseconds(plan.delay)),
+      trace_origin_(to_nanoseconds(start - 1ms * static_cast<int64_t>(mix_bits(plan.seed) % 1'000'000))),
       first_outage_(to_nanoseconds(start + plan.outage_phase)),
       first_rebinding_(start + plan.nat_rebind_phase) {
   for (const Direction direction : both_directions) {
@@ -80,7 +82,12 @@ ChannelEmulator::RateSegment ChannelEmulator::find_rate_segment(Direction direct
     if (is_active) segment.factor = std::min(segment.factor, fault.rate_factor);
     segment.end = std::min(segment.end, is_active ? fault.end : fault.start);
   }
-  return segment;
+  const std::vector<float>& trace = profile_->rate_trace_mbps[direction];
+  if (trace.empty() || segment.factor == 0) return segment;
+  const Nanoseconds interval = to_nanoseconds(rate_sample_interval);
+  const int64_t sample_index = (time - trace_origin_) / interval;
+  return {segment.factor * trace[static_cast<size_t>(sample_index) % trace.size()] / profile_->rate_mbps[direction],
+          std::min(segment.end, trace_origin_ + (sample_index + 1) * interval)};
 }
 
 bool ChannelEmulator::is_stalled_between(Direction direction, Nanoseconds begin, Nanoseconds end) const {
@@ -136,11 +143,20 @@ std::optional<DropCause> ChannelEmulator::find_drop_cause(Direction direction, N
   return state.is_dropping ? std::optional(DropCause::loss) : std::nullopt;
 }
 
+ChannelEmulator::Nanoseconds ChannelEmulator::get_delay(Nanoseconds departure) const {
+  const std::vector<float>& trace = profile_->delay_trace_ms;
+  if (trace.empty()) return delay_;
+  const int64_t sample_index = (departure - trace_origin_) / to_nanoseconds(delay_sample_interval);
+  return std::llround(trace[static_cast<size_t>(sample_index) % trace.size()] * 1e6);
+}
+
 ChannelEmulator::Nanoseconds ChannelEmulator::draw_arrival_time(Direction direction, Nanoseconds departure) {
   DirectionState& state = states_[direction];
   const double jitter = state.draw_uniform() * static_cast<double>(to_nanoseconds(profile_->jitter));
-  state.last_arrival = std::max(state.last_arrival, departure + delay_ + static_cast<Nanoseconds>(jitter));
-  return state.last_arrival;
+  state.last_arrival =
+      std::max(state.last_arrival, departure + get_delay(departure) + static_cast<Nanoseconds>(jitter));
+  const bool is_reordered = profile_->reorder_percent > 0 && state.draw_uniform() * 100 < profile_->reorder_percent;
+  return state.last_arrival + (is_reordered ? to_nanoseconds(profile_->reorder_delay) : 0);
 }
 
 }  // namespace stackbond::lab

@@ -85,10 +85,13 @@ class ChannelEmulator {
   [[nodiscard]] double get_queued_bytes(Direction direction, Nanoseconds now) const;
   [[nodiscard]] Nanoseconds get_departure_time(Direction direction, size_t size, Nanoseconds now) const;
   std::optional<DropCause> find_drop_cause(Direction direction, Nanoseconds departure);
+  [[nodiscard]] Nanoseconds get_delay(Nanoseconds departure) const;
   Nanoseconds draw_arrival_time(Direction direction, Nanoseconds departure);
 
   const ChannelProfile* profile_;
   Nanoseconds delay_;
+  // The time of sample 0 of every trace. Each channel starts at its own offset.
+  Nanoseconds trace_origin_;
   Nanoseconds first_outage_;
   TimePoint first_rebinding_;
   PerDirection<DirectionState> states_;

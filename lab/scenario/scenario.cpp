@@ -8,6 +8,7 @@
 #include "base/config_file.h"
 #include "base/ids.h"
 #include "lab/scenario/site_rates.h"
+#include "lab/scenario/trace.h"
 
 namespace stackbond::lab {
 namespace {
@@ -71,6 +72,8 @@ ServerSettings parse_servers(const ConfigValue& table, double scale) {
   servers.worker_count = parse_optional_count(table, "workers", 1, 64).value_or(servers.worker_count);
   servers.fabric_mtu = parse_optional_count(table, "fabric_mtu", 1500, 9000).value_or(servers.fabric_mtu);
   servers.gateway_count = parse_optional_count(table, "gateways", 1, 32);
+  if (const auto value = table.find("pool_prefix_length"))
+    servers.min_pool_prefix_length = value->to_integer<uint8_t>(10, 30);
   if (const auto value = table.find("direct_return")) servers.is_direct_return_enabled = value->to_bool();
   if (const auto value = table.find("publication")) servers.publication = parse_enumerator<Publication>(*value);
   if (const auto value = table.find("seed_bids")) {
@@ -96,6 +99,11 @@ ChannelProfile parse_profile(const std::string& name, const ConfigValue& table) 
                          .outage_period = parse_optional_duration(table, "outage_period_s", 1s),
                          .outage_duration = parse_optional_duration(table, "outage_ms", 1ms),
                          .nat_rebind_period = parse_optional_duration(table, "nat_rebind_period_s", 1s)};
+  profile.reorder_percent = parse_optional_number(table, "reorder_percent", 0, 100);
+  if (profile.reorder_percent > 0) profile.reorder_delay = parse_duration(table.get("reorder_ms"), 1ms);
+  if (const auto value = table.find("down_trace")) profile.rate_trace_mbps.down = load_rate_trace(*value);
+  if (const auto value = table.find("up_trace")) profile.rate_trace_mbps.up = load_rate_trace(*value);
+  if (const auto value = table.find("delay_trace")) profile.delay_trace_ms = load_delay_trace(*value);
   const bool has_outage = profile.outage_period > 0s || profile.outage_duration > 0s;
   if (has_outage && (profile.outage_duration == 0s || profile.outage_duration >= profile.outage_period)) {
     table.throw_error(fmt::format("outage_ms={} must be above 0 and below outage_period_s={}",

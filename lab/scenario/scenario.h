@@ -44,6 +44,12 @@ struct ChannelProfile {
   Duration outage_period{};
   Duration outage_duration{};
   Duration nat_rebind_period{};
+  // This share of datagrams is delayed by `reorder_delay` more, so later ones overtake them.
+  double reorder_percent = 0;
+  Duration reorder_delay{};
+  // If not empty, these replace the constant rate and delay (trace.h). `rate_mbps` still sizes the queue.
+  PerDirection<std::vector<float>> rate_trace_mbps;
+  std::vector<float> delay_trace_ms;
 };
 
 struct SiteGroup {
@@ -139,6 +145,8 @@ struct ServerSettings {
   size_t fabric_mtu = 9000;
   // Empty: chosen by the command.
   std::optional<size_t> gateway_count;
+  // Shrinks each gateway's IPv4 pool to this prefix length.
+  uint8_t min_pool_prefix_length = 0;
 };
 
 struct Scenario {

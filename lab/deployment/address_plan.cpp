@@ -1,0 +1,38 @@
+#include "lab/deployment/address_plan.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <bit>
+
+namespace stackbond::lab {
+
+std::string FabricHost::get_name() const {
+  constexpr std::array names{"server", "gateway", "core", "sites", "management"};
+  const char* name = names.at(static_cast<size_t>(role));
+  return role <= Role::gateway ? fmt::format("{}-{}", name, index) : name;
+}
+
+std::vector<FabricHost> list_fabric_hosts(size_t server_count, size_t gateway_count) {
+  std::vector<FabricHost> hosts{management_host, core_host, sites_host};
+  for (size_t index = 0; index < server_count; ++index) hosts.push_back(get_server_host(index));
+  for (size_t index = 0; index < gateway_count; ++index) hosts.push_back(get_gateway_host(index));
+  return hosts;
+}
+
+std::vector<size_t> list_ledger_hosts(size_t server_count) {
+  std::vector<size_t> hosts(server_count < 5 ? 3 : 5);
+  for (size_t member = 0; member < hosts.size(); ++member) hosts[member] = member * server_count / hosts.size();
+  return hosts;
+}
+
+IpPrefix get_ipv4_pool(size_t gateway_index, size_t gateway_count) {
+  const auto length = static_cast<uint8_t>(10 + std::bit_width(gateway_count - 1));
+  return {IpAddress::from_ipv4(0x64400000 + (static_cast<uint32_t>(gateway_index) << (32 - length))), length};
+}
+
+IpPrefix get_ipv6_pool(size_t gateway_index) {
+  return {{{0x20, 0x01, 0x0d, 0xb8, static_cast<uint8_t>(gateway_index)}}, 40};
+}
+
+}  // namespace stackbond::lab

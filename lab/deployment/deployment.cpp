@@ -1,0 +1,142 @@
+#include "lab/deployment/deployment.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include "lab/deployment/rotation_monitor.h"
+
+namespace stackbond::lab {
+namespace {
+
+void validate_options(const DeploymentOptions& options) {
+  if (options.servers.count < 1 || options.servers.count > max_server_count) {
+    throw std::runtime_error(
+        fmt::format("a lab has 1 to {} servers, but servers.count is {}", max_server_count, options.servers.count));
+  }
+  if (options.get_gateway_count() < 1 || options.get_gateway_count() > max_gateway_count) {
+    throw std::runtime_error(fmt::format("a lab has 1 to {} gateways, but the gateway count is {}", max_gateway_count,
+                                         options.get_gateway_count()));
+  }
+}
+
+// Each host takes two descriptors here, and a connection in each etcd member and gateway.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+}  // namespace
+
+struct Deployment::State {
+  explicit State(DeploymentOptions options) : group(std::move(options)) {}
+
+  StackGroup group;
+  FaultInjector injector{group};
+  RotationMonitor rotation{group, injector};
+};
+
+Deployment::Deployment(DeploymentOptions options) {
+  validate_options(options);
+  require_lab_privileges();
+  raise_descriptor_limit();
+  state_ = std::make_unique<State>(std::move(options));
+}
+
+Deployment::~Deployment() = default;
+
+std::vector<Subscriber> Deployment::provision_sites(std::span<const Key> public_keys) {  // NOLINT(*-const)
+  std::vector<NewSubscriber> sites;
+  for (const Key& key : public_keys) sites.push_back({fmt::format("site-{}", sites.size()), key});
+  std::vector<Subscriber> subscribers;
+  access_ledger([&](LedgerClient& client) { subscribers = add_subscribers(client, sites); });
+  return subscribers;
+}
+
+void Deployment::schedule_faults(std::span<const Fault> faults, TimePoint origin) {
+  state_->injector.schedule_faults(faults, origin);
+}
+
+std::vector<AppliedFault> Deployment::get_applied_faults() const { return state_->injector.get_applied_faults(); }
+
+bool Deployment::has_pending_faults(TimePoint until) const { return state_->injector.has_pending_faults(until); }
+
+std::optional<size_t> Deployment::find_entry_server(const SocketAddress& source,
+                                                    const SocketAddress& published_address) const {
+  return state_->group.get_fabric().find_entry_server(source, published_address);
+}
+
+bool Deployment::is_server_unreachable(size_t server_index) const {
+  return state_->rotation.is_server_unreachable(server_index);
+}
+
+bool Deployment::has_unreachable_server() const { return state_->rotation.has_unreachable_server(); }
+
+management::Response Deployment::query_server(size_t index, std::span<const BundleId> bundle_ids,
+                                              Duration timeout) const {
+  return state_->group.query_host(get_server_host(index), bundle_ids, timeout);
+}
+
+management::Response Deployment::query_gateway(size_t index, std::span<const BundleId> bundle_ids,
+                                               Duration timeout) const {
+  return state_->group.query_host(get_gateway_host(index), bundle_ids, timeout);
+}
+
+void Deployment::access_ledger(const std::function<void(LedgerClient&)>& function) const {
+  state_->group.access_ledger(function);
+}
+
+CpuSeconds Deployment::get_cpu_seconds() const {
+  const StackGroup& group = state_->group;
+  CpuSeconds seconds;
+  for (size_t index = 0; index < group.get_options().servers.count; ++index) {
+    seconds.servers += group.get_service(get_server_host(index)).get_cpu_seconds();
+  }
+  for (size_t index = 0; index < get_gateway_count(); ++index) {
+    seconds.gateways += group.get_service(get_gateway_host(index)).get_cpu_seconds();
+  }
+  for (const Service& member : group.get_ledger_members()) seconds.ledger += member.get_cpu_seconds();
+  return seconds;
+}
+
+std::vector<size_t> Deployment::get_peak_server_memory_bytes() const {
+  std::vector<size_t> sizes(state_->group.get_options().servers.count);
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    sizes[index] = state_->group.get_service(get_server_host(index)).get_peak_memory_bytes();
+  }
+  return sizes;
+}
+
+std::vector<std::string> Deployment::get_failures() const {
+  std::vector<std::string> failures = state_->group.list_process_failures();
+  std::ranges::copy(get_fault_failures(), std::back_inserter(failures));
+  return failures;
+}
+
+std::vector<std::string> Deployment::get_fault_failures() const {
+  std::vector<std::string> failures = state_->injector.get_failures();
+  std::ranges::copy(state_->rotation.get_failures(), std::back_inserter(failures));
+  return failures;
+}
+
+const Key& Deployment::get_group_public_key() const { return state_->group.get_public_key(); }
+
+std::vector<SocketAddress> Deployment::get_published_addresses() const {
+  const ServerSettings& settings = state_->group.get_options().servers;
+  std::vector<SocketAddress> addresses(settings.publication == Publication::dns ? settings.count : 1);
+  for (size_t index = 0; index < addresses.size(); ++index) addresses[index] = get_published_address(index);
+  return addresses;
+}
+
+size_t Deployment::get_gateway_count() const { return state_->group.get_options().get_gateway_count(); }
+
+const std::filesystem::path& Deployment::get_directory() const { return state_->group.get_options().directory; }
+
+const NetworkNamespace& Deployment::get_namespace(FabricHost host) const {
+  return state_->group.get_fabric().get_namespace(host);
+}
+
+pid_t Deployment::get_process_id(FabricHost host) const { return state_->group.get_service(host).get_process_id(); }
+
+}  // namespace stackbond::lab

@@ -1,0 +1,159 @@
+#include "lab/deployment/fabric.h"
+
+#include <fmt/ranges.h>
+
+namespace stackbond::lab {
+namespace {
+
+// No interface has this address. A neighbour entry with it discards packets without an error and at no cost to others.
+constexpr MacAddress discard_mac_address{2, 0xff, 0, 0, 0, 0};
+// The only next hop while no server is in rotation, because a group cannot be empty.
+constexpr FabricHost discard_host{FabricHost::Role::management, 1};
+
+// Server I is next hop I + 1.
+constexpr size_t discard_next_hop_id = 1000;
+constexpr size_t next_hop_group_id = 1001;
+// A returning server takes over only buckets that have carried no flow within the idle timer, so it gets its share of
+// new flows and no established flow moves. The bucket count is the kernel's maximum.
+constexpr const char* resilient_group_arguments = "type resilient buckets 65535 idle_timer 600";
+
+MacAddress get_mac_address(FabricHost host) {
+  return {2, 0, 0, 0, static_cast<uint8_t>(host.role), static_cast<uint8_t>(host.index)};
+}
+
+std::string format_ipv4(FabricHost host) { return host.get_address().to_string(); }
+std::string format_ipv6(FabricHost host) { return fmt::format("fd00::{}:{}", static_cast<int>(host.role), host.index); }
+
+}  // namespace
+
+Fabric::Fabric(const DeploymentOptions& options) : options_(options) {
+  const std::vector<FabricHost> hosts = list_fabric_hosts(options.servers.count, options.get_gateway_count());
+  for (const FabricHost host : hosts) {
+    const std::string& prefix = options.namespace_prefix;
+    namespaces_[host] = std::make_unique<NetworkNamespace>(prefix.empty() ? "" : prefix + "-" + host.get_name());
+  }
+  create_links(hosts);
+  configure_servers();
+  configure_sites();
+  configure_core();
+}
+
+void Fabric::create_links(const std::vector<FabricHost>& hosts) {
+  const size_t mtu = options_.servers.fabric_mtu;
+  std::vector<std::string> commands{fmt::format("link add fabric mtu {0} type veth peer name discard mtu {0}", mtu),
+                                    "link set fabric up", "link set discard up"};
+  for (const FabricHost host : hosts) {
+    commands.push_back(fmt::format("link add link fabric name eth0 address {:02x} netns {} type macvlan mode bridge",
+                                   fmt::join(get_mac_address(host), ":"), get_namespace(host).get_path().string()));
+  }
+  get_namespace(management_host).run_ip_commands(commands);
+
+  for (const FabricHost host : hosts) {
+    get_namespace(host).run_ip_commands({"link set eth0 addrgenmode none",
+                                         fmt::format("address add {}/16 dev eth0", format_ipv4(host)),
+                                         "link set eth0 up"});
+    RouteSocket& socket = route_sockets_.try_emplace(host, get_namespace(host), "eth0").first->second;
+    for (const FabricHost peer : hosts) {
+      if (peer != host) socket.set_neighbour(peer.get_address(), get_mac_address(peer));
+    }
+  }
+  route_sockets_.at(sites_host).set_neighbour(discard_host.get_address(), discard_mac_address);
+}
+
+void Fabric::configure_servers() const {
+  for (size_t index = 0; index < options_.servers.count; ++index) {
+    const SocketAddress published = get_published_address(options_.servers.publication == Publication::dns ? index : 0);
+    get_namespace(get_server_host(index))
+        .run_ip_commands({fmt::format("address add {}/32 dev lo", published.address.to_string()),
+                          fmt::format("route add {} via {}", channel_prefix, format_ipv4(sites_host))});
+  }
+}
+
+void Fabric::configure_sites() const {
+  const NetworkNamespace& sites = get_namespace(sites_host);
+  sites.set_sysctl("ipv4/fib_multipath_hash_policy", "1");
+  sites.set_sysctl("ipv4/ip_forward", options_.has_local_channel_addresses ? "0" : "1");
+
+  std::vector<std::string> commands{fmt::format("route add {} via {}", core_ipv4_prefix, format_ipv4(core_host))};
+  if (options_.has_local_channel_addresses)
+    commands.push_back(fmt::format("route add local {} dev lo", channel_prefix));
+  const bool is_ecmp = options_.servers.publication == Publication::ecmp;
+  for (size_t index = 0; index < options_.servers.count; ++index) {
+    const std::string server = format_ipv4(get_server_host(index));
+    commands.push_back(
+        is_ecmp ? fmt::format("nexthop add id {} via {} dev eth0", index + 1, server)
+                : fmt::format("route add {} via {}", get_published_address(index).address.to_string(), server));
+  }
+  commands.push_back(fmt::format("nexthop add id {} via {} dev eth0", discard_next_hop_id, format_ipv4(discard_host)));
+  sites.run_ip_commands(commands);
+  if (!is_ecmp) return;
+  set_rotation(std::vector(options_.servers.count, true));
+  sites.run_ip_commands(
+      {fmt::format("route add {} nhid {}", get_published_address().address.to_string(), next_hop_group_id)});
+}
+
+void Fabric::configure_core() const {
+  const NetworkNamespace& core = get_namespace(core_host);
+  core.configure_bulk_tcp();
+  // The route to the channels serves traffic that bypasses stackbond, for comparisons.
+  core.run_ip_commands({fmt::format("address add {}/32 dev lo", core_ipv4_address),
+                        fmt::format("address add {}/128 dev lo", core_ipv6_address),
+                        fmt::format("address add {}/64 dev eth0", format_ipv6(core_host)),
+                        fmt::format("route add {} via {} mtu 1500", channel_prefix, format_ipv4(sites_host))});
+  if (options_.core_port != CorePortKind::tun) return;
+  for (size_t index = 0; index < options_.get_gateway_count(); ++index) configure_tun_gateway(index);
+}
+
+// The TUN device is persistent, so its routes survive a restart of the gateway.
+void Fabric::configure_tun_gateway(size_t gateway_index) const {
+  const FabricHost host = get_gateway_host(gateway_index);
+  const std::string ipv4_pool = get_ipv4_pool(gateway_index, options_.get_gateway_count()).to_string();
+  const std::string ipv6_pool = get_ipv6_pool(gateway_index).to_string();
+  const NetworkNamespace& gateway = get_namespace(host);
+  gateway.set_sysctl("ipv4/ip_forward", "1");
+  gateway.set_sysctl("ipv6/conf/all/forwarding", "1");
+  gateway.run_ip_commands({fmt::format("tuntap add dev {} mode tun", core_device_name),
+                           fmt::format("link set {} txqueuelen 4096 up", core_device_name),
+                           fmt::format("address add {}/64 dev eth0", format_ipv6(host)),
+                           fmt::format("route add {} dev {}", ipv4_pool, core_device_name),
+                           fmt::format("route add {} dev {}", ipv6_pool, core_device_name),
+                           fmt::format("route add 0.0.0.0/0 via {}", format_ipv4(core_host)),
+                           fmt::format("route add ::/0 via {}", format_ipv6(core_host))});
+  get_namespace(core_host).run_ip_commands(
+      {fmt::format("route add {} via {} src {} mtu 1500", ipv4_pool, format_ipv4(host), core_ipv4_address),
+       fmt::format("route add {} via {} src {} mtu 1500", ipv6_pool, format_ipv6(host), core_ipv6_address)});
+}
+
+void Fabric::set_blocked_pairs(const HostPairs& pairs) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [sender, receiver] : pairs) {
+    if (blocked_pairs_.erase({sender, receiver}) == 0) {
+      route_sockets_.at(sender).set_neighbour(receiver.get_address(), discard_mac_address);
+    }
+  }
+  for (const auto& [sender, receiver] : blocked_pairs_) {
+    route_sockets_.at(sender).set_neighbour(receiver.get_address(), get_mac_address(receiver));
+  }
+  blocked_pairs_ = pairs;
+}
+
+void Fabric::set_rotation(const std::vector<bool>& is_in_rotation) const {
+  if (options_.servers.publication != Publication::ecmp) return;
+  std::vector<size_t> next_hop_ids;
+  for (size_t index = 0; index < is_in_rotation.size(); ++index) {
+    if (is_in_rotation[index]) next_hop_ids.push_back(index + 1);
+  }
+  if (next_hop_ids.empty()) next_hop_ids.push_back(discard_next_hop_id);
+  get_namespace(sites_host)
+      .run_ip_commands({fmt::format("nexthop replace id {} group {} {}", next_hop_group_id,
+                                    fmt::join(next_hop_ids, "/"), resilient_group_arguments)});
+}
+
+std::optional<size_t> Fabric::find_entry_server(const SocketAddress& source, const SocketAddress& published_address) {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<IpAddress> next_hop = route_sockets_.at(sites_host).find_next_hop(source, published_address);
+  if (!next_hop || *next_hop == discard_host.get_address()) return std::nullopt;
+  return next_hop->to_ipv4() - get_server_host(0).get_address().to_ipv4();
+}
+
+}  // namespace stackbond::lab

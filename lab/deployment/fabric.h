@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "lab/deployment/deployment_options.h"
+#include "lab/deployment/fault_effects.h"
+#include "lab/deployment/route_socket.h"
+
+namespace stackbond::lab {
+
+inline constexpr const char* core_device_name = "sbcore0";
+
+// The namespaces of a deployment and the network between them. Each has a macvlan interface on one parent device, so a
+// packet crosses the fabric in one hop. Thread-safe.
+class Fabric {
+ public:
+  explicit Fabric(const DeploymentOptions& options);
+
+  [[nodiscard]] const NetworkNamespace& get_namespace(FabricHost host) const { return *namespaces_.at(host); }
+
+  // Silently drops the packets of exactly these pairs.
+  void set_blocked_pairs(const HostPairs& pairs);
+  // Sets the next hops of the published address. `is_in_rotation` has one element per server. Does nothing with DNS.
+  void set_rotation(const std::vector<bool>& is_in_rotation) const;
+  std::optional<size_t> find_entry_server(const SocketAddress& source, const SocketAddress& published_address);
+
+ private:
+  void create_links(const std::vector<FabricHost>& hosts);
+  void configure_servers() const;
+  void configure_sites() const;
+  void configure_core() const;
+  void configure_tun_gateway(size_t gateway_index) const;
+
+  DeploymentOptions options_;
+  std::map<FabricHost, std::unique_ptr<NetworkNamespace>> namespaces_;
+  std::mutex mutex_;
+  std::map<FabricHost, RouteSocket> route_sockets_;
+  HostPairs blocked_pairs_;
+};
+
+}  // namespace stackbond::lab

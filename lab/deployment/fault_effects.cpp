@@ -1,0 +1,68 @@
+#include "lab/deployment/fault_effects.h"
+
+#include <algorithm>
+
+namespace stackbond::lab {
+namespace {
+
+bool contains_index(const std::vector<size_t>& indexes, size_t index) {
+  return std::ranges::find(indexes, index) != indexes.end();
+}
+
+bool is_partition_peer(const AppliedFault& partition, FabricHost host) {
+  const PartitionPeers peers = partition.fault.peers;
+  switch (host.role) {
+    case FabricHost::Role::server:
+      if (peers == PartitionPeers::listed) return contains_index(partition.fault.peer_indexes, host.index);
+      return (peers == PartitionPeers::servers || peers == PartitionPeers::all) &&
+             !contains_index(partition.server_indexes, host.index);
+    case FabricHost::Role::gateway:
+    case FabricHost::Role::core:
+      return peers == PartitionPeers::core || peers == PartitionPeers::all;
+    case FabricHost::Role::sites:
+      return peers == PartitionPeers::sites || peers == PartitionPeers::all;
+    case FabricHost::Role::management:
+      break;
+  }
+  return false;
+}
+
+void separate_hosts(FabricHost host, FabricHost peer, FaultDirection direction, HostPairs& blocked_pairs) {
+  if (host == peer) return;
+  if (direction != FaultDirection::inbound) blocked_pairs.emplace(host, peer);
+  if (direction != FaultDirection::outbound) blocked_pairs.emplace(peer, host);
+}
+
+}  // namespace
+
+FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t server_count, size_t gateway_count) {
+  FaultEffects effects{std::vector<RunState>(server_count), std::vector<RunState>(gateway_count)};
+  const std::vector<FabricHost> hosts = list_fabric_hosts(server_count, gateway_count);
+  // The kernel of a crashed host would otherwise announce the crash with TCP resets and ICMP errors.
+  const auto crash_host = [&](FabricHost host, RunState& state) {
+    state = RunState::killed;
+    for (const FabricHost peer : hosts) separate_hosts(host, peer, FaultDirection::both, effects.blocked_pairs);
+  };
+
+  for (const AppliedFault& applied : faults) {
+    if (applied.end_time) continue;
+    const Fault& fault = applied.fault;
+    if (fault.kind == FaultKind::ledger_stop) effects.is_ledger_stopped = true;
+    if (fault.kind == FaultKind::gateway_crash) {
+      crash_host(get_gateway_host(fault.gateway_index), effects.gateway_states.at(fault.gateway_index));
+    }
+    for (const size_t index : applied.server_indexes) {
+      RunState& state = effects.server_states.at(index);
+      if (fault.kind == FaultKind::server_crash) crash_host(get_server_host(index), state);
+      if (fault.kind == FaultKind::server_pause) state = std::max(state, RunState::paused);
+      if (fault.kind != FaultKind::server_partition) continue;
+      for (const FabricHost peer : hosts) {
+        if (!is_partition_peer(applied, peer)) continue;
+        separate_hosts(get_server_host(index), peer, fault.direction, effects.blocked_pairs);
+      }
+    }
+  }
+  return effects;
+}
+
+}  // namespace stackbond::lab

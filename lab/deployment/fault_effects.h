@@ -1,0 +1,50 @@
+#pragma once
+
+// What a set of overlapping faults does to a deployment. No I/O.
+
+#include <optional>
+#include <set>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "lab/deployment/address_plan.h"
+#include "lab/scenario/scenario.h"
+
+namespace stackbond::lab {
+
+// A deployment fault that has started.
+struct AppliedFault {
+  Fault fault;
+  // The selected servers. Empty for ledger_stop and gateway_crash.
+  std::vector<size_t> server_indexes;
+  // The fault took effect between these two times, which are a few milliseconds apart.
+  TimePoint start_time;
+  TimePoint effective_time;
+  // Empty while the fault lasts.
+  std::optional<TimePoint> end_time;
+};
+
+// In ascending order of precedence.
+enum class RunState { running, paused, killed };
+
+// Ordered pairs of sender and receiver.
+using HostPairs = std::set<std::pair<FabricHost, FabricHost>>;
+
+struct FaultEffects {
+  // By server index and by gateway index.
+  std::vector<RunState> server_states;
+  std::vector<RunState> gateway_states;
+  bool is_ledger_stopped = false;
+  HostPairs blocked_pairs;
+
+  [[nodiscard]] bool is_separated_from_sites(size_t server_index) const {
+    const FabricHost server = get_server_host(server_index);
+    return blocked_pairs.contains({server, sites_host}) || blocked_pairs.contains({sites_host, server});
+  }
+};
+
+// Combines the elements of `faults` that have not ended.
+FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t server_count, size_t gateway_count);
+
+}  // namespace stackbond::lab

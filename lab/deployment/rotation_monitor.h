@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <future>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "lab/deployment/fault_injector.h"
+
+namespace stackbond::lab {
+
+// The health check of the published address: the rotation is the set of servers that were healthy 1 s earlier. It
+// observes processes, so it also follows signals that do not come from a fault. Thread-safe.
+class RotationMonitor {
+ public:
+  RotationMonitor(StackGroup& group, const FaultInjector& injector);
+
+  [[nodiscard]] bool is_server_unreachable(size_t index) const { return servers_.at(index).is_unreachable; }
+  [[nodiscard]] bool has_unreachable_server() const { return has_unreachable_server_; }
+  [[nodiscard]] std::vector<std::string> get_failures() const;
+
+ private:
+  struct ServerState {
+    std::atomic<bool> is_unreachable = false;
+    std::future<bool> readiness_probe;
+    TimePoint next_probe_time;
+  };
+
+  void monitor_servers(const std::stop_token& stop_token);
+  // A healthy server stays healthy while it is reachable. Any other must be reachable and ready.
+  bool check_health(size_t index, bool was_healthy, TimePoint now);
+
+  StackGroup& group_;
+  const FaultInjector& injector_;
+  std::vector<ServerState> servers_;
+  std::atomic<bool> has_unreachable_server_ = false;
+  mutable std::mutex failures_mutex_;
+  std::vector<std::string> failures_;
+  std::jthread thread_;
+};
+
+}  // namespace stackbond::lab

@@ -1,0 +1,75 @@
+#include "lab/deployment/route_socket.h"
+
+#include <arpa/inet.h>
+#include <libmnl/libmnl.h>
+#include <linux/neighbour.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+
+namespace stackbond::lab {
+namespace {
+
+void put_address(nlmsghdr* message, uint16_t type, const IpAddress& address) {
+  mnl_attr_put_u32(message, type, htonl(address.to_ipv4()));
+}
+
+int read_next_hop(const nlattr* attribute, void* next_hop) {
+  if (mnl_attr_get_type(attribute) == RTA_GATEWAY) {
+    *static_cast<std::optional<IpAddress>*>(next_hop) = IpAddress::from_ipv4(ntohl(mnl_attr_get_u32(attribute)));
+  }
+  return MNL_CB_OK;
+}
+
+}  // namespace
+
+RouteSocket::RouteSocket(const NetworkNamespace& network_namespace, const char* device_name)
+    : socket_(nullptr, mnl_socket_close) {
+  network_namespace.run_inside([&] {
+    device_index_ = if_nametoindex(device_name);
+    socket_.reset(mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC));
+    check_system_call(socket_ ? 0 : -1, "open a netlink socket");
+  });
+}
+
+void RouteSocket::set_neighbour(const IpAddress& address, const MacAddress& mac_address) {
+  nlmsghdr* request = start_request(RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE | NLM_F_ACK);
+  *static_cast<ndmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ndmsg))) = {
+      .ndm_family = AF_INET, .ndm_ifindex = static_cast<int>(device_index_), .ndm_state = NUD_PERMANENT};
+  put_address(request, NDA_DST, address);
+  mnl_attr_put(request, NDA_LLADDR, mac_address.size(), mac_address.data());
+  exchange_request();
+}
+
+std::optional<IpAddress> RouteSocket::find_next_hop(const SocketAddress& source, const SocketAddress& destination) {
+  nlmsghdr* request = start_request(RTM_GETROUTE, 0);
+  *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg))) = {
+      .rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32};
+  put_address(request, RTA_SRC, source.address);
+  put_address(request, RTA_DST, destination.address);
+  mnl_attr_put_u8(request, RTA_IP_PROTO, IPPROTO_UDP);
+  mnl_attr_put_u16(request, RTA_SPORT, htons(source.port));
+  mnl_attr_put_u16(request, RTA_DPORT, htons(destination.port));
+  std::optional<IpAddress> next_hop;
+  mnl_attr_parse(exchange_request(), sizeof(rtmsg), read_next_hop, &next_hop);
+  return next_hop;
+}
+
+nlmsghdr* RouteSocket::start_request(uint16_t type, uint16_t flags) {
+  nlmsghdr* request = mnl_nlmsg_put_header(buffer_.data());
+  request->nlmsg_type = type;
+  request->nlmsg_flags = NLM_F_REQUEST | flags;
+  return request;
+}
+
+const nlmsghdr* RouteSocket::exchange_request() {
+  const auto* message = reinterpret_cast<const nlmsghdr*>(buffer_.data());
+  check_system_call(mnl_socket_sendto(socket_.get(), message, message->nlmsg_len), "send a netlink request");
+  check_system_call(mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size()), "receive a netlink reply");
+  if (message->nlmsg_type == NLMSG_ERROR) {
+    const int error = static_cast<const nlmsgerr*>(mnl_nlmsg_get_payload(message))->error;
+    if (error != 0) throw std::system_error(-error, std::generic_category(), "netlink request");
+  }
+  return message;
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,188 @@
+#include "lab/deployment/stack_group.h"
+
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "ctl/management_client.h"
+#include "ctl/provisioning.h"
+#include "lab/deployment/configuration.h"
+#include "lab/deployment/files.h"
+#include "ledger/etcd/etcd_store.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration startup_timeout = 60s;
+constexpr Duration readiness_query_timeout = 250ms;
+
+Key generate_key() { return SystemRandom().generate_array<sizeof(Key)>(); }
+
+// Returns the last `cpu_count` CPUs that this thread may use.
+cpu_set_t select_cpus(size_t cpu_count) {
+  cpu_set_t cpus;
+  check_system_call(sched_getaffinity(0, sizeof cpus, &cpus), "sched_getaffinity");
+  for (size_t cpu = 0; static_cast<size_t>(CPU_COUNT(&cpus)) > cpu_count; ++cpu) CPU_CLR(cpu, &cpus);
+  return cpus;
+}
+
+}  // namespace
+
+StackGroup::StackGroup(DeploymentOptions options)
+    : options_(std::move(options)),
+      memory_file_system_(create_memory_file_system()),
+      group_key_(generate_key()),
+      identity_(KeyPair::from_private_key(generate_key())),
+      fabric_(options_) {
+  if (options_.directory.empty()) options_.directory = get_descriptor_path(memory_file_system_);
+  write_shared_files();
+  start_ledger();
+  add_pools();
+  for (size_t index = 0; index < options_.get_gateway_count(); ++index) {
+    start_daemon(get_gateway_host(index), format_gateway_config(options_, index));
+  }
+  for (size_t index = 0; index < options_.servers.count; ++index) {
+    start_daemon(get_server_host(index), format_server_config(options_, index));
+  }
+  const TimePoint deadline = read_monotonic_clock() + startup_timeout;
+  for (const auto& [host, service] : daemons_) wait_until_ready(host, deadline);
+}
+
+void StackGroup::write_shared_files() {
+  const std::filesystem::path& directory = options_.directory;
+  std::filesystem::create_directories(directory);
+  replace_key_file(directory / group_key_file_name, group_key_);
+  replace_key_file(directory / identity_key_file_name, identity_.private_key);
+  const NetworkNamespace& management = fabric_.get_namespace(management_host);
+  write_text_file(directory / "ctl.toml",
+                  format_ctl_config(options_, management.get_name().empty() ? management.get_path().string()
+                                                                            : management.get_name()));
+}
+
+void StackGroup::start_ledger() {
+  const std::vector<size_t> hosts = list_ledger_hosts(options_.servers.count);
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const std::string name = fmt::format("etcd-{}", index);
+    ProcessOptions process{.arguments = make_etcd_arguments(index, options_.servers.count,
+                                                            get_descriptor_path(memory_file_system_) / name),
+                           .network_namespace = &fabric_.get_namespace(get_server_host(hosts[index])),
+                           .output_path = options_.directory / (name + ".log")};
+    ledger_members_.emplace_back(name, std::move(process)).set_run_state(RunState::running);
+  }
+}
+
+void StackGroup::add_pools() const {
+  const size_t gateway_count = options_.get_gateway_count();
+  try {
+    access_ledger([&](LedgerClient& client) {
+      for (size_t index = 0; index < gateway_count; ++index) {
+        IpPrefix ipv4_prefix = get_ipv4_pool(index, gateway_count);
+        ipv4_prefix.length = std::max(ipv4_prefix.length, options_.servers.min_pool_prefix_length);
+        add_pool(client, {ipv4_prefix, get_ipv6_pool(index), static_cast<GatewayId>(index + 1)});
+      }
+    });
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}\n{}", error.what(), fmt::join(list_process_failures(), "\n")));
+  }
+}
+
+void StackGroup::start_daemon(FabricHost host, const std::string& config) {
+  const bool is_server = host.role == FabricHost::Role::server;
+  const std::filesystem::path config_path = options_.directory / (host.get_name() + ".toml");
+  write_text_file(config_path, config);
+  ProcessOptions process{
+      .arguments = {get_sibling_program(is_server ? "stackbond-server" : "stackbond-gateway"), "--config", config_path},
+      .network_namespace = &fabric_.get_namespace(host),
+      .output_path = options_.directory / (host.get_name() + ".log")};
+  if (is_server && options_.servers.cpu_count) process.cpu_set = select_cpus(*options_.servers.cpu_count);
+  daemons_.try_emplace(host, host.get_name(), std::move(process)).first->second.set_run_state(RunState::running);
+}
+
+void StackGroup::wait_until_ready(FabricHost host, TimePoint deadline) const {
+  while (!is_host_ready(host)) {
+    if (const auto failures = list_process_failures(); !failures.empty()) throw std::runtime_error(failures.front());
+    if (read_monotonic_clock() > deadline) {
+      throw std::runtime_error(fmt::format("{} is not ready after {} s. Its log ends:\n{}", host.get_name(),
+                                           to_seconds(startup_timeout),
+                                           read_log_tail(options_.directory / (host.get_name() + ".log"))));
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+void StackGroup::apply_fault_effects(const FaultEffects& effects) {
+  fabric_.set_blocked_pairs(effects.blocked_pairs);
+  for (auto& [host, service] : daemons_) {
+    const bool is_server = host.role == FabricHost::Role::server;
+    service.set_run_state((is_server ? effects.server_states : effects.gateway_states).at(host.index));
+  }
+  const std::vector<size_t> hosts = list_ledger_hosts(options_.servers.count);
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    ledger_members_[index].set_run_state(effects.is_ledger_stopped ? RunState::killed
+                                                                   : effects.server_states.at(hosts[index]));
+  }
+}
+
+management::Response StackGroup::query_host(FabricHost host, std::span<const BundleId> bundle_ids,
+                                            Duration timeout) const {
+  const bool is_server = host.role == FabricHost::Role::server;
+  const SocketAddress address = is_server ? get_control_address(host.index) : get_trunk_address(host.index);
+  management::Response response;
+  fabric_.get_namespace(management_host).run_inside([&] {
+    response = query_management(address, group_key_, bundle_ids, timeout);
+  });
+  return response;
+}
+
+bool StackGroup::is_host_ready(FabricHost host) const {
+  try {
+    const management::Response response = query_host(host, {}, readiness_query_timeout);
+    return response.server().is_ready() || response.gateway().is_ready();
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
+const Service& StackGroup::get_service(FabricHost host) const { return daemons_.at(host); }
+
+void StackGroup::access_ledger(const std::function<void(LedgerClient&)>& function) const {
+  fabric_.get_namespace(management_host).run_inside([&] {
+    EtcdStore store({.endpoints = list_ledger_endpoints(options_.servers.count)});
+    LedgerClient client(store, 30s);
+    function(client);
+  });
+}
+
+std::optional<size_t> StackGroup::find_ledger_leader() const {
+  const std::vector<std::string> endpoints = list_ledger_endpoints(options_.servers.count);
+  std::vector<std::string> arguments{"etcdctl", "endpoint", "status", "--write-out=json", "--command-timeout=1s"};
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    if (ledger_members_[index].is_running()) arguments.push_back("--endpoints=" + endpoints[index]);
+  }
+  const std::string output = run_checked_command(arguments, &fabric_.get_namespace(management_host));
+
+  // A member that was just cut off may still report itself as the leader of an earlier term.
+  std::optional<size_t> leader_host;
+  uint64_t leader_term = 0;
+  for (const nlohmann::json& member : nlohmann::json::parse(output)) {
+    const nlohmann::json& status = member.at("Status");
+    const auto term = status.value("raftTerm", uint64_t{0});
+    if (status.value("leader", uint64_t{0}) != status.at("header").at("member_id") || term <= leader_term) continue;
+    const auto index = std::ranges::find(endpoints, member.at("Endpoint").get<std::string>()) - endpoints.begin();
+    leader_host = list_ledger_hosts(options_.servers.count).at(static_cast<size_t>(index));
+    leader_term = term;
+  }
+  return leader_host;
+}
+
+std::vector<std::string> StackGroup::list_process_failures() const {
+  std::vector<std::string> failures;
+  const auto add_failure = [&](const Service& service) {
+    if (auto failure = service.find_failure()) failures.push_back(std::move(*failure));
+  };
+  for (const Service& member : ledger_members_) add_failure(member);
+  for (const auto& [host, service] : daemons_) add_failure(service);
+  return failures;
+}
+
+}  // namespace stackbond::lab

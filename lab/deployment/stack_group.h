@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "crypto/keys.h"
+#include "ctl/ledger_client.h"
+#include "lab/deployment/fabric.h"
+#include "lab/deployment/service.h"
+#include "wire/management.pb.h"
+
+namespace stackbond::lab {
+
+// The processes of a deployment on their fabric. Thread-safe.
+class StackGroup {
+ public:
+  // Returns when every server and gateway is ready.
+  explicit StackGroup(DeploymentOptions options);
+
+  void apply_fault_effects(const FaultEffects& effects);
+
+  // `host` is a server or a gateway.
+  [[nodiscard]] management::Response query_host(FabricHost host, std::span<const BundleId> bundle_ids,
+                                                Duration timeout) const;
+  [[nodiscard]] bool is_host_ready(FabricHost host) const;
+  [[nodiscard]] const Service& get_service(FabricHost host) const;
+
+  void access_ledger(const std::function<void(LedgerClient&)>& function) const;
+  // Asks the running members. Returns the index of the leader's server.
+  [[nodiscard]] std::optional<size_t> find_ledger_leader() const;
+  [[nodiscard]] const std::deque<Service>& get_ledger_members() const { return ledger_members_; }
+
+  [[nodiscard]] std::vector<std::string> list_process_failures() const;
+  [[nodiscard]] const DeploymentOptions& get_options() const { return options_; }
+  [[nodiscard]] const Key& get_public_key() const { return identity_.public_key; }
+  [[nodiscard]] Fabric& get_fabric() { return fabric_; }
+
+ private:
+  void write_shared_files();
+  void start_ledger();
+  void add_pools() const;
+  void start_daemon(FabricHost host, const std::string& config);
+  void wait_until_ready(FabricHost host, TimePoint deadline) const;
+
+  DeploymentOptions options_;
+  // Holds etcd's data, so that the fsync latency of the host's disk does not cause elections.
+  FileDescriptor memory_file_system_;
+  Key group_key_;
+  KeyPair identity_;
+  Fabric fabric_;
+  std::deque<Service> ledger_members_;
+  std::map<FabricHost, Service> daemons_;
+};
+
+}  // namespace stackbond::lab

@@ -1,0 +1,1 @@
+stackbond_add_library(live . stackbond_deployment stackbond_emulator)

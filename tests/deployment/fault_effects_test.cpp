@@ -1,0 +1,62 @@
+#include "lab/deployment/fault_effects.h"
+
+#include <gmock/gmock.h>
+
+namespace stackbond::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+using testing::UnorderedElementsAre;
+
+constexpr FabricHost server_0 = get_server_host(0);
+constexpr FabricHost server_1 = get_server_host(1);
+constexpr FabricHost server_2 = get_server_host(2);
+
+FaultEffects combine_faults(const std::vector<AppliedFault>& faults) { return combine_fault_effects(faults, 3, 1); }
+
+TEST(FaultEffectsTest, ServersOfOnePartitionStillReachEachOther) {
+  const Fault fault{
+      .kind = FaultKind::server_partition, .direction = FaultDirection::outbound, .peers = PartitionPeers::servers};
+  EXPECT_THAT(combine_faults({{fault, {0, 1}}}).blocked_pairs,
+              UnorderedElementsAre(Pair(server_0, server_2), Pair(server_1, server_2)));
+}
+
+TEST(FaultEffectsTest, CorePartitionSeparatesTheGateways) {
+  const Fault fault{
+      .kind = FaultKind::server_partition, .direction = FaultDirection::inbound, .peers = PartitionPeers::core};
+  const FaultEffects effects = combine_faults({{fault, {1}}});
+  EXPECT_THAT(effects.blocked_pairs,
+              UnorderedElementsAre(Pair(get_gateway_host(0), server_1), Pair(core_host, server_1)));
+  EXPECT_FALSE(effects.is_separated_from_sites(1));
+}
+
+TEST(FaultEffectsTest, ListedPeersAreSeparatedBothWays) {
+  const Fault fault{.kind = FaultKind::server_partition, .peers = PartitionPeers::listed, .peer_indexes = {2}};
+  EXPECT_THAT(combine_faults({{fault, {0}}}).blocked_pairs,
+              UnorderedElementsAre(Pair(server_0, server_2), Pair(server_2, server_0)));
+}
+
+TEST(FaultEffectsTest, OverlappingFaultsEndIndependently) {
+  std::vector<AppliedFault> faults{{{.kind = FaultKind::server_crash}, {0}},
+                                   {{.kind = FaultKind::server_pause}, {0, 1}}};
+  EXPECT_THAT(combine_faults(faults).server_states, ElementsAre(RunState::killed, RunState::paused, RunState::running));
+  EXPECT_TRUE(combine_faults(faults).is_separated_from_sites(0));
+  faults[0].end_time = TimePoint{};
+  EXPECT_THAT(combine_faults(faults).server_states, ElementsAre(RunState::paused, RunState::paused, RunState::running));
+  EXPECT_THAT(combine_faults(faults).blocked_pairs, testing::IsEmpty());
+}
+
+TEST(AddressPlanTest, LedgerMembersAreSpreadEvenly) {
+  EXPECT_THAT(list_ledger_hosts(24), ElementsAre(0, 4, 9, 14, 19));
+  EXPECT_THAT(list_ledger_hosts(4), ElementsAre(0, 1, 2));
+  EXPECT_THAT(list_ledger_hosts(1), ElementsAre(0, 0, 0));
+}
+
+TEST(AddressPlanTest, GatewaysDivideTheSharedAddressSpace) {
+  EXPECT_EQ(get_ipv4_pool(0, 1).to_string(), "100.64.0.0/10");
+  EXPECT_EQ(get_ipv4_pool(2, 3).to_string(), "100.96.0.0/12");
+}
+
+}  // namespace
+}  // namespace stackbond::lab

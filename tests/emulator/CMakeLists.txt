@@ -1,0 +1,1 @@
+stackbond_add_tests(emulator stackbond_emulator)
