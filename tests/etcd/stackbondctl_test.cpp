@@ -1,0 +1,128 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <future>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "ctl/provisioning.h"
+#include "ledger/etcd/etcd_store.h"
+#include "ledger/keys.h"
+#include "tests/etcd/cluster/local_cluster.h"
+
+namespace stackbond {
+namespace {
+
+using nlohmann::json;
+using testing::FieldsAre;
+using testing::HasSubstr;
+
+class Stackbondctl : public testing::Test {
+ protected:
+  Stackbondctl() {
+    std::ofstream(cluster_.get_directory() / "ctl.toml")
+        << fmt::format("version = 1\ngroup_key_file = 'group.key'\n[ledger]\nendpoints = ['{}']\n",
+                       cluster_.get_options().endpoints[0]);
+    public_key_ = run_json("key generate group.key")["public_key"];
+  }
+
+  // Captures both outputs unless `arguments` redirects standard error.
+  [[nodiscard]] CommandResult run_command(const std::string& arguments) const {
+    return run_shell_command(fmt::format("cd '{}' && 2>&1 '{}' --config ctl.toml {}", cluster_.get_directory().string(),
+                                         STACKBONDCTL_PATH, arguments));
+  }
+
+  json run_json(const std::string& arguments) const {
+    const CommandResult result = run_command(arguments + " --json 2>/dev/null");
+    EXPECT_EQ(result.exit_status, 0) << arguments;
+    return json::parse(result.output);
+  }
+
+  json add_subscriber(const std::string& name) const {
+    return run_json(fmt::format("subscriber add {} --public-key {}", name, public_key_))["subscribers"][0];
+  }
+
+  LocalCluster cluster_{1};
+  std::string public_key_;
+};
+
+TEST_F(Stackbondctl, ProvisionsAndShowsSubscriber) {
+  EXPECT_THAT(run_command("key public group.key"), FieldsAre(0, public_key_ + '\n'));
+  EXPECT_THAT(run_command("subscriber add 007 --public-key " + public_key_), FieldsAre(0, HasSubstr("no_address")));
+  EXPECT_EQ(run_json("pool add 100.64.0.0/24 --ipv6 2001:db8::/48 --gateway 3")["pools"][0]["capacity"], 253);
+  EXPECT_EQ(add_subscriber("007")["ipv6_prefix"], "2001:db8:0:2::/64");
+
+  const json bundle = run_json("show bundle 007");
+  EXPECT_EQ(bundle["name"], "007");
+  EXPECT_EQ(bundle["address"], "100.64.0.2");
+  EXPECT_EQ(bundle["state"], "offline");
+  EXPECT_EQ(bundle["owner"], nullptr);
+  EXPECT_EQ(bundle["channels"], json::array());
+  EXPECT_THAT(run_command("show bundle 007"), FieldsAre(0, HasSubstr("gateway 3 has never registered")));
+  EXPECT_THAT(run_command(""), FieldsAre(0, HasSubstr("0 active, 0 orphaned, 1 offline")));
+
+  EXPECT_EQ(run_json("subscriber remove 007")["subscribers"][0]["removed"], true);
+  EXPECT_EQ(run_json("subscriber list")["subscribers"].size(), 0);
+  EXPECT_EQ(run_json("subscriber list --all")["subscribers"].size(), 1);
+  EXPECT_EQ(run_json("show bundles")["bundles"].size(), 0);
+}
+
+TEST_F(Stackbondctl, ShowsUnreachableAndEvictedServers) {
+  EtcdStore store(cluster_.get_options());
+  for (const uint16_t id : {1, 2}) {
+    ledger::MemberRecord member;
+    member.set_name(fmt::format("server-{}", id));
+    member.set_is_evicted(id == 1);
+    // This test's etcd listens there, and does not speak the management protocol.
+    member.set_control_address(cluster_.get_options().endpoints[0]);
+    const std::string key = make_member_key(ServerId{id});
+    LedgerClient(store).commit_transactions({{{{key, 0}}, {{key, member.SerializeAsString()}}}});
+  }
+  const json servers = run_json("show servers")["servers"];
+  EXPECT_EQ(servers[0]["state"], "evicted");
+  EXPECT_EQ(servers[1]["state"], "unreachable");
+  EXPECT_EQ(servers[1]["bundles"], nullptr);
+  EXPECT_THAT(run_command("show status"), FieldsAre(0, HasSubstr("warning: server-2 is unreachable")));
+}
+
+TEST_F(Stackbondctl, ConcurrentProcessesBindEachAddressOnce) {
+  run_json("pool add 100.64.0.0/28 --gateway 1");
+  std::vector<std::future<json>> results;
+  results.reserve(15);
+  for (int index = 0; index < 15; ++index) {
+    results.push_back(
+        std::async(std::launch::async, [this, index] { return add_subscriber(fmt::format("site-{}", index)); }));
+  }
+  std::multiset<json> addresses;
+  for (auto& result : results) addresses.insert(result.get()["address"]);
+  EXPECT_EQ(addresses.count(nullptr), 2);
+  EXPECT_EQ(std::set(addresses.begin(), addresses.end()).size(), 14);
+}
+
+TEST_F(Stackbondctl, ImportsFileOnlyIfEveryLineIsValid) {
+  const std::filesystem::path path = cluster_.get_directory() / "sites.txt";
+  std::ofstream(path) << fmt::format("# comment\n\na {0}\r\nb\t{0}\n", public_key_);
+  EXPECT_EQ(run_json("subscriber add --file sites.txt")["subscribers"].size(), 2);
+  std::ofstream(path) << fmt::format("c {}\nd\n", public_key_);
+  EXPECT_THAT(run_command("subscriber add --file sites.txt"), FieldsAre(2, HasSubstr("sites.txt:2: expected NAME")));
+  EXPECT_EQ(run_json("subscriber list")["subscribers"].size(), 2);
+}
+
+TEST_F(Stackbondctl, NamesCauseOfEachFailure) {
+  EXPECT_THAT(run_command("key generate group.key"), FieldsAre(1, HasSubstr("File exists")));
+  EXPECT_THAT(run_command("show bundle absent"), FieldsAre(1, HasSubstr("no subscriber is named absent")));
+  EXPECT_THAT(run_command("show bundle a/b"), FieldsAre(2, HasSubstr("invalid subscriber name")));
+  EXPECT_THAT(run_command("pool add 10.0.0.0 --gateway 1"), FieldsAre(2, HasSubstr("ADDRESS/LENGTH")));
+  EXPECT_THAT(run_command("pool add 10.0.0.0/8"), FieldsAre(2, HasSubstr("--gateway")));
+  EXPECT_THAT(run_command("subscriber add a --public-key " + encode_key({})),
+              FieldsAre(2, HasSubstr("invalid public key")));
+  EXPECT_THAT(run_command("subscriber add --file absent"), FieldsAre(2, HasSubstr("cannot read absent")));
+  cluster_.kill_member(0);
+  EXPECT_THAT(run_command("--timeout 0.3 pool list"), FieldsAre(1, HasSubstr("did not answer within 0.3 s")));
+  std::ofstream(cluster_.get_directory() / "ctl.toml") << "version = 1\n[ledger]\nendpoints = ['http://host:2379']\n";
+  EXPECT_THAT(run_command("pool list"), FieldsAre(2, HasSubstr("ctl.toml:3: ")));
+}
+
+}  // namespace
+}  // namespace stackbond
