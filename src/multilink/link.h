@@ -113,7 +113,7 @@ class Link {
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;
 
  private:
-  struct State;
+  class State;
   std::unique_ptr<State> state_;
 };
 

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "multilink/arrival_log.h"
+#include "multilink/channel_monitor.h"
+#include "multilink/channel_sender.h"
+#include "multilink/link_options.h"
+
+namespace stackbond {
+
+// Everything that one end of a link knows about one channel.
+struct Channel {
+  Channel(ChannelIndex channel_index, SentLogListener& listener, const DelayEstimator& return_delay, TimePoint now)
+      : index(channel_index), last_receive_time(now), last_send_time(now), sender(listener, return_delay) {}
+
+  // The agent has the channel open.
+  [[nodiscard]] bool is_active() const { return is_open && is_configured; }
+  [[nodiscard]] bool is_usable() const { return is_active() && sender.has_delay() && !sender.is_stalled(); }
+
+  ChannelIndex index;
+  ChannelPolicy policy = ChannelPolicy::normal;
+  // This end may send on the channel.
+  bool is_open = false;
+  // The agent has the channel open, as far as this end knows.
+  bool is_configured = true;
+  // An authentic datagram has arrived on the channel in this term.
+  bool is_joined = false;
+  // Set by the scheduler: the delay is too far above the fastest channel's to carry the head of the queue.
+  bool is_slow = false;
+  bool needs_answer = false;
+  bool needs_probe = false;
+  // A datagram without data is due, to carry the floor or to get a receipt.
+  bool needs_null_datagram = false;
+  // Agent: when the oldest probe that no datagram on this channel has followed is overdue.
+  TimePoint answer_deadline = no_deadline;
+  TimePoint last_receive_time;
+  TimePoint last_send_time;
+  // The rest of the packet that a slow channel has begun.
+  std::optional<Transmission> partial;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t sent_datagrams = 0;
+  ChannelSender sender;
+  ChannelMonitor monitor;
+  ArrivalLog arrivals;
+};
+
+// The channels that a link has seen, in ascending order of index.
+using ChannelList = boost::container::static_vector<std::unique_ptr<Channel>, max_channel_count>;
+
+}  // namespace stackbond

@@ -1,0 +1,51 @@
+#include "multilink/channel_monitor.h"
+
+#include <algorithm>
+
+namespace stackbond {
+namespace {
+
+// Probes keep their shortest interval for this long, which covers the replacement of an owner.
+constexpr Duration fast_probing_time = 3s;
+constexpr Duration min_port_timeout = 250ms;
+constexpr Duration unknown_rtt_port_timeout = 1200ms;
+constexpr int max_port_backoff_exponent = 5;
+constexpr Duration min_relay_duration = 10s;
+constexpr Duration max_relay_duration = 640s;
+// A failure this soon after a relay period means that direct return is still broken.
+constexpr Duration relay_relapse_time = 3s;
+
+}  // namespace
+
+void ChannelMonitor::reset() {
+  start_time_ = probe_time_ = no_deadline;
+  port_change_count_ = 0;
+}
+
+void ChannelMonitor::start_probing(TimePoint now) {
+  if (!is_probing()) start_time_ = probe_time_ = port_time_ = now;
+}
+
+void ChannelMonitor::schedule_probe(Duration min_interval, Duration max_interval, TimePoint now) {
+  probe_time_ = now + std::clamp((get_probing_duration(now) - fast_probing_time) / 4, min_interval, max_interval);
+}
+
+TimePoint ChannelMonitor::get_port_change_time(Duration rtt) const {
+  if (!is_probing()) return no_deadline;
+  const Duration timeout = rtt == Duration::zero() ? unknown_rtt_port_timeout : 2 * rtt + 100ms;
+  // The new port may reach the same dead server, so the backoff starts with the third change.
+  const int exponent = std::clamp(port_change_count_ - 1, 0, max_port_backoff_exponent);
+  return port_time_ + std::max(timeout, min_port_timeout * (1 << exponent));
+}
+
+void ChannelMonitor::handle_port_change(TimePoint now) {
+  if (now >= relay_end_time_) {
+    const bool is_relapse = now - relay_end_time_ < relay_relapse_time;
+    relay_duration_ = is_relapse ? std::min(2 * relay_duration_, max_relay_duration) : min_relay_duration;
+  }
+  relay_end_time_ = now + relay_duration_;
+  port_time_ = probe_time_ = now;
+  port_change_count_ = std::min(port_change_count_ + 1, max_port_backoff_exponent + 1);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace stackbond {
+
+// Times the probes, port changes and relay requests of one channel while it does not work.
+class ChannelMonitor {
+ public:
+  // The channel works, or starts afresh.
+  void reset();
+  // Starts an episode of probing, unless one is running. The first probe is due at once.
+  void start_probing(TimePoint now);
+  [[nodiscard]] bool is_probing() const { return start_time_ != no_deadline; }
+  [[nodiscard]] Duration get_probing_duration(TimePoint now) const {
+    return is_probing() ? now - start_time_ : Duration::zero();
+  }
+
+  [[nodiscard]] TimePoint get_probe_time() const { return probe_time_; }
+  // Schedules the next probe after `min_interval`. The interval grows with the episode, up to `max_interval`.
+  void schedule_probe(Duration min_interval, Duration max_interval, TimePoint now);
+
+  // `rtt` is zero if it is unknown.
+  [[nodiscard]] TimePoint get_port_change_time(Duration rtt) const;
+  void handle_port_change(TimePoint now);
+  [[nodiscard]] bool requests_relay(TimePoint now) const { return now < relay_end_time_; }
+
+ private:
+  TimePoint start_time_ = no_deadline;
+  TimePoint probe_time_ = no_deadline;
+  // The start of the episode or its latest port change.
+  TimePoint port_time_;
+  TimePoint relay_end_time_ = distant_past;
+  Duration relay_duration_{};
+  int port_change_count_ = 0;
+};
+
+}  // namespace stackbond

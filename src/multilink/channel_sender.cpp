@@ -1,0 +1,226 @@
+#include "multilink/channel_sender.h"
+
+#include <cmath>
+
+namespace stackbond {
+namespace {
+
+// The IPv4 and UDP headers, which count against a channel's rate.
+constexpr size_t outer_header_size = 28;
+// A burst is this long at the pacing rate. It leaves in one system call.
+constexpr Duration burst_duration = 4ms;
+// A timer that fires up to this late costs no throughput.
+constexpr Duration timer_slack = 1ms;
+constexpr Duration immediate_receipt_interval = 10ms;
+constexpr Duration timeout_margin = 15ms;
+constexpr Duration unknown_delay_timeout = 1200ms;
+constexpr Duration max_timeout = 3s;
+// How long an overdue datagram can still be confirmed.
+constexpr Duration record_lifetime = 5s;
+// The delay that a loss adds to a packet and to those behind it, as the scheduler values it.
+constexpr Duration loss_cost = 400ms;
+constexpr Duration stall_cost = 15ms;
+constexpr Duration max_penalty = 1s;
+constexpr Duration penalty_half_life = 1s;
+constexpr Duration queue_half_life = 200ms;
+
+double get_decay(Duration elapsed, Duration half_life) {
+  return std::exp2(-to_seconds(elapsed) / to_seconds(half_life));
+}
+
+}  // namespace
+
+void ChannelSender::start_term() {
+  const Duration rtt = get_rtt();
+  log_.clear();
+  forward_delay_ = reverse_delay_ = {};
+  base_delay_ = {};
+  sample_ = {};
+  assume_path(rtt, {});
+  controller_.restart_interval();
+  mtu_prober_.cancel_probes();
+  penalty_ = {};
+  is_stalled_ = false;
+}
+
+void ChannelSender::assume_path(Duration rtt, PathHint hint) {
+  if (rtt > Duration::zero() && !forward_delay_.is_known()) {
+    forward_delay_.assume(rtt / 2);
+    if (!reverse_delay_.is_known()) reverse_delay_.assume(rtt / 2);
+  }
+  if (hint.kilobits_per_second > 0 && !controller_.is_measured()) {
+    controller_.assume_capacity(hint.kilobits_per_second * 125.0);
+  }
+  if (hint.max_datagram_size > 0 && !mtu_prober_.is_measured()) mtu_prober_.assume_size(hint.max_datagram_size);
+}
+
+PathHint ChannelSender::get_hint() const {
+  return {
+      .kilobits_per_second = controller_.is_measured() ? static_cast<uint32_t>(controller_.get_capacity() / 125) : 0,
+      .max_datagram_size = static_cast<uint16_t>(mtu_prober_.is_measured() ? mtu_prober_.get_max_size() : 0)};
+}
+
+void ChannelSender::start_burst(TimePoint now) {
+  is_burst_limited_ = is_waiting_ || now <= next_send_time_ + timer_slack;
+}
+
+bool ChannelSender::can_continue_burst(TimePoint now) const {
+  return next_send_time_ < now + burst_duration && has_window(now);
+}
+
+TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now) {
+  is_waiting_ = is_waiting;
+  return is_waiting && has_window(now) ? std::max(next_send_time_, now + 1us) : no_deadline;
+}
+
+bool ChannelSender::take_immediate_receipt(TimePoint now) {
+  if (!is_waiting_ || !controller_.is_accelerating() || now - last_immediate_time_ < immediate_receipt_interval) {
+    return false;
+  }
+  last_immediate_time_ = now;
+  return true;
+}
+
+uint64_t ChannelSender::add_datagram(SentDatagram datagram, std::span<const Piece> pieces) {
+  const TimePoint now = datagram.send_time;
+  if (log_.forget_before(now - record_lifetime)) mtu_prober_.cancel_probes();
+  const double seconds = static_cast<double>(datagram.size + outer_header_size) / controller_.get_pacing_rate(now);
+  next_send_time_ = std::max(next_send_time_, now - timer_slack) + Duration(std::lround(seconds * 1e6));
+  datagram.burst_time = std::max(next_send_time_ - now, Duration::zero());
+  datagram.is_limited = is_burst_limited_ && !pieces.empty();
+  const uint64_t number = log_.get_next_number();
+  log_.add_datagram(datagram, pieces);
+  return number;
+}
+
+void ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer_time, TimePoint now) {
+  const uint64_t largest = expand_number(receipt.largest, log_.get_next_number());
+  if (largest >= log_.get_next_number()) return;
+  reorder_delay_ = receipt.reorder_delay;
+  std::optional<SentDatagram> newest;
+  if (const SentDatagram* const datagram = log_.find_datagram(largest)) newest = *datagram;
+
+  // A missing datagram would have arrived before the newest one by the difference of their send times.
+  TimePoint lost_before = now;
+  if (receipt.age < reorder_delay_)
+    lost_before = newest ? newest->send_time + receipt.age - reorder_delay_ : distant_past;
+  bool has_progress = false;
+  log_.apply_receipt(receipt, largest, lost_before, [&](const SentDatagram& datagram, bool is_delivered) {
+    handle_result(datagram, is_delivered, now);
+    has_progress = true;
+  });
+  if (newest) handle_arrival(*newest, peer_time - receipt.age, now);
+  mtu_prober_.detect_black_hole();
+  // While the channel is stalled it carries only probes, so the receipt of a recent one proves that its queue is gone.
+  if (has_progress && (!log_.has_overdue() || (newest && newest->is_probe))) is_stalled_ = false;
+}
+
+TimePoint ChannelSender::get_deadline() const {
+  return log_.get_in_flight_bytes() == 0 ? no_deadline : log_.get_deadline(get_probe_timeout(), get_data_timeout());
+}
+
+void ChannelSender::handle_timeout(TimePoint now) {
+  log_.mark_overdue();
+  if (is_stalled_) return;
+  is_stalled_ = true;
+  controller_.restart_interval();
+  add_penalty(stall_cost + get_penalty(now) / 2, now);
+}
+
+Duration ChannelSender::get_expected_delay(TimePoint now) const {
+  Duration delay = get_forward_delay(now) + get_penalty(now);
+  if (loss_fraction_ > 0.02) {
+    delay += scale_duration(loss_cost, loss_fraction_ * get_decay(now - last_sample_time_, 4 * penalty_half_life));
+  }
+  return delay;
+}
+
+Duration ChannelSender::get_feedback_delay(TimePoint now) const {
+  return std::clamp<Duration>(get_forward_delay(now) + return_delay_.get_mean(), 1ms, max_timeout);
+}
+
+Duration ChannelSender::get_rtt() const {
+  if (!forward_delay_.is_known() || !reverse_delay_.is_known()) return {};
+  return std::clamp<Duration>(forward_delay_.get_mean() + reverse_delay_.get_mean(), 100us, max_timeout);
+}
+
+Duration ChannelSender::get_probe_timeout() const {
+  const Duration rtt = get_rtt();
+  if (rtt == Duration::zero()) return unknown_delay_timeout;
+  const Duration deviation = forward_delay_.get_deviation() + reverse_delay_.get_deviation();
+  return std::min(rtt + 3 * deviation + timeout_margin, max_timeout);
+}
+
+bool ChannelSender::has_window(TimePoint now) const {
+  const Duration flight_time = get_base_feedback_delay() + 2 * return_delay_.get_deviation() +
+                               controller_.get_target_delay() + get_receipt_delay(ReceiptMode::normal) + timeout_margin;
+  const double rate = std::max(controller_.get_pacing_rate(now), controller_.get_capacity());
+  return static_cast<double>(log_.get_in_flight_bytes()) < rate * to_seconds(flight_time) + 2 * max_packet_size;
+}
+
+Duration ChannelSender::get_forward_delay(TimePoint now) const {
+  const Duration idle_time = now - last_sample_time_ - queue_half_life / 2;
+  if (!is_confirmed() || idle_time <= Duration::zero()) return forward_delay_.get_mean();
+  // The queue of an unused channel drains.
+  const Duration base = base_delay_.get_minimum();
+  if (idle_time > 10 * queue_half_life) return base;
+  return base + scale_duration(forward_delay_.get_mean() - base, get_decay(idle_time, queue_half_life));
+}
+
+Duration ChannelSender::get_base_feedback_delay() const {
+  const Duration forward_delay = is_confirmed() ? base_delay_.get_minimum() : forward_delay_.get_mean();
+  return std::clamp<Duration>(forward_delay + return_delay_.get_mean(), 1ms, max_timeout);
+}
+
+Duration ChannelSender::get_data_timeout() const {
+  if (!forward_delay_.is_known() || !return_delay_.is_known()) return unknown_delay_timeout;
+  const Duration deviation = forward_delay_.get_deviation() + return_delay_.get_deviation();
+  return std::clamp(
+      forward_delay_.get_mean() + return_delay_.get_mean() + 3 * deviation + reorder_delay_ + timeout_margin,
+      timeout_margin, max_timeout);
+}
+
+void ChannelSender::handle_result(const SentDatagram& datagram, bool is_delivered, TimePoint now) {
+  const size_t wire_size = datagram.size + outer_header_size;
+  if (datagram.is_mtu_probe) {
+    mtu_prober_.handle_probe_result(datagram.size, is_delivered, now);
+    if (!is_delivered) return;
+  } else if (is_delivered) {
+    mtu_prober_.handle_delivery(datagram.size);
+  } else {
+    mtu_prober_.handle_loss(datagram.size);
+    ++lost_count_;
+  }
+  (is_delivered ? sample_.delivered_bytes : sample_.lost_bytes) += wire_size;
+  if (datagram.is_limited) sample_.limited_bytes += wire_size;
+  loss_fraction_ += ((is_delivered ? 0.0 : 1.0) - loss_fraction_) / 128;
+  // Keeps the average out of the subnormal range, where arithmetic is slow.
+  if (loss_fraction_ < 1e-6) loss_fraction_ = 0;
+}
+
+void ChannelSender::handle_arrival(const SentDatagram& datagram, TimePoint arrival_time, TimePoint now) {
+  const Duration delay = arrival_time - datagram.send_time;
+  if (now - last_sample_time_ > 4 * penalty_half_life) loss_fraction_ /= 2;
+  last_sample_time_ = now;
+  // The datagrams that a stall held back say nothing about the delay after it.
+  if (!is_stalled_ || datagram.is_probe || !is_confirmed()) forward_delay_.add_sample(delay);
+  if (base_delay_.add_sample(delay, now)) controller_.drain_queue(now);
+
+  sample_.send_time = datagram.send_time;
+  sample_.arrival_time = arrival_time;
+  sample_.queue_delay = std::max(delay - base_delay_.get_minimum() - datagram.burst_time, Duration::zero());
+  controller_.add_sample(sample_, get_base_feedback_delay(), now);
+  sample_ = {};
+}
+
+void ChannelSender::add_penalty(Duration penalty, TimePoint now) {
+  penalty_ = std::min(get_penalty(now) + penalty, max_penalty);
+  penalty_time_ = now;
+}
+
+Duration ChannelSender::get_penalty(TimePoint now) const {
+  if (now - penalty_time_ > 10 * penalty_half_life) return {};
+  return scale_duration(penalty_, get_decay(now - penalty_time_, penalty_half_life));
+}
+
+}  // namespace stackbond

@@ -1,0 +1,94 @@
+#pragma once
+
+#include "multilink/delay_estimator.h"
+#include "multilink/mtu_prober.h"
+#include "multilink/rate_controller.h"
+#include "multilink/sent_log.h"
+
+namespace stackbond {
+
+// The sending direction of one channel: its measurements, pacing and timeouts.
+class ChannelSender {
+ public:
+  // `return_delay` is the delay of the channels on which the peer sends receipts.
+  ChannelSender(SentLogListener& listener, const DelayEstimator& return_delay)
+      : log_(listener), return_delay_(return_delay) {}
+
+  // Forgets the datagrams of the previous term and keeps the measurements as assumptions.
+  void start_term();
+  // Sets what has not been measured yet. A zero value means unknown.
+  void assume_path(Duration rtt, PathHint hint);
+  [[nodiscard]] PathHint get_hint() const;
+
+  // Pacing. A burst starts when is_ready() and lasts while can_continue_burst().
+  [[nodiscard]] bool is_ready(TimePoint now) const { return next_send_time_ <= now && has_window(now); }
+  void start_burst(TimePoint now);
+  [[nodiscard]] bool can_continue_burst(TimePoint now) const;
+  // Records whether data waits for this channel. Returns when it may be sent, unless that takes a receipt.
+  TimePoint set_waiting(bool is_waiting, TimePoint now);
+  // Returns true at intervals while the rate controller needs receipts without delay.
+  bool take_immediate_receipt(TimePoint now);
+
+  // Completes `datagram`, records it and returns its number.
+  uint64_t add_datagram(SentDatagram datagram, std::span<const Piece> pieces);
+  // `peer_time` is the time of the receipt according to PeerClock.
+  void handle_receipt(const ChannelReceipt& receipt, TimePoint peer_time, TimePoint now);
+  // A timestamp of the peer took `delay` on this channel.
+  void add_reverse_delay(Duration delay) { reverse_delay_.add_sample(delay); }
+
+  [[nodiscard]] TimePoint get_deadline() const;
+  // Marks the channel as stalled and requests the repair of everything in flight on it.
+  void handle_timeout(TimePoint now);
+  void trim() { log_.trim(); }
+
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  [[nodiscard]] bool has_delay() const { return forward_delay_.is_known(); }
+  // Returns whether a receipt has confirmed a datagram in this term.
+  [[nodiscard]] bool is_confirmed() const { return forward_delay_.has_sample(); }
+  [[nodiscard]] bool has_sent() const { return log_.get_next_number() > 0; }
+  // Returns the one-way delay plus the expected cost of losses and stalls. Only differences are meaningful.
+  [[nodiscard]] Duration get_expected_delay(TimePoint now) const;
+  // Returns the usual time from sending a datagram to its receipt, excluding the receiver's receipt delay.
+  [[nodiscard]] Duration get_feedback_delay(TimePoint now) const;
+  // Returns the round-trip time on this channel alone, or zero if it is unknown.
+  [[nodiscard]] Duration get_rtt() const;
+  [[nodiscard]] Duration get_probe_timeout() const;
+  [[nodiscard]] const DelayEstimator& get_reverse_delay() const { return reverse_delay_; }
+  [[nodiscard]] const RateController& get_controller() const { return controller_; }
+  [[nodiscard]] MtuProber& get_mtu_prober() { return mtu_prober_; }
+  [[nodiscard]] size_t get_max_datagram_size() const { return mtu_prober_.get_max_size(); }
+  [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
+
+ private:
+  [[nodiscard]] bool has_window(TimePoint now) const;
+  [[nodiscard]] Duration get_forward_delay(TimePoint now) const;
+  [[nodiscard]] Duration get_base_feedback_delay() const;
+  [[nodiscard]] Duration get_data_timeout() const;
+  void handle_result(const SentDatagram& datagram, bool is_delivered, TimePoint now);
+  void handle_arrival(const SentDatagram& datagram, TimePoint arrival_time, TimePoint now);
+  void add_penalty(Duration penalty, TimePoint now);
+  [[nodiscard]] Duration get_penalty(TimePoint now) const;
+
+  SentLog log_;
+  const DelayEstimator& return_delay_;
+  DelayEstimator forward_delay_;
+  DelayEstimator reverse_delay_;
+  MinimumFilter base_delay_;
+  RateController controller_;
+  MtuProber mtu_prober_;
+  // The results since the last receipt that had an arrival time.
+  DeliverySample sample_;
+  TimePoint next_send_time_ = distant_past;
+  TimePoint last_sample_time_ = distant_past;
+  TimePoint last_immediate_time_ = distant_past;
+  TimePoint penalty_time_ = distant_past;
+  Duration penalty_{};
+  Duration reorder_delay_{};
+  double loss_fraction_ = 0;
+  uint64_t lost_count_ = 0;
+  bool is_stalled_ = false;
+  bool is_waiting_ = false;
+  bool is_burst_limited_ = false;
+};
+
+}  // namespace stackbond

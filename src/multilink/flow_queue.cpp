@@ -1,0 +1,191 @@
+#include "multilink/flow_queue.h"
+
+#include "multilink/ip_packet.h"
+
+namespace stackbond {
+namespace {
+
+constexpr uint64_t flow_key_count = 4096;
+constexpr int32_t quantum = max_packet_size;
+// Bounds the work per packet when there are many flows.
+constexpr size_t max_searched_flow_count = 32;
+constexpr Duration flow_timeout = 1s;
+// A packet is sparse if the gap before it is at least this long per byte, which is 1 Mbit/s.
+constexpr Duration sparse_time_per_byte = 8us;
+
+}  // namespace
+
+void FlowQueue::enqueue(ByteView packet, TimePoint now) {
+  const uint64_t hash = discipline_ == QueueDiscipline::fair ? identify_flow(packet).hash : 0;
+  const FlowIndex index = get_flow_index(static_cast<uint16_t>(hash % flow_key_count));
+  Flow& flow = flows_[index];
+  PacketPtr stored = allocate_packet(packet.size(), flow);
+  if (!stored) {
+    listener_.handle_packet_dropped(packet);
+    return;
+  }
+  stored->size = static_cast<uint16_t>(packet.size());
+  stored->enqueue_time = now;
+  std::ranges::copy(packet, stored->get_storage().begin());
+
+  flow.is_sparse = flow.packets.empty() && now - flow.last_enqueue_time >= stored->size * sparse_time_per_byte;
+  flow.last_enqueue_time = now;
+  if (flow.packets.empty()) ++backlogged_flow_count_;
+  flow.packets.push_back(std::move(stored));
+  flow.bytes += packet.size();
+  flow.direct_bytes += packet.size();
+  direct_bytes_ += packet.size();
+  ++packet_count_;
+  if (!flow.is_scheduled) {
+    flow.is_scheduled = true;
+    flow.deficit = quantum;
+    new_flows_.push_back(index);
+  }
+}
+
+FlowQueue::Dequeued FlowQueue::dequeue(Duration target, TimePoint now) {
+  while (!empty()) {
+    const bool is_new = !new_flows_.empty();
+    RingBuffer<FlowIndex>& list = is_new ? new_flows_ : old_flows_;
+    Flow& flow = flows_[list.front()];
+    if (flow.deficit <= 0) {
+      flow.deficit += quantum;
+      old_flows_.push_back(list.pop_front());
+    } else if (PacketPtr packet = pop_managed_packet(flow, target, now)) {
+      // A preloaded packet needs only a binding frame on the channels that the flows share here.
+      if (!packet->is_preloaded) flow.deficit -= packet->size;
+      return {std::move(packet), flow.is_sparse};
+    } else if (is_new) {
+      old_flows_.push_back(list.pop_front());
+    } else {
+      flow.is_scheduled = false;
+      list.pop_front();
+    }
+  }
+  return {};
+}
+
+Packet* FlowQueue::preload_packet(size_t lead_bytes) {
+  Flow* const flow = find_preload_flow(lead_bytes);
+  if (flow == nullptr) return nullptr;
+  while (flow->direct_bytes_before_preload_index < get_flow_share(lead_bytes)) {
+    flow->direct_bytes_before_preload_index += flow->packets[flow->preload_index++]->size;
+  }
+  Packet* const packet = flow->packets[flow->preload_index++].get();
+  packet->is_preloaded = true;
+  flow->direct_bytes -= packet->size;
+  direct_bytes_ -= packet->size;
+  // Staying with one flow for several packets lets one binding frame cover them.
+  if (flow->preload_index % 8 == 0) ++search_position_;
+  return packet;
+}
+
+void FlowQueue::drop_older_than(TimePoint time) {
+  for (Flow& flow : flows_) {
+    while (!flow.packets.empty() && flow.packets.front()->enqueue_time < time) drop_packet(pop_packet(flow));
+  }
+}
+
+void FlowQueue::trim(TimePoint now) {
+  if (empty()) {
+    for (auto* list : {&new_flows_, &old_flows_}) {
+      while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;
+    }
+  }
+  for (size_t index = 0; index < flows_.size(); ++index) {
+    Flow& flow = flows_[index];
+    if (!flow.is_allocated || flow.is_scheduled || now - flow.last_enqueue_time < flow_timeout) continue;
+    flow_indexes_.erase(flow.key);
+    flow = Flow();
+    free_flows_.push_back(static_cast<FlowIndex>(index));
+  }
+  if (flow_indexes_.empty() && !flows_.empty()) {
+    flows_ = std::vector<Flow>();
+    flow_indexes_.rehash(0);
+    free_flows_.clear();
+  }
+}
+
+FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
+  const auto [entry, is_inserted] = flow_indexes_.try_emplace(key);
+  if (is_inserted) {
+    if (free_flows_.empty()) {
+      entry->second = static_cast<FlowIndex>(flows_.size());
+      flows_.emplace_back();
+    } else {
+      entry->second = free_flows_.pop_front();
+    }
+    flows_[entry->second].key = key;
+    flows_[entry->second].is_allocated = true;
+  }
+  return entry->second;
+}
+
+PacketPtr FlowQueue::allocate_packet(size_t size, const Flow& flow) {
+  // Dropping up to this many small packets frees the memory of a large one.
+  for (int drop_count = 0; drop_count < 8; ++drop_count) {
+    if (PacketPtr packet = account_.allocate(size)) return packet;
+    Flow* const longest = find_longest_flow();
+    if (longest == nullptr || longest->bytes <= flow.bytes + size) break;
+    drop_packet(pop_packet(*longest));
+  }
+  return nullptr;
+}
+
+FlowQueue::Flow* FlowQueue::find_longest_flow() {
+  Flow* longest = nullptr;
+  for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count) {
+    Flow& flow = flows_[search_position_++ % flows_.size()];
+    if (longest == nullptr || flow.bytes > longest->bytes) longest = &flow;
+  }
+  return longest;
+}
+
+FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
+  if (direct_bytes_ <= get_flow_share(lead_bytes)) return nullptr;
+  for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count, ++search_position_) {
+    Flow& flow = flows_[search_position_ % flows_.size()];
+    if (flow.preload_index < flow.packets.size() &&
+        flow.direct_bytes - flow.packets.back()->size >= get_flow_share(lead_bytes)) {
+      return &flow;
+    }
+  }
+  return nullptr;
+}
+
+PacketPtr FlowQueue::pop_managed_packet(Flow& flow, Duration target, TimePoint now) {
+  while (!flow.packets.empty()) {
+    const Duration sojourn = now - flow.packets.front()->enqueue_time;
+    const QueueVerdict verdict = flow.manager.judge_packet(sojourn, flow.bytes, target, now);
+    PacketPtr packet = pop_packet(flow);
+    if (verdict == QueueVerdict::send) return packet;
+    if (verdict == QueueVerdict::signal_congestion && mark_congestion(packet->get_bytes())) {
+      if (packet->is_preloaded) listener_.cancel_preload(*packet);
+      return packet;
+    }
+    drop_packet(std::move(packet));
+  }
+  return nullptr;
+}
+
+PacketPtr FlowQueue::pop_packet(Flow& flow) {
+  PacketPtr packet = flow.packets.pop_front();
+  const size_t direct_size = packet->is_preloaded ? 0 : packet->size;
+  if (flow.preload_index > 0) {
+    --flow.preload_index;
+    flow.direct_bytes_before_preload_index -= direct_size;
+  }
+  flow.bytes -= packet->size;
+  flow.direct_bytes -= direct_size;
+  direct_bytes_ -= direct_size;
+  --packet_count_;
+  if (flow.packets.empty()) --backlogged_flow_count_;
+  return packet;
+}
+
+void FlowQueue::drop_packet(PacketPtr packet) {
+  if (packet->is_preloaded) listener_.cancel_preload(*packet);
+  listener_.handle_packet_dropped(packet->get_bytes());
+}
+
+}  // namespace stackbond

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "multilink/link_options.h"
+#include "multilink/packet_pool.h"
+#include "multilink/queue_manager.h"
+#include "multilink/ring_buffer.h"
+
+namespace stackbond {
+
+class FlowQueueListener {
+ public:
+  virtual ~FlowQueueListener() = default;
+  virtual void handle_packet_dropped(ByteView packet) = 0;
+  // A preloaded packet is about to be dropped or was modified, so the peer's copy must not be used.
+  virtual void cancel_preload(const Packet& packet) = 0;
+};
+
+// The packets that have no sequence number yet. Flows are served by deficit round robin, and a flow that was empty
+// goes first, as in RFC 8290.
+class FlowQueue {
+ public:
+  struct Dequeued {
+    PacketPtr packet;
+    // The flow had no backlog and sends at a low rate.
+    bool is_sparse = false;
+  };
+
+  FlowQueue(PoolAccount& account, FlowQueueListener& listener) : account_(account), listener_(listener) {}
+
+  void set_discipline(QueueDiscipline discipline) { discipline_ = discipline; }
+
+  // If memory is short, drops packets of the longest flow or `packet` itself.
+  void enqueue(ByteView packet, TimePoint now);
+  // `target` is the queueing delay above which a flow gets congestion signals. The packet is null if none is left.
+  Dequeued dequeue(Duration target, TimePoint now);
+  // Marks and returns a packet that stays queued behind at least `lead_bytes` of packets that are not preloaded.
+  Packet* preload_packet(size_t lead_bytes);
+  [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
+
+  void drop_older_than(TimePoint time);
+  // Forgets unused flows and frees their memory.
+  void trim(TimePoint now);
+
+  [[nodiscard]] bool empty() const { return packet_count_ == 0; }
+  // Returns the size of the packets that are not preloaded.
+  [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
+
+ private:
+  using FlowIndex = uint16_t;
+
+  struct Flow {
+    RingBuffer<PacketPtr> packets;
+    QueueManager manager;
+    TimePoint last_enqueue_time = distant_past;
+    size_t bytes = 0;
+    size_t direct_bytes = 0;
+    // No packet from this index on is preloaded.
+    size_t preload_index = 0;
+    size_t direct_bytes_before_preload_index = 0;
+    int32_t deficit = 0;
+    uint16_t key = 0;
+    bool is_allocated = false;
+    // The flow is in new_flows_ or old_flows_.
+    bool is_scheduled = false;
+    bool is_sparse = false;
+  };
+
+  FlowIndex get_flow_index(uint16_t key);
+  PacketPtr allocate_packet(size_t size, const Flow& flow);
+  Flow* find_longest_flow();
+  Flow* find_preload_flow(size_t lead_bytes);
+  [[nodiscard]] size_t get_flow_share(size_t bytes) const {
+    return bytes / std::max<size_t>(backlogged_flow_count_, 1);
+  }
+  PacketPtr pop_managed_packet(Flow& flow, Duration target, TimePoint now);
+  PacketPtr pop_packet(Flow& flow);
+  void drop_packet(PacketPtr packet);
+
+  PoolAccount& account_;
+  FlowQueueListener& listener_;
+  QueueDiscipline discipline_ = QueueDiscipline::fair;
+  std::vector<Flow> flows_;
+  absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;
+  RingBuffer<FlowIndex> free_flows_;
+  RingBuffer<FlowIndex> new_flows_;
+  RingBuffer<FlowIndex> old_flows_;
+  // Where the searches over old_flows_ continue.
+  size_t search_position_ = 0;
+  size_t backlogged_flow_count_ = 0;
+  size_t packet_count_ = 0;
+  size_t direct_bytes_ = 0;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,56 @@
+#include "multilink/ip_packet.h"
+
+#include "base/random.h"
+
+namespace stackbond {
+namespace {
+
+using boost::endian::load_big_u16;
+using boost::endian::load_big_u32;
+using boost::endian::load_big_u64;
+
+constexpr size_t ipv4_header_size = 20;
+constexpr size_t ipv6_header_size = 40;
+constexpr uint8_t tcp_protocol = 6;
+constexpr uint8_t udp_protocol = 17;
+
+bool is_ipv4(ByteView packet) { return packet.size() >= ipv4_header_size && packet[0] >> 4 == 4; }
+bool is_ipv6(ByteView packet) { return packet.size() >= ipv6_header_size && packet[0] >> 4 == 6; }
+
+FlowIdentity hash_flow(ByteView addresses, uint8_t protocol, ByteView transport_header) {
+  uint64_t hash = uint64_t{protocol} << 32;
+  if ((protocol == tcp_protocol || protocol == udp_protocol) && transport_header.size() >= 4) {
+    hash |= load_big_u32(transport_header.data());
+  }
+  for (size_t offset = 0; offset < addresses.size(); offset += 8)
+    hash = mix_bits(hash) ^ load_big_u64(&addresses[offset]);
+  return {mix_bits(hash), protocol == tcp_protocol};
+}
+
+}  // namespace
+
+FlowIdentity identify_flow(ByteView packet) {
+  if (is_ipv6(packet)) return hash_flow(packet.subspan(8, 32), packet[6], packet.subspan(ipv6_header_size));
+  if (!is_ipv4(packet)) return {};
+  // Only the first IP fragment has ports, and all fragments must stay in one flow.
+  const bool is_fragment = (load_big_u16(&packet[6]) & 0x3fff) != 0;
+  const size_t header_size = std::min(size_t{packet[0] & 0x0fU} * 4, packet.size());
+  return hash_flow(packet.subspan(12, 8), packet[9], is_fragment ? ByteView() : packet.subspan(header_size));
+}
+
+bool mark_congestion(MutableByteView packet) {
+  if (is_ipv6(packet) && (packet[1] & 0x30) != 0) {
+    packet[1] |= 0x30;
+    return true;
+  }
+  if (!is_ipv4(packet) || (packet[1] & 0x03) == 0) return false;
+  // The incremental checksum update of RFC 1624, equation 3.
+  uint32_t sum = (load_big_u16(&packet[10]) ^ 0xffffU) + (load_big_u16(packet.data()) ^ 0xffffU);
+  packet[1] |= 0x03;
+  sum += load_big_u16(packet.data());
+  sum = (sum & 0xffff) + (sum >> 16);
+  boost::endian::store_big_u16(&packet[10], static_cast<uint16_t>(~(sum + (sum >> 16))));
+  return true;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/bytes.h"
+
+namespace stackbond {
+
+struct FlowIdentity {
+  // A hash of the addresses, the protocol and the ports. It is 0 for anything but IPv4 and IPv6.
+  uint64_t hash = 0;
+  bool is_tcp = false;
+};
+
+FlowIdentity identify_flow(ByteView packet);
+
+// Sets the ECN field to Congestion Experienced. Returns false and changes nothing if `packet` is not ECN-capable.
+bool mark_congestion(MutableByteView packet);
+
+}  // namespace stackbond

@@ -1,0 +1,284 @@
+#include "multilink/link.h"
+
+#include "multilink/link_state.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration maintenance_interval = 1s;
+// An owner drops what has waited this long for a site that does not answer.
+constexpr Duration owner_queue_timeout = 4s;
+// A channel that has been probed in vain for this long is reported as down.
+constexpr Duration down_time = 3s;
+
+bool differs_significantly(PathHint first, PathHint second) {
+  const auto [low, high] = std::minmax(first.kilobits_per_second, second.kilobits_per_second);
+  return first.max_datagram_size != second.max_datagram_size || high - low > high / 4;
+}
+
+ChannelState get_channel_state(const Channel& channel) {
+  if (!channel.is_active()) return ChannelState::down;
+  if (!channel.is_joined) return ChannelState::joining;
+  if (channel.monitor.get_probing_duration(channel.last_send_time) > down_time) return ChannelState::down;
+  return channel.sender.is_stalled() ? ChannelState::stalled : ChannelState::up;
+}
+
+}  // namespace
+
+Link::State::TermState::TermState(const TermParameters& parameters)
+    : header{.owner = parameters.owner,
+             .bundle_id = parameters.bundle_id,
+             .epoch = parameters.term.epoch,
+             .claim_tag = static_cast<uint8_t>(parameters.term.claim_index)},
+      send_aead(parameters.send_key),
+      receive_aead(parameters.receive_key),
+      has_receive_position(parameters.first_receive_sequence.has_value()) {}
+
+Link::State::State(LinkRole role, const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now)
+    : role_(role),
+      options_(options),
+      listener_(listener),
+      source_(pool, role == LinkRole::agent, *this),
+      reassembler_(pool, options.gap_timeout, *this),
+      last_receive_time_(now),
+      next_maintenance_time_(now + maintenance_interval) {
+  source_.set_options(options);
+}
+
+void Link::State::start_term(const TermParameters& parameters, TimePoint now) {
+  // An owner frees packets on their receipt, so it cannot repeat them in another term.
+  STACKBOND_CHECK(is_agent() || !term_);
+  reassembler_.restart(parameters.first_receive_sequence.value_or(0), LossReason::owner_failure);
+  report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
+  source_.restart(now);
+  term_.emplace(parameters);
+  for (const auto& channel : channels_) {
+    channel->sender.start_term();
+    channel->monitor.reset();
+    channel->arrivals = {};
+    channel->partial.reset();
+    channel->is_joined = channel->needs_answer = channel->needs_null_datagram = false;
+    channel->answer_deadline = no_deadline;
+    channel->last_receive_time = now;
+  }
+  return_delay_ = {};
+  assume_return_delay();
+  last_receive_time_ = outage_end_time_ = now;
+  is_searching_ = has_open_keepalive_ = false;
+  if (is_agent()) {
+    term_->retained = source_.get_buffer().get_range();
+    change_settings(now);
+  }
+}
+
+void Link::State::open_channel(ChannelIndex index, ChannelPolicy policy, TimePoint now) {
+  Channel& channel = get_channel(index, now);
+  if (channel.is_open) return;
+  channel.is_open = true;
+  if (!is_agent()) return;
+  channel.policy = policy;
+  channel.is_configured = true;
+  channel.last_receive_time = now;
+  change_settings(now);
+}
+
+void Link::State::close_channel(ChannelIndex index, TimePoint now) {
+  Channel* const channel = find_channel(index);
+  if (channel == nullptr || !channel->is_open) return;
+  channel->is_open = channel->is_joined = false;
+  channel->answer_deadline = no_deadline;
+  channel->monitor.reset();
+  // The channel stays stalled until a probe gets through after it is opened again.
+  channel->sender.handle_timeout(now);
+  if (!is_agent()) return;
+  channel->is_configured = false;
+  change_settings(now);
+}
+
+void Link::State::enqueue_packet(ByteView packet, TimePoint now) {
+  if (packet.empty() || packet.size() > max_packet_size) {
+    handle_packet_dropped(packet);
+  } else {
+    source_.get_queue().enqueue(packet, now);
+  }
+}
+
+void Link::State::acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered,
+                                      TimePoint now) {
+  if (!term_ || settled_below < term_->settled_below) return;
+  term_->settled_below = settled_below;
+  term_->undelivered.assign(undelivered.begin(), undelivered.end());
+  if (settled_below > term_->peer_report.value_or(SiteReport()).acknowledged_below) {
+    term_->state_timers.mark_changed(StateItem::acknowledgement, now);
+  }
+}
+
+TimePoint Link::State::poll(TimePoint now) {
+  if (now >= next_maintenance_time_) run_maintenance(now);
+  if (!term_) return no_deadline;
+  TimePoint deadline = skip_gaps(now);
+  expire_datagrams(now);
+  mark_changed_state(now);
+  deadline = std::min(deadline, send_data(now));
+  deadline = std::min({deadline, schedule_keepalive(now), schedule_floor(now)});
+  for (const auto& channel : channels_) {
+    if (!channel->is_active()) continue;
+    if (is_agent()) {
+      schedule_agent_probe(*channel, now);
+    } else {
+      schedule_owner_probe(*channel, now);
+    }
+    if (channel->needs_answer || channel->needs_probe || channel->needs_null_datagram)
+      send_channel_control(*channel, now);
+  }
+  // Sending can drop packets and release payloads.
+  mark_changed_state(now);
+  deadline = std::min(deadline, send_link_control(now));
+  for (const auto& channel : channels_) deadline = std::min(deadline, get_channel_deadline(*channel));
+  if (!source_.get_queue().empty()) deadline = std::min(deadline, next_maintenance_time_);
+  return std::max(deadline, now + 1us);
+}
+
+ChannelStatus Link::State::get_channel_status(ChannelIndex index) const {
+  const Channel* const channel = find_channel(index);
+  if (channel == nullptr) return {};
+  return {.state = get_channel_state(*channel),
+          .rtt = channel->sender.get_rtt(),
+          .rate_bits_per_second = uint64_t{channel->sender.get_hint().kilobits_per_second} * 1000,
+          .max_datagram_size = channel->sender.get_max_datagram_size(),
+          .sent_bytes = channel->sent_bytes,
+          .received_bytes = channel->received_bytes,
+          .sent_datagrams = channel->sent_datagrams,
+          .lost_datagrams = channel->sender.get_lost_count()};
+}
+
+void Link::State::deliver_packet(SequenceNumber sequence, ByteView packet) {
+  ++report_.delivered_count;
+  listener_.deliver_packet(sequence, packet);
+}
+
+void Link::State::skip_packets(SequenceRange range, LossReason reason) {
+  if (reason == LossReason::passed) report_.passed_count += range.size();
+  if (reason == LossReason::gap_timeout) report_.gap_timeout_count += range.size();
+  listener_.skip_packets(range, reason);
+}
+
+void Link::State::handle_packet_numbered(SequenceNumber sequence, ByteView packet) {
+  listener_.handle_packet_numbered(sequence, packet);
+}
+
+void Link::State::handle_packet_dropped(ByteView packet) {
+  ++report_.queue_dropped_count;
+  listener_.handle_packet_dropped(packet);
+}
+
+void Link::State::confirm_state(uint8_t state_items, TimePoint send_time) {
+  if ((state_items & get_item_bit(StateItem::settings)) != 0 && send_time > term_->settings_change_time) {
+    term_->are_settings_confirmed = true;
+  }
+}
+
+void Link::State::repair_state(uint8_t state_items) {
+  if (term_->are_settings_confirmed) state_items &= ~get_item_bit(StateItem::settings);
+  term_->state_timers.mark_lost(state_items);
+}
+
+Channel* Link::State::find_channel(ChannelIndex index) const {
+  const auto position = std::ranges::find(channels_, index, &Channel::index);
+  return position == channels_.end() ? nullptr : position->get();
+}
+
+Channel& Link::State::get_channel(ChannelIndex index, TimePoint now) {
+  STACKBOND_CHECK(index < max_channel_count);
+  if (Channel* const channel = find_channel(index)) return *channel;
+  auto channel = std::make_unique<Channel>(index, static_cast<SentLogListener&>(*this), return_delay_, now);
+  channel->is_configured = !is_agent() && (!term_ || term_->settings_version == 0);
+  return **channels_.insert(std::ranges::upper_bound(channels_, index, {}, &Channel::index), std::move(channel));
+}
+
+void Link::State::change_settings(TimePoint now) {
+  if (!term_) return;
+  ++term_->settings_version;
+  term_->settings_change_time = now;
+  term_->are_settings_confirmed = false;
+  term_->state_timers.mark_changed(StateItem::settings, now);
+}
+
+void Link::State::assume_return_delay() {
+  if (return_delay_.has_sample()) return;
+  for (const auto& channel : channels_) {
+    const DelayEstimator& delay = channel->sender.get_reverse_delay();
+    if (delay.is_known() && (!return_delay_.is_known() || delay.get_mean() < return_delay_.get_mean())) {
+      return_delay_.assume(delay.get_mean());
+    }
+  }
+}
+
+void Link::State::mark_changed_state(TimePoint now) {
+  if (is_agent() && report_ != announced_report_) term_->state_timers.mark_changed(StateItem::report, now);
+  if (source_.get_payload_floor() != term_->announced_payload_floor) {
+    term_->state_timers.mark_changed(StateItem::payload_floor, now);
+  }
+}
+
+void Link::State::run_maintenance(TimePoint now) {
+  next_maintenance_time_ = now + maintenance_interval;
+  if (!is_agent() && now - last_receive_time_ > maintenance_interval) {
+    source_.get_queue().drop_older_than(now - owner_queue_timeout);
+  }
+  if (!is_agent() && term_) update_hints(now);
+  source_.get_queue().trim(now);
+  if (now - std::max(last_data_send_time_, last_data_receive_time_) < maintenance_interval) return;
+  source_.trim();
+  reassembler_.trim();
+  for (const auto& channel : channels_) channel->sender.trim();
+}
+
+void Link::State::update_hints(TimePoint now) {
+  for (const auto& channel : channels_) {
+    const PathHint hint = channel->sender.get_hint();
+    if (!differs_significantly(hint, hints_.channels[channel->index])) continue;
+    hints_.channels[channel->index] = hint;
+    term_->state_timers.mark_changed(StateItem::hints, now);
+  }
+}
+
+Link::Link(LinkRole role, const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now)
+    : state_(std::make_unique<State>(role, options, pool, listener, now)) {}
+
+Link::~Link() = default;
+
+void Link::start_term(const TermParameters& parameters, TimePoint now) { state_->start_term(parameters, now); }
+
+void Link::open_channel(ChannelIndex channel, ChannelPolicy policy, TimePoint now) {
+  state_->open_channel(channel, policy, now);
+}
+
+void Link::close_channel(ChannelIndex channel, TimePoint now) { state_->close_channel(channel, now); }
+
+void Link::enqueue_packet(ByteView packet, TimePoint now) { state_->enqueue_packet(packet, now); }
+
+ReceiveResult Link::handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now) {
+  return state_->handle_datagram(header, datagram, now);
+}
+
+std::optional<DropReason> Link::verify_datagram(const ChannelHeader& header, ByteView datagram) const {
+  return state_->verify_datagram(header, datagram);
+}
+
+void Link::acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered,
+                               TimePoint now) {
+  state_->acknowledge_packets(settled_below, undelivered, now);
+}
+
+TimePoint Link::poll(TimePoint now) { return state_->poll(now); }
+
+std::optional<SiteReport> Link::get_site_report() const { return state_->get_site_report(); }
+
+uint64_t Link::get_queue_dropped_count() const { return state_->get_queue_dropped_count(); }
+
+TimePoint Link::get_last_receive_time() const { return state_->get_last_receive_time(); }
+
+ChannelStatus Link::get_channel_status(ChannelIndex channel) const { return state_->get_channel_status(channel); }
+
+}  // namespace stackbond

@@ -1,0 +1,105 @@
+#include "multilink/link_state.h"
+
+namespace stackbond {
+namespace {
+
+// An agent sends a keepalive after this much silence. The shorter value applies when data stops arriving, which is the
+// only sign of a failed owner that a site without upstream traffic gets.
+constexpr Duration keepalive_interval = 550ms;
+constexpr Duration data_silence_timeout = 200ms;
+// Below the 30 s after which a NAT may drop a mapping.
+constexpr Duration nat_keepalive_interval = 25s;
+// A timeout starts the search on all channels if nothing has arrived for this long.
+constexpr Duration search_silence = 50ms;
+constexpr Duration agent_probe_interval = 50ms;
+constexpr Duration owner_probe_interval = 100ms;
+constexpr Duration max_search_probe_interval = 500ms;
+constexpr Duration max_probe_interval = 2s;
+// An owner stops probing after this much silence, because the agent probes as soon as it can.
+constexpr Duration owner_silence_limit = 2s;
+constexpr Duration floor_interval = 200ms;
+
+static_assert(nat_keepalive_interval < channel_live_timeout);
+
+}  // namespace
+
+void Link::State::expire_datagrams(TimePoint now) {
+  for (const auto& channel : channels_) {
+    if (channel->sender.get_deadline() > now) continue;
+    const bool was_stalled = channel->sender.is_stalled();
+    channel->sender.handle_timeout(now);
+    channel->monitor.start_probing(now);
+    if (is_agent() && !was_stalled && now - last_receive_time_ >= search_silence) is_searching_ = true;
+  }
+}
+
+TimePoint Link::State::schedule_keepalive(TimePoint now) {
+  if (!is_agent() || has_open_keepalive_ || is_searching_) return no_deadline;
+  const bool has_data_stopped = last_receive_time_ - last_data_receive_time_ < data_silence_timeout / 2;
+  const TimePoint keepalive_time = last_receive_time_ + (has_data_stopped ? data_silence_timeout : keepalive_interval);
+  if (now < keepalive_time) return keepalive_time;
+  const Schedule schedule = make_schedule(channels_, options_.scheduling, now);
+  if (schedule.assignments.empty()) {
+    is_searching_ = true;
+  } else {
+    schedule.assignments.front().channel->needs_probe = has_open_keepalive_ = true;
+  }
+  return no_deadline;
+}
+
+TimePoint Link::State::schedule_floor(TimePoint now) {
+  if (!source_.get_buffer().get_floor()) return no_deadline;
+  if (now >= term_->next_floor_time) {
+    term_->next_floor_time = now + floor_interval;
+    for (const auto& channel : channels_)
+      channel->needs_null_datagram = channel->needs_null_datagram || channel->is_usable();
+  }
+  return term_->next_floor_time;
+}
+
+void Link::State::schedule_agent_probe(Channel& channel, TimePoint now) {
+  ChannelMonitor& monitor = channel.monitor;
+  if (now - channel.last_send_time >= nat_keepalive_interval) channel.needs_probe = true;
+  if (channel.is_joined && !channel.sender.is_stalled() && now < channel.answer_deadline && !is_searching_) {
+    monitor.reset();
+    return;
+  }
+  monitor.start_probing(now);
+  if (now >= monitor.get_port_change_time(channel.sender.get_rtt())) {
+    monitor.handle_port_change(now);
+    listener_.request_new_port(channel.index);
+  }
+  if (now < monitor.get_probe_time()) return;
+  channel.needs_probe = true;
+  monitor.schedule_probe(agent_probe_interval, is_searching_ ? max_search_probe_interval : max_probe_interval, now);
+}
+
+void Link::State::schedule_owner_probe(Channel& channel, TimePoint now) {
+  ChannelMonitor& monitor = channel.monitor;
+  if (!channel.sender.is_stalled()) {
+    monitor.reset();
+    return;
+  }
+  monitor.start_probing(now);
+  if (now < monitor.get_probe_time()) return;
+  monitor.schedule_probe(owner_probe_interval, max_probe_interval, now);
+  if (now - last_receive_time_ > owner_silence_limit) return;
+  channel.needs_probe = true;
+  // The channel's address may have changed, and only a datagram from the agent can show the new one.
+  if (now - channel.last_receive_time > owner_probe_interval && monitor.get_probing_duration(now) > Duration::zero()) {
+    term_->probe_request |= get_channel_bit(channel.index);
+  }
+}
+
+TimePoint Link::State::get_channel_deadline(const Channel& channel) const {
+  const TimePoint timeout = channel.sender.get_deadline();
+  if (!channel.is_active()) return timeout;
+  const ChannelMonitor& monitor = channel.monitor;
+  if (!is_agent()) return std::min(timeout, monitor.get_probe_time());
+  if (!monitor.is_probing()) {
+    return std::min({timeout, channel.answer_deadline, channel.last_send_time + nat_keepalive_interval});
+  }
+  return std::min({timeout, monitor.get_probe_time(), monitor.get_port_change_time(channel.sender.get_rtt())});
+}
+
+}  // namespace stackbond

@@ -1,0 +1,75 @@
+#include "multilink/packet_pool.h"
+
+#include <new>
+
+namespace stackbond {
+namespace {
+
+// One part in this many of the pool is available only to allocate_from_reserve().
+constexpr size_t reserve_divisor = 16;
+constexpr size_t max_account_bytes = size_t{64} << 20;
+
+}  // namespace
+
+PacketPool::~PacketPool() { free_recycled_blocks(0); }
+
+Packet* PacketPool::allocate(size_t packet_size) {
+  const size_t size_class = get_size_class(packet_size);
+  const size_t block_size = get_block_size(packet_size);
+  void* block = free_lists_[size_class];
+  if (block != nullptr) {
+    free_lists_[size_class] = free_lists_[size_class]->next;
+  } else {
+    free_recycled_blocks(max_bytes_ - block_size);
+    block = ::operator new(block_size);
+    allocated_bytes_ += block_size;
+  }
+  used_bytes_ += block_size;
+  peak_bytes_ = std::max(peak_bytes_, used_bytes_);
+  return new (block) Packet{.capacity = capacities[size_class]};
+}
+
+void PacketPool::release(Packet* packet) {
+  used_bytes_ -= get_block_size(packet->capacity);
+  FreeBlock*& free_list = free_lists_[get_size_class(packet->capacity)];
+  free_list = new (packet) FreeBlock{free_list};
+}
+
+void PacketPool::free_recycled_blocks(size_t max_allocated_bytes) {
+  for (size_t size_class = 0; size_class < capacities.size(); ++size_class) {
+    FreeBlock*& free_list = free_lists_[size_class];
+    while (allocated_bytes_ > max_allocated_bytes && free_list != nullptr) {
+      FreeBlock* const block = free_list;
+      free_list = block->next;
+      ::operator delete(block);
+      allocated_bytes_ -= get_block_size(capacities[size_class]);
+    }
+  }
+}
+
+PacketPtr PoolAccount::allocate(size_t packet_size) {
+  if (used_bytes_ + PacketPool::get_block_size(packet_size) > get_limit()) return nullptr;
+  return allocate_from_reserve(packet_size);
+}
+
+PacketPtr PoolAccount::allocate_from_reserve(size_t packet_size) {
+  const size_t block_size = PacketPool::get_block_size(packet_size);
+  if (pool_.used_bytes_ + block_size > pool_.max_bytes_) return nullptr;
+  PacketPtr packet(pool_.allocate(packet_size));
+  packet->account = this;
+  used_bytes_ += block_size;
+  return packet;
+}
+
+size_t PoolAccount::get_limit() const {
+  const size_t shared_bytes = pool_.max_bytes_ - pool_.max_bytes_ / reserve_divisor;
+  const size_t other_bytes = pool_.used_bytes_ - used_bytes_;
+  return std::min((shared_bytes - std::min(shared_bytes, other_bytes)) / 2, max_account_bytes);
+}
+
+void PoolAccount::release(Packet* packet) {
+  used_bytes_ -= PacketPool::get_block_size(packet->capacity);
+  pool_.release(packet);
+}
+
+}  // namespace stackbond

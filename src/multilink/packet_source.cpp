@@ -1,0 +1,145 @@
+#include "multilink/packet_source.h"
+
+namespace stackbond {
+namespace {
+
+// Less room than this in a datagram is not worth a fragment header.
+constexpr size_t min_frame_room = 2 * max_fragment_header_size;
+constexpr uint16_t max_binding_count = 4096;
+
+// Writes binding frames, and extends the latest one instead where the numbers continue it.
+class BindingWriter {
+ public:
+  void write_binding(SequenceNumber sequence, uint64_t payload_id, ByteWriter& writer, PieceList& pieces) {
+    const bool continues = !output_.empty() && pieces.back().kind == Piece::Kind::binding &&
+                           sequence == pieces.back().number + pieces.back().length &&
+                           payload_id == first_payload_id_ + pieces.back().length &&
+                           pieces.back().length < max_binding_count;
+    if (!continues) {
+      output_ = writer.reserve(binding_frame_size);
+      first_payload_id_ = payload_id;
+      pieces.push_back({.number = sequence, .kind = Piece::Kind::binding});
+    }
+    Piece& piece = pieces.back();
+    ByteWriter frame_writer(output_);
+    write_frame(BindingFrame{truncate_number(piece.number), truncate_number(first_payload_id_), ++piece.length},
+                frame_writer);
+  }
+
+ private:
+  MutableByteView output_;
+  uint64_t first_payload_id_ = 0;
+};
+
+// Writes as much of `packet` as fits, from transmission.offset on, and advances that offset.
+Piece write_fragment(Transmission& transmission, ByteView packet, ByteWriter& writer) {
+  const ByteView rest = packet.subspan(transmission.offset);
+  const size_t size =
+      std::min(rest.size(), writer.get_remaining_size() - get_fragment_header_size(transmission.offset));
+  write_frame(FragmentFrame{.is_payload = transmission.kind == Piece::Kind::payload,
+                            .number = truncate_number(transmission.number),
+                            .offset = transmission.offset,
+                            .is_last = size == rest.size(),
+                            .data = rest.first(size)},
+              writer);
+  transmission.offset += static_cast<uint16_t>(size);
+  return {transmission.number, static_cast<uint16_t>(size), transmission.attempt, transmission.kind};
+}
+
+}  // namespace
+
+void PacketSource::set_options(const LinkOptions& options) {
+  queue_.set_discipline(options.queue_discipline);
+  scheduling_ = options.scheduling;
+  duplicates_sparse_flows_ = options.duplicates_sparse_flows;
+}
+
+void PacketSource::restart(TimePoint now) {
+  buffer_.restart(now);
+  head_partial_.reset();
+  duplicates_.clear();
+  window_ = initial_window;
+}
+
+void PacketSource::trim() {
+  buffer_.trim();
+  payloads_.trim();
+}
+
+template <typename Starter>
+void PacketSource::write_data(std::optional<Transmission>& partial, ByteWriter& writer, PieceList& pieces,
+                              Starter start_next) {
+  BindingWriter binding_writer;
+  while (writer.get_remaining_size() >= min_frame_room && pieces.size() < max_data_frame_count) {
+    if (!partial) partial = start_next();
+    if (!partial) return;
+    if (Packet* const packet = buffer_.find_packet(*partial)) {
+      if (partial->kind == Piece::Kind::binding) {
+        binding_writer.write_binding(partial->number, packet->payload_id, writer, pieces);
+      } else {
+        pieces.push_back(write_fragment(*partial, packet->get_bytes(), writer));
+        if (partial->offset < packet->size) return;
+      }
+    }
+    partial.reset();
+  }
+}
+
+void PacketSource::write_head_data(const Context& context, ByteWriter& writer, PieceList& pieces) {
+  write_data(head_partial_, writer, pieces, [&] { return start_head_transmission(context); });
+}
+
+bool PacketSource::has_deep_data(size_t lead_bytes) {
+  if (scheduling_ == Scheduling::late_binding) return !payloads_.is_full(window_) && queue_.can_preload(lead_bytes);
+  return can_number_packet() && get_backlog_bytes() > lead_bytes + max_packet_size;
+}
+
+void PacketSource::write_deep_data(const Context& context, size_t lead_bytes, std::optional<Transmission>& partial,
+                                   ByteWriter& writer, PieceList& pieces) {
+  write_data(partial, writer, pieces, [&] { return start_deep_transmission(context, lead_bytes); });
+}
+
+void PacketSource::cancel_transmission(const Transmission& transmission) {
+  buffer_.repair_piece({.number = transmission.number, .attempt = transmission.attempt, .kind = transmission.kind});
+}
+
+void PacketSource::write_duplicates(ByteWriter& writer) {
+  size_t count = 0;
+  for (Transmission& transmission : duplicates_) {
+    Packet* const packet = buffer_.find_packet(transmission);
+    if (packet == nullptr || packet->size + max_fragment_header_size > writer.get_remaining_size()) continue;
+    write_fragment(transmission, packet->get_bytes(), writer);
+    if (++count == max_data_frame_count) break;
+  }
+  duplicates_.clear();
+}
+
+std::optional<SequenceNumber> PacketSource::number_packet(const Context& context) {
+  if (!can_number_packet()) return std::nullopt;
+  auto [packet, is_sparse] = queue_.dequeue(context.queue_target, context.now);
+  if (!packet) return std::nullopt;
+  listener_.handle_packet_numbered(buffer_.get_range().end, packet->get_bytes());
+  const SequenceNumber sequence = buffer_.add_packet(std::move(packet), context.now);
+  if (is_sparse && duplicates_sparse_flows_) duplicates_.push_back({.number = sequence, .attempt = 1});
+  return sequence;
+}
+
+std::optional<Transmission> PacketSource::start_head_transmission(const Context& context) {
+  if (auto transmission = buffer_.start_lowest_pending(context.abandon_before)) return transmission;
+  const auto sequence = number_packet(context);
+  return sequence ? std::optional(buffer_.start_transmission(*sequence)) : std::nullopt;
+}
+
+std::optional<Transmission> PacketSource::start_deep_transmission(const Context& context, size_t lead_bytes) {
+  if (!has_deep_data(lead_bytes)) return std::nullopt;
+  if (scheduling_ == Scheduling::late_binding) return payloads_.add_packet(*queue_.preload_packet(lead_bytes));
+  // The packets that are numbered ahead stay pending for the faster channels.
+  while (true) {
+    const bool is_deep_enough = buffer_.get_pending_bytes() >= lead_bytes;
+    const auto sequence = number_packet(context);
+    if (!sequence) return std::nullopt;
+    if (is_deep_enough) return buffer_.start_transmission(*sequence);
+  }
+}
+
+}  // namespace stackbond

@@ -1,0 +1,88 @@
+#pragma once
+
+#include "multilink/flow_queue.h"
+#include "multilink/send_buffer.h"
+#include "wire/frames.h"
+
+namespace stackbond {
+
+class PacketSourceListener {
+ public:
+  virtual ~PacketSourceListener() = default;
+  virtual void handle_packet_numbered(SequenceNumber sequence, ByteView packet) = 0;
+  virtual void handle_packet_dropped(ByteView packet) = 0;
+};
+
+using PieceList = boost::container::static_vector<Piece, max_data_frame_count>;
+
+// Takes packets from the flow queue, numbers them and turns them and their repairs into data frames.
+class PacketSource final : private FlowQueueListener {
+ public:
+  // The parameters of one round of sending.
+  struct Context {
+    TimePoint now;
+    Duration queue_target{};
+    // A packet that was numbered before this time is not repaired again.
+    TimePoint abandon_before;
+  };
+
+  PacketSource(PacketPool& pool, bool retains_packets, PacketSourceListener& listener)
+      : account_(pool), listener_(listener), queue_(account_, *this), buffer_(payloads_, retains_packets) {}
+
+  void set_options(const LinkOptions& options);
+  void set_window(size_t window) { window_ = window; }
+  // Makes every retained packet pending and forgets what the previous peer has received.
+  void restart(TimePoint now);
+  void trim();
+
+  [[nodiscard]] bool has_head_data() const { return head_partial_ || buffer_.has_pending() || can_number_packet(); }
+  // Returns the size of the packets that wait for the channels that are not slow.
+  [[nodiscard]] size_t get_backlog_bytes() const { return buffer_.get_pending_bytes() + queue_.get_direct_bytes(); }
+  // Writes repairs and then the packets at the head of the queue.
+  void write_head_data(const Context& context, ByteWriter& writer, PieceList& pieces);
+
+  // Returns whether a packet has `lead_bytes` of backlog ahead of it.
+  [[nodiscard]] bool has_deep_data(size_t lead_bytes);
+  // Writes such packets for a slow channel. `partial` is the rest of its previous packet.
+  void write_deep_data(const Context& context, size_t lead_bytes, std::optional<Transmission>& partial,
+                       ByteWriter& writer, PieceList& pieces);
+  // Gives up the rest of a slow channel's packet.
+  void cancel_transmission(const Transmission& transmission);
+
+  [[nodiscard]] bool has_duplicates() const { return !duplicates_.empty(); }
+  // Writes a second copy of the sparse packets that were just sent, as far as they fit, and forgets them.
+  void write_duplicates(ByteWriter& writer);
+  void discard_duplicates() { duplicates_.clear(); }
+
+  [[nodiscard]] FlowQueue& get_queue() { return queue_; }
+  [[nodiscard]] SendBuffer& get_buffer() { return buffer_; }
+  [[nodiscard]] uint64_t get_payload_floor() const { return payloads_.get_floor(); }
+
+ private:
+  // Until the first receipt of a term.
+  static constexpr size_t initial_window = 512 << 10;
+
+  void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
+  void cancel_preload(const Packet& packet) override { payloads_.remove_packet(packet); }
+
+  [[nodiscard]] bool can_number_packet() const { return !queue_.empty() && !buffer_.is_full(window_); }
+  std::optional<SequenceNumber> number_packet(const Context& context);
+  std::optional<Transmission> start_head_transmission(const Context& context);
+  std::optional<Transmission> start_deep_transmission(const Context& context, size_t lead_bytes);
+  template <typename Starter>
+  void write_data(std::optional<Transmission>& partial, ByteWriter& writer, PieceList& pieces, Starter start_next);
+
+  PoolAccount account_;
+  PacketSourceListener& listener_;
+  PayloadTable payloads_;
+  FlowQueue queue_;
+  SendBuffer buffer_;
+  // The rest of the last packet, which any channel that is not slow may carry.
+  std::optional<Transmission> head_partial_;
+  std::vector<Transmission> duplicates_;
+  size_t window_ = initial_window;
+  Scheduling scheduling_ = Scheduling::late_binding;
+  bool duplicates_sparse_flows_ = false;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,47 @@
+#include "multilink/queue_manager.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/ids.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration min_interval = 100ms;
+// A flow whose backlog grows for this long despite signals is unresponsive and exceeds the capacity.
+constexpr Duration overload_time = 3s;
+// The queueing delay that an overloading flow keeps, in addition to the target.
+constexpr Duration overload_margin = 200ms;
+
+}  // namespace
+
+QueueVerdict QueueManager::judge_packet(Duration sojourn, size_t backlog_bytes, Duration target, TimePoint now) {
+  if (sojourn < target || backlog_bytes <= 4 * max_packet_size) {
+    reset();
+    return QueueVerdict::send;
+  }
+  if (is_overloaded_) return sojourn > target + overload_margin ? QueueVerdict::drop : QueueVerdict::send;
+  // The flow needs one round trip, which includes this queue, to react to a signal.
+  const Duration interval = std::max(min_interval, 3 * target / 2);
+  if (next_check_time_ == no_deadline) {
+    next_check_time_ = now + min_interval;
+    growth_start_time_ = now;
+    checked_backlog_bytes_ = backlog_bytes;
+  }
+  if (now < next_check_time_) return QueueVerdict::send;
+
+  const bool has_shrunk = backlog_bytes + backlog_bytes / 64 < checked_backlog_bytes_;
+  checked_backlog_bytes_ = backlog_bytes;
+  if (has_shrunk) {
+    growth_start_time_ = now;
+    signal_count_ = 0;
+    next_check_time_ = now + interval;
+    return QueueVerdict::send;
+  }
+  is_overloaded_ = now - growth_start_time_ > overload_time && sojourn > target + overload_margin;
+  next_check_time_ = now + std::chrono::duration_cast<Duration>(interval / std::sqrt(++signal_count_));
+  return QueueVerdict::signal_congestion;
+}
+
+}  // namespace stackbond

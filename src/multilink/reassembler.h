@@ -1,0 +1,81 @@
+#pragma once
+
+#include "multilink/packet_pool.h"
+#include "multilink/ring_buffer.h"
+#include "wire/frames.h"
+#include "wire/reasons.h"
+
+namespace stackbond {
+
+// Together the two functions report every sequence number once, in order.
+class ReassemblerListener {
+ public:
+  virtual ~ReassemblerListener() = default;
+  virtual void deliver_packet(SequenceNumber sequence, ByteView packet) = 0;
+  virtual void skip_packets(SequenceRange range, LossReason reason) = 0;
+};
+
+// Rebuilds packets from fragments and bindings, and delivers them in sequence order.
+class Reassembler {
+ public:
+  Reassembler(PacketPool& pool, Duration gap_timeout, ReassemblerListener& listener)
+      : packet_account_(pool), payload_account_(pool), gap_timeout_(gap_timeout), listener_(listener) {}
+
+  // Delivers the complete packets, skips the gaps between them with `reason`, and continues at `next_sequence`.
+  void restart(SequenceNumber next_sequence, LossReason reason);
+
+  // These two return false if the frame could not be stored, so that the sender must repeat it.
+  [[nodiscard]] bool add_fragment(const FragmentFrame& frame, TimePoint now);
+  [[nodiscard]] bool add_binding(const BindingFrame& frame, TimePoint now);
+  void discard_payloads_below(TruncatedNumber payload_floor);
+
+  // A floor blocks like a packet: the gaps below it are skipped after the gap timeout at the latest.
+  void add_floor(SequenceNumber floor, TimePoint now);
+  // Every live channel has passed the sequence numbers below `minimum`, the M of RFC 1990.
+  void skip_passed_gaps(SequenceNumber minimum) { advance_to(minimum, LossReason::passed); }
+  void skip_expired_gaps(TimePoint now);
+  [[nodiscard]] TimePoint get_deadline() const;
+  void trim();
+
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return packets_.begin; }
+  // Returns how many bytes of numbered packets, and how many of payloads, the sender may have outstanding.
+  [[nodiscard]] size_t get_window() const {
+    return std::min(packet_account_.get_limit(), payload_account_.get_limit());
+  }
+
+ private:
+  // Packets by consecutive numbers. Missing ones are null.
+  struct PacketWindow {
+    RingBuffer<PacketPtr> slots;
+    uint64_t begin = 0;
+
+    // Requires begin <= number < begin + max_window_packets.
+    PacketPtr& get_slot(uint64_t number);
+    PacketPtr pop_front();
+    [[nodiscard]] bool is_front_complete() const {
+      return !slots.empty() && slots.front() && slots.front()->is_complete();
+    }
+  };
+
+  // The gaps below `sequence` expire at `deadline`.
+  struct Blocked {
+    SequenceNumber sequence = 0;
+    TimePoint deadline;
+  };
+
+  void handle_complete_packet(SequenceNumber sequence, TimePoint now);
+  void deliver_complete_packets();
+  void advance_to(SequenceNumber sequence, LossReason reason);
+
+  // Payloads have their own account, so that they cannot take the memory that reordering needs.
+  PoolAccount packet_account_;
+  PoolAccount payload_account_;
+  Duration gap_timeout_;
+  ReassemblerListener& listener_;
+  PacketWindow packets_;
+  PacketWindow payloads_;
+  // Ascending in both fields.
+  RingBuffer<Blocked> blocked_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+namespace stackbond {
+
+// A double-ended queue that allocates nothing while it is unused and nothing in steady state.
+template <typename T>
+class RingBuffer {
+ public:
+  [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+
+  T& operator[](size_t index) { return elements_[(head_ + index) & (capacity_ - 1)]; }
+  const T& operator[](size_t index) const { return elements_[(head_ + index) & (capacity_ - 1)]; }
+  T& front() { return (*this)[0]; }
+  [[nodiscard]] const T& front() const { return (*this)[0]; }
+  T& back() { return (*this)[size_ - 1]; }
+
+  void push_back(T value) {
+    if (size_ == capacity_) grow();
+    (*this)[size_++] = std::move(value);
+  }
+
+  T pop_front() {
+    T value = std::move(front());
+    head_ = (head_ + 1) & (capacity_ - 1);
+    --size_;
+    return value;
+  }
+
+  // Removes all elements and frees the storage.
+  void clear() { *this = RingBuffer(); }
+
+  // Frees the storage that a burst has left behind, if the buffer is empty.
+  void trim() {
+    if (empty() && capacity_ > initial_capacity) clear();
+  }
+
+ private:
+  static constexpr uint32_t initial_capacity = 4;
+
+  void grow() {
+    const uint32_t capacity = capacity_ == 0 ? initial_capacity : 2 * capacity_;
+    auto elements = std::make_unique<T[]>(capacity);  // NOLINT(*-avoid-c-arrays)
+    for (uint32_t index = 0; index < size_; ++index) elements[index] = std::move((*this)[index]);
+    elements_ = std::move(elements);
+    capacity_ = capacity;
+    head_ = 0;
+  }
+
+  std::unique_ptr<T[]> elements_;  // NOLINT(*-avoid-c-arrays)
+  uint32_t capacity_ = 0;
+  uint32_t head_ = 0;
+  uint32_t size_ = 0;
+};
+
+}  // namespace stackbond

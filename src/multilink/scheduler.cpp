@@ -1,0 +1,92 @@
+#include "multilink/scheduler.h"
+
+namespace stackbond {
+namespace {
+
+// A channel becomes slow when its delay exceeds the fastest one's by the first value, until it is below the second.
+constexpr Duration slow_entry_skew = 70ms;
+constexpr Duration slow_exit_skew = 55ms;
+// A channel that has failed for less than this still excludes those with a more expensive policy.
+constexpr Duration policy_grace_time = 200ms;
+// The backlog, at the rate of the other channels, that counts as saturation for a metered channel.
+constexpr Duration metered_backlog_time = 100ms;
+// A packet that waits for a faster channel can arrive later than on a slower one. But one on the slower channel also
+// delays every later packet. The threshold is therefore this fraction of the backlog for equal arrival times.
+constexpr double skew_fraction = 0.5;
+constexpr Duration lead_margin = 15ms;
+constexpr Duration min_queue_target = 25ms;
+// Added to the queue target while a channel's rate is still rising fast.
+constexpr Duration ramp_allowance = 250ms;
+
+// Returns the cheapest policy that has a working channel.
+ChannelPolicy find_primary_policy(const ChannelList& channels, TimePoint now) {
+  ChannelPolicy policy = ChannelPolicy::backup;
+  for (const auto& channel : channels) {
+    const bool is_in_grace = channel->is_active() && channel->monitor.is_probing() &&
+                             channel->monitor.get_probing_duration(now) < policy_grace_time;
+    if (channel->is_usable() || is_in_grace) policy = std::min(policy, channel->policy);
+  }
+  return policy;
+}
+
+// Returns the time from sending a payload on `channel` to its receipt.
+Duration get_lead_time(const Channel& channel, TimePoint now) {
+  return channel.sender.get_feedback_delay(now) + get_receipt_delay(ReceiptMode::normal) + lead_margin;
+}
+
+// Returns how long `faster` should need for its share of the backlog before `assignment` is used.
+Duration get_threshold_time(const Assignment& assignment, const Assignment& faster, Scheduling scheduling,
+                            TimePoint now) {
+  const Duration skew = std::max(assignment.delay - faster.delay, Duration::zero());
+  const Duration policy_time = assignment.channel->policy > faster.channel->policy ? metered_backlog_time : 0ms;
+  if (!assignment.channel->is_slow) return scale_duration(skew, skew_fraction) + policy_time;
+  return (scheduling == Scheduling::late_binding ? get_lead_time(*assignment.channel, now) : skew) + policy_time;
+}
+
+void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
+  bool is_ramping = false;
+  for (Assignment& assignment : schedule.assignments) {
+    Duration threshold_time{};
+    for (const Assignment* faster = schedule.assignments.data(); faster != &assignment; ++faster) {
+      if (faster->channel->is_slow) break;
+      const Duration time = get_threshold_time(assignment, *faster, scheduling, now);
+      threshold_time = std::max(threshold_time, time);
+      const double bytes = faster->channel->sender.get_controller().get_capacity() * to_seconds(time);
+      assignment.threshold_bytes = std::max(assignment.threshold_bytes + static_cast<size_t>(bytes), max_packet_size);
+    }
+    // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
+    const ChannelSender& sender = assignment.channel->sender;
+    const bool is_slow = assignment.channel->is_slow;
+    Duration target = threshold_time * 3 / 2 + (is_slow ? 0ms : sender.get_feedback_delay(now) / 2);
+    if (is_slow && scheduling == Scheduling::earliest_arrival) target -= threshold_time;
+    schedule.queue_target = std::max(schedule.queue_target, min_queue_target + target);
+    is_ramping = is_ramping || (!is_slow && sender.get_controller().is_accelerating());
+  }
+  if (is_ramping) schedule.queue_target += ramp_allowance;
+}
+
+}  // namespace
+
+Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, TimePoint now) {
+  Schedule schedule;
+  const ChannelPolicy primary_policy = find_primary_policy(channels, now);
+  Duration fastest_delay = Duration::max();
+  for (const auto& channel : channels) {
+    if (!channel->is_usable() || channel->policy > std::max(primary_policy, ChannelPolicy::metered)) continue;
+    schedule.assignments.push_back({channel.get(), channel->sender.get_expected_delay(now)});
+    if (channel->policy == primary_policy) fastest_delay = std::min(fastest_delay, schedule.assignments.back().delay);
+  }
+  if (fastest_delay == Duration::max()) return {};
+
+  for (const Assignment& assignment : schedule.assignments) {
+    bool& is_slow = assignment.channel->is_slow;
+    is_slow = assignment.delay - fastest_delay > (is_slow ? slow_exit_skew : slow_entry_skew);
+  }
+  std::ranges::sort(schedule.assignments, {}, [](const Assignment& assignment) {
+    return std::tuple(assignment.channel->is_slow, assignment.channel->policy, assignment.delay);
+  });
+  set_thresholds(schedule, scheduling, now);
+  return schedule;
+}
+
+}  // namespace stackbond

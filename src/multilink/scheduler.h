@@ -1,0 +1,26 @@
+#pragma once
+
+#include "multilink/channel.h"
+
+namespace stackbond {
+
+// How one channel may be used now.
+struct Assignment {
+  Channel* channel = nullptr;
+  Duration delay{};
+  // The channel carries data only while more than this many bytes wait for the faster ones. A slow channel takes the
+  // packets behind those bytes.
+  size_t threshold_bytes = 0;
+};
+
+// The channels that may carry data: the ones that are not slow in order of preference, and then the slow ones.
+struct Schedule {
+  boost::container::static_vector<Assignment, max_channel_count> assignments;
+  // The queueing delay that a bulk flow needs to keep all these channels busy.
+  Duration queue_target{};
+};
+
+// Orders the usable channels by predicted arrival time and policy, and updates Channel::is_slow.
+Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, TimePoint now);
+
+}  // namespace stackbond

@@ -1,0 +1,151 @@
+#include "multilink/send_buffer.h"
+
+#include "multilink/packet_pool.h"
+
+namespace stackbond {
+
+Transmission PayloadTable::add_packet(Packet& packet) {
+  packet.payload_id = floor_ + entries_.size();
+  entries_.push_back({&packet});
+  bytes_ += PacketPool::get_block_size(packet.size);
+  return {.number = packet.payload_id, .kind = Piece::Kind::payload};
+}
+
+Packet* PayloadTable::find_packet(uint64_t payload_id) {
+  const Entry* const entry = find_entry(payload_id);
+  return entry == nullptr ? nullptr : entry->packet;
+}
+
+void PayloadTable::confirm_piece(const Piece& piece) {
+  if (Entry* const entry = find_entry(piece.number)) entry->confirmed_size += piece.length;
+}
+
+bool PayloadTable::is_confirmed(const Packet& packet) {
+  return find_packet(packet.payload_id) == &packet && find_entry(packet.payload_id)->confirmed_size == packet.size;
+}
+
+void PayloadTable::remove_packet(const Packet& packet) {
+  if (find_packet(packet.payload_id) != &packet) return;
+  find_entry(packet.payload_id)->packet = nullptr;
+  bytes_ -= PacketPool::get_block_size(packet.size);
+  for (; !entries_.empty() && entries_.front().packet == nullptr; ++floor_) entries_.pop_front();
+}
+
+PayloadTable::Entry* PayloadTable::find_entry(uint64_t payload_id) {
+  return payload_id - floor_ < entries_.size() ? &entries_[payload_id - floor_] : nullptr;
+}
+
+SequenceNumber SendBuffer::add_packet(PacketPtr packet, TimePoint now) {
+  const SequenceNumber sequence = get_range().end;
+  const bool is_bound = packet->is_preloaded && payloads_.is_confirmed(*packet);
+  if (packet->is_preloaded && !is_bound) payloads_.remove_packet(*packet);
+  const uint16_t size = packet->size;
+  outstanding_bytes_ += PacketPool::get_block_size(size);
+  entries_.push_back({.packet = std::move(packet), .numbered_time = now, .size = size, .is_bound = is_bound});
+  set_status(sequence, Status::pending);
+  return sequence;
+}
+
+std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_before) {
+  for (pending_cursor_ = std::max(pending_cursor_, begin_); pending_count_ > 0; ++pending_cursor_) {
+    const Entry& entry = entries_[pending_cursor_ - begin_];
+    if (entry.status != Status::pending) continue;
+    if (entry.attempt == 0 || entry.numbered_time >= abandon_before) return start_transmission(pending_cursor_);
+    set_status(pending_cursor_, Status::abandoned);
+  }
+  return std::nullopt;
+}
+
+Transmission SendBuffer::start_transmission(SequenceNumber sequence) {
+  set_status(sequence, Status::in_flight);
+  Entry& entry = entries_[sequence - begin_];
+  entry.confirmed_size = 0;
+  return {.number = sequence,
+          .attempt = ++entry.attempt,
+          .kind = entry.is_bound ? Piece::Kind::binding : Piece::Kind::fragment};
+}
+
+Packet* SendBuffer::find_packet(const Transmission& transmission) {
+  if (transmission.kind == Piece::Kind::payload) return payloads_.find_packet(transmission.number);
+  const Entry* const entry = find_unsettled(transmission.number);
+  return entry != nullptr && entry->attempt == transmission.attempt ? entry->packet.get() : nullptr;
+}
+
+void SendBuffer::confirm_piece(const Piece& piece) {
+  if (piece.kind == Piece::Kind::payload) {
+    payloads_.confirm_piece(piece);
+  } else if (piece.kind == Piece::Kind::binding) {
+    for (SequenceNumber sequence = piece.number; sequence < piece.number + piece.length; ++sequence) {
+      if (find_unsettled(sequence) != nullptr) set_status(sequence, Status::received);
+    }
+  } else if (Entry* const entry = find_unsettled(piece.number); entry != nullptr && entry->attempt == piece.attempt) {
+    entry->confirmed_size += piece.length;
+    if (entry->confirmed_size == entry->size) set_status(piece.number, Status::received);
+  }
+}
+
+void SendBuffer::repair_piece(const Piece& piece) {
+  // A payload that is not confirmed when it reaches the head of its flow is sent like any other packet.
+  if (piece.kind == Piece::Kind::payload) return;
+  const bool is_binding = piece.kind == Piece::Kind::binding;
+  for (SequenceNumber sequence = piece.number; sequence < piece.number + (is_binding ? piece.length : 1); ++sequence) {
+    const Entry* const entry = find_unsettled(sequence);
+    if (entry != nullptr && (is_binding || entry->attempt == piece.attempt)) set_status(sequence, Status::pending);
+  }
+}
+
+void SendBuffer::advance_peer(SequenceNumber sequence) {
+  for (sequence = std::min(sequence, get_range().end); peer_sequence_ < sequence; ++peer_sequence_) {
+    if (find_unsettled(peer_sequence_) != nullptr) set_status(peer_sequence_, Status::received);
+    outstanding_bytes_ -= PacketPool::get_block_size(entries_[peer_sequence_ - begin_].size);
+  }
+  for (; !retains_packets_ && begin_ < peer_sequence_; ++begin_) entries_.pop_front();
+}
+
+void SendBuffer::release_below(SequenceNumber sequence) {
+  advance_peer(sequence);
+  for (; begin_ < sequence; ++begin_) entries_.pop_front();
+}
+
+void SendBuffer::restart(TimePoint now) {
+  payloads_.clear();
+  peer_sequence_ = pending_cursor_ = floor_ = begin_;
+  pending_count_ = pending_bytes_ = outstanding_bytes_ = 0;
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    Entry& entry = entries_[index];
+    entry = {.packet = std::move(entry.packet), .numbered_time = now, .size = entry.size};
+    outstanding_bytes_ += PacketPool::get_block_size(entry.size);
+    set_status(begin_ + index, Status::pending);
+  }
+}
+
+std::optional<SequenceNumber> SendBuffer::get_floor() const {
+  // A receipt that confirms a packet also reports its delivery, so only an abandoned packet separates the two values.
+  return floor_ > peer_sequence_ ? std::optional(floor_) : std::nullopt;
+}
+
+SendBuffer::Entry* SendBuffer::find_unsettled(SequenceNumber sequence) {
+  if (sequence - begin_ >= entries_.size()) return nullptr;
+  Entry& entry = entries_[sequence - begin_];
+  return entry.is_settled() ? nullptr : &entry;
+}
+
+void SendBuffer::set_status(SequenceNumber sequence, Status status) {
+  Entry& entry = entries_[sequence - begin_];
+  const size_t direct_size = entry.is_bound ? 0 : entry.size;
+  if (entry.status == Status::pending) {
+    --pending_count_;
+    pending_bytes_ -= direct_size;
+  }
+  entry.status = status;
+  if (status == Status::pending) {
+    pending_cursor_ = pending_count_++ == 0 ? sequence : std::min(pending_cursor_, sequence);
+    pending_bytes_ += direct_size;
+  }
+  if (!entry.is_settled()) return;
+  if (entry.is_bound) payloads_.remove_packet(*entry.packet);
+  if (!retains_packets_) entry.packet.reset();
+  while (floor_ < get_range().end && entries_[floor_ - begin_].is_settled()) ++floor_;
+}
+
+}  // namespace stackbond

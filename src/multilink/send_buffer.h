@@ -1,0 +1,135 @@
+#pragma once
+
+#include <optional>
+
+#include "multilink/packet.h"
+#include "multilink/ring_buffer.h"
+
+namespace stackbond {
+
+// The part of a datagram that belongs to one packet, or to one run of bindings.
+struct Piece {
+  enum class Kind : uint8_t { fragment, payload, binding };
+
+  // A payload identifier for Kind::payload, otherwise a sequence number.
+  uint64_t number = 0;
+  // Packets for Kind::binding, otherwise bytes.
+  uint16_t length = 0;
+  uint16_t attempt = 0;
+  Kind kind = Kind::fragment;
+};
+
+// One attempt to send a packet. It may span several datagrams.
+struct Transmission {
+  uint64_t number = 0;
+  uint16_t offset = 0;
+  uint16_t attempt = 0;
+  Piece::Kind kind = Piece::Kind::fragment;
+};
+
+// The packets that were preloaded on a slow channel, by payload identifier. It does not own them.
+class PayloadTable {
+ public:
+  [[nodiscard]] bool is_full(size_t window) const { return bytes_ >= window || entries_.size() >= max_window_packets; }
+  // Assigns packet.payload_id.
+  Transmission add_packet(Packet& packet);
+  // Returns null if the payload was removed.
+  [[nodiscard]] Packet* find_packet(uint64_t payload_id);
+  void confirm_piece(const Piece& piece);
+  [[nodiscard]] bool is_confirmed(const Packet& packet);
+  // Does nothing if `packet` is not in the table.
+  void remove_packet(const Packet& packet);
+  // Removes every payload and restarts the identifiers at 0.
+  void clear() { *this = PayloadTable(); }
+  void trim() { entries_.trim(); }
+
+  // Returns the lowest identifier that may still be bound.
+  [[nodiscard]] uint64_t get_floor() const { return floor_; }
+
+ private:
+  struct Entry {
+    Packet* packet = nullptr;
+    uint32_t confirmed_size = 0;
+  };
+
+  Entry* find_entry(uint64_t payload_id);
+
+  RingBuffer<Entry> entries_;
+  uint64_t floor_ = 0;
+  size_t bytes_ = 0;
+};
+
+// The packets that have a sequence number and that the sender may still need.
+class SendBuffer {
+ public:
+  // If `retains_packets` is set, only release_below() frees a packet. Otherwise its arrival at the peer does.
+  SendBuffer(PayloadTable& payloads, bool retains_packets) : payloads_(payloads), retains_packets_(retains_packets) {}
+
+  // Numbers `packet` and makes it pending.
+  SequenceNumber add_packet(PacketPtr packet, TimePoint now);
+  // Starts to send the lowest pending packet. Abandons the repairs of packets numbered before `abandon_before`.
+  std::optional<Transmission> start_lowest_pending(TimePoint abandon_before);
+  // Requires that `sequence` is pending.
+  Transmission start_transmission(SequenceNumber sequence);
+  // Returns null if `transmission` is no longer needed.
+  [[nodiscard]] Packet* find_packet(const Transmission& transmission);
+
+  void confirm_piece(const Piece& piece);
+  // Makes the packets of `piece` pending, unless they have arrived or were sent again.
+  void repair_piece(const Piece& piece);
+  // The peer has delivered or skipped every packet below `sequence`.
+  void advance_peer(SequenceNumber sequence);
+  // Requires sequence <= get_range().end.
+  void release_below(SequenceNumber sequence);
+  // Makes every retained packet pending, for a new term.
+  void restart(TimePoint now);
+  void trim() { entries_.trim(); }
+
+  // Returns the sequence numbers that were assigned and not released.
+  [[nodiscard]] SequenceRange get_range() const { return {begin_, begin_ + entries_.size()}; }
+  [[nodiscard]] SequenceNumber get_peer_sequence() const { return peer_sequence_; }
+  // Returns the lowest sequence number that may still be sent, if the peer waits for an abandoned one below it.
+  [[nodiscard]] std::optional<SequenceNumber> get_floor() const;
+  [[nodiscard]] bool has_pending() const { return pending_count_ > 0; }
+  [[nodiscard]] size_t get_pending_bytes() const { return pending_bytes_; }
+  // Returns whether one more packet could exceed `window` bytes of the peer's memory.
+  [[nodiscard]] bool is_full(size_t window) const {
+    return (outstanding_bytes_ > 0 && outstanding_bytes_ >= window) || entries_.size() >= max_window_packets;
+  }
+
+ private:
+  enum class Status : uint8_t { in_flight, pending, received, abandoned };
+
+  struct Entry {
+    PacketPtr packet;
+    TimePoint numbered_time;
+    uint16_t size = 0;
+    uint16_t confirmed_size = 0;
+    uint16_t attempt = 0;
+    Status status = Status::in_flight;
+    // The peer has the payload and needs only a binding.
+    bool is_bound = false;
+
+    [[nodiscard]] bool is_settled() const { return status >= Status::received; }
+  };
+
+  // Returns null if `sequence` is released or settled.
+  Entry* find_unsettled(SequenceNumber sequence);
+  void set_status(SequenceNumber sequence, Status status);
+
+  PayloadTable& payloads_;
+  bool retains_packets_;
+  RingBuffer<Entry> entries_;
+  SequenceNumber begin_ = 0;
+  SequenceNumber peer_sequence_ = 0;
+  // No lower packet is pending.
+  SequenceNumber pending_cursor_ = 0;
+  // Every lower packet is settled.
+  SequenceNumber floor_ = 0;
+  size_t pending_count_ = 0;
+  size_t pending_bytes_ = 0;
+  // The pool memory of the packets from peer_sequence_ on.
+  size_t outstanding_bytes_ = 0;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <span>
+
+#include "multilink/send_buffer.h"
+#include "wire/frames.h"
+
+namespace stackbond {
+
+// The longest time for which a receiver delays the receipt of a datagram.
+constexpr Duration get_receipt_delay(ReceiptMode mode) {
+  return mode == ReceiptMode::lazy ? 120ms : mode == ReceiptMode::normal ? 30ms : 0ms;
+}
+
+struct SentDatagram {
+  TimePoint send_time;
+  // The time that the channel needs, at the pacing rate, for this datagram and those of its burst before it.
+  Duration burst_time{};
+  uint16_t size = 0;
+  ReceiptMode receipt_mode = ReceiptMode::none;
+  // The bits of the StateItem values that it carried.
+  uint8_t state_items = 0;
+  bool is_probe = false;
+  bool is_mtu_probe = false;
+  // The rate controller was holding back more data.
+  bool is_limited = false;
+};
+
+class SentLogListener {
+ public:
+  virtual ~SentLogListener() = default;
+  virtual void confirm_piece(const Piece& piece) = 0;
+  // The datagram is lost or overdue. A confirmation may still follow.
+  virtual void repair_piece(const Piece& piece) = 0;
+  virtual void confirm_state(uint8_t state_items, TimePoint send_time) = 0;
+  virtual void repair_state(uint8_t state_items) = 0;
+};
+
+// The datagrams of one channel whose fate is unknown. Their numbers are consecutive.
+class SentLog {
+ public:
+  explicit SentLog(SentLogListener& listener) : listener_(listener) {}
+
+  [[nodiscard]] uint64_t get_next_number() const { return begin_ + records_.size(); }
+  void add_datagram(const SentDatagram& datagram, std::span<const Piece> pieces);
+  // Returns null unless the datagram was sent and is unresolved.
+  [[nodiscard]] const SentDatagram* find_datagram(uint64_t number) const;
+
+  // Resolves the datagrams that `receipt` describes, and calls handle_result(datagram, is_delivered) for each.
+  // `largest` is its expanded number. A missing datagram is lost only if it was sent at or before `lost_before`.
+  template <typename Handler>
+  void apply_receipt(const ChannelReceipt& receipt, uint64_t largest, TimePoint lost_before, Handler handle_result) {
+    for (size_t index = 0; index < records_.size() && begin_ + index <= largest; ++index) {
+      Record& record = records_[index];
+      if (record.is_resolved) continue;
+      const bool is_delivered = includes_distance(receipt, largest - begin_ - index);
+      if (!is_delivered && record.datagram.send_time > lost_before) continue;
+      resolve_record(record, is_delivered);
+      handle_result(record.datagram, is_delivered);
+    }
+    remove_resolved_records();
+  }
+
+  // Returns when the first receipt is overdue, given the timeouts for probes and for other datagrams.
+  [[nodiscard]] TimePoint get_deadline(Duration probe_timeout, Duration data_timeout) const;
+  // Requests the repair of everything in flight. The records stay, because their receipts may only be late.
+  void mark_overdue();
+  // Forgets the datagrams sent before `time` for which no timeout runs. Returns whether one was an MTU probe.
+  bool forget_before(TimePoint time);
+  // Forgets everything and restarts the numbers at 0.
+  void clear();
+  void trim();
+
+  [[nodiscard]] size_t get_in_flight_bytes() const { return in_flight_bytes_; }
+  [[nodiscard]] bool has_overdue() const { return overdue_count_ > 0; }
+
+ private:
+  struct Record {
+    SentDatagram datagram;
+    // Counts all pieces ever added, modulo 2^32.
+    uint32_t first_piece = 0;
+    uint8_t piece_count = 0;
+    bool is_resolved = false;
+    bool is_overdue = false;
+
+    [[nodiscard]] bool is_timed() const {
+      return !is_resolved && !is_overdue && datagram.receipt_mode != ReceiptMode::none;
+    }
+  };
+
+  static bool includes_distance(const ChannelReceipt& receipt, uint64_t distance);
+  void resolve_record(Record& record, bool is_delivered);
+  void repair_record(const Record& record);
+  void remove_resolved_records();
+
+  SentLogListener& listener_;
+  RingBuffer<Record> records_;
+  RingBuffer<Piece> pieces_;
+  uint64_t begin_ = 0;
+  // The number of the first timed record, or get_next_number().
+  uint64_t first_timed_ = 0;
+  uint32_t pieces_begin_ = 0;
+  uint32_t overdue_count_ = 0;
+  size_t in_flight_bytes_ = 0;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,342 @@
+#include "wire/frames.h"
+
+#include <bit>
+#include <limits>
+
+namespace stackbond {
+namespace {
+
+enum class FrameType : uint8_t {
+  padding,
+  receipt,
+  binding,
+  floor,
+  payload_floor,
+  acknowledgement,
+  report,
+  settings,
+  hints,
+  probe_request,
+};
+
+// A fragment's type byte is fragment_type plus the three bits below it.
+constexpr uint8_t fragment_type = 0x10;
+constexpr uint8_t begin_bit = 0x01;
+constexpr uint8_t end_bit = 0x02;
+constexpr uint8_t payload_bit = 0x04;
+
+constexpr uint8_t receipt_mode_mask = 0x03;
+constexpr uint8_t probe_bit = 0x04;
+constexpr uint8_t answer_bit = 0x08;
+
+constexpr uint8_t fifo_bit = 0x01;
+constexpr uint8_t late_binding_bit = 0x02;
+constexpr uint8_t duplication_bit = 0x04;
+
+constexpr uint64_t max_age_us = (1 << 28) - 1;
+constexpr uint8_t max_policy = 2;
+// Leaves room for arithmetic on sequence numbers.
+constexpr uint64_t max_sequence = uint64_t{1} << 62;
+
+// Unsigned LEB128.
+void write_varint(uint64_t value, ByteWriter& writer) {
+  for (; value >= 0x80; value >>= 7) writer.write(static_cast<uint8_t>(value | 0x80));
+  writer.write(static_cast<uint8_t>(value));
+}
+
+uint64_t read_varint(ByteReader& reader, uint64_t max_value = std::numeric_limits<uint64_t>::max()) {
+  uint64_t value = 0;
+  for (int shift = 0; shift < 64; shift += 7) {
+    const auto byte = reader.read<uint8_t>();
+    value |= uint64_t{byte & 0x7fU} << shift;
+    if (value > max_value) break;
+    if (byte < 0x80) return value;
+  }
+  reader.invalidate();
+  return 0;
+}
+
+void write_number(TruncatedNumber number, ByteWriter& writer) {
+  boost::endian::store_big_u24(writer.reserve(3).data(), to_underlying(number));
+}
+
+TruncatedNumber read_number(ByteReader& reader) {
+  return TruncatedNumber{boost::endian::load_big_u24(reader.read_array<3>().data())};
+}
+
+// A window is (8 + mantissa) << exponent bytes, with the exponent in the high 5 bits of one byte.
+uint8_t encode_window(size_t window) {
+  const auto clamped = static_cast<uint32_t>(std::clamp<size_t>(window, 8, std::numeric_limits<uint32_t>::max()));
+  const int exponent = 28 - std::countl_zero(clamped);
+  return static_cast<uint8_t>(static_cast<uint32_t>(exponent) << 3 | ((clamped >> exponent) & 7));
+}
+
+size_t decode_window(uint8_t code) { return size_t{8U + (code & 7U)} << std::min(code >> 3, 28); }
+
+void write_hint(PathHint hint, ByteWriter& writer) {
+  write_varint(hint.kilobits_per_second, writer);
+  write_varint(hint.max_datagram_size, writer);
+}
+
+PathHint read_hint(ByteReader& reader) {
+  return {.kilobits_per_second = static_cast<uint32_t>(read_varint(reader, std::numeric_limits<uint32_t>::max())),
+          .max_datagram_size = static_cast<uint16_t>(read_varint(reader, std::numeric_limits<uint16_t>::max()))};
+}
+
+void read_fragment(uint8_t type, ByteReader& reader, Frames& frames) {
+  FragmentFrame frame{.is_payload = (type & payload_bit) != 0, .is_last = (type & end_bit) != 0};
+  frame.number = read_number(reader);
+  if ((type & begin_bit) == 0) frame.offset = reader.read<uint16_t>();
+  frame.data = reader.read_bytes(reader.read<uint16_t>());
+  if (frame.data.empty() || frame.offset + frame.data.size() > max_packet_size ||
+      frames.fragments.size() == max_data_frame_count) {
+    reader.invalidate();
+    return;
+  }
+  frames.fragments.push_back(frame);
+}
+
+void read_binding(ByteReader& reader, Frames& frames) {
+  const BindingFrame frame{read_number(reader), read_number(reader), reader.read<uint16_t>()};
+  if (frame.count == 0 || frames.bindings.size() == max_data_frame_count) {
+    reader.invalidate();
+    return;
+  }
+  frames.bindings.push_back(frame);
+}
+
+void read_channel_receipt(ByteReader& reader, ChannelReceipt& receipt) {
+  receipt.largest = read_number(reader);
+  receipt.age = Duration(read_varint(reader, max_age_us));
+  receipt.span = static_cast<uint32_t>(read_varint(reader, max_receipt_span));
+  receipt.reorder_delay = std::chrono::milliseconds(reader.read<uint8_t>());
+  uint32_t distance = 0;
+  for (uint64_t count = read_varint(reader, max_missing_range_count); count > 0; --count) {
+    distance += static_cast<uint32_t>(read_varint(reader, max_receipt_span));
+    receipt.missing.push_back({distance, static_cast<uint32_t>(read_varint(reader, max_receipt_span))});
+    distance += receipt.missing.back().count;
+  }
+  if (distance > receipt.span) reader.invalidate();
+}
+
+void read_receipt(ByteReader& reader, ReceiptFrame& frame) {
+  frame.timestamp = reader.read<uint32_t>();
+  frame.next_sequence = read_number(reader);
+  frame.window = decode_window(reader.read<uint8_t>());
+  const auto mask = reader.read<ChannelMask>();
+  for (ChannelIndex channel = 0; channel < max_channel_count; ++channel) {
+    if ((mask & get_channel_bit(channel)) == 0) continue;
+    frame.channels.emplace_back().channel = channel;
+    read_channel_receipt(reader, frame.channels.back());
+  }
+}
+
+// Ranges are encoded from the highest to the lowest, each relative to the one above it.
+AcknowledgementFrame read_acknowledgement(ByteReader& reader) {
+  AcknowledgementFrame frame{.settled_below = read_varint(reader, max_sequence)};
+  SequenceNumber position = frame.settled_below;
+  for (uint64_t count = read_varint(reader, max_undelivered_range_count); count > 0; --count) {
+    const SequenceNumber end = position - read_varint(reader, position);
+    position = end - read_varint(reader, end);
+    frame.undelivered.push_back({position, end});
+  }
+  std::ranges::reverse(frame.undelivered);
+  return frame;
+}
+
+SiteReport read_report(ByteReader& reader) {
+  return {read_varint(reader), read_varint(reader), read_varint(reader),
+          read_varint(reader), read_varint(reader), read_varint(reader, max_sequence)};
+}
+
+SettingsFrame read_settings(ByteReader& reader) {
+  SettingsFrame frame{.version = read_varint(reader)};
+  const auto bits = reader.read<uint8_t>();
+  frame.is_fifo = (bits & fifo_bit) != 0;
+  frame.uses_late_binding = (bits & late_binding_bit) != 0;
+  frame.duplicates_sparse_flows = (bits & duplication_bit) != 0;
+  frame.retained.begin = read_varint(reader, max_sequence);
+  frame.retained.end = frame.retained.begin + read_varint(reader, max_sequence - frame.retained.begin);
+  const auto mask = reader.read<ChannelMask>();
+  for (size_t channel = 0; channel < max_channel_count; ++channel) {
+    if ((mask & get_channel_bit(channel)) == 0) continue;
+    frame.channels[channel] = ChannelSettings{static_cast<uint8_t>(read_varint(reader, max_policy)),
+                                              reader.read<uint16_t>(), read_hint(reader)};
+  }
+  return frame;
+}
+
+HintsFrame read_hints(ByteReader& reader) {
+  HintsFrame frame;
+  for (PathHint& hint : frame.channels) hint = read_hint(reader);
+  return frame;
+}
+
+void read_control_frame(FrameType type, ByteReader& reader, Frames& frames) {
+  switch (type) {
+    case FrameType::padding:
+      reader.read_remaining();
+      return;
+    case FrameType::receipt:
+      read_receipt(reader, frames.receipt.emplace());
+      return;
+    case FrameType::binding:
+      read_binding(reader, frames);
+      return;
+    case FrameType::floor:
+      frames.floor = read_number(reader);
+      return;
+    case FrameType::payload_floor:
+      frames.payload_floor = read_number(reader);
+      return;
+    case FrameType::acknowledgement:
+      frames.acknowledgement = read_acknowledgement(reader);
+      return;
+    case FrameType::report:
+      frames.report = read_report(reader);
+      return;
+    case FrameType::settings:
+      frames.settings = read_settings(reader);
+      return;
+    case FrameType::hints:
+      frames.hints = read_hints(reader);
+      return;
+    case FrameType::probe_request:
+      frames.probe_request = reader.read<ChannelMask>();
+      return;
+  }
+  reader.invalidate();
+}
+
+void write_channel_receipt(const ChannelReceipt& receipt, ByteWriter& writer) {
+  write_number(receipt.largest, writer);
+  write_varint(std::min(static_cast<uint64_t>(receipt.age.count()), max_age_us), writer);
+  write_varint(receipt.span, writer);
+  const auto reorder_delay_ms = std::chrono::ceil<std::chrono::milliseconds>(receipt.reorder_delay).count();
+  writer.write(static_cast<uint8_t>(std::min<int64_t>(reorder_delay_ms, 255)));
+  write_varint(receipt.missing.size(), writer);
+  uint32_t distance = 0;
+  for (const MissingRange& range : receipt.missing) {
+    write_varint(range.distance - distance, writer);
+    write_varint(range.count, writer);
+    distance = range.distance + range.count;
+  }
+}
+
+}  // namespace
+
+bool parse_frames(ByteView plaintext, Frames& frames) {
+  ByteReader reader(plaintext);
+  const auto flags = reader.read<uint8_t>();
+  if (flags > (receipt_mode_mask | probe_bit | answer_bit)) return false;
+  frames.flags = {static_cast<ReceiptMode>(flags & receipt_mode_mask), (flags & probe_bit) != 0,
+                  (flags & answer_bit) != 0};
+  while (reader.get_remaining_size() > 0) {
+    const auto type = reader.read<uint8_t>();
+    if ((type & ~(begin_bit | end_bit | payload_bit)) == fragment_type) {
+      read_fragment(type, reader, frames);
+    } else {
+      read_control_frame(static_cast<FrameType>(type), reader, frames);
+    }
+  }
+  return reader.is_valid();
+}
+
+uint8_t encode_flags(DatagramFlags flags) {
+  return static_cast<uint8_t>(to_underlying(flags.receipt_mode) | (flags.is_probe ? probe_bit : 0) |
+                              (flags.is_answer ? answer_bit : 0));
+}
+
+void write_frame(const FragmentFrame& frame, ByteWriter& writer) {
+  writer.write(static_cast<uint8_t>(fragment_type | (frame.offset == 0 ? begin_bit : 0) |
+                                    (frame.is_last ? end_bit : 0) | (frame.is_payload ? payload_bit : 0)));
+  write_number(frame.number, writer);
+  if (frame.offset != 0) writer.write(frame.offset);
+  writer.write(static_cast<uint16_t>(frame.data.size()));
+  writer.write_bytes(frame.data);
+}
+
+void write_frame(const BindingFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::binding);
+  write_number(frame.sequence, writer);
+  write_number(frame.payload_id, writer);
+  writer.write(frame.count);
+}
+
+void write_frame(const ReceiptFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::receipt);
+  writer.write(frame.timestamp);
+  write_number(frame.next_sequence, writer);
+  writer.write(encode_window(frame.window));
+  ChannelMask mask = 0;
+  for (const ChannelReceipt& receipt : frame.channels) mask |= get_channel_bit(receipt.channel);
+  writer.write(mask);
+  for (const ChannelReceipt& receipt : frame.channels) write_channel_receipt(receipt, writer);
+}
+
+void write_frame(const AcknowledgementFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::acknowledgement);
+  write_varint(frame.settled_below, writer);
+  write_varint(frame.undelivered.size(), writer);
+  SequenceNumber position = frame.settled_below;
+  for (size_t index = frame.undelivered.size(); index-- > 0;) {
+    const SequenceRange range = frame.undelivered[index];
+    write_varint(position - range.end, writer);
+    write_varint(range.size(), writer);
+    position = range.begin;
+  }
+}
+
+void write_frame(const SiteReport& report, ByteWriter& writer) {
+  writer.write(FrameType::report);
+  for (const uint64_t value : {report.delivered_count, report.passed_count, report.gap_timeout_count,
+                               report.settled_before_term, report.queue_dropped_count, report.acknowledged_below}) {
+    write_varint(value, writer);
+  }
+}
+
+void write_frame(const SettingsFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::settings);
+  write_varint(frame.version, writer);
+  writer.write(static_cast<uint8_t>((frame.is_fifo ? fifo_bit : 0) | (frame.uses_late_binding ? late_binding_bit : 0) |
+                                    (frame.duplicates_sparse_flows ? duplication_bit : 0)));
+  write_varint(frame.retained.begin, writer);
+  write_varint(frame.retained.size(), writer);
+  ChannelMask mask = 0;
+  for (size_t channel = 0; channel < max_channel_count; ++channel) {
+    if (frame.channels[channel]) mask |= get_channel_bit(channel);
+  }
+  writer.write(mask);
+  for (const auto& channel : frame.channels) {
+    if (!channel) continue;
+    write_varint(channel->policy, writer);
+    writer.write(channel->rtt_ms);
+    write_hint(channel->hint, writer);
+  }
+}
+
+void write_frame(const HintsFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::hints);
+  for (const PathHint& hint : frame.channels) write_hint(hint, writer);
+}
+
+void write_floor_frame(TruncatedNumber floor, ByteWriter& writer) {
+  writer.write(FrameType::floor);
+  write_number(floor, writer);
+}
+
+void write_payload_floor_frame(TruncatedNumber floor, ByteWriter& writer) {
+  writer.write(FrameType::payload_floor);
+  write_number(floor, writer);
+}
+
+void write_probe_request_frame(ChannelMask channels, ByteWriter& writer) {
+  writer.write(FrameType::probe_request);
+  writer.write(channels);
+}
+
+void write_padding(size_t size, ByteWriter& writer) {
+  std::ranges::fill(writer.reserve(size), to_underlying(FrameType::padding));
+}
+
+}  // namespace stackbond

@@ -1,0 +1,170 @@
+#pragma once
+
+// The plaintext of a data datagram: one flags byte and a list of frames. docs/frames.md describes every field.
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "wire/site_report.h"
+
+namespace stackbond {
+
+inline constexpr size_t max_data_frame_count = 32;
+inline constexpr size_t max_missing_range_count = 6;
+inline constexpr size_t max_undelivered_range_count = 6;
+inline constexpr size_t max_fragment_header_size = 8;
+inline constexpr size_t binding_frame_size = 9;
+// The most datagram numbers that one receipt describes for one channel.
+inline constexpr uint32_t max_receipt_span = 16383;
+
+// The low 24 bits of a sequence number, payload identifier or datagram number.
+enum class TruncatedNumber : uint32_t {};
+
+constexpr TruncatedNumber truncate_number(uint64_t number) { return static_cast<TruncatedNumber>(number & 0xffffff); }
+
+// Returns the non-negative number with the low bits `truncated` that is closest to `reference`.
+constexpr uint64_t expand_number(TruncatedNumber truncated, uint64_t reference) {
+  constexpr uint64_t modulus = 1 << 24;
+  const uint64_t distance = (to_underlying(truncated) - reference) % modulus;
+  const uint64_t above = reference + distance;
+  return distance >= modulus / 2 && above >= modulus ? above - modulus : above;
+}
+
+// Bit i stands for channel i.
+using ChannelMask = uint8_t;
+
+constexpr ChannelMask get_channel_bit(size_t channel) { return static_cast<ChannelMask>(1U << channel); }
+
+// How soon the peer must send a receipt for a datagram.
+enum class ReceiptMode : uint8_t { none, lazy, normal, immediate };
+
+struct DatagramFlags {
+  ReceiptMode receipt_mode = ReceiptMode::none;
+  // Requests an answer on the same channel.
+  bool is_probe = false;
+  bool is_answer = false;
+};
+
+struct FragmentFrame {
+  // If set, `number` is a payload identifier. Otherwise it is a sequence number.
+  bool is_payload = false;
+  TruncatedNumber number{};
+  uint16_t offset = 0;
+  bool is_last = false;
+  ByteView data;
+};
+
+// Gives `count` consecutive payloads consecutive sequence numbers.
+struct BindingFrame {
+  TruncatedNumber sequence{};
+  TruncatedNumber payload_id{};
+  uint16_t count = 0;
+};
+
+// The datagrams whose distance below ChannelReceipt::largest is in [distance, distance + count).
+struct MissingRange {
+  uint32_t distance = 0;
+  uint32_t count = 0;
+};
+
+// The `span` datagram numbers that end with `largest` were accepted, except those in `missing`.
+struct ChannelReceipt {
+  ChannelIndex channel = 0;
+  TruncatedNumber largest{};
+  // The time from the arrival of `largest` to ReceiptFrame::timestamp.
+  Duration age{};
+  uint32_t span = 0;
+  // How late the channel has recently delivered a reordered datagram.
+  Duration reorder_delay{};
+  // In ascending order of distance.
+  boost::container::static_vector<MissingRange, max_missing_range_count> missing;
+};
+
+struct ReceiptFrame {
+  // The low 32 bits of the sender's monotonic clock, in microseconds.
+  uint32_t timestamp = 0;
+  TruncatedNumber next_sequence{};
+  // The packet memory that the receiver can spend, in bytes. Encoding rounds it down by less than 13%.
+  size_t window = 0;
+  // In ascending order of channel.
+  boost::container::static_vector<ChannelReceipt, max_channel_count> channels;
+};
+
+// Every packet below `settled_below` that the agent still retains was delivered, except those in `undelivered`.
+struct AcknowledgementFrame {
+  SequenceNumber settled_below = 0;
+  boost::container::static_vector<SequenceRange, max_undelivered_range_count> undelivered;
+};
+
+// What an owner has measured on the downstream direction of a channel. 0 means unknown.
+struct PathHint {
+  uint32_t kilobits_per_second = 0;
+  uint16_t max_datagram_size = 0;
+};
+
+struct HintsFrame {
+  std::array<PathHint, max_channel_count> channels{};
+};
+
+struct ChannelSettings {
+  // The value of a ChannelPolicy.
+  uint8_t policy = 0;
+  // 0 means unknown.
+  uint16_t rtt_ms = 0;
+  PathHint hint;
+};
+
+// What an agent tells each new owner.
+struct SettingsFrame {
+  // Rises with each change, so that a reordered frame is ignored.
+  uint64_t version = 0;
+  bool is_fifo = false;
+  bool uses_late_binding = false;
+  bool duplicates_sparse_flows = false;
+  // The packets that the agent had numbered and that were not acknowledged when the term began.
+  SequenceRange retained;
+  // Set for each open channel.
+  std::array<std::optional<ChannelSettings>, max_channel_count> channels;
+};
+
+struct Frames {
+  DatagramFlags flags;
+  std::optional<ReceiptFrame> receipt;
+  std::optional<AcknowledgementFrame> acknowledgement;
+  std::optional<SiteReport> report;
+  std::optional<SettingsFrame> settings;
+  std::optional<HintsFrame> hints;
+  // The sender will not send or repair any lower sequence number.
+  std::optional<TruncatedNumber> floor;
+  // The sender will not bind any lower payload identifier.
+  std::optional<TruncatedNumber> payload_floor;
+  // The channels on which the owner asks the agent to send a probe.
+  ChannelMask probe_request = 0;
+  boost::container::static_vector<FragmentFrame, max_data_frame_count> fragments;
+  boost::container::static_vector<BindingFrame, max_data_frame_count> bindings;
+};
+
+// Fills a default-constructed `frames`, whose fragments then point into `plaintext`. Returns false if it is malformed.
+[[nodiscard]] bool parse_frames(ByteView plaintext, Frames& frames);
+
+uint8_t encode_flags(DatagramFlags flags);
+void write_frame(const FragmentFrame& frame, ByteWriter& writer);
+void write_frame(const BindingFrame& frame, ByteWriter& writer);
+void write_frame(const ReceiptFrame& frame, ByteWriter& writer);
+void write_frame(const AcknowledgementFrame& frame, ByteWriter& writer);
+void write_frame(const SiteReport& report, ByteWriter& writer);
+void write_frame(const SettingsFrame& frame, ByteWriter& writer);
+void write_frame(const HintsFrame& frame, ByteWriter& writer);
+void write_floor_frame(TruncatedNumber floor, ByteWriter& writer);
+void write_payload_floor_frame(TruncatedNumber floor, ByteWriter& writer);
+void write_probe_request_frame(ChannelMask channels, ByteWriter& writer);
+// Ends the plaintext with `size` bytes of padding.
+void write_padding(size_t size, ByteWriter& writer);
+
+constexpr size_t get_fragment_header_size(size_t offset) { return max_fragment_header_size - (offset == 0 ? 2 : 0); }
+
+}  // namespace stackbond
