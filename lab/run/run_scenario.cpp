@@ -1,0 +1,110 @@
+#include "lab/run/run_scenario.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "lab/checker/checker.h"
+#include "lab/checker/history_file.h"
+#include "lab/run/generator.h"
+#include "lab/run/observer.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration progress_interval = 5s;
+// Lets the generator read the packets that a gateway had counted when it answered.
+constexpr Duration stop_delay = 100ms;
+
+size_t count_usable_cpus() {
+  cpu_set_t cpus{};
+  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : std::thread::hardware_concurrency();
+}
+
+// Waits for points of a run, and logs the progress meanwhile.
+class ProgressLog {
+ public:
+  ProgressLog(const RunPlan& plan, const Deployment& deployment, Generator& generator, TimePoint start_time)
+      : plan_(plan), deployment_(deployment), generator_(generator), start_time_(start_time),
+        previous_cpu_seconds_(deployment.get_cpu_seconds().get_total()) {}
+
+  void wait_until(Duration time) {
+    for (; next_log_time_ < time; next_log_time_ += progress_interval) {
+      std::this_thread::sleep_until(start_time_ + next_log_time_);
+      const double cpu_seconds = deployment_.get_cpu_seconds().get_total();
+      spdlog::info("{:>4.0f} of {:.0f} s: {} of {} sites connected, {:.1f} CPUs in the deployment, generator lag {:.1f} ms",
+                   to_seconds(next_log_time_), to_seconds(plan_.scenario.duration + drain_duration), generator_.get_connected_count(),
+                   plan_.sites.size(), (cpu_seconds - previous_cpu_seconds_) / to_seconds(progress_interval),
+                   to_milliseconds(generator_.take_recent_lag()));
+      previous_cpu_seconds_ = cpu_seconds;
+    }
+    std::this_thread::sleep_until(start_time_ + time);
+  }
+
+ private:
+  const RunPlan& plan_;
+  const Deployment& deployment_;
+  Generator& generator_;
+  TimePoint start_time_;
+  double previous_cpu_seconds_;
+  Duration next_log_time_ = progress_interval;
+};
+
+// Waits for the end of the drain, and returns the CPU time between the warm-up and the end of the traffic.
+CpuSeconds wait_for_drain(const RunPlan& plan, const Deployment& deployment, Generator& generator, TimePoint start_time) {
+  ProgressLog progress(plan, deployment, generator, start_time);
+  progress.wait_until(plan.scenario.warmup);
+  const CpuSeconds before = deployment.get_cpu_seconds();
+  progress.wait_until(plan.scenario.duration);
+  const CpuSeconds after = deployment.get_cpu_seconds();
+  progress.wait_until(plan.scenario.duration + drain_duration);
+  return {after.servers - before.servers, after.gateways - before.gateways, after.ledger - before.ledger};
+}
+
+Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* history) {
+  RunSizing sizing = choose_sizing(plan, count_usable_cpus());
+  sizing.thread_count = std::min(options.thread_count.value_or(sizing.thread_count), plan.sites.size());
+  Checker checker(plan);
+  const auto add_sink = [&]() -> EventSink& {
+    return history != nullptr ? history->add_sink(checker.add_sink()) : checker.add_sink();
+  };
+
+  spdlog::info("starting {} servers for {} sites", plan.scenario.servers.count, plan.sites.size());
+  Deployment deployment({.servers = plan.scenario.servers,
+                         .default_gateway_count = sizing.gateway_count,
+                         .directory = options.state_directory});
+  Generator generator(plan, deployment, sizing, add_sink);
+  spdlog::info("running with gateways={} and generator threads={}", deployment.get_gateway_count(), sizing.thread_count);
+  const TimePoint start_time = generator.start();
+  deployment.schedule_faults(plan.scenario.faults, start_time);
+  Observer observer(plan, deployment, start_time, add_sink());
+
+  const CpuSeconds cpu_seconds = wait_for_drain(plan, deployment, generator, start_time);
+  observer.read_gateways();
+  observer.read_servers();
+  std::this_thread::sleep_for(stop_delay);
+  generator.stop();
+  observer.record_observations();
+
+  DeploymentMeasurements measurements = observer.get_measurements();
+  measurements.cpu_seconds = cpu_seconds.get_total();
+  Report report = make_report(plan, checker.finish(), measurements);
+  report["cpu_seconds"] = {{"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
+  observer.add_to_report(report);
+  generator.add_to_report(observer.get_core_packet_counts(), report);
+  return report;
+}
+
+}  // namespace
+
+Report run_scenario(const RunOptions& options) {
+  const RunPlan plan = make_run_plan(load_scenario(options.scenario_path, options.overrides));
+  if (options.history_path.empty()) return run_plan(plan, options, nullptr);
+  HistoryWriter history(options.history_path, options.scenario_path, options.overrides);
+  Report report = run_plan(plan, options, &history);
+  history.finish(report);
+  return report;
+}
+
+}  // namespace stackbond::lab

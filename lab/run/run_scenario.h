@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "lab/checker/report.h"
+
+namespace stackbond::lab {
+
+struct RunOptions {
+  std::filesystem::path scenario_path;
+  ScenarioOverrides overrides;
+  // Empty: no history is written.
+  std::filesystem::path history_path;
+  // Keeps the keys, configuration files and logs of the deployment. Empty: they end with the run.
+  std::filesystem::path state_directory;
+  // Empty: chosen from the offered packet rate.
+  std::optional<size_t> thread_count;
+};
+
+// Runs a scenario against real processes and logs its progress. Throws std::runtime_error for bad input and for a
+// deployment that does not start.
+Report run_scenario(const RunOptions& options);
+
+}  // namespace stackbond::lab
