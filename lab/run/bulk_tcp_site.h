@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/address.h"
 #include "lab/deployment/network_namespace.h"
 #include "lab/scenario/plan.h"
 #include "net/event_loop.h"

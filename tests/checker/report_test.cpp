@@ -1,0 +1,62 @@
+#include "lab/checker/history_file.h"
+#include "tests/checker/history_fixture.h"
+
+namespace stackbond::lab {
+namespace {
+
+using testing::HasSubstr;
+using ReportTest = HistoryTest;
+
+TEST(Histogram, GivesPercentilesWithinOnePercent) {
+  Histogram histogram;
+  for (int value = 1; value <= 1000; ++value) histogram.add(value * 1ms);
+  EXPECT_NEAR(to_milliseconds(histogram.get_percentile(50)), 502.5, 2.5);
+  EXPECT_NEAR(to_milliseconds(histogram.get_percentile(99)), 995, 5);
+  EXPECT_EQ(histogram.get_percentile(100), 1s);
+}
+
+TEST_F(ReportTest, HasNullForWhatDoesNotApply) {
+  offer_packet(Direction::down, 0);
+  deliver_downstream(0, 0);
+  check_events({.delivered_count = 1});
+  Report report = make_report(make_sample_plan(), findings_, {.cpu_seconds = 2});
+  EXPECT_EQ(report.at("violations").size(), 13);
+  EXPECT_EQ(report.at("delivery_ratio").dump(), R"({"down":1.0,"up":null})");
+  EXPECT_DOUBLE_EQ(report.at("gbit_per_cpu_second"), 400e-9);
+  EXPECT_TRUE(report.at("orphan_stall_ms").at("max").is_null());
+  EXPECT_TRUE(report.at("tcp_goodput_share").is_null());
+  EXPECT_EQ(get_exit_status(report), 0);
+  report["violations"]["duplicate"] = 1;
+  EXPECT_EQ(get_exit_status(report), 1);
+  report["invalid_reasons"].push_back("lag");
+  EXPECT_EQ(get_exit_status(report), 2);
+}
+
+TEST_F(ReportTest, GivesTheSameVerdictFromAHistoryFile) {
+  const std::filesystem::path scenario_path = testing::TempDir() + "history_test_" + std::to_string(getpid());
+  const std::filesystem::path path = scenario_path.string() + ".history";
+  std::ofstream(scenario_path) << make_sample_text();
+  send_upstream(1);
+  deliver_upstream(0);
+  deliver_upstream(0);
+
+  const RunPlan plan = make_sample_plan({}, "", {.scale = 0.5});
+  Checker checker(plan);
+  HistoryWriter writer(path, scenario_path, {.scale = 0.5});
+  EventSink& sink = writer.add_sink(checker.add_sink());
+  for (const Event& event : events_) sink.record_event(event);
+  Report report = make_report(plan, checker.finish(), {});
+  report["failures"].push_back("server-0 ended");
+  writer.finish(report);
+  EXPECT_EQ(check_history(path), report);
+  EXPECT_THAT(format_summary(report), HasSubstr("site-0 at 6.000 s: up packet 0"));
+
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 80);
+  EXPECT_THAT([&] { check_history(path); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("truncated")));
+  EXPECT_THROW(check_history(scenario_path), std::runtime_error);
+  std::filesystem::remove(path);
+  std::filesystem::remove(scenario_path);
+}
+
+}  // namespace
+}  // namespace stackbond::lab
