@@ -8,7 +8,7 @@ namespace stackbond::lab {
 namespace {
 
 // No packet may be skipped sooner than this after it received its sequence number.
-constexpr Duration min_skip_delay = std::min(LinkOptions{}.gap_timeout, Duration(800ms));
+constexpr Duration min_skip_delay = std::min(LinkOptions{}.gap_timeout, repair_deadline);
 // How long a loss may take to appear in the gateway's counters.
 constexpr Duration counter_delay = 2s;
 

@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "lab/cli/run_commands.h"
 #include "lab/live/commands.h"
 
 namespace stackbond::lab {
@@ -47,7 +48,9 @@ int run_program(int argument_count, char** arguments) {
   CLI::App app("Runs stackbond deployments on one machine, injects faults and checks the promises", "stackbond-lab");
   app.set_version_flag("--version", STACKBOND_VERSION);
   app.require_subcommand(1);
-  const int exit_status = 0;
+  int exit_status = 0;
+  add_run_command(app, exit_status);
+  add_check_command(app, exit_status);
   add_live_commands(app);
   try {
     app.parse(argument_count, arguments);

@@ -42,7 +42,8 @@ FileDescriptor open_tcp_socket(const NetworkNamespace& network_namespace) {
 
 }  // namespace
 
-BulkTcpSite::BulkTcpSite(EventLoop& loop, const IpAddress& site_address, PerDirection<bool> has_connection, Handlers handlers)
+BulkTcpSite::BulkTcpSite(EventLoop& loop, const IpAddress& site_address, PerDirection<bool> has_connection,
+                         Handlers handlers)
     : loop_(loop), handlers_(std::move(handlers)) {
   site_.address = site_address;
   core_.address = IpAddress::parse(core_ipv4_address).value_or(IpAddress{});
@@ -106,7 +107,8 @@ void BulkTcpSite::connect_sender(Direction direction) {
     throw_system_error("cannot start a bulk TCP connection");
   }
   // The receiver sends no data, so a readable socket has failed.
-  loop_.add_descriptor(sender.get(), [this, direction] { connect_sender(direction); }, [this, direction] { write_data(direction); });
+  loop_.add_descriptor(
+      sender.get(), [this, direction] { connect_sender(direction); }, [this, direction] { write_data(direction); });
   loop_.set_write_interest(sender.get(), true);
 }
 
@@ -141,7 +143,8 @@ void BulkTcpSite::abort_socket(FileDescriptor& socket) {
   if (!socket.is_open()) return;
   loop_.remove_descriptor(socket.get());
   const linger no_linger{.l_onoff = 1, .l_linger = 0};
-  check_system_call(setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &no_linger, sizeof no_linger), "cannot set SO_LINGER");
+  check_system_call(setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &no_linger, sizeof no_linger),
+                    "cannot set SO_LINGER");
   socket = {};
 }
 

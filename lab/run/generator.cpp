@@ -24,8 +24,13 @@ std::vector<Subscriber> provision_sites(const RunPlan& plan, Deployment& deploym
 
 }  // namespace
 
-Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizing& sizing, const std::function<EventSink&()>& add_sink)
-    : environment_{plan, deployment, sizing, provision_sites(plan, deployment), open_core_sockets(deployment),
+Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizing& sizing,
+                     const std::function<EventSink&()>& add_sink)
+    : environment_{plan,
+                   deployment,
+                   sizing,
+                   provision_sites(plan, deployment),
+                   open_core_sockets(deployment),
                    std::deque<CoreInbox>(sizing.thread_count)} {
   for (size_t index = 0; index < sizing.thread_count; ++index) shards_.emplace_back(environment_, index, add_sink());
 }
@@ -93,13 +98,15 @@ void Generator::add_to_report(std::span<const std::optional<uint64_t>> received_
     sustained_lag = std::max(sustained_lag, shard.get_statistics().lag.get_percentile(sustained_lag_percentile));
   }
   if (sustained_lag > max_sustained_lag || total.lag.get_max() > max_lag) {
-    reasons.push_back(fmt::format("the generator fell behind its schedule: p{} {:.0f} ms (limit {}), max {:.0f} ms (limit {})",
-                                  sustained_lag_percentile, to_milliseconds(sustained_lag), to_milliseconds(max_sustained_lag),
-                                  to_milliseconds(total.lag.get_max()), to_milliseconds(max_lag)));
+    reasons.push_back(
+        fmt::format("the generator fell behind its schedule: p{} {:.0f} ms (limit {}), max {:.0f} ms (limit {})",
+                    sustained_lag_percentile, to_milliseconds(sustained_lag), to_milliseconds(max_sustained_lag),
+                    to_milliseconds(total.lag.get_max()), to_milliseconds(max_lag)));
   }
   const uint64_t datagram_count = total.sent_datagram_count + total.received_datagram_count;
   if (static_cast<double>(total.lost_datagram_count) > max_lost_datagram_share * static_cast<double>(datagram_count)) {
-    reasons.push_back(fmt::format("the sites' sockets lost {} of {} datagrams", total.lost_datagram_count, datagram_count));
+    reasons.push_back(
+        fmt::format("the sites' sockets lost {} of {} datagrams", total.lost_datagram_count, datagram_count));
   }
   for (size_t index = 0; index < environment_.core_sockets.size(); ++index) {
     if (const uint32_t count = environment_.core_sockets[index].get_receive_drop_count(); count > 0) {
@@ -112,8 +119,8 @@ void Generator::add_to_report(std::span<const std::optional<uint64_t>> received_
     }
   }
   if (total.malformed_core_datagram_count > 0) {
-    report["failures"].push_back(
-        fmt::format("the core received {} datagrams without the position of a bundle", total.malformed_core_datagram_count));
+    report["failures"].push_back(fmt::format("the core received {} datagrams without the position of a bundle",
+                                             total.malformed_core_datagram_count));
   }
 }
 

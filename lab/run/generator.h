@@ -12,7 +12,8 @@ namespace stackbond::lab {
 class Generator {
  public:
   // Provisions the sites and opens every socket. `add_sink` returns the sink of one more thread.
-  Generator(const RunPlan& plan, Deployment& deployment, const RunSizing& sizing, const std::function<EventSink&()>& add_sink);
+  Generator(const RunPlan& plan, Deployment& deployment, const RunSizing& sizing,
+            const std::function<EventSink&()>& add_sink);
   Generator(const Generator&) = delete;
   Generator& operator=(const Generator&) = delete;
   ~Generator() { stop_source_.request_stop(); }

@@ -27,7 +27,8 @@ void Observer::poll_servers(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_condition;
   // Faults tend to start at whole seconds, so the polls come shortly before them.
-  for (TimePoint time = start_time_ + poll_interval - poll_timeout; !stop_token.stop_requested(); time += poll_interval) {
+  for (TimePoint time = start_time_ + poll_interval - poll_timeout; !stop_token.stop_requested();
+       time += poll_interval) {
     stop_condition.wait_until(lock, stop_token, time, [] { return false; });
     for (size_t index = 0; index < plan_.scenario.servers.count && !stop_token.stop_requested(); ++index) {
       if (!deployment_.is_server_unreachable(index)) query_server(index, {}, poll_timeout);
@@ -35,7 +36,8 @@ void Observer::poll_servers(const std::stop_token& stop_token) {
   }
 }
 
-const management::Response* Observer::query_server(size_t index, std::span<const BundleId> bundle_ids, Duration timeout) {
+const management::Response* Observer::query_server(size_t index, std::span<const BundleId> bundle_ids,
+                                                   Duration timeout) {
   try {
     const pid_t process_id = deployment_.get_process_id(get_server_host(index));
     management::Response response = deployment_.query_server(index, bundle_ids, timeout);
@@ -54,7 +56,8 @@ void Observer::read_gateways() {
     try {
       gateway_responses_.push_back({index, time, deployment_.query_gateway(index, bundle_ids_, final_query_timeout)});
     } catch (const std::runtime_error& error) {
-      if (!has_gateway_crashed(index)) failures_.push_back(fmt::format("cannot query gateway-{}: {}", index, error.what()));
+      if (!has_gateway_crashed(index))
+        failures_.push_back(fmt::format("cannot query gateway-{}: {}", index, error.what()));
     }
   }
 }
@@ -63,7 +66,8 @@ void Observer::read_servers() {
   polling_thread_ = {};
   for (size_t index = 0; index < plan_.scenario.servers.count; ++index) {
     const bool is_unreachable = deployment_.is_server_unreachable(index);
-    const management::Response* response = query_server(index, bundle_ids_, is_unreachable ? poll_timeout : final_query_timeout);
+    const management::Response* response =
+        query_server(index, bundle_ids_, is_unreachable ? poll_timeout : final_query_timeout);
     if (is_unreachable) continue;
     if (response != nullptr) {
       bundle_counts_.push_back(response->server().bundle_count());
@@ -102,14 +106,16 @@ void Observer::record_faults() {
   const std::vector<AppliedFault> applied_faults = deployment_.get_applied_faults();
   std::vector<FaultSelection> selections;
   for (size_t index = 0; index < plan_.scenario.faults.size() && selections.size() < applied_faults.size(); ++index) {
-    if (!plan_.scenario.faults[index].is_site_fault()) selections.push_back({index, applied_faults[selections.size()].server_indexes});
+    if (!plan_.scenario.faults[index].is_site_fault())
+      selections.push_back({index, applied_faults[selections.size()].server_indexes});
   }
   record_deployment_faults(plan_.scenario, selections, list_ledger_hosts(plan_.scenario.servers.count), sink_);
 }
 
 DeploymentMeasurements Observer::get_measurements() const {
-  DeploymentMeasurements measurements{.bundle_counts = bundle_counts_,
-                                      .peak_server_memory_bytes = std::ranges::max(deployment_.get_peak_server_memory_bytes())};
+  DeploymentMeasurements measurements{
+      .bundle_counts = bundle_counts_,
+      .peak_server_memory_bytes = std::ranges::max(deployment_.get_peak_server_memory_bytes())};
   for (const auto& [process_id, position] : latest_positions_) {
     measurements.server_statuses.push_back(server_responses_[position].response.server());
   }

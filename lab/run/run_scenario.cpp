@@ -26,17 +26,22 @@ size_t count_usable_cpus() {
 class ProgressLog {
  public:
   ProgressLog(const RunPlan& plan, const Deployment& deployment, Generator& generator, TimePoint start_time)
-      : plan_(plan), deployment_(deployment), generator_(generator), start_time_(start_time),
+      : plan_(plan),
+        deployment_(deployment),
+        generator_(generator),
+        start_time_(start_time),
         previous_cpu_seconds_(deployment.get_cpu_seconds().get_total()) {}
 
   void wait_until(Duration time) {
     for (; next_log_time_ < time; next_log_time_ += progress_interval) {
       std::this_thread::sleep_until(start_time_ + next_log_time_);
       const double cpu_seconds = deployment_.get_cpu_seconds().get_total();
-      spdlog::info("{:>4.0f} of {:.0f} s: {} of {} sites connected, {:.1f} CPUs in the deployment, generator lag {:.1f} ms",
-                   to_seconds(next_log_time_), to_seconds(plan_.scenario.duration + drain_duration), generator_.get_connected_count(),
-                   plan_.sites.size(), (cpu_seconds - previous_cpu_seconds_) / to_seconds(progress_interval),
-                   to_milliseconds(generator_.take_recent_lag()));
+      spdlog::info(
+          "{:>4.0f} of {:.0f} s: {} of {} sites connected, {:.1f} CPUs in the deployment, generator lag {:.1f} ms",
+          to_seconds(next_log_time_), to_seconds(plan_.scenario.duration + drain_duration),
+          generator_.get_connected_count(), plan_.sites.size(),
+          (cpu_seconds - previous_cpu_seconds_) / to_seconds(progress_interval),
+          to_milliseconds(generator_.take_recent_lag()));
       previous_cpu_seconds_ = cpu_seconds;
     }
     std::this_thread::sleep_until(start_time_ + time);
@@ -52,7 +57,8 @@ class ProgressLog {
 };
 
 // Waits for the end of the drain, and returns the CPU time between the warm-up and the end of the traffic.
-CpuSeconds wait_for_drain(const RunPlan& plan, const Deployment& deployment, Generator& generator, TimePoint start_time) {
+CpuSeconds wait_for_drain(const RunPlan& plan, const Deployment& deployment, Generator& generator,
+                          TimePoint start_time) {
   ProgressLog progress(plan, deployment, generator, start_time);
   progress.wait_until(plan.scenario.warmup);
   const CpuSeconds before = deployment.get_cpu_seconds();
@@ -75,7 +81,8 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
                          .default_gateway_count = sizing.gateway_count,
                          .directory = options.state_directory});
   Generator generator(plan, deployment, sizing, add_sink);
-  spdlog::info("running with gateways={} and generator threads={}", deployment.get_gateway_count(), sizing.thread_count);
+  spdlog::info("running with gateways={} and generator threads={}", deployment.get_gateway_count(),
+               sizing.thread_count);
   const TimePoint start_time = generator.start();
   deployment.schedule_faults(plan.scenario.faults, start_time);
   Observer observer(plan, deployment, start_time, add_sink());
@@ -90,7 +97,8 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   DeploymentMeasurements measurements = observer.get_measurements();
   measurements.cpu_seconds = cpu_seconds.get_total();
   Report report = make_report(plan, checker.finish(), measurements);
-  report["cpu_seconds"] = {{"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
+  report["cpu_seconds"] = {
+      {"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
   observer.add_to_report(report);
   generator.add_to_report(observer.get_core_packet_counts(), report);
   return report;

@@ -34,8 +34,9 @@ double read_thread_cpu_seconds() {
 std::vector<UdpSocket> open_core_sockets(const Deployment& deployment) {
   std::vector<UdpSocket> sockets;
   for (size_t index = 0; index < deployment.get_gateway_count(); ++index) {
-    sockets.push_back(open_socket_inside(deployment.get_namespace(core_host),
-                                         {.local_address = get_core_geneve_address(index), .is_fragmentation_allowed = true}));
+    sockets.push_back(
+        open_socket_inside(deployment.get_namespace(core_host),
+                           {.local_address = get_core_geneve_address(index), .is_fragmentation_allowed = true}));
   }
   return sockets;
 }
@@ -44,9 +45,10 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
     : environment_(environment),
       index_(index),
       sink_(sink),
-      site_socket_(open_socket_inside(environment.deployment.get_namespace(sites_host),
-                                      {.local_address = {IpAddress::from_ipv4(0), static_cast<uint16_t>(first_site_port + index)},
-                                       .has_per_datagram_address = true})),
+      site_socket_(open_socket_inside(
+          environment.deployment.get_namespace(sites_host),
+          {.local_address = {IpAddress::from_ipv4(0), static_cast<uint16_t>(first_site_port + index)},
+           .has_per_datagram_address = true})),
       site_sender_(site_socket_),
       inbox_batches_(environment.sizing.thread_count) {
   const size_t thread_count = environment.sizing.thread_count;
@@ -56,7 +58,8 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
     if (core_senders_.size() % thread_count == index) {
       loop_.add_descriptor(socket.get_descriptor(), [this, &socket] { read_core_socket(socket); });
     }
-    core_senders_.emplace_back(socket, UdpSenderOptions{environment.plan.scenario.servers.fabric_mtu - udp_header_size});
+    core_senders_.emplace_back(socket,
+                               UdpSenderOptions{environment.plan.scenario.servers.fabric_mtu - udp_header_size});
   }
   statistics_.core_packet_counts.resize(core_senders_.size());
   for (const Subscriber& subscriber : environment.subscribers) {
@@ -76,22 +79,24 @@ void Shard::add_tcp_site(size_t site_index) {
     sink_.record_event({read_monotonic_clock() - start_time_, static_cast<uint32_t>(site_index),
                         TcpDataRead{connection, static_cast<uint32_t>(size)}});
   };
-  tcp_sites_.try_emplace(site_index, loop_, IpAddress::from_ipv4(environment_.subscribers[site_index].record.ipv4_address()),
-                         environment_.plan.sites[site_index].has_bulk_tcp, BulkTcpSite::Handlers{handle_packet, handle_data_read});
+  tcp_sites_.try_emplace(
+      site_index, loop_, IpAddress::from_ipv4(environment_.subscribers[site_index].record.ipv4_address()),
+      environment_.plan.sites[site_index].has_bulk_tcp, BulkTcpSite::Handlers{handle_packet, handle_data_read});
 }
 
 void Shard::run_workload(TimePoint start_time, const std::stop_token& stop_token) {
   // The default slack of 50 us would add to every emulated delay.
   prctl(PR_SET_TIMERSLACK, 1000UL);
   start_time_ = start_time;
-  workload_ = std::make_unique<Workload>(environment_.plan,
-                                         WorkloadOptions{.start_time = start_time,
-                                                         .group_public_key = environment_.deployment.get_group_public_key(),
-                                                         .published_addresses = environment_.deployment.get_published_addresses(),
-                                                         .first_port = site_socket_.get_local_address().port,
-                                                         .shard_index = index_,
-                                                         .shard_count = environment_.sizing.thread_count},
-                                         *this, sink_, random_);
+  workload_ = std::make_unique<Workload>(
+      environment_.plan,
+      WorkloadOptions{.start_time = start_time,
+                      .group_public_key = environment_.deployment.get_group_public_key(),
+                      .published_addresses = environment_.deployment.get_published_addresses(),
+                      .first_port = site_socket_.get_local_address().port,
+                      .shard_index = index_,
+                      .shard_count = environment_.sizing.thread_count},
+      *this, sink_, random_);
   TimePoint deadline = start_time;
   TimePoint previous_time = start_time;
   while (!stop_token.stop_requested()) {
@@ -133,14 +138,16 @@ void Shard::read_site_socket() {
 void Shard::read_core_socket(const UdpSocket& socket) {
   read_socket(socket, [this](const ReceivedDatagram& datagram, TimePoint now) {
     const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram.payload);
-    const size_t site_index = geneve && geneve->position ? size_t{to_underlying(geneve->position->bundle_id)} - 1 : SIZE_MAX;
+    const size_t site_index =
+        geneve && geneve->position ? size_t{to_underlying(geneve->position->bundle_id)} - 1 : SIZE_MAX;
     if (site_index < environment_.plan.sites.size()) {
       CoreInbox::append_to_batch(datagram.payload, now, inbox_batches_[site_index % inbox_batches_.size()]);
     } else {
       ++statistics_.malformed_core_datagram_count;
     }
   });
-  for (size_t index = 0; index < inbox_batches_.size(); ++index) environment_.inboxes[index].post_batch(inbox_batches_[index]);
+  for (size_t index = 0; index < inbox_batches_.size(); ++index)
+    environment_.inboxes[index].post_batch(inbox_batches_[index]);
 }
 
 void Shard::read_inbox() {
@@ -161,8 +168,9 @@ void Shard::send_core_packet(size_t site_index, ByteView packet) {
   const size_t gateway_index = gateway_indexes_[site_index];
   ++statistics_.core_packet_counts.at(gateway_index);
   const GeneveDatagram datagram{.packet = packet};
-  write_geneve_datagram(datagram, core_senders_[gateway_index].append_datagram(
-                                      {.remote = get_gateway_geneve_address(gateway_index)}, get_geneve_size(datagram)));
+  write_geneve_datagram(
+      datagram, core_senders_[gateway_index].append_datagram({.remote = get_gateway_geneve_address(gateway_index)},
+                                                             get_geneve_size(datagram)));
 }
 
 bool Shard::is_path_broken(const DatagramPath& path) const {

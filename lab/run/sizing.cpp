@@ -20,20 +20,23 @@ double estimate_packet_rate(const RunPlan& plan) {
   double rate = 0;
   for (const Direction direction : both_directions) {
     double mean_size = 0;
-    for (const auto& [size, percent] : traffic.packet_mix[direction]) mean_size += static_cast<double>(size) * percent / 100;
+    for (const auto& [size, percent] : traffic.packet_mix[direction])
+      mean_size += static_cast<double>(size) * percent / 100;
     rate += traffic.rate_mbps[direction] * 1e6 / 8 / mean_size;
     for (const SitePlan& site : plan.sites) {
       if (site.is_interactive) rate += 1 / to_seconds(traffic.interactive_interval);
       if (!site.has_bulk_tcp[direction]) continue;
       // Each segment also has an acknowledgement.
-      for (const ChannelPlan& channel : site.channels) rate += 2 * channel.rate_mbps[direction] * 1e6 / 8 / max_packet_size;
+      for (const ChannelPlan& channel : site.channels)
+        rate += 2 * channel.rate_mbps[direction] * 1e6 / 8 / max_packet_size;
     }
   }
   return rate;
 }
 
 size_t divide_load(double load, double capacity, size_t max_count) {
-  return static_cast<size_t>(std::clamp(std::ceil(load / capacity), 1.0, static_cast<double>(std::max<size_t>(max_count, 1))));
+  return static_cast<size_t>(
+      std::clamp(std::ceil(load / capacity), 1.0, static_cast<double>(std::max<size_t>(max_count, 1))));
 }
 
 }  // namespace
@@ -41,7 +44,8 @@ size_t divide_load(double load, double capacity, size_t max_count) {
 RunSizing choose_sizing(const RunPlan& plan, size_t cpu_count) {
   const double packet_rate = estimate_packet_rate(plan);
   const double generator_load = packet_rate + idle_datagram_rate * static_cast<double>(plan.sites.size());
-  return {.thread_count = divide_load(generator_load, packet_rate_per_thread, std::min(cpu_count * 5 / 8, plan.sites.size())),
+  return {.thread_count =
+              divide_load(generator_load, packet_rate_per_thread, std::min(cpu_count * 5 / 8, plan.sites.size())),
           .gateway_count = divide_load(packet_rate, packet_rate_per_gateway, max_gateway_count),
           .batch_interval = generator_load > packet_rate_per_thread ? 500us : 50us};
 }

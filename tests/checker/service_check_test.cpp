@@ -13,10 +13,12 @@ class ServiceCheck : public HistoryTest, public EventSink {
 
   // Repeats a request of channel 0 every 100 ms.
   void send_requests(Duration duration, bool is_dropped) {
-    for (const Duration end = time_ + duration; time_ < end; time_ += 100ms) record_event(JoinDatagram{0, Direction::up, is_dropped});
+    for (const Duration end = time_ + duration; time_ < end; time_ += 100ms)
+      record_event(JoinDatagram{0, Direction::up, is_dropped});
   }
 
-  // Runs the downstream interactive flow until `end`, and delivers each packet after the lowest channel delay plus 2 ms.
+  // Runs the downstream interactive flow until `end`, and delivers each packet after the lowest channel delay plus 2
+  // ms.
   void run_interactive_flow(Duration end) {
     for (; time_ < end; time_ += 8ms, ++packet_count_) {
       offer_packet(Direction::down, packet_count_, interactive_flow);
@@ -152,10 +154,12 @@ TEST_F(ServiceCheck, RecordsAnOutageOnlyWhileTheLedgerHasNoQuorum) {
     duration_s = 4
     servers = [1])");
   events_.clear();
-  record_deployment_faults(plan.scenario, std::vector<FaultSelection>{{0, {0}}, {1, {1}}}, std::vector<size_t>{0, 1, 2}, *this);
+  record_deployment_faults(plan.scenario, std::vector<FaultSelection>{{0, {0}}, {1, {1}}}, std::vector<size_t>{0, 1, 2},
+                           *this);
   std::vector<Duration> boundaries;
   for (const Event& event : events_) {
-    if (const auto* outage = std::get_if<ServiceOutage>(&event.data)) boundaries.insert(boundaries.end(), {event.time, outage->end});
+    if (const auto* outage = std::get_if<ServiceOutage>(&event.data))
+      boundaries.insert(boundaries.end(), {event.time, outage->end});
   }
   EXPECT_THAT(boundaries, ElementsAre(12s, 16s));
 }

@@ -9,7 +9,9 @@ namespace {
 using testing::DoubleEq;
 using testing::ElementsAre;
 
-size_t count_interactive_sites(const RunPlan& plan) { return std::ranges::count(plan.sites, true, &SitePlan::is_interactive); }
+size_t count_interactive_sites(const RunPlan& plan) {
+  return std::ranges::count(plan.sites, true, &SitePlan::is_interactive);
+}
 
 TEST(SiteRates, GivesTheExcessOfCappedSitesToTheOthersByWeight) {
   EXPECT_THAT(distribute_rate(100, std::array{6.0, 3.0, 1.0}, std::array{20.0, 100.0, 100.0}),
@@ -32,7 +34,8 @@ TEST(SiteRates, FollowsTheFormulasForCapAndBursts) {
 TEST(Plan, RatesSumToTheTotalEvenUnderASteepSkew) {
   for (const char* exponent : {"exponent = 0", "exponent = 1", "exponent = 400"}) {
     double total_rate = 0;
-    for (const SitePlan& site : make_sample_plan({{"exponent = 1", exponent}}).sites) total_rate += site.bursts.down.mean_rate;
+    for (const SitePlan& site : make_sample_plan({{"exponent = 1", exponent}}).sites)
+      total_rate += site.bursts.down.mean_rate;
     EXPECT_NEAR(total_rate, 1e9, 1) << exponent;
   }
 }
@@ -68,14 +71,17 @@ TEST(Plan, LeavesSurplusBulkSitesIdle) {
   const std::string group = "[groups.bulk]\ncount = 20\nchannels = ['dsl', 'dsl']\ndial_window_s = 0\nbulk_tcp = 'up'";
   for (const auto& [traffic_scale, expected_count] : {std::pair{0.25, 5}, {0.001, 1}}) {
     const RunPlan plan = make_sample_plan({}, group, {.traffic_scale = traffic_scale});
-    EXPECT_EQ(std::ranges::count_if(plan.sites, [](const SitePlan& site) { return site.has_bulk_tcp.up; }), expected_count);
+    EXPECT_EQ(std::ranges::count_if(plan.sites, [](const SitePlan& site) { return site.has_bulk_tcp.up; }),
+              expected_count);
     EXPECT_EQ(plan.sites.back().bursts.down.mean_rate, 0);
   }
 }
 
 TEST(Plan, SelectsEligibleSitesAnewForEachFault) {
-  const std::string fault = "[[faults]]\nkind = 'channel_stall'\nat_s = 1\nsites_percent = 10.5\nprofile = 'satellite'\n";
-  const RunPlan plan = make_sample_plan({}, "[groups.town]\ncount = 50\nchannels = ['dsl', 'dsl']\ndial_window_s = 0\n" + fault + fault);
+  const std::string fault =
+      "[[faults]]\nkind = 'channel_stall'\nat_s = 1\nsites_percent = 10.5\nprofile = 'satellite'\n";
+  const RunPlan plan =
+      make_sample_plan({}, "[groups.town]\ncount = 50\nchannels = ['dsl', 'dsl']\ndial_window_s = 0\n" + fault + fault);
   std::array<std::vector<size_t>, 2> selections;
   for (const std::vector<SiteFault>& faults : plan.site_faults) {
     for (const auto& [fault_index, target] : faults) {

@@ -10,7 +10,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-std::string get_error(Replacements replacements, const std::string& suffix = "", const ScenarioOverrides& overrides = {}) {
+std::string get_error(Replacements replacements, const std::string& suffix = "",
+                      const ScenarioOverrides& overrides = {}) {
   try {
     make_sample_plan(replacements, suffix, overrides);
   } catch (const ConfigError& error) {
@@ -46,7 +47,8 @@ TEST(Scenario, ScalesCountsAndRates) {
 }
 
 TEST(Scenario, NamesFileLineAndCause) {
-  EXPECT_EQ(get_error({{"delay_ms = 10", "delay_ms = 10\ndelay = 1"}}), "sample.toml:11: profiles.dsl.delay: unknown key");
+  EXPECT_EQ(get_error({{"delay_ms = 10", "delay_ms = 10\ndelay = 1"}}),
+            "sample.toml:11: profiles.dsl.delay: unknown key");
   EXPECT_EQ(get_error({{"queue_ms = 60\n", ""}}), "sample.toml:7: profiles.dsl: missing key queue_ms");
   EXPECT_EQ(get_error({{"= 1492", "= 575"}}),
             "sample.toml:12: profiles.dsl.mtu_bytes: expected an integer from 576 to 9000, got 575");
@@ -75,7 +77,8 @@ TEST(Scenario, AcceptsOnlyTheKeysOfEachFaultKind) {
   EXPECT_THAT(get_fault_error("kind = 'server_crash'\nservers = [3]"), HasSubstr("from 0 to 2"));
   EXPECT_THAT(get_fault_error("kind = 'server_crash'\nservers = 'listed'"), HasSubstr("expected one of"));
   EXPECT_THAT(get_fault_error("kind = 'server_pause'\nservers = [0]\ndirection = 'both'"), HasSubstr("unknown key"));
-  EXPECT_THAT(get_fault_error("kind = 'channel_slowdown'\nsites_percent = 1\nprofile = 'dsl'"), HasSubstr("rate_percent"));
+  EXPECT_THAT(get_fault_error("kind = 'channel_slowdown'\nsites_percent = 1\nprofile = 'dsl'"),
+              HasSubstr("rate_percent"));
   EXPECT_THAT(get_error({{R"("satellite"])", R"("dsl"])"}},
                         "[[faults]]\nat_s = 1\nkind = 'channel_stall'\nsites_percent = 1\nprofile = 'satellite'"),
               HasSubstr("no selected group has a channel"));
@@ -98,7 +101,8 @@ TEST(Scenario, OrdersFaultsByStartThenByFile) {
     kind = "server_crash"
     at_s = 8.5
     duration_s = 2
-    servers = [0])").scenario.faults;
+    servers = [0])")
+                          .scenario.faults;
   ASSERT_EQ(faults.size(), 3);
   EXPECT_EQ(faults[0].start, 8500ms);
   EXPECT_EQ(faults[0].duration, 2s);

@@ -47,7 +47,8 @@ TEST(Packets, KeepBothChecksumsWhenATcpPacketReceivesItsIdentifier) {
   packet[0] = 0x45;
   packet[9] = 6;
   const auto compute_sums = [&] {
-    return std::pair(compute_ones_complement_sum(ByteView(packet).first(20)), compute_ones_complement_sum(ByteView(packet).last(40)));
+    return std::pair(compute_ones_complement_sum(ByteView(packet).first(20)),
+                     compute_ones_complement_sum(ByteView(packet).last(40)));
   };
   const auto sums = compute_sums();
   write_tcp_packet_id(0x12345678, packet);
@@ -79,7 +80,8 @@ TEST(BurstSource, OffersTheMeanRateInBurstsAtThePeakRate) {
 TEST(BurstSource, CarriesCreditAcrossBurstsThatAreShorterThanAPacket) {
   const Scenario scenario = make_sample_plan({{"duration_s = 30", "duration_s = 2000"}}).scenario;
   size_t packet_count = 0;
-  for (BurstSource source(scenario, Direction::up, {400, 1600, 300ms}, 1); source.get_next().time != Duration::max(); source.advance()) {
+  for (BurstSource source(scenario, Direction::up, {400, 1600, 300ms}, 1); source.get_next().time != Duration::max();
+       source.advance()) {
     ++packet_count;
   }
   EXPECT_NEAR(static_cast<double>(packet_count), 500, 40);
@@ -89,16 +91,21 @@ TEST(BurstSource, CarriesCreditAcrossBurstsThatAreShorterThanAPacket) {
 class UnansweredSite : public testing::Test, public WorkloadNetwork, public EventSink {
  protected:
   void run_site(const std::string& faults, Duration end) {
-    const RunPlan plan = make_sample_plan({{"dial_window_s = 2", "dial_window_s = 0\ndial_start_s = 1"}}, faults, {.scale = 0.01});
+    const RunPlan plan =
+        make_sample_plan({{"dial_window_s = 2", "dial_window_s = 0\ndial_start_s = 1"}}, faults, {.scale = 0.01});
     SeededRandom random(1);
-    Workload workload(plan, {.group_public_key = KeyPair::from_private_key({1}).public_key, .published_addresses = {{}}}, *this, *this, random);
+    Workload workload(plan,
+                      {.group_public_key = KeyPair::from_private_key({1}).public_key, .published_addresses = {{}}},
+                      *this, *this, random);
     while (now_.time_since_epoch() < end) now_ = workload.poll(now_);
   }
 
   void send_site_datagram(const DatagramPath& path, ByteView /*datagram*/) override {
     if (sources_.insert(path.local).second) first_arrival_times_.push_back(now_.time_since_epoch());
   }
-  void send_core_packet(size_t /*site_index*/, ByteView /*packet*/) override { ADD_FAILURE() << "the site has not joined"; }
+  void send_core_packet(size_t /*site_index*/, ByteView /*packet*/) override {
+    ADD_FAILURE() << "the site has not joined";
+  }
   [[nodiscard]] bool is_path_broken(const DatagramPath& /*path*/) const override { return false; }
 
   void record_event(const Event& event) override {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <string>
+
+#include "lab/checker/report.h"
+
+namespace stackbond::lab {
+
+// The arguments that `run` and `simulate` share.
+struct ScenarioArguments {
+  std::string scenario_path;
+  std::string report_path;
+  ScenarioOverrides overrides;
+};
+
+inline void add_scenario_arguments(CLI::App& command, ScenarioArguments& arguments) {
+  ScenarioOverrides& overrides = arguments.overrides;
+  command.add_option("scenario", arguments.scenario_path, "Scenario file")->required();
+  command.add_option("--report", arguments.report_path, "Receives the JSON report");
+  command.add_option("--scale", overrides.scale, "Replaces the file's scale");
+  command.add_option("--traffic-scale", overrides.traffic_scale, "Multiplies the traffic rates and the bulk TCP sites");
+  command.add_option("--max-interactive-pps", overrides.max_interactive_pps,
+                     "Limits the interactive packets per second in each direction");
+  command.add_option("--seed", overrides.seed, "Replaces the file's seed")->check(CLI::NonNegativeNumber);
+}
+
+// Prints the summary, writes the report unless `report_path` is empty, and returns the exit status.
+inline int publish_report(const Report& report, const std::string& report_path) {
+  fmt::print("{}", format_summary(report));
+  if (!report_path.empty()) write_report(report_path, report);
+  return get_exit_status(report);
+}
+
+}  // namespace stackbond::lab
