@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "lab/cli/run_commands.h"
+#include "lab/cli/simulation_commands.h"
 #include "lab/live/commands.h"
 
 namespace stackbond::lab {
@@ -51,6 +52,7 @@ int run_program(int argument_count, char** arguments) {
   int exit_status = 0;
   add_run_command(app, exit_status);
   add_check_command(app, exit_status);
+  add_simulation_commands(app, exit_status);
   add_live_commands(app);
   try {
     app.parse(argument_count, arguments);

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "lab/cli/scenario_arguments.h"
+#include "lab/simulator/commands.h"
+
+namespace stackbond::lab {
+
+inline void add_simulation_commands(CLI::App& app, int& exit_status) {
+  const auto arguments = std::make_shared<ScenarioArguments>();
+  const auto options = std::make_shared<RandomSimulationOptions>();
+
+  CLI::App* simulate = app.add_subcommand("simulate", "Run a scenario in virtual time and check the promises");
+  add_scenario_arguments(*simulate, *arguments);
+  simulate->callback([arguments, options, &exit_status] {
+    const Report report =
+        simulate_scenario(load_scenario(arguments->scenario_path, arguments->overrides), options->verbosity);
+    exit_status = publish_report(report, arguments->report_path);
+  });
+
+  CLI::App* random = app.add_subcommand("simulate-random", "Simulate small groups under random faults");
+  random->option_defaults()->always_capture_default();
+  random->add_option("--seed", options->first_seed, "The first seed")->check(CLI::NonNegativeNumber);
+  random->add_option("--count", options->count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
+  random->add_option("--jobs", options->job_count, "The number of parallel processes")->check(CLI::Range(1, 1024));
+  random->callback([options, &exit_status] { exit_status = simulate_random_plans(*options); });
+
+  for (CLI::App* command : {simulate, random}) {
+    command->add_flag("-v,--verbose", options->verbosity, "Print the logs; -vv adds joins and commits, -vvv packets");
+  }
+}
+
+}  // namespace stackbond::lab

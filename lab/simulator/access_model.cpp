@@ -1,0 +1,98 @@
+#include "lab/simulator/access_model.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration core_link_delay = 100us;
+constexpr Duration replay_interval = 10ms;
+constexpr size_t max_sample_size = 256;
+// No channel has this port.
+constexpr uint16_t foreign_port = 9;
+
+WorkloadOptions make_workload_options(const ServerSettings& servers, const VirtualGroup& group) {
+  WorkloadOptions options{.start_time = group.infrastructure.events.get_time(),
+                          .group_public_key = group.get_public_key(),
+                          .port_count = 1000};
+  const size_t address_count = servers.publication == Publication::dns ? servers.count : 1;
+  for (size_t index = 0; index < address_count; ++index) {
+    options.published_addresses.push_back(get_published_address(index));
+  }
+  return options;
+}
+
+}  // namespace
+
+AccessModel::AccessModel(const RunPlan& plan, VirtualGroup& group, Rotation& rotation, const FaultScheduler& faults,
+                         EventSink& sink)
+    : group_(group),
+      rotation_(rotation),
+      faults_(faults),
+      random_(group.infrastructure.seeds.draw_uint64()),
+      agent_random_(random_.draw_uint64()),
+      thread_("sites", group.infrastructure.events, clock_, random_.draw_uint64()),
+      workload_(plan, make_workload_options(plan.scenario.servers, group), *this, sink, agent_random_) {
+  thread_.start([this](TimePoint now) { return workload_.poll(now); });
+  group.infrastructure.fabric.set_receiver(sites_host, [this](const DatagramPath& path, Bytes datagram) {
+    record_datagram(Direction::down, path, datagram);
+    receive_site_datagram(path, std::move(datagram));
+  });
+  replay_datagram();
+}
+
+void AccessModel::receive_core_packet(const CorePacket& packet) {
+  thread_.post_step(core_link_delay, StepKind::datagram,
+                    [this, packet, copy = Bytes(packet.packet.begin(), packet.packet.end())](TimePoint now) {
+                      workload_.handle_core_packet(packet.bundle_id, packet.epoch, packet.sequence, copy, now);
+                    });
+}
+
+void AccessModel::send_site_datagram(const DatagramPath& path, ByteView datagram) {
+  record_datagram(Direction::up, path, datagram);
+  route_to_server(path, datagram);
+}
+
+void AccessModel::send_core_packet(size_t site_index, ByteView packet) {
+  group_.get_site_gateway(site_index).send_core_packet(packet);
+}
+
+bool AccessModel::is_path_broken(const DatagramPath& path) const {
+  const std::optional<size_t> server_index = rotation_.find_server(path);
+  return !server_index || !rotation_.is_reachable(*server_index) || faults_.is_disturbed();
+}
+
+void AccessModel::route_to_server(const DatagramPath& path, ByteView datagram) {
+  if (const std::optional<size_t> server_index = rotation_.find_server(path)) {
+    group_.infrastructure.fabric.send_datagram(sites_host, get_server_host(*server_index), path,
+                                               Bytes(datagram.begin(), datagram.end()));
+  }
+}
+
+void AccessModel::receive_site_datagram(const DatagramPath& path, Bytes datagram) {
+  thread_.run_step(StepKind::datagram, [this, path, datagram = std::move(datagram)](TimePoint now) {
+    workload_.handle_site_datagram(path, datagram, now);
+  });
+}
+
+// The first byte of a datagram holds its type.
+void AccessModel::record_datagram(Direction direction, const DatagramPath& path, ByteView datagram) {
+  if (datagram.empty()) return;
+  Sample& sample = samples_[{direction, datagram[0]}];
+  const size_t index = sample.seen_count < max_sample_size ? sample.seen_count : random_.draw_index(sample.seen_count);
+  ++sample.seen_count;
+  if (index >= max_sample_size) return;
+  sample.datagrams.resize(std::max(sample.datagrams.size(), index + 1));
+  sample.datagrams[index] = {direction, path, Bytes(datagram.begin(), datagram.end())};
+}
+
+void AccessModel::replay_datagram() {
+  group_.infrastructure.events.schedule_after(replay_interval, [this] { replay_datagram(); });
+  if (!faults_.is_replaying() || samples_.empty()) return;
+  const Sample& sample =
+      std::next(samples_.begin(), static_cast<ptrdiff_t>(random_.draw_index(samples_.size())))->second;
+  RecordedDatagram replay = sample.datagrams[random_.draw_index(sample.datagrams.size())];
+  if (replay.direction == Direction::down) return receive_site_datagram(replay.path, std::move(replay.datagram));
+  if (random_.draw_index(2) == 0) replay.path.local.port = foreign_port;
+  route_to_server(replay.path, replay.datagram);
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+
+#include "lab/simulator/fault_scheduler.h"
+#include "lab/simulator/rotation.h"
+#include "lab/workload/workload.h"
+
+namespace stackbond::lab {
+
+// Connects a Workload to a group: its sites through the published address, and its core to the gateways.
+class AccessModel final : private WorkloadNetwork {
+ public:
+  AccessModel(const RunPlan& plan, VirtualGroup& group, Rotation& rotation, const FaultScheduler& faults,
+              EventSink& sink);
+
+  void receive_core_packet(const CorePacket& packet);
+
+ private:
+  // `path` is the site's view.
+  struct RecordedDatagram {
+    Direction direction{};
+    DatagramPath path;
+    Bytes datagram;
+  };
+
+  void send_site_datagram(const DatagramPath& path, ByteView datagram) override;
+  void send_core_packet(size_t site_index, ByteView packet) override;
+  [[nodiscard]] bool is_path_broken(const DatagramPath& path) const override;
+
+  void route_to_server(const DatagramPath& path, ByteView datagram);
+  void receive_site_datagram(const DatagramPath& path, Bytes datagram);
+  void record_datagram(Direction direction, const DatagramPath& path, ByteView datagram);
+  void replay_datagram();
+
+  VirtualGroup& group_;
+  Rotation& rotation_;
+  const FaultScheduler& faults_;
+  RandomStream random_;
+  SeededRandom agent_random_;
+  HostClock clock_;
+  VirtualThread thread_;
+  // A uniform sample of the datagrams so far, for each direction and DatagramType.
+  struct Sample {
+    uint64_t seen_count = 0;
+    std::vector<RecordedDatagram> datagrams;
+  };
+  std::map<std::pair<Direction, uint8_t>, Sample> samples_;
+  Workload workload_;
+};
+
+}  // namespace stackbond::lab

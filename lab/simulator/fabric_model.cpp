@@ -1,0 +1,80 @@
+#include "lab/simulator/fabric_model.h"
+
+#include <fmt/core.h>
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration base_delay = 100us;
+constexpr Duration retransmission_delay = 200ms;
+
+}  // namespace
+
+FabricHost get_fabric_host(const IpAddress& address) {
+  const uint32_t offset = address.to_ipv4() - get_server_host(0).get_address().to_ipv4();
+  STACKBOND_CHECK(offset >> 8 <= static_cast<uint32_t>(FabricHost::Role::management));
+  return {static_cast<FabricHost::Role>(offset >> 8), offset & 0xff};
+}
+
+std::string get_host_name(FabricHost host) {
+  constexpr std::array role_names{"server", "gateway", "core", "sites", "management"};
+  const char* role_name = role_names.at(static_cast<size_t>(host.role));
+  return host.role <= FabricHost::Role::gateway ? fmt::format("{}-{}", role_name, host.index) : role_name;
+}
+
+void FabricModel::set_blocked_pairs(const HostPairs& pairs) {
+  is_blocked_.assign(is_blocked_.size(), false);
+  for (const auto& [source, destination] : pairs) is_blocked_[get_pair_index(source, destination)] = true;
+}
+
+bool FabricModel::is_reachable(FabricHost source, FabricHost destination) const {
+  return get_host_state(source).has_power && get_host_state(destination).has_power &&
+         !is_blocked_[get_pair_index(source, destination)];
+}
+
+Duration FabricModel::draw_segment_delay(FabricHost source, FabricHost destination) {
+  const Degradation degradation = get_degradation(source, destination);
+  const bool is_lost = random_.draw_uniform() < degradation.loss_probability;
+  return draw_delay(degradation) + (is_lost ? retransmission_delay : Duration{});
+}
+
+void FabricModel::send_datagram(FabricHost source, FabricHost destination, const DatagramPath& path, Bytes datagram) {
+  uint64_t digest = static_cast<uint64_t>(events_.get_time().time_since_epoch().count()) << 16 ^ datagram.size();
+  if (datagram.size() >= sizeof digest) digest ^= boost::endian::load_big_u64(&*(datagram.end() - sizeof digest));
+  traffic_digest_ = mix_bits(traffic_digest_ + digest);
+
+  if (!is_reachable(source, destination)) return;
+  const Degradation degradation = get_degradation(source, destination);
+  if (random_.draw_uniform() < degradation.loss_probability) return;
+  if (random_.draw_uniform() < degradation.duplication_probability) {
+    schedule_arrival(draw_delay(degradation), destination, path, datagram);
+  }
+  schedule_arrival(draw_delay(degradation), destination, path, std::move(datagram));
+}
+
+Degradation FabricModel::get_degradation(FabricHost source, FabricHost destination) const {
+  if (source == destination) return {};
+  return get_host_state(source).degradation.value_or(get_host_state(destination).degradation.value_or(Degradation{}));
+}
+
+Duration FabricModel::draw_delay(const Degradation& degradation) {
+  return base_delay + random_.draw_duration(degradation.max_delay);
+}
+
+void FabricModel::schedule_arrival(Duration delay, FabricHost destination, const DatagramPath& path, Bytes datagram) {
+  events_.schedule_after(
+      delay, [&receiver = receivers_[get_host_index(destination)], reverse_path = DatagramPath{path.remote, path.local},
+              datagram = std::move(datagram)]() mutable {
+        if (receiver) receiver(reverse_path, std::move(datagram));
+      });
+}
+
+void FabricSender::transmit_datagrams() {
+  for (auto& [path, datagram] : datagrams_) {
+    const FabricHost destination = destination_ ? *destination_ : get_fabric_host(path.remote.address);
+    fabric_.send_datagram(source_, destination, path, std::move(datagram));
+  }
+  datagrams_.clear();
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,152 @@
+#include "lab/simulator/fault_scheduler.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace stackbond::lab {
+
+FaultScheduler::FaultScheduler(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin,
+                               std::function<void()> handle_change)
+    : plan_(plan),
+      group_(group),
+      events_(group.infrastructure.events),
+      origin_(origin),
+      handle_change_(std::move(handle_change)) {
+  for (size_t index = 0; index < plan.scenario.faults.size(); ++index) {
+    const Fault& fault = plan.scenario.faults[index];
+    if (fault.kind == FaultKind::gateway_crash && fault.gateway_index >= group.gateways.size()) {
+      throw std::invalid_argument(fmt::format("gateway_crash selects gateway {}, but the gateway count is {}",
+                                              fault.gateway_index, group.gateways.size()));
+    }
+    if (!fault.is_site_fault()) events_.schedule_at(origin + fault.start, [this, index] { start_fault(index); });
+  }
+  for (size_t index = 0; index < plan.disturbances.size(); ++index) schedule_disturbance(index);
+}
+
+template <typename Predicate>
+const Disturbance* FaultScheduler::find_disturbance(DisturbanceKind kind, Predicate predicate) const {
+  for (const size_t index : active_indexes_) {
+    const Disturbance& disturbance = plan_.disturbances[index];
+    if (disturbance.kind == kind && predicate(disturbance)) return &disturbance;
+  }
+  return nullptr;
+}
+
+bool FaultScheduler::is_disturbed() const {
+  return std::ranges::any_of(
+      active_indexes_, [this](size_t index) { return plan_.disturbances[index].kind != DisturbanceKind::replay; });
+}
+
+bool FaultScheduler::is_replaying() const {
+  return find_disturbance(DisturbanceKind::replay, [](const Disturbance&) { return true; }) != nullptr;
+}
+
+void FaultScheduler::record_faults(EventSink& sink) const {
+  record_deployment_faults(plan_.scenario, selections_, group_.infrastructure.ledger.get_host_indexes(), sink);
+  for (const size_t index : started_indexes_) {
+    const Disturbance& disturbance = plan_.disturbances[index];
+    if (disturbance.kind == DisturbanceKind::replay) continue;
+    sink.record_event({disturbance.start, 0, ServiceOutage{disturbance.start + disturbance.duration}});
+    if (disturbance.kind == DisturbanceKind::process_kill && disturbance.host.role == FabricHost::Role::gateway) {
+      sink.record_event({disturbance.start, 0, GatewayFailed{}});
+    }
+  }
+}
+
+void FaultScheduler::schedule_disturbance(size_t index) {
+  const Disturbance& disturbance = plan_.disturbances[index];
+  const TimePoint end_time = origin_ + disturbance.start + disturbance.duration;
+  const auto start_disturbance = [this, index, end_time] {
+    if (events_.get_time() >= end_time) return;
+    active_indexes_.insert(index);
+    started_indexes_.insert(index);
+    apply_effects();
+  };
+  events_.schedule_at(origin_ + disturbance.start, [this, &disturbance, start_disturbance] {
+    if (!disturbance.trigger) return start_disturbance();
+    group_.get_process(disturbance.host)
+        .get_thread(disturbance.thread_index)
+        .call_after_step(*disturbance.trigger, start_disturbance);
+  });
+  events_.schedule_at(end_time, [this, index] {
+    active_indexes_.erase(index);
+    apply_effects();
+  });
+}
+
+void FaultScheduler::start_fault(size_t fault_index) {
+  const Fault& fault = plan_.scenario.faults[fault_index];
+  const std::vector<size_t> server_indexes =
+      fault.is_server_fault() ? select_fault_servers(fault, collect_candidates()) : std::vector<size_t>{};
+  spdlog::info("{} starts at {:.3f} s on the servers [{}]", get_name(fault.kind), to_seconds(fault.start),
+               fmt::join(server_indexes, ", "));
+  if (fault.duration) {
+    events_.schedule_after(*fault.duration, [this, index = applied_faults_.size()] {
+      applied_faults_[index].end_time = events_.get_time();
+      apply_effects();
+    });
+  }
+  applied_faults_.push_back({fault, server_indexes, events_.get_time(), events_.get_time()});
+  selections_.push_back({fault_index, server_indexes});
+  // Faults with the same start select their servers before any of them takes effect.
+  events_.schedule_after({}, [this] { apply_effects(); });
+}
+
+std::vector<ServerCandidate> FaultScheduler::collect_candidates() const {
+  std::vector<ServerCandidate> candidates;
+  for (const size_t bundle_count : group_.count_bundles()) candidates.push_back({bundle_count});
+  const LedgerModel& ledger = group_.infrastructure.ledger;
+  for (const size_t index : ledger.get_host_indexes()) candidates[index].ledger_role = LedgerRole::follower;
+  if (const auto index = ledger.get_leader_host_index()) candidates[*index].ledger_role = LedgerRole::leader;
+  for (const AppliedFault& applied : applied_faults_) {
+    for (const size_t index : applied.server_indexes) candidates[index].has_active_fault |= !applied.end_time;
+  }
+  return candidates;
+}
+
+void FaultScheduler::apply_effects() {
+  FaultEffects effects = combine_fault_effects(applied_faults_, group_.servers.size(), group_.gateways.size());
+  for (const size_t index : active_indexes_) {
+    const Disturbance& disturbance = plan_.disturbances[index];
+    if (disturbance.kind == DisturbanceKind::one_way_partition) {
+      effects.blocked_pairs.emplace(disturbance.host, disturbance.peer);
+    }
+  }
+  for (VirtualServer& server : group_.servers) {
+    apply_host_effects(server, effects.server_states[server.get_host().index]);
+  }
+  for (VirtualGateway& gateway : group_.gateways) {
+    apply_host_effects(gateway, effects.gateway_states[gateway.get_host().index]);
+  }
+  group_.infrastructure.fabric.set_blocked_pairs(effects.blocked_pairs);
+
+  LedgerModel& ledger = group_.infrastructure.ledger;
+  const auto* slow = find_disturbance(DisturbanceKind::ledger_degradation, [](const Disturbance&) { return true; });
+  ledger.degradation = slow != nullptr ? slow->ledger_degradation : LedgerDegradation{};
+  ledger.is_stopped = effects.is_ledger_stopped;
+  ledger.update_leader();
+  handle_change_();
+}
+
+void FaultScheduler::apply_host_effects(VirtualProcess& process, RunState state) {
+  const auto is_on_host = [&](const Disturbance& disturbance) { return disturbance.host == process.get_host(); };
+  const bool is_killed = find_disturbance(DisturbanceKind::process_kill, is_on_host) != nullptr;
+  const bool is_running = state != RunState::killed && !is_killed;
+  if (plan_.is_crash_announced && !is_running) process.set_running(false);
+
+  const Disturbance* degraded = find_disturbance(DisturbanceKind::fabric_degradation, is_on_host);
+  group_.infrastructure.fabric.get_host_state(process.get_host()) = {
+      .has_power = state != RunState::killed,
+      .is_paused = state == RunState::paused,
+      .degradation = degraded != nullptr ? std::optional(degraded->degradation) : std::nullopt};
+  process.set_running(is_running);
+
+  for (size_t index = 0; index < process.get_thread_count(); ++index) {
+    const Disturbance* pause = find_disturbance(DisturbanceKind::thread_pause, [&](const Disturbance& disturbance) {
+      return is_on_host(disturbance) && disturbance.thread_index == index;
+    });
+    process.get_thread(index).set_paused(state == RunState::paused || pause != nullptr);
+  }
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,79 @@
+#pragma once
+
+// The replicated store: one linearizable key space, whose members share the faults of their hosts.
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "lab/simulator/fabric_model.h"
+#include "ledger/store.h"
+
+namespace stackbond::lab {
+
+// Slow disks and lost responses.
+struct LedgerDegradation {
+  // Each request, response and watch update is delayed by a uniform share of this.
+  Duration max_delay{};
+  // The transaction applies, and the client retries it.
+  double lost_response_probability = 0;
+  // The watch starts over with a snapshot.
+  double watch_restart_probability = 0;
+};
+
+class LedgerModel {
+ public:
+  // Receives each entry that is written under a prefix.
+  using Observer = std::function<void(const KeyValue&)>;
+  using ObserverId = uint64_t;
+
+  LedgerModel(EventQueue& events, FabricModel& fabric, std::vector<size_t> host_indexes, uint64_t seed);
+
+  // Call it after any change to the fabric or to is_stopped.
+  void update_leader();
+  // Returns the index of the server that hosts the leader.
+  [[nodiscard]] std::optional<size_t> get_leader_host_index() const;
+  [[nodiscard]] const std::vector<size_t>& get_host_indexes() const { return host_indexes_; }
+  [[nodiscard]] FabricHost get_member_host(size_t member) const { return get_server_host(host_indexes_[member]); }
+  // True if `member` is the leader or is connected to it.
+  [[nodiscard]] bool can_commit(size_t member) const;
+
+  TransactionResult apply_transaction(const Transaction& transaction);
+  // Applies `transaction` once `member` can commit, and tells nobody.
+  void apply_later(size_t member, Transaction transaction);
+  [[nodiscard]] KeyValue read_key(const std::string& key) const;
+  [[nodiscard]] std::vector<KeyValue> read_prefix(std::string_view prefix) const;
+
+  // `prefix` ends with a slash. The observer must not add or remove observers.
+  ObserverId add_observer(const std::string& prefix, Observer observer);
+  void remove_observer(const std::string& prefix, ObserverId id);
+
+  [[nodiscard]] uint64_t get_transaction_count() const { return transaction_count_; }
+
+  // Applies to every member.
+  bool is_stopped = false;
+  LedgerDegradation degradation;
+
+ private:
+  [[nodiscard]] bool is_running(size_t member) const;
+  [[nodiscard]] bool has_majority(size_t member) const;
+  void elect_leader();
+  void notify_observers(const KeyValue& entry);
+
+  EventQueue& events_;
+  FabricModel& fabric_;
+  RandomStream random_;
+  std::vector<size_t> host_indexes_;
+  size_t leader_ = 0;
+  bool is_election_queued_ = false;
+  Revision revision_ = 0;
+  uint64_t transaction_count_ = 0;
+  std::map<std::string, KeyValue, std::less<>> entries_;
+  std::vector<std::pair<size_t, Transaction>> delayed_transactions_;
+  std::map<std::string, std::map<ObserverId, Observer>, std::less<>> observers_;
+  ObserverId observer_count_ = 0;
+};
+
+}  // namespace stackbond::lab

@@ -1,0 +1,209 @@
+#include "lab/simulator/random_plan.h"
+
+#include <cmath>
+
+namespace stackbond::lab {
+namespace {
+
+// Faults and dials start within this time.
+constexpr Duration fault_window = 6s;
+constexpr Duration min_fault_duration = 2ms;
+constexpr Duration max_fault_duration = 6s;
+constexpr size_t max_fault_count = 8;
+// How long the traffic continues after the recovery deadline.
+constexpr Duration observation_duration = 1s;
+
+// The first profile is lossless, and every site has a channel of it.
+std::vector<ChannelProfile> make_profiles() {
+  std::vector<ChannelProfile> profiles;
+  profiles.push_back(
+      {.name = "dsl", .rate_mbps = {25, 5}, .delay = 12ms, .jitter = 2ms, .queue_duration = 60ms, .mtu_bytes = 1492});
+  profiles.push_back({.name = "cellular",
+                      .rate_mbps = {10, 2},
+                      .delay = 35ms,
+                      .jitter = 15ms,
+                      .spread_percent = 20,
+                      .loss_percent = 1,
+                      .loss_burst_packets = 2,
+                      .queue_duration = 250ms,
+                      .mtu_bytes = 1280,
+                      .nat_rebind_period = 30s});
+  profiles.push_back(
+      {.name = "satellite", .rate_mbps = {25, 3}, .delay = 312ms, .jitter = 10ms, .queue_duration = 300ms});
+  return profiles;
+}
+
+class PlanGenerator {
+ public:
+  explicit PlanGenerator(uint64_t seed) : random_(mix_bits(~seed)) { scenario_.seed = seed; }
+
+  SimulationPlan generate_plan() {
+    scenario_.profiles = make_profiles();
+    draw_sites();
+    draw_servers();
+    // Half of the plans have no disturbance, so that the time limits apply throughout.
+    const bool has_disturbances = draw_chance(0.5);
+    for (size_t count = draw_between(1, max_fault_count); count > 0; --count) {
+      has_disturbances&& draw_chance(0.5) ? draw_disturbance() : draw_fault();
+    }
+    if (draw_chance(0.25)) plan_.disturbances.push_back({DisturbanceKind::replay, {}, last_fault_end_});
+    std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
+    plan_.max_clock_drift = 1e-3;
+    plan_.is_crash_announced = draw_chance(0.5);
+    plan_.recovery_deadline = last_fault_end_ + recovery_limit;
+    scenario_.duration = *plan_.recovery_deadline + observation_duration;
+    return plan_;
+  }
+
+ private:
+  bool draw_chance(double probability) { return random_.draw_uniform() < probability; }
+  size_t draw_between(size_t min, size_t max) { return min + random_.draw_index(max - min + 1); }
+
+  template <typename Enum>
+  Enum draw_enumerator() {
+    return static_cast<Enum>(random_.draw_index(enumerator_count<Enum>));
+  }
+
+  Duration draw_log_uniform(Duration min, Duration max) {
+    const double ratio = to_seconds(max) / to_seconds(min);
+    return std::chrono::duration_cast<Duration>(min * std::pow(ratio, random_.draw_uniform()));
+  }
+
+  void draw_sites() {
+    for (size_t group_count = draw_between(1, 3); group_count > 0; --group_count) {
+      SiteGroup group{.name = std::to_string(group_count), .count = draw_between(1, 3), .profile_indexes = {0}};
+      for (size_t count = draw_between(1, 3); count > 0; --count) {
+        group.profile_indexes.push_back(random_.draw_index(scenario_.profiles.size()));
+      }
+      group.dial_start = draw_chance(0.5) ? Duration{} : draw_start();
+      group.dial_window = draw_log_uniform(1ms, 1s);
+      last_fault_end_ = std::max(last_fault_end_, group.dial_start + group.dial_window);
+      site_count_ += group.count;
+      scenario_.groups.push_back(group);
+    }
+    const double site_mbps = draw_chance(0.05) ? 0.5 : 0.03;
+    const double total_mbps = site_mbps * static_cast<double>(site_count_);
+    TrafficModel& traffic = scenario_.traffic;
+    traffic.rate_mbps = {total_mbps, total_mbps};
+    traffic.zipf_exponent = 1;
+    traffic.site_cap_percent = 80;
+    traffic.burst_on = 100ms;
+    traffic.burst_off = 900ms;
+    traffic.interactive_sites_percent = 100;
+    traffic.interactive_packet_size = 200;
+    traffic.interactive_interval = 100ms;
+    for (const Direction direction : both_directions) traffic.packet_mix[direction] = {{64, 50}, {576, 20}, {1500, 30}};
+  }
+
+  void draw_servers() {
+    ServerSettings& servers = scenario_.servers;
+    servers.count = draw_between(3, 7);
+    servers.worker_count = draw_between(1, 2);
+    servers.gateway_count = draw_between(1, 2);
+    // The smaller limit leaves room for the orphans of one server only.
+    servers.max_bundles = draw_chance(0.25) ? std::max<size_t>(2, site_count_) : 100;
+    servers.is_direct_return_enabled = draw_chance(0.75);
+    servers.fabric_mtu = draw_chance(0.5) ? 1500 : 9000;
+  }
+
+  // A third of the faults follow another one closely, while the group still reacts to it.
+  Duration draw_start() {
+    if (starts_.empty() || draw_chance(0.67)) return starts_.emplace_back(random_.draw_duration(fault_window));
+    return starts_.emplace_back(starts_[random_.draw_index(starts_.size())] + draw_log_uniform(1ms, 1s));
+  }
+
+  Duration draw_fault_duration(Duration start) {
+    const Duration duration = draw_chance(0.5) ? draw_log_uniform(min_fault_duration, max_fault_duration)
+                                               : min_fault_duration + random_.draw_duration(max_fault_duration);
+    last_fault_end_ = std::max(last_fault_end_, start + duration);
+    return duration;
+  }
+
+  std::vector<size_t> draw_server_indexes() {
+    std::vector<size_t> indexes{random_.draw_index(scenario_.servers.count)};
+    if (draw_chance(0.25)) indexes.push_back((indexes[0] + draw_between(1, 2)) % scenario_.servers.count);
+    return indexes;
+  }
+
+  void draw_fault() {
+    constexpr std::array kinds{FaultKind::server_crash,     FaultKind::server_crash,     FaultKind::server_crash,
+                               FaultKind::server_pause,     FaultKind::server_pause,     FaultKind::server_partition,
+                               FaultKind::server_partition, FaultKind::server_partition, FaultKind::server_partition,
+                               FaultKind::channel_stall,    FaultKind::channel_slowdown, FaultKind::channel_blackhole,
+                               FaultKind::site_power_loss,  FaultKind::site_power_loss,  FaultKind::ledger_stop,
+                               FaultKind::gateway_crash};
+    Fault fault{.kind = kinds[random_.draw_index(kinds.size())], .start = draw_start()};
+    fault.duration = draw_fault_duration(fault.start);
+    if (fault.is_server_fault()) draw_server_arguments(fault);
+    if (fault.is_site_fault()) draw_site_arguments(fault);
+    if (fault.kind == FaultKind::gateway_crash) fault.gateway_index = draw_gateway().index;
+    scenario_.faults.push_back(fault);
+  }
+
+  void draw_server_arguments(Fault& fault) {
+    if (draw_chance(0.5)) {
+      fault.server_indexes = draw_server_indexes();
+    } else {
+      fault.server_selector = draw_chance(0.75) ? ServerSelector::most_bundles : ServerSelector::ledger_leader;
+    }
+    if (fault.kind != FaultKind::server_partition) return;
+    fault.direction = draw_enumerator<FaultDirection>();
+    fault.peers = draw_enumerator<PartitionPeers>();
+    if (fault.peers == PartitionPeers::listed) fault.peer_indexes = draw_server_indexes();
+  }
+
+  void draw_site_arguments(Fault& fault) {
+    fault.sites_percent = 1 + 99 * random_.draw_uniform();
+    if (fault.kind == FaultKind::site_power_loss) {
+      fault.redial_window = draw_log_uniform(1ms, 1s);
+      last_fault_end_ = std::max(last_fault_end_, fault.start + fault.duration.value() + fault.redial_window);
+      return;
+    }
+    fault.direction = draw_enumerator<FaultDirection>();
+    fault.profile_index = random_.draw_index(scenario_.profiles.size());
+    if (fault.kind == FaultKind::channel_slowdown) fault.rate_percent = 5 + 45 * random_.draw_uniform();
+  }
+
+  FabricHost draw_gateway() { return get_gateway_host(random_.draw_index(scenario_.servers.gateway_count.value())); }
+
+  FabricHost draw_host() {
+    return draw_chance(0.2) ? draw_gateway() : get_server_host(random_.draw_index(scenario_.servers.count));
+  }
+
+  void draw_disturbance() {
+    Disturbance disturbance{.kind = draw_enumerator<DisturbanceKind>(), .start = draw_start()};
+    disturbance.duration = draw_fault_duration(disturbance.start);
+    disturbance.host = draw_host();
+    if (disturbance.host.role == FabricHost::Role::server) {
+      disturbance.thread_index = draw_between(0, scenario_.servers.worker_count);
+    }
+    if (disturbance.kind <= DisturbanceKind::thread_pause && draw_chance(0.75)) {
+      disturbance.trigger = draw_enumerator<StepKind>();
+      if (disturbance.trigger == StepKind::ledger_callback) disturbance.thread_index = 0;
+    }
+    do {
+      disturbance.peer = draw_chance(0.2) ? sites_host : draw_host();
+    } while (disturbance.peer == disturbance.host);
+    if (disturbance.kind == DisturbanceKind::one_way_partition && draw_chance(0.5)) {
+      std::swap(disturbance.host, disturbance.peer);
+    }
+    disturbance.degradation = {draw_log_uniform(1ms, 600ms), 0.3 * random_.draw_uniform(),
+                               0.5 * random_.draw_uniform()};
+    disturbance.ledger_degradation = {draw_log_uniform(1ms, 600ms), 0.7 * random_.draw_uniform(),
+                                      0.5 * random_.draw_uniform()};
+    plan_.disturbances.push_back(disturbance);
+  }
+
+  RandomStream random_;
+  SimulationPlan plan_;
+  Scenario& scenario_ = plan_.scenario;
+  size_t site_count_ = 0;
+  std::vector<Duration> starts_;
+  Duration last_fault_end_{};
+};
+
+}  // namespace
+
+SimulationPlan make_random_plan(uint64_t seed) { return PlanGenerator(seed).generate_plan(); }
+
+}  // namespace stackbond::lab

@@ -1,0 +1,70 @@
+#include "lab/simulator/rotation.h"
+
+#include <numeric>
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration rotation_delay = 1s;
+
+}  // namespace
+
+Rotation::Rotation(VirtualGroup& group, Publication publication, uint64_t seed)
+    : group_(group),
+      publication_(publication),
+      random_(seed),
+      servers_(group.servers.size()),
+      indexes_in_rotation_(group.servers.size()) {
+  std::iota(indexes_in_rotation_.begin(), indexes_in_rotation_.end(), 0);
+}
+
+std::optional<size_t> Rotation::find_server(const DatagramPath& path) {
+  if (publication_ == Publication::dns) {
+    return path.remote.address.to_ipv4() - get_published_address().address.to_ipv4();
+  }
+  const auto entry = assignments_.find(path.local);
+  if (entry != assignments_.end()) {
+    const auto [index, departure_count] = entry->second;
+    if (servers_[index].departure_count == departure_count) return index;
+  }
+  if (indexes_in_rotation_.empty()) return std::nullopt;
+  const uint32_t index = indexes_in_rotation_[random_.draw_index(indexes_in_rotation_.size())];
+  assignments_[path.local] = {index, servers_[index].departure_count};
+  return index;
+}
+
+bool Rotation::is_reachable(size_t server_index) const {
+  const FabricModel& fabric = group_.infrastructure.fabric;
+  const FabricHost host = get_server_host(server_index);
+  return group_.servers[server_index].is_running() && fabric.is_running(host) && fabric.is_connected(host, sites_host);
+}
+
+void Rotation::handle_group_change() {
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    Server& server = servers_[index];
+    const bool is_available =
+        is_reachable(index) && server.ready_start_count == group_.servers[index].get_start_count();
+    if (std::exchange(server.is_available, is_available) == is_available) continue;
+    group_.infrastructure.events.schedule_after(
+        rotation_delay, [this, index, change_count = ++server.change_count] { apply_change(index, change_count); });
+  }
+}
+
+void Rotation::handle_server_ready(size_t server_index) {
+  const uint64_t start_count = group_.servers[server_index].get_start_count();
+  if (std::exchange(servers_[server_index].ready_start_count, start_count) != start_count) handle_group_change();
+}
+
+void Rotation::apply_change(size_t server_index, uint64_t change_count) {
+  Server& server = servers_[server_index];
+  if (server.change_count != change_count || server.is_in_rotation == server.is_available) return;
+  server.is_in_rotation = server.is_available;
+  if (server.is_in_rotation) {
+    indexes_in_rotation_.push_back(static_cast<uint32_t>(server_index));
+  } else {
+    ++server.departure_count;
+    std::erase(indexes_in_rotation_, server_index);
+  }
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,154 @@
+#include "lab/simulator/simulation.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include "ledger/keys.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration startup_timeout = 10s;
+constexpr Duration readiness_interval = 200ms;
+constexpr Duration monitor_interval = 500ms;
+constexpr Duration query_timeout = 50ms;
+constexpr Duration query_check_interval = 100us;
+constexpr size_t max_gateway_query_size = 2000;
+
+}  // namespace
+
+Simulation::Simulation(SimulationPlan plan)
+    : plan_(std::move(plan)),
+      run_plan_(make_run_plan(plan_.scenario)),
+      checker_(run_plan_),
+      checker_sink_(checker_.add_sink()),
+      group_(plan_, *this),
+      events_(group_.infrastructure.events),
+      rotation_(group_, plan_.scenario.servers.publication, group_.infrastructure.seeds.draw_uint64()) {
+  if (plan_.recovery_deadline) {
+    liveness_.emplace(run_plan_.sites.size(), *plan_.recovery_deadline, plan_.scenario.duration);
+  }
+  provision_sites();
+  wait_until_ready();
+  origin_ = events_.get_time();
+  spdlog::info("the run starts at {:.6f} s", to_seconds(origin_.time_since_epoch()));
+  faults_.emplace(plan_, group_, origin_, [this] { rotation_.handle_group_change(); });
+  access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
+  monitor_servers();
+}
+
+void Simulation::provision_sites() {
+  for (size_t index = 0; index < run_plan_.sites.size(); ++index) {
+    group_.add_subscriber(index, derive_site_keys(run_plan_.sites[index]).public_key);
+  }
+  group_.infrastructure.ledger.add_observer(std::string(bundle_prefix), [this](const KeyValue& entry) {
+    ledger::BundleRecord record;
+    STACKBOND_CHECK(record.ParseFromString(entry.value));
+    spdlog::debug("ledger: {} epoch={} owner_id={} is_resigned={} session={:x} pending_sessions={}", record.name(),
+                  record.epoch(), record.owner_id(), record.is_resigned(), record.session().id(),
+                  record.pending_sessions_size());
+    record_bundle_record(BundleId{parse_key_id(entry.key).value()}, record, *this);
+  });
+}
+
+void Simulation::wait_until_ready() {
+  for (const VirtualServer& server : group_.servers) {
+    while (!query_process(server.get_host()).value_or(management::Response()).server().is_ready()) {
+      if (get_elapsed_time() > startup_timeout) {
+        throw std::runtime_error(fmt::format("{} is not ready {} s after its start", get_host_name(server.get_host()),
+                                             to_seconds(startup_timeout)));
+      }
+      events_.run_until(events_.get_time() + readiness_interval);
+    }
+  }
+}
+
+void Simulation::run_until(Duration time) { events_.run_until(origin_ + time); }
+
+Report Simulation::finish() {
+  run_until(plan_.scenario.duration + drain_duration);
+  for (size_t index = 0; index < group_.gateways.size(); ++index) read_gateway_counters(index);
+  const DeploymentMeasurements measurements = read_server_statuses();
+  faults_->record_faults(*this);
+
+  Report report = make_report(run_plan_, checker_.finish(), measurements);
+  if (liveness_) {
+    for (const std::string& failure : liveness_->finish()) report["failures"].push_back(failure);
+  }
+  report["simulation"] = {
+      {"event_count", events_.get_event_count()},
+      {"ledger_transaction_count", group_.infrastructure.ledger.get_transaction_count()},
+      {"traffic_digest", fmt::format("{:016x}", group_.infrastructure.fabric.get_traffic_digest())}};
+  return report;
+}
+
+std::optional<management::Response> Simulation::query_process(FabricHost host, std::span<const size_t> site_indexes) {
+  management::Request request;
+  for (const size_t index : site_indexes) request.add_bundle_ids(to_underlying(get_bundle_id(index)));
+  // The handler may outlive this call.
+  const auto result = std::make_shared<std::optional<management::Response>>();
+  group_.query_process(host, request,
+                       [result](std::optional<management::Response> response) { *result = std::move(response); });
+  for (const TimePoint deadline = events_.get_time() + query_timeout; !*result && events_.get_time() < deadline;) {
+    events_.run_until(events_.get_time() + query_check_interval);
+  }
+  return std::move(*result);
+}
+
+void Simulation::write_packets(std::span<CorePacket> packets) {
+  for (CorePacket& packet : packets) {
+    packet.is_written = true;
+    access_->receive_core_packet(packet);
+  }
+}
+
+void Simulation::record_event(const Event& event) {
+  checker_sink_.record_event(event);
+  if (liveness_) liveness_->handle_event(event);
+  if (observe_event_) observe_event_(event);
+}
+
+void Simulation::monitor_servers() {
+  events_.schedule_after(monitor_interval, [this] { monitor_servers(); });
+  for (const VirtualServer& server : group_.servers) {
+    if (!server.is_running()) continue;
+    group_.query_process(server.get_host(), {},
+                         [this, &server, start_count = server.get_start_count()](const auto& response) {
+                           if (!response || start_count != server.get_start_count()) return;
+                           record_server_status(server.get_host().index, *response);
+                         });
+  }
+}
+
+void Simulation::record_server_status(size_t server_index, const management::Response& response) {
+  record_server_response(static_cast<ServerId>(server_index + 1), response, get_elapsed_time(), *this);
+  server_statuses_[{server_index, group_.servers[server_index].get_start_count()}] = response.server();
+  if (response.server().is_ready()) rotation_.handle_server_ready(server_index);
+}
+
+void Simulation::read_gateway_counters(size_t gateway_index) {
+  std::vector<size_t> site_indexes;
+  const size_t site_count = run_plan_.sites.size();
+  for (size_t index = gateway_index; index < site_count; index += group_.gateways.size()) {
+    site_indexes.push_back(index);
+    if (site_indexes.size() < max_gateway_query_size && index + group_.gateways.size() < site_count) continue;
+    if (const auto response = query_process(get_gateway_host(gateway_index), site_indexes)) {
+      record_gateway_response(*response, get_elapsed_time(), *this);
+    }
+    site_indexes.clear();
+  }
+}
+
+DeploymentMeasurements Simulation::read_server_statuses() {
+  DeploymentMeasurements measurements;
+  for (const VirtualServer& server : group_.servers) {
+    if (const auto response = query_process(server.get_host())) {
+      record_server_status(server.get_host().index, *response);
+      measurements.bundle_counts.push_back(response->server().bundle_count());
+    }
+  }
+  for (const auto& [process, status] : server_statuses_) measurements.server_statuses.push_back(status);
+  return measurements;
+}
+
+}  // namespace stackbond::lab

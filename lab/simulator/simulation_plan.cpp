@@ -1,0 +1,78 @@
+#include "lab/simulator/simulation_plan.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+namespace stackbond::lab {
+namespace {
+
+std::string describe_fault(const Scenario& scenario, const Fault& fault) {
+  std::string text(get_name(fault.kind));
+  if (fault.is_server_fault()) {
+    text += fmt::format(" servers={}[{}]", get_name(fault.server_selector), fmt::join(fault.server_indexes, ","));
+  }
+  if (fault.kind == FaultKind::server_partition) {
+    text += fmt::format(" peers={}[{}]", get_name(fault.peers), fmt::join(fault.peer_indexes, ","));
+  }
+  if (fault.kind == FaultKind::gateway_crash) text += fmt::format(" gateway={}", fault.gateway_index);
+  if (fault.is_site_fault()) text += fmt::format(" sites_percent={:.0f}", fault.sites_percent);
+  if (fault.profile_index) text += fmt::format(" profile={}", scenario.profiles[*fault.profile_index].name);
+  if (fault.direction != FaultDirection::both) text += fmt::format(" direction={}", get_name(fault.direction));
+  return text;
+}
+
+std::string describe_arguments(const Disturbance& disturbance) {
+  const std::string host = get_host_name(disturbance.host);
+  switch (disturbance.kind) {
+    case DisturbanceKind::process_kill:
+    case DisturbanceKind::thread_pause:
+      return fmt::format("{} thread={} trigger={}", host, disturbance.thread_index,
+                         disturbance.trigger ? get_name(*disturbance.trigger) : "none");
+    case DisturbanceKind::one_way_partition:
+      return fmt::format("{} to {}", host, get_host_name(disturbance.peer));
+    case DisturbanceKind::fabric_degradation:
+      return fmt::format("{} max_delay_ms={:.1f} loss={:.2f} duplication={:.2f}", host,
+                         to_milliseconds(disturbance.degradation.max_delay), disturbance.degradation.loss_probability,
+                         disturbance.degradation.duplication_probability);
+    case DisturbanceKind::ledger_degradation:
+      return fmt::format("max_delay_ms={:.1f} lost_responses={:.2f} watch_restarts={:.2f}",
+                         to_milliseconds(disturbance.ledger_degradation.max_delay),
+                         disturbance.ledger_degradation.lost_response_probability,
+                         disturbance.ledger_degradation.watch_restart_probability);
+    case DisturbanceKind::replay:
+      break;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string describe_plan(const SimulationPlan& plan) {
+  const Scenario& scenario = plan.scenario;
+  const ServerSettings& servers = scenario.servers;
+  std::multimap<Duration, std::string> lines;
+  const auto add_line = [&](Duration start, Duration duration, const std::string& text) {
+    lines.emplace(start,
+                  fmt::format("  {:7.3f} s to {:7.3f} s  {}\n", to_seconds(start), to_seconds(start + duration), text));
+  };
+  for (const Fault& fault : scenario.faults) {
+    add_line(fault.start, fault.duration.value_or(scenario.duration + drain_duration - fault.start),
+             describe_fault(scenario, fault));
+  }
+  for (const Disturbance& disturbance : plan.disturbances) {
+    add_line(disturbance.start, disturbance.duration,
+             fmt::format("{} {}", get_name(disturbance.kind), describe_arguments(disturbance)));
+  }
+  std::string text = fmt::format(
+      "servers={} workers={} gateways={} max_bundles={} publication={} direct_return={} announced_crashes={}\n",
+      servers.count, servers.worker_count, servers.gateway_count.value_or(1), servers.max_bundles,
+      get_name(servers.publication), servers.is_direct_return_enabled, plan.is_crash_announced);
+  for (const SiteGroup& group : scenario.groups) {
+    text += fmt::format("  {} sites with the profiles {}\n", group.count, fmt::join(group.profile_indexes, ","));
+  }
+  for (const auto& [start, line] : lines) text += line;
+  return text;
+}
+
+}  // namespace stackbond::lab

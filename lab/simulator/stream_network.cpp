@@ -1,0 +1,200 @@
+#include "lab/simulator/stream_network.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr size_t socket_buffer_size = size_t{1} << 20;
+// What a sender transmits without an acknowledgement.
+constexpr size_t max_unacknowledged_segment_count = 10;
+constexpr Duration initial_connect_timeout = 1s;
+constexpr Duration initial_retransmission_timeout = 200ms;
+// One write in this many arrives in two reads.
+constexpr size_t split_period = 16;
+
+}  // namespace
+
+struct StreamEndpoint::Socket {
+  FabricHost host;
+  // Null until the connection is accepted.
+  StreamEndpoint* endpoint = nullptr;
+  StreamId id{};
+  // The process no longer reads, so arriving data is answered with a reset.
+  bool is_closed = false;
+  Bytes appended_data;
+  // An empty segment is a FIN.
+  std::deque<Bytes> segments;
+  size_t queued_size = 0;
+  // Transmitted and not yet read by the peer.
+  size_t unread_size = 0;
+  size_t unacknowledged_segment_count = 0;
+  Duration timeout = initial_retransmission_timeout;
+  bool is_waiting_for_timeout = false;
+  TimePoint last_arrival;
+};
+
+class StreamEndpoint::Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(StreamNetwork& network, FabricHost client_host, const SocketAddress& server_address)
+      : network_(network), server_address_(server_address) {
+    sockets[0].host = client_host;
+    sockets[0].timeout = initial_connect_timeout;
+    sockets[1].host = get_fabric_host(server_address.address);
+  }
+
+  void queue_appended_data(size_t side) {
+    Socket& socket = sockets[side];
+    Bytes data = std::exchange(socket.appended_data, {});
+    if (data.empty()) return;
+    socket.queued_size += data.size();
+    if (data.size() > 1 && network_.random.draw_index(split_period) == 0) {
+      const auto split = data.begin() + static_cast<ptrdiff_t>(1 + network_.random.draw_index(data.size() - 1));
+      socket.segments.emplace_back(data.begin(), split);
+      data.erase(data.begin(), split);
+    }
+    socket.segments.push_back(std::move(data));
+    transmit_segments(side);
+  }
+
+  void close_socket(size_t side) {
+    Socket& socket = sockets[side];
+    socket.is_closed = true;
+    if (!network_.fabric.get_host_state(socket.host).has_power) {
+      socket.segments.clear();
+    } else {
+      socket.segments.emplace_back();
+    }
+    transmit_segments(side);
+    transmit_segments(1 - side);
+  }
+
+  std::array<Socket, 2> sockets;
+
+ private:
+  void transmit_segments(size_t side) {
+    Socket& socket = sockets[side];
+    const Socket& peer = sockets[1 - side];
+    while (!socket.is_waiting_for_timeout && !socket.segments.empty()) {
+      if (socket.unread_size >= socket_buffer_size && !peer.is_closed) return;
+      const bool is_acknowledged = network_.fabric.is_reachable(peer.host, socket.host);
+      const bool has_window = is_established_ && socket.unacknowledged_segment_count < max_unacknowledged_segment_count;
+      if (!network_.fabric.is_reachable(socket.host, peer.host) || !(is_acknowledged || has_window)) {
+        return wait_for_timeout(side);
+      }
+      socket.unacknowledged_segment_count = is_acknowledged ? 0 : socket.unacknowledged_segment_count + 1;
+      socket.timeout = initial_retransmission_timeout;
+      transmit_first_segment(side);
+    }
+  }
+
+  void transmit_first_segment(size_t side) {
+    Socket& socket = sockets[side];
+    Bytes segment = std::move(socket.segments.front());
+    socket.segments.pop_front();
+    socket.queued_size -= segment.size();
+    socket.unread_size += segment.size();
+    const int trip_count = std::exchange(is_established_, true) ? 1 : 3;
+    const Duration delay = trip_count * network_.fabric.draw_segment_delay(socket.host, sockets[1 - side].host);
+    socket.last_arrival = std::max(socket.last_arrival, network_.events.get_time() + delay);
+    network_.events.schedule_at(socket.last_arrival,
+                                [self = shared_from_this(), side, segment = std::move(segment)]() mutable {
+                                  self->receive_segment(1 - side, std::move(segment));
+                                });
+  }
+
+  void wait_for_timeout(size_t side) {
+    Socket& socket = sockets[side];
+    socket.is_waiting_for_timeout = true;
+    network_.events.schedule_after(socket.timeout, [self = shared_from_this(), side] {
+      self->sockets[side].is_waiting_for_timeout = false;
+      self->transmit_segments(side);
+    });
+    socket.timeout *= 2;
+  }
+
+  void accept_connection() {
+    const auto listener = network_.listeners.find(server_address_);
+    if (listener == network_.listeners.end() || !listener->second->thread_.is_started()) {
+      sockets[1].is_closed = true;
+    } else {
+      listener->second->add_socket(shared_from_this(), 1);
+    }
+  }
+
+  void receive_segment(size_t side, Bytes segment) {
+    Socket& socket = sockets[side];
+    if (socket.endpoint == nullptr && !socket.is_closed) accept_connection();
+    if (socket.is_closed) return send_reset(side);
+    socket.endpoint->thread_.run_step(StepKind::stream_data,
+                                      [self = shared_from_this(), side, segment = std::move(segment)](TimePoint now) {
+                                        self->read_segment(side, segment, now);
+                                      });
+  }
+
+  void read_segment(size_t side, ByteView segment, TimePoint now) {
+    Socket& socket = sockets[side];
+    sockets[1 - side].unread_size -= segment.size();
+    transmit_segments(1 - side);
+    if (socket.is_closed) return;
+    if (!segment.empty()) return socket.endpoint->handlers_.handle_data(socket.id, segment, now);
+    socket.is_closed = true;
+    socket.segments.clear();
+    socket.endpoint->streams_.erase(socket.id);
+    socket.endpoint->handlers_.handle_closed(socket.id, now);
+  }
+
+  // A reset is not retransmitted, and the peer handles it like a FIN.
+  void send_reset(size_t side) {
+    const Socket& peer = sockets[1 - side];
+    if (peer.is_closed || !network_.fabric.is_reachable(sockets[side].host, peer.host)) return;
+    network_.events.schedule_after(network_.fabric.draw_segment_delay(sockets[side].host, peer.host),
+                                   [self = shared_from_this(), side] { self->receive_segment(1 - side, {}); });
+  }
+
+  StreamNetwork& network_;
+  SocketAddress server_address_;
+  bool is_established_ = false;
+};
+
+StreamId StreamEndpoint::connect_stream(const SocketAddress& remote) {
+  return add_socket(std::make_shared<Connection>(network_, host_, remote), 0);
+}
+
+MutableByteView StreamEndpoint::append_stream_data(StreamId stream_id, size_t size) {
+  const auto& [connection, side] = streams_.at(stream_id);
+  Bytes& data = connection->sockets[side].appended_data;
+  if (data.empty()) written_streams_.push_back(stream_id);
+  data.resize(data.size() + size);
+  return MutableByteView(data).last(size);
+}
+
+size_t StreamEndpoint::get_backlog_size(StreamId stream_id) const {
+  const auto& [connection, side] = streams_.at(stream_id);
+  const Socket& socket = connection->sockets[side];
+  return socket.appended_data.size() + socket.queued_size - std::min(socket.queued_size, socket_buffer_size);
+}
+
+void StreamEndpoint::close_stream(StreamId stream_id) {
+  if (const auto node = streams_.extract(stream_id)) node.mapped().first->close_socket(node.mapped().second);
+}
+
+void StreamEndpoint::transmit_streams() {
+  for (const StreamId stream_id : written_streams_) {
+    const auto entry = streams_.find(stream_id);
+    if (entry != streams_.end()) entry->second.first->queue_appended_data(entry->second.second);
+  }
+  written_streams_.clear();
+}
+
+void StreamEndpoint::abort_streams() {
+  while (!streams_.empty()) close_stream(streams_.begin()->first);
+}
+
+StreamId StreamEndpoint::add_socket(const std::shared_ptr<Connection>& connection, size_t side) {
+  Socket& socket = connection->sockets[side];
+  socket.endpoint = this;
+  socket.id = StreamId{++network_.stream_count};
+  streams_[socket.id] = {connection, side};
+  return socket.id;
+}
+
+}  // namespace stackbond::lab

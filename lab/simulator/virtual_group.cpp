@@ -1,0 +1,132 @@
+#include "lab/simulator/virtual_group.h"
+
+#include <fmt/core.h>
+
+#include "ledger/keys.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr uint16_t tunnel_port = 4702;
+// The first two addresses of a pool are not bound.
+constexpr uint32_t first_address_offset = 2;
+
+}  // namespace
+
+VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
+    : infrastructure(list_ledger_hosts(plan.scenario.servers.count), mix_bits(plan.scenario.seed)),
+      random_(infrastructure.seeds.draw_uint64()),
+      group_key_(random_.generate_array<sizeof(Key)>()),
+      identity_(KeyPair::from_private_key(random_.generate_array<sizeof(Key)>())),
+      operator_thread_("operator", infrastructure.events, operator_clock_, infrastructure.seeds.draw_uint64()),
+      operator_streams_(infrastructure.streams, management_host, operator_thread_,
+                        {[this](StreamId stream_id, ByteView data, TimePoint) { handle_query_data(stream_id, data); },
+                         [this](StreamId stream_id, TimePoint) { finish_query(stream_id, std::nullopt); }}) {
+  const ServerSettings& settings = plan.scenario.servers;
+  const size_t gateway_count = settings.gateway_count.value_or(1);
+  if (settings.count > max_server_count || gateway_count > max_gateway_count) {
+    throw std::invalid_argument(fmt::format("the scenario has {} servers and {} gateways; the limits are {} and {}",
+                                            settings.count, gateway_count, max_server_count, max_gateway_count));
+  }
+  for (size_t index = 0; index < gateway_count; ++index) {
+    gateways.emplace_back(infrastructure, index, group_key_, core_port, plan.max_clock_drift).set_running(true);
+  }
+  for (size_t index = 0; index < settings.count; ++index) {
+    servers.emplace_back(infrastructure, index, make_server_options(plan, index), plan.max_clock_drift)
+        .set_running(true);
+  }
+  operator_thread_.start([this](TimePoint) {
+    operator_streams_.transmit_streams();
+    return no_deadline;
+  });
+}
+
+ServerOptions VirtualGroup::make_server_options(const SimulationPlan& plan, size_t index) const {
+  const ServerSettings& settings = plan.scenario.servers;
+  const FabricHost host = get_server_host(index);
+  ServerOptions options{
+      .server_id = static_cast<ServerId>(index + 1),
+      .name = get_host_name(host),
+      .group_key = group_key_,
+      .identity = identity_,
+      .published_addresses = {get_published_address(settings.publication == Publication::dns ? index : 0)},
+      .control_address = get_control_address(index),
+      .tunnel_address = {host.get_address(), tunnel_port},
+      .fabric_mtu = settings.fabric_mtu,
+      .is_direct_return_enabled = settings.is_direct_return_enabled,
+      .worker_count = static_cast<uint16_t>(settings.worker_count),
+      .max_bundles = static_cast<uint32_t>(settings.max_bundles)};
+  if (index < settings.seed_bids.size()) options.seed_bid = SeedBid::parse(settings.seed_bids[index]).value();
+  if (settings.max_channels) options.max_channels = static_cast<uint32_t>(*settings.max_channels);
+  if (settings.max_buffer_mib) options.max_buffer_bytes = *settings.max_buffer_mib << 20;
+  if (plan.configure_server) plan.configure_server(options);
+  return options;
+}
+
+void VirtualGroup::add_subscriber(size_t site_index, const Key& public_key) {
+  const size_t gateway_index = site_index % gateways.size();
+  const auto offset = static_cast<uint32_t>(first_address_offset + site_index / gateways.size());
+  ledger::BundleRecord record;
+  record.set_name(fmt::format("site-{}", site_index));
+  record.set_public_key(to_byte_string(public_key));
+  record.set_ipv4_address(get_ipv4_pool(gateway_index, gateways.size()).address.to_ipv4() + offset);
+  record.set_ipv6_prefix(boost::endian::load_big_u64(get_ipv6_pool(gateway_index).address.bytes.data()) + offset);
+  record.set_gateway_id(static_cast<uint32_t>(gateway_index + 1));
+  write_bundle_record(site_index, record);
+}
+
+ledger::BundleRecord VirtualGroup::read_bundle_record(size_t site_index) const {
+  ledger::BundleRecord record;
+  STACKBOND_CHECK(
+      record.ParseFromString(infrastructure.ledger.read_key(make_bundle_key(get_bundle_id(site_index))).value));
+  return record;
+}
+
+void VirtualGroup::write_bundle_record(size_t site_index, const ledger::BundleRecord& record) {
+  infrastructure.ledger.apply_transaction(
+      {.writes = {{make_bundle_key(get_bundle_id(site_index)), record.SerializeAsString()}}});
+}
+
+std::vector<size_t> VirtualGroup::count_bundles() const {
+  std::vector<size_t> counts(servers.size());
+  ledger::BundleRecord record;
+  for (const KeyValue& entry : infrastructure.ledger.read_prefix(bundle_prefix)) {
+    if (record.ParseFromString(entry.value) && record.owner_id() != 0) ++counts.at(record.owner_id() - 1);
+  }
+  return counts;
+}
+
+VirtualProcess& VirtualGroup::get_process(FabricHost host) {
+  if (host.role == FabricHost::Role::gateway) return gateways.at(host.index);
+  return servers.at(host.index);
+}
+
+void VirtualGroup::query_process(FabricHost host, const management::Request& request, ResponseHandler handle_response) {
+  const StreamId stream_id = operator_streams_.connect_stream(
+      host.role == FabricHost::Role::gateway ? get_trunk_address(host.index) : get_control_address(host.index));
+  queries_.emplace(stream_id,
+                   Query{SecureStream(group_key_, StreamPurpose::management, operator_streams_, stream_id, random_),
+                         request.SerializeAsString(), std::move(handle_response)});
+  operator_streams_.transmit_streams();
+}
+
+void VirtualGroup::handle_query_data(StreamId stream_id, ByteView data) {
+  Query& query = queries_.at(stream_id);
+  std::optional<management::Response> response;
+  const bool is_valid = query.stream.handle_data(data, [&](ByteView message) {
+    return response.emplace().ParseFromArray(message.data(), static_cast<int>(message.size()));
+  });
+  if (!is_valid) throw std::runtime_error("a management response is malformed");
+  if (response) return finish_query(stream_id, std::move(response));
+  if (query.stream.is_ready() && query.request) {
+    query.stream.send_message(view_bytes(*query.request));
+    query.request.reset();
+  }
+}
+
+void VirtualGroup::finish_query(StreamId stream_id, std::optional<management::Response> response) {
+  operator_streams_.close_stream(stream_id);
+  queries_.extract(stream_id).mapped().handle_response(std::move(response));
+}
+
+}  // namespace stackbond::lab

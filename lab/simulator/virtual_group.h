@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "lab/simulator/simulation_plan.h"
+#include "lab/simulator/virtual_process.h"
+#include "ledger/records.pb.h"
+#include "wire/management.pb.h"
+#include "wire/secure_stream.h"
+
+namespace stackbond::lab {
+
+// The servers, the gateways and the ledger of a simulation, and an operator's access to them.
+class VirtualGroup {
+ public:
+  // Receives nothing if the connection closed first. It is not called while the process is paused or has no power.
+  using ResponseHandler = std::function<void(std::optional<management::Response>)>;
+
+  // Starts every process. Gateways write to `core_port`.
+  VirtualGroup(const SimulationPlan& plan, CorePort& core_port);
+
+  // Binds the next address of the site's gateway, as `stackbondctl add subscriber` does.
+  void add_subscriber(size_t site_index, const Key& public_key);
+  [[nodiscard]] ledger::BundleRecord read_bundle_record(size_t site_index) const;
+  void write_bundle_record(size_t site_index, const ledger::BundleRecord& record);
+  // Returns, for each server, the number of bundles that the ledger assigns to it.
+  [[nodiscard]] std::vector<size_t> count_bundles() const;
+
+  // Sends a management query from a host that no partition affects.
+  void query_process(FabricHost host, const management::Request& request, ResponseHandler handle_response);
+
+  [[nodiscard]] VirtualProcess& get_process(FabricHost host);
+  [[nodiscard]] VirtualGateway& get_site_gateway(size_t site_index) { return gateways[site_index % gateways.size()]; }
+  [[nodiscard]] const Key& get_public_key() const { return identity_.public_key; }
+
+  Infrastructure infrastructure;
+  std::deque<VirtualServer> servers;
+  std::deque<VirtualGateway> gateways;
+
+ private:
+  struct Query {
+    SecureStream stream;
+    // Empty once it was sent.
+    std::optional<std::string> request;
+    ResponseHandler handle_response;
+  };
+
+  [[nodiscard]] ServerOptions make_server_options(const SimulationPlan& plan, size_t index) const;
+  void handle_query_data(StreamId stream_id, ByteView data);
+  void finish_query(StreamId stream_id, std::optional<management::Response> response);
+
+  SeededRandom random_;
+  Key group_key_;
+  KeyPair identity_;
+  HostClock operator_clock_;
+  VirtualThread operator_thread_;
+  StreamEndpoint operator_streams_;
+  std::map<StreamId, Query> queries_;
+};
+
+}  // namespace stackbond::lab

@@ -1,0 +1,112 @@
+#pragma once
+
+// The daemons, with virtual threads and a modelled network in place of the operating system.
+
+#include <deque>
+#include <memory>
+
+#include "gateway/gateway.h"
+#include "lab/simulator/modelled_store.h"
+#include "lab/simulator/stream_network.h"
+#include "server/control_plane.h"
+#include "server/worker.h"
+
+namespace stackbond::lab {
+
+// What the processes of one simulation share.
+struct Infrastructure {
+  Infrastructure(std::vector<size_t> ledger_host_indexes, uint64_t seed);
+
+  RandomStream seeds;
+  EventQueue events;
+  FabricModel fabric;
+  StreamNetwork streams;
+  LedgerModel ledger;
+};
+
+// The one daemon on a host, across its restarts.
+class VirtualProcess {
+ public:
+  VirtualProcess(Infrastructure& infrastructure, FabricHost host, size_t thread_count, double max_clock_drift);
+  VirtualProcess(const VirtualProcess&) = delete;
+  VirtualProcess& operator=(const VirtualProcess&) = delete;
+  virtual ~VirtualProcess() = default;
+
+  // A stop loses all memory and all output that was not transmitted.
+  void set_running(bool is_running);
+
+  [[nodiscard]] bool is_running() const { return threads_.front().is_started(); }
+  [[nodiscard]] FabricHost get_host() const { return host_; }
+  [[nodiscard]] size_t get_thread_count() const { return threads_.size(); }
+  [[nodiscard]] VirtualThread& get_thread(size_t index) { return threads_.at(index); }
+  [[nodiscard]] uint64_t get_start_count() const { return start_count_; }
+
+ protected:
+  virtual void start_components() = 0;
+  virtual void destroy_components() = 0;
+  // The store's callbacks run on thread 0.
+  Store& get_store() { return store_; }
+  RandomSource& get_random() { return random_; }
+
+ private:
+  static std::deque<VirtualThread> make_threads(Infrastructure& infrastructure, FabricHost host, size_t thread_count,
+                                                const HostClock& clock);
+
+  FabricHost host_;
+  HostClock clock_;
+  SeededRandom random_;
+  std::deque<VirtualThread> threads_;
+  ModelledStore store_;
+  uint64_t start_count_ = 0;
+};
+
+class VirtualServer final : public VirtualProcess {
+ public:
+  VirtualServer(Infrastructure& infrastructure, size_t index, ServerOptions options, double max_clock_drift);
+
+ private:
+  struct WorkerSlot {
+    WorkerSlot(Infrastructure& infrastructure, FabricHost host, VirtualThread& worker_thread);
+
+    VirtualThread& thread;
+    FabricSender site_sender;
+    FabricSender tunnel_sender;
+    StreamEndpoint trunks;
+    size_t event_backlog = 0;
+    std::unique_ptr<Worker> worker;
+  };
+
+  void start_components() override;
+  void destroy_components() override;
+  void start_worker(uint16_t index);
+  void post_command(uint16_t worker_index, WorkerCommand command);
+  void post_event(uint16_t worker_index, WorkerEvent event);
+  void receive_datagram(const DatagramPath& path, Bytes datagram);
+
+  ServerOptions options_;
+  FabricSender control_sender_;
+  StreamEndpoint management_streams_;
+  std::optional<ChannelQuota> channel_quota_;
+  std::deque<WorkerSlot> workers_;
+  std::unique_ptr<ControlPlane> control_plane_;
+};
+
+class VirtualGateway final : public VirtualProcess {
+ public:
+  VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
+                 double max_clock_drift);
+
+  // Faults do not affect the link between the core and a gateway.
+  void send_core_packet(ByteView packet);
+
+ private:
+  void start_components() override;
+  void destroy_components() override;
+
+  GatewayOptions options_;
+  CorePort& core_port_;
+  StreamEndpoint streams_;
+  std::unique_ptr<Gateway> gateway_;
+};
+
+}  // namespace stackbond::lab
