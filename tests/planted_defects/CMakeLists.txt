@@ -1,0 +1,14 @@
+# The test program links mutated copies of these files ahead of the libraries, whose originals it then does not use.
+set(mutated_files agent/agent.cpp gateway/fence.cpp group/failure_detector.cpp multilink/reassembler.cpp
+  server/handshaker.cpp server/owned_bundle.cpp server/ownership.cpp wire/trunk_account.cpp)
+
+stackbond_add_tests(planted_defect stackbond_simulator)
+foreach(file ${mutated_files})
+  set(output ${CMAKE_CURRENT_BINARY_DIR}/mutated/${file})
+  add_custom_command(
+    OUTPUT ${output}
+    COMMAND ${CMAKE_COMMAND} -DSOURCE_DIRECTORY=${PROJECT_SOURCE_DIR}/src -DFILE=${file} -DOUTPUT=${output}
+      -P ${CMAKE_CURRENT_SOURCE_DIR}/mutations.cmake
+    DEPENDS ${PROJECT_SOURCE_DIR}/src/${file} mutations.cmake)
+  target_sources(planted_defect_tests PRIVATE ${output})
+endforeach()

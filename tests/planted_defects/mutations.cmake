@@ -1,0 +1,60 @@
+# Writes a copy of SOURCE_DIRECTORY/FILE to OUTPUT, with defects that is_planted() switches on.
+
+file(READ ${SOURCE_DIRECTORY}/${FILE} text)
+
+# Replaces the one occurrence of `original` in `file`. In `replacement`, @ stands for `original`.
+function(mutate file original replacement)
+  if(NOT file STREQUAL FILE)
+    return()
+  endif()
+  string(FIND "${text}" "${original}" first_index)
+  string(FIND "${text}" "${original}" last_index REVERSE)
+  if(first_index EQUAL -1 OR NOT first_index EQUAL last_index)
+    message(FATAL_ERROR "src/${file} must contain this text exactly once: ${original}\nUpdate ${CMAKE_CURRENT_LIST_FILE}.")
+  endif()
+  string(REPLACE "@" "${original}" replacement "${replacement}")
+  string(REPLACE "${original}" "${replacement}" text "${text}")
+  set(text "${text}" PARENT_SCOPE)
+endfunction()
+
+mutate(server/ownership.cpp "proposed.set_epoch(record.epoch() + 1)"
+  "proposed.set_epoch(is_planted(Defect::epoch_not_raised) ? 1 : record.epoch() + 1)")
+
+mutate(gateway/fence.cpp "++counters_[GatewayCounter::stale_epoch_records];"
+  "if (is_planted(Defect::no_fence)) { return &bundles_.at(bundle_id); } @")
+mutate(gateway/fence.cpp "packet.sequence != bundle->expected_sequence" "!is_planted(Defect::no_fence) && @")
+
+mutate(multilink/reassembler.cpp "number == window.begin" "(is_planted(Defect::delivery_on_arrival) || @)")
+
+mutate(gateway/fence.cpp "bundle.account.get_session_id() != claim.session_id"
+  "is_planted(Defect::position_reset_by_claim) || @")
+
+mutate(multilink/reassembler.cpp "subspan(frame.offset)"
+  "subspan(is_planted(Defect::wrong_fragment_offset) ? frame.offset / 2 : frame.offset)")
+
+mutate(multilink/reassembler.cpp "if (number < window.begin) return true;"
+  "if (is_planted(Defect::skip_on_full_buffer) && !frame.is_payload && number > window.begin + 1)
+     advance_to(number, LossReason::passed);
+   @")
+
+mutate(wire/trunk_account.cpp "+= owner_failure_count_;"
+  "+= is_planted(Defect::owner_failure_not_counted) ? 0 : owner_failure_count_;")
+
+mutate(wire/trunk_account.cpp "owner_failure_count_ = handed_before_term_ - explained_count;"
+  "@ if (is_planted(Defect::delivered_counted_as_lost)) owner_failure_count_ = handed_before_term_;")
+
+mutate(server/owned_bundle.cpp "const TimePoint link_deadline ="
+  "if (is_planted(Defect::acknowledgement_before_delivery)) { link_->acknowledge_packets(*forwarded_below_, {}, now); } @")
+
+mutate(server/ownership.cpp "create_session(request, get_addresses(record))"
+  "create_session(request, is_planted(Defect::server_local_addresses)
+     ? SubscriberAddresses{0x64400002 + get_bundle_count()} : get_addresses(record))")
+
+mutate(agent/agent.cpp "Duration get_request_interval(Duration elapsed, bool has_term) {"
+  "@ if (is_planted(Defect::slow_join_retry)) return 1500ms;")
+
+mutate(group/failure_detector.cpp ">= silence_timeout" ">= (is_planted(Defect::slow_failure_detection) ? 4s : silence_timeout)")
+
+mutate(server/handshaker.cpp "++refusals_[reason];" "if (is_planted(Defect::refusal_not_sent)) { return; } @")
+
+file(WRITE ${OUTPUT} "#include \"tests/planted_defects/defect.h\"\n${text}")
