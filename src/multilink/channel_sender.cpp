@@ -37,7 +37,7 @@ void ChannelSender::start_term() {
   base_delay_ = {};
   sample_ = {};
   assume_path(rtt, {});
-  controller_.restart_interval();
+  controller_.start_term();
   mtu_prober_.cancel_probes();
   penalty_ = {};
   is_stalled_ = false;
@@ -153,7 +153,8 @@ Duration ChannelSender::get_probe_timeout() const {
 
 bool ChannelSender::has_window(TimePoint now) const {
   const Duration flight_time = get_base_feedback_delay() + 2 * return_delay_.get_deviation() +
-                               controller_.get_target_delay() + get_receipt_delay(ReceiptMode::normal) + timeout_margin;
+                               controller_.get_tolerated_delay() + get_receipt_delay(ReceiptMode::normal) +
+                               timeout_margin;
   const double rate = std::max(controller_.get_pacing_rate(now), controller_.get_capacity());
   return static_cast<double>(log_.get_in_flight_bytes()) < rate * to_seconds(flight_time) + 2 * max_packet_size;
 }
@@ -204,11 +205,12 @@ void ChannelSender::handle_arrival(const SentDatagram& datagram, TimePoint arriv
   last_sample_time_ = now;
   // The datagrams that a stall held back say nothing about the delay after it.
   if (!is_stalled_ || datagram.is_probe || !is_confirmed()) forward_delay_.add_sample(delay);
-  if (base_delay_.add_sample(delay, now)) controller_.drain_queue(now);
+  base_delay_.add_sample(delay, now);
 
   sample_.send_time = datagram.send_time;
   sample_.arrival_time = arrival_time;
-  sample_.queue_delay = std::max(delay - base_delay_.get_minimum() - datagram.burst_time, Duration::zero());
+  sample_.base_delay = base_delay_.get_minimum();
+  sample_.delay = std::max(delay - datagram.burst_time, sample_.base_delay);
   controller_.add_sample(sample_, get_base_feedback_delay(), now);
   sample_ = {};
 }

@@ -49,16 +49,13 @@ class MinimumFilter {
  public:
   static constexpr Duration period = 5s;
 
-  // Returns whether `delay` starts a new period.
-  bool add_sample(Duration delay, TimePoint now) {
-    const bool starts_period = now - period_start_time_ >= period;
-    if (starts_period) {
+  void add_sample(Duration delay, TimePoint now) {
+    if (now - period_start_time_ >= period) {
       previous_ = current_;
       current_ = delay;
       period_start_time_ = now;
     }
     current_ = std::min(current_, delay);
-    return starts_period;
   }
 
   // Requires a sample.

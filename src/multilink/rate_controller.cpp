@@ -9,119 +9,148 @@ namespace {
 
 constexpr double min_capacity = 8'000;
 constexpr double max_capacity = 1.25e9;
-constexpr double min_probe_gain = 1.06;
-constexpr double max_probe_gain = 2.5;
-constexpr double min_gain = 0.5;
-constexpr double drain_gain = 0.7;
+constexpr double min_gain = 1.02;
+constexpr double max_cruise_gain = 1.12;
+constexpr double max_gain = 2.5;
+constexpr double drain_gain = 0.6;
 // Loss up to this fraction is taken as random, and the lost bytes count as carried.
-constexpr double random_loss_fraction = 0.05;
+constexpr double random_loss_fraction = 0.02;
 constexpr double congestion_loss_fraction = 0.15;
-constexpr Duration base_target_delay = 8ms;
-constexpr Duration max_noise = 80ms;
-constexpr Duration noise_decay_time = 4s;
+constexpr Duration min_queue_limit = 5ms;
+constexpr Duration max_jitter_sample = 15ms;
+constexpr Duration max_noise = 60ms;
+// A drain removes this much more than the estimated queue, to test the estimate.
+constexpr Duration drain_margin = 2ms;
+constexpr Duration max_drain_amount = 300ms;
 constexpr size_t min_interval_bytes = 4'000;
 
 }  // namespace
 
 void RateController::add_sample(const DeliverySample& sample, Duration feedback_delay, TimePoint now) {
   feedback_delay_ = feedback_delay;
+  update_delays(sample);
   // An interval that includes idle time would understate the rate.
-  if (!has_interval_ || sample.send_time - interval_.send_time > 1s) {
-    start_interval(sample);
-    return;
+  if (interval_ && sample.send_time - interval_->send_time < 1s) {
+    interval_->delivered_bytes += sample.delivered_bytes;
+    interval_->lost_bytes += sample.lost_bytes;
+    interval_->limited_bytes += sample.limited_bytes;
+    const Duration min_span = (is_accelerating() ? 5ms : 20ms) + 4 * jitter_;
+    if (sample.arrival_time - interval_->arrival_time < min_span || interval_->delivered_bytes < min_interval_bytes)
+      return;
+    finish_interval(sample, now);
   }
-  interval_.delivered_bytes += sample.delivered_bytes;
-  interval_.lost_bytes += sample.lost_bytes;
-  interval_.limited_bytes += sample.limited_bytes;
-  const Duration min_span = is_accelerating() ? 8ms : 25ms + noise_;
-  if (sample.arrival_time - interval_.arrival_time < min_span || interval_.delivered_bytes < min_interval_bytes) return;
-  finish_interval(sample, now);
-  start_interval(sample);
+  interval_ = Interval{sample.send_time, sample.arrival_time};
+}
+
+void RateController::start_term() {
+  interval_.reset();
+  empty_delay_.reset();
+  drain_ = {};
 }
 
 void RateController::assume_capacity(double capacity) {
   capacity_ = std::clamp(capacity, min_capacity, max_capacity);
-  gain_ = probe_gain_ = 1.25;
+  gain_ = max_cruise_gain;
   is_measured_ = true;
 }
 
-void RateController::drain_queue(TimePoint now) {
-  if (queue_delay_ > 2ms) drain_end_time_ = now + 40ms + 3 * std::min(queue_delay_, 2 * base_target_delay);
-}
-
 double RateController::get_pacing_rate(TimePoint now) const {
-  return capacity_ * (now < drain_end_time_ ? std::min(gain_, drain_gain) : gain_);
+  return capacity_ * (now < drain_.end_time ? drain_gain : gain_);
 }
 
-Duration RateController::get_target_delay() const { return base_target_delay + noise_; }
+void RateController::update_delays(const DeliverySample& sample) {
+  if (!empty_delay_) {
+    empty_delay_ = sample.base_delay + noise_;
+    previous_delay_ = sample.delay;
+  }
+  if (!drain_.is_evaluated) {
+    evaluate_drain(sample);
+  } else if (!is_accelerating() || sample.limited_bytes == 0) {
+    jitter_ += (std::min(std::chrono::abs(sample.delay - previous_delay_), max_jitter_sample) - jitter_) / 16;
+  }
+  // Jitter that preserves order adds more delay under load, so only a loaded channel can lower the reference.
+  if (sample.limited_bytes > 0 && sample.delay < *empty_delay_) *empty_delay_ += (sample.delay - *empty_delay_) / 4;
+  noise_ = std::clamp<Duration>(*empty_delay_ - sample.base_delay, 0ms, max_noise);
+  empty_delay_ = sample.base_delay + noise_;
+  queue_delay_ = sample.delay - *empty_delay_;
+  previous_delay_ = sample.delay;
+}
 
-void RateController::start_interval(const DeliverySample& sample) {
-  interval_ = {sample.send_time, sample.arrival_time, sample.queue_delay};
-  has_interval_ = true;
+void RateController::evaluate_drain(const DeliverySample& sample) {
+  if (sample.send_time <= drain_.start_time) drain_.start_delay = sample.delay;
+  if (sample.send_time < drain_.end_time) return;
+  drain_.is_evaluated = true;
+  drain_.has_emptied_queue = drain_.start_delay - sample.delay < drain_.amount * 2 / 3;
+  if (sample.delay < *empty_delay_) {
+    empty_delay_ = sample.delay;
+  } else if (drain_.has_emptied_queue) {
+    *empty_delay_ += std::min<Duration>((sample.delay - *empty_delay_) / 2, 10ms);
+  }
+}
+
+void RateController::start_drain(Duration delay, TimePoint now) {
+  // The queue has grown further while this sample was under way.
+  const Duration growth = scale_duration(std::min(feedback_delay_, now - gain_time_), std::min(gain_ - 1, 0.1));
+  const Duration margin = drain_margin + (drain_.has_emptied_queue ? 0ms : noise_ / 2);
+  const Duration amount = std::min(queue_delay_ + growth + margin, max_drain_amount);
+  drain_ = {now, now + scale_duration(amount, 1 / (1 - drain_gain)), amount, delay, false};
+  reset_gain(drain_.end_time);
 }
 
 void RateController::finish_interval(const DeliverySample& sample, TimePoint now) {
-  const auto sent_bytes = static_cast<double>(interval_.delivered_bytes + interval_.lost_bytes);
-  const auto lost_bytes = static_cast<double>(interval_.lost_bytes);
+  const auto sent_bytes = static_cast<double>(interval_->delivered_bytes + interval_->lost_bytes);
+  const auto lost_bytes = static_cast<double>(interval_->lost_bytes);
   const double carried_bytes = sent_bytes - std::max(0.0, lost_bytes - random_loss_fraction * sent_bytes);
-  const Duration arrival_span = sample.arrival_time - interval_.arrival_time;
-  const Duration send_span = sample.send_time - interval_.send_time;
-  const bool is_limited = static_cast<double>(interval_.limited_bytes) > 0.75 * sent_bytes;
+  const Duration arrival_span = sample.arrival_time - interval_->arrival_time;
+  const Duration send_span = sample.send_time - interval_->send_time;
   loss_fraction_ += (lost_bytes / sent_bytes - loss_fraction_) * std::min(sent_bytes / 100'000, 1.0);
-  queue_delay_ = sample.queue_delay;
-  update_noise(sample, is_limited, arrival_span, now);
 
-  const Duration busy_delay = noise_ + base_target_delay / 2;
-  const bool has_queue = queue_delay_ > busy_delay;
+  const bool is_limited = static_cast<double>(interval_->limited_bytes) > 0.75 * sent_bytes;
+  const bool is_in_drain = sample.send_time > drain_.start_time && interval_->send_time < drain_.end_time;
   const bool is_lossy = loss_fraction_ > congestion_loss_fraction;
-  // The newest datagram waited for queue_delay_, so the channel was transmitting for at least that long.
-  const bool is_saturated = (is_limited && (has_queue || is_lossy)) || queue_delay_ - noise_ > arrival_span;
-  if (is_saturated) {
-    const double rate = carried_bytes / to_seconds(arrival_span);
-    const bool is_far_off = is_accelerating() || queue_delay_ > 3 * get_target_delay();
-    capacity_ += (std::min(rate, 2 * capacity_ * probe_gain_) - capacity_) * (is_far_off ? 0.7 : 0.3);
-    probe_gain_ = min_probe_gain;
-    round_start_time_ = now;
-    round_start_capacity_ = capacity_;
+  const bool has_queue = queue_delay_ > get_queue_limit();
+  // The newest datagram waited for queue_delay_, so the channel was transmitting throughout the interval.
+  const bool has_long_queue = queue_delay_ > get_queue_limit() + arrival_span;
+  // Below the capacity, the arrival rate only repeats the sending rate. Taking it for the capacity would lower the
+  // sending rate further.
+  const bool is_saturated =
+      has_long_queue || (is_limited && !is_in_drain && (queue_delay_ > get_queue_limit() / 3 || is_lossy));
+
+  if (is_saturated && (has_queue || is_lossy || !is_accelerating())) {
+    const double rate = std::min(carried_bytes / to_seconds(arrival_span), 2 * capacity_ * gain_);
+    capacity_ += (rate - capacity_) * (has_long_queue || gain_ > max_cruise_gain ? 0.6 : 0.25);
     is_measured_ = true;
-  } else {
-    // Jitter can compress arrivals, but the rate of a channel without a queue never exceeds the sending rate.
-    const double rate = carried_bytes / to_seconds(std::max(arrival_span, send_span));
-    is_measured_ = is_measured_ || rate > capacity_;
-    capacity_ = std::max(capacity_, rate);
-    if (is_limited) update_probe_gain(sample, now);
+  } else if (const double rate = carried_bytes / to_seconds(std::max(arrival_span, send_span)); rate > capacity_) {
+    capacity_ += (rate - capacity_) * (gain_ > max_cruise_gain ? 1 : 0.5);
+    is_measured_ = true;
   }
   capacity_ = std::clamp(capacity_, min_capacity, max_capacity);
 
-  const Duration response_time = 2 * feedback_delay_ + 100ms;
-  const double correction = to_seconds(get_target_delay() - queue_delay_) / to_seconds(response_time);
-  gain_ = has_queue || is_lossy ? std::clamp(1 + correction, min_gain, min_probe_gain) : probe_gain_;
-}
-
-void RateController::update_probe_gain(const DeliverySample& sample, TimePoint now) {
-  if (interval_.send_time < round_start_time_ || sample.send_time < drain_end_time_) return;
-  const bool has_grown = capacity_ > round_start_capacity_ * (1 + (probe_gain_ - 1) / 3);
-  probe_gain_ = std::clamp(1 + (probe_gain_ - 1) * (has_grown ? 2 : 0.5), min_probe_gain, max_probe_gain);
-  round_start_time_ = now;
-  round_start_capacity_ = capacity_;
-}
-
-void RateController::update_noise(const DeliverySample& sample, bool is_limited, Duration span, TimePoint now) {
-  if (is_limited) noise_ -= scale_duration(noise_, std::min(to_seconds(span) / to_seconds(noise_decay_time), 0.5));
-  if (!is_limited || queue_delay_ <= get_target_delay()) {
-    excess_start_time_ = no_deadline;
-    return;
-  }
-  if (excess_start_time_ == no_deadline) excess_start_capacity_ = capacity_;
-  if (excess_start_time_ == no_deadline || std::chrono::abs(queue_delay_ - excess_start_delay_) > queue_delay_ / 3) {
-    excess_start_time_ = now;
-    excess_start_delay_ = queue_delay_;
-  } else if (sample.send_time > excess_start_time_ + feedback_delay_ + 150ms && queue_delay_ < max_noise) {
-    // Sending below the arrival rate would have shortened a queue of this sender.
-    noise_ = queue_delay_;
-    capacity_ = std::max(capacity_, excess_start_capacity_);
-    excess_start_time_ = no_deadline;
+  if (has_queue && drain_.is_evaluated && (is_limited || has_long_queue)) {
+    start_drain(sample.delay, now);
+  } else if (is_lossy) {
+    reset_gain(now);
+  } else if (is_limited && !has_queue && interval_->send_time >= gain_time_) {
+    raise_gain(send_span, now);
   }
 }
+
+void RateController::raise_gain(Duration send_span, TimePoint now) {
+  probed_queue_ += scale_duration(send_span, gain_ - 1);
+  if (probed_queue_ < 2 * get_queue_limit()) return;
+  gain_ = std::min(2 * gain_ - 1, max_gain);
+  gain_time_ = now;
+  probed_queue_ = {};
+}
+
+void RateController::reset_gain(TimePoint now) {
+  // A saturated channel reaches the queue limit after about this long.
+  const Duration cycle_time = 150ms + feedback_delay_;
+  gain_ = std::clamp(1 + to_seconds(get_queue_limit()) / to_seconds(cycle_time), min_gain, max_cruise_gain);
+  gain_time_ = now;
+  probed_queue_ = {};
+}
+
+Duration RateController::get_queue_limit() const { return min_queue_limit + 2 * jitter_; }
 
 }  // namespace stackbond

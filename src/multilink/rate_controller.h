@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "base/time.h"
 
@@ -15,66 +16,82 @@ struct DeliverySample {
   TimePoint send_time;
   // On the peer's clock.
   TimePoint arrival_time;
-  // The one-way delay above its minimum.
-  Duration queue_delay{};
+  // The one-way delay, without the time for the datagram's own burst.
+  Duration delay{};
+  // The lowest recent one-way delay.
+  Duration base_delay{};
 };
 
-// The congestion controller of one channel. It measures the capacity as the arrival rate while the channel has a
-// queue, and paces so that the queue stays near a short target. Without a queue it raises the rate, faster with each
-// round trip that confirms the increase. Rates are in bytes per second.
+// The congestion controller of one channel (journal/congestion_control.md). It paces slightly above the measured
+// capacity, and faster for as long as that builds no queue. When a short queue has formed, it slows down for just long
+// enough to remove it. The delay at the end of such a drain is the reference for the next one, so jitter and route
+// changes are not taken for a queue. Rates are in bytes per second.
 class RateController {
  public:
   // `feedback_delay` is the time from sending a datagram to its receipt, without queueing.
   void add_sample(const DeliverySample& sample, Duration feedback_delay, TimePoint now);
-  // Discards the current measurement, which a stall or a change of the peer's clock has invalidated.
-  void restart_interval() { has_interval_ = false; }
+  // Discards the current measurement, which a stall has invalidated.
+  void restart_interval() { interval_.reset(); }
+  // Forgets everything that refers to the peer's clock.
+  void start_term();
   void assume_capacity(double capacity);
-  // Slows down until the queue is empty, so that the minimum delay can be measured.
-  void drain_queue(TimePoint now);
 
   [[nodiscard]] double get_capacity() const { return capacity_; }
   [[nodiscard]] double get_pacing_rate(TimePoint now) const;
-  [[nodiscard]] Duration get_target_delay() const;
+  // Returns the highest delay above DeliverySample::base_delay that starts no drain.
+  [[nodiscard]] Duration get_tolerated_delay() const { return noise_ + get_queue_limit(); }
   // Returns whether the rate is rising fast enough to need prompt receipts.
-  [[nodiscard]] bool is_accelerating() const { return probe_gain_ >= 1.5; }
+  [[nodiscard]] bool is_accelerating() const { return gain_ >= 1.5; }
   // Returns whether get_capacity() is more than the initial guess.
   [[nodiscard]] bool is_measured() const { return is_measured_; }
 
  private:
+  // The samples since the datagram with these times.
   struct Interval {
     TimePoint send_time;
     TimePoint arrival_time;
-    Duration queue_delay{};
     size_t delivered_bytes = 0;
     size_t lost_bytes = 0;
     size_t limited_bytes = 0;
   };
 
-  void start_interval(const DeliverySample& sample);
+  struct Drain {
+    TimePoint start_time = distant_past;
+    TimePoint end_time = distant_past;
+    // The queue that it removes.
+    Duration amount{};
+    // The delay of the last datagram before it.
+    Duration start_delay{};
+    bool is_evaluated = true;
+    // The delay fell by less than `amount`, so no queue was left.
+    bool has_emptied_queue = true;
+  };
+
+  void update_delays(const DeliverySample& sample);
+  void evaluate_drain(const DeliverySample& sample);
+  void start_drain(Duration delay, TimePoint now);
   void finish_interval(const DeliverySample& sample, TimePoint now);
-  void update_probe_gain(const DeliverySample& sample, TimePoint now);
-  void update_noise(const DeliverySample& sample, bool is_limited, Duration span, TimePoint now);
+  void raise_gain(Duration send_span, TimePoint now);
+  void reset_gain(TimePoint now);
+  [[nodiscard]] Duration get_queue_limit() const;
 
   double capacity_ = 300'000;
-  // The pacing rate over the capacity.
+  // The pacing rate over the capacity, except in a drain.
   double gain_ = 2.5;
-  // The gain while the channel has no queue.
-  double probe_gain_ = 2.5;
+  TimePoint gain_time_ = distant_past;
+  // The queue that the current gain would have built if the channel were saturated.
+  Duration probed_queue_{};
   double loss_fraction_ = 0;
-  // The part of the queue delay that is jitter or cross traffic, which a lower rate does not remove.
-  Duration noise_ = 16ms;
+  // The delay of the loaded channel without a queue, and its excess over the base delay.
+  std::optional<Duration> empty_delay_;
+  Duration noise_ = 4ms;
+  // The mean difference between consecutive delays.
+  Duration jitter_ = 3ms;
+  Duration previous_delay_{};
   Duration queue_delay_{};
   Duration feedback_delay_{};
-  Interval interval_;
-  TimePoint drain_end_time_ = distant_past;
-  // A round ends with the receipt of a datagram that was sent after it began.
-  TimePoint round_start_time_ = distant_past;
-  double round_start_capacity_ = 0;
-  // The state when the queue delay last rose above the target or last fell significantly.
-  TimePoint excess_start_time_ = no_deadline;
-  Duration excess_start_delay_{};
-  double excess_start_capacity_ = 0;
-  bool has_interval_ = false;
+  std::optional<Interval> interval_;
+  Drain drain_;
   bool is_measured_ = false;
 };
 

@@ -1,0 +1,298 @@
+// Measures one bundle in virtual time. docs/bonding.md explains the experiments.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <fstream>
+#include <iterator>
+
+#include "lab/link_pair/flows.h"
+#include "lab/link_pair/profiles.h"
+
+namespace stackbond::lab {
+namespace {
+
+// 200 bytes every 20 ms.
+constexpr double call_rate_mbps = 0.08;
+constexpr size_t call_packet_size = 200;
+
+struct Settings {
+  LinkOptions link;
+  uint64_t seed = 1;
+  int set_count = 50;
+  std::string trace_directory = "../shared/data";
+  // Runs only the cases whose name contains this, and prints their channels each second.
+  std::string selection;
+
+  [[nodiscard]] bool selects(std::string_view name) const { return name.find(selection) != std::string_view::npos; }
+};
+
+struct BulkResult {
+  double goodput_mbps = 0;
+  Duration call_p50{};
+  Duration call_p99{};
+  uint64_t skipped_count = 0;
+};
+
+void check_violations(const LinkPair& pair) {
+  if (!pair.get_violations().empty()) throw std::runtime_error(pair.get_violations().front());
+}
+
+// Runs `pair` for whole seconds. With a selection, prints each channel's load, estimated rate and round-trip time.
+void run_seconds(LinkPair& pair, Side sender, int second_count, const Settings& settings) {
+  for (int second = 0; second < second_count; ++second) {
+    std::array<uint64_t, max_channel_count> sent_bytes{};
+    for (ChannelIndex index = 0; index < max_channel_count; ++index) {
+      sent_bytes[index] = pair.get_link(sender).get_channel_status(index).sent_bytes;
+    }
+    pair.run_for(1s);
+    if (settings.selection.empty()) continue;
+    fmt::print("{:4.0f} s, {} dropped", to_seconds(pair.get_time().time_since_epoch()),
+               pair.get_counters(sender).dropped_count);
+    for (ChannelIndex index = 0; index < max_channel_count; ++index) {
+      const ChannelStatus status = pair.get_link(sender).get_channel_status(index);
+      if (status.sent_bytes == 0) continue;
+      fmt::print(" | {:5.1f}/{:5.1f} {:3.0f} ms {}", static_cast<double>(status.sent_bytes - sent_bytes[index]) * 8e-6,
+                 static_cast<double>(status.rate_bits_per_second) * 1e-6, to_milliseconds(status.rtt),
+                 status.lost_datagrams);
+    }
+    fmt::print("\n");
+  }
+}
+
+// Measures the second half of 60 s of one CUBIC flow, and a call in the same direction.
+BulkResult measure_bulk(const std::vector<ChannelModel>& channels, Side sender, const Settings& settings) {
+  constexpr int half_time_s = 30;
+  LinkPair pair({.channels = channels, .link = settings.link, .seed = settings.seed});
+  pair.run_for(1s);
+  const CubicFlow flow(pair, sender);
+  UdpFlow call(pair, sender, call_rate_mbps, {call_packet_size});
+  run_seconds(pair, sender, half_time_s, settings);
+  const uint64_t start_bytes = flow.get_delivered_bytes();
+  call.reset_statistics();
+  run_seconds(pair, sender, half_time_s, settings);
+  check_violations(pair);
+  return {static_cast<double>(flow.get_delivered_bytes() - start_bytes) * 8e-6 / half_time_s, call.get_delay(50),
+          call.get_delay(99), pair.get_counters(sender).skipped.get_total()};
+}
+
+// Prints one row and returns the goodput as a share of the ceiling and of the best single channel's goodput.
+std::pair<double, double> compare_with_best_channel(const std::string& name, const std::vector<ChannelModel>& channels,
+                                                    Side sender, const Settings& settings) {
+  const BulkResult result = measure_bulk(channels, sender, settings);
+  Settings quiet = settings;
+  quiet.selection.clear();
+  double best_mbps = 0;
+  for (const ChannelModel& channel : channels) {
+    if (get_goodput_ceiling({&channel, 1}, sender) <= best_mbps) continue;
+    best_mbps = std::max(best_mbps, measure_bulk({channel}, sender, quiet).goodput_mbps);
+  }
+  const double ceiling = get_goodput_ceiling(channels, sender);
+  fmt::print(
+      "{:24} {:6.1f} Mbit/s {:4.0f}% of ceiling {:5.0f}% of best channel, call p50 {:4.0f} p99 {:4.0f} ms, {} "
+      "skipped\n",
+      name, result.goodput_mbps, 100 * result.goodput_mbps / ceiling, 100 * result.goodput_mbps / best_mbps,
+      to_milliseconds(result.call_p50), to_milliseconds(result.call_p99), result.skipped_count);
+  return {result.goodput_mbps / ceiling, result.goodput_mbps / best_mbps};
+}
+
+// Returns nothing if the file does not exist.
+std::vector<int64_t> read_trace(const Settings& settings, std::string_view name) {
+  std::ifstream file(fmt::format("{}/{}", settings.trace_directory, name));
+  return {std::istream_iterator<int64_t>(file), std::istream_iterator<int64_t>()};
+}
+
+void set_capacity_trace(PathOptions& path, std::vector<int64_t> trace) {
+  // The mean over the 30 s that measure_bulk() measures.
+  const auto count =
+      std::ranges::count_if(trace, [](int64_t time_ms) { return time_ms >= 31'000 && time_ms < 61'000; });
+  path.rate_mbps = static_cast<double>(count) * 1500 * 8e-6 / 30;
+  path.capacity_trace = std::move(trace);
+  path.stall_period = {};
+}
+
+std::vector<std::pair<std::string, std::vector<ChannelModel>>> make_named_sites(const Settings& settings) {
+  std::vector<ChannelModel> reordering = make_skewed_site();
+  for (ChannelModel& channel : reordering) channel.down.reorder_percent = channel.up.reorder_percent = 2;
+  std::vector<ChannelModel> jittery = make_skewed_site();
+  for (ChannelModel& channel : jittery) channel.down.jitter = channel.up.jitter = 30ms;
+  std::vector<std::pair<std::string, std::vector<ChannelModel>>> sites{
+      {"skewed", make_skewed_site()},
+      {"lossy", make_skewed_site(true)},
+      {"reordering", reordering},
+      {"jittery", jittery},
+      {"typical", make_typical_site()},
+      {"dsl+lte", {make_dsl_channel(), make_lte_channel()}},
+      {"dsl+leo", {make_dsl_channel(), make_leo_channel()}},
+      {"2 geo", {make_geo_channel(), make_geo_channel()}}};
+  if (read_trace(settings, "starlink.trace").empty()) {
+    fmt::print("No traces in {}; skipping the trace-driven sites.\n", settings.trace_directory);
+    return sites;
+  }
+  ChannelModel starlink = make_leo_channel();
+  set_capacity_trace(starlink.down, read_trace(settings, "starlink.trace"));
+  starlink.down.delay_trace = starlink.up.delay_trace = read_trace(settings, "starlink_delay_ms.txt");
+  ChannelModel lte = make_lte_channel();
+  set_capacity_trace(lte.down, read_trace(settings, "lte_down.trace"));
+  set_capacity_trace(lte.up, read_trace(settings, "lte_up.trace"));
+  sites.push_back({"starlink+lte traces", {starlink, lte}});
+  sites.push_back({"dsl+lte trace", {make_dsl_channel(), lte}});
+  sites.push_back({"geo+traces", {starlink, lte, make_geo_channel()}});
+  return sites;
+}
+
+void run_sites(const Settings& settings) {
+  for (const auto& [site_name, channels] : make_named_sites(settings)) {
+    for (const Side sender : {Side::owner, Side::agent}) {
+      const std::string name = site_name + (sender == Side::owner ? " down" : " up");
+      if (settings.selects(name)) compare_with_best_channel(name, channels, sender, settings);
+    }
+  }
+}
+
+// Draws a rate of 1 to 200 Mbit/s and a delay of 5 to 350 ms, both log-uniform, and one of the access profiles.
+ChannelModel draw_channel(std::mt19937_64& random) {
+  const auto draw_between = [&](double low, double high) {
+    return low * std::pow(high / low, static_cast<double>(random() >> 11) * 0x1p-53);
+  };
+  const double down_mbps = draw_between(1, 200);
+  const double up_mbps = std::max(down_mbps / 6, 0.5);
+  const Duration delay(std::lround(draw_between(5'000, 350'000)));
+  if (delay > 200ms) return make_geo_channel(down_mbps, up_mbps, delay);
+  return std::array{make_dsl_channel, make_lte_channel, make_leo_channel}[random() % 3](down_mbps, up_mbps, delay);
+}
+
+void run_random_sets(const Settings& settings) {
+  std::mt19937_64 random(settings.seed);
+  std::vector<double> ceiling_shares;
+  double min_best_share = INFINITY;
+  for (int index = 0; index < settings.set_count; ++index) {
+    std::vector<ChannelModel> channels(2 + random() % 7);
+    std::ranges::generate(channels, [&] { return draw_channel(random); });
+    const std::string name = fmt::format("set {:02}, {} channels", index, channels.size());
+    if (!settings.selects(name)) continue;
+    for (const ChannelModel& channel : settings.selection.empty() ? std::span<ChannelModel>() : channels) {
+      fmt::print("{:.1f} Mbit/s, {:.0f} ms, MTU {}\n", channel.down.rate_mbps, to_milliseconds(channel.down.delay),
+                 channel.down.mtu);
+    }
+    const auto [of_ceiling, of_best] = compare_with_best_channel(name, channels, Side::owner, settings);
+    ceiling_shares.push_back(of_ceiling);
+    min_best_share = std::min(min_best_share, of_best);
+  }
+  if (ceiling_shares.empty()) return;
+  std::ranges::sort(ceiling_shares);
+  fmt::print("median {:.0f}% of ceiling, worst {:.0f}% of best channel\n",
+             100 * ceiling_shares[ceiling_shares.size() / 2], 100 * min_best_share);
+}
+
+// Offers on/off traffic in both directions from the moment of the join, and counts what it costs the owner.
+void measure_open_loop(const std::string& name, double down_mbps, bool is_continuous, const Settings& settings) {
+  LinkPair pair({.channels = make_typical_site(), .link = settings.link, .seed = settings.seed});
+  const double up_mbps = std::min(down_mbps / 5, 13.0);
+  UdpFlow down(pair, Side::owner, 0, {1500, 1500, 1280, 1500, 64, 1500, 1280, 1500, 1500, 576});
+  UdpFlow up(pair, Side::agent, 0, {64, 64, 200, 64, 64, 1500, 64, 64, 64, 1280, 64, 64});
+  UdpFlow call(pair, Side::owner, is_continuous ? call_rate_mbps : 0, {call_packet_size});
+  for (int second = 0; second < 40; ++second) {
+    down.set_rate(is_continuous || second % 4 == 0 ? down_mbps : 0);
+    up.set_rate(is_continuous || second % 4 == 2 ? up_mbps : 0);
+    run_seconds(pair, Side::owner, 1, settings);
+  }
+  down.set_rate(0);
+  up.set_rate(0);
+  pair.run_for(2s);
+  check_violations(pair);
+  const auto packet_count = static_cast<double>(down.get_sent_count() + up.get_sent_count());
+  const SideCounters& sent = pair.get_counters(Side::owner);
+  fmt::print(
+      "{:20} lost {}+{}, delay p99 {:3.0f}+{:3.0f} ms, per packet: {:.2f} datagrams in {:.2f} sends down, {:.2f} up",
+      name, down.get_sent_count() - down.get_delivered_count(), up.get_sent_count() - up.get_delivered_count(),
+      to_milliseconds(down.get_delay(99)), to_milliseconds(up.get_delay(99)),
+      static_cast<double>(sent.datagram_count) / packet_count, static_cast<double>(sent.burst_count) / packet_count,
+      static_cast<double>(pair.get_counters(Side::agent).datagram_count) / packet_count);
+  if (is_continuous)
+    fmt::print(", call p50 {:.0f} p99 {:.0f} ms", to_milliseconds(call.get_delay(50)),
+               to_milliseconds(call.get_delay(99)));
+  fmt::print("\n");
+}
+
+void run_open_loop(const Settings& settings) {
+  for (const bool is_continuous : {false, true}) {
+    for (const double down_mbps : {1.0, 2.0, 5.0, 20.0, 50.0, 75.0}) {
+      const std::string name = fmt::format("{} {} Mbit/s", is_continuous ? "steady" : "on/off", down_mbps);
+      if (settings.selects(name)) measure_open_loop(name, down_mbps, is_continuous, settings);
+    }
+  }
+}
+
+// Black-holes each channel in turn, in both directions, under a CUBIC flow.
+void run_black_holes(const Settings& settings) {
+  for (const Side sender : {Side::owner, Side::agent}) {
+    for (ChannelIndex channel = 0; channel < 4; ++channel) {
+      LinkPair pair({.channels = make_skewed_site(), .link = settings.link, .seed = settings.seed});
+      const CubicFlow flow(pair, sender);
+      UdpFlow probe(pair, sender, 0.8, {100});
+      pair.run_for(25s + std::chrono::milliseconds(settings.seed * 7));
+      probe.reset_statistics();
+      for (const Side side : {Side::owner, Side::agent}) pair.get_path(side, channel).options.loss_percent = 100;
+      pair.run_for(5s);
+      check_violations(pair);
+      fmt::print("{:4} channel {}: longest gap {:3.0f} ms, {} skipped\n", sender == Side::owner ? "down" : "up",
+                 channel, to_milliseconds(probe.get_max_gap()), pair.get_counters(sender).skipped.get_total());
+    }
+  }
+}
+
+// Measures a call alone on lossy channels, with and without duplication.
+void run_calls(const Settings& settings) {
+  for (const double loss_percent : {0.1, 1.0, 3.0}) {
+    for (const bool duplicates : {false, true}) {
+      LinkPair pair({.channels = {make_channel(25, 5, 12ms, loss_percent), make_channel(25, 5, 25ms, loss_percent)},
+                     .link = {.duplicates_sparse_flows = duplicates},
+                     .seed = settings.seed});
+      const UdpFlow down(pair, Side::owner, call_rate_mbps, {call_packet_size});
+      const UdpFlow up(pair, Side::agent, call_rate_mbps, {call_packet_size});
+      pair.run_for(600s);
+      check_violations(pair);
+      fmt::print("{}% loss, duplication {:5}: p99 {:3.0f} ms, p99.9 {:3.0f} ms, {:.2f} datagrams per packet\n",
+                 loss_percent, duplicates, to_milliseconds(down.get_delay(99)), to_milliseconds(down.get_delay(99.9)),
+                 static_cast<double>(pair.get_counters(Side::owner).datagram_count) /
+                     static_cast<double>(down.get_sent_count()));
+    }
+  }
+}
+
+int run_program(int argument_count, char** arguments) {
+  const std::map<std::string, void (*)(const Settings&)> experiments{{"sites", run_sites},
+                                                                     {"random", run_random_sets},
+                                                                     {"open-loop", run_open_loop},
+                                                                     {"black-hole", run_black_holes},
+                                                                     {"calls", run_calls}};
+  Settings settings;
+  std::string experiment;
+  bool uses_earliest_arrival = false;
+  CLI::App application("Measures one bundle in virtual time.");
+  application.add_option("experiment", experiment)->required()->check(CLI::IsMember(experiments));
+  application.add_option("--seed", settings.seed);
+  application.add_option("--set-count", settings.set_count, "Number of random channel sets");
+  application.add_option("--trace-directory", settings.trace_directory);
+  application.add_option("--select", settings.selection, "Run only the cases whose name contains this, verbosely");
+  application.add_flag("--earliest-arrival", uses_earliest_arrival, "Schedule without late binding");
+  CLI11_PARSE(application, argument_count, arguments);
+  if (uses_earliest_arrival) settings.link.scheduling = Scheduling::earliest_arrival;
+  experiments.at(experiment)(settings);
+  return 0;
+}
+
+}  // namespace
+}  // namespace stackbond::lab
+
+int main(int argument_count, char** arguments) {
+  try {
+    return stackbond::lab::run_program(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fputs(error.what(), stderr);
+    std::fputc('\n', stderr);
+    return 1;
+  }
+}

@@ -1,0 +1,1 @@
+stackbond_add_library(link_pair . stackbond_multilink)

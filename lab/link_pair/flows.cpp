@@ -1,0 +1,175 @@
+#include "lab/link_pair/flows.h"
+
+#include <cmath>
+
+namespace stackbond::lab {
+namespace {
+
+constexpr uint8_t tcp_protocol = 6;
+constexpr uint8_t udp_protocol = 17;
+constexpr size_t stamp_offset = 24;
+constexpr size_t segment_payload_size = 1448;
+constexpr size_t ack_size = 52;
+// A socket buffer of 32 MB.
+constexpr double max_tcp_window = 16'000;
+constexpr double cubic_beta = 0.7;
+constexpr double cubic_c = 0.4;
+
+// What a packet carries after its IPv4 header and ports.
+struct Stamp {
+  TimePoint time;
+  uint32_t index = 0;
+  uint32_t lost_count = 0;
+};
+
+Bytes make_packet(size_t size, uint8_t protocol, uint16_t port, Stamp stamp) {
+  Bytes packet(size, static_cast<uint8_t>(stamp.index));
+  std::fill_n(packet.begin(), stamp_offset, 0);
+  packet[0] = 0x45;
+  packet[9] = protocol;
+  boost::endian::store_big_u16(&packet[20], port);
+  std::memcpy(&packet[stamp_offset], &stamp, sizeof stamp);
+  // Makes a fragment that lands at a wrong offset change the content.
+  for (size_t offset = stamp_offset + sizeof stamp; offset < size; offset += 16) packet[offset] ^= offset / 16;
+  return packet;
+}
+
+Stamp read_stamp(ByteView packet) {
+  Stamp stamp;
+  std::memcpy(static_cast<void*>(&stamp), &packet[stamp_offset], sizeof stamp);
+  return stamp;
+}
+
+}  // namespace
+
+UdpFlow::UdpFlow(LinkPair& pair, Side sender, double rate_mbps, std::vector<size_t> packet_sizes)
+    : pair_(pair),
+      sender_(sender),
+      port_(pair.add_flow([this](ByteView packet) { handle_packet(packet); })),
+      packet_sizes_(std::move(packet_sizes)) {
+  set_rate(rate_mbps);
+}
+
+void UdpFlow::set_rate(double rate_mbps) {
+  rate_mbps_ = rate_mbps;
+  ++generation_;
+  if (rate_mbps > 0) send_next_packet(generation_, static_cast<double>(pair_.get_time().time_since_epoch().count()));
+}
+
+void UdpFlow::reset_statistics() {
+  delays_.clear();
+  max_gap_ = {};
+}
+
+Duration UdpFlow::get_delay(double percentile) const {
+  if (delays_.empty()) return Duration::max();
+  std::vector<Duration> delays = delays_;
+  const auto position = delays.begin() + std::lround(static_cast<double>(delays.size() - 1) * percentile / 100);
+  std::ranges::nth_element(delays, position);
+  return *position;
+}
+
+void UdpFlow::send_next_packet(uint32_t generation, double time_us) {
+  if (generation != generation_) return;
+  const size_t size = packet_sizes_[sent_count_ % packet_sizes_.size()];
+  pair_.send_packet(sender_,
+                    make_packet(size, udp_protocol, port_, {pair_.get_time(), static_cast<uint32_t>(sent_count_++)}));
+  time_us += 8 * static_cast<double>(size) / rate_mbps_;
+  pair_.schedule_action(TimePoint(Duration(std::llround(time_us))),
+                        [this, generation, time_us] { send_next_packet(generation, time_us); });
+}
+
+void UdpFlow::handle_packet(ByteView packet) {
+  const TimePoint now = pair_.get_time();
+  ++delivered_count_;
+  delivered_bytes_ += packet.size();
+  delays_.push_back(now - read_stamp(packet).time);
+  max_gap_ = std::max(max_gap_, now - last_delivery_time_.value_or(now));
+  last_delivery_time_ = now;
+}
+
+CubicFlow::CubicFlow(LinkPair& pair, Side sender)
+    : pair_(pair),
+      sender_(sender),
+      data_port_(pair.add_flow([this](ByteView packet) { handle_segment(packet); })),
+      ack_port_(pair.add_flow([this](ByteView packet) { handle_ack(packet); })),
+      last_ack_time_(pair.get_time()) {
+  send_segments();
+  check_timeout();
+}
+
+uint64_t CubicFlow::get_delivered_bytes() const { return received_count_ * segment_payload_size; }
+
+void CubicFlow::send_segments() {
+  while (!is_stopped_ && static_cast<double>(next_segment_ - acked_end_) < window_) {
+    const Stamp stamp{pair_.get_time(), static_cast<uint32_t>(next_segment_++)};
+    pair_.send_packet(sender_, make_packet(max_packet_size, tcp_protocol, data_port_, stamp));
+  }
+}
+
+void CubicFlow::handle_segment(ByteView packet) {
+  const Stamp stamp = read_stamp(packet);
+  const bool follows_gap = stamp.index != received_end_;
+  received_end_ = stamp.index + uint64_t{1};
+  if (++received_count_ % 2 != 0 && !follows_gap) return;
+  const Stamp ack{stamp.time, static_cast<uint32_t>(received_end_),
+                  static_cast<uint32_t>(received_end_ - received_count_)};
+  pair_.send_packet(get_peer(sender_), make_packet(ack_size, tcp_protocol, ack_port_, ack));
+}
+
+void CubicFlow::handle_ack(ByteView packet) {
+  const Stamp ack = read_stamp(packet);
+  last_ack_time_ = pair_.get_time();
+  rtt_ = last_ack_time_ - ack.time;
+  min_rtt_ = std::min(min_rtt_, rtt_);
+  const bool has_loss = std::exchange(known_lost_count_, ack.lost_count) != ack.lost_count;
+  if (ack.index <= acked_end_) return;
+  const uint64_t acked_count = ack.index - std::exchange(acked_end_, ack.index);
+  if (acked_end_ > recovery_end_) {
+    if (has_loss) {
+      reduce_window();
+    } else {
+      grow_window(acked_count, rtt_);
+    }
+  }
+  send_segments();
+}
+
+void CubicFlow::grow_window(uint64_t acked_count, Duration rtt) {
+  const auto acked = static_cast<double>(acked_count);
+  if (is_slow_start_) {
+    window_ = std::min(window_ + acked, max_tcp_window);
+    const bool is_delayed = rtt > min_rtt_ + std::clamp<Duration>(min_rtt_ / 8, 4ms, 16ms);
+    delayed_sample_count_ = is_delayed && window_ >= 16 ? delayed_sample_count_ + 1 : 0;
+    is_slow_start_ = delayed_sample_count_ < 32;
+    epoch_start_time_ = pair_.get_time();
+    reno_window_ = max_window_ = window_;
+    return;
+  }
+  const double elapsed = to_seconds(pair_.get_time() + min_rtt_ - epoch_start_time_);
+  reno_window_ += 0.53 * acked / window_;
+  const double target = std::max(max_window_ + cubic_c * std::pow(elapsed - plateau_time_, 3), reno_window_);
+  window_ = std::min(window_ + std::clamp((target - window_) / window_, 0.0, 0.5) * acked, max_tcp_window);
+}
+
+void CubicFlow::reduce_window() {
+  max_window_ = window_;
+  window_ = reno_window_ = std::max(window_ * cubic_beta, 2.0);
+  plateau_time_ = std::cbrt(std::max(max_window_ - window_, 0.0) / cubic_c);
+  is_slow_start_ = false;
+  epoch_start_time_ = pair_.get_time();
+  recovery_end_ = next_segment_;
+}
+
+void CubicFlow::check_timeout() {
+  if (is_stopped_) return;
+  if (pair_.get_time() - last_ack_time_ > 2 * rtt_ + 3s) {
+    reduce_window();
+    acked_end_ = next_segment_;
+    last_ack_time_ = pair_.get_time();
+    send_segments();
+  }
+  pair_.schedule_action(pair_.get_time() + 100ms, [this] { check_timeout(); });
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,123 @@
+#pragma once
+
+// An agent's and an owner's Link, joined by modelled channels, in virtual time. A modelled gateway acknowledges what
+// the owner delivers. Tests and bench/link_bench.cpp use it.
+
+#include <array>
+#include <functional>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "lab/link_pair/path.h"
+#include "multilink/link.h"
+
+namespace stackbond::lab {
+
+// The end that sends.
+enum class Side { owner, agent };
+
+constexpr Side get_peer(Side side) { return side == Side::owner ? Side::agent : Side::owner; }
+
+struct ChannelModel {
+  PathOptions down;
+  PathOptions up;
+  ChannelPolicy policy = ChannelPolicy::normal;
+};
+
+struct LinkPairOptions {
+  std::vector<ChannelModel> channels;
+  LinkOptions link;
+  size_t owner_pool_bytes = size_t{256} << 20;
+  // If set, the owner uses this pool instead of its own.
+  PacketPool* shared_owner_pool = nullptr;
+  // How much faster the agent's clock runs.
+  double clock_drift_ppm = 0;
+  uint64_t seed = 1;
+};
+
+// What happened to the packets and datagrams that one side sent.
+struct SideCounters {
+  uint64_t numbered_count = 0;
+  uint64_t delivered_count = 0;
+  uint64_t dropped_count = 0;
+  Counters<LossReason> skipped;
+  // Upstream only.
+  uint64_t acknowledged_delivered_count = 0;
+  uint64_t acknowledged_undelivered_count = 0;
+  uint64_t datagram_count = 0;
+  // Runs of datagrams that one system call with segmentation offload could send.
+  uint64_t burst_count = 0;
+  uint64_t wire_bytes = 0;
+};
+
+class LinkPair {
+ public:
+  using PacketHandler = std::function<void(ByteView packet)>;
+  // Returns whether to drop a datagram before it enters its path.
+  using DatagramFilter = std::function<bool(Side sender, ChannelIndex channel, ByteView datagram)>;
+
+  // Starts the first term at time 0.
+  explicit LinkPair(LinkPairOptions options);
+  LinkPair(const LinkPair&) = delete;
+  LinkPair& operator=(const LinkPair&) = delete;
+  ~LinkPair();
+
+  void run_for(Duration duration);
+  void schedule_action(TimePoint time, std::function<void()> action);
+  void send_packet(Side sender, ByteView packet);
+  // Returns a new UDP or TCP source port. Delivered IPv4 packets that have it go to `handler`.
+  uint16_t add_flow(PacketHandler handler);
+
+  void set_channel_open(ChannelIndex channel, bool is_open);
+  // The agent's current source port on `channel` stops working in both directions.
+  void block_port(ChannelIndex channel) { channels_[channel].blocked_port = channels_[channel].port; }
+  // A NAT changes the channel's public port without telling the agent.
+  void rebind_port(ChannelIndex channel) { ++channels_[channel].port; }
+  void set_filter(DatagramFilter filter) { filter_ = std::move(filter); }
+  void crash_owner();
+  // Starts the next term at a new owner. The agent learns of it from the answer to its next datagram.
+  void start_owner(bool knows_position = true);
+
+  [[nodiscard]] TimePoint get_time() const { return now_; }
+  [[nodiscard]] Link& get_link(Side side);
+  [[nodiscard]] const PacketPool& get_pool(Side side) const;
+  [[nodiscard]] Path& get_path(Side sender, ChannelIndex channel);
+  [[nodiscard]] const SideCounters& get_counters(Side sender) const;
+  [[nodiscard]] uint32_t get_port(ChannelIndex channel) const { return channels_[channel].port; }
+  // Describes each breach of order, content, the loss rules or the acknowledgements.
+  [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
+
+ private:
+  class End;
+  struct ChannelPaths {
+    std::array<Path, 2> paths;
+    uint32_t port = 1;
+    uint32_t blocked_port = 0;
+    // The port that the owner sends to.
+    uint32_t known_port = 0;
+  };
+
+  [[nodiscard]] End& get_end(Side side) const { return *ends_[static_cast<size_t>(side)]; }
+  [[nodiscard]] TermParameters make_term_parameters(Side side) const;
+  void transmit_datagram(Side sender, ChannelIndex channel, Bytes datagram);
+  void receive_upstream(ChannelIndex channel, uint32_t port, ByteView datagram);
+  void receive_downstream(ByteView datagram);
+  void announce_term(ChannelIndex channel);
+  void start_agent_term();
+  void dispatch_packet(ByteView packet);
+  void check(bool condition, std::string_view description);
+
+  LinkPairOptions options_;
+  TimePoint now_;
+  std::multimap<TimePoint, std::function<void()>> actions_;
+  std::vector<ChannelPaths> channels_;
+  std::array<std::unique_ptr<End>, 2> ends_;
+  std::vector<PacketHandler> flow_handlers_;
+  DatagramFilter filter_;
+  std::vector<std::string> violations_;
+  uint32_t owner_epoch_ = 0;
+  uint32_t agent_epoch_ = 0;
+};
+
+}  // namespace stackbond::lab
