@@ -46,7 +46,7 @@ Deployment::Deployment(DeploymentOptions options) {
 
 Deployment::~Deployment() = default;
 
-std::vector<Subscriber> Deployment::provision_sites(std::span<const Key> public_keys) {  // NOLINT(*-const)
+std::vector<Subscriber> Deployment::provision_sites(std::span<const Key> public_keys) {
   std::vector<NewSubscriber> sites;
   for (const Key& key : public_keys) sites.push_back({fmt::format("site-{}", sites.size()), key});
   std::vector<Subscriber> subscribers;

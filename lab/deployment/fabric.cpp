@@ -49,9 +49,8 @@ void Fabric::create_links(const std::vector<FabricHost>& hosts) {
   get_namespace(management_host).run_ip_commands(commands);
 
   for (const FabricHost host : hosts) {
-    get_namespace(host).run_ip_commands({"link set eth0 addrgenmode none",
-                                         fmt::format("address add {}/16 dev eth0", format_ipv4(host)),
-                                         "link set eth0 up"});
+    get_namespace(host).run_ip_commands(
+        {fmt::format("address add {}/16 dev eth0", format_ipv4(host)), "link set eth0 up"});
     RouteSocket& socket = route_sockets_.try_emplace(host, get_namespace(host), "eth0").first->second;
     for (const FabricHost peer : hosts) {
       if (peer != host) socket.set_neighbour(peer.get_address(), get_mac_address(peer));
@@ -74,7 +73,7 @@ void Fabric::configure_sites() const {
   sites.set_sysctl("ipv4/fib_multipath_hash_policy", "1");
   sites.set_sysctl("ipv4/ip_forward", options_.has_local_channel_addresses ? "0" : "1");
 
-  std::vector<std::string> commands{fmt::format("route add {} via {}", core_ipv4_prefix, format_ipv4(core_host))};
+  std::vector<std::string> commands;
   if (options_.has_local_channel_addresses)
     commands.push_back(fmt::format("route add local {} dev lo", channel_prefix));
   const bool is_ecmp = options_.servers.publication == Publication::ecmp;

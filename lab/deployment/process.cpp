@@ -21,7 +21,7 @@ namespace {
 
 std::string find_program(const std::string& name) {
   if (name.find('/') != std::string::npos) return name;
-  const char* variable = getenv("PATH");  // NOLINT(concurrency-mt-unsafe)
+  const char* variable = getenv("PATH");
   const std::string directories = fmt::format("{}:/usr/bin:/usr/sbin", variable != nullptr ? variable : "");
   for (const absl::string_view directory : absl::StrSplit(directories, ':', absl::SkipEmpty())) {
     std::string path = fmt::format("{}/{}", std::string(directory), name);
@@ -77,8 +77,7 @@ pid_t spawn_child(const ProcessOptions& options) {
 
   volatile int error_number = 0;
   const pid_t parent_id = getpid();
-  const pid_t id = vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork)
-  // NOLINTNEXTLINE(clang-analyzer-unix.Vfork)
+  const pid_t id = vfork();
   if (id == 0) execute_program(path.c_str(), arguments.data(), input.get(), output.get(), parent_id, error_number);
   check_system_call(id, "vfork");
   if (error_number == 0) return id;

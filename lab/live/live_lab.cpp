@@ -155,7 +155,8 @@ std::string LiveLab::format_topology() const {
                 {"core",
                  {{"namespace", deployment_.get_namespace(core_host).get_name()},
                   {"address", core_ipv4_address},
-                  {"ipv6_address", core_ipv6_address}}},
+                  {"ipv6_address", core_ipv6_address},
+                  {"bypass_address", core_host.get_address().to_string()}}},
                 {"router", {{"namespace", deployment_.get_namespace(sites_host).get_name()}}},
                 {"servers", describe_hosts(deployment_, FabricHost::Role::server, scenario_.servers.count)},
                 {"gateways", describe_hosts(deployment_, FabricHost::Role::gateway, deployment_.get_gateway_count())}};

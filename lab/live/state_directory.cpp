@@ -31,9 +31,9 @@ FileDescriptor open_control_socket(const FileDescriptor& directory, decltype(con
 StateDirectory::StateDirectory(const std::filesystem::path& path)
     : path_(std::filesystem::absolute(path).lexically_normal()), directory_(open_file(path, O_RDONLY | O_DIRECTORY)) {}
 
-bool StateDirectory::try_lock() { return flock(directory_.get(), LOCK_EX | LOCK_NB) == 0; }  // NOLINT(*-const)
+bool StateDirectory::try_lock() { return flock(directory_.get(), LOCK_EX | LOCK_NB) == 0; }
 
-void StateDirectory::wait_for_lock() {  // NOLINT(*-const)
+void StateDirectory::wait_for_lock() {
   check_system_call(flock(directory_.get(), LOCK_EX), "cannot lock " + path_.string());
 }
 
