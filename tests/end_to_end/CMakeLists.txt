@@ -1,0 +1,3 @@
+stackbond_add_tests(end_to_end stackbond_deployment)
+target_compile_definitions(end_to_end_tests PRIVATE STACKBOND_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+add_dependencies(end_to_end_tests stackbond-lab stackbond-server stackbond-gateway stackbond-agent stackbondctl)

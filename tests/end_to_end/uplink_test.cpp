@@ -1,0 +1,131 @@
+// Failures of a site's uplinks that users of other bonding software have reported.
+
+#include <fmt/format.h>
+
+#include <regex>
+
+#include "lab/deployment/address_plan.h"
+#include "lab/deployment/network_namespace.h"
+#include "tests/end_to_end/lab_fixture.h"
+
+namespace stackbond::lab {
+namespace {
+
+class UplinkTest : public LabTest {
+ protected:
+  [[nodiscard]] nlohmann::json show_channel(size_t index) const { return show_bundle().at("channels").at(index); }
+
+  [[nodiscard]] std::filesystem::path get_agent_proc_directory() const {
+    return fmt::format("/proc/{}", read_topology().at("sites").at(0).at("pid").get<int>());
+  }
+
+  [[nodiscard]] int64_t count_agent_descriptors() const {
+    return std::distance(std::filesystem::directory_iterator(get_agent_proc_directory() / "fd"), {});
+  }
+
+  [[nodiscard]] int64_t get_agent_resident_bytes() const {
+    const std::string fields = read_text_file(get_agent_proc_directory() / "statm");
+    return std::stoll(fields.substr(fields.find(' '))) * getpagesize();
+  }
+
+  [[nodiscard]] double measure_median_rtt_ms() const {
+    const std::string output = run_in_namespace(get_site_namespace(), {"ping", "-c100", "-i0.02", core_ipv4_address});
+    const std::regex pattern("time=([0-9.]+)");
+    std::vector<double> times;
+    for (std::sregex_iterator match(output.begin(), output.end(), pattern); match != std::sregex_iterator(); ++match) {
+      times.push_back(std::stod(match->str(1)));
+    }
+    EXPECT_EQ(times.size(), 100);
+    std::ranges::sort(times);
+    return times.at(times.size() / 2);
+  }
+
+  // Removes wan0 from the site and returns it with a new index and address. Deleting it would end its emulation.
+  static void recreate_interface(const std::string& site_namespace, const NetworkNamespace& spare_namespace,
+                                 int round) {
+    run_in_namespace(site_namespace, {"ip", "link", "set", "wan0", "netns", spare_namespace.get_path()});
+    spare_namespace.run_ip_commands({fmt::format("link set wan0 netns {} index {}", site_namespace, 100 + round)});
+    run_checked_command({"ip", "-n", site_namespace, "-batch", "-"}, nullptr,
+                        fmt::format("link set wan0 up\naddress add 192.168.0.{}/24 dev wan0\n"
+                                    "route add default dev wan0 metric 100\n",
+                                    3 + round % 250));
+  }
+};
+
+TEST_F(UplinkTest, ChannelLeavesAPortThatIsDiscardedForever) {
+  start_lab({.channels = {"a", "b"}});
+  NumberedStream upstream = start_stream(StreamKind::upstream_udp);
+  const std::string old_address = show_channel(0).at("site_address");
+  const SocketAddress source = SocketAddress::parse(old_address).value_or(SocketAddress{});
+  run_in_namespace(read_topology().at("router").at("namespace"),
+                   {"nft", fmt::format("table ip test {{ chain discard {{ type filter hook forward priority 0; "
+                                       "ip saddr {} udp sport {} drop; }}; }}",
+                                       source.address.to_string(), source.port)});
+  EXPECT_TRUE(wait_until(
+      [&] {
+        const nlohmann::json channel = show_channel(0);
+        return channel.at("site_address") != old_address && channel.at("state") == "up";
+      },
+      3s));
+  expect_complete_delivery(upstream);
+}
+
+TEST_F(UplinkTest, NatRebindingKeepsTheEpochAndTheChannels) {
+  start_lab({.server_count = 6, .channels = {"rebinding", "rebinding"}});
+  const uint32_t epoch = show_bundle().at("epoch");
+  NumberedStream connection = start_stream(StreamKind::echoed_tcp);
+  std::set<std::string> addresses;
+  EXPECT_TRUE(wait_until([&] {
+    addresses.insert(show_channel(0).at("site_address"));
+    return addresses.size() == 5;
+  }));
+  expect_complete_delivery(connection, 1s);
+  EXPECT_EQ(show_bundle().at("epoch"), epoch);
+  EXPECT_EQ(show_bundle().at("channels").size(), 2);
+}
+
+TEST_F(UplinkTest, RecreatedInterfaceRejoinsWithoutLeaks) {
+  start_lab({.channels = {"a", "b"}});
+  apply_faults({make_blackhole("b", 0)});
+  const NetworkNamespace spare_namespace;
+  const std::string site_namespace = get_site_namespace();
+  const int64_t descriptor_count = count_agent_descriptors();
+  int64_t resident_bytes = 0;
+  for (int round = 0; round < 300; ++round) {
+    recreate_interface(site_namespace, spare_namespace, round);
+    ASSERT_TRUE(can_ping_core()) << "round " << round;
+    if (round == 50) resident_bytes = get_agent_resident_bytes();
+  }
+  // The black-holed channel keeps changing its port, and holds the old ones open briefly.
+  EXPECT_TRUE(wait_until([&] { return count_agent_descriptors() <= descriptor_count; }));
+  EXPECT_LT(get_agent_resident_bytes() - resident_bytes, 1 << 20);
+  EXPECT_EQ(show_bundle().at("channels").size(), 2);
+}
+
+TEST_F(UplinkTest, AnySingleChannelSufficesAtStartup) {
+  const std::vector<std::string> profiles{"a", "b", "c", "d"};
+  start_lab({.channels = profiles});
+  for (size_t index = 0; index < profiles.size(); ++index) {
+    std::vector<std::string> faults{
+        "kind = 'site_power_loss', sites_percent = 100, duration_s = 0.1, redial_window_s = 0"};
+    for (const std::string& profile : profiles) {
+      if (profile != profiles[index]) faults.push_back(make_blackhole(profile, 1.1));
+    }
+    std::filesystem::resize_file(directory / "site-0.log", 0);
+    apply_faults(faults);
+    EXPECT_TRUE(has_logged("site-0", fmt::format("channel {} has joined", index)));
+    EXPECT_TRUE(wait_until([&] { return list_entry_servers().size() == profiles.size(); }));
+  }
+}
+
+TEST_F(UplinkTest, FailingSocketDoesNotDelayTheOthers) {
+  start_lab({.channels = {"a", "b"}});
+  const double normal_rtt_ms = measure_median_rtt_ms();
+  // Every send on this interface now returns an error.
+  run_in_namespace(get_site_namespace(),
+                   {"nft", "table ip test { chain fail { type filter hook output priority 0; oifname wan1 drop; }; }"});
+  EXPECT_LT(measure_median_rtt_ms(), normal_rtt_ms + 5);
+}
+
+}  // namespace
+}  // namespace stackbond::lab
