@@ -16,6 +16,7 @@ class Backoff {
   }
 
   void record_success() { *this = {}; }
+  [[nodiscard]] bool has_failed() const { return first_failure_time_ != no_deadline; }
   [[nodiscard]] TimePoint get_retry_time() const { return retry_time_; }
 
  private:

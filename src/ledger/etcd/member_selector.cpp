@@ -9,17 +9,19 @@
 namespace stackbond::etcd {
 namespace {
 
-// A serializable probe involves one member, and fails if that member has no leader.
-constexpr Duration probe_interval = 100ms;
-// A linearizable probe costs a round trip from the leader to every member, so only some probes are linearizable.
-constexpr Duration linearizable_probe_interval = 400ms;
+// A local probe is answered by the member alone, and fails if it has no leader. A leader steps down within an election
+// timeout of losing its quorum, so a local probe also shows that there is one.
+constexpr Duration probe_interval = 150ms;
+// A linearizable probe shows that the member applies the leader's log. It costs far more: etcd 3.4 copies its write
+// buffer for each read.
+constexpr Duration linearizable_probe_interval = 3s;
 // After this long without an answer, the other members are probed too.
 constexpr Duration suspicion_delay = 100ms;
 // After another member's answer, the selected one has this long, plus twice that answer's latency, to answer as well.
-constexpr Duration takeover_delay = 20ms;
+constexpr Duration takeover_delay = 40ms;
 // After this long the connection is replaced: TCP's retransmission backoff would outlast the end of a partition.
 constexpr Duration probe_timeout = 1s;
-constexpr Duration quorum_timeout = 1200ms;
+constexpr Duration quorum_timeout = 1s;
 
 }  // namespace
 
@@ -34,14 +36,14 @@ MemberSelector::MemberSelector(RpcLoop& loop, const EtcdOptions& options, ErrorH
 
 TimePoint MemberSelector::poll(TimePoint now) {
   const TimePoint deadline = is_healthy_ ? poll_selected_member(now) : poll_all_members(now);
-  return has_quorum(now) ? std::min(deadline, last_linearizable_time_ + quorum_timeout) : deadline;
+  return has_quorum(now) ? std::min(deadline, last_quorum_time_ + quorum_timeout) : deadline;
 }
 
-bool MemberSelector::has_quorum(TimePoint now) const { return now < last_linearizable_time_ + quorum_timeout; }
+bool MemberSelector::has_quorum(TimePoint now) const { return now < last_quorum_time_ + quorum_timeout; }
 
 void MemberSelector::report_success(const etcdserverpb::ResponseHeader& header) {
-  record_linearizable_response(header);
-  last_response_time_ = last_linearizable_time_;
+  record_response(header, true);
+  last_response_time_ = last_quorum_time_;
 }
 
 void MemberSelector::report_failure(const grpc::Status& status) {
@@ -53,8 +55,7 @@ TimePoint MemberSelector::poll_selected_member(TimePoint now) {
   if (!member.probe) {
     const TimePoint probe_time = needs_leader_check_ ? now : last_response_time_ + probe_interval;
     if (now < probe_time) return probe_time;
-    start_probe(selected_index_, needs_leader_check_ || now >= last_linearizable_time_ + linearizable_probe_interval,
-                now);
+    start_probe(selected_index_, now >= last_linearizable_time_ + linearizable_probe_interval, now);
     needs_leader_check_ = false;
   }
   if (now < member.probe_start_time + suspicion_delay) return member.probe_start_time + suspicion_delay;
@@ -85,16 +86,20 @@ TimePoint MemberSelector::poll_all_members(TimePoint now) {
 }
 
 void MemberSelector::start_probe(size_t index, bool is_linearizable, TimePoint now) {
-  etcdserverpb::RangeRequest request;
-  request.set_key(std::string(ledger_prefix));
-  request.set_serializable(!is_linearizable);
+  const auto handle_response = [this, index, is_linearizable](const grpc::Status& status, const auto& response) {
+    handle_probe_response(index, is_linearizable, status, response.header());
+  };
   Member& member = members_[index];
   member.probe_start_time = now;
-  member.probe = loop_.start_call<etcdserverpb::RangeResponse>(
-      member.channel, "/etcdserverpb.KV/Range", request,
-      [this, index, is_linearizable](const grpc::Status& status, const etcdserverpb::RangeResponse& response) {
-        handle_probe_response(index, is_linearizable, status, response.header());
-      });
+  if (is_linearizable) {
+    etcdserverpb::RangeRequest request;
+    request.set_key(std::string(ledger_prefix));
+    member.probe = loop_.start_call<etcdserverpb::RangeResponse>(member.channel, "/etcdserverpb.KV/Range", request,
+                                                                 handle_response);
+  } else {
+    member.probe = loop_.start_call<etcdserverpb::MemberListResponse>(
+        member.channel, "/etcdserverpb.Cluster/MemberList", etcdserverpb::MemberListRequest(), handle_response);
+  }
 }
 
 void MemberSelector::handle_probe_response(size_t index, bool is_linearizable, const grpc::Status& status,
@@ -103,14 +108,16 @@ void MemberSelector::handle_probe_response(size_t index, bool is_linearizable, c
   Member& member = members_[index];
   member.probe.reset();
   if (!status.ok()) return handle_member_failure(index, status.error_message());
+  const bool had_failed = member.backoff.has_failed();
   member.backoff.record_success();
-  if (is_linearizable) record_linearizable_response(header);
+  record_response(header, is_linearizable);
   if (index != selected_index_) {
     member.takeover_time = now + takeover_delay + 2 * (now - member.probe_start_time);
     return;
   }
   last_response_time_ = now;
-  if (is_linearizable && !is_healthy_) select_member(index);
+  // A local probe that was merely late clears the suspicion. After a failure, the next probe is linearizable.
+  if (!is_healthy_ && (is_linearizable || !had_failed)) select_member(index);
 }
 
 void MemberSelector::handle_member_failure(size_t index, const std::string& cause) {
@@ -119,9 +126,11 @@ void MemberSelector::handle_member_failure(size_t index, const std::string& caus
   handle_error_(fmt::format("{}: {}", members_[index].endpoint, cause));
 }
 
-void MemberSelector::record_linearizable_response(const etcdserverpb::ResponseHeader& header) {
-  last_linearizable_time_ = read_monotonic_clock();
+void MemberSelector::record_response(const etcdserverpb::ResponseHeader& header, bool is_linearizable) {
+  last_quorum_time_ = read_monotonic_clock();
   term_ = header.raft_term();
+  if (!is_linearizable) return;
+  last_linearizable_time_ = last_quorum_time_;
   revision_ = header.revision();
 }
 

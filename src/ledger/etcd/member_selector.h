@@ -30,14 +30,14 @@ class MemberSelector {
   // False from a failed or late request until the next successful probe. Callers then start no request.
   [[nodiscard]] bool is_healthy() const { return is_healthy_; }
   [[nodiscard]] bool has_quorum(TimePoint now) const;
-  // The Raft term and the revision of the latest linearizable response.
+  // The Raft term of the latest response, and the revision of the latest linearizable one.
   [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] Revision get_revision() const { return revision_; }
 
   // Callers report the outcome of each linearizable request on get_channel().
   void report_success(const etcdserverpb::ResponseHeader& header);
   void report_failure(const grpc::Status& status);
-  // Requests a linearizable probe at once, which reveals a new leader as soon as there is one.
+  // Requests a probe at once, which updates get_term().
   void request_leader_check() { needs_leader_check_ = true; }
 
  private:
@@ -57,7 +57,7 @@ class MemberSelector {
   void handle_probe_response(size_t index, bool is_linearizable, const grpc::Status& status,
                              const etcdserverpb::ResponseHeader& header);
   void handle_member_failure(size_t index, const std::string& cause);
-  void record_linearizable_response(const etcdserverpb::ResponseHeader& header);
+  void record_response(const etcdserverpb::ResponseHeader& header, bool is_linearizable);
   size_t choose_replacement();
   void select_member(size_t index);
 
@@ -71,6 +71,7 @@ class MemberSelector {
 
   bool is_healthy_ = false;
   TimePoint last_response_time_ = distant_past;
+  TimePoint last_quorum_time_ = distant_past;
   TimePoint last_linearizable_time_ = distant_past;
   bool needs_leader_check_ = false;
   uint64_t term_ = 0;

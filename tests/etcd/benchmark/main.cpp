@@ -113,7 +113,9 @@ class Benchmark {
     latencies_ms_.clear();
     std::vector<double> watch_times_ms;
     for (size_t round = 0; round < options_.failover_count; ++round) {
-      const size_t member_index = (cluster_.find_leader() + (fails_leader ? 0 : 1)) % options_.member_count;
+      const size_t member_index =
+          (cluster_.find_leader() + (fails_leader ? 0 : 1 + marker_count_ % (options_.member_count - 1))) %
+          options_.member_count;
       marker_key_ = fmt::format("{}marker/{}", group_prefix, ++marker_count_);
       marker_times_ms_.clear();
       pauses ? cluster_.pause_member(member_index) : cluster_.kill_member(member_index);
