@@ -67,6 +67,7 @@ std::vector<std::string> make_etcd_arguments(size_t member_index, size_t server_
           "--heartbeat-interval=25",
           "--election-timeout=200",
           "--pre-vote",
+          "--backend-batch-limit=500",
           "--auto-compaction-mode=periodic",
           "--auto-compaction-retention=5m",
           "--logger=zap"};

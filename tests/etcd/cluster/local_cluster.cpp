@@ -102,6 +102,7 @@ void LocalCluster::start_member(size_t index) {
                                      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
                                      "--heartbeat-interval=25",
                                      "--election-timeout=200",
+                                     "--backend-batch-limit=500",
                                      "--pre-vote"};
   if (!options_.ca_file.empty()) {
     arguments.insert(arguments.end(),
