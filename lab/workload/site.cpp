@@ -116,6 +116,7 @@ void Site::stop_agent() {
   set_connected(false);
   for (Channel& channel : channels_) {
     ++channel.port_generation;
+    channel.retired_ports.clear();
     channel.is_joining = false;
   }
   record_event(PowerLost{});
@@ -184,6 +185,13 @@ DatagramPath Site::get_path(const DatagramLabel& label) const {
           published[choice % published.size()]};
 }
 
+bool Site::is_port_open(const DatagramLabel& label) const {
+  const Channel& channel = channels_[label.channel];
+  const auto retired = std::ranges::find(channel.retired_ports, label.port_generation, &RetiredPort::port_generation);
+  if (retired != channel.retired_ports.end()) return environment_.now < retired->close_time;
+  return label.port_generation == channel.port_generation;
+}
+
 MutableByteView Site::transmit_datagram(const DatagramLabel& label, size_t size) {
   Channel& channel = channels_[label.channel];
   const Transmission transmission =
@@ -202,8 +210,13 @@ MutableByteView Site::transmit_datagram(const DatagramLabel& label, size_t size)
 void Site::receive_datagram(ChannelIndex channel, const DatagramPath& path, ByteView datagram) {
   if (channel >= channels_.size()) return;
   observe_owner(datagram);
-  // Like a NAT, the channel admits only replies to its current mapping.
-  const DatagramLabel label = make_label(channel, Direction::down);
+  // Like a NAT, the channel admits only replies to the mappings made since its latest rebinding.
+  DatagramLabel label = make_label(channel, Direction::down);
+  for (const RetiredPort& port : channels_[channel].retired_ports) {
+    DatagramLabel retired = label;
+    retired.port_generation = port.port_generation;
+    if (port.nat_generation == label.nat_generation && path == get_path(retired)) label = retired;
+  }
   if (path == get_path(label)) {
     std::ranges::copy(datagram, transmit_datagram(label, datagram.size()).begin());
   } else if (channels_[channel].is_joining && label.nat_generation > 0) {
@@ -227,7 +240,7 @@ void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
     DatagramLabel current = label;
     current.nat_generation = channels_[label.channel].emulator.get_nat_generation(environment_.now);
     environment_.network.send_site_datagram(get_path(current), datagram);
-  } else if (agent_ && label.port_generation == channels_[label.channel].port_generation) {
+  } else if (agent_ && is_port_open(label)) {
     agent_->handle_datagram(label.channel, datagram, environment_.now);
   }
 }
@@ -256,7 +269,12 @@ void Site::handle_packets_acknowledged(SequenceRange range, bool is_delivered) {
   record_event(PacketsAcknowledged{range, is_delivered});
 }
 
-void Site::request_new_port(ChannelIndex channel) { ++channels_[channel].port_generation; }
+void Site::request_new_port(ChannelIndex channel) {
+  Channel& state = channels_[channel];
+  if (state.retired_ports.size() == max_retired_port_count) state.retired_ports.erase(state.retired_ports.begin());
+  state.retired_ports.push_back({state.port_generation++, state.emulator.get_nat_generation(environment_.now),
+                                 environment_.now + retired_port_lifetime});
+}
 
 void Site::handle_session_started(const SubscriberAddresses& addresses) {
   if (!address_) set_tcp_online(true);

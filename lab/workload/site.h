@@ -71,9 +71,16 @@ class Site final : public AgentListener {
   [[nodiscard]] size_t get_index() const { return index_; }
 
  private:
+  struct RetiredPort {
+    uint32_t port_generation = 0;
+    uint32_t nat_generation = 0;
+    TimePoint close_time;
+  };
+
   struct Channel {
     ChannelEmulator emulator;
     uint32_t port_generation = 0;
+    std::vector<RetiredPort> retired_ports;
     bool is_joining = false;
   };
 
@@ -109,6 +116,7 @@ class Site final : public AgentListener {
   void offer_packet(Direction direction, uint8_t flow, ByteView packet);
   [[nodiscard]] DatagramLabel make_label(ChannelIndex channel, Direction direction);
   [[nodiscard]] DatagramPath get_path(const DatagramLabel& label) const;
+  [[nodiscard]] bool is_port_open(const DatagramLabel& label) const;
   MutableByteView transmit_datagram(const DatagramLabel& label, size_t size);
   [[nodiscard]] Duration get_elapsed_time() const { return environment_.now - environment_.options.start_time; }
   void record_event(const EventData& data);

@@ -11,6 +11,10 @@
 
 namespace stackbond {
 
+// After request_new_port(), the listener keeps receiving on earlier ports, because answers may be on their way there.
+inline constexpr Duration retired_port_lifetime = 4s;
+inline constexpr size_t max_retired_port_count = 3;
+
 struct AgentOptions {
   BundleId bundle_id{};
   KeyPair keys;

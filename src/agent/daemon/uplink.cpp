@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/agent.h"
+
 namespace stackbond {
 namespace {
 
-constexpr Duration retired_port_lifetime = 4s;
-constexpr size_t max_retired_port_count = 3;
 constexpr size_t max_datagrams_per_iteration = 256;
 constexpr int socket_buffer_size = 2 << 20;
 
