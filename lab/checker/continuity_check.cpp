@@ -188,7 +188,11 @@ void ContinuityCheck::judge_fault(size_t fault_index, const DeploymentHistory& h
   }
   if (stops_owner(scenario, fault)) {
     const bool has_successor = *term_index + 1 < owner_changes_.size();
-    const Interval orphaned{fault.start, has_successor ? owner_changes_[*term_index + 1].time : context.time};
+    Interval orphaned{fault.start, has_successor ? owner_changes_[*term_index + 1].time : context.time};
+    // An owner that could not be replaced during its pause, as without a quorum, continues its term afterwards.
+    if (fault.kind == FaultKind::server_pause) {
+      orphaned.end = std::min(orphaned.end, get_fault_interval(scenario, fault).end);
+    }
     if (!has_successor || owner_changes_[*term_index + 1].owner != no_server) {
       context.findings.orphan_term_times.add(orphaned.get_length());
     }
