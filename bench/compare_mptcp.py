@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Measure one TCP flow through stackbond and over kernel MPTCP on the same emulated links, and plot both.
 
 Needs root, iperf3, mptcpize and python3-matplotlib. MPTCP opens its first subflow on channel 0 and one more on each
