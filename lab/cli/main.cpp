@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "lab/cli/demo_command.h"
 #include "lab/cli/run_commands.h"
 #include "lab/cli/simulation_commands.h"
 #include "lab/live/commands.h"
@@ -50,6 +51,7 @@ int run_program(int argument_count, char** arguments) {
   app.set_version_flag("--version", STACKBOND_VERSION);
   app.require_subcommand(1);
   int exit_status = 0;
+  add_demo_command(app, exit_status);
   add_run_command(app, exit_status);
   add_check_command(app, exit_status);
   add_simulation_commands(app, exit_status);

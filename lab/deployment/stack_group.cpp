@@ -37,6 +37,7 @@ StackGroup::StackGroup(DeploymentOptions options)
   if (options_.directory.empty()) options_.directory = get_descriptor_path(memory_file_system_);
   write_shared_files();
   start_ledger();
+  wait_until_ready("etcd-0", [&] { return is_ledger_ready(); });
   add_pools();
   for (size_t index = 0; index < options_.get_gateway_count(); ++index) {
     start_daemon(get_gateway_host(index), format_gateway_config(options_, index));
@@ -44,8 +45,9 @@ StackGroup::StackGroup(DeploymentOptions options)
   for (size_t index = 0; index < options_.servers.count; ++index) {
     start_daemon(get_server_host(index), format_server_config(options_, index));
   }
-  const TimePoint deadline = read_monotonic_clock() + startup_timeout;
-  for (const auto& [host, service] : daemons_) wait_until_ready(host, deadline);
+  for (const auto& daemon : daemons_) {
+    wait_until_ready(daemon.first.get_name(), [&] { return is_host_ready(daemon.first); });
+  }
 }
 
 void StackGroup::write_shared_files() {
@@ -71,19 +73,23 @@ void StackGroup::start_ledger() {
   }
 }
 
+bool StackGroup::is_ledger_ready() const {
+  const std::string endpoints =
+      fmt::format("--endpoints={}", fmt::join(list_ledger_endpoints(options_.servers.count), ","));
+  return run_command({"etcdctl", "endpoint", "health", "--command-timeout=500ms", endpoints},
+                     &fabric_.get_namespace(management_host))
+             .exit_status == 0;
+}
+
 void StackGroup::add_pools() const {
   const size_t gateway_count = options_.get_gateway_count();
-  try {
-    access_ledger([&](LedgerClient& client) {
-      for (size_t index = 0; index < gateway_count; ++index) {
-        IpPrefix ipv4_prefix = get_ipv4_pool(index, gateway_count);
-        ipv4_prefix.length = std::max(ipv4_prefix.length, options_.servers.min_pool_prefix_length);
-        add_pool(client, {ipv4_prefix, get_ipv6_pool(index), static_cast<GatewayId>(index + 1)});
-      }
-    });
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("{}\n{}", error.what(), fmt::join(list_process_failures(), "\n")));
-  }
+  access_ledger([&](LedgerClient& client) {
+    for (size_t index = 0; index < gateway_count; ++index) {
+      IpPrefix ipv4_prefix = get_ipv4_pool(index, gateway_count);
+      ipv4_prefix.length = std::max(ipv4_prefix.length, options_.servers.min_pool_prefix_length);
+      add_pool(client, {ipv4_prefix, get_ipv6_pool(index), static_cast<GatewayId>(index + 1)});
+    }
+  });
 }
 
 void StackGroup::start_daemon(FabricHost host, const std::string& config) {
@@ -98,13 +104,14 @@ void StackGroup::start_daemon(FabricHost host, const std::string& config) {
   daemons_.try_emplace(host, host.get_name(), std::move(process)).first->second.set_run_state(RunState::running);
 }
 
-void StackGroup::wait_until_ready(FabricHost host, TimePoint deadline) const {
-  while (!is_host_ready(host)) {
+void StackGroup::wait_until_ready(const std::string& name, const std::function<bool()>& is_ready) const {
+  const TimePoint deadline = read_monotonic_clock() + startup_timeout;
+  while (!is_ready()) {
     if (const auto failures = list_process_failures(); !failures.empty()) throw std::runtime_error(failures.front());
     if (read_monotonic_clock() > deadline) {
-      throw std::runtime_error(fmt::format("{} is not ready after {} s. Its log ends:\n{}", host.get_name(),
+      throw std::runtime_error(fmt::format("{} is not ready after {} s. Its log ends:\n{}", name,
                                            to_seconds(startup_timeout),
-                                           read_log_tail(options_.directory / (host.get_name() + ".log"))));
+                                           read_log_tail(options_.directory / (name + ".log"))));
     }
     std::this_thread::sleep_for(20ms);
   }

@@ -40,9 +40,10 @@ class StackGroup {
  private:
   void write_shared_files();
   void start_ledger();
+  [[nodiscard]] bool is_ledger_ready() const;
   void add_pools() const;
   void start_daemon(FabricHost host, const std::string& config);
-  void wait_until_ready(FabricHost host, TimePoint deadline) const;
+  void wait_until_ready(const std::string& name, const std::function<bool()>& is_ready) const;
 
   DeploymentOptions options_;
   // Holds etcd's data, so that the fsync latency of the host's disk does not cause elections.

@@ -75,6 +75,12 @@ TEST_F(LabCommandsTest, RestartsUpdateTheTopologyAndKeepTheAddress) {
   EXPECT_EQ(show_bundle().at("address"), before["sites"][0]["address"]);
 }
 
+TEST_F(LabCommandsTest, DemoKillsAnOwnerAndFindsNoViolation) {
+  const CommandResult result = run_command({STACKBOND_PROGRAM_DIRECTORY "/stackbond-lab", "demo"});
+  EXPECT_EQ(result.exit_status, 0) << result.output;
+  EXPECT_THAT(result.output, testing::ContainsRegex("owner_changes [1-9]"));
+}
+
 TEST_F(LabCommandsTest, MissingCapabilityIsNamed) {
   const CommandResult result = run_command({"setpriv", "--bounding-set=-net_admin", "--inh-caps=-net_admin",
                                             STACKBOND_PROGRAM_DIRECTORY "/stackbond-lab", "up", write_scenario({}),
