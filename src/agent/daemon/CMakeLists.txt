@@ -1,6 +1,3 @@
 stackbond_add_library(agent_daemon . stackbond_agent stackbond_net)
 add_executable(stackbond-agent main.cpp)
 target_link_libraries(stackbond-agent PRIVATE stackbond_agent_daemon)
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/multilink/link.cpp)
-  set_target_properties(stackbond-agent PROPERTIES EXCLUDE_FROM_ALL TRUE)
-endif()

@@ -1,6 +1,3 @@
 stackbond_add_library(server_daemon . stackbond_server stackbond_net stackbond_etcd)
 add_executable(stackbond-server main.cpp)
 target_link_libraries(stackbond-server PRIVATE stackbond_server_daemon)
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/multilink/link.cpp)
-  set_target_properties(stackbond-server PROPERTIES EXCLUDE_FROM_ALL TRUE)
-endif()
