@@ -7,7 +7,7 @@ namespace stackbond {
 
 void check_config_version(const ConfigValue& root) {
   const ConfigValue value = root.get("version");
-  const int64_t version = value.to_integer();
+  const int64_t version = value.to_integer(0, 1000);
   if (version != 1) value.throw_error(fmt::format("this release reads version 1, got {}", version));
 }
 
