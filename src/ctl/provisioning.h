@@ -1,6 +1,6 @@
 #pragma once
 
-// Changes to pools and subscribers. Each is a compare-and-swap, so any number of processes may run them concurrently.
+// Changes that an operator makes. Each is a compare-and-swap, so any number of processes may run them concurrently.
 // Invalid input throws std::invalid_argument; a timeout or a conflict with existing records std::runtime_error.
 //
 //   EtcdStore store(options);
@@ -42,5 +42,9 @@ std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::strin
 
 // Marks the subscriber as removed and fences its owner. Its addresses stay bound. Repeating it changes nothing.
 Subscriber remove_subscriber(LedgerClient& client, const std::string& name);
+
+// Deletes the member record of an evicted server, which then no longer counts toward the reserve for orphans. A server
+// that is still running registers again.
+void remove_server(LedgerClient& client, const std::string& name);
 
 }  // namespace stackbond

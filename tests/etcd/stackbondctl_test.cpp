@@ -68,7 +68,7 @@ TEST_F(Stackbondctl, ProvisionsAndShowsSubscriber) {
   EXPECT_EQ(run_json("show bundles")["bundles"].size(), 0);
 }
 
-TEST_F(Stackbondctl, ShowsUnreachableAndEvictedServers) {
+TEST_F(Stackbondctl, ShowsServersAndRemovesOnlyEvictedOnes) {
   EtcdStore store(cluster_.get_options());
   for (const uint16_t id : {1, 2}) {
     ledger::MemberRecord member;
@@ -84,6 +84,9 @@ TEST_F(Stackbondctl, ShowsUnreachableAndEvictedServers) {
   EXPECT_EQ(servers[1]["state"], "unreachable");
   EXPECT_EQ(servers[1]["bundles"], nullptr);
   EXPECT_THAT(run_command("show status"), FieldsAre(0, HasSubstr("warning: server-2 is unreachable")));
+  EXPECT_THAT(run_command("server remove server-2"), FieldsAre(1, HasSubstr("is a member")));
+  EXPECT_THAT(run_command("server remove server-1"), FieldsAre(0, "removed server-1\n"));
+  EXPECT_THAT(run_command("server remove server-1"), FieldsAre(1, HasSubstr("no server is named")));
 }
 
 TEST_F(Stackbondctl, ConcurrentProcessesBindEachAddressOnce) {

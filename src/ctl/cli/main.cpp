@@ -12,6 +12,8 @@
 namespace stackbond::ctl {
 namespace {
 
+// Rises when a JSON key is removed or changes its meaning.
+constexpr int json_format_version = 1;
 constexpr int exit_failure = 1;
 constexpr int exit_bad_input = 2;
 
@@ -34,6 +36,7 @@ class CommandLine {
     add_key_commands(add_group("key", "Create and read key files"));
     add_pool_commands(add_group("pool", "Manage address pools"));
     add_subscriber_commands(add_group("subscriber", "Manage subscribers"));
+    add_server_commands(add_group("server", "Manage the list of servers"));
     add_show_commands(add_group("show", "Inspect the running group"));
   }
 
@@ -43,7 +46,8 @@ class CommandLine {
     } catch (const CLI::ParseError& error) {
       return app_.exit(error) == 0 ? 0 : exit_bad_input;
     }
-    const Report report = command_();
+    Report report = command_();
+    report.json["format_version"] = json_format_version;
     std::cout << (prints_json_ ? report.json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n' : report.text);
     if (!std::cout.flush()) throw std::runtime_error("cannot write to standard output");
     for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
@@ -101,6 +105,13 @@ class CommandLine {
     add_command(group, "list", "List the subscribers", [this] {
       return run_subscriber_list(connect_to_group().ledger, includes_removed_);
     })->add_flag("--all", includes_removed_, "Include removed subscribers");
+  }
+
+  void add_server_commands(CLI::App& group) {
+    const auto command = [this] { return run_server_remove(connect_to_group().ledger, name_); };
+    add_command(group, "remove", "Delete the record of a decommissioned server", command)
+        ->add_option("NAME", name_, "Server name")
+        ->required();
   }
 
   void add_show_commands(CLI::App& group) {

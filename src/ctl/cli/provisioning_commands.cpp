@@ -132,4 +132,9 @@ Report run_subscriber_list(LedgerClient& client, bool includes_removed) {
   return make_subscriber_report(subscribers);
 }
 
+Report run_server_remove(LedgerClient& client, const std::string& name) {
+  remove_server(client, name);
+  return {{{"removed", name}}, fmt::format("removed {}\n", name)};
+}
+
 }  // namespace stackbond::ctl

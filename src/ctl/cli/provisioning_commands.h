@@ -1,6 +1,6 @@
 #pragma once
 
-// The commands `key`, `pool` and `subscriber`. Invalid arguments throw std::invalid_argument.
+// The commands `key`, `pool`, `subscriber` and `server`. Invalid arguments throw std::invalid_argument.
 
 #include <filesystem>
 #include <string>
@@ -27,5 +27,6 @@ Report run_pool_list(LedgerClient& client);
 Report run_subscriber_add(LedgerClient& client, const std::vector<NewSubscriber>& subscribers);
 Report run_subscriber_remove(LedgerClient& client, const std::string& name);
 Report run_subscriber_list(LedgerClient& client, bool includes_removed);
+Report run_server_remove(LedgerClient& client, const std::string& name);
 
 }  // namespace stackbond::ctl

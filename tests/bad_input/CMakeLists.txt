@@ -1,0 +1,1 @@
+stackbond_add_tests(bad_input stackbond_agent stackbond_gateway stackbond_server)

@@ -1,0 +1,98 @@
+#include "tests/gateway/gateway_fixture.h"
+
+namespace stackbond {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+using GatewayCounters = GatewayTest;
+
+TEST_F(GatewayCounters, ReportsFailedWriteBeforeConfirmingPastIt) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  core_port_.rejected_sequences = {1};
+  const Bytes packet = make_ip_packet(site_address, core_address);
+  const auto make_record = [&](SequenceNumber sequence) {
+    return trunk::UpstreamPacket{bundle_id, Epoch{1}, sequence, packet};
+  };
+  EXPECT_THAT(owner.send_records(make_record(0), make_record(1), make_record(2)),
+              ElementsAre("core_port [1, 2)", "confirmed below 3"));
+  EXPECT_EQ(get_counters().up().delivered_packets(), 2);
+  EXPECT_EQ(get_counters().up().lost_packets_by_reason().at("core_port"), 1);
+}
+
+TEST_F(GatewayCounters, KeepsSkippedRangesUntilAgentHasSeenThem) {
+  TrunkPeer first = connect_trunk(first_owner);
+  first.send_claim(1);
+  first.send_records(trunk::Skip{bundle_id, Epoch{1}, {0, 2}, LossReason::passed});
+  first.send_packet(1, 2);
+  first.send_records(trunk::Skip{bundle_id, Epoch{1}, {3, 6}, LossReason::gap_timeout},
+                     trunk::Checkpoint{bundle_id, Epoch{1}, 0, SiteReport{.acknowledged_below = 3}});
+  TrunkPeer second = connect_trunk(second_owner);
+  EXPECT_THAT(second.send_claim(2), ElementsAre("accepted at 6"));
+  EXPECT_THAT(second.account.get_undelivered_ranges(), ElementsAre(SequenceRange{3, 6}));
+  const management::DirectionCounters counters = get_counters().up();
+  EXPECT_EQ(counters.lost_packets(), 5);
+  EXPECT_EQ(counters.lost_packets_by_reason().at("passed"), 2);
+  EXPECT_EQ(counters.lost_packets_by_reason().at("gap_timeout"), 3);
+}
+
+TEST_F(GatewayCounters, SteersDownstreamPacketsToCurrentOwner) {
+  TrunkPeer first = connect_trunk(first_owner);
+  TrunkPeer second = connect_trunk(second_owner);
+  first.send_claim(1);
+  send_core_packets(1, site_address, 1500);
+  second.send_claim(2);
+  send_core_packets(1, *IpAddress::parse("2001:db8:0:2::5"), 60);
+  send_core_packets(1, site_address, 1501);
+  send_core_packets(2, core_address);
+  gateway_->handle_core_packet({});
+  EXPECT_THAT(first.receive_records(), ElementsAre("packet of 1500 bytes", "fenced 1"));
+  EXPECT_THAT(second.receive_records(), ElementsAre("packet of 60 bytes"));
+  EXPECT_EQ(get_counter("oversized_packets"), 1);
+  EXPECT_EQ(get_counter("unknown_destination_packets"), 3);
+}
+
+TEST_F(GatewayCounters, AccountsForEveryDownstreamPacketAcrossOwnerFailure) {
+  TrunkPeer first = connect_trunk(first_owner);
+  first.send_claim(1);
+  send_core_packets(100);
+  first.send_records(trunk::Checkpoint{bundle_id, Epoch{1}, 5, SiteReport{.delivered_count = 60, .passed_count = 1}});
+  EXPECT_EQ(get_counters().down().pending_packets(), 34);
+  gateway_->handle_stream_closed(first.stream_id);
+  send_core_packets(7);
+
+  TrunkPeer second = connect_trunk(second_owner);
+  second.send_claim(2);
+  send_core_packets(10);
+  const SiteReport report{.delivered_count = 90, .passed_count = 1, .settled_before_term = 81};
+  second.send_records(trunk::Checkpoint{bundle_id, Epoch{2}, 0, report});
+  const management::DirectionCounters counters = get_counters().down();
+  EXPECT_EQ(counters.delivered_packets(), 90);
+  EXPECT_EQ(counters.queue_dropped_packets(), 5);
+  EXPECT_EQ(counters.lost_packets_by_reason().at("owner_failure"), 14);
+  EXPECT_EQ(counters.lost_packets_by_reason().at("no_owner"), 7);
+  EXPECT_EQ(counters.lost_packets(), 1 + 14 + 7);
+  EXPECT_EQ(counters.pending_packets(), 0);
+}
+
+TEST_F(GatewayCounters, CountsPendingPacketsOfReplacedSessionAsUnconfirmed) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  send_core_packets(4);
+  owner.send_claim(2, 0, SessionId{12});
+  EXPECT_EQ(get_counters().down().lost_packets_by_reason().at("unconfirmed"), 4);
+}
+
+TEST_F(GatewayCounters, DropsAndCountsPacketsForCongestedTrunk) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  streams_.backlog_size = size_t{1} << 30;
+  send_core_packets(3);
+  EXPECT_THAT(owner.receive_records(), IsEmpty());
+  EXPECT_EQ(get_counters().down().queue_dropped_packets(), 3);
+}
+
+}  // namespace
+}  // namespace stackbond

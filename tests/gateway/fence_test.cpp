@@ -1,0 +1,115 @@
+#include "tests/gateway/gateway_fixture.h"
+
+namespace stackbond {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+TEST_F(GatewayTest, NewClaimFencesPreviousOwnerAndContinuesSequence) {
+  TrunkPeer first = connect_trunk(first_owner);
+  TrunkPeer second = connect_trunk(second_owner);
+  EXPECT_THAT(first.send_claim(1), ElementsAre("accepted at 0"));
+  EXPECT_THAT(first.send_packet(1, 0), ElementsAre("confirmed below 1"));
+  EXPECT_THAT(second.send_claim(2), ElementsAre("accepted at 1"));
+  EXPECT_THAT(first.send_packet(1, 1), ElementsAre("fenced 1"));
+  EXPECT_THAT(first.send_packet(2, 1), IsEmpty());
+  EXPECT_THAT(first.send_claim(1, 1), ElementsAre("fenced 1"));
+  EXPECT_THAT(second.send_packet(2, 1), ElementsAre("confirmed below 2"));
+  EXPECT_THAT(core_port_.written, ElementsAre(Pair(1, 0), Pair(2, 1)));
+  EXPECT_EQ(get_counter("stale_epoch_records"), 2);
+}
+
+TEST_F(GatewayTest, RejectsSameEpochFromAnotherIncarnation) {
+  TrunkPeer first = connect_trunk(first_owner);
+  first.send_claim(1);
+  EXPECT_THAT(connect_trunk(second_owner).send_claim(1, 5), ElementsAre("fenced 1"));
+  EXPECT_THAT(first.send_packet(1, 0), ElementsAre("confirmed below 1"));
+}
+
+TEST_F(GatewayTest, IgnoresDelayedRecordsOfEarlierTrunk) {
+  TrunkPeer earlier = connect_trunk(first_owner);
+  TrunkPeer later = connect_trunk(first_owner);
+  earlier.send_claim(1, 0);
+  EXPECT_THAT(later.send_claim(1, 2), ElementsAre("accepted at 0"));
+  EXPECT_THAT(earlier.send_packet(1, 0), IsEmpty());
+  EXPECT_THAT(earlier.send_claim(1, 1), ElementsAre("fenced 1"));
+  EXPECT_THAT(later.send_packet(1, 0), ElementsAre("confirmed below 1"));
+}
+
+TEST_F(GatewayTest, LedgerFencesOwnerWithoutNewClaim) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  commit_epoch(2, Incarnation{});
+  store_.run_callbacks();
+  EXPECT_THAT(owner.send_packet(1, 0), ElementsAre("fenced 1"));
+  EXPECT_THAT(owner.send_claim(2), ElementsAre("fenced 2"));
+  EXPECT_THAT(core_port_.written, IsEmpty());
+}
+
+TEST_F(GatewayTest, LaggingLedgerDoesNotLowerFence) {
+  commit_epoch(1, first_owner);
+  commit_epoch(1, Incarnation{});
+  TrunkPeer owner = connect_trunk(second_owner);
+  owner.send_claim(2);
+  store_.run_callbacks();
+  EXPECT_THAT(connect_trunk(first_owner).send_claim(1), ElementsAre("fenced 1"));
+  EXPECT_THAT(owner.send_packet(2, 0), ElementsAre("confirmed below 1"));
+}
+
+TEST_F(GatewayTest, RejectsAndCountsSequenceErrors) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  owner.send_packet(1, 0);
+  EXPECT_THAT(owner.send_packet(1, 0), IsEmpty());
+  EXPECT_THAT(owner.send_packet(1, 2), IsEmpty());
+  EXPECT_THAT(owner.send_records(trunk::Skip{bundle_id, Epoch{1}, {0, 3}, LossReason::passed}), IsEmpty());
+  EXPECT_THAT(owner.send_records(trunk::Skip{bundle_id, Epoch{1}, {1, 0}, LossReason::passed}), IsEmpty());
+  EXPECT_THAT(core_port_.written, ElementsAre(Pair(1, 0)));
+  EXPECT_EQ(get_counters().sequence_errors(), 4);
+}
+
+TEST_F(GatewayTest, NewSessionRestartsSequenceAndKeepsCounters) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  owner.send_packet(1, 0);
+  EXPECT_THAT(owner.send_claim(2, 0, SessionId{12}), ElementsAre("fenced 1", "accepted at 0"));
+  owner.send_packet(2, 0);
+  EXPECT_EQ(get_counters().up().delivered_packets(), 2);
+}
+
+TEST_F(GatewayTest, AcceptsOnlySubscriberSourceAddresses) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  EXPECT_THAT(owner.send_packet(1, 0, *IpAddress::parse("100.64.0.3")), ElementsAre("source_address [0, 1)"));
+  EXPECT_THAT(owner.send_packet(1, 1, *IpAddress::parse("2001:db8:0:3::1")), ElementsAre("source_address [1, 2)"));
+  EXPECT_THAT(owner.send_packet(1, 2, *IpAddress::parse("::")), ElementsAre("source_address [2, 3)"));
+  EXPECT_THAT(owner.send_records(trunk::UpstreamPacket{bundle_id, Epoch{1}, 3, view_bytes("E")}),
+              ElementsAre("source_address [3, 4)"));
+  EXPECT_THAT(owner.send_packet(1, 4, *IpAddress::parse("2001:db8:0:2::99")), ElementsAre("confirmed below 5"));
+  EXPECT_THAT(core_port_.written, ElementsAre(Pair(1, 4)));
+  const management::DirectionCounters counters = get_counters().up();
+  EXPECT_EQ(counters.source_rejected_packets(), 4);
+  EXPECT_EQ(counters.lost_packets(), 0);
+}
+
+TEST_F(GatewayTest, ClosesStreamsWithWrongKeyMalformedRecordOrNoTraffic) {
+  const StreamId forged_id = streams_.connect_stream({});
+  StreamClient forged(Key{2}, StreamPurpose::trunk, make_exchange(forged_id));
+  forged.get_stream().send_message({});
+  EXPECT_THAT(forged.receive_messages(), IsEmpty());
+
+  TrunkPeer malformed = connect_trunk(first_owner);
+  malformed.client.get_stream().send_message(Bytes{0, 1, 2});
+  EXPECT_THAT(malformed.receive_records(), IsEmpty());
+  EXPECT_THAT(streams_.closed_ids, ElementsAre(forged_id, malformed.stream_id));
+  EXPECT_EQ(get_counter("streams_rejected"), 2);
+
+  const TrunkPeer idle = connect_trunk(first_owner);
+  gateway_->poll(now_ + 60s);
+  EXPECT_TRUE(streams_.closed_ids.contains(idle.stream_id));
+}
+
+}  // namespace
+}  // namespace stackbond

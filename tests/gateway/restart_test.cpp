@@ -1,0 +1,82 @@
+#include "tests/gateway/gateway_fixture.h"
+
+namespace stackbond {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+using GatewayRestart = GatewayTest;
+
+TEST_F(GatewayRestart, ServesNoTrunkBeforeReadingLedger) {
+  commit_epoch(2, second_owner);
+  start_gateway();
+  TrunkPeer current = connect_trunk(second_owner);
+  current.client.get_stream().send_message({});
+  EXPECT_THAT(current.receive_records(), IsEmpty());
+  EXPECT_THAT(connect_trunk(first_owner).send_claim(1), IsEmpty());
+  EXPECT_FALSE(query_gateway().gateway().is_ready());
+
+  store_.run_callbacks();
+  current.client.get_stream().send_message({});
+  EXPECT_THAT(current.receive_records(), ElementsAre("heartbeat"));
+}
+
+TEST_F(GatewayRestart, KeepsFenceOfPredecessor) {
+  commit_epoch(2, second_owner);
+  restart_gateway();
+  TrunkPeer stale = connect_trunk(first_owner);
+  EXPECT_THAT(stale.send_claim(1, 1), ElementsAre("fenced 1"));
+  EXPECT_THAT(stale.send_claim(2), ElementsAre("fenced 2"));
+  EXPECT_THAT(stale.send_packet(1, 0), IsEmpty());
+  EXPECT_THAT(core_port_.written, IsEmpty());
+}
+
+TEST_F(GatewayRestart, ResumesAboveEverythingThatOwnerHadSent) {
+  commit_epoch(1, first_owner);
+  TrunkPeer before = connect_trunk(first_owner);
+  before.send_claim(1);
+  before.account.record_delivered(3);
+  before.account.record_undelivered({3, 5}, LossReason::unconfirmed);
+  restart_gateway();
+  TrunkPeer after = connect_trunk(first_owner);
+  EXPECT_THAT(after.send_claim(1, 1, first_session, before.account), ElementsAre("accepted at 5"));
+  EXPECT_THAT(after.send_packet(1, 4), IsEmpty());
+  after.send_packet(1, 5);
+  EXPECT_THAT(core_port_.written, ElementsAre(Pair(1, 5)));
+  EXPECT_EQ(get_counters().up().delivered_packets(), 4);
+  EXPECT_EQ(get_counters().up().lost_packets_by_reason().at("unconfirmed"), 2);
+}
+
+TEST_F(GatewayRestart, RunningGatewayIgnoresOwnerCopy) {
+  TrunkPeer before = connect_trunk(first_owner);
+  before.send_claim(1);
+  before.send_packet(1, 0);
+  before.account.record_undelivered({0, 5}, LossReason::unconfirmed);
+  EXPECT_THAT(connect_trunk(first_owner).send_claim(1, 1, first_session, before.account), ElementsAre("accepted at 1"));
+  EXPECT_EQ(get_counters().up().lost_packets(), 0);
+}
+
+TEST_F(GatewayRestart, WithoutCopyAcceptsNoPacketUntilSkipSetsPosition) {
+  commit_epoch(1, first_owner);
+  restart_gateway();
+  TrunkPeer owner = connect_trunk(second_owner);
+  EXPECT_THAT(owner.send_claim(2), ElementsAre("accepted without position"));
+  EXPECT_THAT(owner.send_packet(2, 0), IsEmpty());
+  EXPECT_THAT(owner.send_records(trunk::Skip{bundle_id, Epoch{2}, {40, 42}, LossReason::unconfirmed}),
+              ElementsAre("unconfirmed [40, 42)"));
+  owner.send_packet(2, 42);
+  EXPECT_THAT(core_port_.written, ElementsAre(Pair(2, 42)));
+}
+
+TEST_F(GatewayRestart, LaterSessionStartsAtZero) {
+  commit_epoch(1, first_owner);
+  restart_gateway();
+  commit_epoch(2, first_owner, SessionId{12});
+  store_.run_callbacks();
+  EXPECT_THAT(connect_trunk(first_owner).send_claim(2, 0, SessionId{12}), ElementsAre("accepted at 0"));
+}
+
+}  // namespace
+}  // namespace stackbond

@@ -1,0 +1,67 @@
+#pragma once
+
+// Implementations of the interfaces in base/io.h that only store their output.
+
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "base/io.h"
+#include "gateway/core_port.h"
+
+namespace stackbond {
+
+struct BufferedStreams final : StreamTransport {
+  StreamId connect_stream(const SocketAddress& /*remote*/) override { return StreamId{++last_stream_id}; }
+
+  MutableByteView append_stream_data(StreamId stream_id, size_t size) override {
+    Bytes& output = outputs[stream_id];
+    output.resize(output.size() + size);
+    return MutableByteView(output).last(size);
+  }
+
+  [[nodiscard]] size_t get_backlog_size(StreamId /*stream_id*/) const override { return backlog_size; }
+  void close_stream(StreamId stream_id) override { closed_ids.insert(stream_id); }
+  Bytes take_output(StreamId stream_id) { return std::exchange(outputs[stream_id], {}); }
+
+  uint64_t last_stream_id = 0;
+  size_t backlog_size = 0;
+  std::map<StreamId, Bytes> outputs;
+  std::set<StreamId> closed_ids;
+};
+
+struct BufferedDatagrams final : DatagramSender {
+  MutableByteView append_datagram(const DatagramPath& path, size_t size) override {
+    return datagrams.emplace_back(path, Bytes(size)).second;
+  }
+
+  std::vector<std::pair<DatagramPath, Bytes>> take_datagrams() { return std::exchange(datagrams, {}); }
+
+  std::vector<std::pair<DatagramPath, Bytes>> datagrams;
+};
+
+struct BufferedCorePort final : CorePort {
+  void write_packets(std::span<CorePacket> packets) override {
+    for (CorePacket& packet : packets) {
+      packet.is_written = !rejected_sequences.contains(packet.sequence);
+      if (packet.is_written) written.emplace_back(to_underlying(packet.epoch), packet.sequence);
+    }
+  }
+
+  std::set<SequenceNumber> rejected_sequences;
+  // The epoch and the sequence number of each packet.
+  std::vector<std::pair<uint32_t, SequenceNumber>> written;
+};
+
+// Returns an IP header of the addresses' family, padded to `size`.
+inline Bytes make_ip_packet(const IpAddress& source, const IpAddress& destination, size_t size = 100) {
+  Bytes packet(size);
+  packet[0] = source.is_ipv4() ? 0x45 : 0x60;
+  ByteWriter writer(MutableByteView(packet).subspan(source.is_ipv4() ? 12 : 8));
+  writer.write_bytes(source.get_bytes());
+  writer.write_bytes(destination.get_bytes());
+  return packet;
+}
+
+}  // namespace stackbond
