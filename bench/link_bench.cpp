@@ -278,6 +278,8 @@ int run_program(int argument_count, char** arguments) {
   application.add_option("--trace-directory", settings.trace_directory);
   application.add_option("--select", settings.selection, "Run only the cases whose name contains this, verbosely");
   application.add_flag("--earliest-arrival", uses_earliest_arrival, "Schedule without late binding");
+  application.add_option_function<int>(
+      "--batch-delay-ms", [&](int delay_ms) { settings.link.batch_delay = std::chrono::milliseconds(delay_ms); });
   CLI11_PARSE(application, argument_count, arguments);
   if (uses_earliest_arrival) settings.link.scheduling = Scheduling::earliest_arrival;
   experiments.at(experiment)(settings);

@@ -218,7 +218,7 @@ void LinkPair::crash_owner() { get_end(Side::owner).link.reset(); }
 void LinkPair::start_owner(bool knows_position) {
   End& owner = get_end(Side::owner);
   ++owner_epoch_;
-  const LinkOptions owner_options{.gap_timeout = options_.link.gap_timeout};
+  const LinkOptions owner_options{.gap_timeout = options_.link.gap_timeout, .batch_delay = options_.link.batch_delay};
   owner.link = std::make_unique<Link>(LinkRole::owner, owner_options, owner.pool, owner, now_);
   TermParameters parameters = make_term_parameters(Side::owner);
   parameters.first_receive_sequence = knows_position ? std::optional(owner.next_sequence) : std::nullopt;

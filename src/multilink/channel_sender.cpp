@@ -73,12 +73,12 @@ TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now) {
   return is_waiting && has_window(now) ? std::max(next_send_time_, now + 1us) : no_deadline;
 }
 
-bool ChannelSender::take_immediate_receipt(TimePoint now) {
-  if (!is_waiting_ || !controller_.is_accelerating() || now - last_immediate_time_ < immediate_receipt_interval) {
-    return false;
+ReceiptMode ChannelSender::select_receipt_mode(TimePoint now) {
+  if (is_waiting_ && controller_.is_accelerating() && now - last_immediate_time_ >= immediate_receipt_interval) {
+    last_immediate_time_ = now;
+    return ReceiptMode::immediate;
   }
-  last_immediate_time_ = now;
-  return true;
+  return log_.get_in_flight_bytes() < get_window(now) / 2 && !is_waiting_ ? ReceiptMode::relaxed : ReceiptMode::normal;
 }
 
 uint64_t ChannelSender::add_datagram(SentDatagram datagram, std::span<const Piece> pieces) {
@@ -151,12 +151,12 @@ Duration ChannelSender::get_probe_timeout() const {
   return std::min(rtt + 3 * deviation + timeout_margin, max_timeout);
 }
 
-bool ChannelSender::has_window(TimePoint now) const {
+size_t ChannelSender::get_window(TimePoint now) const {
   const Duration flight_time = get_base_feedback_delay() + 2 * return_delay_.get_deviation() +
                                controller_.get_tolerated_delay() + get_receipt_delay(ReceiptMode::normal) +
                                timeout_margin;
   const double rate = std::max(controller_.get_pacing_rate(now), controller_.get_capacity());
-  return static_cast<double>(log_.get_in_flight_bytes()) < rate * to_seconds(flight_time) + 2 * max_packet_size;
+  return static_cast<size_t>(rate * to_seconds(flight_time)) + 2 * max_packet_size;
 }
 
 Duration ChannelSender::get_forward_delay(TimePoint now) const {

@@ -26,8 +26,8 @@ class ChannelSender {
   [[nodiscard]] bool can_continue_burst(TimePoint now) const;
   // Records whether data waits for this channel. Returns when it may be sent, unless that takes a receipt.
   TimePoint set_waiting(bool is_waiting, TimePoint now);
-  // Returns true at intervals while the rate controller needs receipts without delay.
-  bool take_immediate_receipt(TimePoint now);
+  // Returns the longest receipt mode with which the next datagram's receipt is in time for the rate controller.
+  ReceiptMode select_receipt_mode(TimePoint now);
 
   // Completes `datagram`, records it and returns its number.
   uint64_t add_datagram(SentDatagram datagram, std::span<const Piece> pieces);
@@ -60,7 +60,8 @@ class ChannelSender {
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
 
  private:
-  [[nodiscard]] bool has_window(TimePoint now) const;
+  [[nodiscard]] size_t get_window(TimePoint now) const;
+  [[nodiscard]] bool has_window(TimePoint now) const { return log_.get_in_flight_bytes() < get_window(now); }
   [[nodiscard]] Duration get_forward_delay(TimePoint now) const;
   [[nodiscard]] Duration get_base_feedback_delay() const;
   [[nodiscard]] Duration get_data_timeout() const;

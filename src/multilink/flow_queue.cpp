@@ -10,10 +10,17 @@ constexpr int32_t quantum = max_packet_size;
 // Bounds the work per packet when there are many flows.
 constexpr size_t max_searched_flow_count = 32;
 constexpr Duration flow_timeout = 1s;
-// A packet is sparse if the gap before it is at least this long per byte, which is 1 Mbit/s.
-constexpr Duration sparse_time_per_byte = 8us;
+// Calls and games send at most one packet in this time.
+constexpr Duration min_sparse_gap = 7ms;
+// A batch of this size leaves at once.
+constexpr size_t max_batch_bytes = 16'000;
 
 }  // namespace
+
+void FlowQueue::set_options(const LinkOptions& options) {
+  discipline_ = options.queue_discipline;
+  batch_delay_ = options.batch_delay;
+}
 
 void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   const uint64_t hash = discipline_ == QueueDiscipline::fair ? identify_flow(packet).hash : 0;
@@ -28,8 +35,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   stored->enqueue_time = now;
   std::ranges::copy(packet, stored->get_storage().begin());
 
-  flow.is_sparse = flow.packets.empty() && now - flow.last_enqueue_time >= stored->size * sparse_time_per_byte;
-  flow.last_enqueue_time = now;
+  classify_arrival(flow, now);
   if (flow.packets.empty()) ++backlogged_flow_count_;
   flow.packets.push_back(std::move(stored));
   flow.bytes += packet.size();
@@ -119,6 +125,19 @@ FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
     flows_[entry->second].is_allocated = true;
   }
   return entry->second;
+}
+
+void FlowQueue::classify_arrival(Flow& flow, TimePoint now) {
+  const Duration gap = std::min(now - flow.last_enqueue_time, initial_mean_gap);
+  flow.last_enqueue_time = now;
+  flow.mean_gap += (gap - flow.mean_gap) / 16;
+  flow.is_sparse = flow.packets.empty() && std::min(gap, flow.mean_gap) >= min_sparse_gap;
+  // Waiting pays only if the flow will send more in that time.
+  if (flow.mean_gap >= std::min(batch_delay_, min_sparse_gap) || direct_bytes_ >= max_batch_bytes) {
+    batch_time_ = distant_past;
+  } else if (empty()) {
+    batch_time_ = now + batch_delay_;
+  }
 }
 
 PacketPtr FlowQueue::allocate_packet(size_t size, const Flow& flow) {

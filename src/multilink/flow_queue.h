@@ -25,13 +25,13 @@ class FlowQueue {
  public:
   struct Dequeued {
     PacketPtr packet;
-    // The flow had no backlog and sends at a low rate.
+    // The flow had no backlog and sends few packets per second.
     bool is_sparse = false;
   };
 
   FlowQueue(PoolAccount& account, FlowQueueListener& listener) : account_(account), listener_(listener) {}
 
-  void set_discipline(QueueDiscipline discipline) { discipline_ = discipline; }
+  void set_options(const LinkOptions& options);
 
   // If memory is short, drops packets of the longest flow or `packet` itself.
   void enqueue(ByteView packet, TimePoint now);
@@ -46,16 +46,22 @@ class FlowQueue {
   void trim(TimePoint now);
 
   [[nodiscard]] bool empty() const { return packet_count_ == 0; }
+  [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_time_; }
   // Returns the size of the packets that are not preloaded.
   [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
 
  private:
   using FlowIndex = uint16_t;
 
+  // High enough that the first few dozen packets of a flow never wait for a batch.
+  static constexpr Duration initial_mean_gap = 100ms;
+
   struct Flow {
     RingBuffer<PacketPtr> packets;
     QueueManager manager;
     TimePoint last_enqueue_time = distant_past;
+    // The moving average of the time between packets.
+    Duration mean_gap = initial_mean_gap;
     size_t bytes = 0;
     size_t direct_bytes = 0;
     // No packet from this index on is preloaded.
@@ -70,6 +76,7 @@ class FlowQueue {
   };
 
   FlowIndex get_flow_index(uint16_t key);
+  void classify_arrival(Flow& flow, TimePoint now);
   PacketPtr allocate_packet(size_t size, const Flow& flow);
   Flow* find_longest_flow();
   Flow* find_preload_flow(size_t lead_bytes);
@@ -83,6 +90,8 @@ class FlowQueue {
   PoolAccount& account_;
   FlowQueueListener& listener_;
   QueueDiscipline discipline_ = QueueDiscipline::fair;
+  Duration batch_delay_{};
+  TimePoint batch_time_ = distant_past;
   std::vector<Flow> flows_;
   absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;
   RingBuffer<FlowIndex> free_flows_;

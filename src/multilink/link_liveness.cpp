@@ -28,7 +28,7 @@ void Link::State::expire_datagrams(TimePoint now) {
     if (channel->sender.get_deadline() > now) continue;
     const bool was_stalled = channel->sender.is_stalled();
     channel->sender.handle_timeout(now);
-    channel->monitor.start_probing(now);
+    if (channel->is_active()) channel->monitor.start_probing(now);
     if (is_agent() && !was_stalled && now - last_receive_time_ >= search_silence) is_searching_ = true;
   }
 }

@@ -22,11 +22,13 @@ TimePoint Link::State::send_data(TimePoint now) {
     }
     has_work = has_work || channel->partial;
   }
-  const Schedule schedule = has_work ? make_schedule(channels_, options_.scheduling, now) : Schedule();
+  const TimePoint batch_time = source_.get_batch_time();
+  const bool is_batching = has_work && now < batch_time;
+  const Schedule schedule = has_work && !is_batching ? make_schedule(channels_, options_.scheduling, now) : Schedule();
   if (schedule.assignments.empty()) {
-    outage_start_time_ = has_work ? std::min(outage_start_time_, now) : no_deadline;
+    outage_start_time_ = has_work && !is_batching ? std::min(outage_start_time_, now) : no_deadline;
     for (const auto& channel : channels_) channel->sender.set_waiting(false, now);
-    return no_deadline;
+    return is_batching ? batch_time : no_deadline;
   }
   if (std::exchange(outage_start_time_, no_deadline) < now - min_outage_duration) outage_end_time_ = now;
 
@@ -83,8 +85,8 @@ bool Link::State::send_data_datagram(const Assignment& assignment, const PacketS
   }
   if (datagram.empty()) return false;
 
-  datagram.request_receipt(now - last_data_send_time_ < lazy_receipt_pause ? ReceiptMode::normal : ReceiptMode::lazy);
-  if (channel.sender.take_immediate_receipt(now)) datagram.request_receipt(ReceiptMode::immediate);
+  const bool follows_pause = now - last_data_send_time_ >= lazy_receipt_pause;
+  datagram.request_receipt(follows_pause ? ReceiptMode::lazy : channel.sender.select_receipt_mode(now));
   last_data_send_time_ = now;
   // Segmentation offload needs datagrams of equal size.
   const bool is_full = datagram.writer.get_remaining_size() < 2 * max_fragment_header_size;

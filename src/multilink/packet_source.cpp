@@ -49,7 +49,7 @@ Piece write_fragment(Transmission& transmission, ByteView packet, ByteWriter& wr
 }  // namespace
 
 void PacketSource::set_options(const LinkOptions& options) {
-  queue_.set_discipline(options.queue_discipline);
+  queue_.set_options(options);
   scheduling_ = options.scheduling;
   duplicates_sparse_flows_ = options.duplicates_sparse_flows;
 }

@@ -36,6 +36,10 @@ class PacketSource final : private FlowQueueListener {
   void trim();
 
   [[nodiscard]] bool has_head_data() const { return head_partial_ || buffer_.has_pending() || can_number_packet(); }
+  // Returns until when the queued packets should wait for more, so that one system call sends them all.
+  [[nodiscard]] TimePoint get_batch_time() const {
+    return head_partial_ || buffer_.has_pending() ? distant_past : queue_.get_batch_time();
+  }
   // Returns the size of the packets that wait for the channels that are not slow.
   [[nodiscard]] size_t get_backlog_bytes() const { return buffer_.get_pending_bytes() + queue_.get_direct_bytes(); }
   // Writes repairs and then the packets at the head of the queue.

@@ -6,8 +6,8 @@ namespace {
 // A channel becomes slow when its delay exceeds the fastest one's by the first value, until it is below the second.
 constexpr Duration slow_entry_skew = 70ms;
 constexpr Duration slow_exit_skew = 55ms;
-// A channel that has failed for less than this still excludes those with a more expensive policy.
-constexpr Duration policy_grace_time = 200ms;
+// A channel that has failed for less than this still keeps the head of the queue off slow and more expensive channels.
+constexpr Duration grace_time = 200ms;
 // The backlog, at the rate of the other channels, that counts as saturation for a metered channel.
 constexpr Duration metered_backlog_time = 100ms;
 // A packet that waits for a faster channel can arrive later than on a slower one. But one on the slower channel also
@@ -18,13 +18,16 @@ constexpr Duration min_queue_target = 25ms;
 // Added to the queue target while a channel's rate is still rising fast.
 constexpr Duration ramp_allowance = 250ms;
 
+bool is_usable_or_in_grace(const Channel& channel, TimePoint now) {
+  return channel.is_usable() || (channel.is_active() && channel.monitor.is_probing() &&
+                                 channel.monitor.get_probing_duration(now) < grace_time);
+}
+
 // Returns the cheapest policy that has a working channel.
 ChannelPolicy find_primary_policy(const ChannelList& channels, TimePoint now) {
   ChannelPolicy policy = ChannelPolicy::backup;
   for (const auto& channel : channels) {
-    const bool is_in_grace = channel->is_active() && channel->monitor.is_probing() &&
-                             channel->monitor.get_probing_duration(now) < policy_grace_time;
-    if (channel->is_usable() || is_in_grace) policy = std::min(policy, channel->policy);
+    if (is_usable_or_in_grace(*channel, now)) policy = std::min(policy, channel->policy);
   }
   return policy;
 }
@@ -72,11 +75,14 @@ Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, TimeP
   const ChannelPolicy primary_policy = find_primary_policy(channels, now);
   Duration fastest_delay = Duration::max();
   for (const auto& channel : channels) {
-    if (!channel->is_usable() || channel->policy > std::max(primary_policy, ChannelPolicy::metered)) continue;
-    schedule.assignments.push_back({channel.get(), channel->sender.get_expected_delay(now)});
-    if (channel->policy == primary_policy) fastest_delay = std::min(fastest_delay, schedule.assignments.back().delay);
+    if (channel->policy > std::max(primary_policy, ChannelPolicy::metered) || !channel->sender.has_delay() ||
+        !is_usable_or_in_grace(*channel, now))
+      continue;
+    const Duration delay = channel->sender.get_expected_delay(now);
+    if (channel->is_usable()) schedule.assignments.push_back({channel.get(), delay});
+    if (channel->policy == primary_policy) fastest_delay = std::min(fastest_delay, delay);
   }
-  if (fastest_delay == Duration::max()) return {};
+  if (schedule.assignments.empty() || fastest_delay == Duration::max()) return {};
 
   for (const Assignment& assignment : schedule.assignments) {
     bool& is_slow = assignment.channel->is_slow;
@@ -85,6 +91,8 @@ Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, TimeP
   std::ranges::sort(schedule.assignments, {}, [](const Assignment& assignment) {
     return std::tuple(assignment.channel->is_slow, assignment.channel->policy, assignment.delay);
   });
+  const Channel& first = *schedule.assignments.front().channel;
+  if (first.is_slow || first.policy != primary_policy) return {};
   set_thresholds(schedule, scheduling, now);
   return schedule;
 }

@@ -10,6 +10,7 @@ void SentLog::add_datagram(const SentDatagram& datagram, std::span<const Piece> 
   } else if (first_timed_ == get_next_number()) {
     ++first_timed_;
   }
+  if (!record.is_prompt() && first_prompt_ == get_next_number()) ++first_prompt_;
   records_.push_back(record);
   for (const Piece& piece : pieces) pieces_.push_back(piece);
 }
@@ -21,13 +22,12 @@ const SentDatagram* SentLog::find_datagram(uint64_t number) const {
 
 TimePoint SentLog::get_deadline(Duration probe_timeout, Duration data_timeout) const {
   TimePoint deadline = no_deadline;
-  for (size_t index = first_timed_ - begin_; index < records_.size(); ++index) {
-    if (!records_[index].is_timed()) continue;
-    const SentDatagram& datagram = records_[index].datagram;
+  // A later datagram has an earlier deadline only if its receipt mode is shorter.
+  for (const uint64_t number : {first_timed_, first_timed_ + 1, first_prompt_}) {
+    if (number >= get_next_number() || !records_[number - begin_].is_timed()) continue;
+    const SentDatagram& datagram = records_[number - begin_].datagram;
     deadline = std::min(deadline, datagram.send_time + datagram.burst_time + get_receipt_delay(datagram.receipt_mode) +
                                       (datagram.is_probe ? probe_timeout : data_timeout));
-    // Only a lazy datagram can have a much later deadline than its successors.
-    if (datagram.receipt_mode != ReceiptMode::lazy) break;
   }
   return deadline;
 }
@@ -40,6 +40,7 @@ void SentLog::mark_overdue() {
     ++overdue_count_;
     repair_record(record);
   }
+  first_prompt_ = first_timed_;
   in_flight_bytes_ = 0;
 }
 
@@ -56,7 +57,7 @@ bool SentLog::forget_before(TimePoint time) {
 void SentLog::clear() {
   records_.clear();
   pieces_.clear();
-  begin_ = first_timed_ = in_flight_bytes_ = pieces_begin_ = overdue_count_ = 0;
+  begin_ = first_timed_ = first_prompt_ = in_flight_bytes_ = pieces_begin_ = overdue_count_ = 0;
 }
 
 void SentLog::trim() {
@@ -94,6 +95,7 @@ void SentLog::repair_record(const Record& record) {
 
 void SentLog::remove_resolved_records() {
   while (first_timed_ < get_next_number() && !records_[first_timed_ - begin_].is_timed()) ++first_timed_;
+  while (first_prompt_ < get_next_number() && !records_[first_prompt_ - begin_].is_prompt()) ++first_prompt_;
   for (; !records_.empty() && records_.front().is_resolved; ++begin_) {
     for (uint8_t count = records_.pop_front().piece_count; count > 0; --count, ++pieces_begin_) pieces_.pop_front();
   }

@@ -9,7 +9,7 @@ namespace stackbond {
 
 // The longest time for which a receiver delays the receipt of a datagram.
 constexpr Duration get_receipt_delay(ReceiptMode mode) {
-  return mode == ReceiptMode::lazy ? 120ms : mode == ReceiptMode::normal ? 30ms : 0ms;
+  return std::array<Duration, 5>{0ms, 120ms, 60ms, 25ms, 0ms}[to_underlying(mode)];
 }
 
 struct SentDatagram {
@@ -86,6 +86,7 @@ class SentLog {
     [[nodiscard]] bool is_timed() const {
       return !is_resolved && !is_overdue && datagram.receipt_mode != ReceiptMode::none;
     }
+    [[nodiscard]] bool is_prompt() const { return is_timed() && datagram.receipt_mode >= ReceiptMode::normal; }
   };
 
   static bool includes_distance(const ChannelReceipt& receipt, uint64_t distance);
@@ -99,6 +100,8 @@ class SentLog {
   uint64_t begin_ = 0;
   // The number of the first timed record, or get_next_number().
   uint64_t first_timed_ = 0;
+  // The same for the first timed record whose receipt mode is normal or immediate.
+  uint64_t first_prompt_ = 0;
   uint32_t pieces_begin_ = 0;
   uint32_t overdue_count_ = 0;
   size_t in_flight_bytes_ = 0;

@@ -28,6 +28,8 @@ SocketAddress read_specific_address(const ConfigValue& value) {
   return result;
 }
 
+Duration read_batch_delay(const ConfigValue& value) { return value.to_integer(0, 50) * 1ms; }
+
 Duration read_gap_timeout(const ConfigValue& value) { return value.to_integer(10, 10'000) * 1ms; }
 
 std::string read_interface_name(const ConfigValue& value) {

@@ -20,6 +20,7 @@ Key read_configured_key(const ConfigValue& value);
 SocketAddress read_specific_address(const ConfigValue& value);
 
 Duration read_gap_timeout(const ConfigValue& value);
+Duration read_batch_delay(const ConfigValue& value);
 
 std::string read_interface_name(const ConfigValue& value);
 

@@ -25,9 +25,9 @@ constexpr uint8_t begin_bit = 0x01;
 constexpr uint8_t end_bit = 0x02;
 constexpr uint8_t payload_bit = 0x04;
 
-constexpr uint8_t receipt_mode_mask = 0x03;
-constexpr uint8_t probe_bit = 0x04;
-constexpr uint8_t answer_bit = 0x08;
+constexpr uint8_t receipt_mode_mask = 0x07;
+constexpr uint8_t probe_bit = 0x08;
+constexpr uint8_t answer_bit = 0x10;
 
 constexpr uint8_t fifo_bit = 0x01;
 constexpr uint8_t late_binding_bit = 0x02;
@@ -228,7 +228,7 @@ void write_channel_receipt(const ChannelReceipt& receipt, ByteWriter& writer) {
 bool parse_frames(ByteView plaintext, Frames& frames) {
   ByteReader reader(plaintext);
   const auto flags = reader.read<uint8_t>();
-  if (flags > (receipt_mode_mask | probe_bit | answer_bit)) return false;
+  if (flags >= 2 * answer_bit || (flags & receipt_mode_mask) > to_underlying(ReceiptMode::immediate)) return false;
   frames.flags = {static_cast<ReceiptMode>(flags & receipt_mode_mask), (flags & probe_bit) != 0,
                   (flags & answer_bit) != 0};
   while (reader.get_remaining_size() > 0) {

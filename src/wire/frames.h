@@ -40,7 +40,7 @@ using ChannelMask = uint8_t;
 constexpr ChannelMask get_channel_bit(size_t channel) { return static_cast<ChannelMask>(1U << channel); }
 
 // How soon the peer must send a receipt for a datagram.
-enum class ReceiptMode : uint8_t { none, lazy, normal, immediate };
+enum class ReceiptMode : uint8_t { none, lazy, relaxed, normal, immediate };
 
 struct DatagramFlags {
   ReceiptMode receipt_mode = ReceiptMode::none;

@@ -54,6 +54,11 @@ AgentConfig read_agent_config(const ConfigFile& file) {
   if (const auto value = root.find("queue_discipline")) {
     options.link.queue_discipline = value->to_choice<QueueDiscipline>({"fair", "fifo"});
   }
+  if (const auto value = root.find("scheduling")) {
+    options.link.scheduling = value->to_choice<Scheduling>({"late_binding", "earliest_arrival"});
+  }
+  if (const auto value = root.find("duplicate_sparse_flows")) options.link.duplicates_sparse_flows = value->to_bool();
+  if (const auto value = root.find("batch_delay_ms")) options.link.batch_delay = read_batch_delay(*value);
   if (const auto value = root.find("gap_timeout_ms")) options.link.gap_timeout = read_gap_timeout(*value);
   if (const auto routes = root.find("routes")) {
     for (const ConfigValue& value : routes->to_array()) config.routes.push_back(read_route(value));

@@ -51,6 +51,7 @@ void read_optional_settings(const ConfigValue& root, ServerOptions& options) {
   if (const auto value = root.find("direct_return")) options.is_direct_return_enabled = value->to_bool();
   if (const auto value = root.find("fabric_mtu")) options.fabric_mtu = value->to_integer<size_t>(1280, 65535);
   if (const auto value = root.find("idle_timeout_s")) options.idle_timeout = value->to_integer(2, 86'400) * 1s;
+  if (const auto value = root.find("batch_delay_ms")) options.link.batch_delay = read_batch_delay(*value);
   if (const auto value = root.find("gap_timeout_ms")) options.link.gap_timeout = read_gap_timeout(*value);
 }
 
