@@ -2,6 +2,7 @@
 
 // The addresses inside a lab. Every lab has its own namespaces, so all labs use the same ones.
 
+#include <compare>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -41,7 +42,7 @@ struct FabricHost {
   // Such as "server-0" or "core".
   [[nodiscard]] std::string get_name() const;
 
-  friend auto operator<=>(const FabricHost&, const FabricHost&) = default;
+  friend std::strong_ordering operator<=>(const FabricHost&, const FabricHost&) = default;
 };
 
 inline constexpr FabricHost core_host{FabricHost::Role::core};

@@ -22,9 +22,10 @@ namespace {
 std::string find_program(const std::string& name) {
   if (name.find('/') != std::string::npos) return name;
   const char* variable = getenv("PATH");
-  const std::string directories = fmt::format("{}:/usr/bin:/usr/sbin", variable != nullptr ? variable : "");
-  for (const absl::string_view directory : absl::StrSplit(directories, ':', absl::SkipEmpty())) {
-    std::string path = fmt::format("{}/{}", std::string(directory), name);
+  const std::string search_path = fmt::format("{}:/usr/bin:/usr/sbin", variable != nullptr ? variable : "");
+  const std::vector<std::string> directories = absl::StrSplit(search_path, ':', absl::SkipEmpty());
+  for (const std::string& directory : directories) {
+    std::string path = fmt::format("{}/{}", directory, name);
     if (access(path.c_str(), X_OK) == 0) return path;
   }
   throw std::runtime_error(fmt::format("the program {} is not installed", name));

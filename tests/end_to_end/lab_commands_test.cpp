@@ -76,15 +76,14 @@ TEST_F(LabCommandsTest, RestartsUpdateTheTopologyAndKeepTheAddress) {
 }
 
 TEST_F(LabCommandsTest, DemoKillsAnOwnerAndFindsNoViolation) {
-  const CommandResult result = run_command({STACKBOND_PROGRAM_DIRECTORY "/stackbond-lab", "demo"});
+  const CommandResult result = run_command({lab_program, "demo"});
   EXPECT_EQ(result.exit_status, 0) << result.output;
   EXPECT_THAT(result.output, testing::ContainsRegex("owner_changes [1-9]"));
 }
 
 TEST_F(LabCommandsTest, MissingCapabilityIsNamed) {
   const CommandResult result = run_command({"setpriv", "--bounding-set=-net_admin", "--inh-caps=-net_admin",
-                                            STACKBOND_PROGRAM_DIRECTORY "/stackbond-lab", "up", write_scenario({}),
-                                            "--state-directory", directory});
+                                            lab_program, "up", write_scenario({}), "--state-directory", directory});
   EXPECT_EQ(result.exit_status, 2);
   EXPECT_THAT(result.output, testing::AllOf(HasSubstr("CAP_NET_ADMIN"), Not(HasSubstr("CAP_SYS_ADMIN"))));
 }

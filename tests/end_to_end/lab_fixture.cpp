@@ -98,7 +98,7 @@ void LabTest::TearDown() {
 }
 
 CommandResult LabTest::run_lab_command(std::vector<std::string> arguments) const {
-  arguments.insert(arguments.begin(), STACKBOND_PROGRAM_DIRECTORY "/stackbond-lab");
+  arguments.insert(arguments.begin(), lab_program);
   arguments.push_back("--state-directory=" + directory.string());
   return run_command(arguments);
 }

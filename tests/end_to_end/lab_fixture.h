@@ -15,6 +15,8 @@
 
 namespace stackbond::lab {
 
+inline constexpr const char* lab_program = STACKBOND_PROGRAM_DIRECTORY "/stackbond-lab";
+
 // Every profile carries 5 Mbit/s without loss. "a" to "f" have a delay of 5 to 30 ms, and "rebinding" changes its
 // public address every 2 s.
 struct TestScenario {
