@@ -72,7 +72,7 @@ void BulkTcpSite::read_device(Direction direction) {
   for (size_t count = 0; device && count < max_packets_per_read; ++count) {
     const std::optional<ByteView> packet = device->read_packet();
     if (!packet || packet->size() > buffer.size()) return;
-    std::ranges::copy(*packet, buffer.begin());
+    copy_bytes(*packet, buffer);
     handlers_.handle_packet(direction, find_connection(*packet), MutableByteView(buffer).first(packet->size()));
   }
 }

@@ -218,7 +218,7 @@ void Site::receive_datagram(ChannelIndex channel, const DatagramPath& path, Byte
     if (port.nat_generation == label.nat_generation && path == get_path(retired)) label = retired;
   }
   if (path == get_path(label)) {
-    std::ranges::copy(datagram, transmit_datagram(label, datagram.size()).begin());
+    copy_bytes(datagram, transmit_datagram(label, datagram.size()));
   } else if (channels_[channel].is_joining && label.nat_generation > 0) {
     record_event(JoinDatagram{channel, Direction::down, 1});
   }

@@ -24,6 +24,12 @@ inline ByteView view_bytes(std::string_view text) {
 
 inline std::string to_byte_string(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 
+// Copies `source` to the start of `destination`. libstdc++ 12 compiles std::ranges::copy() from const bytes to a loop,
+// at -O2 one byte at a time.
+inline void copy_bytes(ByteView source, MutableByteView destination) {
+  if (!source.empty()) std::memcpy(destination.data(), source.data(), source.size());
+}
+
 // Reads big-endian fields. A read past the end yields zeros and makes is_valid() false, so a parser checks once.
 class ByteReader {
  public:
@@ -39,7 +45,7 @@ class ByteReader {
   template <size_t Size>
   std::array<uint8_t, Size> read_array() {
     std::array<uint8_t, Size> result{};
-    std::ranges::copy(read_bytes(Size), result.begin());
+    copy_bytes(read_bytes(Size), result);
     return result;
   }
 
@@ -79,7 +85,7 @@ class ByteWriter {
     boost::endian::endian_store<T, sizeof(T), boost::endian::order::big>(reserve(sizeof(T)).data(), value);
   }
 
-  void write_bytes(ByteView bytes) { std::ranges::copy(bytes, reserve(bytes.size()).begin()); }
+  void write_bytes(ByteView bytes) { copy_bytes(bytes, reserve(bytes.size())); }
 
   // Advances by `size` bytes and returns them for the caller to fill.
   MutableByteView reserve(size_t size) {

@@ -22,7 +22,7 @@ class DatagramSender {
   virtual MutableByteView append_datagram(const DatagramPath& path, size_t size) = 0;
 
   void send_datagram(const DatagramPath& path, ByteView datagram) {
-    std::ranges::copy(datagram, append_datagram(path, datagram.size()).begin());
+    copy_bytes(datagram, append_datagram(path, datagram.size()));
   }
 };
 

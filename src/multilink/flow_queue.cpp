@@ -33,7 +33,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   }
   stored->size = static_cast<uint16_t>(packet.size());
   stored->enqueue_time = now;
-  std::ranges::copy(packet, stored->get_storage().begin());
+  copy_bytes(packet, stored->get_storage());
 
   classify_arrival(flow, now);
   if (flow.packets.empty()) ++backlogged_flow_count_;

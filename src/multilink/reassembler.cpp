@@ -8,7 +8,7 @@ bool copy_fragment(const FragmentFrame& frame, Packet& packet) {
   const auto end = static_cast<uint16_t>(frame.offset + frame.data.size());
   if (packet.size != 0 && (end > packet.size || (frame.is_last && end != packet.size))) return false;
   if (!packet.fragments.insert(frame.offset, end)) return false;
-  std::ranges::copy(frame.data, packet.get_storage().subspan(frame.offset).begin());
+  copy_bytes(frame.data, packet.get_storage().subspan(frame.offset));
   if (frame.is_last) packet.size = end;
   return true;
 }

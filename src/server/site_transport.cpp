@@ -62,7 +62,7 @@ void SiteTransport::send_from_ingress(const DatagramPath& path, ByteView datagra
 void SiteTransport::send_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record) {
   const MutableByteView output =
       append_record(destination, bundle_id, record.kind, record.path, record.datagram.size());
-  std::ranges::copy(record.datagram, output.begin());
+  copy_bytes(record.datagram, output);
 }
 
 MutableByteView SiteTransport::append_record(ServerId destination, BundleId bundle_id, TunnelRecordKind kind,
