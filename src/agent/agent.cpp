@@ -306,8 +306,8 @@ class Agent::Impl {
   }
 
   void send_join_request(ChannelIndex index, const NoiseInitiator& handshake) {
-    const ChannelHeader header{.type = DatagramType::join_request, .channel = index, .bundle_id = options_.bundle_id};
-    send_datagram(index, make_datagram(header, handshake.get_request()));
+    send_datagram(index,
+                  make_join_request(options_.bundle_id, index, handshake.get_request(), options_.group_public_key));
   }
 
   void send_datagram(ChannelIndex index, const Bytes& datagram) {

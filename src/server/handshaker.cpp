@@ -63,18 +63,19 @@ void Handshaker::send_reply(const SiteRequest& request, ByteView datagram, bool 
 Handshaker::CacheEntry* Handshaker::read_request(const SiteRequest& request) {
   if (context_.now >= rotation_time_) {
     caches_[1] = std::exchange(caches_[0], {});
-    handshake_count_ = 0;
     rotation_time_ = context_.now + 1s;
   }
-  const ByteView message = request.get_datagram().subspan(channel_header_size);
+  const ByteView message = get_noise_message(request.get_datagram());
   std::pair key(request.header.bundle_id, to_byte_string(message));
   for (auto& cache : caches_) {
     if (const auto entry = cache.find(key); entry != cache.end()) return &entry->second;
   }
-  if (++handshake_count_ > max_handshakes_per_second) {
+  budget_time_ = std::max(budget_time_, context_.now - max_handshake_burst * handshake_interval);
+  if (budget_time_ >= context_.now) {
     ++context_.drops[DropReason::overload];
     return nullptr;
   }
+  budget_time_ += handshake_interval;
   auto responder = NoiseResponder::read_request(options_.identity, make_noise_prologue(key.first), message);
   const auto payload = responder ? decode_from_bytes<JoinRequestPayload>(responder->get_payload()) : std::nullopt;
   if (!payload) {

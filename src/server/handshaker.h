@@ -16,8 +16,9 @@ namespace stackbond {
 // repeats of a request cost no public-key operation.
 class Handshaker {
  public:
-  // New requests beyond this rate are dropped and counted.
-  static constexpr size_t max_handshakes_per_second = 4000;
+  // New requests beyond 4,000 per second are dropped and counted. The burst is short enough not to delay heartbeats.
+  static constexpr Duration handshake_interval = 250us;
+  static constexpr int max_handshake_burst = 400;
 
   struct Identity {
     Key public_key{};
@@ -63,7 +64,8 @@ class Handshaker {
   // The requests of the current and of the previous second, by bundle and Noise message.
   std::array<absl::flat_hash_map<std::pair<BundleId, std::string>, CacheEntry>, 2> caches_;
   TimePoint rotation_time_ = distant_past;
-  size_t handshake_count_ = 0;
+  // A token bucket: the time up to which the handshake budget is spent.
+  TimePoint budget_time_ = distant_past;
   Counters<RefusalReason> refusals_;
 };
 

@@ -109,6 +109,7 @@ class Worker::Impl {
     const bool is_join = header.type == DatagramType::join_request && datagram.size() == join_request_size;
     const bool is_confirmation = header.type == DatagramType::confirmation && datagram.size() == announcement_size;
     if (!is_join && !is_confirmation) return count_drop(DropReason::malformed);
+    if (is_join && !verify_join_request(datagram, options_.identity.public_key)) return count_drop(DropReason::forged);
     if (environment_.get_event_backlog() > max_backlog_for_joins) return count_drop(DropReason::overload);
     environment_.post_event(SiteRequestReceived{options_.server_id, path, Bytes(datagram.begin(), datagram.end()),
                                                 is_join && !ingress_.can_admit_channel(header)});

@@ -3,6 +3,7 @@
 namespace stackbond {
 namespace {
 
+constexpr std::string_view join_request_label = "join request";
 constexpr std::string_view confirmation_label = "confirmation";
 constexpr std::string_view announcement_label = "announcement";
 constexpr std::string_view channel_refusal_label = "channel refusal";
@@ -21,12 +22,15 @@ struct AnnouncementBody {
 };
 
 // Returns header, body and a MAC over both.
-template <typename Body>
-Bytes seal_datagram(const ChannelHeader& header, const Body& body, const Key& secret, std::string_view label) {
-  Bytes datagram = make_datagram(header, encode_to_bytes(body));
+Bytes seal_datagram(const ChannelHeader& header, ByteView body, const Key& secret, std::string_view label) {
+  Bytes datagram = make_datagram(header, body);
   const Mac mac = compute_mac(secret, label, datagram);
   datagram.insert(datagram.end(), mac.begin(), mac.end());
   return datagram;
+}
+
+bool has_valid_mac(ByteView datagram, const Key& secret, std::string_view label) {
+  return verify_mac(secret, label, datagram.first(datagram.size() - sizeof(Mac)), datagram.last(sizeof(Mac)));
 }
 
 template <typename Body>
@@ -38,10 +42,7 @@ std::optional<Body> parse_body(ByteView datagram) {
 template <typename Body>
 std::optional<Body> open_datagram(ByteView datagram, const Key& secret, std::string_view label) {
   const auto body = parse_body<Body>(datagram);
-  if (body && verify_mac(secret, label, datagram.first(datagram.size() - sizeof(Mac)), datagram.last(sizeof(Mac)))) {
-    return body;
-  }
-  return std::nullopt;
+  return body && has_valid_mac(datagram, secret, label) ? body : std::nullopt;
 }
 
 }  // namespace
@@ -83,9 +84,20 @@ Bytes make_datagram(const ChannelHeader& header, ByteView body) {
   return datagram;
 }
 
-uint64_t get_request_id(ByteView datagram) {
-  return ByteReader(datagram.subspan(channel_header_size)).read<uint64_t>();
+Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key) {
+  return seal_datagram({.type = DatagramType::join_request, .channel = channel, .bundle_id = bundle_id}, noise_message,
+                       group_public_key, join_request_label);
 }
+
+bool verify_join_request(ByteView datagram, const Key& group_public_key) {
+  return has_valid_mac(datagram, group_public_key, join_request_label);
+}
+
+ByteView get_noise_message(ByteView datagram) {
+  return datagram.first(join_request_size - sizeof(Mac)).subspan(channel_header_size);
+}
+
+uint64_t get_request_id(ByteView datagram) { return ByteReader(get_noise_message(datagram)).read<uint64_t>(); }
 
 SessionKeys SessionKeys::from_handshake(const NoiseResult& result) {
   return {SessionId{ByteReader(result.handshake_hash).read<uint64_t>() | 1},
@@ -94,7 +106,7 @@ SessionKeys SessionKeys::from_handshake(const NoiseResult& result) {
 
 Bytes make_confirmation(const SessionKeys& session, BundleId bundle_id, ServerId owner, ChannelIndex channel) {
   return seal_datagram({.type = DatagramType::confirmation, .channel = channel, .owner = owner, .bundle_id = bundle_id},
-                       ConfirmationBody{session.id}, session.secret, confirmation_label);
+                       encode_to_bytes(ConfirmationBody{session.id}), session.secret, confirmation_label);
 }
 
 std::optional<SessionId> parse_confirmation(ByteView datagram) {
@@ -119,8 +131,8 @@ Bytes seal_announcement(const Announcement& announcement, const Key& session_sec
                              .owner = announcement.owner,
                              .bundle_id = announcement.bundle_id,
                              .epoch = announcement.term.epoch};
-  return seal_datagram(header, AnnouncementBody{announcement.term.claim_index, announcement.salt}, session_secret,
-                       announcement_label);
+  return seal_datagram(header, encode_to_bytes(AnnouncementBody{announcement.term.claim_index, announcement.salt}),
+                       session_secret, announcement_label);
 }
 
 std::optional<Announcement> open_announcement(ByteView datagram, const Key& session_secret) {
@@ -134,7 +146,8 @@ std::optional<Announcement> open_announcement(ByteView datagram, const Key& sess
 Bytes seal_channel_refusal(const ChannelHeader& refused_header, const Key& session_secret) {
   ChannelHeader header = refused_header;
   header.type = DatagramType::channel_refusal;
-  return seal_datagram(header, make_refusal(RefusalReason::channel_limit), session_secret, channel_refusal_label);
+  return seal_datagram(header, encode_to_bytes(make_refusal(RefusalReason::channel_limit)), session_secret,
+                       channel_refusal_label);
 }
 
 std::optional<Refusal> open_channel_refusal(ByteView datagram, const Key& session_secret) {

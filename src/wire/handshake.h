@@ -16,7 +16,7 @@ struct JoinRequestPayload {
   // The session that the agent wants to resume, or 0.
   SessionId previous_session_id{};
   // Makes the request at least as large as any reply.
-  std::array<uint8_t, 24> padding{};
+  std::array<uint8_t, 8> padding{};
   STACKBOND_FIELDS(previous_session_id, padding);
 };
 
@@ -33,7 +33,7 @@ struct JoinResponsePayload {
   STACKBOND_FIELDS(is_accepted, addresses, refusal);
 };
 
-inline constexpr size_t join_request_size = channel_header_size + noise_request_overhead + 32;
+inline constexpr size_t join_request_size = channel_header_size + noise_request_overhead + 16 + sizeof(Mac);
 // An announcement may follow in the same datagram.
 inline constexpr size_t join_response_size = channel_header_size + noise_response_overhead + 18;
 static_assert(join_response_size + announcement_size <= join_request_size, "a reply must not exceed its request");
@@ -44,7 +44,14 @@ Refusal make_refusal(RefusalReason reason);
 // Binds a handshake to the wire version and the bundle.
 Bytes make_noise_prologue(BundleId bundle_id);
 Bytes make_datagram(const ChannelHeader& header, ByteView body);
-// Identifies the repeats of one request. `datagram` has join_request_size bytes.
+
+// A join request ends with a MAC under the group's public key. It lets a worker drop a forged request from anyone but
+// a subscriber with no public-key operation.
+Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key);
+// In these three, `datagram` has join_request_size bytes.
+bool verify_join_request(ByteView datagram, const Key& group_public_key);
+ByteView get_noise_message(ByteView datagram);
+// Identifies the repeats of one request.
 uint64_t get_request_id(ByteView datagram);
 
 struct SessionKeys {
