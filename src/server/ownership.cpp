@@ -22,8 +22,11 @@ bool is_retired(const ledger::BundleRecord& record, uint64_t request_id) {
   return std::ranges::count(record.retired_request_ids(), request_id) > 0;
 }
 
-bool is_resumption(const ledger::BundleRecord& record, const Handshaker::Identity& identity) {
-  return record.has_session() && SessionId{record.session().id()} == identity.previous_session_id;
+ledger::BundleRecord make_released_record(ledger::BundleRecord record, bool is_resigned) {
+  record.clear_owner_id();
+  record.clear_owner_incarnation();
+  record.set_is_resigned(is_resigned);
+  return record;
 }
 
 template <typename RepeatedField>
@@ -111,7 +114,7 @@ void Ownership::serve_join(Bundle& bundle, const SiteRequest& request) {
   if (!identity->matches_record(bundle.record))
     return handshaker_.refuse_join(request, RefusalReason::unknown_subscriber);
   bundle.last_join_time = context_.now;
-  if (is_resumption(bundle.record, *identity)) return send_announcement(bundle, request);
+  if (is_resumption(bundle.id, bundle.record, *identity)) return send_announcement(bundle, request);
   if (!context_.has_quorum()) return handshaker_.refuse_join(request, RefusalReason::no_quorum);
 
   bundle.waiting.add_request(request);
@@ -124,7 +127,8 @@ bool Ownership::add_session(ledger::BundleRecord& record, const SiteRequest& req
   const uint64_t request_id = get_request_id(request.get_datagram());
   if (find_session(record, request_id) != nullptr || is_retired(record, request_id)) return false;
   const auto identity = handshaker_.authenticate_join(request);
-  if (!identity || !identity->matches_record(record) || is_resumption(record, *identity)) return false;
+  if (!identity || !identity->matches_record(record) || is_resumption(request.header.bundle_id, record, *identity))
+    return false;
   auto session = handshaker_.create_session(request, get_addresses(record));
   if (!session) return false;
   // The request may be a replay, so it displaces an existing session only after its confirmation.
@@ -133,19 +137,27 @@ bool Ownership::add_session(ledger::BundleRecord& record, const SiteRequest& req
   return true;
 }
 
+bool Ownership::is_resumption(BundleId bundle_id, const ledger::BundleRecord& record,
+                              const Handshaker::Identity& identity) const {
+  // A session whose secret was stored under another group key can only be replaced.
+  return record.has_session() && SessionId{record.session().id()} == identity.previous_session_id &&
+         handshaker_.unwrap_session_secret(bundle_id, record.session());
+}
+
 void Ownership::serve_confirmation(Bundle& bundle, const SiteRequest& request) {
   const uint64_t session_id = to_underlying(parse_confirmation(request.get_datagram()).value_or(SessionId{}));
-  if (session_id == bundle.record.session().id()) return send_announcement(bundle, request);
+  const bool is_current = session_id == bundle.record.session().id();
   const auto pending = std::ranges::find(bundle.record.pending_sessions(), session_id, &ledger::Session::id);
-  if (pending == bundle.record.pending_sessions().end()) {
+  if (!is_current && pending == bundle.record.pending_sessions().end()) {
     ++context_.drops[DropReason::replayed];
     return;
   }
-  const auto secret = handshaker_.unwrap_session_secret(bundle.id, *pending);
+  const auto secret = handshaker_.unwrap_session_secret(bundle.id, is_current ? bundle.record.session() : *pending);
   if (!secret || !verify_confirmation(*secret, request.get_datagram())) {
     ++context_.drops[DropReason::forged];
     return;
   }
+  if (is_current) return send_announcement(bundle, request);
   bundle.waiting.add_request(request);
   if (bundle.commit_id != 0) return;
 
@@ -188,8 +200,18 @@ void Ownership::handle_event(const BundleFenced& event) {
     bundle->announcement.clear();
     return;
   }
+  abandon_bundle(*bundle);
+}
+
+// The resignation normally fails, because a later owner has changed the record. It applies if the gateway's epoch is
+// ahead of the ledger's; without it the record would name this server for ever.
+void Ownership::abandon_bundle(Bundle& bundle) {
   ++context_.counters[ControlCounter::bundles_fenced];
-  drop_bundle(*bundle);
+  const std::string key = make_bundle_key(bundle.id);
+  context_.commit_transaction(
+      {{{key, bundle.revision}}, {{key, make_released_record(bundle.record, true).SerializeAsString()}}},
+      [](const TransactionResult& /*result*/) {});
+  drop_bundle(bundle);
 }
 
 void Ownership::handle_event(const BundleIdle& event) {
@@ -206,12 +228,8 @@ void Ownership::resign_bundles(GatewayId gateway_id) {
 // The causes of a release recur, so one that cannot start now is dropped.
 void Ownership::release_bundle(Bundle& bundle, bool is_resigned) {
   if (bundle.commit_id != 0 || !context_.has_quorum()) return;
-  ledger::BundleRecord proposed = bundle.record;
-  proposed.clear_owner_id();
-  proposed.clear_owner_incarnation();
-  proposed.set_is_resigned(is_resigned);
   ++context_.counters[is_resigned ? ControlCounter::bundles_resigned : ControlCounter::bundles_released];
-  commit_record(bundle, std::move(proposed));
+  commit_record(bundle, make_released_record(bundle.record, is_resigned));
 }
 
 void Ownership::drop_all_bundles() {
@@ -247,7 +265,8 @@ void Ownership::handle_commit_result(Bundle& bundle, const ledger::BundleRecord&
   const bool is_new_epoch = Epoch{bundle.record.epoch()} != bundle.installed_epoch;
   const bool is_owner = ServerId(bundle.record.owner_id()) == context_.self_id &&
                         Incarnation{bundle.record.owner_incarnation()} == membership_.get_incarnation();
-  if (!is_owner || (bundle.is_fenced && !is_new_epoch)) {
+  if (is_owner && bundle.is_fenced && !is_new_epoch) return abandon_bundle(bundle);
+  if (!is_owner) {
     if (is_award) send_award_response(bundle.coordinator_id, bundle.id, false);
     return drop_bundle(bundle);
   }

@@ -70,7 +70,10 @@ class Ownership {
   void serve_waiting_requests(Bundle& bundle);
   // Adds a session for `request` to `record`, unless the request is a repeat, a replay or a resumption.
   bool add_session(ledger::BundleRecord& record, const SiteRequest& request);
+  [[nodiscard]] bool is_resumption(BundleId bundle_id, const ledger::BundleRecord& record,
+                                   const Handshaker::Identity& identity) const;
   void release_bundle(Bundle& bundle, bool is_resigned);
+  void abandon_bundle(Bundle& bundle);
 
   void commit_record(Bundle& bundle, ledger::BundleRecord record,
                      std::optional<Transaction::Condition> extra_condition = std::nullopt);
