@@ -3,8 +3,8 @@
 namespace stackbond {
 namespace {
 
-// Repeats of a request that timed out are refused at once until this long after the latest one.
-constexpr Duration repeat_timeout = 300ms;
+// A join is remembered for this long after its latest request or reply, so that its repeats are known as such.
+constexpr Duration repeat_timeout = 400ms;
 constexpr size_t max_join_count = 65536;
 constexpr size_t max_histogram_size = 1000;
 
@@ -13,35 +13,34 @@ constexpr size_t max_histogram_size = 1000;
 void JoinTracker::handle_request(const SiteRequest& request) {
   if (joins_.size() >= max_join_count) return;
   const JoinKey key(request.header.bundle_id, request.header.channel);
-  Join& join = joins_.try_emplace(key, Join{.start_time = context_.now}).first->second;
+  Join& join = joins_[key];
   join.request = request;
-  const TimePoint answer_deadline = join.start_time + answer_timeout;
-  if (context_.now < answer_deadline) {
-    timers_.schedule(key, answer_deadline, join.deadline);
-    return;
-  }
-  refuse_join(key, join);
+  if (join.state == State::timed_out) return refuse_join(key, join);
+  if (join.state == State::waiting) return;
+  join.start_time = context_.now;
+  set_state(key, join, State::waiting, answer_timeout);
 }
 
 void JoinTracker::handle_reply(BundleId bundle_id, ChannelIndex channel) {
   const auto entry = joins_.find(JoinKey(bundle_id, channel));
   if (entry == joins_.end()) return;
-  const auto elapsed_ms = static_cast<size_t>((context_.now - entry->second.start_time) / 1ms);
-  const size_t index = std::min(elapsed_ms, max_histogram_size - 1);
-  histogram_.resize(std::max(histogram_.size(), index + 1));
-  ++histogram_[index];
-  joins_.erase(entry);
+  Join& join = entry->second;
+  if (!std::exchange(join.is_counted, true)) {
+    const size_t index = std::min(static_cast<size_t>((context_.now - join.start_time) / 1ms), max_histogram_size - 1);
+    histogram_.resize(std::max(histogram_.size(), index + 1));
+    ++histogram_[index];
+  }
+  set_state(entry->first, join, State::answered, repeat_timeout);
 }
 
 TimePoint JoinTracker::poll() {
   while (const auto timer = timers_.pop_expired(context_.now)) {
     const auto entry = joins_.find(timer->second);
     if (entry == joins_.end() || entry->second.deadline != timer->first) continue;
-    Join& join = entry->second;
-    if (join.deadline > join.start_time + answer_timeout) {
-      joins_.erase(entry);
+    if (entry->second.state == State::waiting) {
+      refuse_join(entry->first, entry->second);
     } else {
-      refuse_join(timer->second, join);
+      joins_.erase(entry);
     }
   }
   return timers_.get_next_deadline();
@@ -50,8 +49,13 @@ TimePoint JoinTracker::poll() {
 void JoinTracker::refuse_join(const JoinKey& key, Join& join) {
   const RefusalReason reason = context_.has_quorum() ? RefusalReason::timeout : RefusalReason::no_quorum;
   handshaker_.refuse_join(join.request, reason, /*is_provisional=*/true);
+  set_state(key, join, State::timed_out, repeat_timeout);
+}
+
+void JoinTracker::set_state(const JoinKey& key, Join& join, State state, Duration timeout) {
+  join.state = state;
   join.deadline = no_deadline;
-  timers_.schedule(key, context_.now + repeat_timeout, join.deadline);
+  timers_.schedule(key, context_.now + timeout, join.deadline);
 }
 
 }  // namespace stackbond

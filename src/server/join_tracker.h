@@ -28,13 +28,19 @@ class JoinTracker {
  private:
   using JoinKey = std::pair<BundleId, ChannelIndex>;
 
+  // The repeats of a request that has timed out are refused at once.
+  enum class State { answered, waiting, timed_out };
+
   struct Join {
     SiteRequest request;
+    State state = State::answered;
+    bool is_counted = false;
     TimePoint start_time;
     TimePoint deadline = no_deadline;
   };
 
   void refuse_join(const JoinKey& key, Join& join);
+  void set_state(const JoinKey& key, Join& join, State state, Duration timeout);
 
   ControlContext& context_;
   Handshaker& handshaker_;
