@@ -11,11 +11,11 @@ constexpr MacAddress discard_mac_address{2, 0xff, 0, 0, 0, 0};
 constexpr FabricHost discard_host{FabricHost::Role::management, 1};
 
 // Server I is next hop I + 1.
-constexpr size_t discard_next_hop_id = 1000;
-constexpr size_t next_hop_group_id = 1001;
-// A returning server takes over only buckets that have carried no flow within the idle timer, so it gets its share of
-// new flows and no established flow moves. The bucket count is the kernel's maximum.
-constexpr const char* resilient_group_arguments = "type resilient buckets 65535 idle_timer 600";
+constexpr uint32_t discard_next_hop_id = 1000;
+constexpr uint32_t next_hop_group_id = 1001;
+// A returning server takes over only buckets that have carried no flow within the idle timeout, so it gets its share of
+// new flows and no established flow moves.
+constexpr std::chrono::seconds bucket_idle_timeout{600};
 
 MacAddress get_mac_address(FabricHost host) {
   return {2, 0, 0, 0, static_cast<uint8_t>(host.role), static_cast<uint8_t>(host.index)};
@@ -138,14 +138,13 @@ void Fabric::set_blocked_pairs(const HostPairs& pairs) {
 
 void Fabric::set_rotation(const std::vector<bool>& is_in_rotation) const {
   if (options_.servers.publication != Publication::ecmp) return;
-  std::vector<size_t> next_hop_ids;
-  for (size_t index = 0; index < is_in_rotation.size(); ++index) {
+  std::vector<uint32_t> next_hop_ids;
+  for (uint32_t index = 0; index < is_in_rotation.size(); ++index) {
     if (is_in_rotation[index]) next_hop_ids.push_back(index + 1);
   }
   if (next_hop_ids.empty()) next_hop_ids.push_back(discard_next_hop_id);
-  get_namespace(sites_host)
-      .run_ip_commands({fmt::format("nexthop replace id {} group {} {}", next_hop_group_id,
-                                    fmt::join(next_hop_ids, "/"), resilient_group_arguments)});
+  RouteSocket(get_namespace(sites_host), "eth0")
+      .set_resilient_group(next_hop_group_id, next_hop_ids, bucket_idle_timeout);
 }
 
 std::optional<size_t> Fabric::find_entry_server(const SocketAddress& source, const SocketAddress& published_address) {

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <libmnl/libmnl.h>
 #include <linux/neighbour.h>
+#include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 
@@ -37,6 +38,24 @@ void RouteSocket::set_neighbour(const IpAddress& address, const MacAddress& mac_
       .ndm_family = AF_INET, .ndm_ifindex = static_cast<int>(device_index_), .ndm_state = NUD_PERMANENT};
   put_address(request, NDA_DST, address);
   mnl_attr_put(request, NDA_LLADDR, mac_address.size(), mac_address.data());
+  exchange_request();
+}
+
+void RouteSocket::set_resilient_group(uint32_t group_id, std::span<const uint32_t> next_hop_ids,
+                                      std::chrono::seconds idle_timeout) {
+  std::vector<nexthop_grp> members;
+  for (const uint32_t id : next_hop_ids) members.push_back({.id = id});
+  nlmsghdr* request = start_request(RTM_NEWNEXTHOP, NLM_F_CREATE | NLM_F_REPLACE | NLM_F_ACK);
+  mnl_nlmsg_put_extra_header(request, sizeof(nhmsg));
+  mnl_attr_put_u32(request, NHA_ID, group_id);
+  mnl_attr_put_u16(request, NHA_GROUP_TYPE, NEXTHOP_GRP_TYPE_RES);
+  nlattr* parameters = mnl_attr_nest_start(request, NHA_RES_GROUP);
+  mnl_attr_put_u16(request, NHA_RES_GROUP_BUCKETS, UINT16_MAX);
+  mnl_attr_put_u32(request, NHA_RES_GROUP_IDLE_TIMER,
+                   static_cast<uint32_t>(idle_timeout.count() * sysconf(_SC_CLK_TCK)));
+  mnl_attr_nest_end(request, parameters);
+  STACKBOND_CHECK(
+      mnl_attr_put_check(request, buffer_.size(), NHA_GROUP, std::span(members).size_bytes(), members.data()));
   exchange_request();
 }
 

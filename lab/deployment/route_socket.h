@@ -1,9 +1,10 @@
 #pragma once
 
 #include <array>
-#include <functional>
+#include <chrono>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "base/address.h"
 #include "lab/deployment/network_namespace.h"
@@ -15,13 +16,17 @@ namespace stackbond::lab {
 
 using MacAddress = std::array<uint8_t, 6>;
 
-// The two rtnetlink requests that are too frequent or too urgent for starting `ip`. IPv4 only. Not thread-safe.
+// The rtnetlink requests that are too frequent, too urgent or too large for `ip`. IPv4 only. Not thread-safe.
 class RouteSocket {
  public:
   RouteSocket(const NetworkNamespace& network_namespace, const char* device_name);
 
   // Creates or replaces a permanent neighbour entry on the device.
   void set_neighbour(const IpAddress& address, const MacAddress& mac_address);
+  // Creates or replaces a resilient next-hop group with the kernel's maximum of 65,535 buckets. A new member takes over
+  // only buckets that have carried no packet for `idle_timeout`.
+  void set_resilient_group(uint32_t group_id, std::span<const uint32_t> next_hop_ids,
+                           std::chrono::seconds idle_timeout);
   // Returns the next hop of a UDP flow, or nothing if its route has none.
   std::optional<IpAddress> find_next_hop(const SocketAddress& source, const SocketAddress& destination);
 
@@ -32,7 +37,7 @@ class RouteSocket {
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
   unsigned device_index_ = 0;
-  alignas(8) std::array<char, 1024> buffer_{};
+  alignas(8) std::array<char, 4096> buffer_{};
 };
 
 }  // namespace stackbond::lab

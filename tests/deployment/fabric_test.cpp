@@ -86,6 +86,15 @@ TEST_F(FabricTest, FlowsMoveOnlyWhenTheirServerLeavesRotation) {
   EXPECT_NEAR(std::ranges::count(probe_entry_servers(1000, 1000), 1), 250, 90);
 }
 
+TEST_F(FabricTest, RotationHoldsTheLargestGroup) {
+  Fabric largest({.servers = {.count = max_server_count}});
+  std::set<std::optional<size_t>> servers;
+  for (uint32_t index = 0; index < 10000; ++index) {
+    servers.insert(largest.find_entry_server(get_source(index), get_published_address()));
+  }
+  EXPECT_EQ(servers.size(), max_server_count);
+}
+
 TEST_F(FabricTest, EmptyRotationDropsSilently) {
   fabric->set_rotation(std::vector(server_count, false));
   EXPECT_EQ(probe_entry_server(get_source(0)), std::nullopt);
