@@ -125,6 +125,7 @@ std::vector<std::pair<std::string, std::vector<ChannelModel>>> make_named_sites(
       {"typical", make_typical_site()},
       {"dsl+lte", {make_dsl_channel(), make_lte_channel()}},
       {"dsl+leo", {make_dsl_channel(), make_leo_channel()}},
+      {"leo+5g", {make_leo_channel(70), make_lte_channel(180, 30)}},
       {"2 geo", {make_geo_channel(), make_geo_channel()}}};
   if (read_trace(settings, "starlink.trace").empty()) {
     fmt::print("No traces in {}; skipping the trace-driven sites.\n", settings.trace_directory);

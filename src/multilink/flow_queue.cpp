@@ -12,6 +12,11 @@ constexpr size_t max_searched_flow_count = 32;
 constexpr Duration flow_timeout = 1s;
 // Calls and games send at most one packet in this time.
 constexpr Duration min_sparse_gap = 7ms;
+// BBR renews its minimum round-trip time after 10 s. A delay floor that starts much earlier only slows it down.
+constexpr Duration delay_floor_onset = 7s;
+constexpr size_t heavy_share_divisor = 16;
+// A held flow resumes with a burst of this length.
+constexpr Duration release_granularity = 2ms;
 // A batch of this size leaves at once.
 constexpr size_t max_batch_bytes = 16'000;
 
@@ -23,8 +28,8 @@ void FlowQueue::set_options(const LinkOptions& options) {
 }
 
 void FlowQueue::enqueue(ByteView packet, TimePoint now) {
-  const uint64_t hash = discipline_ == QueueDiscipline::fair ? identify_flow(packet).hash : 0;
-  const FlowIndex index = get_flow_index(static_cast<uint16_t>(hash % flow_key_count));
+  const FlowIdentity identity = discipline_ == QueueDiscipline::fair ? identify_flow(packet) : FlowIdentity();
+  const FlowIndex index = get_flow_index(static_cast<uint16_t>(identity.hash % flow_key_count));
   Flow& flow = flows_[index];
   PacketPtr stored = allocate_packet(packet.size(), flow);
   if (!stored) {
@@ -41,7 +46,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   flow.bytes += packet.size();
   flow.direct_bytes += packet.size();
   direct_bytes_ += packet.size();
-  ++packet_count_;
+  flow.recent_tcp_bytes += identity.is_tcp ? packet.size() : 0;
   if (!flow.is_scheduled) {
     flow.is_scheduled = true;
     flow.deficit = quantum;
@@ -50,13 +55,15 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
 }
 
 FlowQueue::Dequeued FlowQueue::dequeue(Duration target, TimePoint now) {
-  while (!empty()) {
+  while (!empty() && !(new_flows_.empty() && old_flows_.empty())) {
     const bool is_new = !new_flows_.empty();
     RingBuffer<FlowIndex>& list = is_new ? new_flows_ : old_flows_;
     Flow& flow = flows_[list.front()];
     if (flow.deficit <= 0) {
       flow.deficit += quantum;
       old_flows_.push_back(list.pop_front());
+    } else if (get_release_time(flow, now) > now) {
+      hold_flow(list.pop_front(), now);
     } else if (PacketPtr packet = pop_managed_packet(flow, target, now)) {
       // A preloaded packet needs only a binding frame on the channels that the flows share here.
       if (!packet->is_preloaded) flow.deficit -= packet->size;
@@ -86,13 +93,27 @@ Packet* FlowQueue::preload_packet(size_t lead_bytes) {
   return packet;
 }
 
+void FlowQueue::release_held_flows(TimePoint now) {
+  if (now < release_time_) return;
+  release_time_ = no_deadline;
+  for (size_t count = held_flows_.size(); count > 0; --count) {
+    const FlowIndex index = held_flows_.pop_front();
+    if (get_release_time(flows_[index], now) > now) {
+      hold_flow(index, now);
+    } else {
+      old_flows_.push_back(index);
+    }
+  }
+}
+
 void FlowQueue::drop_older_than(TimePoint time) {
   for (Flow& flow : flows_) {
     while (!flow.packets.empty() && flow.packets.front()->enqueue_time < time) drop_packet(pop_packet(flow));
   }
 }
 
-void FlowQueue::trim(TimePoint now) {
+void FlowQueue::run_maintenance(TimePoint now) {
+  find_heavy_flows(now);
   if (empty()) {
     for (auto* list : {&new_flows_, &old_flows_}) {
       while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;
@@ -138,6 +159,28 @@ void FlowQueue::classify_arrival(Flow& flow, TimePoint now) {
   } else if (empty()) {
     batch_time_ = now + batch_delay_;
   }
+}
+
+void FlowQueue::find_heavy_flows(TimePoint now) {
+  const double min_bytes = delay_floor_rate_ * to_seconds(now - std::exchange(maintenance_time_, now));
+  size_t total_bytes = 0;
+  for (const Flow& flow : flows_) total_bytes += flow.recent_tcp_bytes;
+  for (Flow& flow : flows_) {
+    const bool is_heavy =
+        static_cast<double>(total_bytes) > min_bytes && flow.recent_tcp_bytes > total_bytes / heavy_share_divisor;
+    flow.heavy_start_time = is_heavy ? std::min(flow.heavy_start_time, now) : no_deadline;
+    flow.recent_tcp_bytes = 0;
+  }
+}
+
+TimePoint FlowQueue::get_release_time(const Flow& flow, TimePoint now) const {
+  if (flow.packets.empty() || flow.heavy_start_time > now - delay_floor_onset) return distant_past;
+  return flow.packets.front()->enqueue_time + delay_floor_;
+}
+
+void FlowQueue::hold_flow(FlowIndex index, TimePoint now) {
+  held_flows_.push_back(index);
+  release_time_ = std::min(release_time_, get_release_time(flows_[index], now) + release_granularity);
 }
 
 PacketPtr FlowQueue::allocate_packet(size_t size, const Flow& flow) {
@@ -197,7 +240,7 @@ PacketPtr FlowQueue::pop_packet(Flow& flow) {
   flow.bytes -= packet->size;
   flow.direct_bytes -= direct_size;
   direct_bytes_ -= direct_size;
-  --packet_count_;
+
   if (flow.packets.empty()) --backlogged_flow_count_;
   return packet;
 }

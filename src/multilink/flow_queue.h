@@ -41,11 +41,23 @@ class FlowQueue {
   Packet* preload_packet(size_t lead_bytes);
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
 
-  void drop_older_than(TimePoint time);
-  // Forgets unused flows and frees their memory.
-  void trim(TimePoint now);
+  // While TCP flows carry more than `min_rate` bytes per second, the packets of those that have done so for long stay
+  // queued for at least `duration` (journal/bbr_delay_floor.md).
+  void set_delay_floor(Duration duration, double min_rate) {
+    delay_floor_ = duration;
+    delay_floor_rate_ = min_rate;
+  }
+  // Lets the flows continue whose first packet has reached the delay floor.
+  void release_held_flows(TimePoint now);
+  [[nodiscard]] TimePoint get_release_time() const { return release_time_; }
 
-  [[nodiscard]] bool empty() const { return packet_count_ == 0; }
+  void drop_older_than(TimePoint time);
+  // Measures the flows and forgets unused ones. Call it about once per second.
+  void run_maintenance(TimePoint now);
+
+  [[nodiscard]] bool empty() const { return backlogged_flow_count_ == 0; }
+  // Returns whether a flow that is not held has a packet.
+  [[nodiscard]] bool has_ready_packet() const { return backlogged_flow_count_ > held_flows_.size(); }
   [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_time_; }
   // Returns the size of the packets that are not preloaded.
   [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
@@ -67,16 +79,23 @@ class FlowQueue {
     // No packet from this index on is preloaded.
     size_t preload_index = 0;
     size_t direct_bytes_before_preload_index = 0;
+    // The TCP bytes queued since the last maintenance.
+    size_t recent_tcp_bytes = 0;
+    // Since when the flow has been a large part of a high TCP load.
+    TimePoint heavy_start_time = no_deadline;
     int32_t deficit = 0;
     uint16_t key = 0;
     bool is_allocated = false;
-    // The flow is in new_flows_ or old_flows_.
+    // The flow is in new_flows_, old_flows_ or held_flows_.
     bool is_scheduled = false;
     bool is_sparse = false;
   };
 
   FlowIndex get_flow_index(uint16_t key);
   void classify_arrival(Flow& flow, TimePoint now);
+  void find_heavy_flows(TimePoint now);
+  [[nodiscard]] TimePoint get_release_time(const Flow& flow, TimePoint now) const;
+  void hold_flow(FlowIndex index, TimePoint now);
   PacketPtr allocate_packet(size_t size, const Flow& flow);
   Flow* find_longest_flow();
   Flow* find_preload_flow(size_t lead_bytes);
@@ -97,10 +116,15 @@ class FlowQueue {
   RingBuffer<FlowIndex> free_flows_;
   RingBuffer<FlowIndex> new_flows_;
   RingBuffer<FlowIndex> old_flows_;
-  // Where the searches over old_flows_ continue.
+  RingBuffer<FlowIndex> held_flows_;
+  TimePoint release_time_ = no_deadline;
+  TimePoint maintenance_time_ = distant_past;
+  Duration delay_floor_{};
+  double delay_floor_rate_ = 0;
+  // Where the searches over flows_ continue.
   size_t search_position_ = 0;
   size_t backlogged_flow_count_ = 0;
-  size_t packet_count_ = 0;
+
   size_t direct_bytes_ = 0;
 };
 

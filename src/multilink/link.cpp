@@ -227,7 +227,7 @@ void Link::State::run_maintenance(TimePoint now) {
     source_.get_queue().drop_older_than(now - owner_queue_timeout);
   }
   if (!is_agent() && term_) update_hints(now);
-  source_.get_queue().trim(now);
+  source_.get_queue().run_maintenance(now);
   if (now - std::max(last_data_send_time_, last_data_receive_time_) < maintenance_interval) return;
   source_.trim();
   reassembler_.trim();

@@ -21,6 +21,11 @@ constexpr Duration floor_interval = 200ms;
 
 static_assert(nat_keepalive_interval < channel_live_timeout);
 
+TimePoint get_nat_keepalive_time(const Channel& channel) {
+  if (channel.answer_deadline != no_deadline) return no_deadline;
+  return std::min(channel.last_send_time, channel.last_receive_time) + nat_keepalive_interval;
+}
+
 }  // namespace
 
 void Link::State::expire_datagrams(TimePoint now) {
@@ -59,7 +64,7 @@ TimePoint Link::State::schedule_floor(TimePoint now) {
 
 void Link::State::schedule_agent_probe(Channel& channel, TimePoint now) {
   ChannelMonitor& monitor = channel.monitor;
-  if (now - channel.last_send_time >= nat_keepalive_interval) channel.needs_probe = true;
+  if (now >= get_nat_keepalive_time(channel)) channel.needs_probe = true;
   if (channel.is_joined && !channel.sender.is_stalled() && now < channel.answer_deadline && !is_searching_) {
     monitor.reset();
     return;
@@ -85,8 +90,8 @@ void Link::State::schedule_owner_probe(Channel& channel, TimePoint now) {
   monitor.schedule_probe(owner_probe_interval, max_probe_interval, now);
   if (now - last_receive_time_ > owner_silence_limit) return;
   channel.needs_probe = true;
-  // The channel's address may have changed, and only a datagram from the agent can show the new one.
-  if (now - channel.last_receive_time > owner_probe_interval && monitor.get_probing_duration(now) > Duration::zero()) {
+  // Only the agent's own probe can show a changed address, or that its receipts on this channel are lost too.
+  if (now - channel.last_receive_time > search_silence) {
     term_->probe_request |= get_channel_bit(channel.index);
   }
 }
@@ -97,7 +102,7 @@ TimePoint Link::State::get_channel_deadline(const Channel& channel) const {
   const ChannelMonitor& monitor = channel.monitor;
   if (!is_agent()) return std::min(timeout, monitor.get_probe_time());
   if (!monitor.is_probing()) {
-    return std::min({timeout, channel.answer_deadline, channel.last_send_time + nat_keepalive_interval});
+    return std::min({timeout, channel.answer_deadline, get_nat_keepalive_time(channel)});
   }
   return std::min({timeout, monitor.get_probe_time(), monitor.get_port_change_time(channel.sender.get_rtt())});
 }

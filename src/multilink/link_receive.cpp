@@ -169,6 +169,9 @@ void Link::State::apply_acknowledgement(const AcknowledgementFrame& acknowledgem
     settle_below(range.end, false);
   }
   settle_below(limit, true);
+  // The owner may have further ranges, which it can send only when it knows that these have arrived.
+  if (acknowledgement.undelivered.size() == max_undelivered_range_count)
+    term_->state_timers.mark_lost(get_item_bit(StateItem::report));
 }
 
 void Link::State::apply_report(const SiteReport& report, TimePoint now) {

@@ -6,14 +6,17 @@ namespace {
 // A packet after a pause of this length may wait longer for its receipt, which can then join a packet that returns.
 constexpr Duration lazy_receipt_pause = 60ms;
 constexpr Duration min_piggyback_interval = 10ms;
-// After all channels have failed for the first duration, the queue sends no congestion signal for the second one.
+// All channels must fail for this long to count as an outage.
 constexpr Duration min_outage_duration = 100ms;
-constexpr Duration outage_recovery_time = 1s;
+constexpr Duration max_recovery_time = 15s;
 constexpr size_t max_burst_datagram_count = 40;
+// TCP traffic above this share of the fastest channel's capacity will soon need a second channel.
+constexpr double heavy_load_fraction = 0.7;
 
 }  // namespace
 
 TimePoint Link::State::send_data(TimePoint now) {
+  source_.get_queue().release_held_flows(now);
   bool has_work = source_.has_head_data() || !source_.get_queue().empty();
   for (const auto& channel : channels_) {
     if (channel->partial && !(channel->is_usable() && channel->is_slow)) {
@@ -30,20 +33,29 @@ TimePoint Link::State::send_data(TimePoint now) {
     for (const auto& channel : channels_) channel->sender.set_waiting(false, now);
     return is_batching ? batch_time : no_deadline;
   }
-  if (std::exchange(outage_start_time_, no_deadline) < now - min_outage_duration) outage_end_time_ = now;
+  if (outage_start_time_ < now - min_outage_duration) {
+    outage_end_time_ = now;
+    // A load of 80% needs four times the outage to drain its backlog.
+    recovery_end_time_ = std::max(
+        recovery_end_time_, now + std::min(4 * (now - outage_start_time_ + min_outage_duration), max_recovery_time));
+  }
+  outage_start_time_ = no_deadline;
 
-  const Duration feedback_delay = schedule.assignments.front().channel->sender.get_feedback_delay(now);
+  const ChannelSender& fastest = schedule.assignments.front().channel->sender;
+
+  source_.get_queue().set_delay_floor(schedule.skew / 2, heavy_load_fraction * fastest.get_controller().get_capacity());
+  const Duration feedback_delay = fastest.get_feedback_delay(now);
   const TimePoint abandon_before = now - std::max(repair_deadline, 3 * feedback_delay);
   const PacketSource::Context context{
       .now = now,
-      .queue_target = now - outage_end_time_ < outage_recovery_time ? 1000s : schedule.queue_target,
+      .queue_target = now < recovery_end_time_ ? 1000s : schedule.queue_target,
       .abandon_before = abandon_before > outage_end_time_ ? abandon_before : distant_past};
   for (const Assignment& assignment : schedule.assignments) {
     if (!assignment.channel->sender.is_ready(now) || !has_data(assignment)) continue;
     send_burst(assignment, context);
     if (source_.has_duplicates()) send_duplicates(schedule, *assignment.channel, now);
   }
-  TimePoint deadline = no_deadline;
+  TimePoint deadline = source_.get_queue().get_release_time();
   for (const Assignment& assignment : schedule.assignments) {
     deadline = std::min(deadline, assignment.channel->sender.set_waiting(has_data(assignment), now));
   }

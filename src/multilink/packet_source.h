@@ -69,7 +69,7 @@ class PacketSource final : private FlowQueueListener {
   void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
   void cancel_preload(const Packet& packet) override { payloads_.remove_packet(packet); }
 
-  [[nodiscard]] bool can_number_packet() const { return !queue_.empty() && !buffer_.is_full(window_); }
+  [[nodiscard]] bool can_number_packet() const { return queue_.has_ready_packet() && !buffer_.is_full(window_); }
   std::optional<SequenceNumber> number_packet(const Context& context);
   std::optional<Transmission> start_head_transmission(const Context& context);
   std::optional<Transmission> start_deep_transmission(const Context& context, size_t lead_bytes);

@@ -31,7 +31,7 @@ QueueVerdict QueueManager::judge_packet(Duration sojourn, size_t backlog_bytes, 
   }
   if (now < next_check_time_) return QueueVerdict::send;
 
-  const bool has_shrunk = backlog_bytes + backlog_bytes / 64 < checked_backlog_bytes_;
+  const bool has_shrunk = backlog_bytes + max_packet_size < checked_backlog_bytes_;
   checked_backlog_bytes_ = backlog_bytes;
   if (has_shrunk) {
     growth_start_time_ = now;

@@ -75,7 +75,7 @@ class RateController {
   void reset_gain(TimePoint now);
   [[nodiscard]] Duration get_queue_limit() const;
 
-  double capacity_ = 300'000;
+  double capacity_ = 480'000;
   // The pacing rate over the capacity, except in a drain.
   double gain_ = 2.5;
   TimePoint gain_time_ = distant_past;

@@ -60,9 +60,10 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
     const ChannelSender& sender = assignment.channel->sender;
     const bool is_slow = assignment.channel->is_slow;
-    Duration target = threshold_time * 3 / 2 + (is_slow ? 0ms : sender.get_feedback_delay(now) / 2);
-    if (is_slow && scheduling == Scheduling::earliest_arrival) target -= threshold_time;
+    const Duration target = threshold_time * 3 / 2 + (is_slow ? 0ms : sender.get_feedback_delay(now) / 2);
+
     schedule.queue_target = std::max(schedule.queue_target, min_queue_target + target);
+    if (!is_slow) schedule.skew = std::max(schedule.skew, assignment.delay - schedule.assignments.front().delay);
     is_ramping = is_ramping || (!is_slow && sender.get_controller().is_accelerating());
   }
   if (is_ramping) schedule.queue_target += ramp_allowance;

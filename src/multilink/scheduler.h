@@ -18,6 +18,8 @@ struct Schedule {
   boost::container::static_vector<Assignment, max_channel_count> assignments;
   // The queueing delay that a bulk flow needs to keep all these channels busy.
   Duration queue_target{};
+  // The delay by which the channels that are not slow differ.
+  Duration skew{};
 };
 
 // Orders the usable channels by predicted arrival time and policy, and updates Channel::is_slow.
