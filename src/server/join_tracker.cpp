@@ -3,6 +3,12 @@
 namespace stackbond {
 namespace {
 
+// Leaves a geostationary round trip and an outage of 250 ms within the 1 s join limit.
+constexpr Duration answer_timeout = 100ms;
+// A refusal costs public-key operations, which would slow a group that is only busy. This timeout applies to joins that
+// start while many are waiting, and leaves room for two lost requests.
+constexpr Duration busy_answer_timeout = 250ms;
+constexpr size_t busy_join_count = 32;
 // A join is remembered for this long after its latest request or reply, so that its repeats are known as such.
 constexpr Duration repeat_timeout = 400ms;
 constexpr size_t max_join_count = 65536;
@@ -18,7 +24,7 @@ void JoinTracker::handle_request(const SiteRequest& request) {
   if (join.state == State::timed_out) return refuse_join(key, join);
   if (join.state == State::waiting) return;
   join.start_time = context_.now;
-  set_state(key, join, State::waiting, answer_timeout);
+  set_state(key, join, State::waiting, waiting_count_ < busy_join_count ? answer_timeout : busy_answer_timeout);
 }
 
 void JoinTracker::handle_reply(BundleId bundle_id, ChannelIndex channel) {
@@ -53,6 +59,8 @@ void JoinTracker::refuse_join(const JoinKey& key, Join& join) {
 }
 
 void JoinTracker::set_state(const JoinKey& key, Join& join, State state, Duration timeout) {
+  if (join.state == State::waiting) --waiting_count_;
+  if (state == State::waiting) ++waiting_count_;
   join.state = state;
   join.deadline = no_deadline;
   timers_.schedule(key, context_.now + timeout, join.deadline);

@@ -13,9 +13,6 @@ namespace stackbond {
 // the group does not answer in time, so no failure elsewhere leaves a site without an answer.
 class JoinTracker {
  public:
-  // Leaves a geostationary round trip and two lost requests within the 1 s join limit.
-  static constexpr Duration answer_timeout = 250ms;
-
   JoinTracker(ControlContext& context, Handshaker& handshaker) : context_(context), handshaker_(handshaker) {}
 
   void handle_request(const SiteRequest& request);
@@ -45,6 +42,7 @@ class JoinTracker {
   ControlContext& context_;
   Handshaker& handshaker_;
   absl::flat_hash_map<JoinKey, Join> joins_;
+  size_t waiting_count_ = 0;
   TimerQueue<JoinKey> timers_;
   std::vector<uint64_t> histogram_;
 };
