@@ -9,11 +9,12 @@ namespace {
 constexpr Duration fault_window = 6s;
 constexpr Duration min_fault_duration = 2ms;
 constexpr Duration max_fault_duration = 6s;
-constexpr size_t max_fault_count = 8;
+// A few faults outlast the default idle timeout and the lifetime of a silent channel.
+constexpr Duration max_long_fault_duration = 70s;
+constexpr size_t max_fault_count = 10;
 // How long the traffic continues after the recovery deadline.
-constexpr Duration observation_duration = 1s;
+constexpr Duration observation_duration = 2s;
 
-// The first profile is lossless, and every site has a channel of it.
 std::vector<ChannelProfile> make_profiles() {
   std::vector<ChannelProfile> profiles;
   profiles.push_back(
@@ -30,6 +31,8 @@ std::vector<ChannelProfile> make_profiles() {
                       .nat_rebind_period = 30s});
   profiles.push_back(
       {.name = "satellite", .rate_mbps = {25, 3}, .delay = 312ms, .jitter = 10ms, .queue_duration = 300ms});
+  profiles.push_back(
+      {.name = "slow", .rate_mbps = {0.5, 0.25}, .delay = 20ms, .loss_percent = 0.2, .queue_duration = 200ms});
   return profiles;
 }
 
@@ -40,6 +43,7 @@ class PlanGenerator {
   SimulationPlan generate_plan() {
     scenario_.profiles = make_profiles();
     draw_sites();
+    draw_traffic();
     draw_servers();
     // Half of the plans have no disturbance, so that the time limits apply throughout.
     const bool has_disturbances = draw_chance(0.5);
@@ -71,39 +75,48 @@ class PlanGenerator {
 
   void draw_sites() {
     for (size_t group_count = draw_between(1, 3); group_count > 0; --group_count) {
-      SiteGroup group{.name = std::to_string(group_count), .count = draw_between(1, 3), .profile_indexes = {0}};
-      for (size_t count = draw_between(1, 3); count > 0; --count) {
+      SiteGroup group{.name = std::to_string(group_count), .count = draw_between(1, 3)};
+      for (size_t count = draw_between(2, 4); count > 0; --count) {
         group.profile_indexes.push_back(random_.draw_index(scenario_.profiles.size()));
       }
       group.dial_start = draw_chance(0.5) ? Duration{} : draw_start();
       group.dial_window = draw_log_uniform(1ms, 1s);
       last_fault_end_ = std::max(last_fault_end_, group.dial_start + group.dial_window);
       site_count_ += group.count;
+      channel_count_ += group.count * group.profile_indexes.size();
       scenario_.groups.push_back(group);
     }
-    const double site_mbps = draw_chance(0.05) ? 0.5 : 0.03;
+  }
+
+  void draw_traffic() {
+    const double site_mbps = draw_chance(0.1) ? 0.3 : 0.03;
     const double total_mbps = site_mbps * static_cast<double>(site_count_);
     TrafficModel& traffic = scenario_.traffic;
     traffic.rate_mbps = {total_mbps, total_mbps};
     traffic.zipf_exponent = 1;
-    traffic.site_cap_percent = 80;
+    traffic.site_cap_percent = 300;
     traffic.burst_on = 100ms;
     traffic.burst_off = 900ms;
     traffic.interactive_sites_percent = 100;
     traffic.interactive_packet_size = 200;
-    traffic.interactive_interval = 100ms;
+    traffic.interactive_interval = draw_chance(0.75) ? 100ms : 700ms;
     for (const Direction direction : both_directions) traffic.packet_mix[direction] = {{64, 50}, {576, 20}, {1500, 30}};
   }
 
   void draw_servers() {
     ServerSettings& servers = scenario_.servers;
-    servers.count = draw_between(3, 7);
+    servers.count = draw_chance(0.9) ? draw_between(3, 7) : draw_between(2, 12);
     servers.worker_count = draw_between(1, 2);
     servers.gateway_count = draw_between(1, 2);
     // The smaller limit leaves room for the orphans of one server only.
     servers.max_bundles = draw_chance(0.25) ? std::max<size_t>(2, site_count_) : 100;
     servers.is_direct_return_enabled = draw_chance(0.75);
     servers.fabric_mtu = draw_chance(0.5) ? 1500 : 9000;
+    if (draw_chance(0.15)) servers.publication = Publication::dns;
+    if (draw_chance(0.25)) servers.seed_bids = {"offload"};
+    if (draw_chance(0.15)) servers.max_channels = channel_count_;
+    if (draw_chance(0.15)) servers.max_buffer_mib = 1;
+    if (draw_chance(0.25)) plan_.configure_server = [](ServerOptions& options) { options.idle_timeout = 3s; };
   }
 
   // A third of the faults follow another one closely, while the group still reacts to it.
@@ -113,8 +126,9 @@ class PlanGenerator {
   }
 
   Duration draw_fault_duration(Duration start) {
-    const Duration duration = draw_chance(0.5) ? draw_log_uniform(min_fault_duration, max_fault_duration)
-                                               : min_fault_duration + random_.draw_duration(max_fault_duration);
+    const Duration max_duration = draw_chance(0.01) ? max_long_fault_duration : max_fault_duration;
+    const Duration duration = draw_chance(0.5) ? draw_log_uniform(min_fault_duration, max_duration)
+                                               : min_fault_duration + random_.draw_duration(max_duration);
     last_fault_end_ = std::max(last_fault_end_, start + duration);
     return duration;
   }
@@ -198,6 +212,7 @@ class PlanGenerator {
   SimulationPlan plan_;
   Scenario& scenario_ = plan_.scenario;
   size_t site_count_ = 0;
+  size_t channel_count_ = 0;
   std::vector<Duration> starts_;
   Duration last_fault_end_{};
 };

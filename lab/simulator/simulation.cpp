@@ -25,9 +25,7 @@ Simulation::Simulation(SimulationPlan plan)
       group_(plan_, *this),
       events_(group_.infrastructure.events),
       rotation_(group_, plan_.scenario.servers.publication, group_.infrastructure.seeds.draw_uint64()) {
-  if (plan_.recovery_deadline) {
-    liveness_.emplace(run_plan_.sites.size(), *plan_.recovery_deadline, plan_.scenario.duration);
-  }
+  if (plan_.recovery_deadline) liveness_.emplace(run_plan_, *plan_.recovery_deadline);
   provision_sites();
   wait_until_ready();
   origin_ = events_.get_time();

@@ -65,11 +65,15 @@ std::string describe_plan(const SimulationPlan& plan) {
              fmt::format("{} {}", get_name(disturbance.kind), describe_arguments(disturbance)));
   }
   std::string text = fmt::format(
-      "servers={} workers={} gateways={} max_bundles={} publication={} direct_return={} announced_crashes={}\n",
+      "servers={} workers={} gateways={} max_bundles={} max_channels={} publication={} direct_return={} "
+      "announced_crashes={}\n",
       servers.count, servers.worker_count, servers.gateway_count.value_or(1), servers.max_bundles,
-      get_name(servers.publication), servers.is_direct_return_enabled, plan.is_crash_announced);
+      servers.max_channels.value_or(ServerOptions().max_channels), get_name(servers.publication),
+      servers.is_direct_return_enabled, plan.is_crash_announced);
   for (const SiteGroup& group : scenario.groups) {
-    text += fmt::format("  {} sites with the profiles {}\n", group.count, fmt::join(group.profile_indexes, ","));
+    text += fmt::format("  {} sites with", group.count);
+    for (const size_t index : group.profile_indexes) text += " " + scenario.profiles[index].name;
+    text += "\n";
   }
   for (const auto& [start, line] : lines) text += line;
   return text;
