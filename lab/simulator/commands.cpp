@@ -8,17 +8,9 @@
 
 #include "lab/simulator/random_plan.h"
 #include "lab/simulator/simulation.h"
-#include "lab/simulator/trace.h"
 
 namespace stackbond::lab {
 namespace {
-
-Report run_simulation(SimulationPlan plan, int verbosity) {
-  configure_trace(verbosity);
-  Simulation simulation(std::move(plan));
-  if (verbosity > 0) simulation.set_event_observer(trace_event);
-  return simulation.finish();
-}
 
 std::string list_problems(const Report& report) {
   std::string text;
@@ -32,7 +24,7 @@ std::string list_problems(const Report& report) {
 int run_seed(uint64_t seed, const RandomSimulationOptions& options) {
   const SimulationPlan plan = make_random_plan(seed);
   if (options.count == 1) fmt::print("{}", describe_plan(plan));
-  const Report report = run_simulation(plan, options.verbosity);
+  const Report report = Simulation(plan, options.verbosity).finish();
   const int exit_status = get_exit_status(report);
   if (options.count == 1) {
     fmt::print("{}traffic digest: {}\n", format_summary(report),
@@ -60,7 +52,9 @@ pid_t start_seed_process(uint64_t seed, const RandomSimulationOptions& options) 
 
 }  // namespace
 
-Report simulate_scenario(Scenario scenario, int verbosity) { return run_simulation({std::move(scenario)}, verbosity); }
+Report simulate_scenario(Scenario scenario, int verbosity) {
+  return Simulation({std::move(scenario)}, verbosity).finish();
+}
 
 int simulate_random_plans(const RandomSimulationOptions& options) {
   std::map<pid_t, uint64_t> running_seeds;

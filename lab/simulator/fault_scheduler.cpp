@@ -78,8 +78,7 @@ void FaultScheduler::start_fault(size_t fault_index) {
   const Fault& fault = plan_.scenario.faults[fault_index];
   const std::vector<size_t> server_indexes =
       fault.is_server_fault() ? select_fault_servers(fault, collect_candidates()) : std::vector<size_t>{};
-  spdlog::info("{} starts at {:.3f} s on the servers [{}]", get_name(fault.kind), to_seconds(fault.start),
-               fmt::join(server_indexes, ", "));
+  spdlog::info("{} starts on the servers [{}]", get_name(fault.kind), fmt::join(server_indexes, ", "));
   if (fault.duration) {
     events_.schedule_after(*fault.duration, [this, index = applied_faults_.size()] {
       applied_faults_[index].end_time = events_.get_time();

@@ -108,8 +108,8 @@ class PlanGenerator {
     servers.count = draw_chance(0.9) ? draw_between(3, 7) : draw_between(2, 12);
     servers.worker_count = draw_between(1, 2);
     servers.gateway_count = draw_between(1, 2);
-    // The smaller limit leaves room for the orphans of one server only.
-    servers.max_bundles = draw_chance(0.25) ? std::max<size_t>(2, site_count_) : 100;
+    // The smaller limit admits every site, and makes servers refuse awards.
+    servers.max_bundles = draw_chance(0.25) ? site_count_ + 1 : 100;
     servers.is_direct_return_enabled = draw_chance(0.75);
     servers.fabric_mtu = draw_chance(0.5) ? 1500 : 9000;
     if (draw_chance(0.15)) servers.publication = Publication::dns;

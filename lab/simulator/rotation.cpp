@@ -59,11 +59,14 @@ void Rotation::apply_change(size_t server_index, uint64_t change_count) {
   Server& server = servers_[server_index];
   if (server.change_count != change_count || server.is_in_rotation == server.is_available) return;
   server.is_in_rotation = server.is_available;
+  const TimePoint now = group_.infrastructure.events.get_time();
   if (server.is_in_rotation) {
+    if (indexes_in_rotation_.empty()) outages_.back().second = now;
     indexes_in_rotation_.push_back(static_cast<uint32_t>(server_index));
   } else {
     ++server.departure_count;
     std::erase(indexes_in_rotation_, server_index);
+    if (indexes_in_rotation_.empty()) outages_.emplace_back(now, no_deadline);
   }
 }
 

@@ -22,6 +22,9 @@ class Rotation {
   // A server that has restarted returns to the rotation only after it has reported that it is ready.
   void handle_server_ready(size_t server_index);
 
+  // Returns the intervals in which every server had left the rotation. The last may end at no_deadline.
+  [[nodiscard]] const std::vector<std::pair<TimePoint, TimePoint>>& get_outages() const { return outages_; }
+
  private:
   struct Server {
     uint64_t ready_start_count = 1;
@@ -44,6 +47,7 @@ class Rotation {
   RandomStream random_;
   std::vector<Server> servers_;
   std::vector<uint32_t> indexes_in_rotation_;
+  std::vector<std::pair<TimePoint, TimePoint>> outages_;
   absl::flat_hash_map<SocketAddress, Assignment> assignments_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "lab/simulator/trace.h"
 #include "ledger/keys.h"
 
 namespace stackbond::lab {
@@ -17,7 +18,7 @@ constexpr size_t max_gateway_query_size = 2000;
 
 }  // namespace
 
-Simulation::Simulation(SimulationPlan plan)
+Simulation::Simulation(SimulationPlan plan, int verbosity)
     : plan_(std::move(plan)),
       run_plan_(make_run_plan(plan_.scenario)),
       checker_(run_plan_),
@@ -26,14 +27,17 @@ Simulation::Simulation(SimulationPlan plan)
       events_(group_.infrastructure.events),
       rotation_(group_, plan_.scenario.servers.publication, group_.infrastructure.seeds.draw_uint64()) {
   if (plan_.recovery_deadline) liveness_.emplace(run_plan_, *plan_.recovery_deadline);
+  configure_trace(0);
   provision_sites();
   wait_until_ready();
   origin_ = events_.get_time();
-  spdlog::info("the run starts at {:.6f} s", to_seconds(origin_.time_since_epoch()));
+  configure_trace(verbosity, [this] { return get_elapsed_time(); });
   faults_.emplace(plan_, group_, origin_, [this] { rotation_.handle_group_change(); });
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
   monitor_servers();
 }
+
+Simulation::~Simulation() { configure_trace(0); }
 
 void Simulation::provision_sites() {
   for (size_t index = 0; index < run_plan_.sites.size(); ++index) {
@@ -68,6 +72,9 @@ Report Simulation::finish() {
   for (size_t index = 0; index < group_.gateways.size(); ++index) read_gateway_counters(index);
   const DeploymentMeasurements measurements = read_server_statuses();
   faults_->record_faults(*this);
+  for (const auto& [start, end] : rotation_.get_outages()) {
+    record_event({start - origin_, 0, ServiceOutage{std::min(end, events_.get_time()) - origin_}});
+  }
 
   Report report = make_report(run_plan_, checker_.finish(), measurements);
   if (liveness_) {
@@ -102,6 +109,7 @@ void Simulation::write_packets(std::span<CorePacket> packets) {
 
 void Simulation::record_event(const Event& event) {
   checker_sink_.record_event(event);
+  trace_event(event);
   if (liveness_) liveness_->handle_event(event);
   if (observe_event_) observe_event_(event);
 }

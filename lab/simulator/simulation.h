@@ -16,7 +16,9 @@ class Simulation final : private CorePort, private EventSink {
  public:
   // Returns at time 0 of the run, when every server is ready. Throws ConfigError or std::invalid_argument for a plan
   // that cannot run.
-  explicit Simulation(SimulationPlan plan);
+  // `verbosity` is that of configure_trace().
+  explicit Simulation(SimulationPlan plan, int verbosity = 0);
+  ~Simulation() override;
 
   // `observe_event` receives everything that the checker does from now on.
   void set_event_observer(std::function<void(const Event&)> observe_event) {

@@ -9,12 +9,17 @@ namespace stackbond::lab {
 namespace {
 
 class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit TraceSink(std::function<Duration()> get_time) : get_time_(std::move(get_time)) {}
+
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {  // NOLINT(readability-identifier-naming)
-    fmt::print("{:<24} {}\n", VirtualThread::describe_current_thread(), message.payload);
+    fmt::print("{:10.6f} {:<12} {}\n", to_seconds(get_time_()), VirtualThread::get_current_name(), message.payload);
     flush_();
   }
   void flush_() override { std::fflush(stdout); }  // NOLINT(readability-identifier-naming)
+
+  std::function<Duration()> get_time_;
 };
 
 struct EventTracer {
@@ -60,9 +65,10 @@ struct EventTracer {
 
 }  // namespace
 
-void configure_trace(int verbosity) {
+void configure_trace(int verbosity, std::function<Duration()> get_time) {
   constexpr std::array levels{spdlog::level::off, spdlog::level::info, spdlog::level::debug, spdlog::level::trace};
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("simulator", std::make_shared<TraceSink>()));
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("simulator", std::make_shared<TraceSink>(std::move(get_time))));
   spdlog::set_level(levels.at(static_cast<size_t>(std::min(verbosity, 3))));
 }
 

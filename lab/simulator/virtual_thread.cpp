@@ -61,12 +61,6 @@ void VirtualThread::call_after_step(StepKind kind, std::function<void()> callbac
   step_callbacks_[static_cast<size_t>(kind)].push_back(std::move(callback));
 }
 
-std::string VirtualThread::describe_current_thread() {
-  if (current_thread == nullptr) return {};
-  return fmt::format("{:.6f} {}", to_seconds(current_thread->events_.get_time().time_since_epoch()),
-                     current_thread->name_);
-}
-
 void VirtualThread::defer_step(StepKind kind, DeferredStep step) {
   auto& steps = deferred_steps_[static_cast<size_t>(kind)];
   if (kind != StepKind::datagram || steps.size() < max_deferred_datagram_count) steps.push_back(std::move(step));

@@ -64,8 +64,10 @@ class VirtualThread {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] TimePoint get_local_time() const { return clock_.to_local_time(events_.get_time()); }
 
-  // Returns the virtual time and the name of the thread whose step or poll is running, for log messages.
-  static std::string describe_current_thread();
+  // Returns the name of the thread whose step or poll is running, for log messages.
+  static std::string_view get_current_name() {
+    return current_thread != nullptr ? current_thread->name_ : std::string_view();
+  }
 
  private:
   using DeferredStep = absl::AnyInvocable<void(TimePoint)>;

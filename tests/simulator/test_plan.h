@@ -5,7 +5,6 @@
 #include <gmock/gmock.h>
 
 #include "lab/simulator/simulation.h"
-#include "lab/simulator/trace.h"
 
 namespace stackbond::lab {
 
@@ -14,7 +13,6 @@ inline constexpr size_t cellular_profile = 1;
 
 // The sites have two lossless channels, dial within 100 ms, and send a packet every 20 ms in each direction.
 inline SimulationPlan make_test_plan(size_t server_count, size_t site_count, Duration duration) {
-  configure_trace(std::getenv("STACKBOND_SIMULATOR_TRACE") != nullptr ? 2 : 0);
   Scenario scenario;
   scenario.seed = 1;
   scenario.duration = duration;
