@@ -180,9 +180,20 @@ void ContinuityCheck::judge_fault(size_t fault_index, const DeploymentHistory& h
   }
   if (!term_index) return;
 
+  // A fault of the next owner, or of the same one after it has recovered, orphans the bundle again and has its own
+  // limit.
+  Duration next_fault_time = Duration::max();
+  for (size_t index = fault_index + 1; index < scenario.faults.size(); ++index) {
+    const Duration start = scenario.faults[index].start;
+    const std::optional<size_t> next_term_index = find_faulted_term(index, history, scenario);
+    if (next_term_index > term_index || (next_term_index && start >= get_fault_interval(scenario, fault).end)) {
+      next_fault_time = std::min(next_fault_time, start);
+    }
+  }
   Duration resume_time{};
-  for (const Interval& gap : long_gaps_) {
+  for (Interval gap : long_gaps_) {
     if (!gap.overlaps({fault.start, fault.start + stall_window})) continue;
+    gap.end = std::min(gap.end, next_fault_time);
     resume_time =
         std::max(resume_time, get_unexcused_length({std::max(gap.begin, fault.start), gap.end}, history, context));
   }

@@ -96,6 +96,13 @@ struct JoinDatagram {
   uint8_t is_dropped = 0;
 };
 
+// An upstream datagram of such a channel has left the channel. It is dropped if a fault has stopped or cut off its
+// server.
+struct JoinDatagramRouted {
+  ChannelIndex channel = 0;
+  uint8_t is_dropped = 0;
+};
+
 // The receiving application of a bulk TCP connection read `size` bytes.
 struct TcpDataRead {
   Direction direction{};
@@ -150,7 +157,7 @@ struct LimitExceeded {
 using EventData = std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped,
                                PacketsAcknowledged, SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted,
                                JoinAccepted, JoinRefused, JoinDatagram, TcpDataRead, OwnerObserved, CountersRead,
-                               ServerFaulted, ServiceOutage, GatewayFailed, LimitExceeded>;
+                               ServerFaulted, ServiceOutage, GatewayFailed, LimitExceeded, JoinDatagramRouted>;
 
 struct Event {
   Duration time{};

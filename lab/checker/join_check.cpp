@@ -13,10 +13,15 @@ constexpr Duration silence_limit = 3s;
 
 }  // namespace
 
-void JoinCheck::Join::end_drop_series(Direction direction, Duration time) {
+void JoinCheck::Join::add_datagram(DropSeries& drops, bool is_dropped, Duration time) {
+  if (!is_dropped) return end_drop_series(drops, time);
+  if (drops.count++ == 0) drops.start_time = time;
+}
+
+void JoinCheck::Join::end_drop_series(DropSeries& drops, Duration time) {
   // One lost datagram and a slow retry are no outage.
-  if (drops[direction].count > 1 && time - drops[direction].start_time > min_outage) limit_start_time = time;
-  drops[direction] = {};
+  if (drops.count > 1 && time - drops.start_time > min_outage) limit_start_time = time;
+  drops = {};
 }
 
 void JoinCheck::handle_event(const JoinStarted& event, const CheckContext& context) {
@@ -28,12 +33,12 @@ void JoinCheck::handle_event(const JoinStarted& event, const CheckContext& conte
 void JoinCheck::handle_event(const JoinDatagram& event, const CheckContext& context) {
   const auto join = std::ranges::find(open_joins_, event.channel, &Join::channel);
   if (join == open_joins_.end()) return;
-  DropSeries& drops = join->drops[event.direction];
-  if (event.is_dropped == 0) {
-    join->end_drop_series(event.direction, context.time);
-  } else if (drops.count++ == 0) {
-    drops.start_time = context.time;
-  }
+  join->add_datagram(join->channel_drops[event.direction], event.is_dropped != 0, context.time);
+}
+
+void JoinCheck::handle_event(const JoinDatagramRouted& event, const CheckContext& context) {
+  const auto join = std::ranges::find(open_joins_, event.channel, &Join::channel);
+  if (join != open_joins_.end()) join->add_datagram(join->server_drops, event.is_dropped != 0, context.time);
 }
 
 void JoinCheck::handle_event(const JoinAccepted& event, const CheckContext& context) {
@@ -67,7 +72,8 @@ void JoinCheck::answer_join(ChannelIndex channel, const CheckContext& context) {
 }
 
 void JoinCheck::judge_join(Join join, bool is_answered, const CheckContext& context) {
-  for (const Direction direction : both_directions) join.end_drop_series(direction, context.time);
+  for (const Direction direction : both_directions) join.end_drop_series(join.channel_drops[direction], context.time);
+  join.end_drop_series(join.server_drops, context.time);
   const Duration raw_time = context.time - join.start_time;
   const Duration time = raw_time > join_limit ? context.time - join.limit_start_time : raw_time;
   Findings& findings = context.findings;

@@ -12,6 +12,7 @@ class JoinCheck {
  public:
   void handle_event(const JoinStarted& event, const CheckContext& context);
   void handle_event(const JoinDatagram& event, const CheckContext& context);
+  void handle_event(const JoinDatagramRouted& event, const CheckContext& context);
   void handle_event(const JoinAccepted& event, const CheckContext& context);
   void handle_event(const JoinRefused& event, const CheckContext& context);
   void handle_event(const PowerLost& event, const CheckContext& context);
@@ -32,9 +33,11 @@ class JoinCheck {
     Duration start_time{};
     // The end of the latest outage, or start_time.
     Duration limit_start_time{};
-    PerDirection<DropSeries> drops;
+    PerDirection<DropSeries> channel_drops;
+    DropSeries server_drops;
 
-    void end_drop_series(Direction direction, Duration time);
+    void add_datagram(DropSeries& drops, bool is_dropped, Duration time);
+    void end_drop_series(DropSeries& drops, Duration time);
   };
 
   static void judge_join(Join join, bool is_answered, const CheckContext& context);

@@ -197,8 +197,7 @@ MutableByteView Site::transmit_datagram(const DatagramLabel& label, size_t size)
   const Transmission transmission =
       channel.emulator.transmit(label.direction, size + udp_ipv4_header_size, environment_.now);
   if (channel.is_joining) {
-    const bool is_dropped = transmission.drop_cause || transmission.is_stalled ||
-                            (label.direction == Direction::up && environment_.network.is_path_broken(get_path(label)));
+    const bool is_dropped = transmission.drop_cause || transmission.is_stalled;
     record_event(JoinDatagram{label.channel, label.direction, is_dropped});
   }
   if (!transmission.drop_cause) return environment_.datagrams.append(transmission.time, label, size);
@@ -239,7 +238,10 @@ void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
     // The NAT is at the far end of the channel.
     DatagramLabel current = label;
     current.nat_generation = channels_[label.channel].emulator.get_nat_generation(environment_.now);
-    environment_.network.send_site_datagram(get_path(current), datagram);
+    const DatagramPath path = get_path(current);
+    if (channels_[label.channel].is_joining)
+      record_event(JoinDatagramRouted{label.channel, environment_.network.is_path_broken(path)});
+    environment_.network.send_site_datagram(path, datagram);
   } else if (agent_ && is_port_open(label)) {
     agent_->handle_datagram(label.channel, datagram, environment_.now);
   }
