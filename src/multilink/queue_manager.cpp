@@ -13,6 +13,8 @@ constexpr Duration min_interval = 100ms;
 constexpr Duration overload_time = 3s;
 // The queueing delay that an overloading flow keeps, in addition to the target.
 constexpr Duration overload_margin = 200ms;
+// The backlog of an unresponsive flow that sends in bursts shrinks in each pause, but its delay reaches this margin.
+constexpr Duration burst_overload_margin = 1500ms;
 
 }  // namespace
 
@@ -26,10 +28,14 @@ QueueVerdict QueueManager::judge_packet(Duration sojourn, size_t backlog_bytes, 
   const Duration interval = std::max(min_interval, 3 * target / 2);
   if (next_check_time_ == no_deadline) {
     next_check_time_ = now + min_interval;
-    growth_start_time_ = now;
+    excess_start_time_ = growth_start_time_ = now;
     checked_backlog_bytes_ = backlog_bytes;
   }
   if (now < next_check_time_) return QueueVerdict::send;
+  if (now - excess_start_time_ > overload_time && sojourn > target + burst_overload_margin) {
+    is_overloaded_ = true;
+    return QueueVerdict::drop;
+  }
 
   const bool has_shrunk = backlog_bytes + max_packet_size < checked_backlog_bytes_;
   checked_backlog_bytes_ = backlog_bytes;

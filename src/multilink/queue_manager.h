@@ -19,7 +19,9 @@ class QueueManager {
 
  private:
   TimePoint next_check_time_ = no_deadline;
-  // The last check at which the backlog had shrunk, or the first packet above the target.
+  // The first packet above the target.
+  TimePoint excess_start_time_;
+  // The last check at which the backlog had shrunk, or excess_start_time_.
   TimePoint growth_start_time_;
   size_t checked_backlog_bytes_ = 0;
   uint32_t signal_count_ = 0;
