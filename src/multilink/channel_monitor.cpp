@@ -10,6 +10,8 @@ constexpr Duration fast_probing_time = 3s;
 constexpr Duration min_port_timeout = 250ms;
 constexpr Duration unknown_rtt_port_timeout = 1200ms;
 constexpr int max_port_backoff_exponent = 5;
+// A bundle that is down must find a working server soon after one exists, however long it has waited.
+constexpr int max_search_backoff_exponent = 1;
 constexpr Duration min_relay_duration = 10s;
 constexpr Duration max_relay_duration = 640s;
 // A failure this soon after a relay period means that direct return is still broken.
@@ -30,20 +32,29 @@ void ChannelMonitor::schedule_probe(Duration min_interval, Duration max_interval
   probe_time_ = now + std::clamp((get_probing_duration(now) - fast_probing_time) / 4, min_interval, max_interval);
 }
 
-TimePoint ChannelMonitor::get_port_change_time(Duration rtt) const {
+TimePoint ChannelMonitor::get_port_change_time(Duration rtt, bool is_searching) const {
   if (!is_probing()) return no_deadline;
   const Duration timeout = rtt == Duration::zero() ? unknown_rtt_port_timeout : 2 * rtt + 100ms;
   // The new port may reach the same dead server, so the backoff starts with the third change.
-  const int exponent = std::clamp(port_change_count_ - 1, 0, max_port_backoff_exponent);
+  const int exponent =
+      std::clamp(port_change_count_ - 1, 0, is_searching ? max_search_backoff_exponent : max_port_backoff_exponent);
   return port_time_ + std::max(timeout, min_port_timeout * (1 << exponent));
 }
 
-void ChannelMonitor::handle_port_change(TimePoint now) {
+void ChannelMonitor::request_relay_if_due(TimePoint now) {
+  if (get_probing_duration(now) >= min_port_timeout) request_relay(now);
+}
+
+void ChannelMonitor::request_relay(TimePoint now) {
   if (now >= relay_end_time_) {
     const bool is_relapse = now - relay_end_time_ < relay_relapse_time;
     relay_duration_ = is_relapse ? std::min(2 * relay_duration_, max_relay_duration) : min_relay_duration;
   }
   relay_end_time_ = now + relay_duration_;
+}
+
+void ChannelMonitor::handle_port_change(TimePoint now) {
+  request_relay(now);
   port_time_ = probe_time_ = now;
   port_change_count_ = std::min(port_change_count_ + 1, max_port_backoff_exponent + 1);
 }

@@ -20,12 +20,16 @@ class ChannelMonitor {
   // Schedules the next probe after `min_interval`. The interval grows with the episode, up to `max_interval`.
   void schedule_probe(Duration min_interval, Duration max_interval, TimePoint now);
 
-  // `rtt` is zero if it is unknown.
-  [[nodiscard]] TimePoint get_port_change_time(Duration rtt) const;
+  // `rtt` is zero if it is unknown. `is_searching` means that no other channel works either.
+  [[nodiscard]] TimePoint get_port_change_time(Duration rtt, bool is_searching) const;
   void handle_port_change(TimePoint now);
+  // Asks for replies through the ingress server once the episode has lasted as long as the shortest port timeout.
+  void request_relay_if_due(TimePoint now);
   [[nodiscard]] bool requests_relay(TimePoint now) const { return now < relay_end_time_; }
 
  private:
+  void request_relay(TimePoint now);
+
   TimePoint start_time_ = no_deadline;
   TimePoint probe_time_ = no_deadline;
   // The start of the episode or its latest port change.

@@ -70,7 +70,9 @@ void Link::State::schedule_agent_probe(Channel& channel, TimePoint now) {
     return;
   }
   monitor.start_probing(now);
-  if (now >= monitor.get_port_change_time(channel.sender.get_rtt())) {
+  // The port timeout of a slow channel is too long to wait for if direct return has failed.
+  if (is_searching_) monitor.request_relay_if_due(now);
+  if (now >= monitor.get_port_change_time(channel.sender.get_rtt(), is_searching_)) {
     monitor.handle_port_change(now);
     listener_.request_new_port(channel.index);
   }
@@ -104,7 +106,8 @@ TimePoint Link::State::get_channel_deadline(const Channel& channel) const {
   if (!monitor.is_probing()) {
     return std::min({timeout, channel.answer_deadline, get_nat_keepalive_time(channel)});
   }
-  return std::min({timeout, monitor.get_probe_time(), monitor.get_port_change_time(channel.sender.get_rtt())});
+  return std::min(
+      {timeout, monitor.get_probe_time(), monitor.get_port_change_time(channel.sender.get_rtt(), is_searching_)});
 }
 
 }  // namespace stackbond
