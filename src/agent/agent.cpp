@@ -7,6 +7,7 @@
 namespace stackbond {
 namespace {
 
+constexpr Duration confirmation_interval = 100ms;
 constexpr Duration rejoin_interval = 500ms;
 // After this much silence the agent also sends join requests, in case its session or its owner no longer exists.
 constexpr Duration rejoin_timeout = 2s;
@@ -57,7 +58,7 @@ class Agent::Impl {
   }
 
   TimePoint poll(TimePoint now) {
-    TimePoint deadline = session_ ? poll_rejoin(now) : no_deadline;
+    TimePoint deadline = session_ ? std::min(poll_rejoin(now), poll_confirmation(now)) : no_deadline;
     for (ChannelIndex index = 0; index < channels_.size(); ++index) {
       deadline = std::min(deadline, poll_channel(index, now));
     }
@@ -182,6 +183,8 @@ class Agent::Impl {
     for (ChannelIndex index = 0; index < channels_.size(); ++index) {
       Channel& channel = channels_[index];
       channel.refused_datagram_number.reset();
+      // A refusal of the bundle no longer applies.
+      if (channel.state == JoinState::waiting) channel.next_send_time = now;
       if (channel.state == JoinState::joining || channel.state == JoinState::joined) open_channel(index, now);
     }
     listener_.handle_term_started(announcement.term, announcement.owner);
@@ -264,11 +267,9 @@ class Agent::Impl {
       open_channel(index, now);
       listener_.handle_join_started(index);
     }
-    if (channel.state == JoinState::joined) {
-      send_datagram(index, make_confirmation(session_->keys, options_.bundle_id, session_->accepting_owner, index));
-    } else {
+    if (channel.state == JoinState::joining)
       send_join_request(index, session_ ? session_->handshake : get_open_handshake());
-    }
+    if (channel.state == JoinState::joined) send_confirmation(index);
     return channel.next_send_time = now + get_request_interval(now - channel.join_start_time, has_term);
   }
 
@@ -280,6 +281,16 @@ class Agent::Impl {
       channel.port_deadline = no_deadline;
     }
     channel.port_deadline = std::min(channel.port_deadline, now + channel.port_timeout);
+  }
+
+  // A late refusal may have ended the join of every channel, including the one that brought the acceptance.
+  TimePoint poll_confirmation(TimePoint now) {
+    if (session_->term || std::ranges::count(channels_, JoinState::joined, &Channel::state) > 0) return no_deadline;
+    if (now < next_confirmation_time_) return next_confirmation_time_;
+    for (ChannelIndex index = 0; index < channels_.size(); ++index) {
+      if (channels_[index].state != JoinState::unavailable) send_confirmation(index);
+    }
+    return next_confirmation_time_ = now + confirmation_interval;
   }
 
   TimePoint poll_rejoin(TimePoint now) {
@@ -310,6 +321,10 @@ class Agent::Impl {
                   make_join_request(options_.bundle_id, index, handshake.get_request(), options_.group_public_key));
   }
 
+  void send_confirmation(ChannelIndex index) {
+    send_datagram(index, make_confirmation(session_->keys, options_.bundle_id, session_->accepting_owner, index));
+  }
+
   void send_datagram(ChannelIndex index, const Bytes& datagram) {
     std::ranges::copy(datagram, listener_.append_datagram(index, datagram.size()).begin());
   }
@@ -323,6 +338,7 @@ class Agent::Impl {
   // The request that has no acceptance yet. With a session, it asks to resume that session.
   std::unique_ptr<NoiseInitiator> handshake_;
   TimePoint next_rejoin_time_ = distant_past;
+  TimePoint next_confirmation_time_ = distant_past;
   Counters<DropReason> drops_;
 };
 

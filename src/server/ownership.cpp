@@ -140,8 +140,14 @@ bool Ownership::add_session(ledger::BundleRecord& record, const SiteRequest& req
 bool Ownership::is_resumption(BundleId bundle_id, const ledger::BundleRecord& record,
                               const Handshaker::Identity& identity) const {
   // A session whose secret was stored under another group key can only be replaced.
-  return record.has_session() && SessionId{record.session().id()} == identity.previous_session_id &&
-         handshaker_.unwrap_session_secret(bundle_id, record.session());
+  const auto is_resumed = [&](const ledger::Session& session) {
+    return SessionId{session.id()} == identity.previous_session_id &&
+           handshaker_.unwrap_session_secret(bundle_id, session);
+  };
+  // An agent with a pending session is still confirming it. That confirmation would discard a second pending session,
+  // which the agent would meanwhile have adopted.
+  return (record.has_session() && is_resumed(record.session())) ||
+         std::ranges::any_of(record.pending_sessions(), is_resumed);
 }
 
 void Ownership::serve_confirmation(Bundle& bundle, const SiteRequest& request) {
