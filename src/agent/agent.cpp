@@ -14,6 +14,7 @@ constexpr Duration rejoin_timeout = 2s;
 constexpr Duration initial_port_timeout = 1s;
 constexpr Duration max_port_timeout = 8s;
 constexpr Duration max_retry_delay = 300s;
+constexpr int max_timeout_backoff_exponent = 4;
 
 // Seven requests fit into the 1 s join limit after a geostationary round trip. Once a term exists, the link's probes
 // join the channel too.
@@ -84,6 +85,8 @@ class Agent::Impl {
     // When a channel without an acceptance moves to a new source port, and thereby to another server.
     TimePoint port_deadline = no_deadline;
     Duration port_timeout = initial_port_timeout;
+    // Refusals for `timeout` since the latest acceptance.
+    int timeout_count = 0;
     // The datagram number of the latest channel refusal in this term.
     std::optional<uint32_t> refused_datagram_number;
   };
@@ -201,6 +204,7 @@ class Agent::Impl {
     channel.next_send_time = now;
     channel.port_deadline = no_deadline;
     channel.port_timeout = initial_port_timeout;
+    channel.timeout_count = 0;
     listener_.handle_join_accepted(index);
   }
 
@@ -234,7 +238,11 @@ class Agent::Impl {
 
   void refuse_channel(ChannelIndex index, const Refusal& refusal, TimePoint now) {
     Channel& channel = channels_[index];
-    const Duration retry_delay = draw_retry_delay(refusal);
+    Duration retry_delay = draw_retry_delay(refusal);
+    if (refusal.reason == RefusalReason::timeout) {
+      // Repeated timeouts mean overload, which quick retries would sustain.
+      retry_delay *= 1 << std::clamp(channel.timeout_count++ - 1, 0, max_timeout_backoff_exponent);
+    }
     channel.state = JoinState::waiting;
     channel.next_send_time = now + retry_delay;
     // Both reasons can be particular to the server that this port reaches.

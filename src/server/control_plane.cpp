@@ -180,8 +180,7 @@ class ControlPlane::Impl {
       ++context_.drops[DropReason::malformed];
       return;
     }
-    if (!reply.is_provisional())
-      join_tracker_.handle_reply(header->bundle_id, static_cast<ChannelIndex>(reply.channel()));
+    join_tracker_.handle_reply(header->bundle_id, reply);
     post_bundle_command(header->bundle_id, SendToSite{*path, Bytes(datagram.begin(), datagram.end())});
   }
 
@@ -200,8 +199,7 @@ class ControlPlane::Impl {
       ++context_.drops[DropReason::malformed];
     } else if (event.is_ingress_full) {
       handshaker_.refuse_join(*request, RefusalReason::channel_limit);
-    } else {
-      if (request->is_join()) join_tracker_.handle_request(*request);
+    } else if (!request->is_join() || join_tracker_.track_request(*request)) {
       router_.route_request(*request);
     }
   }

@@ -57,7 +57,7 @@ void Handshaker::send_reply(const SiteRequest& request, ByteView datagram, bool 
   reply.set_path(request.message.path());
   reply.set_datagram(datagram.data(), datagram.size());
   reply.set_channel(request.header.channel);
-  reply.set_is_provisional(is_provisional);
+  if (request.is_join() && !is_provisional) reply.set_request_id(get_request_id(request.get_datagram()));
 }
 
 Handshaker::CacheEntry* Handshaker::read_request(const SiteRequest& request) {
@@ -67,9 +67,8 @@ Handshaker::CacheEntry* Handshaker::read_request(const SiteRequest& request) {
   }
   const ByteView message = get_noise_message(request.get_datagram());
   std::pair key(request.header.bundle_id, to_byte_string(message));
-  for (auto& cache : caches_) {
-    if (const auto entry = cache.find(key); entry != cache.end()) return &entry->second;
-  }
+  if (auto node = caches_[1].extract(key)) caches_[0].insert(std::move(node));
+  if (const auto entry = caches_[0].find(key); entry != caches_[0].end()) return &entry->second;
   budget_time_ = std::max(budget_time_, context_.now - max_handshake_burst * handshake_interval);
   if (budget_time_ >= context_.now) {
     ++context_.drops[DropReason::overload];

@@ -41,7 +41,7 @@ class Handshaker {
   // Sends an authenticated refusal if `request` is an authentic join request.
   void refuse_join(const SiteRequest& request, RefusalReason reason, bool is_provisional = false);
   void accept_join(const SiteRequest& request, const ledger::Session& session, ByteView announcement);
-  // Replies through the request's ingress server.
+  // Replies through the request's ingress server. A provisional reply does not end the join that it tracks.
   void send_reply(const SiteRequest& request, ByteView datagram, bool is_provisional = false);
 
   [[nodiscard]] const Counters<RefusalReason>& get_refusal_counters() const { return refusals_; }

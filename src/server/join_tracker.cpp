@@ -9,33 +9,41 @@ constexpr Duration answer_timeout = 100ms;
 // start while many are waiting, and leaves room for two lost requests.
 constexpr Duration busy_answer_timeout = 250ms;
 constexpr size_t busy_join_count = 32;
-// A join is remembered for this long after its latest request or reply, so that its repeats are known as such.
-constexpr Duration repeat_timeout = 400ms;
+// A join is remembered for this long after its answer or its latest refusal. It covers the repeats that a geostationary
+// channel sends before the first answer reaches the site.
+constexpr Duration repeat_timeout = 700ms;
 constexpr size_t max_join_count = 65536;
 constexpr size_t max_histogram_size = 1000;
 
 }  // namespace
 
-void JoinTracker::handle_request(const SiteRequest& request) {
-  if (joins_.size() >= max_join_count) return;
+bool JoinTracker::track_request(const SiteRequest& request) {
+  if (joins_.size() >= max_join_count) return true;
   const JoinKey key(request.header.bundle_id, request.header.channel);
   Join& join = joins_[key];
+  if (join.state == State::answered && join.request.message.datagram() == request.message.datagram()) {
+    handshaker_.send_reply(request, view_bytes(join.answer), /*is_provisional=*/true);
+    return false;
+  }
   join.request = request;
-  if (join.state == State::timed_out) return refuse_join(key, join);
-  if (join.state == State::waiting) return;
-  join.start_time = context_.now;
-  set_state(key, join, State::waiting, waiting_count_ < busy_join_count ? answer_timeout : busy_answer_timeout);
+  if (join.state == State::timed_out) {
+    refuse_join(key, join);
+  } else if (join.state == State::answered) {
+    join.start_time = context_.now;
+    set_state(key, join, State::waiting, waiting_count_ < busy_join_count ? answer_timeout : busy_answer_timeout);
+  }
+  return true;
 }
 
-void JoinTracker::handle_reply(BundleId bundle_id, ChannelIndex channel) {
-  const auto entry = joins_.find(JoinKey(bundle_id, channel));
+void JoinTracker::handle_reply(BundleId bundle_id, const control::SiteReply& reply) {
+  const auto entry = joins_.find(JoinKey(bundle_id, static_cast<ChannelIndex>(reply.channel())));
   if (entry == joins_.end()) return;
   Join& join = entry->second;
-  if (!std::exchange(join.is_counted, true)) {
-    const size_t index = std::min(static_cast<size_t>((context_.now - join.start_time) / 1ms), max_histogram_size - 1);
-    histogram_.resize(std::max(histogram_.size(), index + 1));
-    ++histogram_[index];
-  }
+  if (join.state == State::answered || reply.request_id() != get_request_id(join.request.get_datagram())) return;
+  const size_t index = std::min(static_cast<size_t>((context_.now - join.start_time) / 1ms), max_histogram_size - 1);
+  histogram_.resize(std::max(histogram_.size(), index + 1));
+  ++histogram_[index];
+  join.answer = reply.datagram();
   set_state(entry->first, join, State::answered, repeat_timeout);
 }
 

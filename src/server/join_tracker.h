@@ -15,8 +15,9 @@ class JoinTracker {
  public:
   JoinTracker(ControlContext& context, Handshaker& handshaker) : context_(context), handshaker_(handshaker) {}
 
-  void handle_request(const SiteRequest& request);
-  void handle_reply(BundleId bundle_id, ChannelIndex channel);
+  // Returns whether the group must see `request`. A repeat of a request that was just answered gets that answer here.
+  bool track_request(const SiteRequest& request);
+  void handle_reply(BundleId bundle_id, const control::SiteReply& reply);
   TimePoint poll();
 
   // Element i counts the joins answered after i ms.
@@ -31,7 +32,7 @@ class JoinTracker {
   struct Join {
     SiteRequest request;
     State state = State::answered;
-    bool is_counted = false;
+    std::string answer;
     TimePoint start_time;
     TimePoint deadline = no_deadline;
   };

@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration status_interval = 50ms;
 // Backlogs of the control thread beyond which requests are dropped. Data for a stale term is dropped first.
-constexpr size_t max_backlog_for_joins = 2048;
-constexpr size_t max_backlog_for_stale_data = 512;
+constexpr size_t max_backlog_for_joins = 512;
+constexpr size_t max_backlog_for_stale_data = 256;
 // A channel's data for a stale term reaches the control thread at most this often.
 constexpr Duration stale_data_interval = 20ms;
 constexpr size_t stale_data_filter_size = 4096;
