@@ -13,6 +13,14 @@ constexpr Duration accusation_lifetime = 3 * FailureDetector::heartbeat_interval
 // When most of a member's monitors have failed too, one monitor that nobody contradicts evicts it after this time.
 constexpr Duration lone_eviction_timeout = 1500ms;
 constexpr Duration contradiction_lifetime = 1s;
+// Slow heartbeats mean overload, under which an eviction only adds load. The silence timeout therefore grows by this
+// multiple of the slowest recent round trip above the tolerated one.
+constexpr int congestion_factor = 8;
+constexpr Duration tolerated_round_trip_time = 25ms;
+// Leaves a second of the 3 s resume limit for the auction and the site's round trip.
+constexpr Duration max_extra_timeout = 1500ms;
+// The extra timeout loses this fraction per heartbeat, which halves it in about a second.
+constexpr int extra_timeout_decay_divisor = 30;
 
 }  // namespace
 
@@ -43,6 +51,7 @@ void FailureDetector::handle_heartbeat_response(ServerId sender, const control::
   const TimePoint send_time{Duration(response.request_send_time())};
   if (entry == targets_.end() || send_time > context_.now) return;
   if (Incarnation{response.incarnation()} != entry->second.incarnation) return;
+  observe_delay(context_.now - send_time);
   entry->second.last_answered_time = std::max(entry->second.last_answered_time, send_time);
 }
 
@@ -68,6 +77,8 @@ TimePoint FailureDetector::poll() {
   if (now < next_heartbeat_time_) return next_heartbeat_time_;
   // The time for which this monitor was stalled does not count against its targets.
   const Duration lateness = now - next_heartbeat_time_;
+  if (!targets_.empty()) observe_delay(lateness);
+  extra_timeout_ -= extra_timeout_ / extra_timeout_decay_divisor;
   last_heartbeat_time_ = now;
   for (auto& [target_id, target] : targets_) {
     if (lateness > heartbeat_interval) target.last_answered_time = std::min(now, target.last_answered_time + lateness);
@@ -79,8 +90,13 @@ TimePoint FailureDetector::poll() {
   return next_heartbeat_time_ = now + heartbeat_interval;
 }
 
+void FailureDetector::observe_delay(Duration delay) {
+  extra_timeout_ =
+      std::clamp(congestion_factor * (delay - tolerated_round_trip_time), extra_timeout_, max_extra_timeout);
+}
+
 bool FailureDetector::is_silent(const Target& target) const {
-  return last_heartbeat_time_ - target.last_answered_time >= silence_timeout;
+  return last_heartbeat_time_ - target.last_answered_time >= silence_timeout + extra_timeout_;
 }
 
 void FailureDetector::send_testimony(ServerId destination, ServerId target_id, const Target& target) {
@@ -99,8 +115,9 @@ void FailureDetector::evict_if_agreed(ServerId target_id, Target& target) {
         return entry != target.accusation_times.end() && context_.now - entry->second <= accusation_lifetime;
       });
   const bool has_majority = 2 * accusation_count > std::ssize(target.other_monitors) + 1;
-  const bool is_uncontradicted = last_heartbeat_time_ - target.last_answered_time >= lone_eviction_timeout &&
-                                 context_.now - target.last_contradiction_time >= contradiction_lifetime;
+  const bool is_uncontradicted =
+      last_heartbeat_time_ - target.last_answered_time >= lone_eviction_timeout + extra_timeout_ &&
+      context_.now - target.last_contradiction_time >= contradiction_lifetime;
   if ((!has_majority && !is_uncontradicted) || !directory_.is_active(target_id, target.incarnation)) return;
 
   target.is_evicting = true;

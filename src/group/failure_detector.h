@@ -37,6 +37,7 @@ class FailureDetector {
     bool is_evicting = false;
   };
 
+  void observe_delay(Duration delay);
   [[nodiscard]] bool is_silent(const Target& target) const;
   void send_testimony(ServerId destination, ServerId target_id, const Target& target);
   void evict_if_agreed(ServerId target_id, Target& target);
@@ -49,6 +50,8 @@ class FailureDetector {
   TimePoint next_heartbeat_time_ = distant_past;
   // When this monitor last sent heartbeats, which is when it last judged its targets.
   TimePoint last_heartbeat_time_ = distant_past;
+  // Added to silence_timeout while heartbeats or this thread are slow.
+  Duration extra_timeout_{};
 };
 
 }  // namespace stackbond
