@@ -1,5 +1,8 @@
 #include "server/control_plane.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/token_bucket.h"
 #include "group/failure_detector.h"
 #include "server/health_monitor.h"
 #include "server/join_tracker.h"
@@ -209,6 +212,13 @@ class ControlPlane::Impl {
   void handle_event(uint16_t /*worker_index*/, const BundleIdle& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, BundlesQueried event) { queries_.handle_event(std::move(event)); }
 
+  void handle_event(uint16_t /*worker_index*/, const ChannelMoved& event) {
+    ++context_.counters[ControlCounter::channel_moves];
+    if (!log_budget_.try_acquire_token(context_.now)) return;
+    spdlog::info("channel moved: bundle_id={} channel={} site_address={} ingress_id={}", to_underlying(event.bundle_id),
+                 event.channel, event.site_address.to_string(), to_underlying(event.ingress_id));
+  }
+
   void post_bundle_command(BundleId bundle_id, WorkerCommand command) {
     post_command_(get_worker_index(bundle_id, options_.worker_count), std::move(command));
   }
@@ -241,6 +251,7 @@ class ControlPlane::Impl {
   JoinTracker join_tracker_;
   HealthMonitor health_;
   QueryService queries_;
+  TokenBucket log_budget_{100ms, 50};
 };
 
 ControlPlane::ControlPlane(const ServerOptions& options, ControlEnvironment environment, TimePoint now)

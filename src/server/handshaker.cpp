@@ -69,12 +69,10 @@ Handshaker::CacheEntry* Handshaker::read_request(const SiteRequest& request) {
   std::pair key(request.header.bundle_id, to_byte_string(message));
   if (auto node = caches_[1].extract(key)) caches_[0].insert(std::move(node));
   if (const auto entry = caches_[0].find(key); entry != caches_[0].end()) return &entry->second;
-  budget_time_ = std::max(budget_time_, context_.now - max_handshake_burst * handshake_interval);
-  if (budget_time_ >= context_.now) {
+  if (!handshake_budget_.try_acquire_token(context_.now)) {
     ++context_.drops[DropReason::overload];
     return nullptr;
   }
-  budget_time_ += handshake_interval;
   auto responder = NoiseResponder::read_request(options_.identity, make_noise_prologue(key.first), message);
   const auto payload = responder ? decode_from_bytes<JoinRequestPayload>(responder->get_payload()) : std::nullopt;
   if (!payload) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 
+#include "base/token_bucket.h"
 #include "group/messenger.h"
 #include "group/site_request.h"
 #include "server/server_options.h"
@@ -64,8 +65,7 @@ class Handshaker {
   // The requests of the current and of the previous second, by bundle and Noise message.
   std::array<absl::flat_hash_map<std::pair<BundleId, std::string>, CacheEntry>, 2> caches_;
   TimePoint rotation_time_ = distant_past;
-  // A token bucket: the time up to which the handshake budget is spent.
-  TimePoint budget_time_ = distant_past;
+  TokenBucket handshake_budget_{handshake_interval, max_handshake_burst};
   Counters<RefusalReason> refusals_;
 };
 

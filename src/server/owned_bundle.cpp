@@ -75,6 +75,9 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
   std::optional<ChannelPath>& channel = channels_[header.channel];
   if (result.drop_reason || (channel && !result.is_newest)) return result.drop_reason;
   if (channel && channel->ingress_id != ingress_id) release_slot(header.channel);
+  if (channel && channel->path.remote != path.remote) {
+    environment_.post_event(ChannelMoved{get_id(), header.channel, ingress_id, path.remote});
+  }
   channel = environment_.transport.select_path(ingress_id, path, header.requests_relay);
   link_->open_channel(header.channel, ChannelPolicy::normal, now);
   return std::nullopt;

@@ -104,12 +104,20 @@ struct BundleIdle {
   Epoch epoch{};
 };
 
+// A channel's site address has changed within a term.
+struct ChannelMoved {
+  BundleId bundle_id{};
+  ChannelIndex channel = 0;
+  ServerId ingress_id{};
+  SocketAddress site_address;
+};
+
 struct BundlesQueried {
   StreamId stream_id{};
   std::vector<management::OwnedBundle> bundles;
 };
 
-using WorkerEvent =
-    std::variant<WorkerStatus, SiteRequestReceived, BundleClaimed, BundleFenced, BundleIdle, BundlesQueried>;
+using WorkerEvent = std::variant<WorkerStatus, SiteRequestReceived, BundleClaimed, BundleFenced, BundleIdle,
+                                 ChannelMoved, BundlesQueried>;
 
 }  // namespace stackbond
