@@ -56,7 +56,10 @@ std::vector<std::string> make_etcd_arguments(size_t member_index, size_t server_
   }
   const std::string client_url = "http://" + format_member_address(member_index, server_count, etcd_client_port);
   const std::string peer_url = "http://" + format_member_address(member_index, server_count, etcd_peer_port);
-  return {"etcd",
+  // Five members on one machine would each start a Go scheduler thread per CPU, and those spin between requests.
+  return {"env",
+          "GOMAXPROCS=2",
+          "etcd",
           fmt::format("--name=etcd-{}", member_index),
           "--data-dir=" + data_directory.string(),
           "--listen-client-urls=" + client_url,
