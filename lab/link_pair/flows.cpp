@@ -88,12 +88,12 @@ void UdpFlow::handle_packet(ByteView packet) {
   last_delivery_time_ = now;
 }
 
-CubicFlow::CubicFlow(LinkPair& pair, Side sender)
-    : pair_(pair),
+CubicFlow::CubicFlow(FlowNetwork& network, Side sender)
+    : network_(network),
       sender_(sender),
-      data_port_(pair.add_flow([this](ByteView packet) { handle_segment(packet); })),
-      ack_port_(pair.add_flow([this](ByteView packet) { handle_ack(packet); })),
-      last_ack_time_(pair.get_time()) {
+      data_port_(network.add_flow([this](ByteView packet) { handle_segment(packet); })),
+      ack_port_(network.add_flow([this](ByteView packet) { handle_ack(packet); })),
+      last_ack_time_(network.get_time()) {
   send_segments();
   check_timeout();
 }
@@ -102,8 +102,8 @@ uint64_t CubicFlow::get_delivered_bytes() const { return received_count_ * segme
 
 void CubicFlow::send_segments() {
   while (!is_stopped_ && static_cast<double>(next_segment_ - acked_end_) < window_) {
-    const Stamp stamp{pair_.get_time(), static_cast<uint32_t>(next_segment_++)};
-    pair_.send_packet(sender_, make_packet(max_packet_size, tcp_protocol, data_port_, stamp));
+    const Stamp stamp{network_.get_time(), static_cast<uint32_t>(next_segment_++)};
+    network_.send_packet(sender_, make_packet(max_packet_size, tcp_protocol, data_port_, stamp));
   }
 }
 
@@ -114,12 +114,12 @@ void CubicFlow::handle_segment(ByteView packet) {
   if (++received_count_ % 2 != 0 && !follows_gap) return;
   const Stamp ack{stamp.time, static_cast<uint32_t>(received_end_),
                   static_cast<uint32_t>(received_end_ - received_count_)};
-  pair_.send_packet(get_peer(sender_), make_packet(ack_size, tcp_protocol, ack_port_, ack));
+  network_.send_packet(get_peer(sender_), make_packet(ack_size, tcp_protocol, ack_port_, ack));
 }
 
 void CubicFlow::handle_ack(ByteView packet) {
   const Stamp ack = read_stamp(packet);
-  last_ack_time_ = pair_.get_time();
+  last_ack_time_ = network_.get_time();
   rtt_ = last_ack_time_ - ack.time;
   min_rtt_ = std::min(min_rtt_, rtt_);
   const bool has_loss = std::exchange(known_lost_count_, ack.lost_count) != ack.lost_count;
@@ -142,11 +142,11 @@ void CubicFlow::grow_window(uint64_t acked_count, Duration rtt) {
     const bool is_delayed = rtt > min_rtt_ + std::clamp<Duration>(min_rtt_ / 8, 4ms, 16ms);
     delayed_sample_count_ = is_delayed && window_ >= 16 ? delayed_sample_count_ + 1 : 0;
     is_slow_start_ = delayed_sample_count_ < 32;
-    epoch_start_time_ = pair_.get_time();
+    epoch_start_time_ = network_.get_time();
     reno_window_ = max_window_ = window_;
     return;
   }
-  const double elapsed = to_seconds(pair_.get_time() + min_rtt_ - epoch_start_time_);
+  const double elapsed = to_seconds(network_.get_time() + min_rtt_ - epoch_start_time_);
   reno_window_ += 0.53 * acked / window_;
   const double target = std::max(max_window_ + cubic_c * std::pow(elapsed - plateau_time_, 3), reno_window_);
   window_ = std::min(window_ + std::clamp((target - window_) / window_, 0.0, 0.5) * acked, max_tcp_window);
@@ -157,19 +157,19 @@ void CubicFlow::reduce_window() {
   window_ = reno_window_ = std::max(window_ * cubic_beta, 2.0);
   plateau_time_ = std::cbrt(std::max(max_window_ - window_, 0.0) / cubic_c);
   is_slow_start_ = false;
-  epoch_start_time_ = pair_.get_time();
+  epoch_start_time_ = network_.get_time();
   recovery_end_ = next_segment_;
 }
 
 void CubicFlow::check_timeout() {
   if (is_stopped_) return;
-  if (pair_.get_time() - last_ack_time_ > 2 * rtt_ + 3s) {
+  if (network_.get_time() - last_ack_time_ > 2 * rtt_ + 3s) {
     reduce_window();
     acked_end_ = next_segment_;
-    last_ack_time_ = pair_.get_time();
+    last_ack_time_ = network_.get_time();
     send_segments();
   }
-  pair_.schedule_action(pair_.get_time() + 100ms, [this] { check_timeout(); });
+  network_.schedule_action(network_.get_time() + 100ms, [this] { check_timeout(); });
 }
 
 }  // namespace stackbond::lab

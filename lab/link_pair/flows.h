@@ -51,7 +51,7 @@ class UdpFlow {
 // segment reduces the window and is not sent again, which does not change the goodput.
 class CubicFlow {
  public:
-  CubicFlow(LinkPair& pair, Side sender);
+  CubicFlow(FlowNetwork& network, Side sender);
   CubicFlow(const CubicFlow&) = delete;
   CubicFlow& operator=(const CubicFlow&) = delete;
   ~CubicFlow() = default;
@@ -68,7 +68,7 @@ class CubicFlow {
   void reduce_window();
   void check_timeout();
 
-  LinkPair& pair_;
+  FlowNetwork& network_;
   Side sender_;
   uint16_t data_port_;
   uint16_t ack_port_;

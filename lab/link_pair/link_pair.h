@@ -9,15 +9,11 @@
 #include <string>
 #include <utility>
 
+#include "lab/link_pair/flow_network.h"
 #include "lab/link_pair/path.h"
 #include "multilink/link.h"
 
 namespace stackbond::lab {
-
-// The end that sends.
-enum class Side { owner, agent };
-
-constexpr Side get_peer(Side side) { return side == Side::owner ? Side::agent : Side::owner; }
 
 struct ChannelModel {
   PathOptions down;
@@ -51,9 +47,8 @@ struct SideCounters {
   uint64_t wire_bytes = 0;
 };
 
-class LinkPair {
+class LinkPair final : public FlowNetwork {
  public:
-  using PacketHandler = std::function<void(ByteView packet)>;
   // Returns whether to drop a datagram before it enters its path.
   using DatagramFilter = std::function<bool(Side sender, ChannelIndex channel, ByteView datagram)>;
 
@@ -61,13 +56,12 @@ class LinkPair {
   explicit LinkPair(LinkPairOptions options);
   LinkPair(const LinkPair&) = delete;
   LinkPair& operator=(const LinkPair&) = delete;
-  ~LinkPair();
+  ~LinkPair() override;
 
   void run_for(Duration duration);
-  void schedule_action(TimePoint time, std::function<void()> action);
-  void send_packet(Side sender, ByteView packet);
-  // Returns a new UDP or TCP source port. Delivered IPv4 packets that have it go to `handler`.
-  uint16_t add_flow(PacketHandler handler);
+  void schedule_action(TimePoint time, std::function<void()> action) override;
+  void send_packet(Side sender, ByteView packet) override;
+  uint16_t add_flow(PacketHandler handler) override;
 
   void set_channel_open(ChannelIndex channel, bool is_open);
   // The agent's current source port on `channel` stops working in both directions.
@@ -79,7 +73,7 @@ class LinkPair {
   // Starts the next term at a new owner. The agent learns of it from the answer to its next datagram.
   void start_owner(bool knows_position = true);
 
-  [[nodiscard]] TimePoint get_time() const { return now_; }
+  [[nodiscard]] TimePoint get_time() const override { return now_; }
   [[nodiscard]] Link& get_link(Side side);
   [[nodiscard]] const PacketPool& get_pool(Side side) const;
   [[nodiscard]] Path& get_path(Side sender, ChannelIndex channel);

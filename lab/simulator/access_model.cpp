@@ -36,6 +36,12 @@ AccessModel::AccessModel(const RunPlan& plan, VirtualGroup& group, Rotation& rot
     record_datagram(Direction::down, path, datagram);
     receive_site_datagram(path, std::move(datagram));
   });
+  const BulkTcpModel::Environment environment{thread_, workload_, sink, thread_.get_local_time()};
+  for (size_t index = 0; index < plan.sites.size(); ++index) {
+    const PerDirection<bool> has_connection = plan.sites[index].has_bulk_tcp;
+    if (!has_connection.down && !has_connection.up) continue;
+    tcp_models_.try_emplace(index, environment, index, has_connection, group.read_bundle_record(index).ipv4_address());
+  }
   replay_datagram();
 }
 
@@ -58,6 +64,14 @@ void AccessModel::send_core_packet(size_t site_index, ByteView packet) {
 bool AccessModel::is_path_broken(const DatagramPath& path) const {
   const std::optional<size_t> server_index = rotation_.find_server(path);
   return !server_index || !rotation_.is_reachable(*server_index) || faults_.is_disturbed();
+}
+
+void AccessModel::set_tcp_site_online(size_t site_index, bool is_online) {
+  tcp_models_.at(site_index).set_online(is_online);
+}
+
+void AccessModel::deliver_tcp_packet(size_t site_index, Direction /*direction*/, ByteView packet) {
+  tcp_models_.at(site_index).deliver_packet(packet);
 }
 
 void AccessModel::route_to_server(const DatagramPath& path, ByteView datagram) {

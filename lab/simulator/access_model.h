@@ -1,7 +1,8 @@
 #pragma once
 
-#include <memory>
+#include <map>
 
+#include "lab/simulator/bulk_tcp_model.h"
 #include "lab/simulator/fault_scheduler.h"
 #include "lab/simulator/rotation.h"
 #include "lab/workload/workload.h"
@@ -24,9 +25,17 @@ class AccessModel final : private WorkloadNetwork {
     Bytes datagram;
   };
 
+  // A uniform sample of the datagrams so far.
+  struct Sample {
+    uint64_t seen_count = 0;
+    std::vector<RecordedDatagram> datagrams;
+  };
+
   void send_site_datagram(const DatagramPath& path, ByteView datagram) override;
   void send_core_packet(size_t site_index, ByteView packet) override;
   [[nodiscard]] bool is_path_broken(const DatagramPath& path) const override;
+  void set_tcp_site_online(size_t site_index, bool is_online) override;
+  void deliver_tcp_packet(size_t site_index, Direction direction, ByteView packet) override;
 
   void route_to_server(const DatagramPath& path, ByteView datagram);
   void receive_site_datagram(const DatagramPath& path, Bytes datagram);
@@ -40,13 +49,10 @@ class AccessModel final : private WorkloadNetwork {
   SeededRandom agent_random_;
   HostClock clock_;
   VirtualThread thread_;
-  // A uniform sample of the datagrams so far, for each direction and DatagramType.
-  struct Sample {
-    uint64_t seen_count = 0;
-    std::vector<RecordedDatagram> datagrams;
-  };
+  // For each direction and DatagramType.
   std::map<std::pair<Direction, uint8_t>, Sample> samples_;
   Workload workload_;
+  std::map<size_t, BulkTcpModel> tcp_models_;
 };
 
 }  // namespace stackbond::lab
