@@ -1,0 +1,145 @@
+// One test per defect that random seeds found. journal/simulator.md describes each.
+
+#include "agent/agent.h"
+#include "tests/simulator/test_plan.h"
+#include "wire/handshake.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration geostationary_delay = 312ms;
+
+SimulationPlan make_satellite_plan(size_t site_count, Duration duration) {
+  SimulationPlan plan = make_test_plan(3, site_count, duration);
+  for (ChannelProfile& profile : plan.scenario.profiles) profile.delay = geostationary_delay;
+  plan.scenario.groups[0].dial_window = {};
+  return plan;
+}
+
+// The link changes the port after 1.2 s, while the answer to the first request that got through is on its way.
+TEST(RegressionTest, JoinAnswerArrivesOnARetiredPort) {
+  SimulationPlan plan = make_test_plan(3, 1, 3s);
+  plan.scenario.profiles[cellular_profile].delay = geostationary_delay;
+  plan.scenario.groups[0].dial_window = {};
+  add_fault(plan, FaultKind::channel_blackhole, {}, 700ms).profile_index = cellular_profile;
+  EXPECT_GT(run_and_expect_pass(plan)["joins"]["excused"], 0);
+}
+
+TEST(RegressionTest, SatelliteJoinIsRefusedInTimeAfterAShortOutage) {
+  SimulationPlan plan = make_satellite_plan(1, 4s);
+  add_fault(plan, FaultKind::ledger_stop, {}, 2s);
+  add_blackhole(plan, {}, 190ms);
+  EXPECT_GT(run_and_expect_pass(plan)["refusals"]["timeout"], 0);
+}
+
+// The blackhole starts when the sites have their new sessions, and outlasts the time after which they dial again.
+TEST(RegressionTest, RejoinDoesNotCompeteWithAnUnconfirmedSession) {
+  SimulationPlan plan = make_satellite_plan(1, 9s);
+  add_fault(plan, FaultKind::site_power_loss, 1s, 100ms);
+  add_blackhole(plan, 1600ms, {}, FaultDirection::outbound);
+  for (Duration duration = 2s; duration < 2700ms; duration += 25ms) {
+    for (Fault& fault : std::span(plan.scenario.faults).subspan(1)) fault.duration = duration;
+    EXPECT_EQ(run_and_expect_pass(plan)["sites"]["sessions"], 2) << to_milliseconds(duration);
+  }
+}
+
+// Answers the first join request of an agent with one channel as the test directs.
+class ScriptedGroup final : public AgentListener {
+ public:
+  MutableByteView append_datagram(ChannelIndex /*channel*/, size_t size) override {
+    return datagrams.emplace_back(size);
+  }
+  void deliver_packet(SequenceNumber /*sequence*/, ByteView /*packet*/) override {}
+  void skip_packets(SequenceRange /*range*/, LossReason /*reason*/) override {}
+  void handle_session_started(const SubscriberAddresses& /*addresses*/) override {}
+  void handle_session_ended() override {}
+
+  Bytes make_response(const JoinResponsePayload& payload) {
+    const auto responder =
+        NoiseResponder::read_request(identity, make_noise_prologue(bundle_id), get_noise_message(datagrams.at(0)));
+    return make_datagram(
+        {.type = DatagramType::join_response, .bundle_id = bundle_id},
+        responder.value().write_response(random.generate_array<sizeof(Key)>(), encode_to_bytes(payload)).message);
+  }
+
+  static constexpr BundleId bundle_id{1};
+  SeededRandom random{1};
+  KeyPair identity = KeyPair::from_private_key(random.generate_array<sizeof(Key)>());
+  std::vector<Bytes> datagrams;
+};
+
+TEST(RegressionTest, SessionIsConfirmedAlthoughEveryChannelWasRefused) {
+  ScriptedGroup group;
+  PacketPool pool(1 << 20);
+  Agent agent(
+      {ScriptedGroup::bundle_id, KeyPair::from_private_key({1}), group.identity.public_key, {ChannelPolicy::normal}},
+      pool, group, group.random);
+  TimePoint now;
+  agent.poll(now);
+  const Bytes refusal = group.make_response({.refusal = make_refusal(RefusalReason::no_quorum)});
+  for (const Bytes& response : {refusal, group.make_response({.is_accepted = true}), refusal}) {
+    agent.handle_datagram(0, response, now += 1ms);
+    agent.poll(now);
+  }
+
+  group.datagrams.clear();
+  agent.poll(now + 200ms);
+
+  ASSERT_EQ(group.datagrams.size(), 1);
+  EXPECT_EQ(std::get<ChannelHeader>(parse_channel_header(group.datagrams[0])).type, DatagramType::confirmation);
+}
+
+// Server 0 stays in rotation but reaches no peer, and the sites have searched for 10 s when the quorum returns.
+TEST(RegressionTest, SiteLeavesAnIsolatedIngressSoonAfterALongOutage) {
+  SimulationPlan plan = make_test_plan(3, 20, 16s);
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::ledger_stop, 1s, 10s);
+  add_partition(plan, 1s, std::nullopt, {0}, PartitionPeers::servers);
+  add_partition(plan, 1s, std::nullopt, {0}, PartitionPeers::core);
+  EXPECT_EQ(run_and_expect_pass(plan)["sites"]["owner_changes"], 20);
+}
+
+TEST(RegressionTest, SatelliteSiteRequestsARelayBeforeItsPortTimeout) {
+  SimulationPlan plan = make_satellite_plan(10, 8s);
+  prefer_first_server(plan);
+  add_partition(plan, 2s, std::nullopt, {0}, PartitionPeers::sites, FaultDirection::outbound);
+  EXPECT_LT(run_and_expect_pass(plan)["orphan_stall_ms"]["p50"], 2000);
+}
+
+TEST(RegressionTest, QueueOfAnUnresponsiveFlowWithPausesStaysBounded) {
+  SimulationPlan plan = make_test_plan(3, 1, 30s);
+  for (ChannelProfile& profile : plan.scenario.profiles) profile.rate_mbps = {0.25, 0.25};
+  TrafficModel& traffic = plan.scenario.traffic;
+  traffic.rate_mbps = {0.8, 0.8};
+  traffic.site_cap_percent = 500;
+  traffic.burst_on = 200ms;
+  traffic.burst_off = 400ms;
+  EXPECT_GT(run_and_expect_pass(plan)["traffic"]["up"]["queue_dropped_packets"], 0);
+}
+
+TEST(RegressionTest, CheckerAcceptsAPausedOwnerThatContinuesWithoutQuorum) {
+  SimulationPlan plan = make_test_plan(3, 1, 8s);
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::server_pause, 1s, 4s, {0, 1, 2});
+  EXPECT_EQ(run_and_expect_pass(plan)["sites"]["owner_changes"], 0);
+}
+
+// A pause from time 0 ends before any request reaches a server.
+TEST(RegressionTest, JoinDatagramIsJudgedWhenItReachesTheServer) {
+  const auto count_dropped_datagrams = [](Duration pause_start) {
+    SimulationPlan plan = make_satellite_plan(1, 3s);
+    add_fault(plan, FaultKind::server_pause, pause_start, 300ms, {0, 1, 2});
+    Simulation simulation(plan);
+    size_t dropped_count = 0;
+    simulation.set_event_observer([&](const Event& event) {
+      if (const auto* datagram = std::get_if<JoinDatagramRouted>(&event.data)) dropped_count += datagram->is_dropped;
+    });
+    finish_and_expect_pass(simulation);
+    return dropped_count;
+  };
+  EXPECT_EQ(count_dropped_datagrams({}), 0);
+  EXPECT_GT(count_dropped_datagrams(geostationary_delay), 0);
+}
+
+}  // namespace
+}  // namespace stackbond::lab
