@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <pthread.h>
+#include <sys/resource.h>
 
 namespace stackbond::lab {
 namespace {
@@ -14,6 +15,10 @@ constexpr double sustained_lag_percentile = 95;
 constexpr Duration max_lag = 500ms;
 // Beyond this share, the generator's own losses would distort the loss rates of the channels.
 constexpr double max_lost_datagram_share = 1e-4;
+
+// A gateway has a machine of its own in a real deployment. Here one that waits for a CPU would overflow its core port
+// and invalidate the run. Without CAP_SYS_NICE this has no effect.
+void raise_priority(pid_t process_id) { setpriority(PRIO_PROCESS, static_cast<id_t>(process_id), -10); }
 
 std::vector<Subscriber> provision_sites(const RunPlan& plan, Deployment& deployment) {
   std::vector<Key> public_keys;
@@ -38,6 +43,9 @@ Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizin
 TimePoint Generator::start() {
   const auto sites_per_thread = static_cast<int64_t>(environment_.plan.sites.size() / shards_.size());
   const TimePoint start_time = read_monotonic_clock() + 100ms + sites_per_thread * 50us;
+  for (size_t index = 0; index < environment_.core_sockets.size(); ++index) {
+    raise_priority(environment_.deployment.get_process_id(get_gateway_host(index)));
+  }
   for (Shard& shard : shards_) {
     threads_.push_back(std::async(std::launch::async, [&shard, start_time, token = stop_source_.get_token()] {
       pthread_setname_np(pthread_self(), "lab-generator");

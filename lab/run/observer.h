@@ -16,9 +16,9 @@ class Observer {
 
   // Call it after the drain, while the generator still runs.
   void read_gateways();
-  // Call it next, while the generator still runs.
+  // Call it as soon as the generator has stopped, before the servers release the silent bundles.
   void read_servers();
-  // Call it after the generator has stopped. Records all that was read, the ledger and the applied faults.
+  // Call it last. Records all that was read, the ledger and the applied faults.
   void record_observations();
 
   [[nodiscard]] DeploymentMeasurements get_measurements() const;

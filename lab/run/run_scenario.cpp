@@ -89,9 +89,9 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
 
   const CpuSeconds cpu_seconds = wait_for_drain(plan, deployment, generator, start_time);
   observer.read_gateways();
-  observer.read_servers();
   std::this_thread::sleep_for(stop_delay);
   generator.stop();
+  observer.read_servers();
   observer.record_observations();
 
   DeploymentMeasurements measurements = observer.get_measurements();
