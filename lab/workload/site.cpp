@@ -178,9 +178,8 @@ DatagramLabel Site::make_label(ChannelIndex channel, Direction direction) {
 
 DatagramPath Site::get_path(const DatagramLabel& label) const {
   const std::vector<SocketAddress>& published = environment_.options.published_addresses;
-  const uint64_t port_index = uint64_t{label.port_generation} * max_channel_count + label.channel;
   const uint64_t choice =
-      published.size() > 1 ? derive_seed(derive_site_seed(plan_, SiteStream::published_address), port_index) : 0;
+      derive_seed(derive_site_seed(plan_, SiteStream::published_address), label.channel) + label.port_generation;
   return {environment_.addresses.get_address({index_, label.channel}, label.port_generation + label.nat_generation),
           published[choice % published.size()]};
 }

@@ -42,7 +42,7 @@ struct WorkloadOptions {
   // Time 0 of the run.
   TimePoint start_time;
   Key group_public_key{};
-  // Each source port of a channel uses a random one of them.
+  // The source ports of a channel use them in turn, starting at a random one.
   std::vector<SocketAddress> published_addresses;
   // Channels get public addresses from 10.128.0.0/9, and ports from this range. With one port, one socket serves all.
   uint16_t first_port = 20000;

@@ -8,7 +8,9 @@ namespace {
 // Probes keep their shortest interval for this long, which covers the replacement of an owner.
 constexpr Duration fast_probing_time = 3s;
 constexpr Duration min_port_timeout = 250ms;
-constexpr Duration unknown_rtt_port_timeout = 1200ms;
+constexpr Duration unknown_rtt_port_timeout = 900ms;
+// The port timeout allows for a second round trip of up to this length.
+constexpr Duration max_rtt_allowance = 150ms;
 constexpr int max_port_backoff_exponent = 5;
 // A bundle that is down must find a working server soon after one exists, however long it has waited.
 constexpr int max_search_backoff_exponent = 1;
@@ -34,7 +36,8 @@ void ChannelMonitor::schedule_probe(Duration min_interval, Duration max_interval
 
 TimePoint ChannelMonitor::get_port_change_time(Duration rtt, bool is_searching) const {
   if (!is_probing()) return no_deadline;
-  const Duration timeout = rtt == Duration::zero() ? unknown_rtt_port_timeout : 2 * rtt + 100ms;
+  const Duration timeout =
+      rtt == Duration::zero() ? unknown_rtt_port_timeout : rtt + std::min(rtt, max_rtt_allowance) + 100ms;
   // The new port may reach the same dead server, so the backoff starts with the third change.
   const int exponent =
       std::clamp(port_change_count_ - 1, 0, is_searching ? max_search_backoff_exponent : max_port_backoff_exponent);

@@ -9,6 +9,8 @@ constexpr Duration answer_timeout = 100ms;
 // start while many are waiting, and leaves room for two lost requests.
 constexpr Duration busy_answer_timeout = 250ms;
 constexpr size_t busy_join_count = 32;
+// Without a quorum only an existing owner can accept, and it answers at once.
+constexpr Duration no_quorum_answer_timeout = 25ms;
 // A join is remembered for this long after its answer or its latest refusal. It covers the repeats that a geostationary
 // channel sends before the first answer reaches the site.
 constexpr Duration repeat_timeout = 700ms;
@@ -30,7 +32,8 @@ bool JoinTracker::track_request(const SiteRequest& request) {
     refuse_join(key, join);
   } else if (join.state == State::answered) {
     join.start_time = context_.now;
-    set_state(key, join, State::waiting, waiting_count_ < busy_join_count ? answer_timeout : busy_answer_timeout);
+    const Duration timeout = context_.has_quorum() ? answer_timeout : no_quorum_answer_timeout;
+    set_state(key, join, State::waiting, waiting_count_ < busy_join_count ? timeout : busy_answer_timeout);
   }
   return true;
 }

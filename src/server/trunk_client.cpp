@@ -7,7 +7,8 @@ constexpr Duration heartbeat_interval = 75ms;
 constexpr Duration reconnect_delay = 50ms;
 constexpr int unreachable_tick_count = 300ms / heartbeat_interval;
 constexpr int connect_timeout_tick_count = 600ms / heartbeat_interval;
-constexpr int disconnect_tick_count = 3s / heartbeat_interval;
+// Bounds how long TCP's retransmission backoff can hide that a gateway has returned.
+constexpr int disconnect_tick_count = 1500ms / heartbeat_interval;
 constexpr size_t max_backlog_size = size_t{8} << 20;
 
 }  // namespace

@@ -16,7 +16,7 @@ SimulationPlan make_satellite_plan(size_t site_count, Duration duration) {
   return plan;
 }
 
-// The link changes the port after 1.2 s, while the answer to the first request that got through is on its way.
+// The link changes the port after 0.9 s, while the answer to the first request that got through is on its way.
 TEST(RegressionTest, JoinAnswerArrivesOnARetiredPort) {
   SimulationPlan plan = make_test_plan(3, 1, 3s);
   plan.scenario.profiles[cellular_profile].delay = geostationary_delay;
@@ -30,6 +30,13 @@ TEST(RegressionTest, SatelliteJoinIsRefusedInTimeAfterAShortOutage) {
   add_fault(plan, FaultKind::ledger_stop, {}, 2s);
   add_blackhole(plan, {}, 190ms);
   EXPECT_GT(run_and_expect_pass(plan)["refusals"]["timeout"], 0);
+}
+
+TEST(RegressionTest, IngressWithoutQuorumRefusesWithoutWaitingForTheGroup) {
+  SimulationPlan plan = make_test_plan(3, 5, 5s);
+  plan.scenario.groups[0].dial_start = 3s;
+  for (const size_t index : {0, 1, 2}) add_partition(plan, 1s, std::nullopt, {index}, PartitionPeers::servers);
+  EXPECT_LT(run_and_expect_pass(plan)["join_ms"]["max"], 100);
 }
 
 // The blackhole starts when the sites have their new sessions, and outlasts the time after which they dial again.
@@ -104,6 +111,21 @@ TEST(RegressionTest, SatelliteSiteRequestsARelayBeforeItsPortTimeout) {
   prefer_first_server(plan);
   add_partition(plan, 2s, std::nullopt, {0}, PartitionPeers::sites, FaultDirection::outbound);
   EXPECT_LT(run_and_expect_pass(plan)["orphan_stall_ms"]["p50"], 2000);
+}
+
+// A trunk's retransmissions come after 0.2, 0.6, 1.4 and 3 s.
+TEST(RegressionTest, TrunkReconnectsSoonAfterASilentGatewayReturns) {
+  SimulationPlan plan = make_test_plan(3, 1, 6s);
+  add_fault(plan, FaultKind::gateway_crash, 1s, 1600ms);
+  EXPECT_LT(run_and_expect_pass(plan)["stall_ms"]["unaffected"]["max"], 2500);
+}
+
+// Only server 3 reaches the sites.
+TEST(RegressionTest, ChannelsTryEachPublishedAddressInTurn) {
+  SimulationPlan plan = make_test_plan(4, 40, 6s);
+  plan.scenario.servers.publication = Publication::dns;
+  add_partition(plan, 1s, std::nullopt, {0, 1, 2}, PartitionPeers::sites);
+  EXPECT_LT(run_and_expect_pass(plan)["orphan_stall_ms"]["max"], 1500);
 }
 
 TEST(RegressionTest, QueueOfAnUnresponsiveFlowWithPausesStaysBounded) {

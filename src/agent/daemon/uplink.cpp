@@ -13,7 +13,10 @@ constexpr int socket_buffer_size = 2 << 20;
 }  // namespace
 
 Uplink::Uplink(ChannelIndex channel, UplinkConfig config, UplinkEnvironment environment)
-    : channel_(channel), config_(std::move(config)), environment_(std::move(environment)) {}
+    : channel_(channel),
+      config_(std::move(config)),
+      environment_(std::move(environment)),
+      server_index_(environment_.random.generate_uint64()) {}
 
 bool Uplink::refresh_state() {
   UplinkState new_state = read_uplink_state(config_);
@@ -45,7 +48,7 @@ void Uplink::change_port() {
   spdlog::debug("channel {} dials {} from a new port", channel_, current_port_->server_address.to_string());
 }
 
-SocketAddress Uplink::choose_server_address() const {
+SocketAddress Uplink::choose_server_address() {
   if (state_.addresses.empty()) throw std::runtime_error(state_.unavailability_cause);
   std::vector<SocketAddress> candidates;
   for (const SocketAddress& server : environment_.server_addresses) {
@@ -54,7 +57,7 @@ SocketAddress Uplink::choose_server_address() const {
     }
   }
   if (candidates.empty()) throw std::runtime_error("no server address of the uplink's address family is known");
-  return candidates[environment_.random.generate_uint64() % candidates.size()];
+  return candidates[server_index_++ % candidates.size()];
 }
 
 std::shared_ptr<Uplink::Port> Uplink::try_open_port() {

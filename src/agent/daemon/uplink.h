@@ -48,7 +48,7 @@ class Uplink {
   };
 
   [[nodiscard]] bool is_port_valid(const UplinkState& new_state) const;
-  [[nodiscard]] SocketAddress choose_server_address() const;
+  SocketAddress choose_server_address();
   std::shared_ptr<Port> try_open_port();
   void read_port(const Port& port) const;
   void retire_current_port();
@@ -57,6 +57,8 @@ class Uplink {
   ChannelIndex channel_;
   UplinkConfig config_;
   UplinkEnvironment environment_;
+  // Starts at a random value. Taking the addresses in turn bounds the time to find a working one.
+  uint64_t server_index_;
   UplinkState state_;
   std::string logged_failure_;
   std::shared_ptr<Port> current_port_;
