@@ -12,6 +12,7 @@ constexpr Duration max_fault_duration = 6s;
 // A few faults outlast the default idle timeout and the lifetime of a silent channel.
 constexpr Duration max_long_fault_duration = 70s;
 constexpr size_t max_fault_count = 10;
+constexpr size_t satellite_profile_index = 2;
 // How long the traffic continues after the recovery deadline.
 constexpr Duration observation_duration = 2s;
 
@@ -36,6 +37,10 @@ std::vector<ChannelProfile> make_profiles() {
   return profiles;
 }
 
+bool has_only_satellites(const SiteGroup& group) {
+  return std::ranges::all_of(group.profile_indexes, [](size_t index) { return index == satellite_profile_index; });
+}
+
 class PlanGenerator {
  public:
   explicit PlanGenerator(uint64_t seed) : random_(mix_bits(~seed)) { scenario_.seed = seed; }
@@ -52,6 +57,11 @@ class PlanGenerator {
     }
     if (draw_chance(0.25)) plan_.disturbances.push_back({DisturbanceKind::replay, {}, last_fault_end_});
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
+    // Each attempt to find a working server costs such a site a second, so 3 s cover only one fault.
+    if (std::ranges::any_of(scenario_.groups, has_only_satellites) &&
+        std::ranges::count(scenario_.faults, false, &Fault::is_site_fault) > 1) {
+      plan_.resume_limit_start = last_fault_end_;
+    }
     plan_.max_clock_drift = 1e-3;
     plan_.is_crash_announced = draw_chance(0.5);
     plan_.recovery_deadline = last_fault_end_ + recovery_limit;
