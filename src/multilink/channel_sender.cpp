@@ -10,7 +10,7 @@ constexpr size_t outer_header_size = 28;
 // A burst is this long at the pacing rate. It leaves in one system call.
 constexpr Duration burst_duration = 4ms;
 // A timer that fires up to this late costs no throughput.
-constexpr Duration timer_slack = 1ms;
+constexpr Duration timer_slack = 2500us;
 constexpr Duration immediate_receipt_interval = 10ms;
 constexpr Duration timeout_margin = 15ms;
 constexpr Duration unknown_delay_timeout = 1200ms;

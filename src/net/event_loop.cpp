@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 #include <span>
+#include <thread>
 
 namespace stackbond {
 namespace {
@@ -22,7 +23,9 @@ timespec get_timeout(TimePoint deadline) {
 
 }  // namespace
 
-EventLoop::EventLoop() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll instance")) {}
+EventLoop::EventLoop(Duration batch_interval)
+    : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll instance")),
+      batch_interval_(batch_interval) {}
 
 void EventLoop::add_descriptor(int descriptor, Handler handle_readable, Handler handle_writable) {
   auto registration = std::make_unique<Registration>();
@@ -32,6 +35,12 @@ void EventLoop::add_descriptor(int descriptor, Handler handle_readable, Handler 
   check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "cannot add a descriptor to epoll");
   registrations_.resize(std::max(registrations_.size(), static_cast<size_t>(descriptor) + 1));
   registrations_[descriptor] = std::move(registration);
+}
+
+void EventLoop::add_reader(int descriptor, std::function<bool()> read_input) {
+  add_descriptor(descriptor, [this, read_input = std::move(read_input)] {
+    if (read_input()) report_backlog();
+  });
 }
 
 void EventLoop::set_write_interest(int descriptor, bool is_interested) {
@@ -49,13 +58,25 @@ void EventLoop::remove_descriptor(int descriptor) {
 
 void EventLoop::defer_call(Handler handler) { deferred_calls_.push_back(std::move(handler)); }
 
+// A token bucket that earns one iteration per interval.
+void EventLoop::wait_for_batch() {
+  constexpr int burst_iteration_count = 16;
+  if (std::exchange(has_backlog_, false) || batch_interval_ == Duration{}) return;
+  const TimePoint now = read_monotonic_clock();
+  next_iteration_time_ =
+      std::max(next_iteration_time_, now - burst_iteration_count * batch_interval_) + batch_interval_;
+  std::this_thread::sleep_for(next_iteration_time_ - now);
+}
+
 size_t EventLoop::run_once(TimePoint deadline) {
+  wait_for_batch();
   std::array<epoll_event, max_event_count> events;
   const timespec timeout = deferred_calls_.empty() ? get_timeout(deadline) : timespec{};
   int event_count = epoll_pwait2(epoll_.get(), events.data(), max_event_count, &timeout, nullptr);
   // SIGSTOP and SIGCONT interrupt the wait. What arrived in between must be read before the caller runs its timers.
   while (event_count < 0 && errno == EINTR) event_count = epoll_wait(epoll_.get(), events.data(), max_event_count, 0);
   check_system_call(event_count, "epoll_pwait2 failed (it needs Linux 5.11 or later)");
+  if (event_count == max_event_count) report_backlog();
 
   for (const epoll_event& event : std::span(events).first(event_count)) {
     const auto& registration = *static_cast<Registration*>(event.data.ptr);

@@ -16,17 +16,25 @@ class EventLoop {
  public:
   using Handler = std::function<void()>;
 
-  EventLoop();
+  // A wake-up costs as much as several packets. With a `batch_interval`, a loop that would wake more often than once
+  // per interval sleeps out the rest of it, so that input and timers accumulate. A loop that wakes less often on
+  // average is never delayed. See journal/batch-interval.md.
+  explicit EventLoop(Duration batch_interval = {});
 
   // `handle_readable` is also called for an error or a hang-up. `handle_writable` is called only while
   // set_write_interest() is on. Handlers may add and remove descriptors, their own included.
   void add_descriptor(int descriptor, Handler handle_readable, Handler handle_writable = {});
+  // `read_input` returns true if it stopped at its work limit, which counts as report_backlog().
+  void add_reader(int descriptor, std::function<bool()> read_input);
   void set_write_interest(int descriptor, bool is_interested);
   // Call this before closing the descriptor.
   void remove_descriptor(int descriptor);
 
   // Calls `handler` in the next run_once(), which then does not block.
   void defer_call(Handler handler);
+
+  // Lets the next iteration start without a batching delay. For a handler that stopped at its work limit.
+  void report_backlog() { has_backlog_ = true; }
 
   // Waits until a descriptor is ready or `deadline` has passed, and calls the handlers. Returns the number of ready
   // descriptors.
@@ -40,7 +48,12 @@ class EventLoop {
     bool is_removed = false;
   };
 
+  void wait_for_batch();
+
   FileDescriptor epoll_;
+  Duration batch_interval_;
+  TimePoint next_iteration_time_ = distant_past;
+  bool has_backlog_ = false;
   // Indexed by descriptor.
   std::vector<std::unique_ptr<Registration>> registrations_;
   // Kept until the end of the iteration, because its events may still point to them.

@@ -43,9 +43,10 @@ class MessageQueue {
   // Readable while the ring has messages.
   [[nodiscard]] int get_descriptor() const { return notifier_.get_descriptor(); }
 
-  // Consumer only. Calls `handle_message(Message)` for at most `max_count` messages.
+  // Consumer only. Calls `handle_message(Message)` for at most `max_count` messages. Returns true if it stopped at
+  // `max_count`.
   template <typename Handler>
-  void consume_messages(size_t max_count, Handler handle_message) {
+  bool consume_messages(size_t max_count, Handler handle_message) {
     notifier_.reset();
     size_t count = 0;
     for (Message* pointer = nullptr; count < max_count && ring_.pop(pointer); ++count) {
@@ -54,6 +55,7 @@ class MessageQueue {
     }
     backlog_size_.fetch_sub(count, std::memory_order_relaxed);
     if (count == max_count) notifier_.notify();
+    return count == max_count;
   }
 
  private:

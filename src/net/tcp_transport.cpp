@@ -121,6 +121,7 @@ void TcpTransport::accept_connections() {
 
 void TcpTransport::read_stream(StreamId stream_id) {
   const ssize_t size = recv(find_stream(stream_id)->descriptor.get(), input_.data(), input_.size(), 0);
+  if (size == std::ssize(input_)) loop_.report_backlog();
   if (size > 0) {
     handlers_.handle_data(stream_id, ByteView(input_).first(size));
   } else if (size == 0 || errno != EAGAIN) {

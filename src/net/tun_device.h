@@ -25,14 +25,16 @@ class TunDevice {
   // Returns the next packet, valid until the next call, or nothing if none is queued. Throws std::system_error if the
   // device was deleted.
   std::optional<ByteView> read_packet();
-  // Calls `handle_packet(ByteView)` until none is queued, at most `max_count` times.
+  // Calls `handle_packet(ByteView)` until none is queued, at most `max_count` times. Returns true if it stopped at
+  // `max_count`.
   template <typename Handler>
-  void read_packets(size_t max_count, const Handler& handle_packet) {
+  bool read_packets(size_t max_count, const Handler& handle_packet) {
     for (size_t count = 0; count < max_count; ++count) {
       const std::optional<ByteView> packet = read_packet();
-      if (!packet) return;
+      if (!packet) return false;
       handle_packet(*packet);
     }
+    return true;
   }
   // Returns true if the kernel took the packet.
   bool write_packet(ByteView packet);

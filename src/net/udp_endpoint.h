@@ -18,17 +18,18 @@ class UdpEndpoint {
   [[nodiscard]] UdpSender& get_sender() { return sender_; }
 
   // Calls `handle_datagram(const ReceivedDatagram&, TimePoint now)` until the socket is empty or about `max_count`
-  // datagrams have been read. Reads the clock after each batch.
+  // datagrams have been read. Reads the clock after each batch. Returns true if it stopped at `max_count`.
   template <typename Handler>
-  void receive_datagrams(UdpReceiver& receiver, size_t max_count, Handler handle_datagram) const {
+  bool receive_datagrams(UdpReceiver& receiver, size_t max_count, Handler handle_datagram) const {
     size_t count = 0;
     while (count < max_count) {
       const std::span<const ReceivedDatagram> datagrams = receiver.receive_batch(socket_);
       const TimePoint now = read_monotonic_clock();
       for (const ReceivedDatagram& datagram : datagrams) handle_datagram(datagram, now);
-      if (!receiver.is_batch_full()) return;
+      if (!receiver.is_batch_full()) return false;
       count += datagrams.size();
     }
+    return true;
   }
 
   // Returns the result of UdpSender::flush().

@@ -11,8 +11,8 @@ class CoreInterface : public CorePort {
  public:
   // Readable while downstream packets are queued.
   [[nodiscard]] virtual int get_descriptor() const = 0;
-  // Reads until the queue is empty or about `max_count` packets have been read.
-  virtual void read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) = 0;
+  // Reads until the queue is empty or about `max_count` packets have been read. Returns true in the second case.
+  virtual bool read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) = 0;
 };
 
 }  // namespace stackbond

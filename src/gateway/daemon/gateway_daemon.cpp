@@ -10,6 +10,7 @@
 namespace stackbond {
 namespace {
 
+constexpr Duration batch_interval = 1ms;
 // Each worker of each server has one trunk.
 constexpr size_t max_connection_count = 16384;
 constexpr size_t max_core_packets_per_iteration = 2048;
@@ -23,7 +24,8 @@ std::unique_ptr<CoreInterface> open_core_port(const CorePortConfig& config) {
 class GatewayDaemon {
  public:
   explicit GatewayDaemon(const GatewayConfig& config)
-      : core_port_(open_core_port(config.core_port)),
+      : loop_(batch_interval),
+        core_port_(open_core_port(config.core_port)),
         streams_(loop_,
                  {[this](StreamId id, ByteView data) { gateway_.handle_stream_data(id, data, read_monotonic_clock()); },
                   [this](StreamId id) { gateway_.handle_stream_closed(id); }}),
@@ -31,9 +33,9 @@ class GatewayDaemon {
         gateway_(config.options, store_, streams_, *core_port_, random_) {
     streams_.start_listening(config.options.trunk_address, max_connection_count);
     loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
-    loop_.add_descriptor(core_port_->get_descriptor(), [this] {
-      core_port_->read_packets(max_core_packets_per_iteration,
-                               [this](ByteView packet) { gateway_.handle_core_packet(packet); });
+    loop_.add_reader(core_port_->get_descriptor(), [this] {
+      return core_port_->read_packets(max_core_packets_per_iteration,
+                                      [this](ByteView packet) { gateway_.handle_core_packet(packet); });
     });
   }
 

@@ -62,8 +62,8 @@ void GenevePort::flush_queued_packets() {
   queued_packets_.clear();
 }
 
-void GenevePort::read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) {
-  endpoint_.receive_datagrams(receiver_, max_count, [&](const ReceivedDatagram& received, TimePoint /*now*/) {
+bool GenevePort::read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) {
+  return endpoint_.receive_datagrams(receiver_, max_count, [&](const ReceivedDatagram& received, TimePoint /*now*/) {
     const auto datagram = parse_geneve_datagram(received.payload);
     if (datagram && received.path.remote.address == path_.remote.address) {
       handle_packet(datagram->packet);

@@ -16,7 +16,7 @@ class GenevePort final : public CoreInterface {
 
   void write_packets(std::span<CorePacket> packets) override;
   [[nodiscard]] int get_descriptor() const override { return endpoint_.get_socket().get_descriptor(); }
-  void read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) override;
+  bool read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) override;
 
   [[nodiscard]] const SocketAddress& get_local_address() const { return path_.local; }
 

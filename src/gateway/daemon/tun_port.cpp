@@ -12,8 +12,8 @@ void TunPort::write_packets(std::span<CorePacket> packets) {
   for (CorePacket& packet : packets) packet.is_written = device_.write_packet(packet.packet);
 }
 
-void TunPort::read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) {
-  device_.read_packets(max_count, handle_packet);
+bool TunPort::read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) {
+  return device_.read_packets(max_count, handle_packet);
 }
 
 }  // namespace stackbond

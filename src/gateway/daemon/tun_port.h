@@ -13,7 +13,7 @@ class TunPort final : public CoreInterface {
 
   void write_packets(std::span<CorePacket> packets) override;
   [[nodiscard]] int get_descriptor() const override { return device_.get_descriptor(); }
-  void read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) override;
+  bool read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) override;
 
  private:
   TunDevice device_;

@@ -8,6 +8,8 @@
 namespace stackbond {
 namespace {
 
+// At most the timer slack of a channel's pacing.
+constexpr Duration batch_interval = 2ms;
 constexpr size_t queue_capacity = 8192;
 // The work per descriptor and loop iteration. Each amounts to about a millisecond, as does one read from a trunk.
 constexpr size_t max_datagrams_per_iteration = 256;
@@ -46,7 +48,8 @@ std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
 
 WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, WorkerSockets sockets,
                            ChannelQuota& channel_quota)
-    : tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options)),
+    : loop_(batch_interval),
+      tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options)),
       trunks_(loop_,
               {[this](StreamId id, ByteView data) { worker_.handle_stream_data(id, data, read_monotonic_clock()); },
                [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }}),
@@ -81,19 +84,20 @@ MutableByteView WorkerThread::append_datagram(const DatagramPath& path, size_t s
 
 void WorkerThread::add_descriptors() {
   for (const UdpEndpoint& endpoint : site_endpoints_) {
-    loop_.add_descriptor(endpoint.get_socket().get_descriptor(), [this, &endpoint] {
-      endpoint.receive_datagrams(receiver_, max_datagrams_per_iteration, [this](const auto& datagram, TimePoint now) {
-        worker_.handle_site_datagram(datagram.path, datagram.payload, now);
-      });
+    loop_.add_reader(endpoint.get_socket().get_descriptor(), [this, &endpoint] {
+      return endpoint.receive_datagrams(receiver_, max_datagrams_per_iteration,
+                                        [this](const auto& datagram, TimePoint now) {
+                                          worker_.handle_site_datagram(datagram.path, datagram.payload, now);
+                                        });
     });
   }
-  loop_.add_descriptor(tunnel_endpoint_.get_socket().get_descriptor(), [this] {
-    tunnel_endpoint_.receive_datagrams(
+  loop_.add_reader(tunnel_endpoint_.get_socket().get_descriptor(), [this] {
+    return tunnel_endpoint_.receive_datagrams(
         receiver_, max_datagrams_per_iteration,
         [this](const auto& datagram, TimePoint now) { worker_.handle_tunnel_datagram(datagram.payload, now); });
   });
-  loop_.add_descriptor(commands_.get_descriptor(), [this] {
-    commands_.consume_messages(max_commands_per_iteration, [this](WorkerCommand command) {
+  loop_.add_reader(commands_.get_descriptor(), [this] {
+    return commands_.consume_messages(max_commands_per_iteration, [this](WorkerCommand command) {
       worker_.handle_command(std::move(command), read_monotonic_clock());
     });
   });
