@@ -111,7 +111,7 @@ def write_plot(results: Results, options: argparse.Namespace) -> None:
                        label=experiment.system if index == 0 else None)
     for panel in panels.flat:
         panel.set_ylim(bottom=0)
-    figure.legend(*panels[0][0].get_legend_handles_labels(), loc="upper right")
+    panels[0][0].legend(loc="lower right")
     figure.savefig(options.output, metadata={"Date": None})
 
 
