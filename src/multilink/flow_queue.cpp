@@ -17,6 +17,9 @@ constexpr Duration delay_floor_onset = 7s;
 constexpr size_t heavy_share_divisor = 16;
 // A held flow resumes with a burst of this length.
 constexpr Duration release_granularity = 2ms;
+// Multiplies the target while the queue is below QueueLimits::target_bytes.
+constexpr int short_queue_factor = 3;
+constexpr size_t dominance_ratio = 2;
 // A batch of this size leaves at once.
 constexpr size_t max_batch_bytes = 16'000;
 
@@ -45,6 +48,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   flow.packets.push_back(std::move(stored));
   flow.bytes += packet.size();
   flow.direct_bytes += packet.size();
+  bytes_ += packet.size();
   direct_bytes_ += packet.size();
   flow.recent_tcp_bytes += identity.is_tcp ? packet.size() : 0;
   if (!flow.is_scheduled) {
@@ -54,7 +58,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   }
 }
 
-FlowQueue::Dequeued FlowQueue::dequeue(Duration target, TimePoint now) {
+FlowQueue::Dequeued FlowQueue::dequeue(const QueueLimits& limits, TimePoint now) {
   while (!empty() && !(new_flows_.empty() && old_flows_.empty())) {
     const bool is_new = !new_flows_.empty();
     RingBuffer<FlowIndex>& list = is_new ? new_flows_ : old_flows_;
@@ -64,9 +68,9 @@ FlowQueue::Dequeued FlowQueue::dequeue(Duration target, TimePoint now) {
       old_flows_.push_back(list.pop_front());
     } else if (get_release_time(flow, now) > now) {
       hold_flow(list.pop_front(), now);
-    } else if (PacketPtr packet = pop_managed_packet(flow, target, now)) {
-      // A preloaded packet needs only a binding frame on the channels that the flows share here.
-      if (!packet->is_preloaded) flow.deficit -= packet->size;
+    } else if (PacketPtr packet = pop_managed_packet(flow, limits, now)) {
+      // A confirmed packet needs only a binding frame on the channels that the flows share here.
+      if (!packet->is_preloaded || !listener_.is_preload_confirmed(*packet)) flow.deficit -= packet->size;
       return {std::move(packet), flow.is_sparse};
     } else if (is_new) {
       old_flows_.push_back(list.pop_front());
@@ -78,10 +82,19 @@ FlowQueue::Dequeued FlowQueue::dequeue(Duration target, TimePoint now) {
   return {};
 }
 
+size_t FlowQueue::get_flow_lead(size_t lead_bytes) const {
+  // If slow channels carry most of the load, the rest would gain little on the fast ones, and would make the flow
+  // follow every change of their rate.
+  const size_t preloaded_bytes = bytes_ - direct_bytes_;
+  if (preloaded_bytes > dominance_ratio * lead_bytes)
+    lead_bytes = lead_bytes * (dominance_ratio * lead_bytes) / preloaded_bytes;
+  return lead_bytes / std::max<size_t>(backlogged_flow_count_, 1);
+}
+
 Packet* FlowQueue::preload_packet(size_t lead_bytes) {
   Flow* const flow = find_preload_flow(lead_bytes);
   if (flow == nullptr) return nullptr;
-  while (flow->direct_bytes_before_preload_index < get_flow_share(lead_bytes)) {
+  while (flow->direct_bytes_before_preload_index < get_flow_lead(lead_bytes)) {
     flow->direct_bytes_before_preload_index += flow->packets[flow->preload_index++]->size;
   }
   Packet* const packet = flow->packets[flow->preload_index++].get();
@@ -204,18 +217,19 @@ FlowQueue::Flow* FlowQueue::find_longest_flow() {
 }
 
 FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
-  if (direct_bytes_ <= get_flow_share(lead_bytes)) return nullptr;
+  if (direct_bytes_ <= get_flow_lead(lead_bytes)) return nullptr;
   for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count, ++search_position_) {
     Flow& flow = flows_[search_position_ % flows_.size()];
     if (flow.preload_index < flow.packets.size() &&
-        flow.direct_bytes - flow.packets.back()->size >= get_flow_share(lead_bytes)) {
+        flow.direct_bytes - flow.packets.back()->size >= get_flow_lead(lead_bytes)) {
       return &flow;
     }
   }
   return nullptr;
 }
 
-PacketPtr FlowQueue::pop_managed_packet(Flow& flow, Duration target, TimePoint now) {
+PacketPtr FlowQueue::pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now) {
+  const Duration target = bytes_ < limits.target_bytes ? limits.target * short_queue_factor : limits.target;
   while (!flow.packets.empty()) {
     const Duration sojourn = now - flow.packets.front()->enqueue_time;
     const QueueVerdict verdict = flow.manager.judge_packet(sojourn, flow.bytes, target, now);
@@ -239,6 +253,7 @@ PacketPtr FlowQueue::pop_packet(Flow& flow) {
   }
   flow.bytes -= packet->size;
   flow.direct_bytes -= direct_size;
+  bytes_ -= packet->size;
   direct_bytes_ -= direct_size;
 
   if (flow.packets.empty()) --backlogged_flow_count_;

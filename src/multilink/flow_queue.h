@@ -17,6 +17,8 @@ class FlowQueueListener {
   virtual void handle_packet_dropped(ByteView packet) = 0;
   // A preloaded packet is about to be dropped or was modified, so the peer's copy must not be used.
   virtual void cancel_preload(const Packet& packet) = 0;
+  // Returns whether the peer is known to have its copy of a preloaded packet.
+  virtual bool is_preload_confirmed(const Packet& packet) = 0;
 };
 
 // The packets that have no sequence number yet. Flows are served by deficit round robin, and a flow that was empty
@@ -35,8 +37,8 @@ class FlowQueue {
 
   // If memory is short, drops packets of the longest flow or `packet` itself.
   void enqueue(ByteView packet, TimePoint now);
-  // `target` is the queueing delay above which a flow gets congestion signals. The packet is null if none is left.
-  Dequeued dequeue(Duration target, TimePoint now);
+  // The packet is null if none is left.
+  Dequeued dequeue(const QueueLimits& limits, TimePoint now);
   // Marks and returns a packet that stays queued behind at least `lead_bytes` of packets that are not preloaded.
   Packet* preload_packet(size_t lead_bytes);
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
@@ -99,10 +101,8 @@ class FlowQueue {
   PacketPtr allocate_packet(size_t size, const Flow& flow);
   Flow* find_longest_flow();
   Flow* find_preload_flow(size_t lead_bytes);
-  [[nodiscard]] size_t get_flow_share(size_t bytes) const {
-    return bytes / std::max<size_t>(backlogged_flow_count_, 1);
-  }
-  PacketPtr pop_managed_packet(Flow& flow, Duration target, TimePoint now);
+  [[nodiscard]] size_t get_flow_lead(size_t lead_bytes) const;
+  PacketPtr pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now);
   PacketPtr pop_packet(Flow& flow);
   void drop_packet(PacketPtr packet);
 
@@ -125,6 +125,7 @@ class FlowQueue {
   size_t search_position_ = 0;
   size_t backlogged_flow_count_ = 0;
 
+  size_t bytes_ = 0;
   size_t direct_bytes_ = 0;
 };
 

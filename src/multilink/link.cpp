@@ -8,6 +8,8 @@ namespace {
 constexpr Duration maintenance_interval = 1s;
 // An owner drops what has waited this long for a site that does not answer.
 constexpr Duration owner_queue_timeout = 4s;
+// While channels work, no packet stays queued for longer than this, even if its flow is shrinking.
+constexpr Duration max_queue_delay = 8s;
 // A channel that has been probed in vain for this long is reported as down.
 constexpr Duration down_time = 3s;
 
@@ -52,6 +54,7 @@ void Link::State::start_term(const TermParameters& parameters, TimePoint now) {
   report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
   source_.restart(now);
   term_.emplace(parameters);
+  deadline_ = distant_past;
   for (const auto& channel : channels_) {
     channel->sender.start_term();
     channel->monitor.reset();
@@ -75,6 +78,7 @@ void Link::State::open_channel(ChannelIndex index, ChannelPolicy policy, TimePoi
   Channel& channel = get_channel(index, now);
   if (channel.is_open) return;
   channel.is_open = true;
+  deadline_ = distant_past;
   if (!is_agent()) return;
   channel.policy = policy;
   channel.is_configured = true;
@@ -86,6 +90,7 @@ void Link::State::close_channel(ChannelIndex index, TimePoint now) {
   Channel* const channel = find_channel(index);
   if (channel == nullptr || !channel->is_open) return;
   channel->is_open = channel->is_joined = false;
+  deadline_ = distant_past;
   channel->answer_deadline = no_deadline;
   channel->monitor.reset();
   // The channel stays stalled until a probe gets through after it is opened again.
@@ -98,9 +103,12 @@ void Link::State::close_channel(ChannelIndex index, TimePoint now) {
 void Link::State::enqueue_packet(ByteView packet, TimePoint now) {
   if (packet.empty() || packet.size() > max_packet_size) {
     handle_packet_dropped(packet);
-  } else {
-    source_.get_queue().enqueue(packet, now);
+    deadline_ = distant_past;
+    return;
   }
+  source_.get_queue().enqueue(packet, now);
+  // A packet that only joins a batch needs no work before the batch leaves.
+  deadline_ = std::min(deadline_, source_.get_batch_time());
 }
 
 void Link::State::acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered,
@@ -110,10 +118,16 @@ void Link::State::acknowledge_packets(SequenceNumber settled_below, std::span<co
   term_->undelivered.assign(undelivered.begin(), undelivered.end());
   if (settled_below > term_->peer_report.value_or(SiteReport()).acknowledged_below) {
     term_->state_timers.mark_changed(StateItem::acknowledgement, now);
+    deadline_ = std::min(deadline_, term_->state_timers.get_deadline());
   }
 }
 
 TimePoint Link::State::poll(TimePoint now) {
+  if (now >= deadline_) deadline_ = std::max(run_timers_and_send(now), now + 1us);
+  return deadline_;
+}
+
+TimePoint Link::State::run_timers_and_send(TimePoint now) {
   if (now >= next_maintenance_time_) run_maintenance(now);
   if (!term_) return no_deadline;
   TimePoint deadline = skip_gaps(now);
@@ -136,7 +150,7 @@ TimePoint Link::State::poll(TimePoint now) {
   deadline = std::min(deadline, send_link_control(now));
   for (const auto& channel : channels_) deadline = std::min(deadline, get_channel_deadline(*channel));
   if (!source_.get_queue().empty()) deadline = std::min(deadline, next_maintenance_time_);
-  return std::max(deadline, now + 1us);
+  return deadline;
 }
 
 ChannelStatus Link::State::get_channel_status(ChannelIndex index) const {
@@ -225,6 +239,9 @@ void Link::State::run_maintenance(TimePoint now) {
   next_maintenance_time_ = now + maintenance_interval;
   if (!is_agent() && now - last_receive_time_ > maintenance_interval) {
     source_.get_queue().drop_older_than(now - owner_queue_timeout);
+  }
+  if (outage_start_time_ == no_deadline && term_ && now - outage_end_time_ > max_queue_delay) {
+    source_.get_queue().drop_older_than(now - max_queue_delay);
   }
   if (!is_agent() && term_) update_hints(now);
   source_.get_queue().run_maintenance(now);

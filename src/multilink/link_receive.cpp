@@ -16,6 +16,7 @@ ReceiveResult Link::State::handle_datagram(const ChannelHeader& header, ByteView
   const uint64_t number = std::get<uint64_t>(opened);
 
   Channel& channel = get_channel(header.channel, now);
+  deadline_ = distant_past;
   const bool is_newest = channel.arrivals.is_newest(number);
   channel.received_bytes += datagram.size();
   channel.last_receive_time = last_receive_time_ = now;

@@ -33,23 +33,7 @@ TimePoint Link::State::send_data(TimePoint now) {
     for (const auto& channel : channels_) channel->sender.set_waiting(false, now);
     return is_batching ? batch_time : no_deadline;
   }
-  if (outage_start_time_ < now - min_outage_duration) {
-    outage_end_time_ = now;
-    // A load of 80% needs four times the outage to drain its backlog.
-    recovery_end_time_ = std::max(
-        recovery_end_time_, now + std::min(4 * (now - outage_start_time_ + min_outage_duration), max_recovery_time));
-  }
-  outage_start_time_ = no_deadline;
-
-  const ChannelSender& fastest = schedule.assignments.front().channel->sender;
-
-  source_.get_queue().set_delay_floor(schedule.skew / 2, heavy_load_fraction * fastest.get_controller().get_capacity());
-  const Duration feedback_delay = fastest.get_feedback_delay(now);
-  const TimePoint abandon_before = now - std::max(repair_deadline, 3 * feedback_delay);
-  const PacketSource::Context context{
-      .now = now,
-      .queue_target = now < recovery_end_time_ ? 1000s : schedule.queue_target,
-      .abandon_before = abandon_before > outage_end_time_ ? abandon_before : distant_past};
+  const PacketSource::Context context = prepare_queue(schedule, now);
   for (const Assignment& assignment : schedule.assignments) {
     if (!assignment.channel->sender.is_ready(now) || !has_data(assignment)) continue;
     send_burst(assignment, context);
@@ -60,6 +44,26 @@ TimePoint Link::State::send_data(TimePoint now) {
     deadline = std::min(deadline, assignment.channel->sender.set_waiting(has_data(assignment), now));
   }
   return deadline;
+}
+
+PacketSource::Context Link::State::prepare_queue(const Schedule& schedule, TimePoint now) {
+  if (outage_start_time_ < now - min_outage_duration) {
+    outage_end_time_ = now;
+    // A load of 80% needs four times the outage to drain its backlog.
+    recovery_end_time_ = std::max(
+        recovery_end_time_, now + std::min(4 * (now - outage_start_time_ + min_outage_duration), max_recovery_time));
+  }
+  outage_start_time_ = no_deadline;
+
+  queue_limits_.follow(schedule.queue_limits, now - std::exchange(queue_limits_time_, now));
+  const ChannelSender& fastest = schedule.assignments.front().channel->sender;
+
+  source_.get_queue().set_delay_floor(schedule.skew / 2, heavy_load_fraction * fastest.get_controller().get_capacity());
+  const Duration feedback_delay = fastest.get_feedback_delay(now);
+  const TimePoint abandon_before = now - std::max(repair_deadline, 3 * feedback_delay);
+  return {.now = now,
+          .queue_limits = now < recovery_end_time_ ? QueueLimits{.target = 1000s} : queue_limits_,
+          .abandon_before = abandon_before > outage_end_time_ ? abandon_before : distant_past};
 }
 
 bool Link::State::has_data(const Assignment& assignment) {

@@ -108,6 +108,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   [[nodiscard]] bool is_agent() const { return role_ == LinkRole::agent; }
   [[nodiscard]] Channel* find_channel(ChannelIndex index) const;
   Channel& get_channel(ChannelIndex index, TimePoint now);
+  TimePoint run_timers_and_send(TimePoint now);
   void change_settings(TimePoint now);
   void assume_return_delay();
   void mark_changed_state(TimePoint now);
@@ -130,6 +131,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
 
   // link_send.cpp. The functions that return a time return their next deadline.
   TimePoint send_data(TimePoint now);
+  PacketSource::Context prepare_queue(const Schedule& schedule, TimePoint now);
   bool has_data(const Assignment& assignment);
   void send_burst(const Assignment& assignment, const PacketSource::Context& context);
   bool send_data_datagram(const Assignment& assignment, const PacketSource::Context& context);
@@ -153,6 +155,8 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   void schedule_owner_probe(Channel& channel, TimePoint now);
   [[nodiscard]] TimePoint get_channel_deadline(const Channel& channel) const;
 
+  // Before this time poll() has nothing to do. Inputs lower it.
+  TimePoint deadline_ = distant_past;
   LinkRole role_;
   LinkOptions options_;
   LinkListener& listener_;
@@ -175,6 +179,8 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   TimePoint outage_end_time_ = distant_past;
   // Until then a long queue is the result of an outage, and no flow gets a congestion signal.
   TimePoint recovery_end_time_ = distant_past;
+  QueueLimits queue_limits_;
+  TimePoint queue_limits_time_ = distant_past;
   TimePoint next_maintenance_time_;
   ChannelIndex last_receive_channel_ = 0;
   // Agent: nothing arrives on any channel, so all of them are probed.

@@ -116,7 +116,7 @@ void PacketSource::write_duplicates(ByteWriter& writer) {
 
 std::optional<SequenceNumber> PacketSource::number_packet(const Context& context) {
   if (!can_number_packet()) return std::nullopt;
-  auto [packet, is_sparse] = queue_.dequeue(context.queue_target, context.now);
+  auto [packet, is_sparse] = queue_.dequeue(context.queue_limits, context.now);
   if (!packet) return std::nullopt;
   listener_.handle_packet_numbered(buffer_.get_range().end, packet->get_bytes());
   const SequenceNumber sequence = buffer_.add_packet(std::move(packet), context.now);

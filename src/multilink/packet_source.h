@@ -21,7 +21,7 @@ class PacketSource final : private FlowQueueListener {
   // The parameters of one round of sending.
   struct Context {
     TimePoint now;
-    Duration queue_target{};
+    QueueLimits queue_limits;
     // A packet that was numbered before this time is not repaired again.
     TimePoint abandon_before;
   };
@@ -68,6 +68,7 @@ class PacketSource final : private FlowQueueListener {
 
   void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
   void cancel_preload(const Packet& packet) override { payloads_.remove_packet(packet); }
+  bool is_preload_confirmed(const Packet& packet) override { return payloads_.is_confirmed(packet); }
 
   [[nodiscard]] bool can_number_packet() const { return queue_.has_ready_packet() && !buffer_.is_full(window_); }
   std::optional<SequenceNumber> number_packet(const Context& context);

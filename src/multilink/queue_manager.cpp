@@ -16,7 +16,16 @@ constexpr Duration overload_margin = 200ms;
 // The backlog of an unresponsive flow that sends in bursts shrinks in each pause, but its delay reaches this margin.
 constexpr Duration burst_overload_margin = 1500ms;
 
+constexpr Duration limit_decay_time = 3s;
+
 }  // namespace
+
+void QueueLimits::follow(const QueueLimits& current, Duration elapsed) {
+  const double factor = std::max(1 - to_seconds(elapsed) / to_seconds(limit_decay_time), 0.0);
+  target = std::max(current.target, Duration(std::lround(static_cast<double>(target.count()) * factor)));
+  target_bytes =
+      std::max(current.target_bytes, static_cast<size_t>(std::lround(static_cast<double>(target_bytes) * factor)));
+}
 
 QueueVerdict QueueManager::judge_packet(Duration sojourn, size_t backlog_bytes, Duration target, TimePoint now) {
   if (sojourn < target || backlog_bytes <= 4 * max_packet_size) {

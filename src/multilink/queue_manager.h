@@ -9,6 +9,17 @@ namespace stackbond {
 
 enum class QueueVerdict { send, signal_congestion, drop };
 
+// What a link's queue may hold without a congestion signal.
+struct QueueLimits {
+  // The queueing delay that a bulk flow needs to keep all channels busy.
+  Duration target{};
+  // What all channels together send in that time. A smaller queue exceeds the target only while one channel lags.
+  size_t target_bytes = 0;
+
+  // Rises to `current` at once and falls to it over seconds, so that a short stall causes no signal.
+  void follow(const QueueLimits& current, Duration elapsed);
+};
+
 // Active queue management for one flow. It follows CoDel, but signals only while the backlog is not shrinking, so an
 // unresponsive flow that the channels can carry loses nothing while it drains the backlog of a start or an outage.
 class QueueManager {

@@ -48,6 +48,9 @@ Duration get_threshold_time(const Assignment& assignment, const Assignment& fast
 
 void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
   bool is_ramping = false;
+  double capacity = 0;
+  Duration head_feedback_delay{};
+  QueueLimits& limits = schedule.queue_limits;
   for (Assignment& assignment : schedule.assignments) {
     Duration threshold_time{};
     for (const Assignment* faster = schedule.assignments.data(); faster != &assignment; ++faster) {
@@ -60,13 +63,16 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
     const ChannelSender& sender = assignment.channel->sender;
     const bool is_slow = assignment.channel->is_slow;
-    const Duration target = threshold_time * 3 / 2 + (is_slow ? 0ms : sender.get_feedback_delay(now) / 2);
+    if (!is_slow) head_feedback_delay = sender.get_feedback_delay(now);
+    const Duration target = threshold_time * 3 / 2 + head_feedback_delay / 2;
 
-    schedule.queue_target = std::max(schedule.queue_target, min_queue_target + target);
+    limits.target = std::max(limits.target, min_queue_target + target);
+    capacity += sender.get_controller().get_capacity();
     if (!is_slow) schedule.skew = std::max(schedule.skew, assignment.delay - schedule.assignments.front().delay);
-    is_ramping = is_ramping || (!is_slow && sender.get_controller().is_accelerating());
+    is_ramping = is_ramping || sender.get_controller().is_accelerating();
   }
-  if (is_ramping) schedule.queue_target += ramp_allowance;
+  if (is_ramping) limits.target += ramp_allowance;
+  limits.target_bytes = static_cast<size_t>(capacity * to_seconds(limits.target));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "multilink/channel.h"
+#include "multilink/queue_manager.h"
 
 namespace stackbond {
 
@@ -16,8 +17,7 @@ struct Assignment {
 // The channels that may carry data: the ones that are not slow in order of preference, and then the slow ones.
 struct Schedule {
   boost::container::static_vector<Assignment, max_channel_count> assignments;
-  // The queueing delay that a bulk flow needs to keep all these channels busy.
-  Duration queue_target{};
+  QueueLimits queue_limits;
   // The delay by which the channels that are not slow differ.
   Duration skew{};
 };

@@ -1,0 +1,1 @@
+stackbond_add_tests(multilink stackbond_link_pair)

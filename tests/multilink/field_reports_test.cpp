@@ -1,0 +1,233 @@
+// Faults that users have reported against other bonding software. docs/bonding.md links each report.
+
+#include "tests/multilink/link_pair_fixture.h"
+
+namespace stackbond::lab {
+namespace {
+
+class FieldReportTest : public LinkPairTest {
+ protected:
+  // Returns the goodput of `flow_count` CUBIC flows as a share of the ceiling.
+  double measure_share(const std::vector<ChannelModel>& channels, int flow_count, Duration warmup, Duration duration) {
+    start_in_direction(channels);
+    add_tcp_flows(sender, flow_count);
+    pair->run_for(warmup);
+    return measure_goodput(duration) / get_goodput_ceiling(channels, Side::owner);
+  }
+};
+
+TEST_P(FieldReportTest, AFastAndASlowLineAddUp) {
+  EXPECT_GT(measure_share({make_channel(65, 65, 10ms), make_channel(12, 12, 40ms)}, 1, 5s, 5s), 0.85);
+}
+
+TEST_P(FieldReportTest, LeoAndCellularExceedEitherAlone) {
+  // The cellular channel alone has 72% of the ceiling.
+  EXPECT_GT(measure_share({make_leo_channel(7), make_lte_channel(18)}, 1, 10s, 30s), 0.75);
+}
+
+TEST_P(FieldReportTest, UnequalAdslLinesAddUp) {
+  EXPECT_GT(measure_share({make_channel(2, 2, 20ms), make_channel(3, 3, 20ms)}, 1, 10s, 20s), 0.9);
+}
+
+TEST_P(FieldReportTest, OneLossDoesNotBlockUntilTheTimeout) {
+  start({make_channel(2, 2, 20ms), make_channel(3, 3, 20ms)});
+  // At the lower rate one channel is idle.
+  for (const double rate_mbps : {3.8, 0.5}) {
+    UdpFlow& flow = add_udp_flow(sender, rate_mbps);
+    pair->run_for(5s);
+    flow.reset_statistics();
+    pair->set_filter([this, drop_count = 1](Side side, ChannelIndex, ByteView datagram) mutable {
+      return side == sender && datagram.size() > 1000 && drop_count-- > 0;
+    });
+    pair->run_for(2s);
+    EXPECT_LT(flow.get_delay(100), 150ms);
+    expect_complete(flow);
+  }
+}
+
+TEST_P(FieldReportTest, TheReorderBufferNeedsNoConfiguration) {
+  start({make_channel(25, 25, 10ms), make_channel(25, 25, 30ms), make_channel(25, 25, 60ms),
+         make_channel(25, 25, 310ms)});
+  const UdpFlow& flow = add_udp_flow(sender, 90);
+  pair->run_for(5s);
+  const uint64_t dropped_count = pair->get_counters(sender).dropped_count;
+  pair->run_for(4s);
+  drain();
+  EXPECT_EQ(flow.get_delivered_count() + dropped_count, flow.get_sent_count());
+  EXPECT_LT(pair->get_pool(get_peer(sender)).get_peak_bytes(), 5'000'000);
+  const UdpFlow& light_flow = add_udp_flow(sender, 1);
+  pair->run_for(5s);
+  EXPECT_LT(light_flow.get_delay(99), 20ms);
+}
+
+TEST_P(FieldReportTest, ReceiptsFitIntoANarrowUplink) {
+  const std::vector channels{make_channel(5, 0.5, 10ms), make_channel(5, 0.5, 25ms), make_channel(5, 0.5, 45ms)};
+  start_in_direction(channels);
+  const UdpFlow& flow = add_udp_flow(sender, 13);
+  pair->run_for(10s);
+  EXPECT_LT(pair->get_counters(get_peer(sender)).wire_bytes, pair->get_counters(sender).wire_bytes / 50);
+  expect_complete(flow);
+  add_tcp_flows(sender);
+  pair->run_for(5s);
+  EXPECT_GT(measure_goodput(10s), 0.85 * get_goodput_ceiling(channels, Side::owner));
+}
+
+TEST_P(FieldReportTest, TwoGeostationaryLinksAddUp) {
+  EXPECT_GT(measure_share({make_channel(20, 20, 350ms), make_channel(20, 20, 350ms)}, 4, 20s, 15s), 0.85);
+  for (const ChannelIndex channel : {0, 1}) EXPECT_EQ(pair->get_port(channel), 1);
+}
+
+TEST_P(FieldReportTest, AGeostationaryJoinSurvivesALostDatagram) {
+  start({make_channel(20, 20, 350ms)});
+  pair->set_filter(
+      [this, drop_count = 1](Side side, ChannelIndex, ByteView) mutable { return side == sender && drop_count-- > 0; });
+  pair->run_for(760ms);
+  EXPECT_EQ(pair->get_link(Side::agent).get_channel_status(0).state, ChannelState::up);
+}
+
+TEST_P(FieldReportTest, TrafficLeavesALossyDirectionAndKeepsTheOther) {
+  start({make_dsl_channel(3, 3, 12ms), make_dsl_channel(3, 3), make_dsl_channel(3, 3)});
+  const UdpFlow& flow = add_udp_flow(sender, 4.2);
+  const UdpFlow& reverse_flow = add_udp_flow(get_peer(sender), 7);
+  pair->run_for(3s);
+  for (const double loss_percent : {50, 100}) {
+    pair->get_path(sender, 0).options.loss_percent = loss_percent;
+    pair->run_for(1s);
+    EXPECT_LT(measure_load(0, 5s), 0.3);
+  }
+  EXPECT_LT(reverse_flow.get_delay(90), 200ms);
+  expect_complete(flow);
+}
+
+TEST_P(FieldReportTest, LossIsMeasuredPerChannel) {
+  start({make_channel(10, 10, 10ms), make_channel(10, 10, 10ms, 2), make_channel(10, 10, 20ms)});
+  add_udp_flow(sender, 26);
+  pair->run_for(30s);
+  EXPECT_NEAR(static_cast<double>(get_status(1).lost_datagrams) / static_cast<double>(get_status(1).sent_datagrams),
+              0.02, 0.003);
+  for (const ChannelIndex channel : {0, 2})
+    EXPECT_LT(get_status(channel).lost_datagrams, get_status(channel).sent_datagrams / 1000);
+}
+
+TEST_P(FieldReportTest, FailoverLosesNoPacket) {
+  start_in_direction({make_dsl_channel(), make_lte_channel()});
+  UdpFlow& flow = add_udp_flow(sender, 5);
+  for (const ChannelIndex channel : {0, 1}) {
+    pair->run_for(3s);
+    set_loss(channel, 100);
+    pair->run_for(3s);
+    set_loss(channel, 0);
+  }
+  EXPECT_LT(flow.get_max_gap(), 300ms);
+  expect_complete(flow);
+}
+
+TEST_P(FieldReportTest, AChannelRecoversFromABlockedPortAndFromRebinding) {
+  start({make_channel(3, 3, 10ms), make_channel(3, 3, 15ms), make_channel(3, 3, 30ms)});
+  const UdpFlow& flow = add_udp_flow(sender, 7.5);
+  pair->run_for(3s);
+  pair->block_port(2);
+  pair->run_for(1s);
+  EXPECT_GT(measure_load(2, 2s), 1);
+  pair->rebind_port(2);
+  pair->run_for(500ms);
+  EXPECT_GT(measure_load(2, 2s), 1);
+  // The other two channels cannot carry the load, so the queue may drop packets.
+  drain();
+  EXPECT_EQ(flow.get_delivered_count() + pair->get_counters(sender).dropped_count, flow.get_sent_count());
+}
+
+TEST_P(FieldReportTest, ARecreatedInterfaceRejoins) {
+  start({make_dsl_channel(), make_lte_channel()});
+  const UdpFlow& call = add_call(sender);
+  for (int count = 0; count < 300; ++count) {
+    pair->set_channel_open(0, false);
+    pair->run_for(170ms);
+    pair->set_channel_open(0, true);
+    pair->run_for(330ms);
+    ASSERT_EQ(get_status(0).state, ChannelState::up) << count;
+  }
+  expect_complete(call);
+}
+
+TEST_P(FieldReportTest, AChannelRegainsItsRateAfterACollapse) {
+  start_in_direction({make_leo_channel(40), make_dsl_channel(2)});
+  add_tcp_flows(sender, 4);
+  pair->run_for(3s);
+  pair->get_path(sender, 0).options.rate_mbps = 0.01;
+  pair->run_for(5s);
+  EXPECT_NE(get_status(0).state, ChannelState::up);
+  EXPECT_GT(measure_goodput(55s), 1.5);
+  pair->get_path(sender, 0).options.rate_mbps = 40;
+  pair->get_path(sender, 0).reset_queue(pair->get_time());
+  add_udp_flow(sender, 40);
+  pair->run_for(9s);
+  EXPECT_GT(measure_load(0, 1s), 32);
+}
+
+TEST_P(FieldReportTest, LeoReconfigurationsLoseNothing) {
+  ChannelModel leo = make_leo_channel(20);
+  leo.down.loss_percent = leo.up.loss_percent = 1;
+  EXPECT_GT(measure_share({make_dsl_channel(5), leo}, 1, 8s, 24s), 0.8);
+  EXPECT_EQ(pair->get_counters(sender).skipped.get_total(), 0);
+  EXPECT_EQ(pair->get_port(1), 1);
+}
+
+TEST_P(FieldReportTest, TheRateEstimateFollowsAStepDown) {
+  start({make_channel(100, 100, 20ms)});
+  add_udp_flow(sender, 100);
+  pair->run_for(1500ms);
+  pair->get_path(sender, 0).options.rate_mbps = 30;
+  pair->run_for(2s);
+  EXPECT_NEAR(static_cast<double>(get_status(0).rate_bits_per_second), 30e6, 4.5e6);
+}
+
+TEST_P(FieldReportTest, ACallStaysFastBesideSaturatingTransfers) {
+  const ChannelModel adsl = make_dsl_channel(13, 1);
+  start({adsl, adsl, adsl, make_lte_channel(), make_geo_channel()});
+  for (const Side side : both_sides) add_tcp_flows(side);
+  UdpFlow& call = add_call(sender);
+  pair->run_for(5s);
+  call.reset_statistics();
+  pair->run_for(15s);
+  EXPECT_LT(call.get_delay(99), 150ms);
+  expect_complete(call);
+}
+
+TEST_P(FieldReportTest, FullSizePacketsCrossAnyPathMtu) {
+  std::vector<ChannelModel> channels;
+  for (const size_t mtu : {1500, 1492, 1400, 1280, 576}) {
+    channels.push_back(make_channel(3, 3, 10ms));
+    channels.back().down.mtu = channels.back().up.mtu = mtu;
+  }
+  start(channels);
+  const UdpFlow& flow = add_udp_flow(sender, 12);
+  const auto expect_mtu = [&](ChannelIndex channel) {
+    const size_t size = pair->get_path(sender, channel).options.mtu - 28;
+    EXPECT_THAT(get_status(channel).max_datagram_size, testing::AllOf(testing::Le(size), testing::Ge(size - 24)));
+  };
+  pair->run_for(5s);
+  for (ChannelIndex channel = 0; channel < 5; ++channel) expect_mtu(channel);
+  pair->get_path(sender, 0).options.mtu = 1350;
+  pair->run_for(2s);
+  expect_mtu(0);
+  drain();
+  EXPECT_EQ(flow.get_delivered_count() + pair->get_counters(sender).dropped_count, flow.get_sent_count());
+}
+
+TEST_P(FieldReportTest, AMeteredChannelCarriesOnlyOverflow) {
+  std::vector channels{make_dsl_channel(), make_lte_channel(25, 8, 10ms)};
+  channels[1].policy = ChannelPolicy::metered;
+  start_in_direction(channels);
+  pair->run_for(1s);
+  UdpFlow& flow = add_udp_flow(sender, 10);
+  EXPECT_LT(measure_load(1, 10s), 0.0003);
+  flow.set_rate(32);
+  pair->run_for(1s);
+  EXPECT_GT(measure_load(1, 2s), 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, FieldReportTest, testing::ValuesIn(both_sides), name_direction);
+
+}  // namespace
+}  // namespace stackbond::lab

@@ -1,0 +1,198 @@
+#include "multilink/flow_queue.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "multilink/ip_packet.h"
+
+namespace stackbond {
+namespace {
+
+constexpr QueueLimits limits{.target = 50ms};
+constexpr size_t port_offset = 21;
+
+// Returns the ones' complement sum of an IPv4 header, which is 0xffff if its checksum is right.
+uint32_t sum_header(ByteView packet) {
+  uint32_t sum = 0;
+  for (size_t offset = 0; offset < 20; offset += 2) sum += boost::endian::load_big_u16(&packet[offset]);
+  return (sum - 1) % 0xffff + 1;
+}
+
+Bytes make_packet(uint8_t port, size_t size = 1000, bool is_ecn_capable = false) {
+  Bytes packet(size);
+  packet[0] = 0x45;
+  packet[1] = is_ecn_capable ? 2 : 0;
+  packet[9] = 6;
+  packet[port_offset] = port;
+  boost::endian::store_big_u16(&packet[10], static_cast<uint16_t>(~sum_header(packet)));
+  return packet;
+}
+
+class FlowQueueTest : public testing::Test, public FlowQueueListener {
+ protected:
+  void handle_packet_dropped(ByteView packet) override { dropped_ports.push_back(packet[port_offset]); }
+  void cancel_preload(const Packet& /*packet*/) override {}
+  bool is_preload_confirmed(const Packet& /*packet*/) override { return false; }
+
+  void enqueue_packets(int count, const Bytes& packet) {
+    for (; count > 0; --count) queue.enqueue(packet, now);
+  }
+
+  uint8_t dequeue_port() { return queue.dequeue(limits, now).packet->get_bytes()[port_offset]; }
+
+  // Sends one packet per millisecond while `percent` of that rate arrives. Returns the number of ECN marks.
+  int run_load(int percent, int duration_ms, bool is_ecn_capable = false) {
+    int mark_count = 0;
+    for (int step = 0; step < duration_ms; ++step) {
+      enqueue_packets((step + 1) * percent / 100 - step * percent / 100, make_packet(1, 1000, is_ecn_capable));
+      const PacketPtr packet = queue.dequeue(limits, now += 1ms).packet;
+      if (!packet) continue;
+      EXPECT_EQ(sum_header(packet->get_bytes()), 0xffff);
+      mark_count += packet->get_bytes()[1] == 3 ? 1 : 0;
+      last_sojourn = now - packet->enqueue_time;
+    }
+    return mark_count;
+  }
+
+  PacketPool pool{16 << 20};
+  PoolAccount account{pool};
+  FlowQueue queue{account, *this};
+  TimePoint now{1s};
+  Duration last_sojourn{};
+  std::vector<uint8_t> dropped_ports;
+};
+
+TEST_F(FlowQueueTest, ServesANewFlowBeforeABacklog) {
+  enqueue_packets(10, make_packet(1));
+  for (int count = 0; count < 3; ++count) dequeue_port();
+  enqueue_packets(1, make_packet(2));
+  EXPECT_EQ(dequeue_port(), 2);
+}
+
+TEST_F(FlowQueueTest, KeepsArrivalOrderWithTheFifoDiscipline) {
+  queue.set_options({.queue_discipline = QueueDiscipline::fifo});
+  enqueue_packets(10, make_packet(1));
+  enqueue_packets(1, make_packet(2));
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(dequeue_port(), 1);
+  EXPECT_EQ(dequeue_port(), 2);
+}
+
+TEST_F(FlowQueueTest, SharesBytesEquallyBetweenFlows) {
+  enqueue_packets(100, make_packet(1, 1500));
+  enqueue_packets(1000, make_packet(2, 150));
+  int large_count = 0;
+  for (int count = 0; count < 550; ++count) large_count += dequeue_port() == 1 ? 1 : 0;
+  EXPECT_NEAR(large_count, 50, 1);
+}
+
+TEST_F(FlowQueueTest, DropsFromTheLongestFlowWhenMemoryIsShort) {
+  while (dropped_ports.empty()) enqueue_packets(1, make_packet(1));
+  enqueue_packets(5, make_packet(2));
+  EXPECT_THAT(dropped_ports, testing::AllOf(testing::SizeIs(6), testing::Each(1)));
+}
+
+TEST_F(FlowQueueTest, DropsNothingWhileABacklogDrains) {
+  enqueue_packets(1000, make_packet(1));
+  run_load(80, 6000);
+  EXPECT_THAT(dropped_ports, testing::IsEmpty());
+  EXPECT_LT(last_sojourn, 5ms);
+}
+
+TEST_F(FlowQueueTest, MarksAnEcnCapableFlowInsteadOfDropping) {
+  EXPECT_GT(run_load(110, 2000, true), 0);
+  EXPECT_THAT(dropped_ports, testing::IsEmpty());
+}
+
+TEST_F(FlowQueueTest, BoundsTheDelayOfAnOverloadingFlow) {
+  run_load(200, 6000, true);
+  EXPECT_LT(last_sojourn, 300ms);
+}
+
+TEST_F(FlowQueueTest, PreloadsOnlyBehindTheLead) {
+  enqueue_packets(12, make_packet(1));
+  const std::array preloaded{queue.preload_packet(10'000), queue.preload_packet(10'000), queue.preload_packet(10'000)};
+  EXPECT_EQ(preloaded[2], nullptr);
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(queue.dequeue(limits, now).packet->is_preloaded);
+  EXPECT_EQ(queue.dequeue(limits, now).packet.get(), preloaded[0]);
+}
+
+TEST_F(FlowQueueTest, ChargesAFlowForPreloadedPacketsThatMustBeSentAgain) {
+  enqueue_packets(20, make_packet(1));
+  while (queue.preload_packet(0) != nullptr) {
+  }
+  enqueue_packets(20, make_packet(2));
+  int preloaded_count = 0;
+  for (int count = 0; count < 20; ++count) preloaded_count += dequeue_port() == 1 ? 1 : 0;
+  EXPECT_NEAR(preloaded_count, 10, 1);
+}
+
+TEST_F(FlowQueueTest, BatchesADenseFlowUntilAnotherPacketArrives) {
+  queue.set_options({});
+  enqueue_packets(1, make_packet(1));
+  EXPECT_LE(queue.get_batch_time(), now);
+  run_load(50, 200);
+  enqueue_packets(1, make_packet(1));
+  ASSERT_EQ(queue.dequeue(limits, now).packet->size, 1000);
+  while (queue.dequeue(limits, now).packet) {
+  }
+  enqueue_packets(1, make_packet(1));
+  EXPECT_EQ(queue.get_batch_time(), now + LinkOptions().batch_delay);
+  enqueue_packets(1, make_packet(2));
+  EXPECT_LE(queue.get_batch_time(), now);
+}
+
+TEST_F(FlowQueueTest, AppliesTheDelayFloorOnlyToALongHeavyFlow) {
+  queue.set_delay_floor(20ms, 100'000);
+  for (int second = 0; second < 10; ++second) {
+    if (second == 5) {
+      EXPECT_LT(last_sojourn, 5ms);
+    }
+    queue.run_maintenance(now);
+    for (int step = 0; step < 500; ++step) {
+      queue.release_held_flows(now);
+      run_load(50, 2);
+    }
+  }
+  EXPECT_GE(last_sojourn, 20ms);
+  enqueue_packets(1, make_packet(2));
+  EXPECT_EQ(dequeue_port(), 2);
+}
+
+TEST(IpPacketTest, KeepsIpFragmentsInOneFlow) {
+  Bytes first = make_packet(1);
+  Bytes second = make_packet(2);
+  EXPECT_NE(identify_flow(first).hash, identify_flow(second).hash);
+  first[6] = 0x20;
+  second[7] = 0x80;
+  EXPECT_EQ(identify_flow(first).hash, identify_flow(second).hash);
+}
+
+TEST(IpPacketTest, MarksOnlyEcnCapableIpv6Packets) {
+  Bytes packet(40);
+  packet[0] = 0x60;
+  EXPECT_FALSE(mark_congestion(packet));
+  packet[1] = 0x1f;
+  EXPECT_TRUE(mark_congestion(packet));
+  EXPECT_EQ(packet[1], 0x3f);
+}
+
+TEST(PacketPoolTest, LeavesMemoryForANewAccountBesideGreedyOnes) {
+  PacketPool pool(4 << 20);
+  std::deque<PoolAccount> accounts;
+  for (int count = 0; count < 20; ++count) accounts.emplace_back(pool);
+  PoolAccount new_account(pool);
+  std::vector<PacketPtr> packets;
+  for (int round = 0; round < 1000; ++round) {
+    for (PoolAccount& account : accounts) packets.push_back(account.allocate(max_packet_size));
+  }
+  EXPECT_EQ(packets.back(), nullptr);
+  EXPECT_GT(new_account.get_limit(), pool.get_max_bytes() / 50);
+  while (PacketPtr packet = new_account.allocate_from_reserve(40)) packets.push_back(std::move(packet));
+  EXPECT_LE(pool.get_peak_bytes(), pool.get_max_bytes());
+  packets.clear();
+  EXPECT_EQ(pool.get_used_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace stackbond
