@@ -92,15 +92,30 @@ class SiteChecks {
 class Sink final : public EventSink {
  public:
   Sink(const RunPlan& plan, std::vector<SiteChecks>& sites, DeploymentHistory& history)
-      : plan_(plan), sites_(sites), history_(history) {}
+      : plan_(plan), sites_(sites), history_(history), buckets_(sites.size() / sites_per_bucket + 1) {}
 
+  // Events wait in buckets of neighboring sites, so that a site's state is loaded into the cache once for many events.
   void record_event(const Event& event) override {
-    std::visit([&](const auto& data) { handle_event(event, data); }, event.data);
+    std::vector<Event>& bucket = buckets_.at(event.site_index / sites_per_bucket);
+    bucket.push_back(event);
+    __builtin_prefetch(bucket.data() + std::min(bucket.size() + 1, bucket.capacity()), 1);
+    if (bucket.size() == bucket_size) check_bucket(bucket);
   }
 
-  [[nodiscard]] const Findings& get_findings() const { return findings_; }
+  const Findings& finish() {
+    for (std::vector<Event>& bucket : buckets_) check_bucket(bucket);
+    return findings_;
+  }
 
  private:
+  static constexpr size_t sites_per_bucket = 128;
+  static constexpr size_t bucket_size = 1024;
+
+  void check_bucket(std::vector<Event>& bucket) {
+    for (const Event& event : bucket) std::visit([&](const auto& data) { handle_event(event, data); }, event.data);
+    bucket.clear();
+  }
+
   template <typename Data>
   void handle_event(const Event& event, const Data& data) {
     sites_.at(event.site_index).handle_event(data, CheckContext{plan_, findings_, event.site_index, event.time});
@@ -124,6 +139,7 @@ class Sink final : public EventSink {
   std::vector<SiteChecks>& sites_;
   DeploymentHistory& history_;
   Findings findings_;
+  std::vector<std::vector<Event>> buckets_;
 };
 
 }  // namespace
@@ -143,7 +159,7 @@ EventSink& Checker::add_sink() { return state_->sinks.emplace_back(state_->plan,
 
 Findings Checker::finish() {
   Findings findings;
-  for (const Sink& sink : state_->sinks) findings += sink.get_findings();
+  for (Sink& sink : state_->sinks) findings += sink.finish();
   std::vector<AddressLease> leases;
   for (size_t index = 0; index < state_->sites.size(); ++index) {
     SiteChecks& site = state_->sites[index];

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "base/timer_queue.h"
 
 namespace stackbond::lab {
@@ -28,11 +29,22 @@ class DelayQueue {
     return MutableByteView(slot.buffer).first(size);
   }
 
-  // Calls `handle_arrival(Label, ByteView)` for each datagram that is due. It may append.
-  template <typename Handler>
-  void deliver_due(TimePoint now, Handler handle_arrival) {
+  // Calls `handle_arrival(Label, ByteView)` for each datagram that is due, and `prefetch_label(Label)` one datagram
+  // earlier. The handler may append.
+  template <typename Prefetcher, typename Handler>
+  void deliver_due(TimePoint now, Prefetcher prefetch_label, Handler handle_arrival) {
+    due_indexes_.clear();
     while (const auto entry = timers_.pop_expired(now)) {
-      const uint32_t index = entry->second.second;
+      due_indexes_.push_back(entry->second.second);
+      prefetch_object(slots_[due_indexes_.back()]);
+    }
+    for (size_t position = 0; position < due_indexes_.size(); ++position) {
+      if (position + 1 < due_indexes_.size()) {
+        const Slot& next = slots_[due_indexes_[position + 1]];
+        prefetch_memory(next.buffer.data(), next.size);
+        prefetch_label(next.label);
+      }
+      const uint32_t index = due_indexes_[position];
       const Label label = slots_[index].label;
       handle_arrival(label, ByteView(slots_[index].buffer).first(slots_[index].size));
       free_indexes_.push_back(index);
@@ -50,6 +62,7 @@ class DelayQueue {
 
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_indexes_;
+  std::vector<uint32_t> due_indexes_;
   // The key is the position in the order of append() and the index of the slot.
   TimerQueue<std::pair<uint64_t, uint32_t>> timers_;
   uint64_t append_count_ = 0;

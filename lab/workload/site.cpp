@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "lab/workload/packets.h"
 
 namespace stackbond::lab {
@@ -89,6 +90,11 @@ TimePoint Site::get_schedule_deadline() const {
 
 TimePoint Site::poll_agent() { return agent_ ? agent_->poll(environment_.now) : no_deadline; }
 
+void Site::prefetch_state() const {
+  prefetch_memory(channels_.data(), channels_.size() * sizeof(Channel));
+  if (agent_) agent_->prefetch_state();
+}
+
 void Site::apply_power_change(const PowerChange& change) {
   if (!change.redial_delay) {
     ++active_power_loss_count_;
@@ -135,6 +141,7 @@ void Site::set_tcp_online(bool is_online) {
 bool Site::offer_planned_packet(Direction direction, uint8_t flow, size_t size) {
   if (!address_) return false;
   if (direction == Direction::up) {
+    prefetch_state();
     offer_udp_packet(direction, flow, size);
     return true;
   }
@@ -242,6 +249,7 @@ void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
       record_event(JoinDatagramRouted{label.channel, environment_.network.is_path_broken(path)});
     environment_.network.send_site_datagram(path, datagram);
   } else if (agent_ && is_port_open(label)) {
+    prefetch_state();
     agent_->handle_datagram(label.channel, datagram, environment_.now);
   }
 }

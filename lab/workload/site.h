@@ -58,6 +58,8 @@ class Site final : public AgentListener {
   bool run_schedule();
   [[nodiscard]] TimePoint get_schedule_deadline() const;
   TimePoint poll_agent();
+  // Starts to load the channels and the agent into the cache.
+  void prefetch_state() const;
 
   // A datagram from a server enters the channel.
   void receive_datagram(ChannelIndex channel, const DatagramPath& path, ByteView datagram);

@@ -59,7 +59,8 @@ class Workload::Impl {
 
   TimePoint poll(TimePoint now) {
     environment_.now = now;
-    environment_.datagrams.deliver_due(now, [&](const DatagramLabel& label, ByteView datagram) {
+    const auto prefetch_label = [](const DatagramLabel& label) { prefetch_object(*label.site); };
+    environment_.datagrams.deliver_due(now, prefetch_label, [&](const DatagramLabel& label, ByteView datagram) {
       label.site->handle_arrival(label, datagram);
       if (label.direction == Direction::down) schedule_agent(get_position(label.site->get_index()));
     });
@@ -122,6 +123,7 @@ class Workload::Impl {
       Entry& entry = entries_[timer->second];
       if (timer->first != entry.agent_deadline) continue;
       entry.agent_deadline = no_deadline;
+      if (!entry.is_agent_ready) entry.site.prefetch_state();
       schedule_agent(timer->second);
     }
     for (const uint32_t position : ready_positions_) {

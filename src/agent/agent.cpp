@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "wire/handshake.h"
 
 namespace stackbond {
@@ -64,6 +65,11 @@ class Agent::Impl {
       deadline = std::min(deadline, poll_channel(index, now));
     }
     return session_ ? std::min(deadline, session_->link.poll(now)) : deadline;
+  }
+
+  void prefetch_state() const {
+    prefetch_memory(channels_.data(), channels_.size() * sizeof(Channel));
+    if (session_) session_->link.prefetch_state();
   }
 
   [[nodiscard]] std::optional<Term> get_term() const { return session_ ? session_->term : std::nullopt; }
@@ -366,6 +372,11 @@ void Agent::set_channel_available(ChannelIndex channel, bool is_available, TimeP
 }
 
 TimePoint Agent::poll(TimePoint now) { return impl_->poll(now); }
+
+void Agent::prefetch_state() const {
+  prefetch_object(*impl_);
+  impl_->prefetch_state();
+}
 
 std::optional<Term> Agent::get_term() const { return impl_->get_term(); }
 

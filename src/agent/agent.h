@@ -56,6 +56,8 @@ class Agent {
   // Every channel is available at first. An unavailable channel, such as one without an interface, sends nothing.
   void set_channel_available(ChannelIndex channel, bool is_available, TimePoint now);
   TimePoint poll(TimePoint now);
+  // For a thread that runs many agents: starts to load the state of this one into the cache.
+  void prefetch_state() const;
 
   [[nodiscard]] std::optional<Term> get_term() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;

@@ -1,5 +1,6 @@
 #include "multilink/link.h"
 
+#include "base/prefetch.h"
 #include "multilink/link_state.h"
 
 namespace stackbond {
@@ -289,6 +290,11 @@ void Link::acknowledge_packets(SequenceNumber settled_below, std::span<const Seq
 }
 
 TimePoint Link::poll(TimePoint now) { return state_->poll(now); }
+
+void Link::prefetch_state() const {
+  prefetch_object(*state_);
+  for (const auto& channel : state_->get_channels()) prefetch_object(*channel);
+}
 
 std::optional<SiteReport> Link::get_site_report() const { return state_->get_site_report(); }
 

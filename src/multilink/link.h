@@ -104,6 +104,8 @@ class Link {
 
   // Runs expired timers, sends what may be sent and returns the next deadline, which is after `now`.
   TimePoint poll(TimePoint now);
+  // Starts to load the state of the link into the cache, for a call that follows soon.
+  void prefetch_state() const;
 
   // Owner only: the agent's latest report in this term. It becomes exact within a second after traffic stops.
   [[nodiscard]] std::optional<SiteReport> get_site_report() const;
