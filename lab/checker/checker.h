@@ -23,8 +23,9 @@ class Checker {
   Checker& operator=(const Checker&) = delete;
   ~Checker();
 
-  // Returns a sink for one thread. Different sinks may be used concurrently for different sites. The events of one site
-  // must arrive in the order in which they happened, and those of the whole deployment from one thread at a time.
+  // Returns a sink for one thread. Different sinks may be used concurrently for different sites. A sink checks events
+  // some time after it receives them, and keeps the order only among its own. So one sink must receive all that a
+  // site's Workload records, and the events of observations.h must be recorded after the other threads have stopped.
   EventSink& add_sink();
 
   // Call it once, after the last event.

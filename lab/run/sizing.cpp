@@ -8,9 +8,9 @@
 namespace stackbond::lab {
 namespace {
 
-// Each is about half of what one thread carries, in packets per second.
-constexpr double packet_rate_per_thread = 60'000;
-constexpr double packet_rate_per_gateway = 400'000;
+// In packets per second. Each leaves its thread about a third of idle time (journal/load_generator.md).
+constexpr double packet_rate_per_thread = 45'000;
+constexpr double packet_rate_per_gateway = 250'000;
 // An idle bundle's keepalives and their answers.
 constexpr double idle_datagram_rate = 4;
 
@@ -47,7 +47,7 @@ RunSizing choose_sizing(const RunPlan& plan, size_t cpu_count) {
   return {.thread_count =
               divide_load(generator_load, packet_rate_per_thread, std::min(cpu_count * 5 / 8, plan.sites.size())),
           .gateway_count = divide_load(packet_rate, packet_rate_per_gateway, max_gateway_count),
-          .batch_interval = generator_load > packet_rate_per_thread ? 500us : 50us};
+          .batch_interval = generator_load > packet_rate_per_thread ? 1ms : 50us};
 }
 
 }  // namespace stackbond::lab
