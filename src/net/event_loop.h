@@ -18,7 +18,7 @@ class EventLoop {
 
   // A wake-up costs as much as several packets. With a `batch_interval`, a loop that would wake more often than once
   // per interval sleeps out the rest of it, so that input and timers accumulate. A loop that wakes less often on
-  // average is never delayed. See journal/batch-interval.md.
+  // average is never delayed. See journal/batch_interval.md.
   explicit EventLoop(Duration batch_interval = {});
 
   // `handle_readable` is also called for an error or a hang-up. `handle_writable` is called only while

@@ -29,6 +29,24 @@ TEST(EventLoopTest, SkipsADescriptorRemovedInTheSameIteration) {
   EXPECT_EQ(call_count, 1);
 }
 
+TEST(EventLoopTest, SpacesTheIterationsOfABusyLoop) {
+  const TimePoint start_time = read_monotonic_clock();
+  EventLoop loop(1ms);
+  for (int count = 0; count < 40; ++count) loop.run_once(distant_past);
+  EXPECT_GE(read_monotonic_clock() - start_time, 20ms);
+}
+
+// A delayed iteration would take an hour, so the test would time out.
+TEST(EventLoopTest, DelaysNeitherAShortBurstNorABacklog) {
+  EventLoop loop(3600s);
+  const Notifier notifier;
+  notifier.notify();
+  int read_count = 0;
+  loop.add_reader(notifier.get_descriptor(), [&] { return ++read_count >= 8; });
+  for (int count = 0; count < 100; ++count) loop.run_once(no_deadline);
+  EXPECT_EQ(read_count, 100);
+}
+
 TEST(MessageQueueTest, KeepsOrderWhenTheRingOverflows) {
   std::vector<int> expected(500);
   std::iota(expected.begin(), expected.end(), 0);
