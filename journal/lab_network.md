@@ -40,6 +40,9 @@ that no flow uses. In a test with 1,000 flows none moved, and the returning serv
 The limit is calculated, not measured: with F flows a share exp(-F / 65535) of the buckets is idle, which falls below the
 1/24 that one of 24 servers needs at about 200,000 flows.
 
+There is one exception, which that test found: the kernel counts a bucket as unused if its last packet came in the same
+timer tick as its migration. A flow that sends only in those 4 ms can move again when the server returns.
+
 The first version called `ip nexthop replace`. It failed at 200 servers, because iproute2 builds the request in a 1 KiB
 buffer. The request is now sent directly.
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <thread>
+
 #include "net/native_address.h"
 #include "net/udp_socket.h"
 
@@ -71,6 +73,8 @@ TEST_F(FabricTest, RouteLookupNamesTheServerThatReceivesTheFlow) {
 TEST_F(FabricTest, FlowsMoveOnlyWhenTheirServerLeavesRotation) {
   const auto before = probe_entry_servers(0, 1000);
   fabric->set_rotation({true, false, true, true});
+  // The kernel counts a bucket as unused if its last packet was in the same timer tick as its migration.
+  std::this_thread::sleep_for(20ms);
   const auto during = probe_entry_servers(0, 1000);
   for (size_t index = 0; index < before.size(); ++index) {
     if (before[index] == 1) {
