@@ -10,7 +10,8 @@ constexpr Duration maintenance_interval = 1s;
 // An owner drops what has waited this long for a site that does not answer.
 constexpr Duration owner_queue_timeout = 4s;
 // While channels work, no packet stays queued for longer than this, even if its flow is shrinking.
-constexpr Duration max_queue_delay = 8s;
+// It keeps the backlog of an outage up to the resume limit.
+constexpr Duration max_queue_delay = 3s;
 // A channel that has been probed in vain for this long is reported as down.
 constexpr Duration down_time = 3s;
 

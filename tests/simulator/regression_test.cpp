@@ -139,6 +139,15 @@ TEST(RegressionTest, QueueOfAnUnresponsiveFlowWithPausesStaysBounded) {
   EXPECT_GT(run_and_expect_pass(plan)["traffic"]["up"]["queue_dropped_packets"], 0);
 }
 
+TEST(RegressionTest, OverloadedQueueSettlesAfterAnOutage) {
+  SimulationPlan plan = make_test_plan(3, 1, 10s);
+  for (ChannelProfile& profile : plan.scenario.profiles) profile.rate_mbps = {0.5, 0.5};
+  plan.scenario.traffic.rate_mbps = {2, 2};
+  plan.scenario.traffic.site_cap_percent = 300;
+  add_blackhole(plan, 1s, 4s);
+  EXPECT_EQ(run_and_expect_pass(plan)["traffic"]["down"]["pending_packets"], 0);
+}
+
 TEST(RegressionTest, CheckerAcceptsAPausedOwnerThatContinuesWithoutQuorum) {
   SimulationPlan plan = make_test_plan(3, 1, 8s);
   prefer_first_server(plan);
