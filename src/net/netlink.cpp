@@ -23,7 +23,8 @@ NetlinkSocket open_netlink_socket(int flags, unsigned groups) {
 class Request {
  public:
   template <typename Header>
-  Request(uint16_t type, const Header& header) : message_(mnl_nlmsg_put_header(buffer_.data())) {
+  Request(uint16_t type, const Header& header) {
+    message_ = mnl_nlmsg_put_header(buffer_.data());
     message_->nlmsg_type = type;
     message_->nlmsg_flags =
         NLM_F_REQUEST | NLM_F_ACK | (type == RTM_NEWADDR || type == RTM_NEWROUTE ? NLM_F_CREATE : 0);
@@ -37,7 +38,7 @@ class Request {
 
  private:
   alignas(nlmsghdr) std::array<uint8_t, 256> buffer_{};
-  nlmsghdr* message_;
+  nlmsghdr* message_ = nullptr;
 };
 
 bool is_already_applied(uint16_t request_type, int error_number) {
