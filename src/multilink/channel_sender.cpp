@@ -13,6 +13,7 @@ constexpr Duration burst_duration = 4ms;
 constexpr Duration timer_slack = 2500us;
 constexpr Duration immediate_receipt_interval = 10ms;
 constexpr Duration timeout_margin = 15ms;
+constexpr Duration max_return_skew = 70ms;
 constexpr Duration unknown_delay_timeout = 1200ms;
 constexpr Duration max_timeout = 3s;
 // How long an overdue datagram can still be confirmed.
@@ -176,9 +177,13 @@ Duration ChannelSender::get_base_feedback_delay() const {
 Duration ChannelSender::get_data_timeout() const {
   if (!forward_delay_.is_known() || !return_delay_.is_known()) return unknown_delay_timeout;
   const Duration deviation = forward_delay_.get_deviation() + return_delay_.get_deviation();
-  return std::clamp(
-      forward_delay_.get_mean() + return_delay_.get_mean() + 3 * deviation + reorder_delay_ + timeout_margin,
-      timeout_margin, max_timeout);
+  // If a faster channel fails, the receipts move to this one without notice.
+  const Duration usual_delay = return_delay_.get_mean();
+  const Duration return_delay = reverse_delay_.is_known()
+                                    ? std::clamp(reverse_delay_.get_mean(), usual_delay, usual_delay + max_return_skew)
+                                    : usual_delay;
+  return std::clamp(forward_delay_.get_mean() + return_delay + 3 * deviation + reorder_delay_ + timeout_margin,
+                    timeout_margin, max_timeout);
 }
 
 void ChannelSender::handle_result(const SentDatagram& datagram, bool is_delivered, TimePoint now) {

@@ -6,6 +6,8 @@ namespace {
 // A packet after a pause of this length may wait longer for its receipt, which can then join a packet that returns.
 constexpr Duration lazy_receipt_pause = 60ms;
 constexpr Duration min_piggyback_interval = 10ms;
+// A channel that has been silent for this long while another was not may have failed.
+constexpr Duration max_control_channel_silence = 80ms;
 // All channels must fail for this long to count as an outage.
 constexpr Duration min_outage_duration = 100ms;
 constexpr Duration max_recovery_time = 15s;
@@ -184,12 +186,17 @@ TimePoint Link::State::send_link_control(TimePoint now) {
 Channel* Link::State::select_control_channel(TimePoint now) {
   const Schedule schedule = make_schedule(channels_, options_.scheduling, now);
   if (schedule.assignments.empty()) return nullptr;
-  Channel* const first = schedule.assignments[0].channel;
-  // Alternating between two channels keeps receipts flowing when one of them fails.
+  // Alternating between the two fastest channels that the peer uses keeps receipts flowing when one of them fails.
   uses_second_control_channel_ = !uses_second_control_channel_;
-  if (!uses_second_control_channel_ || schedule.assignments.size() == 1) return first;
-  Channel* const second = schedule.assignments[1].channel;
-  return second->is_slow || second->policy != first->policy ? first : second;
+  Channel* const first = schedule.assignments.front().channel;
+  Channel* selected = nullptr;
+  for (const Assignment& assignment : schedule.assignments) {
+    Channel* const channel = assignment.channel;
+    if (channel->is_slow || channel->policy != first->policy) break;
+    if (last_receive_time_ - channel->last_receive_time > max_control_channel_silence) continue;
+    if (std::exchange(selected, channel) != nullptr || !uses_second_control_channel_) break;
+  }
+  return selected == nullptr ? first : selected;
 }
 
 void Link::State::write_common_frames(OutgoingDatagram& datagram) {

@@ -7,10 +7,10 @@
 
 namespace stackbond {
 
-// The longest time for which a receiver delays the receipt of a datagram.
-constexpr Duration get_receipt_delay(ReceiptMode mode) {
-  return std::array<Duration, 5>{0ms, 120ms, 60ms, 25ms, 0ms}[to_underlying(mode)];
-}
+// The longest time for which a receiver delays the receipt of a datagram, by ReceiptMode.
+inline constexpr std::array<Duration, 5> receipt_delays{0ms, 120ms, 60ms, 25ms, 0ms};
+
+constexpr Duration get_receipt_delay(ReceiptMode mode) { return receipt_delays[to_underlying(mode)]; }
 
 struct SentDatagram {
   TimePoint send_time;

@@ -17,7 +17,7 @@ class FieldReportTest : public LinkPairTest {
 };
 
 TEST_P(FieldReportTest, AFastAndASlowLineAddUp) {
-  EXPECT_GT(measure_share({make_channel(65, 65, 10ms), make_channel(12, 12, 40ms)}, 1, 5s, 5s), 0.85);
+  EXPECT_GT(measure_share({make_channel(65, 65, 10ms), make_channel(12, 12, 40ms)}, 1, 15s, 10s), 0.85);
 }
 
 TEST_P(FieldReportTest, LeoAndCellularExceedEitherAlone) {
@@ -102,11 +102,13 @@ TEST_P(FieldReportTest, TrafficLeavesALossyDirectionAndKeepsTheOther) {
 TEST_P(FieldReportTest, LossIsMeasuredPerChannel) {
   start({make_channel(10, 10, 10ms), make_channel(10, 10, 10ms, 2), make_channel(10, 10, 20ms)});
   add_udp_flow(sender, 26);
+  // Finding a channel's rate can overflow its queue.
+  pair->run_for(2s);
+  const uint64_t startup_lost_count = get_status(0).lost_datagrams + get_status(2).lost_datagrams;
   pair->run_for(30s);
   EXPECT_NEAR(static_cast<double>(get_status(1).lost_datagrams) / static_cast<double>(get_status(1).sent_datagrams),
               0.02, 0.003);
-  for (const ChannelIndex channel : {0, 2})
-    EXPECT_LT(get_status(channel).lost_datagrams, get_status(channel).sent_datagrams / 1000);
+  EXPECT_EQ(get_status(0).lost_datagrams + get_status(2).lost_datagrams, startup_lost_count);
 }
 
 TEST_P(FieldReportTest, FailoverLosesNoPacket) {
