@@ -90,7 +90,9 @@ void PacketSource::write_head_data(const Context& context, ByteWriter& writer, P
 }
 
 bool PacketSource::has_deep_data(size_t lead_bytes) {
-  if (scheduling_ == Scheduling::late_binding) return !payloads_.is_full(window_) && queue_.can_preload(lead_bytes);
+  if (scheduling_ == Scheduling::late_binding) {
+    return buffer_.has_pending_behind(lead_bytes) || (!payloads_.is_full(window_) && queue_.can_preload(lead_bytes));
+  }
   return can_number_packet() && get_backlog_bytes() > lead_bytes + max_packet_size;
 }
 
@@ -132,7 +134,11 @@ std::optional<Transmission> PacketSource::start_head_transmission(const Context&
 
 std::optional<Transmission> PacketSource::start_deep_transmission(const Context& context, size_t lead_bytes) {
   if (!has_deep_data(lead_bytes)) return std::nullopt;
-  if (scheduling_ == Scheduling::late_binding) return payloads_.add_packet(*queue_.preload_packet(lead_bytes));
+  if (scheduling_ == Scheduling::late_binding) {
+    // A new term resends what the slow channels had carried, which can be more than the others send in seconds.
+    if (buffer_.has_pending_behind(lead_bytes)) return buffer_.start_pending_behind(lead_bytes);
+    return payloads_.add_packet(*queue_.preload_packet(lead_bytes));
+  }
   // The packets that are numbered ahead stay pending for the faster channels.
   while (true) {
     const bool is_deep_enough = buffer_.get_pending_bytes() >= lead_bytes;

@@ -56,6 +56,16 @@ std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_b
   return std::nullopt;
 }
 
+Transmission SendBuffer::start_pending_behind(size_t lead_bytes) {
+  size_t preceding_bytes = 0;
+  for (SequenceNumber sequence = std::max(pending_cursor_, begin_);; ++sequence) {
+    const Entry& entry = entries_[sequence - begin_];
+    if (entry.status != Status::pending || entry.is_bound) continue;
+    if (preceding_bytes >= lead_bytes) return start_transmission(sequence);
+    preceding_bytes += entry.size;
+  }
+}
+
 Transmission SendBuffer::start_transmission(SequenceNumber sequence) {
   set_status(sequence, Status::in_flight);
   Entry& entry = entries_[sequence - begin_];

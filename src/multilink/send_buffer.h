@@ -69,6 +69,11 @@ class SendBuffer {
   SequenceNumber add_packet(PacketPtr packet, TimePoint now);
   // Starts to send the lowest pending packet. Abandons the repairs of packets numbered before `abandon_before`.
   std::optional<Transmission> start_lowest_pending(TimePoint abandon_before);
+  // Starts the lowest pending packet that follows `lead_bytes` of pending ones. Requires has_pending_behind().
+  Transmission start_pending_behind(size_t lead_bytes);
+  [[nodiscard]] bool has_pending_behind(size_t lead_bytes) const {
+    return pending_bytes_ > lead_bytes + max_packet_size;
+  }
   // Requires that `sequence` is pending.
   Transmission start_transmission(SequenceNumber sequence);
   // Returns null if `transmission` is no longer needed.

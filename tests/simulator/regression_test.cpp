@@ -148,6 +148,19 @@ TEST(RegressionTest, OverloadedQueueSettlesAfterAnOutage) {
   EXPECT_EQ(run_and_expect_pass(plan)["traffic"]["down"]["pending_packets"], 0);
 }
 
+TEST(RegressionTest, NewTermResendsOnADominantSatellite) {
+  SimulationPlan plan = make_test_plan(3, 1, 12s);
+  prefer_first_server(plan);
+  plan.scenario.profiles[dsl_profile].rate_mbps.up = 0.25;
+  plan.scenario.profiles[cellular_profile].rate_mbps.up = 10;
+  plan.scenario.profiles[cellular_profile].delay = geostationary_delay;
+  plan.scenario.traffic.rate_mbps.up = 6;
+  // No interactive packet is among those to resend.
+  plan.scenario.traffic.interactive_interval = 1s;
+  add_fault(plan, FaultKind::server_crash, 7s, std::nullopt, {0});
+  EXPECT_EQ(run_and_expect_pass(plan)["sites"]["owner_changes"], 1);
+}
+
 TEST(RegressionTest, CheckerAcceptsAPausedOwnerThatContinuesWithoutQuorum) {
   SimulationPlan plan = make_test_plan(3, 1, 8s);
   prefer_first_server(plan);
