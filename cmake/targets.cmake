@@ -40,3 +40,17 @@ function(stackbond_add_proto_library name)
   target_link_libraries(stackbond_${name} PUBLIC protobuf::libprotobuf)
   add_dependencies(generated_headers stackbond_${name})
 endfunction()
+
+# Links `target` with jemalloc on transparent huge pages. ARGN lists further jemalloc options. Per-bundle state is
+# accessed at random, so TLB misses are a fifth of its cost (journal/memory-latency.md). Sanitizers bring their own
+# allocator.
+function(stackbond_use_huge_page_allocator target)
+  if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+    return()
+  endif()
+  string(JOIN "," options thp:always ${ARGN})
+  set(source ${CMAKE_CURRENT_BINARY_DIR}/${target}_allocator.c)
+  file(CONFIGURE OUTPUT ${source} CONTENT "const char* malloc_conf = \"${options}\";\n")
+  target_sources(${target} PRIVATE ${source})
+  target_link_libraries(${target} PRIVATE PkgConfig::jemalloc)
+endfunction()

@@ -4,7 +4,6 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/huge_pages.h"
 #include "lab/cli/demo_command.h"
 #include "lab/cli/run_commands.h"
 #include "lab/cli/simulation_commands.h"
@@ -46,7 +45,6 @@ void add_live_commands(CLI::App& app) {
 }
 
 int run_program(int argument_count, char** arguments) {
-  if (argument_count > 1 && std::string_view(arguments[1]) == "run") restart_with_huge_pages(arguments);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("lab"));
   spdlog::set_pattern("%T.%e %l: %v");
   CLI::App app("Runs stackbond deployments on one machine, injects faults and checks the promises", "stackbond-lab");

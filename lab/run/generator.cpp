@@ -4,6 +4,8 @@
 #include <pthread.h>
 #include <sys/resource.h>
 
+#include <latch>
+
 namespace stackbond::lab {
 namespace {
 
@@ -42,16 +44,24 @@ Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizin
 
 TimePoint Generator::start() {
   const auto sites_per_thread = static_cast<int64_t>(environment_.plan.sites.size() / shards_.size());
-  const TimePoint start_time = read_monotonic_clock() + 100ms + sites_per_thread * 50us;
   for (size_t index = 0; index < environment_.core_sockets.size(); ++index) {
     raise_priority(environment_.deployment.get_process_id(get_gateway_host(index)));
   }
+  const auto prepared = std::make_shared<std::latch>(std::ssize(shards_));
+  std::promise<TimePoint> start_promise;
+  const std::shared_future<TimePoint> start_future = start_promise.get_future().share();
   for (Shard& shard : shards_) {
-    threads_.push_back(std::async(std::launch::async, [&shard, start_time, token = stop_source_.get_token()] {
-      pthread_setname_np(pthread_self(), "lab-generator");
-      shard.run_workload(start_time, token);
-    }));
+    threads_.push_back(
+        std::async(std::launch::async, [&shard, prepared, start_future, token = stop_source_.get_token()] {
+          pthread_setname_np(pthread_self(), "lab-generator");
+          shard.prepare_thread();
+          prepared->count_down();
+          shard.run_workload(start_future.get(), token);
+        }));
   }
+  prepared->wait();
+  const TimePoint start_time = read_monotonic_clock() + 100ms + sites_per_thread * 50us;
+  start_promise.set_value(start_time);
   return start_time;
 }
 

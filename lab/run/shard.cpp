@@ -23,6 +23,16 @@ UdpSocket open_socket_inside(const NetworkNamespace& network_namespace, UdpOptio
   return std::move(sockets.at(0));
 }
 
+// Covers a site's agent, its packets in flight and the checker's records.
+constexpr size_t heap_size_per_site = size_t{96} << 10;
+
+// Touches and frees `size` bytes, which the allocator keeps for this thread. On a virtual machine the first access to a
+// page can take so long that a growing heap makes the generator late.
+void prefault_heap(size_t size) {
+  constexpr size_t block_size = size_t{1} << 20;
+  const std::vector<Bytes> blocks(size / block_size, Bytes(block_size, 1));
+}
+
 double read_thread_cpu_seconds() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -82,6 +92,10 @@ void Shard::add_tcp_site(size_t site_index) {
   tcp_sites_.try_emplace(
       site_index, loop_, IpAddress::from_ipv4(environment_.subscribers[site_index].record.ipv4_address()),
       environment_.plan.sites[site_index].has_bulk_tcp, BulkTcpSite::Handlers{handle_packet, handle_data_read});
+}
+
+void Shard::prepare_thread() const {
+  prefault_heap(heap_size_per_site * environment_.plan.sites.size() / environment_.sizing.thread_count);
 }
 
 void Shard::run_workload(TimePoint start_time, const std::stop_token& stop_token) {

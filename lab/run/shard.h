@@ -49,6 +49,8 @@ class Shard final : public WorkloadNetwork {
  public:
   Shard(ShardEnvironment& environment, size_t index, EventSink& sink);
 
+  // Call this on the thread that will call run_workload().
+  void prepare_thread() const;
   // Call it on the shard's thread.
   void run_workload(TimePoint start_time, const std::stop_token& stop_token);
   // Call it after the thread has ended.
