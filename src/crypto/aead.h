@@ -37,6 +37,8 @@ class Aead {
   // `output` has sealed.size() - aead_tag_size bytes. It may start at sealed.data(). Returns false if `sealed` is
   // shorter than a tag or not authentic; `output` is then unspecified.
   [[nodiscard]] bool open(Nonce nonce, ByteView associated_data, ByteView sealed, MutableByteView output) const;
+  // Starts to load the key schedule into the cache.
+  void prefetch_key() const;
 
  private:
   struct State;

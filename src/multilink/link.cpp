@@ -262,6 +262,13 @@ void Link::State::update_hints(TimePoint now) {
   }
 }
 
+void Link::State::prefetch_members() const {
+  for (const auto& channel : channels_) prefetch_object(*channel);
+  if (!term_) return;
+  term_->send_aead.prefetch_key();
+  term_->receive_aead.prefetch_key();
+}
+
 Link::Link(LinkRole role, const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now)
     : state_(std::make_unique<State>(role, options, pool, listener, now)) {}
 
@@ -294,7 +301,7 @@ TimePoint Link::poll(TimePoint now) { return state_->poll(now); }
 
 void Link::prefetch_state() const {
   prefetch_object(*state_);
-  for (const auto& channel : state_->get_channels()) prefetch_object(*channel);
+  state_->prefetch_members();
 }
 
 std::optional<SiteReport> Link::get_site_report() const { return state_->get_site_report(); }

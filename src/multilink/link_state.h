@@ -62,7 +62,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   [[nodiscard]] uint64_t get_queue_dropped_count() const { return report_.queue_dropped_count; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex index) const;
-  [[nodiscard]] const ChannelList& get_channels() const { return channels_; }
+  void prefetch_members() const;
 
  private:
   // Everything that starts afresh with each term.

@@ -101,7 +101,9 @@ std::vector<OwnedBundle*> BundleTable::list_bundles(GatewayId gateway_id) {
 }
 
 void BundleTable::request_poll(BundleId bundle_id, Entry& entry) {
-  if (!std::exchange(entry.needs_poll, true)) bundles_to_poll_.push_back(bundle_id);
+  if (std::exchange(entry.needs_poll, true)) return;
+  bundles_to_poll_.push_back(bundle_id);
+  entry.bundle->prefetch_state();
 }
 
 template <typename Record>

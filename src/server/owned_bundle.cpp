@@ -1,5 +1,6 @@
 #include "server/owned_bundle.h"
 
+#include "base/prefetch.h"
 #include "wire/handshake.h"
 
 namespace stackbond {
@@ -109,6 +110,11 @@ TimePoint OwnedBundle::poll_idle_timeout(TimePoint now) {
   if (now < deadline) return deadline;
   environment_.post_event(BundleIdle{get_id(), get_epoch()});
   return next_idle_event_time_ = now + idle_event_interval;
+}
+
+void OwnedBundle::prefetch_state() const {
+  prefetch_object(*this);
+  if (link_) link_->prefetch_state();
 }
 
 void OwnedBundle::release_slots() {

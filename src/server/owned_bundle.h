@@ -50,6 +50,7 @@ class OwnedBundle final : private LinkListener {
   }
 
   TimePoint poll(TimePoint now);
+  void prefetch_state() const;
   void release_slots();
   [[nodiscard]] management::OwnedBundle describe() const;
 

@@ -1,6 +1,7 @@
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
+#include "base/prefetch.h"
 #include "crypto/aead.h"
 
 namespace stackbond {
@@ -40,6 +41,8 @@ Aead::Aead(const Key& key) : state_(std::make_unique<State>()) {
 Aead::Aead(Aead&& other) noexcept = default;
 Aead& Aead::operator=(Aead&& other) noexcept = default;
 Aead::~Aead() = default;
+
+void Aead::prefetch_key() const { prefetch_object(*state_); }
 
 void Aead::seal(Nonce nonce, ByteView associated_data, ByteView plaintext, MutableByteView output) const {
   STACKBOND_CHECK(output.size() == plaintext.size() + aead_tag_size);

@@ -1,3 +1,4 @@
+#include "base/prefetch.h"
 #include "crypto/aead.h"
 #include "crypto/openssl_gcm.h"
 
@@ -13,6 +14,8 @@ Aead::Aead(const Key& key) : state_(std::make_unique<State>(key)) {}
 Aead::Aead(Aead&& other) noexcept = default;
 Aead& Aead::operator=(Aead&& other) noexcept = default;
 Aead::~Aead() = default;
+
+void Aead::prefetch_key() const { prefetch_object(*state_); }
 
 void Aead::seal(Nonce nonce, ByteView associated_data, ByteView plaintext, MutableByteView output) const {
   state_->cipher.seal(nonce, associated_data, plaintext, output);
