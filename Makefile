@@ -16,7 +16,7 @@ SERIAL_LABELS = etcd|end_to_end
 # The labels that the sanitizer build leaves out.
 UNSANITIZED_LABELS = end_to_end|model
 
-.PHONY: build demo test lint format test-release test-sanitized configure-release clean
+.PHONY: build demo bench test lint format test-release test-sanitized configure-release clean
 .NOTPARALLEL:
 
 build: configure-release
@@ -25,6 +25,13 @@ build: configure-release
 demo: build
 	tools/install_packages.sh demo
 	$(SUDO) build/release/bin/stackbond-lab demo
+
+# The figures of docs/bonding.md: first in virtual time, then with real processes. It takes about an hour.
+bench: build
+	tools/install_packages.sh demo
+	cmake --build build/release --parallel $(JOBS) --target link_bench
+	for experiment in sites random open-loop black-hole calls; do build/release/bench/link_bench $$experiment || exit; done
+	$(SUDO) bench/bonding.py
 
 test: lint test-sanitized test-release
 

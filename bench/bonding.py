@@ -131,7 +131,8 @@ def measure_download(lab: Lab, case: Case, direction: str) -> str:
     with run_in_background(["ip", "netns", "exec", lab.core_namespace, sys.executable, script, "serve", *options]):
         for _ in range(3):
             time.sleep(2)
-            times.append(float(subprocess.check_output(make_site_command(lab, sys.executable, script, "run", *options))))
+            command = make_site_command(lab, sys.executable, script, "run", *options)
+            times.append(float(subprocess.check_output(command)))
     return ", ".join(f"{seconds:.2f} s" for seconds in times)
 
 
