@@ -20,6 +20,8 @@ constexpr Duration release_granularity = 2ms;
 // Multiplies the target while the queue is below QueueLimits::target_bytes.
 constexpr int short_queue_factor = 3;
 constexpr size_t dominance_ratio = 2;
+// A short TCP transfer takes a fixed number of round trips, so its first packets are never held back.
+constexpr uint64_t slow_start_packet_count = 1000;
 // A batch of this size leaves at once.
 constexpr size_t max_batch_bytes = 16'000;
 
@@ -43,6 +45,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   stored->enqueue_time = now;
   copy_bytes(packet, stored->get_storage());
 
+  flow.tcp_packet_count += identity.is_tcp ? 1 : 0;
   classify_arrival(flow, now);
   if (flow.packets.empty()) ++backlogged_flow_count_;
   flow.packets.push_back(std::move(stored));
@@ -167,7 +170,9 @@ void FlowQueue::classify_arrival(Flow& flow, TimePoint now) {
   flow.mean_gap += (gap - flow.mean_gap) / 16;
   flow.is_sparse = flow.packets.empty() && std::min(gap, flow.mean_gap) >= min_sparse_gap;
   // Waiting pays only if the flow will send more in that time.
-  if (flow.mean_gap >= std::min(batch_delay_, min_sparse_gap) || direct_bytes_ >= max_batch_bytes) {
+  const bool is_dense = flow.mean_gap < std::min(batch_delay_, min_sparse_gap);
+  const bool is_in_slow_start = flow.tcp_packet_count > 0 && flow.tcp_packet_count < slow_start_packet_count;
+  if (!is_dense || is_in_slow_start || direct_bytes_ >= max_batch_bytes) {
     batch_time_ = distant_past;
   } else if (empty()) {
     batch_time_ = now + batch_delay_;

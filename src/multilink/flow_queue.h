@@ -85,6 +85,7 @@ class FlowQueue {
     size_t recent_tcp_bytes = 0;
     // Since when the flow has been a large part of a high TCP load.
     TimePoint heavy_start_time = no_deadline;
+    uint64_t tcp_packet_count = 0;
     int32_t deficit = 0;
     uint16_t key = 0;
     bool is_allocated = false;

@@ -131,7 +131,7 @@ TEST_F(FlowQueueTest, BatchesADenseFlowUntilAnotherPacketArrives) {
   queue.set_options({});
   enqueue_packets(1, make_packet(1));
   EXPECT_LE(queue.get_batch_time(), now);
-  run_load(50, 200);
+  run_load(50, 2200);
   enqueue_packets(1, make_packet(1));
   ASSERT_EQ(queue.dequeue(limits, now).packet->size, 1000);
   while (queue.dequeue(limits, now).packet) {
