@@ -67,7 +67,7 @@ TEST_F(PeerEnvelopeTest, RejectsOtherGroupAndOtherDestination) {
 
 TEST_F(PeerEnvelopeTest, NeverRepeatsKeyStream) {
   PeerEnvelope restarted_sender(group_key, sender_thread, random_);
-  std::set<Bytes> ciphertexts;
+  std::set<std::string> ciphertexts;
   for (PeerEnvelope* envelope : {&sender_, &restarted_sender, &receiver_}) {
     for (const PeerThread destination : {receiver_thread, receiver_thread, {ServerId{2}, 4}, {ServerId{3}, 3}}) {
       const Bytes datagram = seal_datagram(*envelope, destination);
