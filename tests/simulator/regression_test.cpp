@@ -21,7 +21,7 @@ TEST(RegressionTest, JoinAnswerArrivesOnARetiredPort) {
   SimulationPlan plan = make_test_plan(3, 1, 3s);
   plan.scenario.profiles[cellular_profile].delay = geostationary_delay;
   plan.scenario.groups[0].dial_window = {};
-  add_fault(plan, FaultKind::channel_blackhole, {}, 700ms).profile_index = cellular_profile;
+  add_fault(plan, FaultKind::channel_blackhole, {}, 400ms).profile_index = cellular_profile;
   EXPECT_GT(run_and_expect_pass(plan)["joins"]["excused"], 0);
 }
 
