@@ -6,6 +6,9 @@ namespace {
 // A batch that is not full waits for the ones in flight, so batches grow with the load.
 constexpr size_t max_partial_attempt_count = 1;
 constexpr size_t max_attempt_count = 4;
+// A request costs etcd about as much as a full batch, so a batch that is not full also waits for this long after the
+// previous one has started (journal/ledger.md).
+constexpr Duration min_partial_batch_interval = 15ms;
 // A follower forwards a proposal once. If the leader has failed, the call hangs although the follower is healthy, so
 // the term is checked at this interval while an attempt is pending.
 constexpr Duration leader_check_interval = 50ms;
@@ -25,8 +28,8 @@ TimePoint CommitQueue::poll(TimePoint now) {
   if (!selector_.is_healthy()) return no_deadline;
   retry_lost_attempts(now);
   if (now < backoff_.get_retry_time()) return backoff_.get_retry_time();
-  while (can_start_attempt()) start_attempt(now);
-  if (attempts_.empty()) return no_deadline;
+  while (can_start_attempt(now)) start_attempt(now);
+  if (attempts_.empty()) return queue_.empty() ? no_deadline : next_partial_batch_time_;
   const TimePoint check_time = std::max(attempts_.front().start_time, last_leader_check_time_) + leader_check_interval;
   if (now < check_time) return check_time;
   selector_.request_leader_check();
@@ -46,12 +49,13 @@ void CommitQueue::retry_lost_attempts(TimePoint now) {
   }
 }
 
-bool CommitQueue::can_start_attempt() const {
-  const size_t limit = queue_.size() >= max_operation_count / 2 ? max_attempt_count : max_partial_attempt_count;
-  return !queue_.empty() && attempts_.size() < limit;
+bool CommitQueue::can_start_attempt(TimePoint now) const {
+  if (queue_.size() >= max_operation_count / 2) return attempts_.size() < max_attempt_count;
+  return !queue_.empty() && attempts_.size() < max_partial_attempt_count && now >= next_partial_batch_time_;
 }
 
 void CommitQueue::start_attempt(TimePoint now) {
+  next_partial_batch_time_ = now + min_partial_batch_interval;
   attempts_.push_back({take_batch(queue_), selector_.get_channel(), selector_.get_term(), now, now + attempt_timeout_});
   const auto attempt = std::prev(attempts_.end());
   attempt->call = loop_.start_call<etcdserverpb::TxnResponse>(

@@ -31,7 +31,7 @@ class CommitQueue {
   using AttemptIterator = std::list<Attempt>::iterator;
 
   void retry_lost_attempts(TimePoint now);
-  [[nodiscard]] bool can_start_attempt() const;
+  [[nodiscard]] bool can_start_attempt(TimePoint now) const;
   void start_attempt(TimePoint now);
   void handle_response(AttemptIterator attempt, const grpc::Status& status, const etcdserverpb::TxnResponse& response);
   void requeue_attempt(AttemptIterator attempt);
@@ -44,6 +44,7 @@ class CommitQueue {
   std::list<Attempt> attempts_;
   Backoff backoff_;
   Duration attempt_timeout_;
+  TimePoint next_partial_batch_time_ = distant_past;
   TimePoint last_leader_check_time_ = distant_past;
 };
 
