@@ -9,6 +9,7 @@
 namespace stackbond {
 namespace {
 
+constexpr Duration batch_interval = 1ms;
 constexpr size_t max_management_connection_count = 128;
 // Heartbeat answers share the control socket with auctions, and should be read before the timers run.
 constexpr size_t max_datagrams_per_iteration = 1024;
@@ -18,7 +19,8 @@ constexpr size_t max_events_per_iteration = 64;
 class ServerDaemon {
  public:
   explicit ServerDaemon(const ServerConfig& config)
-      : channel_quota_(config.options.max_channels),
+      : loop_(batch_interval),
+        channel_quota_(config.options.max_channels),
         control_endpoint_(
             UdpSocket({.local_address = config.options.control_address, .is_fragmentation_allowed = true}),
             {.max_segment_size =
@@ -62,21 +64,21 @@ class ServerDaemon {
   }
 
   void add_descriptors() {
-    loop_.add_descriptor(control_endpoint_.get_socket().get_descriptor(), [this] {
-      control_endpoint_.receive_datagrams(receiver_, max_datagrams_per_iteration,
-                                          [this](const auto& datagram, TimePoint now) {
-                                            control_plane_.handle_control_datagram(datagram.payload, now);
-                                          });
+    loop_.add_reader(control_endpoint_.get_socket().get_descriptor(), [this] {
+      return control_endpoint_.receive_datagrams(receiver_, max_datagrams_per_iteration,
+                                                 [this](const auto& datagram, TimePoint now) {
+                                                   control_plane_.handle_control_datagram(datagram.payload, now);
+                                                 });
     });
     loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
     for (size_t index = 0; index < workers_.size(); ++index) {
-      loop_.add_descriptor(workers_[index]->get_events().get_descriptor(),
-                           [this, index] { read_worker_events(static_cast<uint16_t>(index)); });
+      loop_.add_reader(workers_[index]->get_events().get_descriptor(),
+                       [this, index] { return read_worker_events(static_cast<uint16_t>(index)); });
     }
   }
 
-  void read_worker_events(uint16_t worker_index) {
-    workers_[worker_index]->get_events().consume_messages(max_events_per_iteration, [&](WorkerEvent event) {
+  bool read_worker_events(uint16_t worker_index) {
+    return workers_[worker_index]->get_events().consume_messages(max_events_per_iteration, [&](WorkerEvent event) {
       control_plane_.handle_worker_event(worker_index, std::move(event), read_monotonic_clock());
     });
   }
