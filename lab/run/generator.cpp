@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <latch>
 
@@ -18,8 +19,9 @@ constexpr Duration max_lag = 500ms;
 // Beyond this share, the generator's own losses would distort the loss rates of the channels.
 constexpr double max_lost_datagram_share = 1e-4;
 
-// A gateway has a machine of its own in a real deployment. Here one that waits for a CPU would overflow its core port
-// and invalidate the run. Without CAP_SYS_NICE this has no effect.
+// Sites and gateways have machines of their own in a real deployment. Here a generator thread that waits for a CPU
+// falls behind, and a gateway overflows its core port; both invalidate the run. Without CAP_SYS_NICE this has no
+// effect.
 void raise_priority(pid_t process_id) { setpriority(PRIO_PROCESS, static_cast<id_t>(process_id), -10); }
 
 std::vector<Subscriber> provision_sites(const RunPlan& plan, Deployment& deployment) {
@@ -54,6 +56,7 @@ TimePoint Generator::start() {
     threads_.push_back(
         std::async(std::launch::async, [&shard, prepared, start_future, token = stop_source_.get_token()] {
           pthread_setname_np(pthread_self(), "lab-generator");
+          raise_priority(gettid());
           shard.prepare_thread();
           prepared->count_down();
           shard.run_workload(start_future.get(), token);

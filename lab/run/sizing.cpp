@@ -47,7 +47,7 @@ RunSizing choose_sizing(const RunPlan& plan, size_t cpu_count) {
   return {.thread_count =
               divide_load(generator_load, packet_rate_per_thread, std::min(cpu_count * 5 / 8, plan.sites.size())),
           .gateway_count = divide_load(packet_rate, packet_rate_per_gateway, max_gateway_count),
-          .batch_interval = generator_load > packet_rate_per_thread ? 1ms : 50us};
+          .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
 }
 
 }  // namespace stackbond::lab
