@@ -55,6 +55,9 @@ These failures were not fixed in the product.
   port timeout went from 1.35 s to 0.9 s. Each try of another ingress server costs a round trip, and ECMP picks at random.
   Probing from several ports at once would help, and was not built. Such plans count the limit from the last fault.
 - The resume time does not count while no server is in rotation, as after a restart of the whole group.
+- A gateway that was paused for 42 s overflowed its socket buffer, and the packets that the kernel dropped were in no
+  bundle's counter. That is a limit of the product. The model's queue from the core is now unlimited.
+- An idle timeout of 3 s is not combined with a group that has no spare slots, which rightly refuses a released bundle.
 - A slowdown leaves a channel at least 100 kbit/s. Far below that, a join's own repeats fill the queue.
 
 ## Does the generator find subtle defects?

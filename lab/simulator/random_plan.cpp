@@ -13,6 +13,7 @@ constexpr Duration max_fault_duration = 6s;
 // A few faults outlast the default idle timeout and the lifetime of a silent channel.
 constexpr Duration max_long_fault_duration = 70s;
 constexpr size_t max_fault_count = 10;
+constexpr size_t ample_max_bundles = 100;
 constexpr size_t satellite_profile_index = 2;
 // The repeats of a join request alone take 0.03 Mbit/s.
 constexpr double min_channel_mbps = 0.1;
@@ -54,6 +55,14 @@ bool has_satellite_only_site(const Scenario& scenario) {
   });
 }
 
+size_t count_failed_components(const Scenario& scenario) {
+  size_t count = 0;
+  for (const Fault& fault : scenario.faults) {
+    if (!fault.is_site_fault()) count += std::max<size_t>(fault.server_indexes.size(), 1);
+  }
+  return count;
+}
+
 class PlanGenerator {
  public:
   explicit PlanGenerator(uint64_t seed) : random_(mix_bits(~seed)) { scenario_.seed = seed; }
@@ -70,8 +79,8 @@ class PlanGenerator {
     }
     if (draw_chance(0.25)) plan_.disturbances.push_back({DisturbanceKind::replay, {}, last_fault_end_});
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
-    // Each attempt to find a working server costs such a site a second, so 3 s cover only one fault.
-    if (has_satellite_only_site(scenario_) && std::ranges::count(scenario_.faults, false, &Fault::is_site_fault) > 1) {
+    // Each attempt to find a working server costs such a site a second, so 3 s cover only one failure.
+    if (has_satellite_only_site(scenario_) && count_failed_components(scenario_) > 1) {
       plan_.resume_limit_start = last_fault_end_;
     }
     plan_.max_clock_drift = 1e-3;
@@ -131,14 +140,17 @@ class PlanGenerator {
     servers.worker_count = draw_between(1, 2);
     servers.gateway_count = draw_between(1, 2);
     // The smaller limit admits every site, and makes servers refuse awards.
-    servers.max_bundles = draw_chance(0.25) ? site_count_ + 1 : 100;
+    servers.max_bundles = draw_chance(0.25) ? site_count_ + 1 : ample_max_bundles;
     servers.is_direct_return_enabled = draw_chance(0.75);
     servers.fabric_mtu = draw_chance(0.5) ? 1500 : 9000;
     if (draw_chance(0.15)) servers.publication = Publication::dns;
     if (draw_chance(0.25)) servers.seed_bids = {"offload"};
     if (draw_chance(0.15)) servers.max_channels = channel_count_;
     if (draw_chance(0.15)) servers.max_buffer_mib = 1;
-    if (draw_chance(0.25)) plan_.configure_server = [](ServerOptions& options) { options.idle_timeout = 3s; };
+    // A released bundle is admitted like a new one, so a group without spare slots may refuse it during a fault.
+    if (draw_chance(0.25) && servers.max_bundles == ample_max_bundles) {
+      plan_.configure_server = [](ServerOptions& options) { options.idle_timeout = 3s; };
+    }
   }
 
   // A third of the faults follow another one closely, while the group still reacts to it.

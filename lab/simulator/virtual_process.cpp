@@ -175,7 +175,7 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
 
 void VirtualGateway::send_core_packet(ByteView packet) {
   get_thread(0).post_step(
-      core_link_delay, StepKind::datagram,
+      core_link_delay, StepKind::thread_message,
       [this, copy = Bytes(packet.begin(), packet.end())](TimePoint) { gateway_->handle_core_packet(copy); });
 }
 

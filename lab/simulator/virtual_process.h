@@ -96,7 +96,7 @@ class VirtualGateway final : public VirtualProcess {
   VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
                  double max_clock_drift);
 
-  // Faults do not affect the link between the core and a gateway.
+  // Faults do not affect the link between the core and a gateway, and the queue of a paused gateway has no limit.
   void send_core_packet(ByteView packet);
 
  private:
