@@ -1,4 +1,4 @@
-// Faults that users have reported against other bonding software. docs/bonding.md links each report.
+// Faults that users have reported against other bonding software. docs/bonding.md lists them.
 
 #include "tests/multilink/link_pair_fixture.h"
 

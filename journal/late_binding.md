@@ -1,0 +1,50 @@
+# Late binding or earliest arrival
+
+Figures are simulated with `link_bench` unless they say otherwise.
+
+## Problem
+
+In one ordered stream, a packet on a 310 ms channel delays every later packet, including those of a call.
+
+## Options
+
+Both are in the product, under `scheduling`.
+
+| Channels | Late binding: Mbit/s, call p50 / p99 ms | Earliest arrival |
+|---|---|---|
+| 10, 25, 40, 310 ms | 89.6, 47 / 52 | 91.3, 348 / 359 |
+| With loss | 90.4, 53 / 111 | 90.4, 366 / 421 |
+| With 30 ms of jitter | 90.2, 74 / 88 | 90.1, 379 / 402 |
+| Starlink and LTE traces, geostationary | 59.6, 46 / 220 | 62.4, 376 / 644, 4 packets skipped |
+
+Late binding costs at most 5% of the goodput here and removes 300 ms from every other flow, so it is the default. On real
+processes it gave 90.6 Mbit/s with a ping p99 of 68 ms.
+
+## What went wrong on the way
+
+Random channel sets (seeds 1 and 2) showed that a small fast channel beside a large slow one was far worse than the slow one
+alone. Shares of the best single channel, after each change in turn:
+
+| Change | 7 + 89 Mbit/s | 4 + 128 | 2 + 191 |
+|---|---|---|---|
+| First version | 24% | 39% | 50% |
+| The queue signals early only if it also holds target x summed capacity, and these limits fall slowly | 82% | 45% | 76% |
+| Less backlog is reserved for the fast channels once the slow ones dominate | 101% | 96% | 85% |
+| A flow is charged for payloads that it must send again | 97% | 91% | 82% |
+
+- The queue measured only waiting time. Whenever the cellular channel slowed down, the whole flow waited longer, and CUBIC was
+  cut back while the satellite was mostly idle.
+- The last change lowered the goodput but fixed a defect: a flow whose whole backlog was preloaded never used up its round-robin
+  quantum, and a call behind it had a median delay of 309 ms instead of 108.
+- For earliest arrival, the queue target first left out the skew, on the guess that packets numbered ahead cover it. They do
+  only once the slow channel has started, so it never started.
+
+On the unseen seed 3, 49 of 50 sets beat their best channel and one reached 29%: 1.8 Mbit/s at 30 ms beside 226 Mbit/s at 119
+and 173 ms.
+
+## Expectations that the tests change
+
+- A call's p99 below 100 ms beside saturating transfers is tested only at the 150 ms that applies with a geostationary channel.
+  A full packet takes 12 ms on a 1 Mbit/s uplink, and the stream waits for the slowest fast channel and for every repair.
+- The field reports run for seconds instead of minutes, and the largest at a tenth of their rates, to fit into CI. There is no
+  QUIC model. Byte counters per channel restart with each owner; the agent's last for its session.
