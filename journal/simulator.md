@@ -37,6 +37,7 @@ owner per epoch, order, uniqueness or an acknowledgement. Each test is in `tests
 | A 2.7 s stall on satellites when direct return failed | The relay request waited for the port timeout | Request it after 250 ms of searching | `SatelliteSiteRequestsARelayBeforeItsPortTimeout` |
 | A 3.1 s stall for a gateway outage of 1.6 s | TCP's retransmission backoff | Reconnect after 1.5 s of silence, not 3 s | `TrunkReconnectsSoonAfterASilentGatewayReturns` |
 | A 2.7 s stall with three of four DNS addresses dead | Each new port drew a random address | Take them in turn | `ChannelsTryEachPublishedAddressInTurn` |
+| A 3.9 s stall when a channel failed right after a stall | The probes that the stall had held left a delay estimate of seconds. The scheduler discounted it, the timeouts did not. A first guess, the port backoff, changed nothing. | Discount it in both | `EndedStallDoesNotLengthenTheNextTimeout` |
 | Packets still queued 5 s after the traffic stopped | An unresponsive flow with pauses never counted as overloaded | Also judge it by its delay | `QueueOfAnUnresponsiveFlowWithPausesStaysBounded` |
 | The same after an outage | Recovery allowed 8 s of queue | 3 s | `OverloadedQueueSettlesAfterAnOutage` |
 | A 5 s stall after one owner crash | The new term resent the satellite's share on a 0.25 Mbit/s channel | The slow channel takes part in a long resend | `NewTermResendsOnADominantSatellite` |

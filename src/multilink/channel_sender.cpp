@@ -24,6 +24,7 @@ constexpr Duration stall_cost = 15ms;
 constexpr Duration max_penalty = 1s;
 constexpr Duration penalty_half_life = 1s;
 constexpr Duration queue_half_life = 200ms;
+constexpr Duration max_stale_delay = 250ms;
 
 double get_decay(Duration elapsed, Duration half_life) {
   return std::exp2(-to_seconds(elapsed) / to_seconds(half_life));
@@ -84,6 +85,12 @@ ReceiptMode ChannelSender::select_receipt_mode(TimePoint now) {
 
 uint64_t ChannelSender::add_datagram(SentDatagram datagram, std::span<const Piece> pieces) {
   const TimePoint now = datagram.send_time;
+  // The scheduler assumes that the queue of an unused channel has drained. The timeouts must too, or they stay as long
+  // as the stall that delayed the latest sample.
+  if (!is_stalled_ && log_.get_in_flight_bytes() == 0) {
+    const Duration expected_delay = get_forward_delay(now);
+    if (forward_delay_.get_mean() - expected_delay > max_stale_delay) forward_delay_.assume(expected_delay);
+  }
   if (log_.forget_before(now - record_lifetime)) mtu_prober_.cancel_probes();
   const double seconds = static_cast<double>(datagram.size + outer_header_size) / controller_.get_pacing_rate(now);
   next_send_time_ = std::max(next_send_time_, now - timer_slack) + Duration(std::lround(seconds * 1e6));

@@ -106,6 +106,21 @@ TEST(RegressionTest, SiteLeavesAnIsolatedIngressSoonAfterALongOutage) {
   EXPECT_EQ(run_and_expect_pass(plan)["sites"]["owner_changes"], 20);
 }
 
+// The short queue holds only the oldest probes, and the channel fails once they have arrived.
+TEST(RegressionTest, EndedStallDoesNotLengthenTheNextTimeout) {
+  SimulationPlan plan = make_test_plan(3, 1, 10s);
+  plan.scenario.profiles[dsl_profile].queue_duration = 1ms;
+  plan.scenario.traffic.interactive_interval = 100ms;
+  plan.scenario.profiles[cellular_profile].delay = 70ms;
+  Fault& stall = add_fault(plan, FaultKind::channel_stall, 2s, 2s);
+  stall.profile_index = dsl_profile;
+  stall.direction = FaultDirection::outbound;
+  Fault& blackhole = add_fault(plan, FaultKind::channel_blackhole, 4010ms, std::nullopt);
+  blackhole.profile_index = dsl_profile;
+  blackhole.direction = FaultDirection::outbound;
+  EXPECT_LT(run_and_expect_pass(plan)["stall_ms"]["channel_affected"]["max"], 1000);
+}
+
 TEST(RegressionTest, SatelliteSiteRequestsARelayBeforeItsPortTimeout) {
   SimulationPlan plan = make_satellite_plan(10, 8s);
   prefer_first_server(plan);
