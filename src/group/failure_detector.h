@@ -13,7 +13,7 @@ namespace stackbond {
 class FailureDetector {
  public:
   static constexpr Duration heartbeat_interval = 50ms;
-  static constexpr Duration silence_timeout = 300ms;
+  static constexpr Duration silence_timeout = 250ms;
   static constexpr size_t monitor_count = 5;
 
   FailureDetector(ControlContext& context, const Directory& directory, const Membership& membership,
