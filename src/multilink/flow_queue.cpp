@@ -73,7 +73,9 @@ FlowQueue::Dequeued FlowQueue::dequeue(const QueueLimits& limits, TimePoint now)
       hold_flow(list.pop_front(), now);
     } else if (PacketPtr packet = pop_managed_packet(flow, limits, now)) {
       // A confirmed packet needs only a binding frame on the channels that the flows share here.
-      if (!packet->is_preloaded || !listener_.is_preload_confirmed(*packet)) flow.deficit -= packet->size;
+      if (!packet->is_preloaded || listener_.get_preload_status(*packet) != PayloadStatus::confirmed) {
+        flow.deficit -= packet->size;
+      }
       return {std::move(packet), flow.is_sparse};
     } else if (is_new) {
       old_flows_.push_back(list.pop_front());
@@ -192,8 +194,13 @@ void FlowQueue::find_heavy_flows(TimePoint now) {
 }
 
 TimePoint FlowQueue::get_release_time(const Flow& flow, TimePoint now) const {
-  if (flow.packets.empty() || flow.heavy_start_time > now - delay_floor_onset) return distant_past;
-  return flow.packets.front()->enqueue_time + delay_floor_;
+  if (flow.packets.empty()) return distant_past;
+  const Packet& packet = *flow.packets.front();
+  // If slow channels carry most of the flow, sending a payload again would save little time and fill a fast channel.
+  if (packet.is_preloaded && flow.bytes > (dominance_ratio + 1) * flow.direct_bytes &&
+      listener_.get_preload_status(packet) == PayloadStatus::in_flight)
+    return now + release_granularity;
+  return flow.heavy_start_time > now - delay_floor_onset ? distant_past : packet.enqueue_time + delay_floor_;
 }
 
 void FlowQueue::hold_flow(FlowIndex index, TimePoint now) {

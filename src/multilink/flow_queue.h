@@ -8,6 +8,7 @@
 #include "multilink/packet_pool.h"
 #include "multilink/queue_manager.h"
 #include "multilink/ring_buffer.h"
+#include "multilink/send_buffer.h"
 
 namespace stackbond {
 
@@ -17,8 +18,7 @@ class FlowQueueListener {
   virtual void handle_packet_dropped(ByteView packet) = 0;
   // A preloaded packet is about to be dropped or was modified, so the peer's copy must not be used.
   virtual void cancel_preload(const Packet& packet) = 0;
-  // Returns whether the peer is known to have its copy of a preloaded packet.
-  virtual bool is_preload_confirmed(const Packet& packet) = 0;
+  virtual PayloadStatus get_preload_status(const Packet& packet) = 0;
 };
 
 // The packets that have no sequence number yet. Flows are served by deficit round robin, and a flow that was empty

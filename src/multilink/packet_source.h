@@ -68,9 +68,12 @@ class PacketSource final : private FlowQueueListener {
 
   void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
   void cancel_preload(const Packet& packet) override { payloads_.remove_packet(packet); }
-  bool is_preload_confirmed(const Packet& packet) override { return payloads_.is_confirmed(packet); }
+  PayloadStatus get_preload_status(const Packet& packet) override { return payloads_.get_status(packet); }
 
   [[nodiscard]] bool can_number_packet() const { return queue_.has_ready_packet() && !buffer_.is_full(window_); }
+  // A lost payload is sent like any other packet when it reaches the head of its flow, unless so many are lost that a
+  // slow channel repairs them sooner.
+  [[nodiscard]] bool has_excess_loss(size_t lead_bytes) const { return payloads_.get_lost_bytes() > lead_bytes; }
   std::optional<SequenceNumber> number_packet(const Context& context);
   std::optional<Transmission> start_head_transmission(const Context& context);
   std::optional<Transmission> start_deep_transmission(const Context& context, size_t lead_bytes);

@@ -31,6 +31,8 @@ class RingBuffer {
     return value;
   }
 
+  T pop_back() { return std::move((*this)[--size_]); }
+
   // Removes all elements and frees the storage.
   void clear() { *this = RingBuffer(); }
 

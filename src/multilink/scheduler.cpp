@@ -13,6 +13,7 @@ constexpr Duration metered_backlog_time = 100ms;
 // A packet that waits for a faster channel can arrive later than on a slower one. But one on the slower channel also
 // delays every later packet. The threshold is therefore this fraction of the backlog for equal arrival times.
 constexpr double skew_fraction = 0.5;
+constexpr double min_head_share = 0.015;
 constexpr Duration lead_margin = 15ms;
 constexpr Duration min_queue_target = 25ms;
 // Added to the queue target while a channel's rate is still rising fast.
@@ -46,6 +47,24 @@ Duration get_threshold_time(const Assignment& assignment, const Assignment& fast
   return (scheduling == Scheduling::late_binding ? get_lead_time(*assignment.channel, now) : skew) + policy_time;
 }
 
+double get_capacity(const Assignment& assignment) { return assignment.channel->sender.get_controller().get_capacity(); }
+
+// Late binding sends every lost or late payload on the channels that are not slow, and a bulk flow waits for those. If
+// they have only a tiny share of the capacity, the next fastest channel therefore joins them.
+void mark_slow_channels(Schedule& schedule, Duration fastest_delay) {
+  std::ranges::sort(schedule.assignments, {}, &Assignment::delay);
+  double total_capacity = 0;
+  for (const Assignment& assignment : schedule.assignments) total_capacity += get_capacity(assignment);
+  double head_capacity = 0;
+  for (const Assignment& assignment : schedule.assignments) {
+    bool& is_slow = assignment.channel->is_slow;
+    const bool is_needed =
+        head_capacity > 0 && head_capacity < total_capacity * (is_slow ? min_head_share : 2 * min_head_share);
+    is_slow = !is_needed && assignment.delay - fastest_delay > (is_slow ? slow_exit_skew : slow_entry_skew);
+    if (!is_slow) head_capacity += get_capacity(assignment);
+  }
+}
+
 void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
   bool is_ramping = false;
   double capacity = 0;
@@ -57,7 +76,7 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
       if (faster->channel->is_slow) break;
       const Duration time = get_threshold_time(assignment, *faster, scheduling, now);
       threshold_time = std::max(threshold_time, time);
-      const double bytes = faster->channel->sender.get_controller().get_capacity() * to_seconds(time);
+      const double bytes = get_capacity(*faster) * to_seconds(time);
       assignment.threshold_bytes = std::max(assignment.threshold_bytes + static_cast<size_t>(bytes), max_packet_size);
     }
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
@@ -67,7 +86,7 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
     const Duration target = threshold_time * 3 / 2 + head_feedback_delay / 2;
 
     limits.target = std::max(limits.target, min_queue_target + target);
-    capacity += sender.get_controller().get_capacity();
+    capacity += get_capacity(assignment);
     if (!is_slow) schedule.skew = std::max(schedule.skew, assignment.delay - schedule.assignments.front().delay);
     is_ramping = is_ramping || sender.get_controller().is_accelerating();
   }
@@ -91,10 +110,7 @@ Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, TimeP
   }
   if (schedule.assignments.empty() || fastest_delay == Duration::max()) return {};
 
-  for (const Assignment& assignment : schedule.assignments) {
-    bool& is_slow = assignment.channel->is_slow;
-    is_slow = assignment.delay - fastest_delay > (is_slow ? slow_exit_skew : slow_entry_skew);
-  }
+  mark_slow_channels(schedule, fastest_delay);
   std::ranges::sort(schedule.assignments, {}, [](const Assignment& assignment) {
     return std::tuple(assignment.channel->is_slow, assignment.channel->policy, assignment.delay);
   });

@@ -11,33 +11,67 @@ Transmission PayloadTable::add_packet(Packet& packet) {
   return {.number = packet.payload_id, .kind = Piece::Kind::payload};
 }
 
-Packet* PayloadTable::find_packet(uint64_t payload_id) {
-  const Entry* const entry = find_entry(payload_id);
-  return entry == nullptr ? nullptr : entry->packet;
+Packet* PayloadTable::find_packet(const Transmission& transmission) {
+  const Entry* const entry = find_entry(transmission.number);
+  return entry != nullptr && entry->attempt == transmission.attempt ? entry->packet : nullptr;
 }
 
 void PayloadTable::confirm_piece(const Piece& piece) {
-  if (Entry* const entry = find_entry(piece.number)) entry->confirmed_size += piece.length;
+  Entry* const entry = find_entry(piece.number);
+  if (entry == nullptr || entry->attempt != piece.attempt) return;
+  entry->confirmed_size += piece.length;
+  if (entry->confirmed_size == entry->packet->size) set_lost(*entry, false);
 }
 
-bool PayloadTable::is_confirmed(const Packet& packet) {
-  return find_packet(packet.payload_id) == &packet && find_entry(packet.payload_id)->confirmed_size == packet.size;
+void PayloadTable::mark_lost(const Piece& piece) {
+  Entry* const entry = find_entry(piece.number);
+  if (entry == nullptr || entry->attempt != piece.attempt || entry->is_lost) return;
+  set_lost(*entry, true);
+  lost_ids_.push_back(piece.number);
+}
+
+Transmission PayloadTable::restart_lost_payload() {
+  while (true) {
+    const uint64_t payload_id = lost_ids_.pop_back();
+    Entry* const entry = find_entry(payload_id);
+    if (entry == nullptr || !entry->is_lost) continue;
+    set_lost(*entry, false);
+    entry->confirmed_size = 0;
+    return {.number = payload_id, .attempt = ++entry->attempt, .kind = Piece::Kind::payload};
+  }
+}
+
+PayloadStatus PayloadTable::get_status(const Packet& packet) {
+  const Entry* const entry = find_entry(packet.payload_id);
+  if (entry == nullptr || entry->packet != &packet || entry->is_lost) return PayloadStatus::lost;
+  return entry->confirmed_size == packet.size ? PayloadStatus::confirmed : PayloadStatus::in_flight;
 }
 
 void PayloadTable::remove_packet(const Packet& packet) {
-  if (find_packet(packet.payload_id) != &packet) return;
-  find_entry(packet.payload_id)->packet = nullptr;
+  Entry* const entry = find_entry(packet.payload_id);
+  if (entry == nullptr || entry->packet != &packet) return;
+  set_lost(*entry, false);
+  entry->packet = nullptr;
   bytes_ -= PacketPool::get_block_size(packet.size);
   for (; !entries_.empty() && entries_.front().packet == nullptr; ++floor_) entries_.pop_front();
+  while (!lost_ids_.empty() && lost_ids_.front() < floor_) lost_ids_.pop_front();
 }
 
 PayloadTable::Entry* PayloadTable::find_entry(uint64_t payload_id) {
-  return payload_id - floor_ < entries_.size() ? &entries_[payload_id - floor_] : nullptr;
+  if (payload_id - floor_ >= entries_.size()) return nullptr;
+  Entry& entry = entries_[payload_id - floor_];
+  return entry.packet == nullptr ? nullptr : &entry;
+}
+
+void PayloadTable::set_lost(Entry& entry, bool is_lost) {
+  if (entry.is_lost) lost_bytes_ -= entry.packet->size;
+  entry.is_lost = is_lost;
+  if (is_lost) lost_bytes_ += entry.packet->size;
 }
 
 SequenceNumber SendBuffer::add_packet(PacketPtr packet, TimePoint now) {
   const SequenceNumber sequence = get_range().end;
-  const bool is_bound = packet->is_preloaded && payloads_.is_confirmed(*packet);
+  const bool is_bound = packet->is_preloaded && payloads_.get_status(*packet) == PayloadStatus::confirmed;
   if (packet->is_preloaded && !is_bound) payloads_.remove_packet(*packet);
   const uint16_t size = packet->size;
   outstanding_bytes_ += PacketPool::get_block_size(size);
@@ -76,7 +110,7 @@ Transmission SendBuffer::start_transmission(SequenceNumber sequence) {
 }
 
 Packet* SendBuffer::find_packet(const Transmission& transmission) {
-  if (transmission.kind == Piece::Kind::payload) return payloads_.find_packet(transmission.number);
+  if (transmission.kind == Piece::Kind::payload) return payloads_.find_packet(transmission);
   const Entry* const entry = find_unsettled(transmission.number);
   return entry != nullptr && entry->attempt == transmission.attempt ? entry->packet.get() : nullptr;
 }
@@ -95,8 +129,10 @@ void SendBuffer::confirm_piece(const Piece& piece) {
 }
 
 void SendBuffer::repair_piece(const Piece& piece) {
-  // A payload that is not confirmed when it reaches the head of its flow is sent like any other packet.
-  if (piece.kind == Piece::Kind::payload) return;
+  if (piece.kind == Piece::Kind::payload) {
+    payloads_.mark_lost(piece);
+    return;
+  }
   const bool is_binding = piece.kind == Piece::Kind::binding;
   for (SequenceNumber sequence = piece.number; sequence < piece.number + (is_binding ? piece.length : 1); ++sequence) {
     const Entry* const entry = find_unsettled(sequence);

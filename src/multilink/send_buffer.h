@@ -27,21 +27,32 @@ struct Transmission {
   Piece::Kind kind = Piece::Kind::fragment;
 };
 
+// What a sender knows about the peer's copy of a preloaded packet.
+enum class PayloadStatus { in_flight, confirmed, lost };
+
 // The packets that were preloaded on a slow channel, by payload identifier. It does not own them.
 class PayloadTable {
  public:
   [[nodiscard]] bool is_full(size_t window) const { return bytes_ >= window || entries_.size() >= max_window_packets; }
   // Assigns packet.payload_id.
   Transmission add_packet(Packet& packet);
-  // Returns null if the payload was removed.
-  [[nodiscard]] Packet* find_packet(uint64_t payload_id);
+  // Returns null if the payload was removed or sent again.
+  [[nodiscard]] Packet* find_packet(const Transmission& transmission);
   void confirm_piece(const Piece& piece);
-  [[nodiscard]] bool is_confirmed(const Packet& packet);
+  // The payload is lost or overdue. It may still be confirmed.
+  void mark_lost(const Piece& piece);
+  [[nodiscard]] size_t get_lost_bytes() const { return lost_bytes_; }
+  // Starts to send the most recently lost payload again. Requires get_lost_bytes() > 0.
+  Transmission restart_lost_payload();
+  [[nodiscard]] PayloadStatus get_status(const Packet& packet);
   // Does nothing if `packet` is not in the table.
   void remove_packet(const Packet& packet);
   // Removes every payload and restarts the identifiers at 0.
   void clear() { *this = PayloadTable(); }
-  void trim() { entries_.trim(); }
+  void trim() {
+    entries_.trim();
+    lost_ids_.trim();
+  }
 
   // Returns the lowest identifier that may still be bound.
   [[nodiscard]] uint64_t get_floor() const { return floor_; }
@@ -49,14 +60,21 @@ class PayloadTable {
  private:
   struct Entry {
     Packet* packet = nullptr;
-    uint32_t confirmed_size = 0;
+    uint16_t confirmed_size = 0;
+    uint16_t attempt = 0;
+    bool is_lost = false;
   };
 
+  // Returns null if the payload was removed.
   Entry* find_entry(uint64_t payload_id);
+  void set_lost(Entry& entry, bool is_lost);
 
   RingBuffer<Entry> entries_;
+  // Includes every lost payload, in the order of loss.
+  RingBuffer<uint64_t> lost_ids_;
   uint64_t floor_ = 0;
   size_t bytes_ = 0;
+  size_t lost_bytes_ = 0;
 };
 
 // The packets that have a sequence number and that the sender may still need.

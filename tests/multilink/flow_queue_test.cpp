@@ -33,7 +33,7 @@ class FlowQueueTest : public testing::Test, public FlowQueueListener {
  protected:
   void handle_packet_dropped(ByteView packet) override { dropped_ports.push_back(packet[port_offset]); }
   void cancel_preload(const Packet& /*packet*/) override {}
-  bool is_preload_confirmed(const Packet& /*packet*/) override { return false; }
+  PayloadStatus get_preload_status(const Packet& /*packet*/) override { return PayloadStatus::lost; }
 
   void enqueue_packets(int count, const Bytes& packet) {
     for (; count > 0; --count) queue.enqueue(packet, now);

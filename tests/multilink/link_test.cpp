@@ -46,6 +46,24 @@ TEST_P(LinkTest, LateBindingFillsASlowChannelAtTheDelayOfTheFastOnes) {
   EXPECT_LT(call.get_delay(99), 75ms);
 }
 
+TEST_P(LinkTest, ATinyFastChannelDoesNotLimitALargeSlowOne) {
+  const std::vector channels{make_channel(0.5, 0.5, 20ms), make_channel(15, 15, 150ms, 0.5)};
+  start(channels);
+  add_tcp_flows(sender);
+  UdpFlow& call = add_call(sender);
+  pair->run_for(20s);
+  call.reset_statistics();
+  double goodput = 0;
+  for (int outage = 0; outage < 4; ++outage) {
+    pair->get_path(sender, 1).options.loss_percent = 100;
+    pair->run_for(150ms);
+    pair->get_path(sender, 1).options.loss_percent = 0.5;
+    goodput += measure_goodput(5s) / 4;
+  }
+  EXPECT_GT(goodput, 0.7 * get_goodput_ceiling(channels, sender));
+  EXPECT_LT(call.get_delay(50), 75ms);
+}
+
 TEST_P(LinkTest, EarliestArrivalFillsASlowChannelAtItsDelay) {
   start_with_options({.channels = make_small_skewed_site(), .link = {.scheduling = Scheduling::earliest_arrival}});
   add_tcp_flows(sender);
