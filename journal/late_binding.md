@@ -40,7 +40,20 @@ alone. Shares of the best single channel, after each change in turn:
   only once the slow channel has started, so it never started.
 
 On the unseen seed 3, 49 of 50 sets beat their best channel and one reached 29%: 1.8 Mbit/s at 30 ms beside 226 Mbit/s at 119
-and 173 ms.
+and 173 ms. The fast channel was full of copies of payloads that were about to be confirmed, and after a stall of a slow channel
+it had to repair hundreds of them. Again after each change in turn:
+
+| Change | That set | 7 + 89 Mbit/s | 4 + 128 | 2 + 191 |
+|---|---|---|---|---|
+| Tried alone: a slow channel counts as fast if the fast ones have under 5% of the capacity | 132% | 90% | 97% | 98% |
+| Instead, a flow that slow channels dominate waits for payloads in flight | 88% | 101% | 96% | 93% |
+| Lost payloads return to a slow channel if the fast ones cannot repair them in time | 84% | 101% | 96% | 93% |
+| The first rule again, at 1.5% | 133% | 101% | 101% | 95% |
+
+At 5% the first rule raised a call's median delay from about 100 ms to 541 and 623 ms in the two middle sets, so it is kept
+only for the extreme case. Preloading lost payloads again gained nothing in these sets. It is what lets
+`ATinyFastChannelDoesNotLimitALargeSlowOne` pass: with 150 ms outages of the slow channel, that test had 1.1 to 4.5 Mbit/s of 14.
+On the unseen seed 4, the median is 94% of the ceiling and the worst set has 103% of its best channel.
 
 ## Expectations that the tests change
 
