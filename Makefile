@@ -7,6 +7,7 @@ JOBS := $(JOBS)
 
 PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h')
+PYTHON_SOURCES = $(wildcard bench/*.py) bench/scale_runs
 SUDO = $(shell [ "$$(id -u)" = 0 ] || command -v sudo)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=lld
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900
@@ -40,6 +41,8 @@ lint: configure-release
 	@echo clang-format --dry-run --Werror; clang-format --dry-run --Werror $(SOURCES)
 	tools/check_includes.sh
 	shellcheck .ci/run tools/*.sh model/*.sh
+	/usr/bin/python3 -m flake8 --max-line-length 120 $(PYTHON_SOURCES)
+	/usr/bin/python3 -m mypy --strict --ignore-missing-imports --scripts-are-modules --cache-dir build/mypy $(PYTHON_SOURCES)
 	cmake --build build/release --parallel $(JOBS) --target generated_headers
 	@echo clang-tidy; printf '%s\n' $(filter %.cpp,$(SOURCES)) | xargs -P $(JOBS) -n 1 tools/run_clang_tidy.sh
 

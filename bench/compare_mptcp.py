@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from matplotlib.figure import Figure  # type: ignore[import]
+from matplotlib.figure import Figure
 
 SYSTEM_COLORS = {"stackbond": "#1f6fb2", "MPTCP": "#d9731a"}
 DIRECTIONS = ("down", "up")

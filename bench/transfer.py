@@ -27,7 +27,7 @@ def main() -> None:
     parser.add_argument("direction", choices=["down", "up"])
     arguments = parser.parse_args()
     endpoint = socket.socket()
-    endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, arguments.congestion_control.encode())
+    endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, arguments.congestion_control.encode())  # type: ignore[attr-defined]
     if arguments.mode == "serve":
         endpoint.bind((arguments.address, PORT))
         endpoint.listen()
