@@ -41,6 +41,7 @@ owner per epoch, order, uniqueness or an acknowledgement. Each test is in `tests
 | Packets still queued 5 s after the traffic stopped | An unresponsive flow with pauses never counted as overloaded | Also judge it by its delay | `QueueOfAnUnresponsiveFlowWithPausesStaysBounded` |
 | The same after an outage | Recovery allowed 8 s of queue | 3 s | `OverloadedQueueSettlesAfterAnOutage` |
 | A 5 s stall after one owner crash | The new term resent the satellite's share on a 0.25 Mbit/s channel | The slow channel takes part in a long resend | `NewTermResendsOnADominantSatellite` |
+| A site waited 4 s although a slot was free | A full server and one that had just rejoined gave `server_full`, with its 3 s retry delay | `server_full` only if every bidder is full | `GroupIsNotFullWhileAServerIsAboutToBid` |
 
 One more seed showed a small flow starving for 3.7 s. The first guess, a collision in the flow hash, was wrong: preloaded
 packets cost their flow no deficit even when they were unconfirmed and had to be sent again. The link's own tests led to the

@@ -65,16 +65,15 @@ void BidBook::discard_bid(ServerId server_id) {
 }
 
 std::variant<ServerId, RefusalReason> BidBook::select_winner(const Lot& lot) {
-  RefusalReason reason = bids_.empty() ? RefusalReason::timeout : RefusalReason::no_gateway;
+  // server_full has a long retry delay, so it requires that no bidder has a slot, not even one that cannot bid yet.
+  RefusalReason reason = bids_.empty() ? RefusalReason::timeout : RefusalReason::server_full;
   std::optional<std::tuple<uint32_t, double, ServerId>> best;
   for (const auto& [server_id, entry] : bids_) {
     const control::Bid& bid = entry.bid;
+    if (bid.bundle_count() + entry.award_count >= (lot.is_orphan ? bid.max_bundles() : bid.max_new_bundles())) continue;
     if (std::ranges::count(bid.gateway_ids(), to_underlying(lot.gateway_id)) == 0 ||
         !directory_.is_active(server_id, Incarnation{bid.incarnation()})) {
-      continue;
-    }
-    if (bid.bundle_count() + entry.award_count >= (lot.is_orphan ? bid.max_bundles() : bid.max_new_bundles())) {
-      if (reason == RefusalReason::no_gateway) reason = RefusalReason::server_full;
+      if (reason == RefusalReason::server_full) reason = RefusalReason::no_gateway;
     } else if (std::ranges::count(lot.excluded_ids, server_id) > 0) {
       reason = RefusalReason::timeout;
     } else {

@@ -39,6 +39,18 @@ TEST(RegressionTest, IngressWithoutQuorumRefusesWithoutWaitingForTheGroup) {
   EXPECT_LT(run_and_expect_pass(plan)["join_ms"]["max"], 100);
 }
 
+// Server 0 is at its limit for new bundles, and server 1 has restarted and does not bid yet.
+TEST(RegressionTest, GroupIsNotFullWhileAServerIsAboutToBid) {
+  SimulationPlan plan = make_test_plan(2, 1, 5s);
+  plan.scenario.servers.max_bundles = 2;
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::server_crash, 1s, 1s, {1});
+  add_site_group(plan, 1, 2200ms);
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_EQ(report["refusals"]["server_full"], 0);
+  EXPECT_EQ(report["sites"]["connected"], 2);
+}
+
 // The blackhole starts when the sites have their new sessions, and outlasts the time after which they dial again.
 TEST(RegressionTest, RejoinDoesNotCompeteWithAnUnconfirmedSession) {
   SimulationPlan plan = make_satellite_plan(1, 9s);
