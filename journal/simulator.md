@@ -62,6 +62,18 @@ These failures were not fixed in the product.
 - An idle timeout of 3 s is not combined with a group that has no spare slots, which rightly refuses a released bundle.
 - A slowdown leaves a channel at least 100 kbit/s. Far below that, a join's own repeats fill the queue.
 
+## Result
+
+At commit d344abe, seeds 1 to 10,000 pass. They were used to find the defects above, so seeds 1,000,001 to 1,030,000 were run
+once as a check, and 6 of them fail. They are open; the causes are read from their logs and not confirmed by a fix.
+
+| Seed | Miss | Cause |
+|---|---|---|
+| 1002199 | Resumed after 3.11 s | A new session's confirmations stayed on an isolated ingress, because a refused channel changes its port only at its next join. |
+| 1010186, 1014184, 1027969 | Resumed after 3.10 to 3.65 s | Most of 3 or 4 servers were cut off from the sites or from each other, and the search for a working ingress took several tries. |
+| 1015562 | Recovered 0.14 s late | One of two servers was in its hold-down, and `server_full` delays a retry by 3 to 4.5 s. |
+| 1018005 | A satellite join of 1.07 s | Without a quorum, and with one server cut off from the sites and another crashing twice. |
+
 ## Does the generator find subtle defects?
 
 Each row is one edit, run for 1,000 seeds.
