@@ -27,7 +27,8 @@ def main() -> None:
     parser.add_argument("direction", choices=["down", "up"])
     arguments = parser.parse_args()
     endpoint = socket.socket()
-    endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, arguments.congestion_control.encode())  # type: ignore[attr-defined]
+    option = socket.TCP_CONGESTION  # type: ignore[attr-defined]
+    endpoint.setsockopt(socket.IPPROTO_TCP, option, arguments.congestion_control.encode())
     if arguments.mode == "serve":
         endpoint.bind((arguments.address, PORT))
         endpoint.listen()
