@@ -42,7 +42,7 @@ function(stackbond_add_proto_library name)
 endfunction()
 
 # Links `target` with jemalloc on transparent huge pages. ARGN lists further jemalloc options. Per-bundle state is
-# accessed at random, so TLB misses are a fifth of its cost (journal/memory-latency.md). Sanitizers bring their own
+# accessed at random, so TLB misses are a large part of its cost (journal/memory_latency.md). Sanitizers bring their own
 # allocator.
 function(stackbond_use_huge_page_allocator target)
   if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")

@@ -6,8 +6,8 @@ namespace {
 // A batch that is not full waits for the ones in flight, so batches grow with the load.
 constexpr size_t max_partial_attempt_count = 1;
 constexpr size_t max_attempt_count = 4;
-// A request costs etcd about as much as a full batch, so a batch that is not full also waits for this long after the
-// previous one has started (journal/ledger.md).
+// A batch that is not full also waits for this long after the previous one has started, which bounds a client's request
+// rate in a dial storm (journal/coordinator_per_partition.md).
 constexpr Duration min_partial_batch_interval = 15ms;
 // A follower forwards a proposal once. If the leader has failed, the call hangs although the follower is healthy, so
 // the term is checked at this interval while an attempt is pending.
