@@ -34,7 +34,7 @@ connected 12,318 sites in 60 s. Agents retried a refusal after 100 ms, and each 
 
 Four changes went in together, so their separate gains are unknown: cached answers, a handshake cache that keeps repeated
 entries, backoff on repeated timeouts, and [a timeout that grows under load](failure_detection.md). In the five starved runs
-since, all 40,000 sites connected and only the crashed server was evicted.
+since, all 40,000 sites connected. Four evicted only the crashed server, and one also evicted four healthy ones.
 
 ## Open: a join costs about 5 ms of CPU
 
