@@ -101,8 +101,9 @@ void Auctioneer::award_bundle(BundleId bundle_id, Auction& auction) {
     return finish_auction(bundle_id);
   }
   const std::vector<ServerId> ingress_ids = get_ingress_ids(auction);
-  const Lot lot{GatewayId(versioned->record.gateway_id()), is_orphan, ingress_ids, auction.excluded_ids};
-  const auto outcome = context_.has_quorum() ? bid_book_.select_winner(lot) : RefusalReason::no_quorum;
+  const AuctionCriteria criteria{GatewayId(versioned->record.gateway_id()), is_orphan, ingress_ids,
+                                 auction.excluded_ids};
+  const auto outcome = context_.has_quorum() ? bid_book_.select_winner(criteria) : RefusalReason::no_quorum;
   if (const auto* winner_id = std::get_if<ServerId>(&outcome)) {
     auction.winner_id = *winner_id;
     auction.winner_incarnation = bid_book_.get_incarnation(*winner_id);

@@ -64,20 +64,22 @@ void BidBook::discard_bid(ServerId server_id) {
   silent_ids_.insert(server_id);
 }
 
-std::variant<ServerId, RefusalReason> BidBook::select_winner(const Lot& lot) {
+std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriteria& criteria) {
   // server_full has a long retry delay, so it requires that no bidder has a slot, not even one that cannot bid yet.
   RefusalReason reason = bids_.empty() ? RefusalReason::timeout : RefusalReason::server_full;
   std::optional<std::tuple<uint32_t, double, ServerId>> best;
   for (const auto& [server_id, entry] : bids_) {
     const control::Bid& bid = entry.bid;
-    if (bid.bundle_count() + entry.award_count >= (lot.is_orphan ? bid.max_bundles() : bid.max_new_bundles())) continue;
-    if (std::ranges::count(bid.gateway_ids(), to_underlying(lot.gateway_id)) == 0 ||
+    if (bid.bundle_count() + entry.award_count >= (criteria.is_orphan ? bid.max_bundles() : bid.max_new_bundles()))
+      continue;
+    if (std::ranges::count(bid.gateway_ids(), to_underlying(criteria.gateway_id)) == 0 ||
         !directory_.is_active(server_id, Incarnation{bid.incarnation()})) {
       if (reason == RefusalReason::server_full) reason = RefusalReason::no_gateway;
-    } else if (std::ranges::count(lot.excluded_ids, server_id) > 0) {
+    } else if (std::ranges::count(criteria.excluded_ids, server_id) > 0) {
       reason = RefusalReason::timeout;
     } else {
-      best = std::max(best, std::optional(std::tuple(bid.seed(), compute_headroom(server_id, entry, lot), server_id)));
+      best = std::max(best,
+                      std::optional(std::tuple(bid.seed(), compute_headroom(server_id, entry, criteria), server_id)));
     }
   }
   if (!best) return reason;
@@ -85,14 +87,14 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const Lot& lot) {
   return std::get<ServerId>(*best);
 }
 
-double BidBook::compute_headroom(ServerId server_id, const Entry& entry, const Lot& lot) const {
+double BidBook::compute_headroom(ServerId server_id, const Entry& entry, const AuctionCriteria& criteria) const {
   // The other coordinators see the same bids, so each own award stands for one by each of them.
   const auto coordinator_count = static_cast<double>(std::min(directory_.get_active_ids().size(), max_round_size));
   const double max_bundles = entry.bid.max_bundles();
   const double slot_headroom = 1 - entry.bid.bundle_count() / max_bundles;
   const double load_headroom = utilization_weight * (1 - entry.bid.utilization_percent() / 100.0);
   return std::min(slot_headroom, load_headroom) - entry.award_count * coordinator_count / max_bundles +
-         local_channel_bonus * static_cast<double>(std::ranges::count(lot.ingress_ids, server_id));
+         local_channel_bonus * static_cast<double>(std::ranges::count(criteria.ingress_ids, server_id));
 }
 
 Incarnation BidBook::get_incarnation(ServerId server_id) const {

@@ -14,7 +14,7 @@ namespace stackbond {
 uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count);
 
 // What an auction is for.
-struct Lot {
+struct AuctionCriteria {
   GatewayId gateway_id{};
   bool is_orphan = false;
   // The ingress server of each channel that has dialed.
@@ -44,7 +44,7 @@ class BidBook {
   void discard_bid(ServerId server_id);
 
   // Returns the best bidder and charges the award to its bid, or returns why there is none.
-  std::variant<ServerId, RefusalReason> select_winner(const Lot& lot);
+  std::variant<ServerId, RefusalReason> select_winner(const AuctionCriteria& criteria);
   // Requires a bid from `server_id`.
   [[nodiscard]] Incarnation get_incarnation(ServerId server_id) const;
 
@@ -56,7 +56,7 @@ class BidBook {
 
   void open_round(std::span<const ServerId> preferred_ids);
   void close_round();
-  [[nodiscard]] double compute_headroom(ServerId server_id, const Entry& entry, const Lot& lot) const;
+  [[nodiscard]] double compute_headroom(ServerId server_id, const Entry& entry, const AuctionCriteria& criteria) const;
 
   ControlContext& context_;
   const Directory& directory_;

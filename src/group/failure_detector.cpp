@@ -9,10 +9,10 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration accusation_lifetime = 3 * FailureDetector::heartbeat_interval;
+constexpr Duration silence_report_lifetime = 3 * FailureDetector::heartbeat_interval;
 // When most of a member's monitors have failed too, one monitor that nobody contradicts evicts it after this time.
 constexpr Duration lone_eviction_timeout = 1500ms;
-constexpr Duration contradiction_lifetime = 1s;
+constexpr Duration alive_report_lifetime = 1s;
 // Slow heartbeats mean overload, under which an eviction only adds load. The silence timeout therefore grows by this
 // multiple of the slowest recent round trip above the tolerated one.
 constexpr int congestion_factor = 8;
@@ -55,20 +55,20 @@ void FailureDetector::handle_heartbeat_response(ServerId sender, const control::
   entry->second.last_answered_time = std::max(entry->second.last_answered_time, send_time);
 }
 
-void FailureDetector::handle_testimony(ServerId sender, const control::Testimony& testimony) {
-  const auto entry = targets_.find(ServerId(testimony.server_id()));
-  if (entry == targets_.end() || entry->second.incarnation != Incarnation{testimony.incarnation()}) return;
+void FailureDetector::handle_liveness_report(ServerId sender, const control::LivenessReport& report) {
+  const auto entry = targets_.find(ServerId(report.server_id()));
+  if (entry == targets_.end() || entry->second.incarnation != Incarnation{report.incarnation()}) return;
   Target& target = entry->second;
-  if (!testimony.is_silent()) {
-    target.accusation_times.erase(sender);
-    target.last_contradiction_time = context_.now;
+  if (!report.is_silent()) {
+    target.silence_report_times.erase(sender);
+    target.last_alive_report_time = context_.now;
     return;
   }
-  target.accusation_times[sender] = context_.now;
+  target.silence_report_times[sender] = context_.now;
   if (is_silent(target)) {
     evict_if_agreed(entry->first, target);
   } else {
-    send_testimony(sender, entry->first, target);
+    send_liveness_report(sender, entry->first, target);
   }
 }
 
@@ -84,7 +84,7 @@ TimePoint FailureDetector::poll() {
     if (lateness > heartbeat_interval) target.last_answered_time = std::min(now, target.last_answered_time + lateness);
     messenger_.add_message(target_id).mutable_heartbeat_request()->set_send_time(now.time_since_epoch().count());
     if (!is_silent(target)) continue;
-    for (const ServerId monitor_id : target.other_monitors) send_testimony(monitor_id, target_id, target);
+    for (const ServerId monitor_id : target.other_monitors) send_liveness_report(monitor_id, target_id, target);
     evict_if_agreed(target_id, target);
   }
   return next_heartbeat_time_ = now + heartbeat_interval;
@@ -99,26 +99,26 @@ bool FailureDetector::is_silent(const Target& target) const {
   return last_heartbeat_time_ - target.last_answered_time >= silence_timeout + extra_timeout_;
 }
 
-void FailureDetector::send_testimony(ServerId destination, ServerId target_id, const Target& target) {
-  control::Testimony& testimony = *messenger_.add_message(destination).mutable_testimony();
-  testimony.set_server_id(to_underlying(target_id));
-  testimony.set_incarnation(to_underlying(target.incarnation));
-  testimony.set_is_silent(is_silent(target));
+void FailureDetector::send_liveness_report(ServerId destination, ServerId target_id, const Target& target) {
+  control::LivenessReport& report = *messenger_.add_message(destination).mutable_liveness_report();
+  report.set_server_id(to_underlying(target_id));
+  report.set_incarnation(to_underlying(target.incarnation));
+  report.set_is_silent(is_silent(target));
 }
 
 void FailureDetector::evict_if_agreed(ServerId target_id, Target& target) {
   // Without a quorum the transaction would wait, and could evict a member that has long recovered.
   if (target.is_evicting || !membership_.is_member() || !context_.has_quorum()) return;
-  const auto accusation_count =
+  const auto silence_report_count =
       1 + std::ranges::count_if(target.other_monitors, [&](ServerId monitor_id) {
-        const auto entry = target.accusation_times.find(monitor_id);
-        return entry != target.accusation_times.end() && context_.now - entry->second <= accusation_lifetime;
+        const auto entry = target.silence_report_times.find(monitor_id);
+        return entry != target.silence_report_times.end() && context_.now - entry->second <= silence_report_lifetime;
       });
-  const bool has_majority = 2 * accusation_count > std::ssize(target.other_monitors) + 1;
-  const bool is_uncontradicted =
+  const bool has_majority = 2 * silence_report_count > std::ssize(target.other_monitors) + 1;
+  const bool is_silent_for_long =
       last_heartbeat_time_ - target.last_answered_time >= lone_eviction_timeout + extra_timeout_ &&
-      context_.now - target.last_contradiction_time >= contradiction_lifetime;
-  if ((!has_majority && !is_uncontradicted) || !directory_.is_active(target_id, target.incarnation)) return;
+      context_.now - target.last_alive_report_time >= alive_report_lifetime;
+  if ((!has_majority && !is_silent_for_long) || !directory_.is_active(target_id, target.incarnation)) return;
 
   target.is_evicting = true;
   const Member& member = *directory_.find_member(target_id);

@@ -22,7 +22,7 @@ class FailureDetector {
 
   void handle_directory_change();
   void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response);
-  void handle_testimony(ServerId sender, const control::Testimony& testimony);
+  void handle_liveness_report(ServerId sender, const control::LivenessReport& report);
   TimePoint poll();
 
  private:
@@ -32,14 +32,14 @@ class FailureDetector {
     std::vector<ServerId> other_monitors;
     // When the latest answered request was sent. A late answer therefore proves nothing.
     TimePoint last_answered_time;
-    std::map<ServerId, TimePoint> accusation_times;
-    TimePoint last_contradiction_time = distant_past;
+    std::map<ServerId, TimePoint> silence_report_times;
+    TimePoint last_alive_report_time = distant_past;
     bool is_evicting = false;
   };
 
   void observe_delay(Duration delay);
   [[nodiscard]] bool is_silent(const Target& target) const;
-  void send_testimony(ServerId destination, ServerId target_id, const Target& target);
+  void send_liveness_report(ServerId destination, ServerId target_id, const Target& target);
   void evict_if_agreed(ServerId target_id, Target& target);
 
   ControlContext& context_;

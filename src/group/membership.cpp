@@ -9,7 +9,7 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration probation_time = 500ms;
+constexpr Duration initial_bid_delay = 500ms;
 constexpr Duration min_hold_down = 1s;
 constexpr Duration max_hold_down = 8s;
 // The hold-down doubles with each eviction that follows a shorter membership than this.
@@ -45,7 +45,9 @@ void Membership::observe_own_revision(Revision revision) {
   handle_eviction_();
 }
 
-bool Membership::is_established() const { return is_member() && context_.now - registration_time_ >= probation_time; }
+bool Membership::is_established() const {
+  return is_member() && context_.now - registration_time_ >= initial_bid_delay;
+}
 
 Incarnation Membership::get_incarnation() const {
   return Incarnation{is_member() || is_registering_ ? record_.incarnation() : 0};

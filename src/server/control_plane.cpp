@@ -107,8 +107,8 @@ class ControlPlane::Impl {
         return answer_heartbeat(sender, message.heartbeat_request());
       case control::Message::kHeartbeatResponse:
         return handle_heartbeat_response(sender, message.heartbeat_response());
-      case control::Message::kTestimony:
-        return failure_detector_.handle_testimony(sender, message.testimony());
+      case control::Message::kLivenessReport:
+        return failure_detector_.handle_liveness_report(sender, message.liveness_report());
       case control::Message::kBidRequest:
         return answer_bid_request(sender, message.bid_request());
       case control::Message::kBid:
