@@ -9,7 +9,7 @@ is 276,000 messages per second, and several auctions run for one bundle.
 |---|---|---|
 | Each ingress server asks every member | 46, before repeats (calculated) | Not built. |
 | One master, or every server watching every bundle | | Not built. Neither reaches 200 servers. |
-| A coordinator per partition, at the baseline, 20 dials per second | 23 (measured) | Nearly every auction needs its own round of 46 messages. |
+| A coordinator per partition, first version, 20 dials per second | 23 (measured) | Nearly every auction needs its own round of 46 messages. |
 | The same with cached answers, 1,000 to 1,500 dials per second | 6.5 to 7.2 (measured) | Chosen. |
 
 `bid_flood.toml` with 40,000 real sites, `--traffic-scale 0.005 --max-interactive-pps 20000`, had 41,031 auctions, 5,875 bid

@@ -7,7 +7,7 @@ the other. All figures are measured on real processes.
 
 | Option | Median orphan stall | Starved machine |
 |---|---|---|
-| 300 ms, fixed | 561 ms at the baseline | 35 and 115 evictions of healthy servers in two runs of `bid_flood.toml` |
+| 300 ms, fixed | 561 ms in the first version | 35 and 115 evictions of healthy servers in two runs of `bid_flood.toml` |
 | 300 ms, plus 8 times the heartbeat delay above 25 ms | 473 to 504 ms in 12 runs at `--scale 0.05` | None in 3 runs |
 | 250 ms, plus the same | 446 ms with 16,000 sites, 477 ms with 40,000 | None in one run, and 4 in the most starved run of all |
 

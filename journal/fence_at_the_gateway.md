@@ -14,7 +14,7 @@ and its send.
 
 - **The fence is needed in practice.** With "the gateway accepts a claim of any epoch" planted, 17 of 1,000 random seeds fail
   (simulated).
-- **The hop costs more than estimated.** The estimate was 0.7 us per packet. At the baseline, `busy_hour.toml --scale 0.02`
+- **The hop costs more than estimated.** The estimate was 0.7 us per packet. In the first version, `busy_hour.toml --scale 0.02`
   spent 113 CPU-seconds in the gateway on 18.4 million packets: 6 us each, and 12% of all CPU time (measured). That includes
   the core port, which an owner would have paid too, and a wake-up per packet ([batch_interval.md](batch_interval.md)).
 - **It is the natural home of the counters.** It outlives owners and sees every packet. Downstream loss at a failed owner

@@ -22,7 +22,7 @@ work, not alternated, so differences below 15% mean little.
 
 The first prefetch loop had no effect: g++ 12 removes a loop that only prefetches. `base/prefetch.h` has a barrier for that.
 
-All changes since the baseline together, in three alternating runs of `efficiency.toml --scale 0.1` on an idle machine: 0.661,
+All changes since the first version together, in three alternating runs of `efficiency.toml --scale 0.1` on an idle machine: 0.661,
 0.665 and 0.666 Gbit per CPU-second, against 0.292 and 0.303, and an invalid run at 0.271.
 
 ## It still does not fit

@@ -74,6 +74,9 @@ once as a check, and 6 of them fail. They are open; the causes are read from the
 | 1015562 | Recovered 0.14 s late | One of two servers was in its hold-down, and `server_full` delays a retry by 3 to 4.5 s. |
 | 1018005 | A satellite join of 1.07 s | Without a quorum, and with one server cut off from the sites and another crashing twice. |
 
+Of seeds 100,001 to 110,000 and 500,001 to 510,000, two more found the `server_full` defect above. Seed 503979 is open: no channel
+of its site works in both directions ([stateless_forwarding.md](stateless_forwarding.md)). Seeds 1 to 10,000 pass at the baseline.
+
 ## Does the generator find subtle defects?
 
 Each row is one edit, run for 1,000 seeds.
