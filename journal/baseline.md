@@ -19,7 +19,7 @@ for the baseline and beside compilers for the first version, unless it says othe
 | Join time p50 / p99 / max | `busy_hour.toml --scale 0.02` | 68 / 651 / 786 ms | 63 / 647 / 819 ms |
 | Orphan stall p50 / max | `owner_crash.toml --scale 0.02 --traffic-scale 0.2` | 422 / 534 ms | 561 / 754 ms |
 
-The first row ran commit `dd75c54`, whose programs differ from the baseline's only in names and comments. The second row shows
+The first row ran commit `dd75c54`, whose server and gateway differ from the baseline's only in names and comments. The second row shows
 why only alternating runs can be compared: busy sibling threads make each CPU-second worth less.
 
 The p99 of the join time is the geostationary round trip. `busy_hour.toml` is less efficient at this scale because 24 nearly
