@@ -30,6 +30,7 @@ inline Interval get_fault_interval(const Scenario& scenario, const Fault& fault)
 struct DeploymentHistory {
   std::vector<ServerFaulted> server_faults;
   std::vector<Interval> service_outages;
+  std::vector<std::pair<GatewayId, Interval>> gateway_outages;
   bool has_gateway_failed = false;
 };
 

@@ -128,6 +128,10 @@ class Sink final : public EventSink {
     history_.service_outages.push_back({event.time, data.end});
   }
 
+  void handle_event(const Event& event, const GatewayOutage& data) {
+    history_.gateway_outages.emplace_back(data.gateway, Interval{event.time, data.end});
+  }
+
   void handle_event(const Event& event, const LimitExceeded& data) {
     findings_.add_violation(
         ViolationKind::silent_refusal, 1,

@@ -1,6 +1,6 @@
 #pragma once
 
-// Judges a history against the promises. It uses no code of the service except its plain types and time limits.
+// Judges a history against the promises. It uses no code of the service except its plain types.
 //
 //   Checker checker(plan);
 //   EventSink& sink = checker.add_sink();

@@ -19,38 +19,6 @@ bool is_blocking(const Fault& fault, Direction direction) {
          fault.direction != other_direction;
 }
 
-// Returns the intervals in which no service was possible for the site: outages of the deployment, and faults that
-// block all of its channels in one direction.
-std::vector<Interval> find_outages(const DeploymentHistory& history, const CheckContext& context) {
-  const Scenario& scenario = context.plan.scenario;
-  const std::vector<SiteFault>& site_faults = context.plan.site_faults[context.site_index];
-  std::vector<Interval> outages = history.service_outages;
-  for (const SiteFault& first : site_faults) {
-    for (const Direction direction : both_directions) {
-      const Duration start = scenario.faults[first.fault_index].start;
-      std::vector<Duration> ends(context.get_site().channels.size(), start);
-      for (const auto& [fault_index, target] : site_faults) {
-        const Interval interval = get_fault_interval(scenario, scenario.faults[fault_index]);
-        if (!is_blocking(scenario.faults[fault_index], direction) || !interval.contains(start)) continue;
-        for (size_t channel = 0; channel < ends.size(); ++channel) {
-          if ((target.channel_mask >> channel & 1) != 0) ends[channel] = std::max(ends[channel], interval.end);
-        }
-      }
-      if (std::ranges::min(ends) > start) outages.push_back({start, std::ranges::min(ends)});
-    }
-  }
-  return outages;
-}
-
-// Returns how much of `interval` follows the last outage within it and the warm-up.
-Duration get_unexcused_length(Interval interval, const DeploymentHistory& history, const CheckContext& context) {
-  Duration begin = std::max(interval.begin, context.plan.scenario.warmup);
-  for (const Interval& outage : find_outages(history, context)) {
-    if (outage.overlaps(interval)) begin = std::max(begin, outage.end);
-  }
-  return interval.end - begin;
-}
-
 bool stops_owner(const Scenario& scenario, const Fault& fault) {
   return fault.kind == FaultKind::server_crash ||
          (fault.kind == FaultKind::server_pause && get_fault_interval(scenario, fault).get_length() > resume_limit);
@@ -138,6 +106,44 @@ void ContinuityCheck::close_session(Duration time) {
   has_session_ = false;
 }
 
+// Returns the intervals in which no service was possible for the site: outages of the deployment and of its
+// gateway, and faults that block all of its channels in one direction.
+std::vector<Interval> ContinuityCheck::find_outages(const DeploymentHistory& history,
+                                                    const CheckContext& context) const {
+  const Scenario& scenario = context.plan.scenario;
+  const std::vector<SiteFault>& site_faults = context.plan.site_faults[context.site_index];
+  std::vector<Interval> outages = history.service_outages;
+  for (const auto& [gateway, interval] : history.gateway_outages) {
+    // The gateway is unknown if faults left the ledger unreadable.
+    if (gateway == gateway_ || gateway_ == GatewayId{}) outages.push_back(interval);
+  }
+  for (const SiteFault& first : site_faults) {
+    for (const Direction direction : both_directions) {
+      const Duration start = scenario.faults[first.fault_index].start;
+      std::vector<Duration> ends(context.get_site().channels.size(), start);
+      for (const auto& [fault_index, target] : site_faults) {
+        const Interval interval = get_fault_interval(scenario, scenario.faults[fault_index]);
+        if (!is_blocking(scenario.faults[fault_index], direction) || !interval.contains(start)) continue;
+        for (size_t channel = 0; channel < ends.size(); ++channel) {
+          if ((target.channel_mask >> channel & 1) != 0) ends[channel] = std::max(ends[channel], interval.end);
+        }
+      }
+      if (std::ranges::min(ends) > start) outages.push_back({start, std::ranges::min(ends)});
+    }
+  }
+  return outages;
+}
+
+// Returns how much of `interval` follows the last outage within it and the warm-up.
+Duration ContinuityCheck::get_unexcused_length(Interval interval, const DeploymentHistory& history,
+                                               const CheckContext& context) const {
+  Duration begin = std::max(interval.begin, context.plan.scenario.warmup);
+  for (const Interval& outage : find_outages(history, context)) {
+    if (outage.overlaps(interval)) begin = std::max(begin, outage.end);
+  }
+  return interval.end - begin;
+}
+
 bool ContinuityCheck::is_settled(const DeploymentHistory& history, const CheckContext& context) const {
   if (!has_session_) return false;
   if (!owner_changes_.empty() && owner_changes_.back().time > context.time - settle_duration) return false;
@@ -180,14 +186,11 @@ void ContinuityCheck::judge_fault(size_t fault_index, const DeploymentHistory& h
   }
   if (!term_index) return;
 
-  // A fault of the next owner, or of the same one after it has recovered, orphans the bundle again and has its own
-  // limit.
+  // A fault of a later owner orphans the bundle again and has its own limit.
   Duration next_fault_time = Duration::max();
   for (size_t index = fault_index + 1; index < scenario.faults.size(); ++index) {
-    const Duration start = scenario.faults[index].start;
-    const std::optional<size_t> next_term_index = find_faulted_term(index, history, scenario);
-    if (next_term_index > term_index || (next_term_index && start >= get_fault_interval(scenario, fault).end)) {
-      next_fault_time = std::min(next_fault_time, start);
+    if (find_faulted_term(index, history, scenario) > term_index) {
+      next_fault_time = std::min(next_fault_time, scenario.faults[index].start);
     }
   }
   Duration resume_time{};

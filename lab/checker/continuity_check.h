@@ -17,6 +17,7 @@ class ContinuityCheck {
   void handle_event(const PowerLost& event, const CheckContext& context);
   void handle_event(const TermStarted& event, const CheckContext& context);
   void handle_event(const TcpDataRead& event, const CheckContext& context);
+  void handle_event(const GatewayObserved& event, const CheckContext& /*context*/) { gateway_ = event.gateway; }
   void finish(const DeploymentHistory& history, const CheckContext& context);
 
   [[nodiscard]] bool has_session() const { return has_session_; }
@@ -34,11 +35,15 @@ class ContinuityCheck {
   void add_gap(Interval gap, const Scenario& scenario);
   void close_gaps(const CheckContext& context);
   void close_session(Duration time);
+  [[nodiscard]] std::vector<Interval> find_outages(const DeploymentHistory& history, const CheckContext& context) const;
+  [[nodiscard]] Duration get_unexcused_length(Interval interval, const DeploymentHistory& history,
+                                              const CheckContext& context) const;
   [[nodiscard]] std::optional<size_t> find_faulted_term(size_t fault_index, const DeploymentHistory& history,
                                                         const Scenario& scenario) const;
   void judge_fault(size_t fault_index, const DeploymentHistory& history, const CheckContext& context) const;
   void record_tcp_goodput(const CheckContext& context) const;
 
+  GatewayId gateway_{};
   bool has_session_ = false;
   bool has_lost_power_ = false;
   std::vector<OwnerChange> owner_changes_;

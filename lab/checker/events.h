@@ -116,6 +116,11 @@ struct OwnerObserved {
   Incarnation incarnation{};
 };
 
+// The ledger named the gateway of the bundle. The time does not matter.
+struct GatewayObserved {
+  GatewayId gateway{};
+};
+
 // The gateway's counters of one direction after the drain.
 struct CountersRead {
   Direction direction{};
@@ -137,10 +142,16 @@ struct ServerFaulted {
   ServerId server{};
 };
 
-// From the event's time until `end`, faults left no way to give a bundle a working owner: the ledger had no quorum, a
-// gateway was down, or no server was usable. The resume time counts from `end`.
+// From the event's time until `end`, faults left no way to give a bundle a working owner: the ledger had no quorum, or
+// no server was usable. The resume time counts from `end`.
 struct ServiceOutage {
   Duration end{};
+};
+
+// Like ServiceOutage, but only for the bundles of one gateway.
+struct GatewayOutage {
+  Duration end{};
+  GatewayId gateway{};
 };
 
 // A gateway restarted, which resets its counters.
@@ -154,10 +165,11 @@ struct LimitExceeded {
 };
 
 // The order of the alternatives is the history file format: append only.
-using EventData = std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped,
-                               PacketsAcknowledged, SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted,
-                               JoinAccepted, JoinRefused, JoinDatagram, TcpDataRead, OwnerObserved, CountersRead,
-                               ServerFaulted, ServiceOutage, GatewayFailed, LimitExceeded, JoinDatagramRouted>;
+using EventData =
+    std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped, PacketsAcknowledged,
+                 SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
+                 JoinDatagram, TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, GatewayFailed,
+                 LimitExceeded, JoinDatagramRouted, GatewayObserved, GatewayOutage>;
 
 struct Event {
   Duration time{};

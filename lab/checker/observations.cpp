@@ -22,8 +22,8 @@ CountersRead convert_counters(Direction direction, const management::DirectionCo
           .source_rejected_count = counters.source_rejected_packets()};
 }
 
-// Returns false if the faults that are active at `time` leave no ledger quorum, no gateway, no server that the sites
-// reach, or too few bundle slots.
+// Returns false if the faults that are active at `time` leave no ledger quorum, no server that the sites reach,
+// or too few bundle slots.
 bool is_service_possible(const Scenario& scenario, std::span<const FaultSelection> selections,
                          std::span<const size_t> ledger_hosts, Duration time) {
   std::set<size_t> without_ledger;
@@ -32,7 +32,7 @@ bool is_service_possible(const Scenario& scenario, std::span<const FaultSelectio
   for (const auto& [fault_index, servers] : selections) {
     const Fault& fault = scenario.faults[fault_index];
     if (!get_fault_interval(scenario, fault).contains(time)) continue;
-    if (!fault.is_server_fault()) return false;
+    if (fault.kind == FaultKind::ledger_stop) return false;
     const PartitionPeers peers = fault.kind == FaultKind::server_partition ? fault.peers : PartitionPeers::all;
     // Without its peers, or in a group that lists of peers have split, a server may be on the side of the minority.
     if (peers != PartitionPeers::sites && peers != PartitionPeers::core)
@@ -57,9 +57,11 @@ bool is_service_possible(const Scenario& scenario, std::span<const FaultSelectio
 }  // namespace
 
 void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record, EventSink& sink) {
+  const uint32_t site_index = get_site_index(to_underlying(bundle_id));
+  sink.record_event({{}, site_index, GatewayObserved{static_cast<GatewayId>(record.gateway_id())}});
   if (record.owner_id() == 0) return;
   sink.record_event({{},
-                     get_site_index(to_underlying(bundle_id)),
+                     site_index,
                      OwnerObserved{Epoch{record.epoch()}, static_cast<ServerId>(record.owner_id()),
                                    Incarnation{record.owner_incarnation()}}});
 }
@@ -93,7 +95,10 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
     const Fault& fault = scenario.faults[fault_index];
     const Interval interval = get_fault_interval(scenario, fault);
     boundaries.insert({interval.begin, interval.end});
-    if (fault.kind == FaultKind::gateway_crash) sink.record_event({fault.start, 0, GatewayFailed{}});
+    if (fault.kind == FaultKind::gateway_crash) {
+      sink.record_event({fault.start, 0, GatewayFailed{}});
+      sink.record_event({fault.start, 0, GatewayOutage{interval.end, static_cast<GatewayId>(fault.gateway_index + 1)}});
+    }
     for (const size_t index : servers) {
       sink.record_event(
           {fault.start, 0, ServerFaulted{static_cast<uint32_t>(fault_index), static_cast<ServerId>(index + 1)}});

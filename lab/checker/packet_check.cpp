@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "multilink/link_options.h"
-
 namespace stackbond::lab {
 namespace {
 
-// No packet may be skipped sooner than this after it received its sequence number.
-constexpr Duration min_skip_delay = std::min(LinkOptions{}.gap_timeout, repair_deadline);
+// No packet may be skipped sooner than this after it received its sequence number. It is the documented value and not
+// the service's constant, so that lowering that constant is a violation.
+constexpr Duration min_skip_delay = 800ms;
 // How long a loss may take to appear in the gateway's counters.
 constexpr Duration counter_delay = 2s;
 

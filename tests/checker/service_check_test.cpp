@@ -136,6 +136,32 @@ TEST_F(ServiceCheck, CountsTheResumeTimeFromTheEndOfAServiceOutage) {
   EXPECT_EQ(check_events({.delivered_count = packet_count_}), Violations{});
 }
 
+TEST_F(ServiceCheck, ExcusesOnlyTheOutageOfTheBundlesOwnGateway) {
+  run_owner_crash(14s);
+  record_event(GatewayObserved{GatewayId{1}});
+  record_event(Event{9s, 0, GatewayOutage{12s, GatewayId{2}}});
+  EXPECT_EQ(check_events({.delivered_count = packet_count_}), (Violations{{"resume_time", 1}}));
+  record_event(Event{9s, 0, GatewayOutage{12s, GatewayId{1}}});
+  EXPECT_EQ(check_events({.delivered_count = packet_count_}), Violations{});
+}
+
+TEST_F(ServiceCheck, DoesNotRestartTheResumeTimeAtALaterFaultOfTheSameOwner) {
+  run_owner_crash(14s);
+  fault_text_ = R"(
+    [[faults]]
+    kind = "server_pause"
+    at_s = 10
+    duration_s = 1
+    servers = [0]
+    [[faults]]
+    kind = "server_pause"
+    at_s = 12
+    duration_s = 0.002
+    servers = [0])";
+  record_event(ServerFaulted{1, ServerId{1}});
+  EXPECT_EQ(check_events({.delivered_count = packet_count_}), (Violations{{"resume_time", 1}}));
+}
+
 TEST_F(ServiceCheck, FindsAnIdleOrphanThatNeverResumes) {
   fault_text_ = "[[faults]]\nkind = 'server_crash'\nat_s = 10\nservers = [0]";
   record_event(ServerFaulted{0, ServerId{1}});
