@@ -43,7 +43,6 @@ bool FaultScheduler::is_replaying() const {
 
 void FaultScheduler::record_faults(EventSink& sink) const {
   record_deployment_faults(plan_.scenario, selections_, group_.infrastructure.ledger.get_host_indexes(), sink);
-  if (plan_.resume_limit_start > Duration{}) sink.record_event({{}, 0, ServiceOutage{plan_.resume_limit_start}});
   for (const size_t index : started_indexes_) {
     const Disturbance& disturbance = plan_.disturbances[index];
     if (disturbance.kind == DisturbanceKind::replay) continue;

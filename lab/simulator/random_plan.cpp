@@ -1,7 +1,6 @@
 #include "lab/simulator/random_plan.h"
 
 #include <cmath>
-#include <set>
 
 namespace stackbond::lab {
 namespace {
@@ -14,9 +13,6 @@ constexpr Duration max_fault_duration = 6s;
 constexpr Duration max_long_fault_duration = 70s;
 constexpr size_t max_fault_count = 10;
 constexpr size_t ample_max_bundles = 100;
-constexpr size_t satellite_profile_index = 2;
-// The repeats of a join request alone take 0.03 Mbit/s.
-constexpr double min_channel_mbps = 0.1;
 // How long the traffic continues after the recovery deadline.
 constexpr Duration observation_duration = 2s;
 
@@ -41,28 +37,6 @@ std::vector<ChannelProfile> make_profiles() {
   return profiles;
 }
 
-// True if channel faults can leave a site nothing but satellite channels.
-bool has_satellite_only_site(const Scenario& scenario) {
-  std::set<size_t> slow_profile_indexes{satellite_profile_index};
-  for (const Fault& fault : scenario.faults) {
-    if (fault.profile_index && fault.kind != FaultKind::channel_slowdown)
-      slow_profile_indexes.insert(*fault.profile_index);
-  }
-  return std::ranges::any_of(scenario.groups, [&](const SiteGroup& group) {
-    return std::ranges::count(group.profile_indexes, satellite_profile_index) > 0 &&
-           std::ranges::all_of(group.profile_indexes,
-                               [&](size_t index) { return slow_profile_indexes.contains(index); });
-  });
-}
-
-size_t count_failed_components(const Scenario& scenario) {
-  size_t count = 0;
-  for (const Fault& fault : scenario.faults) {
-    if (!fault.is_site_fault()) count += std::max<size_t>(fault.server_indexes.size(), 1);
-  }
-  return count;
-}
-
 class PlanGenerator {
  public:
   explicit PlanGenerator(uint64_t seed) : random_(mix_bits(~seed)) { scenario_.seed = seed; }
@@ -79,10 +53,6 @@ class PlanGenerator {
     }
     if (draw_chance(0.25)) plan_.disturbances.push_back({DisturbanceKind::replay, {}, last_fault_end_});
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
-    // Each attempt to find a working server costs such a site a second, so 3 s cover only one failure.
-    if (has_satellite_only_site(scenario_) && count_failed_components(scenario_) > 1) {
-      plan_.resume_limit_start = last_fault_end_;
-    }
     plan_.max_clock_drift = 1e-3;
     plan_.is_crash_announced = draw_chance(0.5);
     plan_.recovery_deadline = last_fault_end_ + recovery_limit;
@@ -147,8 +117,7 @@ class PlanGenerator {
     if (draw_chance(0.25)) servers.seed_bids = {"offload"};
     if (draw_chance(0.15)) servers.max_channels = channel_count_;
     if (draw_chance(0.15)) servers.max_buffer_mib = 1;
-    // A released bundle is admitted like a new one, so a group without spare slots may refuse it during a fault.
-    if (draw_chance(0.25) && servers.max_bundles == ample_max_bundles) {
+    if (draw_chance(0.25)) {
       plan_.configure_server = [](ServerOptions& options) { options.idle_timeout = 3s; };
     }
   }
@@ -209,9 +178,7 @@ class PlanGenerator {
     }
     fault.direction = draw_enumerator<FaultDirection>();
     fault.profile_index = random_.draw_index(scenario_.profiles.size());
-    if (fault.kind != FaultKind::channel_slowdown) return;
-    const double min_percent = 100 * min_channel_mbps / scenario_.profiles[*fault.profile_index].rate_mbps.up;
-    fault.rate_percent = std::max(min_percent, 5 + 45 * random_.draw_uniform());
+    if (fault.kind == FaultKind::channel_slowdown) fault.rate_percent = 5 + 45 * random_.draw_uniform();
   }
 
   FabricHost draw_gateway() { return get_gateway_host(random_.draw_index(scenario_.servers.gateway_count.value())); }

@@ -6,6 +6,8 @@ namespace stackbond::lab {
 namespace {
 
 constexpr Duration rotation_delay = 1s;
+// A server must be ready, and have passed a health check, this soon after the end of a fault.
+constexpr Duration max_startup_time = 1500ms;
 
 }  // namespace
 
@@ -40,6 +42,11 @@ bool Rotation::is_reachable(size_t server_index) const {
 }
 
 void Rotation::handle_group_change() {
+  last_change_time_ = group_.infrastructure.events.get_time();
+  update_availability();
+}
+
+void Rotation::update_availability() {
   for (size_t index = 0; index < servers_.size(); ++index) {
     Server& server = servers_[index];
     const bool is_available =
@@ -52,16 +59,19 @@ void Rotation::handle_group_change() {
 
 void Rotation::handle_server_ready(size_t server_index) {
   const uint64_t start_count = group_.servers[server_index].get_start_count();
-  if (std::exchange(servers_[server_index].ready_start_count, start_count) != start_count) handle_group_change();
+  if (std::exchange(servers_[server_index].ready_start_count, start_count) != start_count) update_availability();
 }
 
 void Rotation::apply_change(size_t server_index, uint64_t change_count) {
   Server& server = servers_[server_index];
+  if (publication_ == Publication::dns) return;
   if (server.change_count != change_count || server.is_in_rotation == server.is_available) return;
   server.is_in_rotation = server.is_available;
   const TimePoint now = group_.infrastructure.events.get_time();
   if (server.is_in_rotation) {
-    if (indexes_in_rotation_.empty()) outages_.back().second = now;
+    if (indexes_in_rotation_.empty()) {
+      outages_.back().second = std::min(now, last_change_time_ + max_startup_time + rotation_delay);
+    }
     indexes_in_rotation_.push_back(static_cast<uint32_t>(server_index));
   } else {
     ++server.departure_count;

@@ -22,7 +22,8 @@ class Rotation {
   // A server that has restarted returns to the rotation only after it has reported that it is ready.
   void handle_server_ready(size_t server_index);
 
-  // Returns the intervals in which every server had left the rotation. The last may end at no_deadline.
+  // Returns the intervals in which every server had left the rotation, without the excess of a slow start. The last may
+  // end at no_deadline. DNS publication has no rotation.
   [[nodiscard]] const std::vector<std::pair<TimePoint, TimePoint>>& get_outages() const { return outages_; }
 
  private:
@@ -40,11 +41,13 @@ class Rotation {
     uint32_t departure_count = 0;
   };
 
+  void update_availability();
   void apply_change(size_t server_index, uint64_t change_count);
 
   VirtualGroup& group_;
   Publication publication_;
   RandomStream random_;
+  TimePoint last_change_time_;
   std::vector<Server> servers_;
   std::vector<uint32_t> indexes_in_rotation_;
   std::vector<std::pair<TimePoint, TimePoint>> outages_;

@@ -18,6 +18,7 @@ std::string describe_fault(const Scenario& scenario, const Fault& fault) {
   if (fault.kind == FaultKind::gateway_crash) text += fmt::format(" gateway={}", fault.gateway_index);
   if (fault.is_site_fault()) text += fmt::format(" sites_percent={:.0f}", fault.sites_percent);
   if (fault.profile_index) text += fmt::format(" profile={}", scenario.profiles[*fault.profile_index].name);
+  if (fault.kind == FaultKind::channel_slowdown) text += fmt::format(" rate_percent={:.0f}", fault.rate_percent);
   if (fault.direction != FaultDirection::both) text += fmt::format(" direction={}", get_name(fault.direction));
   return text;
 }

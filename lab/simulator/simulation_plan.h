@@ -46,8 +46,6 @@ struct SimulationPlan {
   double max_clock_drift = 0;
   // A crashing host closes its TCP connections, as after SIGKILL. Otherwise it is silent, as after a power loss.
   bool is_crash_announced = false;
-  // The time to resume an orphan counts from this time at the earliest.
-  Duration resume_limit_start{};
   // If set, every site must carry its interactive flow in both directions from this time on.
   std::optional<Duration> recovery_deadline;
   // Changes the options of each server before its first start.
