@@ -2,21 +2,21 @@
 """Measures one site with real processes, TUN devices and kernel TCP. docs/bonding.md explains the cases."""
 
 import argparse
-import contextlib
 import json
 import re
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from live_lab import (DEFAULT_LAB_PROGRAM, DIRECTIONS, Lab, Transfer, get_steady_goodput, measure_goodput,
+                      run_command, run_in_background, start_lab)
+
 DELAYS_MS = (10, 25, 40, 310)
 LOSS_PERCENTS = (0.1, 0.5, 0.5, 1.0)
-IPERF_PORT = "5201"
 PING_INTERVAL_S = 0.02
 
 
@@ -41,18 +41,9 @@ CASES = (
 )
 
 
-@dataclass(frozen=True)
-class Lab:
-    program: Path
-    directory: Path
-    site_namespace: str
-    core_namespace: str
-    core_address: str
-
-
-def make_scenario(is_lossy: bool, seed: int) -> str:
+def make_scenario(is_lossy: bool) -> str:
     """Returns a site with four 25 Mbit/s channels and 300 ms of skew."""
-    text = f"seed = {seed}\nduration_s = 60\nwarmup_s = 30\n[servers]\ncount = 3\nmax_bundles = 20\n"
+    text = "seed = 1\nduration_s = 60\nwarmup_s = 30\n[servers]\ncount = 3\nmax_bundles = 20\n"
     for delay_ms, loss_percent in zip(DELAYS_MS, LOSS_PERCENTS):
         text += (f"[profiles.delay_{delay_ms}]\nqueue_ms = 100\nmtu_bytes = 1500\ndown_mbps = 25\nup_mbps = 25\n"
                  f"delay_ms = {delay_ms}\nloss_percent = {loss_percent if is_lossy else 0}\n")
@@ -64,50 +55,9 @@ def make_scenario(is_lossy: bool, seed: int) -> str:
                    "interactive_packet_bytes = 200\ninteractive_interval_ms = 20\n")
 
 
-@contextlib.contextmanager
-def run_in_background(command: list[str]) -> Iterator["subprocess.Popen[str]"]:
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
-
-
-@contextlib.contextmanager
-def start_lab(program: Path, scenario: str) -> Iterator[Lab]:
-    """Starts a deployment with an iperf3 server in the core."""
-    with tempfile.TemporaryDirectory(prefix="stackbond-bench-") as name:
-        directory = Path(name)
-        (directory / "scenario.toml").write_text(scenario)
-        state = ["--state-directory", str(directory / "state")]
-        subprocess.run([program, "up", directory / "scenario.toml", *state], check=True, stdout=subprocess.DEVNULL)
-        try:
-            topology = json.loads((directory / "state/topology.json").read_text())
-            lab = Lab(program, directory, topology["sites"][0]["namespace"], topology["core"]["namespace"],
-                      topology["core"]["address"])
-            with run_in_background(["ip", "netns", "exec", lab.core_namespace, "iperf3", "--server", "--port",
-                                    IPERF_PORT, "--logfile", "/dev/null"]):
-                time.sleep(1)
-                yield lab
-        finally:
-            subprocess.run([program, "down", *state], check=True, stdout=subprocess.DEVNULL)
-
-
-def make_site_command(lab: Lab, *arguments: str) -> list[str]:
-    return ["ip", "netns", "exec", lab.site_namespace, *arguments]
-
-
-def make_iperf_command(lab: Lab, case: Case, direction: str, duration_s: int) -> list[str]:
-    return make_site_command(lab, "iperf3", "--client", lab.core_address, "--port", IPERF_PORT, "--json",
-                             "--congestion", case.congestion_control, "--parallel", str(case.flow_count),
-                             "--time", str(duration_s),
-                             *(["--reverse"] if direction == "down" else []))
-
-
 def ping_core(lab: Lab, duration_s: float, interval_s: float) -> list[tuple[float, float]]:
     """Returns the arrival time in seconds and the round-trip time in milliseconds of each reply."""
-    command = make_site_command(lab, "ping", "-D", "-i", str(interval_s), "-w", str(round(duration_s)),
-                                lab.core_address)
+    command = lab.make_site_command("ping", "-D", "-i", str(interval_s), "-w", str(round(duration_s)), lab.core_address)
     output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     return [(float(arrival), float(rtt)) for arrival, rtt in re.findall(r"\[([\d.]+)\].* time=([\d.]+) ms", output)]
 
@@ -115,11 +65,12 @@ def ping_core(lab: Lab, duration_s: float, interval_s: float) -> list[tuple[floa
 def measure_bulk(lab: Lab, case: Case, direction: str, duration_s: int) -> str:
     """Measures goodput and ping in the second half of the transfer."""
     half_s = duration_s // 2
-    with run_in_background([*make_iperf_command(lab, case, direction, half_s), "--omit", str(half_s)]) as iperf:
+    with ThreadPoolExecutor(1) as executor:
+        series = executor.submit(measure_goodput, lab,
+                                 Transfer(direction, duration_s, case.congestion_control, case.flow_count))
         time.sleep(half_s)
         rtts = sorted(rtt for _, rtt in ping_core(lab, half_s, PING_INTERVAL_S))
-        report = json.loads(iperf.communicate()[0])
-    goodput_mbps = report["end"]["sum_received"]["bits_per_second"] / 1e6
+    goodput_mbps = get_steady_goodput(series.result())
     return f"{goodput_mbps:5.1f} Mbit/s, ping p50 {rtts[len(rtts) // 2]:.0f} p99 {rtts[len(rtts) * 99 // 100]:.0f} ms"
 
 
@@ -128,49 +79,52 @@ def measure_download(lab: Lab, case: Case, direction: str) -> str:
     script = str(Path(__file__).with_name("transfer.py"))
     options = [lab.core_address, case.congestion_control, direction]
     times = []
-    with run_in_background(["ip", "netns", "exec", lab.core_namespace, sys.executable, script, "serve", *options]):
+    with run_in_background(lab.make_core_command(sys.executable, script, "serve", *options)):
         for _ in range(3):
             time.sleep(2)
-            command = make_site_command(lab, sys.executable, script, "run", *options)
-            times.append(float(subprocess.check_output(command)))
+            times.append(float(run_command(*lab.make_site_command(sys.executable, script, "run", *options))))
     return ", ".join(f"{seconds:.2f} s" for seconds in times)
 
 
 def measure_black_holes(lab: Lab, case: Case, direction: str, scenario: str) -> str:
     """Black-holes each channel in turn under load. Reports the longest gap between ping replies."""
     results = []
-    with run_in_background(make_iperf_command(lab, case, direction, 120)):
+    with ThreadPoolExecutor(1) as executor:
+        load = executor.submit(measure_goodput, lab, Transfer(direction, 55, case.congestion_control))
         time.sleep(20)
         for delay_ms in DELAYS_MS:
-            fault_file = lab.directory / "fault.toml"
+            fault_file = lab.state_directory / "fault.toml"
             fault_file.write_text(scenario + '[[faults]]\nkind = "channel_blackhole"\nat_s = 1\nduration_s = 2\n'
                                   f'sites_percent = 100\nprofile = "delay_{delay_ms}"\n')
-            with run_in_background([str(lab.program), "fault", "--state-directory", str(lab.directory / "state"),
+            with run_in_background([str(lab.program), "fault", "--state-directory", str(lab.state_directory),
                                     str(fault_file)]):
                 arrivals = [arrival for arrival, _ in ping_core(lab, 8, 0.005)]
             gap_ms = 1000 * max(later - earlier for earlier, later in zip(arrivals, arrivals[1:]))
             results.append(f"{delay_ms} ms channel: {gap_ms:.0f} ms")
+    load.result()
     return "longest gap " + ", ".join(results)
 
 
 def run_case(arguments: argparse.Namespace, case: Case, direction: str, seed: int) -> str:
-    scenario = make_scenario(case.is_lossy, seed)
-    with start_lab(arguments.lab_program, scenario) as lab:
-        if case.kind == "download":
-            result = measure_download(lab, case, direction)
-        elif case.kind == "black-hole":
-            result = measure_black_holes(lab, case, direction, scenario)
-        else:
-            result = measure_bulk(lab, case, direction, arguments.duration_s)
+    scenario = make_scenario(case.is_lossy)
+    with tempfile.NamedTemporaryFile(suffix=".toml") as file:
+        Path(file.name).write_text(scenario)
+        with start_lab(arguments.lab_program, Path(file.name), seed) as lab:
+            if case.kind == "download":
+                result = measure_download(lab, case, direction)
+            elif case.kind == "black-hole":
+                result = measure_black_holes(lab, case, direction, scenario)
+            else:
+                result = measure_bulk(lab, case, direction, arguments.duration_s)
     return f"{case.name:15} {direction:4} seed {seed}: {result}"
 
 
 def main() -> None:
     names = [case.name for case in CASES]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--lab-program", type=Path, default=Path("build/release/bin/stackbond-lab"))
+    parser.add_argument("--lab-program", type=Path, default=DEFAULT_LAB_PROGRAM)
     parser.add_argument("--cases", nargs="+", choices=names, default=names)
-    parser.add_argument("--directions", nargs="+", choices=["down", "up"], default=["down", "up"])
+    parser.add_argument("--directions", nargs="+", choices=DIRECTIONS, default=DIRECTIONS)
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--jobs", type=int, default=1, help="labs that run at once; each needs about one core")

@@ -6,21 +6,15 @@ other channel. It runs from the site to the core without a tunnel or encryption.
 """
 import argparse
 import json
-import statistics
-import subprocess
-import tempfile
-import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
+from live_lab import (DEFAULT_LAB_PROGRAM, DIRECTIONS, Transfer, get_steady_goodput, measure_goodput, run_command,
+                      start_lab)
 from matplotlib.figure import Figure
 
 SYSTEM_COLORS = {"stackbond": "#1f6fb2", "MPTCP": "#d9731a"}
-DIRECTIONS = ("down", "up")
 
 
 @dataclass(frozen=True)
@@ -34,24 +28,6 @@ class Experiment:
 Results = dict[Experiment, list[list[float]]]
 
 
-def run_command(*arguments: str | Path) -> str:
-    result = subprocess.run(arguments, capture_output=True, text=True)
-    if result.returncode != 0:
-        raise SystemExit(f"{' '.join(map(str, arguments))} failed:\n{result.stdout[-1000:]}{result.stderr}")
-    return result.stdout
-
-
-@contextmanager
-def start_lab(program: Path, scenario: Path) -> Iterator[dict[str, Any]]:
-    """Yield the contents of topology.json."""
-    with tempfile.TemporaryDirectory() as state_directory:
-        run_command(program, "up", scenario, "--state-directory", state_directory)
-        try:
-            yield json.loads(Path(state_directory, "topology.json").read_text())
-        finally:
-            run_command(program, "down", "--state-directory", state_directory)
-
-
 def configure_mptcp(site_namespace: str, core_namespace: str) -> None:
     for namespace in (site_namespace, core_namespace):
         run_command("ip", "-n", namespace, "mptcp", "limits", "set", "subflows", "8", "add_addr_accepted", "8")
@@ -62,32 +38,13 @@ def configure_mptcp(site_namespace: str, core_namespace: str) -> None:
             run_command("ip", "-n", site_namespace, "mptcp", "endpoint", "add", address, "dev", name, "subflow")
 
 
-def measure_goodput(experiment: Experiment, options: argparse.Namespace) -> list[float]:
-    with start_lab(options.lab, experiment.scenario) as topology:
-        site_namespace, core = topology["sites"][0]["namespace"], topology["core"]
-        iperf, address = ["iperf3", "--json"], core["address"]
-        if experiment.system == "MPTCP":
-            configure_mptcp(site_namespace, core["namespace"])
-            iperf, address = ["mptcpize", "run", *iperf], core["bypass_address"]
-        client = ["ip", "netns", "exec", site_namespace, *iperf, "-c", address, "-t", str(options.duration_s),
-                  "-C", options.congestion_control, "-R" if experiment.direction == "down" else "--get-server-output"]
-        # `timeout` ends the server, which mptcpize would not pass a signal to.
-        server = ["ip", "netns", "exec", core["namespace"], "timeout", str(options.duration_s + 60), *iperf, "-s", "-1"]
-        with subprocess.Popen(server, stdout=subprocess.DEVNULL) as server_process:
-            try:
-                while server_process.poll() is None and not run_command("ss", "-N", core["namespace"], "-Hlt"):
-                    time.sleep(0.05)
-                report = json.loads(run_command(*client))
-            finally:
-                server_process.terminate()
-    if "error" in report:
-        raise SystemExit(f"{experiment}: iperf3: {report['error']}")
-    intervals = report.get("server_output_json", report)["intervals"][:options.duration_s]
-    return [interval["sum"]["bits_per_second"] / 1e6 for interval in intervals]
-
-
-def get_steady_goodput(series: list[float]) -> float:
-    return statistics.mean(series[len(series) // 2:])
+def run_experiment(experiment: Experiment, seed: int, options: argparse.Namespace) -> list[float]:
+    uses_mptcp = experiment.system == "MPTCP"
+    with start_lab(options.lab, experiment.scenario, seed) as lab:
+        if uses_mptcp:
+            configure_mptcp(lab.site_namespace, lab.core_namespace)
+        return measure_goodput(lab, Transfer(experiment.direction, options.duration_s, options.congestion_control,
+                                             uses_mptcp=uses_mptcp))
 
 
 def print_table(results: Results) -> None:
@@ -118,20 +75,21 @@ def write_plot(results: Results, options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="+", type=Path, help="scenario files; the first site of each is used")
-    parser.add_argument("--lab", type=Path, default=Path(__file__).parent.parent / "build/release/bin/stackbond-lab")
+    parser.add_argument("--lab", type=Path, default=DEFAULT_LAB_PROGRAM)
     parser.add_argument("--output", type=Path, default=Path("compare_mptcp.svg"))
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=1, help="of the first run; each further run adds 1")
     parser.add_argument("--congestion-control", default="cubic")
     parser.add_argument("--jobs", type=int, default=1, help="labs that run at the same time, about one core each")
     options = parser.parse_args()
 
-    experiments = [Experiment(scenario, direction, system) for _ in range(options.runs)
-                   for scenario in options.scenarios for direction in DIRECTIONS for system in SYSTEM_COLORS]
+    runs = [(Experiment(scenario, direction, system), options.seed + index) for index in range(options.runs)
+            for scenario in options.scenarios for direction in DIRECTIONS for system in SYSTEM_COLORS]
     results: Results = {}
     with ThreadPoolExecutor(options.jobs) as executor:
-        all_series = executor.map(lambda experiment: measure_goodput(experiment, options), experiments)
-        for experiment, series in zip(experiments, all_series):
+        all_series = executor.map(lambda run: run_experiment(run[0], run[1], options), runs)
+        for (experiment, _), series in zip(runs, all_series):
             results.setdefault(experiment, []).append(series)
     print_table(results)
     write_plot(results, options)

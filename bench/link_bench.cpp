@@ -9,6 +9,7 @@
 
 #include "lab/link_pair/flows.h"
 #include "lab/link_pair/profiles.h"
+#include "lab/link_pair/scenario_export.h"
 
 namespace stackbond::lab {
 namespace {
@@ -22,8 +23,11 @@ struct Settings {
   uint64_t seed = 1;
   int set_count = 50;
   std::string trace_directory = "../shared/data";
-  // Runs only the cases whose name contains this, and prints their channels each second.
+  std::string output_directory = ".";
+  // Runs only the cases whose name contains this.
   std::string selection;
+  // Prints the channels each second.
+  bool is_verbose = false;
 
   [[nodiscard]] bool selects(std::string_view name) const { return name.find(selection) != std::string_view::npos; }
 };
@@ -39,7 +43,7 @@ void check_violations(const LinkPair& pair) {
   if (!pair.get_violations().empty()) throw std::runtime_error(pair.get_violations().front());
 }
 
-// Runs `pair` for whole seconds. With a selection, prints each channel's load, estimated rate and round-trip time.
+// Runs `pair` for whole seconds. If verbose, prints each channel's load, estimated rate and round-trip time.
 void run_seconds(LinkPair& pair, Side sender, int second_count, const Settings& settings) {
   for (int second = 0; second < second_count; ++second) {
     std::array<uint64_t, max_channel_count> sent_bytes{};
@@ -47,7 +51,7 @@ void run_seconds(LinkPair& pair, Side sender, int second_count, const Settings& 
       sent_bytes[index] = pair.get_link(sender).get_channel_status(index).sent_bytes;
     }
     pair.run_for(1s);
-    if (settings.selection.empty()) continue;
+    if (!settings.is_verbose) continue;
     fmt::print("{:4.0f} s, {} dropped", to_seconds(pair.get_time().time_since_epoch()),
                pair.get_counters(sender).dropped_count);
     for (ChannelIndex index = 0; index < max_channel_count; ++index) {
@@ -82,7 +86,7 @@ std::pair<double, double> compare_with_best_channel(const std::string& name, con
                                                     Side sender, const Settings& settings) {
   const BulkResult result = measure_bulk(channels, sender, settings);
   Settings quiet = settings;
-  quiet.selection.clear();
+  quiet.is_verbose = false;
   double best_mbps = 0;
   for (const ChannelModel& channel : channels) {
     if (get_goodput_ceiling({&channel, 1}, sender) <= best_mbps) continue;
@@ -164,20 +168,42 @@ ChannelModel draw_channel(std::mt19937_64& random) {
   return std::array{make_dsl_channel, make_lte_channel, make_leo_channel}[random() % 3](down_mbps, up_mbps, delay);
 }
 
-void run_random_sets(const Settings& settings) {
+struct RandomSet {
+  std::string name;
+  std::vector<ChannelModel> channels;
+  Side sender;
+};
+
+// Returns each set twice, with the drawn rates in the direction of its sender.
+std::vector<RandomSet> draw_sets(const Settings& settings) {
   std::mt19937_64 random(settings.seed);
-  std::vector<double> ceiling_shares;
-  double min_best_share = INFINITY;
+  std::vector<RandomSet> sets;
   for (int index = 0; index < settings.set_count; ++index) {
     std::vector<ChannelModel> channels(2 + random() % 7);
     std::ranges::generate(channels, [&] { return draw_channel(random); });
-    const std::string name = fmt::format("set {:02}, {} channels", index, channels.size());
-    if (!settings.selects(name)) continue;
-    for (const ChannelModel& channel : settings.selection.empty() ? std::span<ChannelModel>() : channels) {
-      fmt::print("{:.1f} Mbit/s, {:.0f} ms, MTU {}\n", channel.down.rate_mbps, to_milliseconds(channel.down.delay),
-                 channel.down.mtu);
+    sets.push_back({fmt::format("set-{:02}-down", index), channels, Side::owner});
+    for (ChannelModel& channel : channels) std::swap(channel.down, channel.up);
+    sets.push_back({fmt::format("set-{:02}-up", index), channels, Side::agent});
+  }
+  std::erase_if(sets, [&](const RandomSet& set) { return !settings.selects(set.name); });
+  return sets;
+}
+
+void export_random_sets(const Settings& settings) {
+  for (const auto& [name, channels, sender] : draw_sets(settings)) {
+    export_scenario(channels, sender, settings.output_directory, name);
+  }
+}
+
+void run_random_sets(const Settings& settings) {
+  std::vector<double> ceiling_shares;
+  double min_best_share = INFINITY;
+  for (const auto& [name, channels, sender] : draw_sets(settings)) {
+    for (const ChannelModel& channel : settings.is_verbose ? channels : std::span<const ChannelModel>()) {
+      const PathOptions& path = sender == Side::owner ? channel.down : channel.up;
+      fmt::print("{:.1f} Mbit/s, {:.0f} ms, MTU {}\n", path.rate_mbps, to_milliseconds(path.delay), path.mtu);
     }
-    const auto [of_ceiling, of_best] = compare_with_best_channel(name, channels, Side::owner, settings);
+    const auto [of_ceiling, of_best] = compare_with_best_channel(name, channels, sender, settings);
     ceiling_shares.push_back(of_ceiling);
     min_best_share = std::min(min_best_share, of_best);
   }
@@ -264,11 +290,9 @@ void run_calls(const Settings& settings) {
 }
 
 int run_program(int argument_count, char** arguments) {
-  const std::map<std::string, void (*)(const Settings&)> experiments{{"sites", run_sites},
-                                                                     {"random", run_random_sets},
-                                                                     {"open-loop", run_open_loop},
-                                                                     {"black-hole", run_black_holes},
-                                                                     {"calls", run_calls}};
+  const std::map<std::string, void (*)(const Settings&)> experiments{
+      {"sites", run_sites},         {"random", run_random_sets},     {"export", export_random_sets},
+      {"open-loop", run_open_loop}, {"black-hole", run_black_holes}, {"calls", run_calls}};
   Settings settings;
   std::string experiment;
   bool uses_earliest_arrival = false;
@@ -277,7 +301,9 @@ int run_program(int argument_count, char** arguments) {
   application.add_option("--seed", settings.seed);
   application.add_option("--set-count", settings.set_count, "Number of random channel sets");
   application.add_option("--trace-directory", settings.trace_directory);
-  application.add_option("--select", settings.selection, "Run only the cases whose name contains this, verbosely");
+  application.add_option("--select", settings.selection, "Run only the cases whose name contains this");
+  application.add_flag("--verbose", settings.is_verbose, "Print the channels each second");
+  application.add_option("--output-directory", settings.output_directory, "Where `export` writes the random sets");
   application.add_flag("--earliest-arrival", uses_earliest_arrival, "Schedule without late binding");
   application.add_option_function<int>(
       "--batch-delay-ms", [&](int delay_ms) { settings.link.batch_delay = std::chrono::milliseconds(delay_ms); });

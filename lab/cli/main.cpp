@@ -17,6 +17,7 @@ constexpr int bad_input_status = 2;
 struct LiveArguments {
   std::string file;
   std::string state_directory;
+  ScenarioOverrides overrides;
   bool is_waiting_disabled = false;
 };
 
@@ -31,9 +32,11 @@ void add_live_commands(CLI::App& app) {
 
   CLI::App* up = add_command("up", "Start a scenario's servers and up to 16 real agents, and leave them running");
   up->add_option("scenario", arguments->file, "Scenario file")->required();
+  up->add_option("--seed", arguments->overrides.seed, "Replaces the file's seed")->check(CLI::NonNegativeNumber);
   up->add_flag("--no-wait", arguments->is_waiting_disabled, "Return without waiting for the sites to join");
   up->callback([arguments] {
-    start_lab(arguments->file, arguments->state_directory, !arguments->is_waiting_disabled);
+    start_lab(load_scenario(arguments->file, arguments->overrides), arguments->state_directory,
+              !arguments->is_waiting_disabled);
     fmt::print("The lab is up: {}\n", (std::filesystem::path(arguments->state_directory) / "topology.json").string());
   });
 

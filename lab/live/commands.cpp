@@ -77,9 +77,7 @@ bool wait_for_message(const FileDescriptor& socket, const FileDescriptor& signal
 
 }  // namespace
 
-void start_lab(const std::filesystem::path& scenario_path, const std::filesystem::path& state_directory,
-               bool should_wait_for_sites) {
-  const Scenario scenario = load_scenario(scenario_path);
+void start_lab(const Scenario& scenario, const std::filesystem::path& state_directory, bool should_wait_for_sites) {
   require_lab_privileges();
   std::filesystem::create_directories(state_directory);
 

@@ -58,6 +58,7 @@ class ChannelSender {
   [[nodiscard]] MtuProber& get_mtu_prober() { return mtu_prober_; }
   [[nodiscard]] size_t get_max_datagram_size() const { return mtu_prober_.get_max_size(); }
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
+  [[nodiscard]] double get_loss_fraction() const { return loss_fraction_; }
 
  private:
   [[nodiscard]] size_t get_window(TimePoint now) const;

@@ -61,6 +61,7 @@ class FlowQueue {
   // Returns whether a flow that is not held has a packet.
   [[nodiscard]] bool has_ready_packet() const { return backlogged_flow_count_ > held_flows_.size(); }
   [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_time_; }
+  [[nodiscard]] size_t get_bytes() const { return bytes_; }
   // Returns the size of the packets that are not preloaded.
   [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
 

@@ -159,13 +159,16 @@ ChannelStatus Link::State::get_channel_status(ChannelIndex index) const {
   const Channel* const channel = find_channel(index);
   if (channel == nullptr) return {};
   return {.state = get_channel_state(*channel),
+          .policy = channel->policy,
+          .is_slow = channel->is_slow,
           .rtt = channel->sender.get_rtt(),
           .rate_bits_per_second = uint64_t{channel->sender.get_hint().kilobits_per_second} * 1000,
           .max_datagram_size = channel->sender.get_max_datagram_size(),
           .sent_bytes = channel->sent_bytes,
           .received_bytes = channel->received_bytes,
           .sent_datagrams = channel->sent_datagrams,
-          .lost_datagrams = channel->sender.get_lost_count()};
+          .lost_datagrams = channel->sender.get_lost_count(),
+          .loss_fraction = channel->sender.get_loss_fraction()};
 }
 
 void Link::State::deliver_packet(SequenceNumber sequence, ByteView packet) {
@@ -307,6 +310,8 @@ void Link::prefetch_state() const {
 std::optional<SiteReport> Link::get_site_report() const { return state_->get_site_report(); }
 
 uint64_t Link::get_queue_dropped_count() const { return state_->get_queue_dropped_count(); }
+
+size_t Link::get_queued_bytes() const { return state_->get_queued_bytes(); }
 
 TimePoint Link::get_last_receive_time() const { return state_->get_last_receive_time(); }
 

@@ -21,13 +21,19 @@ STACKBOND_NAMED_ENUM(ChannelState, joining, up, stalled, down);
 
 struct ChannelStatus {
   ChannelState state = ChannelState::down;
+  ChannelPolicy policy = ChannelPolicy::normal;
+  // When data was last sent, the channel was too slow to carry the head of the queue.
+  bool is_slow = false;
   Duration rtt{};
+  // 0 until the rate has been measured.
   uint64_t rate_bits_per_second = 0;
   size_t max_datagram_size = 0;
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
   uint64_t sent_datagrams = 0;
   uint64_t lost_datagrams = 0;
+  // Of about the last 128 datagrams sent.
+  double loss_fraction = 0;
 };
 
 // The outputs of a Link. These functions must not call back into it.
@@ -110,6 +116,8 @@ class Link {
   // Owner only: the agent's latest report in this term. It becomes exact within a second after traffic stops.
   [[nodiscard]] std::optional<SiteReport> get_site_report() const;
   [[nodiscard]] uint64_t get_queue_dropped_count() const;
+  // The size of the packets that wait for a sequence number.
+  [[nodiscard]] size_t get_queued_bytes() const;
   // The arrival of the latest authentic datagram, or the latest start of a term or construction if that is later.
   [[nodiscard]] TimePoint get_last_receive_time() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;

@@ -60,6 +60,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
 
   [[nodiscard]] std::optional<SiteReport> get_site_report() const { return term_ ? term_->peer_report : std::nullopt; }
   [[nodiscard]] uint64_t get_queue_dropped_count() const { return report_.queue_dropped_count; }
+  [[nodiscard]] size_t get_queued_bytes() const { return source_.get_queued_bytes(); }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex index) const;
   void prefetch_members() const;

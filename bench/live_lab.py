@@ -1,0 +1,94 @@
+"""Starts a lab with real agents, and runs programs in its first site and its core."""
+
+import contextlib
+import json
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+DEFAULT_LAB_PROGRAM = Path(__file__).parent.parent / "build/release/bin/stackbond-lab"
+DIRECTIONS = ("down", "up")
+
+
+@dataclass(frozen=True)
+class Lab:
+    program: Path
+    state_directory: Path
+    site_namespace: str
+    core_namespace: str
+    core_address: str
+    # The core's address for traffic that does not pass through stackbond.
+    bypass_address: str
+
+    def make_site_command(self, *arguments: str) -> list[str]:
+        return ["ip", "netns", "exec", self.site_namespace, *arguments]
+
+    def make_core_command(self, *arguments: str) -> list[str]:
+        return ["ip", "netns", "exec", self.core_namespace, *arguments]
+
+
+def run_command(*arguments: str | Path) -> str:
+    result = subprocess.run(arguments, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"{' '.join(map(str, arguments))} failed:\n{result.stdout[-1000:]}{result.stderr}")
+    return result.stdout
+
+
+@contextlib.contextmanager
+def run_in_background(command: list[str]) -> Iterator["subprocess.Popen[str]"]:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@contextlib.contextmanager
+def start_lab(program: Path, scenario: Path, seed: int) -> Iterator[Lab]:
+    with tempfile.TemporaryDirectory(prefix="stackbond-bench-") as directory:
+        run_command(program, "up", scenario, "--seed", str(seed), "--state-directory", directory)
+        try:
+            topology = json.loads(Path(directory, "topology.json").read_text())
+            core = topology["core"]
+            yield Lab(program, Path(directory), topology["sites"][0]["namespace"], core["namespace"], core["address"],
+                      core["bypass_address"])
+        finally:
+            run_command(program, "down", "--state-directory", directory)
+
+
+@dataclass(frozen=True)
+class Transfer:
+    direction: str
+    duration_s: int
+    congestion_control: str = "cubic"
+    flow_count: int = 1
+    # Kernel MPTCP on the bare channels replaces stackbond.
+    uses_mptcp: bool = False
+
+
+def measure_goodput(lab: Lab, transfer: Transfer) -> list[float]:
+    """Runs iperf3 and returns the receiver's goodput in each second, in Mbit/s."""
+    iperf = ["mptcpize", "run", "iperf3", "--json"] if transfer.uses_mptcp else ["iperf3", "--json"]
+    # `timeout` passes a signal on to the server, which mptcpize does not.
+    server = lab.make_core_command("timeout", str(transfer.duration_s + 60), *iperf, "--server", "--one-off")
+    with run_in_background(server) as process:
+        while process.poll() is None and not run_command("ss", "-N", lab.core_namespace, "-Hlt"):
+            time.sleep(0.05)
+        report = json.loads(run_command(*lab.make_site_command(
+            *iperf, "--client", lab.bypass_address if transfer.uses_mptcp else lab.core_address,
+            "--time", str(transfer.duration_s), "--congestion", transfer.congestion_control,
+            "--parallel", str(transfer.flow_count),
+            "--reverse" if transfer.direction == "down" else "--get-server-output")))
+    if "error" in report:
+        raise RuntimeError(f"{transfer}: iperf3: {report['error']}")
+    intervals = report.get("server_output_json", report)["intervals"][:transfer.duration_s]
+    return [interval["sum"]["bits_per_second"] / 1e6 for interval in intervals]
+
+
+def get_steady_goodput(series: list[float]) -> float:
+    """Returns the mean of the second half."""
+    half = series[len(series) // 2:]
+    return sum(half) / len(half)
