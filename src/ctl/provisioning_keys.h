@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/address.h"
+#include "ledger/subscriber_record.h"
 
 namespace stackbond {
 
@@ -14,8 +15,7 @@ namespace stackbond {
 inline constexpr std::string_view last_id_key = "/stackbond/v1/provisioning/last_id";
 // Followed by 0, 1, 2 and so on. Each holds a PoolRecord.
 inline constexpr std::string_view pool_prefix = "/stackbond/v1/provisioning/pools/";
-// Followed by an IPv4 address or a name. Each holds a subscriber's identifier in decimal.
-inline constexpr std::string_view address_prefix = "/stackbond/v1/provisioning/addresses/";
+// Followed by a name. Each holds a subscriber's identifier in decimal.
 inline constexpr std::string_view name_prefix = "/stackbond/v1/provisioning/names/";
 
 inline std::string make_address_key(uint32_t ipv4_address) {

@@ -11,6 +11,12 @@ Config read_config(const std::filesystem::path& path) {
   if (version.to_integer() != 1) version.throw_error("expected 1");
   Config config{.ledger = read_etcd_options(root.get("ledger"))};
   if (const auto name = root.find("network_namespace")) config.network_namespace = name->to_string();
+  if (const auto agent = root.find("agent")) {
+    config.agent_server = agent->get("server").to_host_and_port();
+    const ConfigValue public_key = agent->get("group_public_key");
+    config.group_public_key = decode_key(public_key.to_string());
+    if (!config.group_public_key) public_key.throw_error("expected a 32-byte key in base64");
+  }
   const ConfigValue key_file = root.get("group_key_file");
   const std::filesystem::path key_path = key_file.to_path();
   file.reject_unknown_keys();

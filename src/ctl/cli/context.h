@@ -1,8 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
+#include "base/address.h"
 #include "crypto/keys.h"
 #include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
@@ -14,6 +16,9 @@ struct Config {
   // Empty: stay in the current one.
   std::string network_namespace;
   EtcdOptions ledger;
+  // The defaults of `subscriber config`, from the table [agent].
+  std::optional<HostAndPort> agent_server;
+  std::optional<Key> group_public_key;
 };
 
 // Throws ConfigError.

@@ -1,0 +1,24 @@
+#pragma once
+
+// What servers, gateways and stackbondctl derive from the operator's fields of a BundleRecord.
+
+#include <string>
+#include <string_view>
+
+#include "ledger/records.pb.h"
+
+namespace stackbond {
+
+// A binding is an IPv4 address or a routed prefix in text form. Its key holds the subscriber's identifier in decimal.
+// stackbondctl creates the key, and the subscriber's gateway deletes it at the end of the binding's quarantine.
+inline constexpr std::string_view address_prefix = "/stackbond/v1/provisioning/addresses/";
+inline constexpr std::string_view route_prefix = "/stackbond/v1/provisioning/routes/";
+
+inline std::string make_binding_key(const std::string& binding) {
+  return std::string(binding.find('/') == std::string::npos ? address_prefix : route_prefix) + binding;
+}
+
+// Returns whether no server may own the bundle.
+inline bool is_disabled(const ledger::BundleRecord& record) { return record.is_removed() || record.is_suspended(); }
+
+}  // namespace stackbond
