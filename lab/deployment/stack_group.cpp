@@ -4,11 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
-#include "ctl/management_client.h"
 #include "ctl/provisioning.h"
 #include "lab/deployment/configuration.h"
 #include "lab/deployment/files.h"
 #include "ledger/etcd/etcd_store.h"
+#include "monitoring/management_client.h"
 
 namespace stackbond::lab {
 namespace {

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 namespace stackbond {
@@ -174,6 +175,20 @@ void ConfigValue::reject_unknown_keys() const {
 ConfigFile::ConfigFile(const std::filesystem::path& path) : ConfigFile(path, read_text_file(path)) {}
 
 ConfigFile::ConfigFile(const std::filesystem::path& path, std::string_view text) : root_(parse_root(path, text)) {}
+
+const std::filesystem::path& ConfigFile::get_path() const { return root_.document_->path; }
+
+std::vector<std::string> ConfigFile::list_changed_keys(const ConfigFile& other) const {
+  const toml::table& first = root_.document_->root;
+  const toml::table& second = other.root_.document_->root;
+  std::set<std::string> keys;
+  for (const toml::table* table : {&first, &second}) {
+    for (const auto& [key, value] : *table) {
+      if (first[key] != second[key]) keys.emplace(key.str());
+    }
+  }
+  return {keys.begin(), keys.end()};
+}
 
 ConfigValue ConfigFile::parse_root(const std::filesystem::path& path, std::string_view text) {
   auto document = std::make_shared<ConfigValue::Document>();

@@ -96,6 +96,10 @@ class ConfigFile {
   // Throws if the file has a key, at any depth, that was never read. Call it last.
   void reject_unknown_keys() const { root_.reject_unknown_keys(); }
 
+  [[nodiscard]] const std::filesystem::path& get_path() const;
+  // Returns the top-level keys that only one of the files has, or whose values differ, in alphabetical order.
+  [[nodiscard]] std::vector<std::string> list_changed_keys(const ConfigFile& other) const;
+
  private:
   static ConfigValue parse_root(const std::filesystem::path& path, std::string_view text);
 

@@ -1,2 +1,2 @@
-stackbond_add_library(ctl . stackbond_etcd stackbond_net stackbond_wire stackbond_wire_proto)
+stackbond_add_library(ctl . stackbond_etcd stackbond_monitoring)
 add_subdirectory(cli)

@@ -1,11 +1,11 @@
 #include "net/daemon_main.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 
+#include "net/logging.h"
 #include "net/signals.h"
 
 namespace stackbond {
@@ -17,6 +17,7 @@ constexpr int bad_input_status = 2;
 struct Flags {
   std::string config_path;
   std::string log_level = "info";
+  std::string log_format = "text";
   bool is_check_only = false;
 };
 
@@ -33,9 +34,9 @@ void run_daemon(const DaemonProgram& program, const Flags& flags) {
     fmt::print("The configuration is valid.\n");
     return;
   }
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(program.name));
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
-  spdlog::set_level(spdlog::level::from_str(flags.log_level));
+  start_logging(program.name, flags.log_format == "json" ? LogFormat::json : LogFormat::text, flags.log_level);
+  // Keeps SIGHUP pending until the daemon has a ConfigReloader.
+  const FileDescriptor reload_signal = open_reload_signal();
   raise_descriptor_limit();
   const FileDescriptor termination_signals = open_termination_signals();
   spdlog::info("{} {} is starting", program.name, STACKBOND_VERSION);
@@ -53,6 +54,9 @@ int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& p
   parser.add_flag("--check", flags.is_check_only, "Validate the configuration file and exit");
   parser.add_option("--log-level", flags.log_level, "The least severe level written to standard error")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->capture_default_str();
+  parser.add_option("--log-format", flags.log_format, "Lines of text, or one JSON object per line")
+      ->check(CLI::IsMember({"text", "json"}))
       ->capture_default_str();
   try {
     parser.parse(argument_count, arguments);

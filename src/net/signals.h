@@ -8,4 +8,8 @@ namespace stackbond {
 // pending. Call this before starting a thread, so that every thread inherits the signal mask.
 FileDescriptor open_termination_signals();
 
+// Blocks SIGHUP and returns a descriptor that is readable while it is pending. The first call must precede every
+// thread.
+FileDescriptor open_reload_signal();
+
 }  // namespace stackbond

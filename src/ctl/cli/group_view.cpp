@@ -5,7 +5,7 @@
 #include <future>
 
 #include "ctl/cli/provisioning_commands.h"
-#include "ctl/management_client.h"
+#include "monitoring/management_client.h"
 
 namespace stackbond::ctl {
 

@@ -1,4 +1,4 @@
-#include "ctl/management_client.h"
+#include "monitoring/management_client.h"
 
 #include <fmt/core.h>
 
@@ -15,9 +15,21 @@ namespace {
 
 constexpr size_t max_ids_per_request = 500;
 
-class ManagementConnection {
+void add_direction_counters(const management::DirectionCounters& page, management::DirectionCounters& total) {
+  total.set_delivered_packets(total.delivered_packets() + page.delivered_packets());
+  total.set_lost_packets(total.lost_packets() + page.lost_packets());
+  total.set_queue_dropped_packets(total.queue_dropped_packets() + page.queue_dropped_packets());
+  total.set_source_rejected_packets(total.source_rejected_packets() + page.source_rejected_packets());
+  for (const auto& [reason, count] : page.lost_packets_by_reason()) {
+    (*total.mutable_lost_packets_by_reason())[reason] += count;
+  }
+}
+
+}  // namespace
+
+class ManagementConnection::Impl {
  public:
-  ManagementConnection(const SocketAddress& address, const Key& group_key, Duration timeout)
+  Impl(const SocketAddress& address, const Key& group_key, Duration timeout)
       : address_(address),
         timeout_(timeout),
         transport_(loop_,
@@ -69,7 +81,14 @@ class ManagementConnection {
   std::string error_;
 };
 
-}  // namespace
+ManagementConnection::ManagementConnection(const SocketAddress& address, const Key& group_key, Duration timeout)
+    : impl_(std::make_unique<Impl>(address, group_key, timeout)) {}
+
+ManagementConnection::~ManagementConnection() = default;
+
+management::Response ManagementConnection::send_request(const management::Request& request) {
+  return impl_->send_request(request);
+}
 
 management::Response query_management(const SocketAddress& address, const Key& group_key,
                                       std::span<const BundleId> bundle_ids, Duration timeout) {
@@ -86,6 +105,22 @@ management::Response query_management(const SocketAddress& address, const Key& g
     merged.clear_gateway();
     merged.MergeFrom(response);
   } while (!bundle_ids.empty());
+  return merged;
+}
+
+management::Response scan_gateway(ManagementConnection& connection, bool includes_rows) {
+  management::Request request;
+  request.mutable_scan()->set_includes_rows(includes_rows);
+  management::Response merged;
+  management::BundleScan& total = *merged.mutable_scan();
+  do {
+    const management::Response response = connection.send_request(request);
+    *merged.mutable_gateway() = response.gateway();
+    add_direction_counters(response.scan().up(), *total.mutable_up());
+    add_direction_counters(response.scan().down(), *total.mutable_down());
+    total.mutable_rows()->MergeFrom(response.scan().rows());
+    request.mutable_scan()->set_start_index(response.scan().next_index());
+  } while (request.scan().start_index() != 0);
   return merged;
 }
 

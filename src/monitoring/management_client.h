@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "crypto/keys.h"
+#include "wire/management.pb.h"
+
+namespace stackbond {
+
+// A TCP connection to a server (MemberRecord.control_address) or a gateway (GatewayRecord.trunk_address) from the
+// calling thread's network namespace. The peer closes it after 10 s without a request.
+class ManagementConnection {
+ public:
+  // `timeout` applies to each request.
+  ManagementConnection(const SocketAddress& address, const Key& group_key, Duration timeout);
+  ManagementConnection(const ManagementConnection&) = delete;
+  ManagementConnection& operator=(const ManagementConnection&) = delete;
+  ~ManagementConnection();
+
+  // Blocks. Throws std::runtime_error with the address and the cause.
+  management::Response send_request(const management::Request& request);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// Queries a process over a new connection. Any number of `bundle_ids` is allowed: they are sent in several requests and
+// the responses are merged. Blocks; thread-safe. Throws std::runtime_error with the address and the cause.
+management::Response query_management(const SocketAddress& address, const Key& group_key,
+                                      std::span<const BundleId> bundle_ids, Duration timeout);
+
+// Returns a gateway's status and all pages of its BundleScan, merged.
+management::Response scan_gateway(ManagementConnection& connection, bool includes_rows);
+
+}  // namespace stackbond

@@ -1,0 +1,105 @@
+#include "monitoring/monitoring_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "monitoring/management_client.h"
+#include "monitoring/metrics.h"
+#include "net/logging.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration query_timeout = 1s;
+
+std::set<std::string> add_monitoring_keys(std::set<std::string> keys) {
+  keys.insert({"log_level", "monitoring"});
+  return keys;
+}
+
+HttpResponse make_check_response(const char* problem) {
+  if (problem == nullptr) return {.body = "ok\n"};
+  return {.status = 503, .body = std::string(problem) + '\n'};
+}
+
+const char* find_health_problem(const management::Response& response) {
+  return response.has_server() && !response.server().is_healthy() ? "a worker makes no progress" : nullptr;
+}
+
+const char* find_readiness_problem(const management::Response& response) {
+  if (response.has_gateway()) return response.gateway().is_ready() ? nullptr : "the gateway does not accept claims";
+  if (response.server().is_ready()) return nullptr;
+  if (const char* problem = find_health_problem(response)) return problem;
+  if (!response.server().has_quorum()) return "the ledger is unreachable or has no quorum";
+  return "the server is not a member or does not reach every gateway";
+}
+
+}  // namespace
+
+MonitoringConfig read_monitoring_config(const ConfigValue& root) {
+  MonitoringConfig config{read_log_level(root)};
+  const std::optional<ConfigValue> table = root.find("monitoring");
+  if (!table) return config;
+  const ConfigValue address = table->get("address");
+  if (address.to_socket_address().port == 0) address.throw_error("expected a port above 0");
+  const std::optional<ConfigValue> token_file = table->find("token_file");
+  try {
+    config.http = make_http_options(address.to_socket_address(), token_file ? token_file->to_path().string() : "");
+  } catch (const std::invalid_argument& error) {
+    token_file.value_or(address).throw_error(error.what());
+  }
+  return config;
+}
+
+MonitoringService::MonitoringService(const ConfigFile& file, MonitoredProcess process)
+    : process_(std::move(process)),
+      reloader_(file, add_monitoring_keys(process_.reloadable_keys),
+                std::bind_front(&MonitoringService::reload_config, this)) {
+  apply_config(read_monitoring_config(file.get_root()));
+  reloader_.start();
+}
+
+void MonitoringService::apply_config(const MonitoringConfig& config) {
+  if (!config.http) {
+    http_server_.reset();
+  } else if (http_server_ && http_server_->get_address() == config.http->address) {
+    http_server_->set_token(config.http->token);
+  } else {
+    http_server_ = std::make_unique<HttpServer>(
+        *config.http, HttpRoutes{{"/metrics", [this](const QueryParameters&) { return serve_metrics(); }},
+                                 {"/healthz", [this](const QueryParameters&) { return serve_health(); }},
+                                 {"/readyz", [this](const QueryParameters&) { return serve_readiness(); }}});
+    spdlog::info("serving metrics: address={}", config.http->address.to_string());
+  }
+  set_log_level(config.log_level);
+}
+
+void MonitoringService::reload_config(const ConfigFile& file) {
+  const ReloadedConfig config = process_.read_config(file);
+  apply_config(config.monitoring);
+  config.apply_settings();
+}
+
+management::Response MonitoringService::query_status() const {
+  return query_management(process_.management_address, process_.group_key, {}, query_timeout);
+}
+
+HttpResponse MonitoringService::serve_metrics() {
+  const std::lock_guard lock(scrape_mutex_);
+  ManagementConnection connection(process_.management_address, process_.group_key, query_timeout);
+  management::Request request;
+  request.set_includes_census(true);
+  management::Response response = connection.send_request(request);
+  if (response.has_gateway()) response = scan_gateway(connection, /*includes_rows=*/false);
+  return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+          .body = format_metrics(response, reloader_.is_last_reload_successful())};
+}
+
+HttpResponse MonitoringService::serve_health() const {
+  return make_check_response(find_health_problem(query_status()));
+}
+
+HttpResponse MonitoringService::serve_readiness() const {
+  return make_check_response(find_readiness_problem(query_status()));
+}
+
+}  // namespace stackbond
