@@ -68,12 +68,20 @@ struct EtcdStore::State {
       const TimePoint now = read_monotonic_clock();
       const TimePoint deadline = std::min({selector.poll(now), commits.poll(now), watches.poll(now)});
       publish_quorum(selector.has_quorum(now));
+      if (selector.is_cluster_replaced() && !has_quorum) publish_replacement();
       loop.run_once(deadline);
     }
   }
 
   void publish_quorum(bool is_available) {
     if (has_quorum.exchange(is_available) != is_available) callbacks.push_callback([] {});
+  }
+
+  void publish_replacement() {
+    if (std::exchange(is_replacement_published, true)) return;
+    callbacks.push_callback([] {
+      throw std::runtime_error("the ledger is now another etcd cluster, as after a restore; this process must restart");
+    });
   }
 
   void record_error(std::string error) {
@@ -118,6 +126,7 @@ struct EtcdStore::State {
   etcd::CommitQueue commits;
   etcd::WatchSet watches;
   TimePoint last_error_log_time = distant_past;
+  bool is_replacement_published = false;
   bool is_stopping = false;
 
   std::thread thread;

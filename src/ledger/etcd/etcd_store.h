@@ -30,7 +30,8 @@ class EtcdStore final : public Store {
 
   // Returns an eventfd that is readable while callbacks are pending, and after has_quorum() has changed.
   [[nodiscard]] int get_event_descriptor() const;
-  // Runs the pending callbacks and resets the eventfd. Never blocks.
+  // Runs the pending callbacks and resets the eventfd. Never blocks. Throws std::runtime_error once the endpoints lead
+  // to another etcd cluster than at first, because all state that derives from the old one is then invalid.
   void run_callbacks();
   // For a thread without an event loop: runs callbacks until `is_done` returns true. Returns false after `timeout`.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);

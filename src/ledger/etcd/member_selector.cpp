@@ -108,6 +108,11 @@ void MemberSelector::handle_probe_response(size_t index, bool is_linearizable, c
   Member& member = members_[index];
   member.probe.reset();
   if (!status.ok()) return handle_member_failure(index, status.error_message());
+  if (cluster_id_ == 0) cluster_id_ = header.cluster_id();
+  if (header.cluster_id() != cluster_id_) {
+    is_cluster_replaced_ = true;
+    return handle_member_failure(index, "the member belongs to another etcd cluster");
+  }
   const bool had_failed = member.backoff.has_failed();
   member.backoff.record_success();
   record_response(header, is_linearizable);

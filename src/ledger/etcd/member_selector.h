@@ -30,6 +30,9 @@ class MemberSelector {
   // False from a failed or late request until the next successful probe. Callers then start no request.
   [[nodiscard]] bool is_healthy() const { return is_healthy_; }
   [[nodiscard]] bool has_quorum(TimePoint now) const;
+  // True once a member has answered for another etcd cluster than the first answer's. Its revisions are unrelated to
+  // those that the caller has seen, so such a member is never selected.
+  [[nodiscard]] bool is_cluster_replaced() const { return is_cluster_replaced_; }
   // The Raft term of the latest response, and the revision of the latest linearizable one.
   [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] Revision get_revision() const { return revision_; }
@@ -74,6 +77,8 @@ class MemberSelector {
   TimePoint last_quorum_time_ = distant_past;
   TimePoint last_linearizable_time_ = distant_past;
   bool needs_leader_check_ = false;
+  uint64_t cluster_id_ = 0;
+  bool is_cluster_replaced_ = false;
   uint64_t term_ = 0;
   Revision revision_ = 0;
 };
