@@ -5,6 +5,7 @@
 #include "agent/daemon/server_resolver.h"
 #include "agent/daemon/site_interface.h"
 #include "agent/daemon/uplink.h"
+#include "net/service_notifier.h"
 
 namespace stackbond {
 namespace {
@@ -36,6 +37,7 @@ class AgentDaemon final : private AgentListener {
   }
 
   void run(int termination_descriptor) {
+    const ServiceNotifier service_notifier(loop_);
     bool is_running = true;
     loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
     while (is_running) loop_.run_once(poll_and_flush());

@@ -1,0 +1,51 @@
+#include "net/service_notifier.h"
+
+#include <absl/strings/numbers.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+#include <sys/un.h>
+
+#include <cstddef>
+#include <cstdlib>
+
+namespace stackbond {
+namespace {
+
+constexpr uint64_t keepalives_per_timeout = 4;
+
+}  // namespace
+
+void notify_service_manager(const std::string& state) {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t path_size = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
+  // The abstract namespace.
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
+  const FileDescriptor descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sendto(descriptor.get(), state.data(), state.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address),
+         static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path_size));
+}
+
+ServiceNotifier::ServiceNotifier(EventLoop& loop) : loop_(loop) {
+  notify_service_manager("READY=1");
+  const char* timeout_text = std::getenv("WATCHDOG_USEC");
+  uint64_t timeout_us = 0;
+  if (timeout_text == nullptr || !absl::SimpleAtoi(timeout_text, &timeout_us)) return;
+  const auto interval_us = static_cast<int64_t>(timeout_us / keepalives_per_timeout);
+  const timespec interval{.tv_sec = interval_us / 1'000'000, .tv_nsec = interval_us % 1'000'000 * 1000};
+  const itimerspec schedule{.it_interval = interval, .it_value = interval};
+  timer_ = FileDescriptor(
+      check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "cannot create a timerfd"));
+  check_system_call(timerfd_settime(timer_.get(), 0, &schedule, nullptr), "cannot start the watchdog timer");
+  loop_.add_descriptor(timer_.get(), [this] {
+    uint64_t expiry_count = 0;
+    if (read(timer_.get(), &expiry_count, sizeof expiry_count) > 0) notify_service_manager("WATCHDOG=1");
+  });
+}
+
+ServiceNotifier::~ServiceNotifier() {
+  if (timer_.is_open()) loop_.remove_descriptor(timer_.get());
+}
+
+}  // namespace stackbond
