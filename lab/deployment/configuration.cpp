@@ -11,15 +11,23 @@ constexpr uint16_t tunnel_port = 4702;
 constexpr uint16_t etcd_client_port = 2379;
 constexpr uint16_t etcd_peer_port = 2380;
 
-// Members that share a server use consecutive pairs of ports.
-std::string format_member_address(size_t member_index, size_t server_count, uint16_t base_port) {
+size_t count_ledger_members(const DeploymentOptions& options) {
+  return options.listed_hosts ? options.listed_hosts->ledger_members.size()
+                              : list_ledger_hosts(options.servers.count).size();
+}
+
+std::string format_member_address(const DeploymentOptions& options, size_t member_index, uint16_t base_port) {
+  if (options.listed_hosts) {
+    return SocketAddress{options.listed_hosts->ledger_members.at(member_index), base_port}.to_string();
+  }
+  // Members that share a server use consecutive pairs of ports.
+  const size_t server_count = options.servers.count;
   const IpAddress address = get_server_host(list_ledger_hosts(server_count).at(member_index)).get_address();
   return fmt::format("{}:{}", address.to_string(), base_port + (server_count < 3 ? 2 * member_index : 0));
 }
 
 std::string format_ledger_table(const DeploymentOptions& options) {
-  return fmt::format("\n[ledger]\nendpoints = [\"{}\"]\n",
-                     fmt::join(list_ledger_endpoints(options.servers.count), "\", \""));
+  return fmt::format("\n[ledger]\nendpoints = [\"{}\"]\n", fmt::join(list_ledger_endpoints(options), "\", \""));
 }
 
 std::string format_common_keys(FabricHost host) {
@@ -39,41 +47,64 @@ std::string format_optional_server_keys(const ServerSettings& settings, size_t s
 
 }  // namespace
 
-std::vector<std::string> list_ledger_endpoints(size_t server_count) {
-  std::vector<std::string> endpoints(list_ledger_hosts(server_count).size());
+IpAddress get_host_address(const DeploymentOptions& options, FabricHost host) {
+  if (!options.listed_hosts) return host.get_address();
+  const ListedHosts& hosts = *options.listed_hosts;
+  return (host.role == FabricHost::Role::server ? hosts.servers : hosts.gateways).at(host.index);
+}
+
+SocketAddress get_management_address(const DeploymentOptions& options, FabricHost host) {
+  const bool is_server = host.role == FabricHost::Role::server;
+  return {get_host_address(options, host),
+          (is_server ? get_control_address(host.index) : get_trunk_address(host.index)).port};
+}
+
+SocketAddress get_dialed_address(const DeploymentOptions& options, size_t server_index) {
+  if (options.listed_hosts) return {options.listed_hosts->servers.at(server_index), published_port};
+  return get_published_address(options.servers.publication == Publication::dns ? server_index : 0);
+}
+
+DatagramPath get_geneve_path(const DeploymentOptions& options, size_t gateway_index) {
+  if (!options.listed_hosts) return {get_gateway_geneve_address(gateway_index), get_core_geneve_address(gateway_index)};
+  // The ports differ, so that a gateway and its core can share a host.
+  return {{options.listed_hosts->gateways.at(gateway_index), geneve_port},
+          {options.listed_hosts->cores.at(gateway_index), geneve_port + 1}};
+}
+
+std::vector<std::string> list_ledger_endpoints(const DeploymentOptions& options) {
+  std::vector<std::string> endpoints(count_ledger_members(options));
   for (size_t index = 0; index < endpoints.size(); ++index) {
-    endpoints[index] = format_member_address(index, server_count, etcd_client_port);
+    endpoints[index] = format_member_address(options, index, etcd_client_port);
   }
   return endpoints;
 }
 
-std::vector<std::string> make_etcd_arguments(size_t member_index, size_t server_count,
+std::vector<std::string> make_etcd_arguments(const DeploymentOptions& options, size_t member_index,
                                              const std::filesystem::path& data_directory) {
-  std::vector<std::string> cluster(list_ledger_hosts(server_count).size());
+  std::vector<std::string> cluster(count_ledger_members(options));
   for (size_t index = 0; index < cluster.size(); ++index) {
-    cluster[index] =
-        fmt::format("etcd-{}=http://{}", index, format_member_address(index, server_count, etcd_peer_port));
+    cluster[index] = fmt::format("etcd-{}=http://{}", index, format_member_address(options, index, etcd_peer_port));
   }
-  const std::string client_url = "http://" + format_member_address(member_index, server_count, etcd_client_port);
-  const std::string peer_url = "http://" + format_member_address(member_index, server_count, etcd_peer_port);
+  const std::string client_url = "http://" + format_member_address(options, member_index, etcd_client_port);
+  const std::string peer_url = "http://" + format_member_address(options, member_index, etcd_peer_port);
+  std::vector<std::string> arguments{"etcd",
+                                     fmt::format("--name=etcd-{}", member_index),
+                                     "--data-dir=" + data_directory.string(),
+                                     "--listen-client-urls=" + client_url,
+                                     "--advertise-client-urls=" + client_url,
+                                     "--listen-peer-urls=" + peer_url,
+                                     "--initial-advertise-peer-urls=" + peer_url,
+                                     fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
+                                     "--heartbeat-interval=25",
+                                     "--election-timeout=200",
+                                     "--pre-vote",
+                                     "--backend-batch-limit=500",
+                                     "--auto-compaction-mode=periodic",
+                                     "--auto-compaction-retention=5m",
+                                     "--logger=zap"};
   // Five members on one machine would each start a Go scheduler thread per CPU, and those spin between requests.
-  return {"env",
-          "GOMAXPROCS=2",
-          "etcd",
-          fmt::format("--name=etcd-{}", member_index),
-          "--data-dir=" + data_directory.string(),
-          "--listen-client-urls=" + client_url,
-          "--advertise-client-urls=" + client_url,
-          "--listen-peer-urls=" + peer_url,
-          "--initial-advertise-peer-urls=" + peer_url,
-          fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
-          "--heartbeat-interval=25",
-          "--election-timeout=200",
-          "--pre-vote",
-          "--backend-batch-limit=500",
-          "--auto-compaction-mode=periodic",
-          "--auto-compaction-retention=5m",
-          "--logger=zap"};
+  if (!options.listed_hosts) arguments.insert(arguments.begin(), {"env", "GOMAXPROCS=2"});
+  return arguments;
 }
 
 std::string format_server_config(const DeploymentOptions& options, size_t server_index) {
@@ -89,10 +120,9 @@ max_bundles = {}
 direct_return = {}
 fabric_mtu = {}
 )",
-                     identity_key_file_name,
-                     get_published_address(settings.publication == Publication::dns ? server_index : 0).to_string(),
-                     get_control_address(server_index).to_string(),
-                     SocketAddress{host.get_address(), tunnel_port}.to_string(), settings.worker_count,
+                     identity_key_file_name, get_dialed_address(options, server_index).to_string(),
+                     get_management_address(options, host).to_string(),
+                     SocketAddress{get_host_address(options, host), tunnel_port}.to_string(), settings.worker_count,
                      settings.max_bundles, settings.is_direct_return_enabled, settings.fabric_mtu) +
          format_optional_server_keys(settings, server_index) + format_ledger_table(options);
 }
@@ -102,10 +132,11 @@ std::string format_gateway_config(const DeploymentOptions& options, size_t gatew
       options.core_port == CorePortKind::tun
           ? fmt::format("kind = \"tun\"\ndevice = \"{}\"\n", core_device_name)
           : fmt::format("kind = \"geneve\"\nlocal_address = \"{}\"\nremote_address = \"{}\"\n",
-                        get_gateway_geneve_address(gateway_index).to_string(),
-                        get_core_geneve_address(gateway_index).to_string());
+                        get_geneve_path(options, gateway_index).local.to_string(),
+                        get_geneve_path(options, gateway_index).remote.to_string());
   return fmt::format("{}trunk_address = \"{}\"\n{}\n[core_port]\n{}",
-                     format_common_keys(get_gateway_host(gateway_index)), get_trunk_address(gateway_index).to_string(),
+                     format_common_keys(get_gateway_host(gateway_index)),
+                     get_management_address(options, get_gateway_host(gateway_index)).to_string(),
                      format_ledger_table(options), core_port);
 }
 

@@ -3,11 +3,21 @@
 #include <filesystem>
 #include <string>
 
+#include "base/address.h"
 #include "lab/scenario/scenario.h"
 
 namespace stackbond::lab {
 
 enum class CorePortKind { geneve, tun };
+
+// The addresses of a deployment on existing hosts, which replace those of address_plan.h.
+struct ListedHosts {
+  std::vector<IpAddress> ledger_members;
+  std::vector<IpAddress> servers;
+  std::vector<IpAddress> gateways;
+  // Indexed by gateway.
+  std::vector<IpAddress> cores;
+};
 
 struct DeploymentOptions {
   ServerSettings servers;
@@ -22,6 +32,8 @@ struct DeploymentOptions {
   // Namespaces are named PREFIX-server-0 and so on. Empty: they have no names, and nothing outlives this process even
   // if it is killed.
   std::string namespace_prefix;
+  // Only configuration.h reads it.
+  std::optional<ListedHosts> listed_hosts;
 
   [[nodiscard]] size_t get_gateway_count() const { return servers.gateway_count.value_or(default_gateway_count); }
 };

@@ -65,17 +65,16 @@ void StackGroup::start_ledger() {
   const std::vector<size_t> hosts = list_ledger_hosts(options_.servers.count);
   for (size_t index = 0; index < hosts.size(); ++index) {
     const std::string name = fmt::format("etcd-{}", index);
-    ProcessOptions process{.arguments = make_etcd_arguments(index, options_.servers.count,
-                                                            get_descriptor_path(memory_file_system_) / name),
-                           .network_namespace = &fabric_.get_namespace(get_server_host(hosts[index])),
-                           .output_path = options_.directory / (name + ".log")};
+    ProcessOptions process{
+        .arguments = make_etcd_arguments(options_, index, get_descriptor_path(memory_file_system_) / name),
+        .network_namespace = &fabric_.get_namespace(get_server_host(hosts[index])),
+        .output_path = options_.directory / (name + ".log")};
     ledger_members_.emplace_back(name, std::move(process)).set_run_state(RunState::running);
   }
 }
 
 bool StackGroup::is_ledger_ready() const {
-  const std::string endpoints =
-      fmt::format("--endpoints={}", fmt::join(list_ledger_endpoints(options_.servers.count), ","));
+  const std::string endpoints = fmt::format("--endpoints={}", fmt::join(list_ledger_endpoints(options_), ","));
   return run_command({"etcdctl", "endpoint", "health", "--command-timeout=500ms", endpoints},
                      &fabric_.get_namespace(management_host))
              .exit_status == 0;
@@ -132,8 +131,7 @@ void StackGroup::apply_fault_effects(const FaultEffects& effects) {
 
 management::Response StackGroup::query_host(FabricHost host, std::span<const BundleId> bundle_ids,
                                             Duration timeout) const {
-  const bool is_server = host.role == FabricHost::Role::server;
-  const SocketAddress address = is_server ? get_control_address(host.index) : get_trunk_address(host.index);
+  const SocketAddress address = get_management_address(options_, host);
   management::Response response;
   fabric_.get_namespace(management_host).run_inside([&] {
     response = query_management(address, group_key_, bundle_ids, timeout);
@@ -154,14 +152,14 @@ const Service& StackGroup::get_service(FabricHost host) const { return daemons_.
 
 void StackGroup::access_ledger(const std::function<void(LedgerClient&)>& function) const {
   fabric_.get_namespace(management_host).run_inside([&] {
-    EtcdStore store({.endpoints = list_ledger_endpoints(options_.servers.count)});
+    EtcdStore store({.endpoints = list_ledger_endpoints(options_)});
     LedgerClient client(store, 30s);
     function(client);
   });
 }
 
 std::optional<size_t> StackGroup::find_ledger_leader() const {
-  const std::vector<std::string> endpoints = list_ledger_endpoints(options_.servers.count);
+  const std::vector<std::string> endpoints = list_ledger_endpoints(options_);
   std::vector<std::string> arguments{"etcdctl", "endpoint", "status", "--write-out=json", "--command-timeout=1s"};
   for (size_t index = 0; index < endpoints.size(); ++index) {
     if (ledger_members_[index].is_running()) arguments.push_back("--endpoints=" + endpoints[index]);

@@ -32,8 +32,6 @@ class Generator {
   void add_to_report(std::span<const std::optional<uint64_t>> received_counts, Report& report) const;
 
  private:
-  [[nodiscard]] ShardStatistics sum_statistics() const;
-
   ShardEnvironment environment_;
   std::deque<Shard> shards_;
   std::stop_source stop_source_;

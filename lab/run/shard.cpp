@@ -1,9 +1,5 @@
 #include "lab/run/shard.h"
 
-#include <sys/prctl.h>
-
-#include <thread>
-
 #include "wire/geneve.h"
 
 namespace stackbond::lab {
@@ -12,8 +8,6 @@ namespace {
 constexpr uint16_t first_site_port = 20000;
 // Several hundred milliseconds of traffic, so that a thread that is late loses nothing.
 constexpr int socket_buffer_size = 256 << 20;
-// Bounds the time until a thread sees a stop request.
-constexpr Duration max_wait = 50ms;
 constexpr size_t udp_header_size = 28;
 
 UdpSocket open_socket_inside(const NetworkNamespace& network_namespace, UdpOptions options) {
@@ -21,22 +15,6 @@ UdpSocket open_socket_inside(const NetworkNamespace& network_namespace, UdpOptio
   std::vector<UdpSocket> sockets;
   network_namespace.run_inside([&] { sockets.emplace_back(options); });
   return std::move(sockets.at(0));
-}
-
-// Covers a site's agent, its packets in flight and the checker's records.
-constexpr size_t heap_size_per_site = size_t{96} << 10;
-
-// Touches and frees `size` bytes, which the allocator keeps for this thread. On a virtual machine the first access to a
-// page can take so long that a growing heap makes the generator late.
-void prefault_heap(size_t size) {
-  constexpr size_t block_size = size_t{1} << 20;
-  const std::vector<Bytes> blocks(size / block_size, Bytes(block_size, 1));
-}
-
-double read_thread_cpu_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
 
 }  // namespace
@@ -52,9 +30,15 @@ std::vector<UdpSocket> open_core_sockets(const Deployment& deployment) {
 }
 
 Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
-    : environment_(environment),
+    : WorkloadLoop(environment.plan,
+                   {.group_public_key = environment.deployment.get_group_public_key(),
+                    .published_addresses = environment.deployment.get_published_addresses(),
+                    .first_port = static_cast<uint16_t>(first_site_port + index),
+                    .shard_index = index,
+                    .shard_count = environment.sizing.thread_count},
+                   environment.sizing.batch_interval, sink),
+      environment_(environment),
       index_(index),
-      sink_(sink),
       site_socket_(open_socket_inside(
           environment.deployment.get_namespace(sites_host),
           {.local_address = {IpAddress::from_ipv4(0), static_cast<uint16_t>(first_site_port + index)},
@@ -62,74 +46,29 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
       site_sender_(site_socket_),
       inbox_batches_(environment.sizing.thread_count) {
   const size_t thread_count = environment.sizing.thread_count;
-  loop_.add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
-  loop_.add_descriptor(environment.inboxes[index].get_descriptor(), [this] { read_inbox(); });
+  get_loop().add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
+  get_loop().add_descriptor(environment.inboxes[index].get_descriptor(), [this] { read_inbox(); });
   for (const UdpSocket& socket : environment.core_sockets) {
     if (core_senders_.size() % thread_count == index) {
-      loop_.add_descriptor(socket.get_descriptor(), [this, &socket] { read_core_socket(socket); });
+      get_loop().add_descriptor(socket.get_descriptor(),
+                                [this, gateway_index = core_senders_.size()] { read_core_socket(gateway_index); });
     }
     core_senders_.emplace_back(socket,
                                UdpSenderOptions{environment.plan.scenario.servers.fabric_mtu - udp_header_size});
   }
-  statistics_.core_packet_counts.resize(core_senders_.size());
+  core_statistics_.resize(core_senders_.size());
   for (const Subscriber& subscriber : environment.subscribers) {
     gateway_indexes_.push_back(static_cast<uint8_t>(subscriber.record.gateway_id() - 1));
   }
   for (size_t site_index = index; site_index < environment.plan.sites.size(); site_index += thread_count) {
-    const PerDirection<bool>& has_bulk_tcp = environment.plan.sites[site_index].has_bulk_tcp;
-    if (has_bulk_tcp.down || has_bulk_tcp.up) add_tcp_site(site_index);
+    add_tcp_site(site_index,
+                 [&] { return IpAddress::from_ipv4(environment.subscribers[site_index].record.ipv4_address()); });
   }
 }
 
-void Shard::add_tcp_site(size_t site_index) {
-  const auto handle_packet = [this, site_index](Direction direction, Direction connection, MutableByteView packet) {
-    workload_->offer_tcp_packet(site_index, direction, connection, packet, read_monotonic_clock());
-  };
-  const auto handle_data_read = [this, site_index](Direction connection, size_t size) {
-    sink_.record_event({read_monotonic_clock() - start_time_, static_cast<uint32_t>(site_index),
-                        TcpDataRead{connection, static_cast<uint32_t>(size)}});
-  };
-  tcp_sites_.try_emplace(
-      site_index, loop_, IpAddress::from_ipv4(environment_.subscribers[site_index].record.ipv4_address()),
-      environment_.plan.sites[site_index].has_bulk_tcp, BulkTcpSite::Handlers{handle_packet, handle_data_read});
-}
-
-void Shard::prepare_thread() const {
-  prefault_heap(heap_size_per_site * environment_.plan.sites.size() / environment_.sizing.thread_count);
-}
-
-void Shard::run_workload(TimePoint start_time, const std::stop_token& stop_token) {
-  // The default slack of 50 us would add to every emulated delay.
-  prctl(PR_SET_TIMERSLACK, 1000UL);
-  start_time_ = start_time;
-  workload_ = std::make_unique<Workload>(
-      environment_.plan,
-      WorkloadOptions{.start_time = start_time,
-                      .group_public_key = environment_.deployment.get_group_public_key(),
-                      .published_addresses = environment_.deployment.get_published_addresses(),
-                      .first_port = site_socket_.get_local_address().port,
-                      .shard_index = index_,
-                      .shard_count = environment_.sizing.thread_count},
-      *this, sink_, random_);
-  TimePoint deadline = start_time;
-  TimePoint previous_time = start_time;
-  while (!stop_token.stop_requested()) {
-    std::this_thread::sleep_until(previous_time + environment_.sizing.batch_interval);
-    loop_.run_once(deadline);
-    const TimePoint now = read_monotonic_clock();
-    record_lag(now - deadline, now - previous_time);
-    previous_time = now;
-    deadline = std::min(workload_->poll(now), now + max_wait);
-    for (UdpSender& sender : core_senders_) sender.flush();
-    site_sender_.flush();
-    connected_count_.store(workload_->get_connected_count(), std::memory_order_relaxed);
-  }
-  statistics_.cpu_seconds = read_thread_cpu_seconds();
-}
-
-void Shard::record_lag(Duration lag, Duration weight) {
-  statistics_.lag.add(lag, static_cast<uint64_t>(weight.count()));
-  if (lag > recent_lag_.load(std::memory_order_relaxed)) recent_lag_.store(lag, std::memory_order_relaxed);
+void Shard::flush_output() {
+  for (UdpSender& sender : core_senders_) sender.flush();
+  site_sender_.flush();
 }
 
 // Empties the socket, so that a backlog in it shows as lag of the timers.
@@ -145,19 +84,19 @@ void Shard::read_socket(const UdpSocket& socket, Handler handle_datagram) {
 void Shard::read_site_socket() {
   read_socket(site_socket_, [this](const ReceivedDatagram& datagram, TimePoint now) {
     ++statistics_.received_datagram_count;
-    workload_->handle_site_datagram(datagram.path, datagram.payload, now);
+    get_workload().handle_site_datagram(datagram.path, datagram.payload, now);
   });
 }
 
-void Shard::read_core_socket(const UdpSocket& socket) {
-  read_socket(socket, [this](const ReceivedDatagram& datagram, TimePoint now) {
+void Shard::read_core_socket(size_t gateway_index) {
+  read_socket(environment_.core_sockets[gateway_index], [&](const ReceivedDatagram& datagram, TimePoint now) {
     const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram.payload);
     const size_t site_index =
         geneve && geneve->position ? size_t{to_underlying(geneve->position->bundle_id)} - 1 : SIZE_MAX;
     if (site_index < environment_.plan.sites.size()) {
       CoreInbox::append_to_batch(datagram.payload, now, inbox_batches_[site_index % inbox_batches_.size()]);
     } else {
-      ++statistics_.malformed_core_datagram_count;
+      ++core_statistics_[gateway_index].malformed_datagram_count;
     }
   });
   for (size_t index = 0; index < inbox_batches_.size(); ++index)
@@ -169,7 +108,8 @@ void Shard::read_inbox() {
     const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram);
     if (!geneve || !geneve->position) return;
     const GenevePosition& position = *geneve->position;
-    workload_->handle_core_packet(position.bundle_id, position.epoch, position.sequence, geneve->packet, receive_time);
+    get_workload().handle_core_packet(position.bundle_id, position.epoch, position.sequence, geneve->packet,
+                                      receive_time);
   });
 }
 
@@ -180,7 +120,7 @@ void Shard::send_site_datagram(const DatagramPath& path, ByteView datagram) {
 
 void Shard::send_core_packet(size_t site_index, ByteView packet) {
   const size_t gateway_index = gateway_indexes_[site_index];
-  ++statistics_.core_packet_counts.at(gateway_index);
+  ++core_statistics_.at(gateway_index).sent_packet_count;
   const GeneveDatagram datagram{.packet = packet};
   write_geneve_datagram(
       datagram, core_senders_[gateway_index].append_datagram({.remote = get_gateway_geneve_address(gateway_index)},
@@ -194,15 +134,10 @@ bool Shard::is_path_broken(const DatagramPath& path) const {
   return !server_index || deployment.is_server_unreachable(*server_index);
 }
 
-void Shard::set_tcp_site_online(size_t site_index, bool is_online) { tcp_sites_.at(site_index).set_online(is_online); }
-
-void Shard::deliver_tcp_packet(size_t site_index, Direction direction, ByteView packet) {
-  const auto site = tcp_sites_.find(site_index);
-  if (site != tcp_sites_.end()) site->second.deliver_packet(direction, packet);
-}
-
 ShardStatistics Shard::get_statistics() const {
   ShardStatistics statistics = statistics_;
+  statistics.lag = get_lag();
+  statistics.cpu_seconds = get_cpu_seconds();
   statistics.lost_datagram_count = site_socket_.get_receive_drop_count() + site_sender_.get_counters().failed_datagrams;
   return statistics;
 }

@@ -1,17 +1,12 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
-#include <map>
-#include <optional>
-#include <stop_token>
 
-#include "lab/checker/histogram.h"
 #include "lab/deployment/deployment.h"
-#include "lab/run/bulk_tcp_site.h"
 #include "lab/run/core_inbox.h"
+#include "lab/run/generator_report.h"
 #include "lab/run/sizing.h"
-#include "lab/workload/workload.h"
+#include "lab/run/workload_loop.h"
 #include "net/udp_receiver.h"
 #include "net/udp_sender.h"
 
@@ -30,57 +25,29 @@ struct ShardEnvironment {
   std::deque<CoreInbox> inboxes;
 };
 
-struct ShardStatistics {
-  // How far the thread was behind its schedule, weighted by microseconds.
-  Histogram lag;
-  // Indexed by gateway.
-  std::vector<uint64_t> core_packet_counts;
-  uint64_t sent_datagram_count = 0;
-  uint64_t received_datagram_count = 0;
-  // Site datagrams that the kernel did not send, or dropped from a full receive buffer.
-  uint64_t lost_datagram_count = 0;
-  // Datagrams at the core that were not Geneve with the position of a provisioned bundle.
-  uint64_t malformed_core_datagram_count = 0;
-  double cpu_seconds = 0;
-};
-
-// One thread of the generator. It connects a Workload to sockets and the clock, and is the core for its own sites.
-class Shard final : public WorkloadNetwork {
+// One thread of the generator. It connects a Workload to sockets, and is the core for its own sites.
+class Shard final : public WorkloadLoop {
  public:
   Shard(ShardEnvironment& environment, size_t index, EventSink& sink);
 
-  // Call this on the thread that will call run_workload().
-  void prepare_thread() const;
-  // Call it on the shard's thread.
-  void run_workload(TimePoint start_time, const std::stop_token& stop_token);
-  // Call it after the thread has ended.
+  // Call these two after the thread has ended. The second result is indexed by gateway.
   [[nodiscard]] ShardStatistics get_statistics() const;
-
-  // These two are thread-safe.
-  [[nodiscard]] size_t get_connected_count() const { return connected_count_.load(std::memory_order_relaxed); }
-  // Returns the highest lag since the previous call.
-  Duration take_recent_lag() { return recent_lag_.exchange({}, std::memory_order_relaxed); }
+  [[nodiscard]] const std::vector<CoreStatistics>& get_core_statistics() const { return core_statistics_; }
 
  private:
   void send_site_datagram(const DatagramPath& path, ByteView datagram) override;
   void send_core_packet(size_t site_index, ByteView packet) override;
   [[nodiscard]] bool is_path_broken(const DatagramPath& path) const override;
-  void set_tcp_site_online(size_t site_index, bool is_online) override;
-  void deliver_tcp_packet(size_t site_index, Direction direction, ByteView packet) override;
+  void flush_output() override;
 
-  void add_tcp_site(size_t site_index);
   template <typename Handler>
   void read_socket(const UdpSocket& socket, Handler handle_datagram);
   void read_site_socket();
-  void read_core_socket(const UdpSocket& socket);
+  void read_core_socket(size_t gateway_index);
   void read_inbox();
-  void record_lag(Duration lag, Duration weight);
 
   ShardEnvironment& environment_;
   size_t index_;
-  EventSink& sink_;
-  TimePoint start_time_;
-  EventLoop loop_;
   UdpReceiver receiver_;
   UdpSocket site_socket_;
   UdpSender site_sender_;
@@ -90,12 +57,8 @@ class Shard final : public WorkloadNetwork {
   std::vector<uint8_t> gateway_indexes_;
   // Indexed by thread.
   std::vector<Bytes> inbox_batches_;
-  std::map<size_t, BulkTcpSite> tcp_sites_;
-  SystemRandom random_;
-  std::unique_ptr<Workload> workload_;
   ShardStatistics statistics_;
-  std::atomic<size_t> connected_count_ = 0;
-  std::atomic<Duration> recent_lag_{};
+  std::vector<CoreStatistics> core_statistics_;
 };
 
 // Opens the core's socket for each gateway.
