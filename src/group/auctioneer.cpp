@@ -108,6 +108,7 @@ void Auctioneer::award_bundle(BundleId bundle_id, Auction& auction) {
     auction.winner_id = *winner_id;
     auction.winner_incarnation = bid_book_.get_incarnation(*winner_id);
     send_award(bundle_id, auction, *versioned);
+    context_.epoch_log.record_auction(bundle_id, Epoch{versioned->record.epoch() + 1}, bid_book_.get_ranking());
     return set_state(bundle_id, auction, State::awarded, award_timeout);
   }
   // The site repeats its request, and the ingress server reports a timeout.

@@ -68,6 +68,7 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
   // server_full has a long retry delay, so it requires that no bidder has a slot, not even one that cannot bid yet.
   RefusalReason reason = bids_.empty() ? RefusalReason::timeout : RefusalReason::server_full;
   std::optional<std::tuple<uint32_t, double, ServerId>> best;
+  ranking_ = {};
   for (const auto& [server_id, entry] : bids_) {
     const control::Bid& bid = entry.bid;
     if (bid.bundle_count() + entry.award_count >= (criteria.is_orphan ? bid.max_bundles() : bid.max_new_bundles()))
@@ -78,8 +79,9 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
     } else if (std::ranges::count(criteria.excluded_ids, server_id) > 0) {
       reason = RefusalReason::timeout;
     } else {
-      best = std::max(best,
-                      std::optional(std::tuple(bid.seed(), compute_headroom(server_id, entry, criteria), server_id)));
+      const double headroom = compute_headroom(server_id, entry, criteria);
+      best = std::max(best, std::optional(std::tuple(bid.seed(), headroom, server_id)));
+      ranking_.add_bid({server_id, static_cast<uint16_t>(bid.seed()), static_cast<float>(headroom)});
     }
   }
   if (!best) return reason;

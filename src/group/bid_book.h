@@ -45,6 +45,8 @@ class BidBook {
 
   // Returns the best bidder and charges the award to its bid, or returns why there is none.
   std::variant<ServerId, RefusalReason> select_winner(const AuctionCriteria& criteria);
+  // Returns the best bids of the latest select_winner().
+  [[nodiscard]] const BidRanking& get_ranking() const { return ranking_; }
   // Requires a bid from `server_id`.
   [[nodiscard]] Incarnation get_incarnation(ServerId server_id) const;
 
@@ -68,6 +70,7 @@ class BidBook {
   // Members that missed a round. Later rounds ask them but do not wait for them.
   std::set<ServerId> silent_ids_;
   std::map<ServerId, Entry> bids_;
+  BidRanking ranking_;
 };
 
 }  // namespace stackbond

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "group/epoch_log.h"
 #include "ledger/store.h"
 #include "wire/reasons.h"
 
@@ -43,6 +44,7 @@ class ControlContext {
   TimePoint now;
   Counters<ControlCounter> counters;
   Counters<DropReason> drops;
+  EpochLog epoch_log;
 
  private:
   template <typename Argument>

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/bundle_state.h"
+#include "wire/management.pb.h"
+
 namespace stackbond {
 namespace {
 
@@ -72,9 +75,35 @@ void PartitionCache::handle_update(Partition& partition, const WatchUpdate& upda
     } else if (entry.revision == 0) {
       partition.records.erase(BundleId{*id});
     } else {
-      handle_record_change_(BundleId{*id}, partition.records[BundleId{*id}] = std::move(versioned));
+      VersionedRecord& stored = partition.records[BundleId{*id}];
+      if (stored.revision != 0) log_epoch_change(BundleId{*id}, stored.record, versioned);
+      handle_record_change_(BundleId{*id}, stored = std::move(versioned));
     }
   }
+}
+
+void PartitionCache::log_epoch_change(BundleId bundle_id, const ledger::BundleRecord& previous,
+                                      const VersionedRecord& current) {
+  const auto reason = classify_epoch_change(previous, current.record, !directory_.has_active_owner(previous));
+  if (!reason) return;
+  context_.epoch_log.record_change({bundle_id, Epoch{current.record.epoch()}, ServerId(current.record.owner_id()),
+                                    ServerId(previous.owner_id()), *reason, context_.now, current.revision},
+                                   /*is_counted=*/get_coordinators(bundle_id)[0] == context_.self_id);
+}
+
+void PartitionCache::fill_census(management::BundleCensus& census) const {
+  Counters<BundleState> counts;
+  size_t address_count = 0;
+  for (const auto& [index, partition] : partitions_) {
+    if (!partition.is_loaded || coordinators_[index][0] != context_.self_id) continue;
+    census.add_partition_indexes(index);
+    for (const auto& [bundle_id, versioned] : partition.records) {
+      ++counts[classify_bundle(versioned.record, directory_.has_active_owner(versioned.record))];
+      address_count += count_bound_addresses(versioned.record);
+    }
+  }
+  counts.add_to_map(*census.mutable_bundle_counts());
+  census.set_bound_address_count(static_cast<uint32_t>(address_count));
 }
 
 }  // namespace stackbond

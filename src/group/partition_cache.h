@@ -35,6 +35,8 @@ class PartitionCache {
   [[nodiscard]] bool is_loaded(BundleId bundle_id) const;
   [[nodiscard]] const VersionedRecord* find_record(BundleId bundle_id) const;
   void visit_records(const RecordHandler& visit_record) const;
+  // Counts the records of the partitions for which this server is ranked first.
+  void fill_census(management::BundleCensus& census) const;
 
  private:
   struct Partition {
@@ -47,6 +49,7 @@ class PartitionCache {
 
   void start_watch(PartitionIndex index);
   void handle_update(Partition& partition, const WatchUpdate& update);
+  void log_epoch_change(BundleId bundle_id, const ledger::BundleRecord& previous, const VersionedRecord& current);
 
   ControlContext& context_;
   const Directory& directory_;
