@@ -51,6 +51,8 @@ class SiteChecks {
                              event.sequence_error_count);
   }
 
+  void handle_event(const PacketsCounted& event, const CheckContext& /*context*/) { recorded_counts_.push_back(event); }
+
   void finish(const DeploymentHistory& history, const CheckContext& context) {
     if (continuity_.has_session()) {
       ++context.findings.sites[SiteCounter::connected];
@@ -74,9 +76,18 @@ class SiteChecks {
     }
     const bool is_settled = continuity_.is_settled(history, context);
     const bool has_lost_power = continuity_.has_lost_power();
-    check_counters(counters_.down, downstream_.compute_loss_bounds(), is_settled, has_lost_power, context);
-    check_counters(counters_.up, upstream_.compute_loss_bounds(context.time, is_settled), is_settled, has_lost_power,
+    check_counters(counters_.down, get_loss_bounds(Direction::down, is_settled, context), is_settled, has_lost_power,
                    context);
+    check_counters(counters_.up, get_loss_bounds(Direction::up, is_settled, context), is_settled, has_lost_power,
+                   context);
+  }
+
+  LossBounds get_loss_bounds(Direction direction, bool is_settled, const CheckContext& context) {
+    for (const PacketsCounted& counted : recorded_counts_) {
+      if (counted.direction == direction && (counted.is_settled != 0) == is_settled) return counted.bounds;
+    }
+    return direction == Direction::up ? upstream_.compute_loss_bounds(context.time, is_settled)
+                                      : downstream_.compute_loss_bounds();
   }
 
   UpstreamCheck upstream_;
@@ -87,6 +98,7 @@ class SiteChecks {
   // Counters that an operator cannot read count nothing.
   PerDirection<CountersRead> counters_{{Direction::down}, {Direction::up}};
   std::optional<Duration> counter_read_time_;
+  std::vector<PacketsCounted> recorded_counts_;
 };
 
 class Sink final : public EventSink {

@@ -18,6 +18,16 @@ class ContinuityCheck {
   void handle_event(const TermStarted& event, const CheckContext& context);
   void handle_event(const TcpDataRead& event, const CheckContext& context);
   void handle_event(const GatewayObserved& event, const CheckContext& /*context*/) { gateway_ = event.gateway; }
+  void handle_event(const FlowOffered& event, const CheckContext& context) {
+    handle_offer({event.direction, event.flow}, context);
+  }
+  void handle_event(const FlowDelivered& event, const CheckContext& context) {
+    // An offer time before the warm-up adds no delay sample.
+    handle_delivery(event.direction, {.offer_time = Duration::min(), .flow = event.flow}, context);
+  }
+  void handle_event(const FlowContinued& event, const CheckContext& context) {
+    gap_starts_[event.direction] = context.time;
+  }
   void finish(const DeploymentHistory& history, const CheckContext& context);
 
   [[nodiscard]] bool has_session() const { return has_session_; }

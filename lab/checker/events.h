@@ -101,6 +101,8 @@ struct JoinDatagram {
 struct JoinDatagramRouted {
   ChannelIndex channel = 0;
   uint8_t is_dropped = 0;
+  // Set only in the record of a site host, which does not know the faults.
+  ServerId server{};
 };
 
 // The receiving application of a bulk TCP connection read `size` bytes.
@@ -132,6 +134,43 @@ struct CountersRead {
   uint64_t pending_count = 0;
   uint64_t source_rejected_count = 0;
   uint64_t sequence_error_count = 0;
+};
+
+// What the checker knows about the packets of one site and direction that did not arrive.
+struct LossBounds {
+  uint64_t delivered_count = 0;
+  // The loss counter must be at least the first and, without `unconfirmed`, at most the second.
+  uint64_t min_lost_count = 0;
+  uint64_t max_lost_count = 0;
+  // The same for the sum of the loss counter and the queue drops.
+  uint64_t min_missing_count = 0;
+  uint64_t max_missing_count = 0;
+};
+
+// A site host checks its packets itself. In its record, the next four events replace those of single packets.
+
+// A PacketOffered that begins a wait for a delivery.
+struct FlowOffered {
+  Direction direction{};
+  uint8_t flow = 0;
+};
+
+// A PacketDelivered that ends such a wait, or a long gap of the interactive flow.
+struct FlowDelivered {
+  Direction direction{};
+  uint8_t flow = 0;
+};
+
+// The interactive flow had no long gap between its previous event and a delivery at this event's time.
+struct FlowContinued {
+  Direction direction{};
+};
+
+// The bounds at the end of the run, for the case that the site is settled or that it is not.
+struct PacketsCounted {
+  Direction direction{};
+  uint8_t is_settled = 0;
+  LossBounds bounds;
 };
 
 // The remaining events concern the whole deployment, and their site index is ignored.
@@ -169,7 +208,8 @@ using EventData =
     std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped, PacketsAcknowledged,
                  SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
                  JoinDatagram, TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, GatewayFailed,
-                 LimitExceeded, JoinDatagramRouted, GatewayObserved, GatewayOutage>;
+                 LimitExceeded, JoinDatagramRouted, GatewayObserved, GatewayOutage, FlowOffered, FlowDelivered,
+                 FlowContinued, PacketsCounted>;
 
 struct Event {
   Duration time{};

@@ -39,11 +39,18 @@ class Histogram {
     uint64_t cumulative_count = 0;
     for (size_t index = 0; index < counts_.size(); ++index) {
       cumulative_count += counts_[index];
-      if (cumulative_count < rank) continue;
-      const size_t shift = std::max<size_t>(index >> precision_bits, 1) - 1;
-      return std::min(max_, Duration(((index - (shift << precision_bits) + 1) << shift) - 1));
+      if (cumulative_count >= rank) return get_upper_bound(index);
     }
     return max_;
+  }
+
+  // Returns the upper bound and the count of each bucket that has samples. Adding them gives an equal histogram.
+  [[nodiscard]] std::vector<std::pair<Duration, uint64_t>> list_buckets() const {
+    std::vector<std::pair<Duration, uint64_t>> buckets;
+    for (size_t index = 0; index < counts_.size(); ++index) {
+      if (counts_[index] > 0) buckets.emplace_back(get_upper_bound(index), counts_[index]);
+    }
+    return buckets;
   }
 
   [[nodiscard]] uint64_t get_count() const { return total_count_; }
@@ -51,6 +58,11 @@ class Histogram {
 
  private:
   static constexpr size_t precision_bits = 7;
+
+  [[nodiscard]] Duration get_upper_bound(size_t index) const {
+    const size_t shift = std::max<size_t>(index >> precision_bits, 1) - 1;
+    return std::min(max_, Duration(((index - (shift << precision_bits) + 1) << shift) - 1));
+  }
 
   std::vector<uint64_t> counts_;
   uint64_t total_count_ = 0;

@@ -55,6 +55,17 @@ RunPlan read_plan(std::istream& file) {
   return make_run_plan(parse_scenario("scenario", header.at("scenario").get<std::string>(), overrides));
 }
 
+}  // namespace
+
+void append_event(const Event& event, std::string& buffer) {
+  append_value(static_cast<uint8_t>(event.data.index()), buffer);
+  append_value(event.time, buffer);
+  append_value(event.site_index, buffer);
+  std::visit([&](const auto& data) { append_value(data, buffer); }, event.data);
+}
+
+void append_end_marker(std::string& buffer) { append_value(end_marker, buffer); }
+
 void replay_events(std::istream& file, size_t site_count, EventSink& sink) {
   constexpr size_t kind_count = std::variant_size_v<EventData>;
   for (auto kind = read_value<uint8_t>(file); kind != end_marker; kind = read_value<uint8_t>(file)) {
@@ -67,8 +78,6 @@ void replay_events(std::istream& file, size_t site_count, EventSink& sink) {
     sink.record_event(event);
   }
 }
-
-}  // namespace
 
 HistoryWriter::HistoryWriter(const std::filesystem::path& path, const std::filesystem::path& scenario_path,
                              const ScenarioOverrides& overrides)
@@ -93,10 +102,7 @@ void HistoryWriter::finish(const Report& report) {
 }
 
 void HistoryWriter::Sink::record_event(const Event& event) {
-  append_value(static_cast<uint8_t>(event.data.index()), buffer_);
-  append_value(event.time, buffer_);
-  append_value(event.site_index, buffer_);
-  std::visit([&](const auto& data) { append_value(data, buffer_); }, event.data);
+  append_event(event, buffer_);
   if (buffer_.size() >= flush_size) flush();
   next_.record_event(event);
 }

@@ -13,6 +13,12 @@
 
 namespace stackbond::lab {
 
+// The encoding of events, which the records of a multi-host run share.
+void append_event(const Event& event, std::string& buffer);
+void append_end_marker(std::string& buffer);
+// Reads up to the end marker. Throws std::runtime_error for invalid input.
+void replay_events(std::istream& file, size_t site_count, EventSink& sink);
+
 class HistoryWriter {
  public:
   // Throws std::runtime_error.

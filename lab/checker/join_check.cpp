@@ -5,7 +5,6 @@
 namespace stackbond::lab {
 namespace {
 
-constexpr Duration join_limit = 1s;
 // A longer loss of all datagrams in one direction restarts the limit.
 constexpr Duration min_outage = 250ms;
 // A join that is still open after this long was refused silently.

@@ -7,6 +7,8 @@
 
 namespace stackbond::lab {
 
+inline constexpr Duration join_limit = 1s;
+
 // Times the channel joins of one site.
 class JoinCheck {
  public:

@@ -42,17 +42,6 @@ class PacketMatcher {
   std::array<uint32_t, flow_count> flow_positions_{};
 };
 
-// What the checker knows about the packets of one site and direction that did not arrive.
-struct LossBounds {
-  uint64_t delivered_count = 0;
-  // The loss counter must be at least the first and, without `unconfirmed`, at most the second.
-  uint64_t min_lost_count = 0;
-  uint64_t max_lost_count = 0;
-  // The same for the sum of the loss counter and the queue drops.
-  uint64_t min_missing_count = 0;
-  uint64_t max_missing_count = 0;
-};
-
 // Follows the packets from a site to the core: epochs, sequence numbers, skips and acknowledgements.
 class UpstreamCheck {
  public:

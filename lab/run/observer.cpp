@@ -16,6 +16,25 @@ constexpr Duration final_query_timeout = 2s;
 
 }  // namespace
 
+void add_gateway_figures(std::span<const management::Response> responses, Report& report) {
+  std::map<std::string, uint64_t> gateway_counters;
+  PerDirection<std::map<std::string, uint64_t>> lost_packets;
+  for (const management::Response& response : responses) {
+    for (const auto& [name, value] : response.gateway().counters()) gateway_counters[name] += value;
+    for (const management::BundleCounters& bundle : response.bundle_counters()) {
+      for (const auto& [name, value] : bundle.down().lost_packets_by_reason()) lost_packets.down[name] += value;
+      for (const auto& [name, value] : bundle.up().lost_packets_by_reason()) lost_packets.up[name] += value;
+    }
+  }
+  report["gateway_counters"] = gateway_counters;
+  report["lost_packets_by_reason"] = {{"down", lost_packets.down}, {"up", lost_packets.up}};
+}
+
+std::optional<uint64_t> find_core_packet_count(const management::GatewayStatus& status) {
+  const auto counter = status.counters().find("core_packets_received");
+  return counter == status.counters().end() ? std::nullopt : std::optional(counter->second);
+}
+
 Observer::Observer(const RunPlan& plan, const Deployment& deployment, TimePoint start_time, EventSink& sink)
     : plan_(plan), deployment_(deployment), start_time_(start_time), sink_(sink) {
   for (size_t index = 0; index < plan.sites.size(); ++index) bundle_ids_.push_back(get_bundle_id(index));
@@ -125,26 +144,16 @@ DeploymentMeasurements Observer::get_measurements() const {
 std::vector<std::optional<uint64_t>> Observer::get_core_packet_counts() const {
   std::vector<std::optional<uint64_t>> counts(deployment_.get_gateway_count());
   for (const auto& [index, time, response] : gateway_responses_) {
-    const auto& counters = response.gateway().counters();
-    const auto counter = counters.find("core_packets_received");
-    if (counter != counters.end() && !has_gateway_crashed(index)) counts[index] = counter->second;
+    if (!has_gateway_crashed(index)) counts[index] = find_core_packet_count(response.gateway());
   }
   return counts;
 }
 
 void Observer::add_to_report(Report& report) const {
-  std::map<std::string, uint64_t> gateway_counters;
-  PerDirection<std::map<std::string, uint64_t>> lost_packets;
-  for (const auto& [index, time, response] : gateway_responses_) {
-    for (const auto& [name, value] : response.gateway().counters()) gateway_counters[name] += value;
-    for (const management::BundleCounters& bundle : response.bundle_counters()) {
-      for (const auto& [name, value] : bundle.down().lost_packets_by_reason()) lost_packets.down[name] += value;
-      for (const auto& [name, value] : bundle.up().lost_packets_by_reason()) lost_packets.up[name] += value;
-    }
-  }
+  std::vector<management::Response> responses;
+  for (const TimedResponse& timed : gateway_responses_) responses.push_back(timed.response);
   report["gateway_count"] = deployment_.get_gateway_count();
-  report["gateway_counters"] = gateway_counters;
-  report["lost_packets_by_reason"] = {{"down", lost_packets.down}, {"up", lost_packets.up}};
+  add_gateway_figures(responses, report);
   report["faults"] = Report::array();
   for (const AppliedFault& applied : deployment_.get_applied_faults()) {
     report["faults"].push_back({{"kind", get_name(applied.fault.kind)},

@@ -8,6 +8,11 @@
 
 namespace stackbond::lab {
 
+// Adds the keys "gateway_counters" and "lost_packets_by_reason" from each gateway's answer to a query for all bundles.
+void add_gateway_figures(std::span<const management::Response> responses, Report& report);
+// Returns the number of packets that a gateway has read from the core.
+std::optional<uint64_t> find_core_packet_count(const management::GatewayStatus& status);
+
 // Reads what an operator can read: the status of the servers during a run, and all counters and records after it.
 class Observer {
  public:
