@@ -81,7 +81,7 @@ std::optional<Key> decode_key(std::string_view text) {
   return ByteReader(view_bytes(bytes)).read_array<sizeof(Key)>();
 }
 
-Key read_key_file(const std::filesystem::path& path) {
+std::string read_key_text(const std::filesystem::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) throw_file_error(errno, "read", path);
   std::array<char, max_key_file_size> text{};
@@ -89,7 +89,11 @@ Key read_key_file(const std::filesystem::path& path) {
   const int error_number = errno;
   close(descriptor);
   if (size < 0) throw_file_error(error_number, "read", path);
-  const std::optional<Key> key = decode_key({text.data(), static_cast<size_t>(size)});
+  return {text.data(), static_cast<size_t>(size)};
+}
+
+Key read_key_file(const std::filesystem::path& path) {
+  const std::optional<Key> key = decode_key(read_key_text(path));
   if (!key) throw std::runtime_error(fmt::format("key file {} does not hold 32 bytes in base64", path.string()));
   return *key;
 }

@@ -44,7 +44,8 @@ std::optional<Key> unwrap_secret(const Key& wrapping_key, ByteView wrapped, Byte
 std::string encode_key(const Key& key);
 std::optional<Key> decode_key(std::string_view text);
 
-// Both throw std::runtime_error with the path and the cause. Writing uses mode 0600 and never overwrites.
+// These throw std::runtime_error with the path and the cause. Writing uses mode 0600 and never overwrites.
+std::string read_key_text(const std::filesystem::path& path);
 Key read_key_file(const std::filesystem::path& path);
 void write_key_file(const std::filesystem::path& path, const Key& key);
 

@@ -55,14 +55,22 @@ void Fence::handle_core_packet(ByteView packet) {
     ++counters_[GatewayCounter::unknown_destination_packets];
   } else if (packet.size() > max_packet_size) {
     ++counters_[GatewayCounter::oversized_packets];
-  } else if (bundle->trunk == nullptr) {
-    bundle->account.record_no_owner();
-  } else if (streams_.get_backlog_size(bundle->trunk->stream_id) > max_trunk_backlog_size) {
+  } else if (bundle->hold == nullptr) {
+    send_downstream_packet(*bundle, packet);
+  } else if (!bundle->hold->add_packet(packet)) {
     bundle->account.record_trunk_overflow();
+  }
+}
+
+void Fence::send_downstream_packet(Bundle& bundle, ByteView packet) {
+  if (bundle.trunk == nullptr) {
+    bundle.account.record_no_owner();
+  } else if (streams_.get_backlog_size(bundle.trunk->stream_id) > max_trunk_backlog_size) {
+    bundle.account.record_trunk_overflow();
   } else {
     ++counters_[GatewayCounter::downstream_packets];
-    bundle->account.record_handed_to_owner();
-    bundle->trunk->send_record(trunk::DownstreamPacket{bundle->id, bundle->epoch, packet});
+    bundle.account.record_handed_to_owner();
+    bundle.trunk->send_record(trunk::DownstreamPacket{bundle.id, bundle.epoch, packet});
   }
 }
 
@@ -90,6 +98,7 @@ void Fence::handle_record(Trunk& trunk, const trunk::Claim& claim) {
   bundle.expected_sequence = bundle.account.get_position();
   bundle.min_claim_index = claim.term.claim_index + 1;
   bundle.trunk = &trunk;
+  if (bundle.hold != nullptr) bundle.hold->release();
   bundle.is_released = false;
   ++counters_[GatewayCounter::claims_accepted];
   trunk.send_record(trunk::ClaimAccepted{claim.bundle_id, claim.term, bundle.account});

@@ -8,6 +8,7 @@
 #include "base/io.h"
 #include "gateway/address_table.h"
 #include "gateway/core_port.h"
+#include "gateway/downstream_hold.h"
 #include "ledger/records.pb.h"
 #include "wire/management.pb.h"
 #include "wire/trunk.h"
@@ -32,6 +33,8 @@ class Fence {
   bool handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message);
   void remove_trunk(StreamId stream_id);
   void handle_core_packet(ByteView packet);
+  // Call this before flush_trunks(). Returns the next deadline.
+  TimePoint release_held_packets(TimePoint now);
   void flush_trunks();
 
   void fill_status(management::GatewayStatus& status) const;
@@ -58,6 +61,8 @@ class Fence {
     uint32_t min_claim_index = 0;
     // The trunk of the current term, or null.
     Trunk* trunk = nullptr;
+    // The entry in holds_, or null.
+    DownstreamHold* hold = nullptr;
     // The account's position plus the packets in write_batch_.
     std::optional<SequenceNumber> expected_sequence;
     bool needs_confirmation = false;
@@ -73,6 +78,11 @@ class Fence {
   void handle_record(Trunk& trunk, const trunk::UpstreamPacket& packet);
   void handle_record(Trunk& trunk, const trunk::Skip& skip);
   void handle_record(Trunk& trunk, const trunk::Checkpoint& checkpoint);
+  void handle_record(Trunk& trunk, const trunk::Hold& hold);
+  void handle_record(Trunk& trunk, const trunk::DownstreamPacket& packet);
+  void send_downstream_packet(Bundle& bundle, ByteView packet);
+  // Returns whether the hold is empty afterwards.
+  bool send_held_packets(Bundle& bundle);
 
   Bundle& get_or_create_bundle(BundleId bundle_id, const SubscriberAddresses& addresses);
   // Returns the bundle if `trunk` holds its current term in `epoch`.
@@ -87,6 +97,8 @@ class Fence {
   absl::node_hash_map<BundleId, Bundle> bundles_;
   AddressTable<Bundle> addresses_;
   std::map<StreamId, Trunk> trunks_;
+  size_t held_bytes_ = 0;
+  std::map<BundleId, DownstreamHold> holds_;
   // Parallel vectors. They refer to the trunk message being handled and are empty between messages.
   std::vector<CorePacket> write_batch_;
   std::vector<Bundle*> write_batch_bundles_;

@@ -99,8 +99,9 @@ void Gateway::handle_stream_data(StreamId stream_id, ByteView data, TimePoint no
 void Gateway::handle_stream_closed(StreamId stream_id) { impl_->acceptor.handle_stream_closed(stream_id); }
 
 TimePoint Gateway::poll(TimePoint now) {
+  const TimePoint hold_deadline = impl_->fence.release_held_packets(now);
   impl_->fence.flush_trunks();
-  return impl_->acceptor.poll(now);
+  return std::min(hold_deadline, impl_->acceptor.poll(now));
 }
 
 }  // namespace stackbond

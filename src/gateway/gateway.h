@@ -6,7 +6,7 @@
 #include "base/io.h"
 #include "base/random.h"
 #include "base/time.h"
-#include "crypto/keys.h"
+#include "crypto/group_keyring.h"
 #include "gateway/core_port.h"
 #include "ledger/store.h"
 
@@ -15,7 +15,7 @@ namespace stackbond {
 struct GatewayOptions {
   GatewayId gateway_id{};
   std::string name;
-  Key group_key{};
+  GroupKeyring group_key;
   // Where the gateway accepts TCP connections: trunks and management queries.
   SocketAddress trunk_address;
 };

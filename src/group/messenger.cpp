@@ -10,7 +10,7 @@ constexpr size_t message_framing_size = 3;
 
 }  // namespace
 
-Messenger::Messenger(ControlContext& context, const Directory& directory, const Key& group_key,
+Messenger::Messenger(ControlContext& context, const Directory& directory, const GroupKeyring& group_key,
                      SocketAddress local_address, DatagramSender& sender, Handler handle_message)
     : context_(context),
       directory_(directory),

@@ -15,8 +15,8 @@ class Messenger {
  public:
   using Handler = std::function<void(ServerId sender, const control::Message&)>;
 
-  Messenger(ControlContext& context, const Directory& directory, const Key& group_key, SocketAddress local_address,
-            DatagramSender& sender, Handler handle_message);
+  Messenger(ControlContext& context, const Directory& directory, const GroupKeyring& group_key,
+            SocketAddress local_address, DatagramSender& sender, Handler handle_message);
 
   // Returns a message for the caller to fill. It is sent by the next flush().
   control::Message& add_message(ServerId destination);

@@ -14,6 +14,10 @@ PartitionIndex get_partition_index(BundleId bundle_id) {
 
 std::string make_member_key(ServerId server_id) { return fmt::format("{}{}", member_prefix, to_underlying(server_id)); }
 
+std::string make_drain_key(ServerId server_id) {
+  return fmt::format("{}{}", drained_server_prefix, to_underlying(server_id));
+}
+
 std::string make_gateway_key(GatewayId gateway_id) {
   return fmt::format("{}{}", gateway_prefix, to_underlying(gateway_id));
 }

@@ -18,6 +18,10 @@ inline constexpr std::string_view ledger_prefix = "/stackbond/v1/";
 inline constexpr std::string_view group_prefix = "/stackbond/v1/group/";
 inline constexpr std::string_view member_prefix = "/stackbond/v1/group/members/";
 inline constexpr std::string_view gateway_prefix = "/stackbond/v1/group/gateways/";
+// A server that has a key here is drained. The value is empty.
+inline constexpr std::string_view drained_server_prefix = "/stackbond/v1/group/drained_servers/";
+// Holds a RebalanceRecord while a rebalance runs.
+inline constexpr std::string_view rebalance_key = "/stackbond/v1/group/rebalance";
 inline constexpr std::string_view bundle_prefix = "/stackbond/v1/bundles/";
 
 using PartitionIndex = uint16_t;
@@ -26,6 +30,7 @@ inline constexpr PartitionIndex partition_count = 1024;
 PartitionIndex get_partition_index(BundleId bundle_id);
 
 std::string make_member_key(ServerId server_id);
+std::string make_drain_key(ServerId server_id);
 std::string make_gateway_key(GatewayId gateway_id);
 std::string make_partition_prefix(PartitionIndex partition_index);
 std::string make_bundle_key(BundleId bundle_id);

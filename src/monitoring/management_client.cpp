@@ -29,7 +29,7 @@ void add_direction_counters(const management::DirectionCounters& page, managemen
 
 class ManagementConnection::Impl {
  public:
-  Impl(const SocketAddress& address, const Key& group_key, Duration timeout)
+  Impl(const SocketAddress& address, const GroupKeyring& group_key, Duration timeout)
       : address_(address),
         timeout_(timeout),
         transport_(loop_,
@@ -81,7 +81,8 @@ class ManagementConnection::Impl {
   std::string error_;
 };
 
-ManagementConnection::ManagementConnection(const SocketAddress& address, const Key& group_key, Duration timeout)
+ManagementConnection::ManagementConnection(const SocketAddress& address, const GroupKeyring& group_key,
+                                           Duration timeout)
     : impl_(std::make_unique<Impl>(address, group_key, timeout)) {}
 
 ManagementConnection::~ManagementConnection() = default;
@@ -90,7 +91,7 @@ management::Response ManagementConnection::send_request(const management::Reques
   return impl_->send_request(request);
 }
 
-management::Response query_management(const SocketAddress& address, const Key& group_key,
+management::Response query_management(const SocketAddress& address, const GroupKeyring& group_key,
                                       std::span<const BundleId> bundle_ids, Duration timeout) {
   ManagementConnection connection(address, group_key, timeout);
   management::Response merged;

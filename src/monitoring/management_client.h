@@ -7,7 +7,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/time.h"
-#include "crypto/keys.h"
+#include "crypto/group_keyring.h"
 #include "wire/management.pb.h"
 
 namespace stackbond {
@@ -17,7 +17,7 @@ namespace stackbond {
 class ManagementConnection {
  public:
   // `timeout` applies to each request.
-  ManagementConnection(const SocketAddress& address, const Key& group_key, Duration timeout);
+  ManagementConnection(const SocketAddress& address, const GroupKeyring& group_key, Duration timeout);
   ManagementConnection(const ManagementConnection&) = delete;
   ManagementConnection& operator=(const ManagementConnection&) = delete;
   ~ManagementConnection();
@@ -32,7 +32,7 @@ class ManagementConnection {
 
 // Queries a process over a new connection. Any number of `bundle_ids` is allowed: they are sent in several requests and
 // the responses are merged. Blocks; thread-safe. Throws std::runtime_error with the address and the cause.
-management::Response query_management(const SocketAddress& address, const Key& group_key,
+management::Response query_management(const SocketAddress& address, const GroupKeyring& group_key,
                                       std::span<const BundleId> bundle_ids, Duration timeout);
 
 // Returns a gateway's status and all pages of its BundleScan, merged.

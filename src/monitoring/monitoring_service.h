@@ -4,7 +4,7 @@
 #include <mutex>
 #include <optional>
 
-#include "crypto/keys.h"
+#include "crypto/group_keyring.h"
 #include "monitoring/http_server.h"
 #include "net/config_reloader.h"
 #include "wire/management.pb.h"
@@ -30,7 +30,7 @@ struct ReloadedConfig {
 struct MonitoredProcess {
   // Where the process answers management queries.
   SocketAddress management_address;
-  Key group_key{};
+  GroupKeyring group_key{};
   // In addition to log_level and monitoring.
   std::set<std::string> reloadable_keys;
   // Throws if the file has any error.

@@ -130,6 +130,16 @@ void FlowQueue::drop_older_than(TimePoint time) {
   }
 }
 
+void FlowQueue::extract_packets(const std::function<void(ByteView)>& handle_packet) {
+  for (Flow& flow : flows_) {
+    while (!flow.packets.empty()) {
+      const PacketPtr packet = pop_packet(flow);
+      if (packet->is_preloaded) listener_.cancel_preload(*packet);
+      handle_packet(packet->get_bytes());
+    }
+  }
+}
+
 void FlowQueue::run_maintenance(TimePoint now) {
   find_heavy_flows(now);
   if (empty()) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <vector>
 
 #include "multilink/link_options.h"
@@ -54,6 +55,8 @@ class FlowQueue {
   [[nodiscard]] TimePoint get_release_time() const { return release_time_; }
 
   void drop_older_than(TimePoint time);
+  // Empties the queue without a drop, flow by flow.
+  void extract_packets(const std::function<void(ByteView)>& handle_packet);
   // Measures the flows and forgets unused ones. Call it about once per second.
   void run_maintenance(TimePoint now);
 

@@ -55,6 +55,7 @@ void Link::State::start_term(const TermParameters& parameters, TimePoint now) {
   reassembler_.restart(parameters.first_receive_sequence.value_or(0), LossReason::owner_failure);
   report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
   source_.restart(now);
+  if (term_) expect_backlog(now);
   term_.emplace(parameters);
   deadline_ = distant_past;
   for (const auto& channel : channels_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -107,6 +108,15 @@ class Link {
   // Owner only: the gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all
   // ranges that did not reach the core and that the agent may not have seen. The link acknowledges nothing beyond this.
   void acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered, TimePoint now);
+
+  // Owner only, for a handover. start_flush() takes the packets that have no sequence number out of the link, in the
+  // order of each flow, and asks for the receipts of the others. is_flushed() tells when the agent has them all.
+  void start_flush(const std::function<void(ByteView)>& handle_queued_packet);
+  [[nodiscard]] bool is_flushed() const;
+  // Returns the agent's settings and the measurements of the channels. With them, the link of the next term sends
+  // before it has heard from the agent. import_settings() follows start_term(), and ignores malformed settings.
+  [[nodiscard]] Bytes export_settings() const;
+  void import_settings(ByteView settings, TimePoint now);
 
   // Runs expired timers, sends what may be sent and returns the next deadline, which is after `now`.
   TimePoint poll(TimePoint now);

@@ -58,6 +58,13 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   void acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered, TimePoint now);
   TimePoint poll(TimePoint now);
 
+  // link_handover.cpp
+  void start_flush(const std::function<void(ByteView)>& handle_queued_packet);
+  bool is_flushed();
+  [[nodiscard]] Bytes export_settings() const;
+  void import_settings(ByteView settings, TimePoint now);
+  void expect_backlog(TimePoint now);
+
   [[nodiscard]] std::optional<SiteReport> get_site_report() const { return term_ ? term_->peer_report : std::nullopt; }
   [[nodiscard]] uint64_t get_queue_dropped_count() const { return report_.queue_dropped_count; }
   [[nodiscard]] size_t get_queued_bytes() const { return source_.get_queued_bytes(); }

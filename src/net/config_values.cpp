@@ -4,6 +4,19 @@
 #include <net/if.h>
 
 namespace stackbond {
+namespace {
+
+template <typename Reader>
+auto read_configured_file(const ConfigValue& value, Reader read_file) {
+  const std::filesystem::path path = value.to_path();
+  try {
+    return read_file(path);
+  } catch (const std::runtime_error& error) {
+    value.throw_error(error.what());
+  }
+}
+
+}  // namespace
 
 void check_config_version(const ConfigValue& root) {
   const ConfigValue value = root.get("version");
@@ -11,13 +24,10 @@ void check_config_version(const ConfigValue& root) {
   if (version != 1) value.throw_error(fmt::format("this release reads version 1, got {}", version));
 }
 
-Key read_configured_key(const ConfigValue& value) {
-  const std::filesystem::path path = value.to_path();
-  try {
-    return read_key_file(path);
-  } catch (const std::runtime_error& error) {
-    value.throw_error(error.what());
-  }
+Key read_configured_key(const ConfigValue& value) { return read_configured_file(value, read_key_file); }
+
+GroupKeyring read_configured_keyring(const ConfigValue& value) {
+  return GroupKeyring(read_configured_file(value, read_group_key_file));
 }
 
 SocketAddress read_specific_address(const ConfigValue& value) {

@@ -6,7 +6,7 @@
 
 #include "base/config_file.h"
 #include "base/time.h"
-#include "crypto/keys.h"
+#include "crypto/group_keyring.h"
 
 namespace stackbond {
 
@@ -15,6 +15,7 @@ void check_config_version(const ConfigValue& root);
 
 // Reads the key file whose path is `value`.
 Key read_configured_key(const ConfigValue& value);
+GroupKeyring read_configured_keyring(const ConfigValue& value);
 
 // Rejects a wildcard address and port 0, which no peer could be told to use.
 SocketAddress read_specific_address(const ConfigValue& value);

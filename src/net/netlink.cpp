@@ -50,7 +50,7 @@ bool is_already_applied(uint16_t request_type, int error_number) {
 
 }  // namespace
 
-Netlink::Netlink() : socket_(open_netlink_socket(0, 0)) {}
+Netlink::Netlink(uint8_t table_id) : socket_(open_netlink_socket(0, 0)), table_id_(table_id) {}
 
 void Netlink::set_link_up(unsigned interface_index, uint32_t mtu, uint32_t queue_length) {
   const Request request(
@@ -103,7 +103,7 @@ void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPref
                            std::string_view action) {
   Request request(type, rtmsg{.rtm_family = static_cast<uint8_t>(get_address_family(destination.address)),
                               .rtm_dst_len = destination.length,
-                              .rtm_table = RT_TABLE_MAIN,
+                              .rtm_table = table_id_,
                               .rtm_protocol = RTPROT_STATIC,
                               .rtm_scope = RT_SCOPE_LINK,
                               .rtm_type = RTN_UNICAST});

@@ -17,7 +17,10 @@ using NetlinkSocket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
 // Adding what exists, or removing what does not, succeeds.
 class Netlink {
  public:
-  Netlink();
+  static constexpr uint8_t main_table_id = 254;
+
+  // Routes are in the table `table_id`.
+  explicit Netlink(uint8_t table_id = main_table_id);
 
   void set_link_up(unsigned interface_index, uint32_t mtu, uint32_t queue_length);
   // Without a link-local address the kernel sends no router solicitations. Call this before set_link_up().
@@ -26,7 +29,7 @@ class Netlink {
   void add_address(unsigned interface_index, const IpPrefix& address);
   void remove_address(unsigned interface_index, const IpPrefix& address);
 
-  // The route takes precedence over other routes of the main table to the same destination, which stay in place.
+  // The route takes precedence over other routes of the table to the same destination, which stay in place.
   void add_route(unsigned interface_index, const IpPrefix& destination);
   void remove_route(unsigned interface_index, const IpPrefix& destination);
 
@@ -36,6 +39,7 @@ class Netlink {
   void send_request(nlmsghdr* message, std::string_view action);
 
   NetlinkSocket socket_;
+  uint8_t table_id_;
   uint32_t last_sequence_ = 0;
 };
 

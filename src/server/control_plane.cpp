@@ -210,6 +210,7 @@ class ControlPlane::Impl {
   void handle_event(uint16_t /*worker_index*/, BundleClaimed event) { ownership_.handle_event(std::move(event)); }
   void handle_event(uint16_t /*worker_index*/, const BundleFenced& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, const BundleIdle& event) { ownership_.handle_event(event); }
+  void handle_event(uint16_t /*worker_index*/, const BundleFlushed& /*event*/) {}
   void handle_event(uint16_t /*worker_index*/, BundlesQueried event) { queries_.handle_event(std::move(event)); }
 
   void handle_event(uint16_t /*worker_index*/, const ChannelMoved& event) {

@@ -25,6 +25,9 @@ void OwnedBundle::handle_trunk_disconnected() {
   }
   link_.reset();
   channels_ = {};
+  handover_state_ = HandoverState::none;
+  is_moving_ = false;
+  datagram_count_ = 0;
 }
 
 void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint now) {
@@ -43,7 +46,9 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                      .first_receive_sequence = account_->get_position()},
                     now);
   acknowledge_packets(now);
-  environment_.post_event(BundleClaimed{get_id(), get_epoch(), seal_announcement(announcement, get_session_secret())});
+  Bytes sealed_announcement = seal_announcement(announcement, get_session_secret());
+  import_handover(std::exchange(installation_.handover, {}), sealed_announcement, now);
+  environment_.post_event(BundleClaimed{get_id(), get_epoch(), std::move(sealed_announcement)});
 }
 
 void OwnedBundle::handle_record(const trunk::DownstreamPacket& record, TimePoint now) {
@@ -74,6 +79,7 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
                                                        const ChannelHeader& header, ByteView datagram, TimePoint now) {
   const ReceiveResult result = link_->handle_datagram(header, datagram, now);
   std::optional<ChannelPath>& channel = channels_[header.channel];
+  if (!result.drop_reason) ++datagram_count_;
   if (result.drop_reason || (channel && !result.is_newest)) return result.drop_reason;
   if (channel && channel->ingress_id != ingress_id) release_slot(header.channel);
   if (channel && channel->path.remote != path.remote) {
@@ -85,23 +91,29 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
 }
 
 TimePoint OwnedBundle::poll(TimePoint now) {
+  const bool has_handover_work =
+      handover_state_ != HandoverState::none || datagram_count_ >= environment_.options.max_term_datagram_count;
+  const TimePoint handover_deadline = has_handover_work ? poll_handover(now) : no_deadline;
   if (!link_) return no_deadline;
   const TimePoint link_deadline = link_->poll(now);
-  return std::min({link_deadline, poll_checkpoint(now), poll_idle_timeout(now)});
+  return std::min({link_deadline, handover_deadline, poll_checkpoint(now), poll_idle_timeout(now)});
 }
 
 TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
-  const trunk::Checkpoint checkpoint{get_id(), get_epoch(), link_->get_queue_dropped_count(), link_->get_site_report()};
-  if (checkpoint.queue_dropped_count == last_checkpoint_.queue_dropped_count &&
-      checkpoint.report == last_checkpoint_.report) {
+  if (link_->get_queue_dropped_count() == last_checkpoint_.queue_dropped_count &&
+      link_->get_site_report() == last_checkpoint_.report) {
     return no_deadline;
   }
   if (now < next_checkpoint_time_) return next_checkpoint_time_;
   next_checkpoint_time_ = now + checkpoint_interval;
-  last_checkpoint_ = checkpoint;
-  account_->apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.report);
-  trunk_.send_record(checkpoint);
+  send_checkpoint();
   return no_deadline;
+}
+
+void OwnedBundle::send_checkpoint() {
+  last_checkpoint_ = {get_id(), get_epoch(), link_->get_queue_dropped_count(), link_->get_site_report()};
+  account_->apply_checkpoint(last_checkpoint_.queue_dropped_count, last_checkpoint_.report);
+  trunk_.send_record(last_checkpoint_);
 }
 
 TimePoint OwnedBundle::poll_idle_timeout(TimePoint now) {
@@ -129,6 +141,7 @@ void OwnedBundle::release_slot(ChannelIndex channel) {
 
 MutableByteView OwnedBundle::append_datagram(ChannelIndex channel, size_t size) {
   STACKBOND_CHECK(channels_[channel].has_value());
+  ++datagram_count_;
   return environment_.transport.append_site_datagram(get_id(), *channels_[channel], size);
 }
 

@@ -21,6 +21,21 @@ struct BundleEnvironment {
   std::function<void(ServerId ingress_id, const ChannelHeader&)> release_slot;
 };
 
+// What the next term of a bundle needs to send to the site before it has heard from it.
+struct Handover {
+  struct Channel {
+    ServerId ingress_id{};
+    DatagramPath path;
+    bool is_relayed = false;
+    STACKBOND_FIELDS(ingress_id, path, is_relayed);
+  };
+
+  std::array<std::optional<Channel>, max_channel_count> channels;
+  // From Link::export_settings().
+  ByteView link_settings;
+  STACKBOND_FIELDS(channels, link_settings);
+};
+
 // The data plane of one bundle in one epoch. It connects the bundle's Link to its channels' paths and to its trunk.
 class OwnedBundle final : private LinkListener {
  public:
@@ -41,6 +56,8 @@ class OwnedBundle final : private LinkListener {
   void handle_record(const trunk::DownstreamPacket& record, TimePoint now);
   void handle_record(const trunk::Skip& record, TimePoint now);
   void handle_record(const trunk::Confirmation& record, TimePoint now);
+  void handle_record(const trunk::Hold& record, TimePoint now);
+  void handle_command(const MoveBundle& command, TimePoint now);
 
   // These two require has_term(header).
   std::optional<DropReason> handle_datagram(ServerId ingress_id, const DatagramPath& path, const ChannelHeader& header,
@@ -55,6 +72,13 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] management::OwnedBundle describe() const;
 
  private:
+  // The steps that end a term without loss, for a planned move or for new traffic keys.
+  //   holding    The gateway has been asked to hold the downstream packets.
+  //   returning  The queued packets and the last checkpoint are on their way to the gateway.
+  //   flushing   The site has not received every other packet yet.
+  //   flushed    The control thread is awarding the bundle.
+  enum class HandoverState : uint8_t { none, holding, returning, flushing, flushed };
+
   MutableByteView append_datagram(ChannelIndex channel, size_t size) override;
   void deliver_packet(SequenceNumber sequence, ByteView packet) override;
   void skip_packets(SequenceRange range, LossReason reason) override;
@@ -63,12 +87,23 @@ class OwnedBundle final : private LinkListener {
   TimePoint poll_checkpoint(TimePoint now);
   TimePoint poll_idle_timeout(TimePoint now);
   void release_slot(ChannelIndex channel);
+  void send_checkpoint();
+
+  // owned_bundle_handover.cpp
+  void start_handover(TimePoint now);
+  TimePoint poll_handover(TimePoint now);
+  [[nodiscard]] Bytes export_handover() const;
+  void import_handover(ByteView encoded_handover, ByteView announcement, TimePoint now);
 
   InstallBundle installation_;
   BundleEnvironment& environment_;
   TrunkClient& trunk_;
   Term term_;
   uint32_t claim_count_ = 0;
+  HandoverState handover_state_ = HandoverState::none;
+  bool is_moving_ = false;
+  // Sent and received in this term.
+  uint64_t datagram_count_ = 0;
   // Exists from the gateway's acceptance of a claim until the trunk disconnects.
   std::optional<Link> link_;
   std::array<std::optional<ChannelPath>, max_channel_count> channels_;
@@ -79,6 +114,7 @@ class OwnedBundle final : private LinkListener {
   trunk::Checkpoint last_checkpoint_;
   TimePoint next_checkpoint_time_ = distant_past;
   TimePoint next_idle_event_time_ = distant_past;
+  TimePoint flush_deadline_;
 };
 
 }  // namespace stackbond

@@ -5,7 +5,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
-#include "crypto/keys.h"
+#include "crypto/group_keyring.h"
 #include "group/seed_bid.h"
 #include "multilink/link_options.h"
 
@@ -14,7 +14,7 @@ namespace stackbond {
 struct ServerOptions {
   ServerId server_id{};
   std::string name;
-  Key group_key{};
+  GroupKeyring group_key;
   // The Noise static key, which every server of the group has.
   KeyPair identity;
 
@@ -37,6 +37,11 @@ struct ServerOptions {
   size_t max_buffer_bytes = size_t{512} << 20;
   // Ownership ends when every channel of a bundle has been silent for this long.
   Duration idle_timeout = 60s;
+  // After SIGTERM the server hands over its bundles and channels for at most this long.
+  Duration drain_timeout = 30s;
+  // A bundle gets new traffic keys after this many datagrams, counting both directions. It is half of the AES-GCM limit
+  // for datagrams of up to 2,048 bytes (RFC 9001, appendix B.1.1).
+  uint64_t max_term_datagram_count = uint64_t{1} << 27;
   LinkOptions link;
 };
 

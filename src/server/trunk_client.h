@@ -20,8 +20,8 @@ class TrunkClient {
     std::function<bool(ByteView)> handle_message;
   };
 
-  TrunkClient(const Key& group_key, const SocketAddress& address, StreamTransport& transport, RandomSource& random,
-              Callbacks callbacks)
+  TrunkClient(const GroupKeyring& group_key, const SocketAddress& address, StreamTransport& transport,
+              RandomSource& random, Callbacks callbacks)
       : group_key_(group_key),
         address_(address),
         transport_(transport),
@@ -50,7 +50,7 @@ class TrunkClient {
  private:
   void close_connection(TimePoint now);
 
-  Key group_key_;
+  GroupKeyring group_key_;
   SocketAddress address_;
   StreamTransport& transport_;
   RandomSource& random_;

@@ -70,6 +70,10 @@ class Worker::Impl {
 
   void handle_command(const RemoveBundle& command, TimePoint /*now*/) { bundles_.remove_bundle(command.bundle_id); }
 
+  void handle_command(const MoveBundle& command, TimePoint now) {
+    if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->handle_command(command, now);
+  }
+
   void handle_command(const SendToSite& command, TimePoint /*now*/) {
     transport_.send_from_ingress(command.path, command.datagram);
   }

@@ -45,6 +45,14 @@ struct InstallBundle {
   Key session_secret{};
   SubscriberAddresses addresses;
   GatewayId gateway_id{};
+  // The encoded Handover of the previous owner, after a planned move.
+  Bytes handover;
+};
+
+// Starts or cancels the worker's part of a planned move. A started one ends in BundleFlushed.
+struct MoveBundle {
+  BundleId bundle_id{};
+  bool is_cancelled = false;
 };
 
 struct RemoveBundle {
@@ -61,7 +69,7 @@ struct QueryBundles {
   std::vector<BundleId> bundle_ids;
 };
 
-using WorkerCommand = std::variant<UpdateRoutes, InstallBundle, RemoveBundle, SendToSite, QueryBundles>;
+using WorkerCommand = std::variant<UpdateRoutes, InstallBundle, RemoveBundle, MoveBundle, SendToSite, QueryBundles>;
 
 STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded, datagrams_sent_direct,
                      datagrams_relayed, channels_refused, trunk_disconnects);
@@ -104,6 +112,14 @@ struct BundleIdle {
   Epoch epoch{};
 };
 
+// The gateway holds the bundle's downstream packets, and the site has all earlier ones. The worker carries upstream
+// packets until it is fenced. `handover` is an encoded Handover.
+struct BundleFlushed {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  Bytes handover;
+};
+
 // A channel's site address has changed within a term.
 struct ChannelMoved {
   BundleId bundle_id{};
@@ -118,6 +134,6 @@ struct BundlesQueried {
 };
 
 using WorkerEvent = std::variant<WorkerStatus, SiteRequestReceived, BundleClaimed, BundleFenced, BundleIdle,
-                                 ChannelMoved, BundlesQueried>;
+                                 BundleFlushed, ChannelMoved, BundlesQueried>;
 
 }  // namespace stackbond

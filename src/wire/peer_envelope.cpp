@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "crypto/aead.h"
 #include "wire/channel_header.h"
 #include "wire/replay_window.h"
 
@@ -17,8 +16,8 @@ constexpr size_t replay_window_size = 2048;
 // The sender's server identifier, worker index and salt. It selects the key.
 using SenderIdentity = std::array<uint8_t, 16>;
 
-Aead derive_cipher(const Key& group_key, const SenderIdentity& sender) {
-  return Aead(derive_key(group_key, "stackbond peer envelope", sender));
+GroupCipher derive_cipher(const GroupKeyring& group_key, const SenderIdentity& sender) {
+  return {group_key, "stackbond peer envelope", sender};
 }
 
 // Each destination has a nonce stream of its own, so its counter has no holes.
@@ -36,7 +35,7 @@ SenderIdentity generate_identity(PeerThread self, RandomSource& random) {
 }
 
 struct Sender {
-  Aead cipher;
+  GroupCipher cipher;
   ReplayWindow<replay_window_size> replay_window;
   // The value of State::accepted_count after this sender's latest datagram.
   uint64_t last_use = 0;
@@ -45,17 +44,28 @@ struct Sender {
 }  // namespace
 
 struct PeerEnvelope::State {
-  Key group_key;
+  GroupKeyring group_key;
   PeerThread self;
-  SenderIdentity identity;
-  Aead cipher = derive_cipher(group_key, identity);
+  RandomSource& random;
+  uint64_t max_usage_bytes;
+  SenderIdentity identity = generate_identity(self, random);
+  GroupCipher cipher = derive_cipher(group_key, identity);
+  uint64_t usage_bytes = 0;
   absl::flat_hash_map<uint32_t, uint64_t> next_counters;
   // Only an authentic datagram adds an entry.
   absl::flat_hash_map<SenderIdentity, Sender> senders;
   uint64_t accepted_count = 0;
   Bytes payload;
 
-  Sender& insert_sender(const SenderIdentity& sender_identity, Aead sender_cipher) {
+  // A receiver takes the new salt for another sender.
+  void replace_key() {
+    identity = generate_identity(self, random);
+    cipher = derive_cipher(group_key, identity);
+    usage_bytes = 0;
+    next_counters.clear();
+  }
+
+  Sender& insert_sender(const SenderIdentity& sender_identity, GroupCipher sender_cipher) {
     if (senders.size() >= max_peer_sender_count) {
       senders.erase(std::min_element(senders.begin(), senders.end(), [](const auto& first, const auto& second) {
         return first.second.last_use < second.second.last_use;
@@ -65,12 +75,15 @@ struct PeerEnvelope::State {
   }
 };
 
-PeerEnvelope::PeerEnvelope(const Key& group_key, PeerThread self, RandomSource& random)
-    : state_(std::make_unique<State>(State{group_key, self, generate_identity(self, random)})) {}
+PeerEnvelope::PeerEnvelope(const GroupKeyring& group_key, PeerThread self, RandomSource& random,
+                           uint64_t max_usage_bytes)
+    : state_(std::make_unique<State>(State{group_key, self, random, max_usage_bytes})) {}
 
 PeerEnvelope::~PeerEnvelope() = default;
 
 void PeerEnvelope::seal(PeerThread destination, ByteView payload, MutableByteView output) {
+  if (state_->usage_bytes >= state_->max_usage_bytes) state_->replace_key();
+  state_->usage_bytes += GroupCipher::get_usage_bytes(payload.size());
   const uint32_t stream = get_nonce_stream(destination);
   const uint64_t counter = state_->next_counters[stream]++;
   ByteWriter writer(output);
@@ -100,9 +113,9 @@ std::variant<PeerEnvelope::Message, DropReason> PeerEnvelope::open(ByteView data
   const MutableByteView payload = MutableByteView(state.payload).first(payload_size);
 
   const auto entry = state.senders.find(identity);
-  std::optional<Aead> new_cipher;
-  const Aead& cipher = entry != state.senders.end() ? entry->second.cipher
-                                                    : new_cipher.emplace(derive_cipher(state.group_key, identity));
+  std::optional<GroupCipher> new_cipher;
+  GroupCipher& cipher = entry != state.senders.end() ? entry->second.cipher
+                                                     : new_cipher.emplace(derive_cipher(state.group_key, identity));
   if (!cipher.open(nonce, datagram.first(header_size), reader.read_remaining(), payload)) return DropReason::forged;
 
   Sender& sender = new_cipher ? state.insert_sender(identity, std::move(*new_cipher)) : entry->second;

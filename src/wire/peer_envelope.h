@@ -6,7 +6,7 @@
 
 #include "base/ids.h"
 #include "base/random.h"
-#include "crypto/keys.h"
+#include "crypto/group_keyring.h"
 #include "wire/reasons.h"
 
 namespace stackbond {
@@ -34,7 +34,9 @@ class PeerEnvelope {
     ByteView payload;
   };
 
-  PeerEnvelope(const Key& group_key, PeerThread self, RandomSource& random);
+  // `random` must outlive the envelope, which draws a new salt after each `max_usage_bytes`.
+  PeerEnvelope(const GroupKeyring& group_key, PeerThread self, RandomSource& random,
+               uint64_t max_usage_bytes = GroupCipher::max_usage_bytes);
   ~PeerEnvelope();
 
   // `output` has payload.size() + peer_envelope_overhead bytes.

@@ -1,6 +1,5 @@
 #include "wire/secure_stream.h"
 
-#include "crypto/aead.h"
 #include "wire/channel_header.h"
 
 // The byte format is in docs/cluster-security.md.
@@ -14,20 +13,62 @@ constexpr size_t length_size = sizeof(uint32_t);
 
 using MessageHandler = std::function<bool(ByteView)>;
 
-struct Direction {
-  Aead cipher;
-  uint64_t message_count = 0;
+using Transcript = std::array<uint8_t, 2 * hello_size>;
+
+// One direction of a stream. Both ends count its messages, so they change its key after the same one.
+class Direction {
+ public:
+  Direction(const GroupKeyring& group_key, std::string_view label, const Transcript& transcript,
+            uint64_t max_usage_bytes)
+      : group_key_(group_key),
+        label_(label),
+        transcript_(transcript),
+        max_usage_bytes_(max_usage_bytes),
+        cipher_(group_key, label, transcript) {}
+
+  void seal_message(ByteView length, ByteView message, MutableByteView output) {
+    const Nonce nonce = start_message(message.size());
+    cipher_.seal(nonce, length, message, output);
+  }
+
+  bool open_message(ByteView length, ByteView sealed, MutableByteView message) {
+    const Nonce nonce = start_message(message.size());
+    return cipher_.open(nonce, length, sealed, message);
+  }
+
+ private:
+  Nonce start_message(size_t size) {
+    if (usage_bytes_ >= max_usage_bytes_) {
+      std::array<uint8_t, sizeof(Transcript) + sizeof message_count_> context{};
+      ByteWriter writer(context);
+      writer.write_bytes(transcript_);
+      writer.write(message_count_);
+      cipher_ = GroupCipher(group_key_, label_, context);
+      usage_bytes_ = 0;
+    }
+    usage_bytes_ += GroupCipher::get_usage_bytes(size);
+    return {.counter = message_count_++};
+  }
+
+  GroupKeyring group_key_;
+  std::string_view label_;
+  Transcript transcript_;
+  uint64_t max_usage_bytes_;
+  GroupCipher cipher_;
+  uint64_t usage_bytes_ = 0;
+  uint64_t message_count_ = 0;
 };
 
 }  // namespace
 
 struct SecureStream::State {
-  Key group_key;
+  GroupKeyring group_key;
   bool is_connecting_side;
   StreamPurpose purpose;
   StreamTransport* transport;
   StreamId stream_id;
   std::array<uint8_t, hello_nonce_size> local_nonce;
+  uint64_t max_usage_bytes;
   // Both are set once the peer's hello has arrived.
   std::optional<Direction> sending;
   std::optional<Direction> receiving;
@@ -64,12 +105,12 @@ struct SecureStream::State {
     if (!is_connecting_side) send_hello();
 
     const auto local_hello = make_hello();
-    std::array<uint8_t, 2 * hello_size> transcript{};
+    Transcript transcript{};
     ByteWriter writer(transcript);
     writer.write_bytes(is_connecting_side ? local_hello : peer_hello);
     writer.write_bytes(is_connecting_side ? peer_hello : local_hello);
-    sending = Direction{Aead(derive_key(group_key, "stackbond stream from connecting side", transcript))};
-    receiving = Direction{Aead(derive_key(group_key, "stackbond stream from accepting side", transcript))};
+    sending.emplace(group_key, "stackbond stream from connecting side", transcript, max_usage_bytes);
+    receiving.emplace(group_key, "stackbond stream from accepting side", transcript, max_usage_bytes);
     if (!is_connecting_side) std::swap(sending, receiving);
     return true;
   }
@@ -79,16 +120,17 @@ struct SecureStream::State {
     const size_t message_size = unit.size() - length_size - aead_tag_size;
     if (plaintext.size() < message_size) plaintext.resize(message_size);
     const MutableByteView message = MutableByteView(plaintext).first(message_size);
-    const Nonce nonce{.counter = receiving->message_count++};
-    return receiving->cipher.open(nonce, unit.first(length_size), unit.subspan(length_size), message) &&
+    return receiving->open_message(unit.first(length_size), unit.subspan(length_size), message) &&
            handle_message(message);
   }
 };
 
-SecureStream::SecureStream(const Key& group_key, std::optional<StreamPurpose> purpose, StreamTransport& transport,
-                           StreamId stream_id, RandomSource& random)
+SecureStream::SecureStream(const GroupKeyring& group_key, std::optional<StreamPurpose> purpose,
+                           StreamTransport& transport, StreamId stream_id, RandomSource& random,
+                           uint64_t max_usage_bytes)
     : state_(std::make_unique<State>(State{group_key, purpose.has_value(), purpose.value_or(StreamPurpose::trunk),
-                                           &transport, stream_id, random.generate_array<hello_nonce_size>()})) {
+                                           &transport, stream_id, random.generate_array<hello_nonce_size>(),
+                                           max_usage_bytes})) {
   if (purpose) state_->send_hello();
 }
 
@@ -125,8 +167,7 @@ void SecureStream::send_message(ByteView message) {
   const MutableByteView record =
       state_->transport->append_stream_data(state_->stream_id, length_size + message.size() + aead_tag_size);
   ByteWriter(record).write(static_cast<uint32_t>(message.size()));
-  const Nonce nonce{.counter = state_->sending->message_count++};
-  state_->sending->cipher.seal(nonce, record.first(length_size), message, record.subspan(length_size));
+  state_->sending->seal_message(record.first(length_size), message, record.subspan(length_size));
 }
 
 StreamPurpose SecureStream::get_purpose() const {

@@ -7,7 +7,7 @@
 
 #include "base/io.h"
 #include "base/random.h"
-#include "crypto/keys.h"
+#include "crypto/group_keyring.h"
 
 namespace stackbond {
 
@@ -20,9 +20,10 @@ inline constexpr size_t max_stream_message_size = 1 << 20;
 // replayed.
 class SecureStream {
  public:
-  // The connecting side passes `purpose` and sends its hello at once. The accepting side passes nothing.
-  SecureStream(const Key& group_key, std::optional<StreamPurpose> purpose, StreamTransport& transport,
-               StreamId stream_id, RandomSource& random);
+  // The connecting side passes `purpose` and sends its hello at once. The accepting side passes nothing. Both pass
+  // the same `max_usage_bytes`, after which a direction changes its key.
+  SecureStream(const GroupKeyring& group_key, std::optional<StreamPurpose> purpose, StreamTransport& transport,
+               StreamId stream_id, RandomSource& random, uint64_t max_usage_bytes = GroupCipher::max_usage_bytes);
   SecureStream(SecureStream&& other) noexcept;
   SecureStream& operator=(SecureStream&& other) noexcept;
   ~SecureStream();

@@ -8,7 +8,7 @@ constexpr Duration sweep_interval = 1s;
 
 }  // namespace
 
-StreamAcceptor::StreamAcceptor(const Key& group_key, StreamTransport& transport, RandomSource& random,
+StreamAcceptor::StreamAcceptor(const GroupKeyring& group_key, StreamTransport& transport, RandomSource& random,
                                MessageHandler handle_message, std::function<void(StreamId)> handle_closed)
     : group_key_(group_key),
       transport_(transport),

@@ -15,8 +15,8 @@ class StreamAcceptor {
   using MessageHandler = std::function<bool(StreamId, SecureStream&, ByteView)>;
 
   // `handle_message` returns false to close the connection. `handle_closed` is called once for every connection.
-  StreamAcceptor(const Key& group_key, StreamTransport& transport, RandomSource& random, MessageHandler handle_message,
-                 std::function<void(StreamId)> handle_closed);
+  StreamAcceptor(const GroupKeyring& group_key, StreamTransport& transport, RandomSource& random,
+                 MessageHandler handle_message, std::function<void(StreamId)> handle_closed);
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
@@ -35,7 +35,7 @@ class StreamAcceptor {
 
   void close_connection(StreamId stream_id);
 
-  Key group_key_;
+  GroupKeyring group_key_;
   StreamTransport& transport_;
   RandomSource& random_;
   MessageHandler handle_message_;

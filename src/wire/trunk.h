@@ -61,6 +61,7 @@ struct Fenced {
   STACKBOND_FIELDS(bundle_id, epoch);
 };
 
+// From the owner: it returns a packet that it has not sent to the site, during a Hold.
 struct DownstreamPacket {
   BundleId bundle_id{};
   Epoch epoch{};
@@ -74,6 +75,15 @@ struct Confirmation {
   Epoch epoch{};
   SequenceNumber next_sequence = 0;
   STACKBOND_FIELDS(bundle_id, epoch, next_sequence);
+};
+
+// From the owner: keep the bundle's downstream packets until the next claim, or stop keeping them. From the gateway:
+// the answer to a Hold with `is_held`. The gateway has applied every earlier record, and no DownstreamPacket follows.
+struct Hold {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  bool is_held = false;
+  STACKBOND_FIELDS(bundle_id, epoch, is_held);
 };
 
 // The type of a record is its index in the list for its direction.
@@ -107,8 +117,8 @@ struct RecordList {
   }
 };
 
-using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint>;
-using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation>;
+using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket>;
+using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation, Hold>;
 
 // Collects records into messages.
 template <typename Records>

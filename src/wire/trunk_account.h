@@ -32,6 +32,7 @@ class BundleAccount {
   void record_undelivered(SequenceRange range, LossReason reason);
 
   void record_handed_to_owner() { ++handed_count_; }
+  void record_returned_by_owner() { --handed_count_; }
   void record_no_owner() { ++closed_down_.undelivered[LossReason::no_owner]; }
   void record_trunk_overflow() { ++closed_down_.queue_dropped; }
   // `queue_dropped_count` is the owner's total for the current term, and `report` is from the current term.

@@ -87,7 +87,8 @@ class ConfigTest : public testing::Test {
 };
 
 TEST_F(ConfigTest, ReadsEveryServerKey) {
-  const auto [options, ledger] = read_server_config(parse_text(server_text));
+  const ServerConfig config = read_server_config(parse_text(server_text));
+  const ServerOptions& options = config.options;
   EXPECT_EQ(options.server_id, ServerId{7});
   EXPECT_EQ(options.name, "server-7");
   EXPECT_EQ(options.group_key, Key{1});
@@ -104,7 +105,7 @@ TEST_F(ConfigTest, ReadsEveryServerKey) {
   EXPECT_EQ(options.fabric_mtu, 9000);
   EXPECT_EQ(options.idle_timeout, 5s);
   EXPECT_EQ(options.link.gap_timeout, 400ms);
-  EXPECT_THAT(ledger.endpoints, testing::ElementsAre("10.0.0.1:2379"));
+  EXPECT_THAT(config.ledger.endpoints, testing::ElementsAre("10.0.0.1:2379"));
 }
 
 TEST_F(ConfigTest, NamesTheLineOfAWrongServerSetting) {

@@ -66,6 +66,7 @@ class TrunkPeer {
     return account.get_position() ? fmt::format("accepted at {}", *account.get_position())
                                   : "accepted without position";
   }
+  static std::string describe_record(const trunk::Hold& /*record*/) { return "held"; }
   static std::string describe_record(const trunk::Fenced& record) {
     return fmt::format("fenced {}", to_underlying(record.epoch));
   }

@@ -21,7 +21,7 @@ Config read_config(const std::filesystem::path& path) {
   const std::filesystem::path key_path = key_file.to_path();
   file.reject_unknown_keys();
   try {
-    config.group_key = read_key_file(key_path);
+    config.group_key = GroupKeyring(read_group_key_file(key_path));
   } catch (const std::runtime_error& error) {
     key_file.throw_error(error.what());
   }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/address.h"
+#include "crypto/group_keyring.h"
 #include "crypto/keys.h"
 #include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
@@ -12,7 +13,7 @@
 namespace stackbond::ctl {
 
 struct Config {
-  Key group_key{};
+  GroupKeyring group_key;
   // Empty: stay in the current one.
   std::string network_namespace;
   EtcdOptions ledger;
@@ -32,7 +33,7 @@ struct Context {
         store(config.ledger),
         ledger(store, ledger_timeout) {}
 
-  Key group_key;
+  GroupKeyring group_key;
   // For one request to a server or a gateway.
   Duration query_timeout;
   EtcdStore store;

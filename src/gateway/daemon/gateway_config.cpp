@@ -24,7 +24,8 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   GatewayConfig config;
   config.options.gateway_id = GatewayId{root.get("id").to_integer<uint16_t>(1)};
   config.options.name = read_process_name(root.get("name"));
-  config.options.group_key = read_configured_key(root.get("group_key_file"));
+  config.options.group_key = read_configured_keyring(root.get("group_key_file"));
+  config.group_key_path = root.get("group_key_file").to_path();
   config.options.trunk_address = read_specific_address(root.get("trunk_address"));
   config.ledger = read_etcd_options(root.get("ledger"));
   config.core_port = read_core_port(root.get("core_port"));

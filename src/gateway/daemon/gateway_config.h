@@ -22,6 +22,7 @@ using CorePortConfig = std::variant<TunPortConfig, GenevePortConfig>;
 struct GatewayConfig {
   GatewayOptions options;
   EtcdOptions ledger;
+  std::filesystem::path group_key_path;
   CorePortConfig core_port;
 };
 

@@ -5,6 +5,7 @@
 #include "gateway/daemon/geneve_port.h"
 #include "gateway/daemon/tun_port.h"
 #include "ledger/etcd/etcd_store.h"
+#include "net/group_key_watcher.h"
 #include "net/tcp_transport.h"
 
 namespace stackbond {
@@ -61,6 +62,7 @@ class GatewayDaemon {
 }  // namespace
 
 void run_gateway(const GatewayConfig& config, int termination_descriptor) {
+  const GroupKeyWatcher key_watcher(config.group_key_path, config.options.group_key);
   GatewayDaemon daemon(config);
   spdlog::info("{} (id {}) accepts trunks on {}", config.options.name, to_underlying(config.options.gateway_id),
                config.options.trunk_address.to_string());

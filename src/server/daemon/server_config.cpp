@@ -51,6 +51,7 @@ void read_optional_settings(const ConfigValue& root, ServerOptions& options) {
   if (const auto value = root.find("direct_return")) options.is_direct_return_enabled = value->to_bool();
   if (const auto value = root.find("fabric_mtu")) options.fabric_mtu = value->to_integer<size_t>(1280, 65535);
   if (const auto value = root.find("idle_timeout_s")) options.idle_timeout = value->to_integer(2, 86'400) * 1s;
+  if (const auto value = root.find("drain_timeout_s")) options.drain_timeout = value->to_integer(0, 3600) * 1s;
   if (const auto value = root.find("batch_delay_ms")) options.link.batch_delay = read_batch_delay(*value);
   if (const auto value = root.find("gap_timeout_ms")) options.link.gap_timeout = read_gap_timeout(*value);
 }
@@ -63,11 +64,12 @@ ServerConfig read_server_config(const ConfigFile& file) {
   ServerOptions options;
   options.server_id = ServerId{root.get("id").to_integer<uint16_t>(1)};
   options.name = read_process_name(root.get("name"));
-  options.group_key = read_configured_key(root.get("group_key_file"));
+  options.group_key = read_configured_keyring(root.get("group_key_file"));
   options.identity = KeyPair::from_private_key(read_configured_key(root.get("identity_key_file")));
   read_addresses(root, options);
   read_optional_settings(root, options);
-  ServerConfig config{std::move(options), read_etcd_options(root.get("ledger"))};
+  ServerConfig config{std::move(options), read_etcd_options(root.get("ledger")), root.get("group_key_file").to_path()};
+  if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
   file.reject_unknown_keys();
   return config;
 }

@@ -9,6 +9,9 @@ namespace stackbond {
 struct ServerConfig {
   ServerOptions options;
   EtcdOptions ledger;
+  std::filesystem::path group_key_path;
+  // The device of the RouteAnnouncer. Empty: announce nothing.
+  std::string announce_device;
 };
 
 // Throws ConfigError.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/etcd/etcd_store.h"
+#include "net/group_key_watcher.h"
 #include "server/control_plane.h"
 #include "server/daemon/worker_thread.h"
 
@@ -106,6 +107,7 @@ class ServerDaemon {
 }  // namespace
 
 void run_server(const ServerConfig& config, int termination_descriptor) {
+  const GroupKeyWatcher key_watcher(config.group_key_path, config.options.group_key);
   ServerDaemon daemon(config);
   spdlog::info("{} (id {}) runs with workers = {}", config.options.name, to_underlying(config.options.server_id),
                config.options.worker_count);

@@ -1,0 +1,106 @@
+#include "net/route_announcer.h"
+
+#include <net/if.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+
+namespace stackbond {
+namespace {
+
+constexpr Duration heartbeat_interval = 100ms;
+
+// Runs in the child of a process that may have threads, so it makes only system calls.
+[[noreturn]] void run_watchdog(int socket_descriptor, ifreq device_down_request) {
+  // A signal that stops the daemon's process group must not stop the watchdog.
+  setpgid(0, 0);
+  prctl(PR_SET_NAME, "route-watchdog");
+  // The daemon's descriptors, above all the TUN device, must close when the daemon ends.
+  dup2(socket_descriptor, 0);
+  close_range(1, ~0U, 0);
+  constexpr int timeout_ms = RouteAnnouncer::watchdog_timeout / 1ms;
+  pollfd input{.fd = 0, .events = POLLIN};
+  for (bool has_expired = false;;) {
+    const int ready_count = poll(&input, 1, has_expired ? -1 : timeout_ms);
+    char byte = 0;
+    if (ready_count == 0) {
+      // The kernel removes the routes of a device that is down.
+      ioctl(0, SIOCSIFFLAGS, &device_down_request);
+      send(0, &byte, 1, MSG_NOSIGNAL);
+    } else if (ready_count > 0 && recv(0, &byte, 1, 0) <= 0) {
+      _exit(0);
+    }
+    has_expired = ready_count == 0;
+  }
+}
+
+}  // namespace
+
+RouteAnnouncer::RouteAnnouncer(std::string device_name) : device_name_(std::move(device_name)), device_(device_name_) {
+  device_.bring_up(/*queue_length=*/1);
+  start_watchdog();
+}
+
+RouteAnnouncer::~RouteAnnouncer() {
+  watchdog_socket_ = {};
+  waitpid(watchdog_id_, nullptr, 0);
+}
+
+void RouteAnnouncer::start_watchdog() {
+  std::array<int, 2> sockets{};
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()), "cannot open a socket pair");
+  watchdog_socket_ = FileDescriptor(sockets[0]);
+  const FileDescriptor child_socket(sockets[1]);
+  ifreq device_down_request{};
+  device_name_.copy(device_down_request.ifr_name, IFNAMSIZ - 1);
+  watchdog_id_ = check_system_call(fork(), "cannot start the route watchdog");
+  if (watchdog_id_ == 0) run_watchdog(child_socket.get(), device_down_request);
+}
+
+TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoint now) {
+  if (now >= next_heartbeat_time_) {
+    next_heartbeat_time_ = now + heartbeat_interval;
+    send_heartbeat();
+  }
+  if (prefixes == announced_prefixes_) return next_heartbeat_time_;
+  try {
+    change_routes(prefixes);
+  } catch (const std::system_error& error) {
+    // The watchdog has just expired. The next heartbeat reads its report.
+    if (error.code() != std::errc::network_down) throw;
+  }
+  return next_heartbeat_time_;
+}
+
+void RouteAnnouncer::send_heartbeat() {
+  char byte = 0;
+  if (send(watchdog_socket_.get(), &byte, 1, MSG_NOSIGNAL | MSG_DONTWAIT) < 0 && errno != EAGAIN) {
+    throw_system_error("the route watchdog has ended");
+  }
+  if (recv(watchdog_socket_.get(), &byte, 1, MSG_DONTWAIT) <= 0) return;
+  spdlog::warn("the watchdog withdrew the routes after a stall of this process: device={}", device_name_);
+  announced_prefixes_.clear();
+  device_.bring_up(/*queue_length=*/1);
+}
+
+void RouteAnnouncer::change_routes(const std::vector<IpPrefix>& prefixes) {
+  for (const IpPrefix& prefix : announced_prefixes_) {
+    if (std::ranges::count(prefixes, prefix) > 0) continue;
+    netlink_.remove_route(device_.get_interface_index(), prefix);
+    spdlog::info("withdrew a route: prefix={}", prefix.to_string());
+  }
+  for (const IpPrefix& prefix : prefixes) {
+    if (std::ranges::count(announced_prefixes_, prefix) > 0) continue;
+    netlink_.add_route(device_.get_interface_index(), prefix);
+    spdlog::info("announced a route: prefix={}", prefix.to_string());
+  }
+  announced_prefixes_ = prefixes;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,82 @@
+// The part of OwnedBundle that ends a term without loss, and starts the next one without a round trip to the site.
+
+#include "server/owned_bundle.h"
+
+namespace stackbond {
+namespace {
+
+// Covers one repair over a geostationary channel. The packets that a silent site has not received by then are lost.
+constexpr Duration flush_timeout = 2s;
+
+}  // namespace
+
+void OwnedBundle::handle_command(const MoveBundle& command, TimePoint now) {
+  if (!link_) return;
+  is_moving_ = !command.is_cancelled;
+  if (is_moving_ && handover_state_ == HandoverState::none) start_handover(now);
+  // In an earlier state, poll_handover() ends the hold with a new term.
+  if (!is_moving_ && handover_state_ == HandoverState::flushed) {
+    trunk_.send_record(trunk::Hold{get_id(), get_epoch(), /*is_held=*/false});
+    handover_state_ = HandoverState::none;
+  }
+}
+
+void OwnedBundle::start_handover(TimePoint now) {
+  handover_state_ = HandoverState::holding;
+  flush_deadline_ = now + flush_timeout;
+  trunk_.send_record(trunk::Hold{get_id(), get_epoch(), /*is_held=*/true});
+}
+
+void OwnedBundle::handle_record(const trunk::Hold& record, TimePoint /*now*/) {
+  if (handover_state_ == HandoverState::returning) handover_state_ = HandoverState::flushing;
+  if (handover_state_ != HandoverState::holding) return;
+  link_->start_flush([this](ByteView packet) {
+    account_->record_returned_by_owner();
+    trunk_.send_record(trunk::DownstreamPacket{get_id(), get_epoch(), packet});
+  });
+  send_checkpoint();
+  // The next owner's claim takes another trunk, so it must wait until the gateway has answered this record.
+  trunk_.send_record(record);
+  handover_state_ = HandoverState::returning;
+}
+
+TimePoint OwnedBundle::poll_handover(TimePoint now) {
+  if (handover_state_ == HandoverState::none) start_handover(now);
+  if (handover_state_ != HandoverState::flushing) return no_deadline;
+  if (!link_->is_flushed() && now < flush_deadline_) return flush_deadline_;
+  if (is_moving_) {
+    handover_state_ = HandoverState::flushed;
+    environment_.post_event(BundleFlushed{get_id(), get_epoch(), export_handover()});
+  } else {
+    installation_.handover = export_handover();
+    handle_trunk_disconnected();
+    send_claim();
+  }
+  return no_deadline;
+}
+
+Bytes OwnedBundle::export_handover() const {
+  const Bytes link_settings = link_->export_settings();
+  Handover handover{.link_settings = link_settings};
+  for (ChannelIndex index = 0; index < max_channel_count; ++index) {
+    const std::optional<ChannelPath>& channel = channels_[index];
+    if (channel) handover.channels[index] = {channel->ingress_id, channel->path, channel->is_relayed};
+  }
+  return encode_to_bytes(handover);
+}
+
+void OwnedBundle::import_handover(ByteView encoded_handover, ByteView announcement, TimePoint now) {
+  const std::optional<Handover> handover = decode_from_bytes<Handover>(encoded_handover);
+  if (!handover) return;
+  link_->import_settings(handover->link_settings, now);
+  for (ChannelIndex index = 0; index < max_channel_count; ++index) {
+    const std::optional<Handover::Channel>& channel = handover->channels[index];
+    if (!channel) continue;
+    channels_[index] = environment_.transport.select_path(channel->ingress_id, channel->path, channel->is_relayed);
+    // On every channel, so that no datagram of the term precedes it.
+    copy_bytes(announcement, append_datagram(index, announcement.size()));
+    link_->open_channel(index, ChannelPolicy::normal, now);
+  }
+}
+
+}  // namespace stackbond
