@@ -44,6 +44,7 @@ class Agent::Impl {
   }
 
   void handle_datagram(ChannelIndex index, ByteView datagram, TimePoint now) {
+    if (index < channels_.size() && is_version_refusal(datagram)) return handle_version_refusal(index, datagram, now);
     const auto parsed = parse_channel_header(datagram);
     const auto* header = std::get_if<ChannelHeader>(&parsed);
     const auto drop_reason = header != nullptr ? dispatch_datagram(index, *header, datagram, now)
@@ -59,8 +60,16 @@ class Agent::Impl {
     channel.next_send_time = now;
   }
 
+  void change_keys(const KeyPair& keys) {
+    if (std::exchange(options_.keys, keys).public_key == keys.public_key) return;
+    handshake_.reset();
+    if (!session_) return;
+    session_->has_unproven_keys = true;
+    next_rejoin_time_ = distant_past;
+  }
+
   TimePoint poll(TimePoint now) {
-    TimePoint deadline = session_ ? std::min(poll_rejoin(now), poll_confirmation(now)) : no_deadline;
+    TimePoint deadline = session_ ? std::min({poll_rejoin(now), poll_confirmation(now), poll_lease(now)}) : no_deadline;
     for (ChannelIndex index = 0; index < channels_.size(); ++index) {
       deadline = std::min(deadline, poll_channel(index, now));
     }
@@ -95,6 +104,8 @@ class Agent::Impl {
     int timeout_count = 0;
     // The datagram number of the latest channel refusal in this term.
     std::optional<uint32_t> refused_datagram_number;
+    // From the latest challenge of a flooded server.
+    Cookie cookie{};
   };
 
   struct Session {
@@ -107,6 +118,10 @@ class Agent::Impl {
     Bytes response;
     SessionKeys keys;
     ServerId accepting_owner{};
+    SubscriberAddresses addresses;
+    bool has_lease = true;
+    // The keys have changed, and no announcement has answered a request under the new ones.
+    bool has_unproven_keys = false;
     std::optional<Term> term;
     Link link;
   };
@@ -115,6 +130,7 @@ class Agent::Impl {
                                               TimePoint now) {
     if (index >= channels_.size() || header.bundle_id != options_.bundle_id) return DropReason::unknown_bundle;
     if (header.type == DatagramType::join_response) return handle_join_response(index, header, datagram, now);
+    if (header.type == DatagramType::cookie_challenge) return handle_cookie_challenge(index, header, datagram, now);
     if (!session_) return DropReason::stale_term;
     if (header.type == DatagramType::announcement) return handle_announcement(index, datagram, now);
     if (!session_->term || !header.matches_term(*session_->term)) return DropReason::stale_term;
@@ -124,6 +140,34 @@ class Agent::Impl {
     const ReceiveResult result = session_->link.handle_datagram(header, datagram, now);
     if (!result.drop_reason) accept_channel(index, now);
     return result.drop_reason;
+  }
+
+  // Returns whether an unauthenticated reply repeats the start of a request or confirmation of this agent.
+  [[nodiscard]] bool is_own_echo(ByteView reply) const {
+    if (reply.size() != echo_reply_size) return false;
+    const uint64_t id = get_echoed_id(reply);
+    const auto has_id = [id](const NoiseInitiator& handshake) {
+      return ByteReader(handshake.get_request()).read<uint64_t>() == id;
+    };
+    return (handshake_ && has_id(*handshake_)) ||
+           (session_ && (has_id(session_->handshake) || SessionId{id} == session_->keys.id));
+  }
+
+  std::optional<DropReason> handle_cookie_challenge(ChannelIndex index, const ChannelHeader& header, ByteView datagram,
+                                                    TimePoint now) {
+    if (!is_own_echo(datagram)) return DropReason::forged;
+    Channel& channel = channels_[index];
+    if (std::exchange(channel.cookie, get_cookie(header)) == get_cookie(header)) return std::nullopt;
+    if (channel.state != JoinState::waiting) channel.next_send_time = now;
+    return std::nullopt;
+  }
+
+  void handle_version_refusal(ChannelIndex index, ByteView datagram, TimePoint now) {
+    if (!is_own_echo(datagram)) {
+      ++drops_[DropReason::forged];
+    } else if (channels_[index].state == JoinState::joining) {
+      refuse_channel(index, make_refusal(RefusalReason::unsupported_version), now);
+    }
   }
 
   std::optional<DropReason> handle_join_response(ChannelIndex index, const ChannelHeader& header, ByteView datagram,
@@ -138,6 +182,12 @@ class Agent::Impl {
       const auto payload = decode_from_bytes<JoinResponsePayload>(response->payload);
       if (!payload) return DropReason::malformed;
       if (!payload->is_accepted) {
+        // A refusal of the session's own request may be a replay from a suspension that has ended.
+        const RefusalReason reason = payload->refusal.reason;
+        if (session_ && (reason == RefusalReason::removed_subscriber ||
+                         (reason == RefusalReason::suspended_subscriber && is_for_open_handshake))) {
+          end_session();
+        }
         handle_refusal(index, payload->refusal, now);
         return std::nullopt;
       }
@@ -158,6 +208,7 @@ class Agent::Impl {
     session_->response.assign(message.begin(), message.end());
     session_->keys = SessionKeys::from_handshake(response.result);
     session_->accepting_owner = owner;
+    session_->addresses = addresses;
     // A refusal of the bundle no longer applies, and joined channels must confirm the session.
     for (Channel& channel : channels_) channel.next_send_time = now;
     listener_.handle_session_started(addresses);
@@ -176,7 +227,11 @@ class Agent::Impl {
     const auto announcement = open_announcement(datagram, session_->keys.secret);
     if (!announcement) return DropReason::forged;
     if (announcement->term < session_->term) return DropReason::stale_term;
-    if (announcement->term != session_->term) start_term(*announcement, now);
+    if (announcement->term != session_->term) {
+      start_term(*announcement, now);
+    } else {
+      session_->has_unproven_keys = false;
+    }
     accept_channel(index, now);
     return std::nullopt;
   }
@@ -215,7 +270,6 @@ class Agent::Impl {
   }
 
   void handle_refusal(ChannelIndex index, const Refusal& refusal, TimePoint now) {
-    if (refusal.reason == RefusalReason::removed_subscriber && session_) end_session();
     if (channels_[index].state == JoinState::joining) {
       refuse_channel(index, refusal, now);
     } else if (session_ && handshake_) {
@@ -309,7 +363,7 @@ class Agent::Impl {
 
   TimePoint poll_rejoin(TimePoint now) {
     const TimePoint silence_deadline = session_->link.get_last_receive_time() + rejoin_timeout;
-    if (now < silence_deadline) {
+    if (now < silence_deadline && !session_->has_unproven_keys) {
       handshake_.reset();
       return next_rejoin_time_ = silence_deadline;
     }
@@ -318,6 +372,15 @@ class Agent::Impl {
       if (channels_[index].state != JoinState::unavailable) send_join_request(index, get_open_handshake());
     }
     return next_rejoin_time_ = now + rejoin_interval;
+  }
+
+  TimePoint poll_lease(TimePoint now) {
+    const TimePoint expiry_time = session_->link.get_last_receive_time() + address_lease_duration;
+    const bool has_lease = now < expiry_time;
+    const bool had_lease = std::exchange(session_->has_lease, has_lease);
+    if (has_lease && !had_lease) listener_.handle_lease_renewed(session_->addresses);
+    if (!has_lease && had_lease) listener_.handle_lease_expired();
+    return has_lease ? expiry_time : no_deadline;
   }
 
   const NoiseInitiator& get_open_handshake() {
@@ -331,12 +394,13 @@ class Agent::Impl {
   }
 
   void send_join_request(ChannelIndex index, const NoiseInitiator& handshake) {
-    send_datagram(index,
-                  make_join_request(options_.bundle_id, index, handshake.get_request(), options_.group_public_key));
+    send_datagram(index, make_join_request(options_.bundle_id, index, handshake.get_request(),
+                                           options_.group_public_key, channels_[index].cookie));
   }
 
   void send_confirmation(ChannelIndex index) {
-    send_datagram(index, make_confirmation(session_->keys, options_.bundle_id, session_->accepting_owner, index));
+    send_datagram(index, make_confirmation(session_->keys, options_.bundle_id, session_->accepting_owner, index,
+                                           channels_[index].cookie));
   }
 
   void send_datagram(ChannelIndex index, const Bytes& datagram) {
@@ -370,6 +434,8 @@ void Agent::handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint n
 void Agent::set_channel_available(ChannelIndex channel, bool is_available, TimePoint now) {
   impl_->set_channel_available(channel, is_available, now);
 }
+
+void Agent::change_keys(const KeyPair& keys) { impl_->change_keys(keys); }
 
 TimePoint Agent::poll(TimePoint now) { return impl_->poll(now); }
 

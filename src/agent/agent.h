@@ -32,6 +32,10 @@ class AgentListener : public LinkListener {
   virtual void handle_session_started(const SubscriberAddresses& addresses) = 0;
   // The addresses must no longer be used.
   virtual void handle_session_ended() = 0;
+  // No owner has been heard for address_lease_duration, so the addresses may have become another subscriber's. They
+  // must not be used until the lease is renewed or a session starts.
+  virtual void handle_lease_expired() {}
+  virtual void handle_lease_renewed(const SubscriberAddresses& /*addresses*/) {}
   // Downstream sequence numbers restart at 0.
   virtual void handle_term_started(Term /*term*/, ServerId /*owner*/) {}
 
@@ -55,6 +59,8 @@ class Agent {
   void handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now);
   // Every channel is available at first. An unavailable channel, such as one without an interface, sends nothing.
   void set_channel_available(ChannelIndex channel, bool is_available, TimePoint now);
+  // Uses `keys` from now on, and proves them to the owner without ending the session.
+  void change_keys(const KeyPair& keys);
   TimePoint poll(TimePoint now);
   // For a thread that runs many agents: starts to load the state of this one into the cache.
   void prefetch_state() const;

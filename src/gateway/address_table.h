@@ -2,7 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/address.h"
 
@@ -29,7 +32,8 @@ inline bool has_source_address(ByteView packet, const SubscriberAddresses& addre
                     (source->ipv6_prefix != 0 && source->ipv6_prefix == addresses.ipv6_prefix));
 }
 
-// Maps the destination of a downstream packet to its bundle.
+// Maps addresses and routed prefixes to bundles. An insertion replaces another bundle's entry, and an erasure leaves
+// it.
 template <typename Bundle>
 class AddressTable {
  public:
@@ -38,22 +42,92 @@ class AddressTable {
     if (addresses.ipv6_prefix != 0) by_ipv6_prefix_[addresses.ipv6_prefix] = &bundle;
   }
 
+  void erase(const SubscriberAddresses& addresses, const Bundle& bundle) {
+    erase_entry(by_ipv4_address_, addresses.ipv4_address, bundle);
+    erase_entry(by_ipv6_prefix_, addresses.ipv6_prefix, bundle);
+  }
+
+  // Replaces the routed prefixes of `bundle`. Texts that are no prefix of length 1 to 64 are ignored.
+  template <typename Texts>
+  void set_routed_prefixes(const Texts& texts, Bundle& bundle) {
+    if (const auto previous = routes_by_bundle_.extract(&bundle)) {
+      for (const auto& [mask, value] : previous.mapped()) {
+        const auto routes = routes_by_mask_.find(mask);
+        if (routes == routes_by_mask_.end()) continue;
+        erase_entry(routes->second, value, bundle);
+        if (routes->second.empty()) routes_by_mask_.erase(routes);
+      }
+    }
+    for (const std::string& text : texts) {
+      const auto route = parse_route(text);
+      if (!route) continue;
+      routes_by_mask_[route->mask][route->value] = &bundle;
+      routes_by_bundle_[&bundle].push_back(*route);
+    }
+  }
+
   [[nodiscard]] Bundle* find_destination(ByteView packet) const {
     const auto destination = read_packet_address(packet, AddressField::destination);
     if (!destination) return nullptr;
-    return destination->ipv4_address != 0 ? find_bundle(by_ipv4_address_, destination->ipv4_address)
-                                          : find_bundle(by_ipv6_prefix_, destination->ipv6_prefix);
+    Bundle* bundle = destination->ipv4_address != 0 ? find_bundle(by_ipv4_address_, destination->ipv4_address)
+                                                    : find_bundle(by_ipv6_prefix_, destination->ipv6_prefix);
+    return bundle != nullptr ? bundle : find_route(*destination);
+  }
+
+  [[nodiscard]] bool has_routed_source(ByteView packet, const Bundle& bundle) const {
+    const auto source = read_packet_address(packet, AddressField::source);
+    return source && find_route(*source) == &bundle;
   }
 
  private:
+  // The bits of an IPv4 address, or of the upper half of an IPv6 address, that a prefix length covers.
+  struct Mask {
+    bool is_ipv4 = false;
+    uint64_t bits = 0;
+
+    friend auto operator<=>(const Mask&, const Mask&) = default;
+  };
+
+  struct Route {
+    Mask mask;
+    uint64_t value = 0;
+  };
+
+  static std::optional<Route> parse_route(const std::string& text) {
+    const auto prefix = IpPrefix::parse(text);
+    if (!prefix || prefix->length == 0 || prefix->length > 64) return std::nullopt;
+    const IpAddress& address = prefix->address;
+    const Mask mask{address.is_ipv4(), ~uint64_t{0} << ((address.is_ipv4() ? 32 : 64) - prefix->length)};
+    const uint64_t value = mask.is_ipv4 ? address.to_ipv4() : boost::endian::load_big_u64(address.bytes.data());
+    return Route{mask, value & mask.bits};
+  }
+
+  // Routed prefixes do not overlap, so the order of the lookups does not matter. There is one per length in use.
+  [[nodiscard]] Bundle* find_route(const SubscriberAddresses& address) const {
+    const bool is_ipv4 = address.ipv4_address != 0;
+    const uint64_t value = is_ipv4 ? address.ipv4_address : address.ipv6_prefix;
+    for (const auto& [mask, routes] : routes_by_mask_) {
+      if (mask.is_ipv4 != is_ipv4) continue;
+      if (Bundle* bundle = find_bundle(routes, value & mask.bits)) return bundle;
+    }
+    return nullptr;
+  }
+
   template <typename Map>
   static Bundle* find_bundle(const Map& map, typename Map::key_type key) {
     const auto entry = map.find(key);
     return entry == map.end() ? nullptr : entry->second;
   }
 
+  template <typename Map>
+  static void erase_entry(Map& map, typename Map::key_type key, const Bundle& bundle) {
+    if (find_bundle(map, key) == &bundle) map.erase(key);
+  }
+
   absl::flat_hash_map<uint32_t, Bundle*> by_ipv4_address_;
   absl::flat_hash_map<uint64_t, Bundle*> by_ipv6_prefix_;
+  std::map<Mask, absl::flat_hash_map<uint64_t, Bundle*>> routes_by_mask_;
+  absl::flat_hash_map<const Bundle*, std::vector<Route>> routes_by_bundle_;
 };
 
 }  // namespace stackbond

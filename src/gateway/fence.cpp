@@ -20,7 +20,8 @@ void fill_direction_counters(PacketCounts counts, management::DirectionCounters&
 }  // namespace
 
 void Fence::apply_record(BundleId bundle_id, const ledger::BundleRecord& record, bool is_initial) {
-  Bundle& bundle = get_or_create_bundle(bundle_id, get_addresses(record));
+  Bundle& bundle = get_or_create_bundle(bundle_id, Epoch{record.epoch()}, get_addresses(record));
+  addresses_.set_routed_prefixes(record.routed_prefixes(), bundle);
   if (is_initial) bundle.initial_session_id = SessionId{record.session().id()};
   const Epoch epoch{record.epoch()};
   const bool has_owner = record.owner_id() != 0;
@@ -80,7 +81,7 @@ void Fence::flush_trunks() {
 
 void Fence::handle_record(Trunk& trunk, const trunk::Claim& claim) {
   write_to_core();
-  Bundle& bundle = get_or_create_bundle(claim.bundle_id, claim.addresses);
+  Bundle& bundle = get_or_create_bundle(claim.bundle_id, claim.term.epoch, claim.addresses);
   if (claim.term.epoch > bundle.epoch) raise_fence(bundle, claim.term.epoch, claim.incarnation);
   if (claim.term.epoch < bundle.epoch || claim.incarnation != bundle.incarnation ||
       claim.term.claim_index < bundle.min_claim_index) {
@@ -109,7 +110,7 @@ void Fence::handle_record(Trunk& trunk, const trunk::UpstreamPacket& packet) {
   if (bundle == nullptr) return;
   if (packet.sequence != bundle->expected_sequence) return count_sequence_error(*bundle);
   bundle->expected_sequence = packet.sequence + 1;
-  if (has_source_address(packet.packet, bundle->addresses)) {
+  if (has_source_address(packet.packet, bundle->addresses) || addresses_.has_routed_source(packet.packet, *bundle)) {
     write_batch_.push_back({packet.bundle_id, packet.epoch, packet.sequence, packet.packet});
     write_batch_bundles_.push_back(bundle);
   } else {
@@ -135,11 +136,12 @@ void Fence::handle_record(Trunk& trunk, const trunk::Checkpoint& checkpoint) {
   }
 }
 
-Fence::Bundle& Fence::get_or_create_bundle(BundleId bundle_id, const SubscriberAddresses& addresses) {
+Fence::Bundle& Fence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses) {
   Bundle& bundle = bundles_[bundle_id];
   bundle.id = bundle_id;
-  // A binding never changes once it exists.
-  if (bundle.addresses == SubscriberAddresses{}) {
+  // Every change of a binding raises the epoch, and an older one may name an address that another subscriber has now.
+  if (epoch >= bundle.epoch && bundle.addresses != addresses) {
+    addresses_.erase(bundle.addresses, bundle);
     bundle.addresses = addresses;
     addresses_.insert(addresses, bundle);
   }

@@ -84,7 +84,7 @@ class Fence {
   // Returns whether the hold is empty afterwards.
   bool send_held_packets(Bundle& bundle);
 
-  Bundle& get_or_create_bundle(BundleId bundle_id, const SubscriberAddresses& addresses);
+  Bundle& get_or_create_bundle(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses);
   // Returns the bundle if `trunk` holds its current term in `epoch`.
   Bundle* find_claimed_bundle(const Trunk& trunk, BundleId bundle_id, Epoch epoch);
   static void raise_fence(Bundle& bundle, Epoch epoch, Incarnation incarnation);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/address_quarantine.h"
 #include "gateway/fence.h"
 #include "ledger/keys.h"
 #include "wire/stream_acceptor.h"
@@ -23,6 +24,7 @@ class Gateway::Impl {
               return handle_message(stream_id, stream, message);
             },
             [this](StreamId stream_id) { fence.remove_trunk(stream_id); }),
+        quarantine(store),
         options_(std::move(options)),
         store_(store) {
     store_.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& update) { handle_watch_update(update); });
@@ -31,6 +33,7 @@ class Gateway::Impl {
 
   Fence fence;
   StreamAcceptor acceptor;
+  AddressQuarantine quarantine;
 
  private:
   void register_gateway(Revision revision) {
@@ -49,8 +52,9 @@ class Gateway::Impl {
       const auto bundle_id = parse_key_id(entry.key);
       ledger::BundleRecord record;
       if (!bundle_id || entry.revision == 0 || !record.ParseFromString(entry.value)) continue;
-      if (GatewayId(record.gateway_id()) == options_.gateway_id)
-        fence.apply_record(BundleId{*bundle_id}, record, !is_ready_);
+      if (GatewayId(record.gateway_id()) != options_.gateway_id) continue;
+      fence.apply_record(BundleId{*bundle_id}, record, !is_ready_);
+      quarantine.handle_record(BundleId{*bundle_id}, record, entry.revision, update.is_snapshot);
     }
     if (!std::exchange(is_ready_, true)) spdlog::info("gateway ready name={}", options_.name);
   }
@@ -101,7 +105,7 @@ void Gateway::handle_stream_closed(StreamId stream_id) { impl_->acceptor.handle_
 TimePoint Gateway::poll(TimePoint now) {
   const TimePoint hold_deadline = impl_->fence.release_held_packets(now);
   impl_->fence.flush_trunks();
-  return std::min(hold_deadline, impl_->acceptor.poll(now));
+  return std::min({hold_deadline, impl_->acceptor.poll(now), impl_->quarantine.poll(now)});
 }
 
 }  // namespace stackbond

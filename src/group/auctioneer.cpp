@@ -1,5 +1,7 @@
 #include "group/auctioneer.h"
 
+#include "ledger/subscriber_record.h"
+
 namespace stackbond {
 namespace {
 
@@ -93,7 +95,7 @@ void Auctioneer::handle_timeout(BundleId bundle_id, Auction& auction) {
 
 void Auctioneer::award_bundle(BundleId bundle_id, Auction& auction) {
   const VersionedRecord* versioned = cache_.find_record(bundle_id);
-  if (versioned == nullptr || versioned->record.is_removed() || directory_.has_active_owner(versioned->record)) {
+  if (versioned == nullptr || is_disabled(versioned->record) || directory_.has_active_owner(versioned->record)) {
     return finish_auction(bundle_id);
   }
   const bool is_orphan = directory_.is_orphan(versioned->record);

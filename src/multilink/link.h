@@ -97,6 +97,9 @@ class Link {
   void open_channel(ChannelIndex channel, ChannelPolicy policy, TimePoint now);
   void close_channel(ChannelIndex channel, TimePoint now);
 
+  // Numbers packets at no more than this rate, so the excess waits in the flow queue. 0 removes the limit.
+  void set_rate_limit(uint32_t kilobits_per_second);
+
   // Queues an IP packet of 1 to max_packet_size bytes.
   void enqueue_packet(ByteView packet, TimePoint now);
 

@@ -18,7 +18,7 @@ constexpr double heavy_load_fraction = 0.7;
 }  // namespace
 
 TimePoint Link::State::send_data(TimePoint now) {
-  source_.get_queue().release_held_flows(now);
+  source_.release_held_packets(now);
   bool has_work = source_.has_head_data() || !source_.get_queue().empty();
   for (const auto& channel : channels_) {
     if (channel->partial && !(channel->is_usable() && channel->is_slow)) {
@@ -41,7 +41,7 @@ TimePoint Link::State::send_data(TimePoint now) {
     send_burst(assignment, context);
     if (source_.has_duplicates()) send_duplicates(schedule, *assignment.channel, now);
   }
-  TimePoint deadline = source_.get_queue().get_release_time();
+  TimePoint deadline = source_.get_release_time();
   for (const Assignment& assignment : schedule.assignments) {
     deadline = std::min(deadline, assignment.channel->sender.set_waiting(has_data(assignment), now));
   }

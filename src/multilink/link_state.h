@@ -52,6 +52,10 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   void start_term(const TermParameters& parameters, TimePoint now);
   void open_channel(ChannelIndex index, ChannelPolicy policy, TimePoint now);
   void close_channel(ChannelIndex index, TimePoint now);
+  void set_rate_limit(uint32_t kilobits_per_second) {
+    source_.set_rate_limit(kilobits_per_second);
+    deadline_ = distant_past;
+  }
   void enqueue_packet(ByteView packet, TimePoint now);
   ReceiveResult handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now);
   [[nodiscard]] std::optional<DropReason> verify_datagram(const ChannelHeader& header, ByteView datagram) const;

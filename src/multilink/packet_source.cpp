@@ -121,6 +121,9 @@ std::optional<SequenceNumber> PacketSource::number_packet(const Context& context
   if (!can_number_packet()) return std::nullopt;
   auto [packet, is_sparse] = queue_.dequeue(context.queue_limits, context.now);
   if (!packet) return std::nullopt;
+  rate_limiter_.charge_packet(packet->size, context.now);
+  // The extra wait lets several packets share a timer and a system call.
+  if (rate_limiter_.get_release_time() > context.now) rate_release_time_ = rate_limiter_.get_release_time() + 2ms;
   listener_.handle_packet_numbered(buffer_.get_range().end, packet->get_bytes());
   const SequenceNumber sequence = buffer_.add_packet(std::move(packet), context.now);
   if (is_sparse && duplicates_sparse_flows_) duplicates_.push_back({.number = sequence, .attempt = 1});

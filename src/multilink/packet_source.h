@@ -1,6 +1,7 @@
 #pragma once
 
 #include "multilink/flow_queue.h"
+#include "multilink/rate_limiter.h"
 #include "multilink/send_buffer.h"
 #include "wire/frames.h"
 
@@ -31,6 +32,13 @@ class PacketSource final : private FlowQueueListener {
 
   void set_options(const LinkOptions& options);
   void set_window(size_t window) { window_ = window; }
+  void set_rate_limit(uint32_t kilobits_per_second) { rate_limiter_.set_rate(kilobits_per_second); }
+  // Lets the packets continue that the delay floor or the rate limit has held until `now`.
+  void release_held_packets(TimePoint now) {
+    queue_.release_held_flows(now);
+    if (now >= rate_release_time_) rate_release_time_ = no_deadline;
+  }
+  [[nodiscard]] TimePoint get_release_time() const { return std::min(queue_.get_release_time(), rate_release_time_); }
   // Makes every retained packet pending and forgets what the previous peer has received.
   void restart(TimePoint now);
   void trim();
@@ -71,7 +79,9 @@ class PacketSource final : private FlowQueueListener {
   void cancel_preload(const Packet& packet) override { payloads_.remove_packet(packet); }
   PayloadStatus get_preload_status(const Packet& packet) override { return payloads_.get_status(packet); }
 
-  [[nodiscard]] bool can_number_packet() const { return queue_.has_ready_packet() && !buffer_.is_full(window_); }
+  [[nodiscard]] bool can_number_packet() const {
+    return queue_.has_ready_packet() && rate_release_time_ == no_deadline && !buffer_.is_full(window_);
+  }
   // A lost payload is sent like any other packet when it reaches the head of its flow, unless so many are lost that a
   // slow channel repairs them sooner.
   [[nodiscard]] bool has_excess_loss(size_t lead_bytes) const { return payloads_.get_lost_bytes() > lead_bytes; }
@@ -89,6 +99,9 @@ class PacketSource final : private FlowQueueListener {
   // The rest of the last packet, which any channel that is not slow may carry.
   std::optional<Transmission> head_partial_;
   std::vector<Transmission> duplicates_;
+  RateLimiter rate_limiter_{20ms};
+  // When the rate limit allows the next packet, or no_deadline if it does now.
+  TimePoint rate_release_time_ = no_deadline;
   size_t window_ = initial_window;
   Scheduling scheduling_ = Scheduling::late_binding;
   bool duplicates_sparse_flows_ = false;

@@ -4,6 +4,7 @@
 
 #include "base/token_bucket.h"
 #include "group/failure_detector.h"
+#include "server/change_notifier.h"
 #include "server/health_monitor.h"
 #include "server/join_tracker.h"
 #include "server/query_service.h"
@@ -40,6 +41,7 @@ class ControlPlane::Impl {
         cache_(context_, directory_,
                [this](BundleId bundle_id, const VersionedRecord& record) {
                  auctioneer_.handle_record_change(bundle_id, record);
+                 change_notifier_.handle_record_change(bundle_id, record);
                }),
         auctioneer_(
             context_, directory_, cache_, messenger_,
@@ -51,6 +53,7 @@ class ControlPlane::Impl {
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
         router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, auctioneer_),
         join_tracker_(context_, handshaker_),
+        change_notifier_(context_, directory_, cache_, messenger_),
         health_(options),
         queries_(
             options, environment.management_streams, environment.random,
@@ -80,7 +83,7 @@ class ControlPlane::Impl {
     if (directory_.take_change()) handle_directory_change();
     deadline = std::min({deadline, failure_detector_.poll(), queries_.get_acceptor().poll(now)});
     do {
-      deadline = std::min({deadline, auctioneer_.poll(), join_tracker_.poll()});
+      deadline = std::min({deadline, auctioneer_.poll(), join_tracker_.poll(), change_notifier_.poll()});
       router_.send_acknowledgements();
     } while (messenger_.deliver_local_messages());
     messenger_.flush();
@@ -124,6 +127,8 @@ class ControlPlane::Impl {
         return router_.handle_acknowledgement(sender);
       case control::Message::kSiteReply:
         return send_site_reply(message.site_reply());
+      case control::Message::kRecordChanged:
+        return ownership_.handle_record_changed(message.record_changed());
       case control::Message::BODY_NOT_SET:
         ++context_.drops[DropReason::unsupported_version];
     }
@@ -250,6 +255,7 @@ class ControlPlane::Impl {
   Ownership ownership_;
   RequestRouter router_;
   JoinTracker join_tracker_;
+  ChangeNotifier change_notifier_;
   HealthMonitor health_;
   QueryService queries_;
   TokenBucket log_budget_{100ms, 50};

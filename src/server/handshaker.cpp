@@ -3,11 +3,22 @@
 namespace stackbond {
 namespace {
 
+constexpr Duration block_period = 60s;
+constexpr size_t max_blocked_request_count = 100'000;
+
 Bytes make_secret_context(BundleId bundle_id, const ledger::Session& session) {
   return encode_to_bytes(std::array<uint64_t, 2>{to_underlying(bundle_id), session.id()});
 }
 
 }  // namespace
+
+bool Handshaker::Identity::complete_key_rotation(ledger::BundleRecord& record) const {
+  if (!has_next_key(record)) return false;
+  record.set_public_key(record.next_public_key());
+  record.clear_next_public_key();
+  record.clear_pending_sessions();
+  return true;
+}
 
 std::optional<Handshaker::Identity> Handshaker::authenticate_join(const SiteRequest& request) {
   const CacheEntry* entry = read_request(request);
@@ -17,6 +28,12 @@ std::optional<Handshaker::Identity> Handshaker::authenticate_join(const SiteRequ
 
 std::optional<ledger::Session> Handshaker::create_session(const SiteRequest& request,
                                                           const SubscriberAddresses& addresses) {
+  expire_blocked_requests();
+  const std::pair key(request.header.bundle_id, get_request_id(request.get_datagram()));
+  if (blocked_requests_[0].contains(key) || blocked_requests_[1].contains(key)) {
+    ++context_.drops[DropReason::replayed];
+    return std::nullopt;
+  }
   const CacheEntry* entry = read_request(request);
   if (entry == nullptr) return std::nullopt;
   const auto response = write_response(*entry, {.is_accepted = true, .addresses = addresses});
@@ -28,6 +45,17 @@ std::optional<ledger::Session> Handshaker::create_session(const SiteRequest& req
   session.set_wrapped_secret(to_byte_string(wrap_secret(
       options_.group_key, keys.secret, make_secret_context(request.header.bundle_id, session), context_.random)));
   return session;
+}
+
+void Handshaker::block_request(BundleId bundle_id, uint64_t request_id) {
+  if (blocked_requests_[0].size() < max_blocked_request_count) blocked_requests_[0].emplace(bundle_id, request_id);
+}
+
+void Handshaker::expire_blocked_requests() {
+  if (context_.now < block_rotation_time_) return;
+  blocked_requests_[1] = std::exchange(blocked_requests_[0], {});
+  if (context_.now >= block_rotation_time_ + block_period) blocked_requests_[1].clear();
+  block_rotation_time_ = context_.now + block_period;
 }
 
 std::optional<Key> Handshaker::unwrap_session_secret(BundleId bundle_id, const ledger::Session& session) const {
@@ -68,20 +96,24 @@ Handshaker::CacheEntry* Handshaker::read_request(const SiteRequest& request) {
   const ByteView message = get_noise_message(request.get_datagram());
   std::pair key(request.header.bundle_id, to_byte_string(message));
   if (auto node = caches_[1].extract(key)) caches_[0].insert(std::move(node));
-  if (const auto entry = caches_[0].find(key); entry != caches_[0].end()) return &entry->second;
-  if (!handshake_budget_.try_acquire_token(context_.now)) {
-    ++context_.drops[DropReason::overload];
-    return nullptr;
+  auto entry = caches_[0].find(key);
+  if (entry == caches_[0].end()) {
+    if (!handshake_budget_.try_acquire_token(context_.now)) {
+      ++context_.drops[DropReason::overload];
+      return nullptr;
+    }
+    entry = caches_[0].emplace(std::move(key), open_request(request.header.bundle_id, message)).first;
   }
-  auto responder = NoiseResponder::read_request(options_.identity, make_noise_prologue(key.first), message);
+  if (entry->second) return &*entry->second;
+  ++context_.drops[DropReason::forged];
+  return nullptr;
+}
+
+std::optional<Handshaker::CacheEntry> Handshaker::open_request(BundleId bundle_id, ByteView message) const {
+  auto responder = NoiseResponder::read_request(options_.identity, make_noise_prologue(bundle_id), message);
   const auto payload = responder ? decode_from_bytes<JoinRequestPayload>(responder->get_payload()) : std::nullopt;
-  if (!payload) {
-    ++context_.drops[DropReason::forged];
-    return nullptr;
-  }
-  return &caches_[0]
-              .emplace(std::move(key), CacheEntry{std::move(*responder), payload->previous_session_id})
-              .first->second;
+  if (!payload) return std::nullopt;
+  return CacheEntry{std::move(*responder), payload->previous_session_id};
 }
 
 NoiseResponder::Response Handshaker::write_response(const CacheEntry& entry, const JoinResponsePayload& payload) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <optional>
@@ -26,8 +27,13 @@ class Handshaker {
     SessionId previous_session_id{};
 
     [[nodiscard]] bool matches_record(const ledger::BundleRecord& record) const {
-      return std::ranges::equal(public_key, view_bytes(record.public_key()));
+      return std::ranges::equal(public_key, view_bytes(record.public_key())) || has_next_key(record);
     }
+    [[nodiscard]] bool has_next_key(const ledger::BundleRecord& record) const {
+      return std::ranges::equal(public_key, view_bytes(record.next_public_key()));
+    }
+    // If this is the record's next key, retires the previous key with its pending sessions and returns true.
+    bool complete_key_rotation(ledger::BundleRecord& record) const;
   };
 
   Handshaker(ControlContext& context, const ServerOptions& options, Messenger& messenger)
@@ -35,8 +41,11 @@ class Handshaker {
 
   // Returns whose join request this is. Returns nothing, and counts a drop, if it is not authentic.
   std::optional<Identity> authenticate_join(const SiteRequest& request);
-  // Returns a new session that answers `request`, or nothing where authenticate_join() does.
+  // Returns a new session that answers `request`, or nothing where authenticate_join() does or it is blocked.
   std::optional<ledger::Session> create_session(const SiteRequest& request, const SubscriberAddresses& addresses);
+  // The request's pending session was displaced unconfirmed, so the request was probably a replay. It creates no other
+  // session for a minute or two, which keeps a cycle of replays from costing a commit each.
+  void block_request(BundleId bundle_id, uint64_t request_id);
   [[nodiscard]] std::optional<Key> unwrap_session_secret(BundleId bundle_id, const ledger::Session& session) const;
 
   // Sends an authenticated refusal if `request` is an authentic join request.
@@ -56,15 +65,21 @@ class Handshaker {
   };
 
   CacheEntry* read_request(const SiteRequest& request);
+  std::optional<CacheEntry> open_request(BundleId bundle_id, ByteView message) const;
+  void expire_blocked_requests();
   NoiseResponder::Response write_response(const CacheEntry& entry, const JoinResponsePayload& payload);
   [[nodiscard]] Bytes make_join_response(const SiteRequest& request, ByteView message) const;
 
   ControlContext& context_;
   const ServerOptions& options_;
   Messenger& messenger_;
-  // The requests of the current and of the previous second, by bundle and Noise message.
-  std::array<absl::flat_hash_map<std::pair<BundleId, std::string>, CacheEntry>, 2> caches_;
+  // The requests of the current and of the previous second, by bundle and Noise message. A forged one has no entry
+  // value.
+  std::array<absl::flat_hash_map<std::pair<BundleId, std::string>, std::optional<CacheEntry>>, 2> caches_;
   TimePoint rotation_time_ = distant_past;
+  // The requests blocked in the current and in the previous period.
+  std::array<absl::flat_hash_set<std::pair<BundleId, uint64_t>>, 2> blocked_requests_;
+  TimePoint block_rotation_time_ = distant_past;
   TokenBucket handshake_budget_{handshake_interval, max_handshake_burst};
   Counters<RefusalReason> refusals_;
 };

@@ -11,6 +11,12 @@ constexpr Duration idle_event_interval = 2s;
 
 }  // namespace
 
+void OwnedBundle::set_rate_plan(RatePlan plan) {
+  upstream_limiter_.set_rate(plan.up_kbps);
+  down_rate_kbps_ = plan.down_kbps;
+  if (link_) link_->set_rate_limit(down_rate_kbps_);
+}
+
 void OwnedBundle::send_claim() {
   term_ = {get_epoch(), claim_count_++};
   trunk_.send_record(trunk::Claim{get_id(), term_, installation_.incarnation, installation_.session_id,
@@ -38,6 +44,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   const Announcement announcement{get_id(), environment_.options.server_id, term_,
                                   environment_.random.generate_array<sizeof(Announcement::salt)>()};
   link_.emplace(LinkRole::owner, environment_.options.link, environment_.pool, static_cast<LinkListener&>(*this), now);
+  link_->set_rate_limit(down_rate_kbps_);
   link_->start_term({.bundle_id = get_id(),
                      .owner = announcement.owner,
                      .term = term_,
@@ -77,6 +84,7 @@ void OwnedBundle::acknowledge_packets(TimePoint now) {
 
 std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, const DatagramPath& path,
                                                        const ChannelHeader& header, ByteView datagram, TimePoint now) {
+  receive_time_ = now;
   const ReceiveResult result = link_->handle_datagram(header, datagram, now);
   std::optional<ChannelPath>& channel = channels_[header.channel];
   if (!result.drop_reason) ++datagram_count_;
@@ -146,6 +154,10 @@ MutableByteView OwnedBundle::append_datagram(ChannelIndex channel, size_t size) 
 }
 
 void OwnedBundle::deliver_packet(SequenceNumber sequence, ByteView packet) {
+  if (receive_time_ < upstream_limiter_.get_release_time()) {
+    return skip_packets({sequence, sequence + 1}, LossReason::rate_plan);
+  }
+  upstream_limiter_.charge_packet(packet.size(), receive_time_);
   forwarded_below_ = sequence + 1;
   trunk_.send_record(trunk::UpstreamPacket{get_id(), get_epoch(), sequence, packet});
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "multilink/link.h"
+#include "multilink/rate_limiter.h"
 #include "server/site_transport.h"
 #include "server/trunk_client.h"
 
@@ -47,6 +48,9 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] const TrunkClient& get_trunk() const { return trunk_; }
   [[nodiscard]] const Key& get_session_secret() const { return installation_.session_secret; }
   [[nodiscard]] bool has_term(const ChannelHeader& header) const { return link_ && header.matches_term(term_); }
+
+  // Shapes downstream packets and polices upstream ones.
+  void set_rate_plan(RatePlan plan);
 
   // Asks the gateway for a new term. Requires a connected trunk.
   void send_claim();
@@ -111,6 +115,10 @@ class OwnedBundle final : private LinkListener {
   std::optional<BundleAccount> account_;
   // Every lower upstream sequence number of this term has been sent to the gateway.
   std::optional<SequenceNumber> forwarded_below_;
+  // The burst covers what reassembly releases at once after a repair, and the round trip of a TCP sender.
+  RateLimiter upstream_limiter_{250ms};
+  uint32_t down_rate_kbps_ = 0;
+  TimePoint receive_time_;
   trunk::Checkpoint last_checkpoint_;
   TimePoint next_checkpoint_time_ = distant_past;
   TimePoint next_idle_event_time_ = distant_past;

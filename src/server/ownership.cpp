@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/keys.h"
+#include "ledger/subscriber_record.h"
 
 namespace stackbond {
 namespace {
@@ -28,6 +29,8 @@ ledger::BundleRecord make_released_record(ledger::BundleRecord record, bool is_r
   record.set_is_resigned(is_resigned);
   return record;
 }
+
+RatePlan get_rate_plan(const ledger::BundleRecord& record) { return {record.down_rate_kbps(), record.up_rate_kbps()}; }
 
 template <typename RepeatedField>
 void keep_last_elements(RepeatedField& field, int count) {
@@ -56,7 +59,7 @@ bool Ownership::accept_award(ServerId coordinator_id, const control::Award& awar
   }
   const ServerId previous_owner_id(static_cast<ServerId>(record.owner_id()));
   const bool is_orphan = previous_owner_id != no_server || record.is_resigned();
-  if (record.is_removed() || record.owner_incarnation() == bid.incarnation() ||
+  if (is_disabled(record) || record.owner_incarnation() == bid.incarnation() ||
       std::ranges::count(bid.gateway_ids(), record.gateway_id()) == 0 ||
       get_bundle_count() >= (is_orphan ? bid.max_bundles() : bid.max_new_bundles())) {
     return false;
@@ -114,7 +117,8 @@ void Ownership::serve_join(Bundle& bundle, const SiteRequest& request) {
   if (!identity->matches_record(bundle.record))
     return handshaker_.refuse_join(request, RefusalReason::unknown_subscriber);
   bundle.last_join_time = context_.now;
-  if (is_resumption(bundle.id, bundle.record, *identity)) return send_announcement(bundle, request);
+  if (!identity->has_next_key(bundle.record) && is_resumption(bundle.id, bundle.record, *identity))
+    return send_announcement(bundle, request);
   if (!context_.has_quorum()) return handshaker_.refuse_join(request, RefusalReason::no_quorum);
 
   bundle.waiting.add_request(request);
@@ -127,12 +131,16 @@ bool Ownership::add_session(ledger::BundleRecord& record, const SiteRequest& req
   const uint64_t request_id = get_request_id(request.get_datagram());
   if (find_session(record, request_id) != nullptr || is_retired(record, request_id)) return false;
   const auto identity = handshaker_.authenticate_join(request);
-  if (!identity || !identity->matches_record(record) || is_resumption(request.header.bundle_id, record, *identity))
-    return false;
+  if (!identity || !identity->matches_record(record)) return false;
+  const bool is_key_rotated = identity->complete_key_rotation(record);
+  if (is_resumption(request.header.bundle_id, record, *identity)) return is_key_rotated;
   auto session = handshaker_.create_session(request, get_addresses(record));
   if (!session) return false;
   // The request may be a replay, so it displaces an existing session only after its confirmation.
   *(record.has_session() ? record.add_pending_sessions() : record.mutable_session()) = std::move(*session);
+  if (record.pending_sessions_size() > max_pending_session_count) {
+    handshaker_.block_request(request.header.bundle_id, record.pending_sessions(0).request_id());
+  }
   keep_last_elements(*record.mutable_pending_sessions(), max_pending_session_count);
   return true;
 }
@@ -190,6 +198,14 @@ void Ownership::serve_waiting_requests(Bundle& bundle) {
   for (const SiteRequest& request : bundle.waiting.take_requests()) serve_request(request);
 }
 
+// A commit on an old revision fails and returns the current record. The next notification then commits that record.
+void Ownership::handle_record_changed(const control::RecordChanged& message) {
+  const auto entry = bundles_.find(BundleId{message.bundle_id()});
+  if (entry == bundles_.end() || !context_.has_quorum()) return;
+  Bundle& bundle = entry->second;
+  if (bundle.commit_id == 0 && bundle.revision <= message.revision()) commit_record(bundle, bundle.record);
+}
+
 void Ownership::handle_event(BundleClaimed event) {
   Bundle* bundle = find_installed_bundle(event.bundle_id, event.epoch);
   if (bundle == nullptr) return;
@@ -245,6 +261,7 @@ void Ownership::drop_all_bundles() {
 void Ownership::commit_record(Bundle& bundle, ledger::BundleRecord record,
                               std::optional<Transaction::Condition> extra_condition) {
   const std::string key = make_bundle_key(bundle.id);
+  record.clear_has_unapplied_change();
   Transaction transaction{{{key, bundle.revision}, membership_.make_condition()}, {{key, record.SerializeAsString()}}};
   if (extra_condition) transaction.conditions.push_back(std::move(*extra_condition));
   bundle.commit_id = ++last_commit_id_;
@@ -259,6 +276,7 @@ void Ownership::commit_record(Bundle& bundle, ledger::BundleRecord record,
 
 void Ownership::handle_commit_result(Bundle& bundle, const ledger::BundleRecord& proposed,
                                      const TransactionResult& result) {
+  const RatePlan previous_plan = get_rate_plan(bundle.record);
   bundle.commit_id = 0;
   bundle.revision = result.is_applied ? result.revision : result.current[0].revision;
   if (result.is_applied) {
@@ -278,6 +296,9 @@ void Ownership::handle_commit_result(Bundle& bundle, const ledger::BundleRecord&
   }
   if (is_award) ++context_.counters[ControlCounter::auctions_won];
   if (is_new_epoch) install_bundle(bundle);
+  if (const RatePlan plan = get_rate_plan(bundle.record); plan != (is_new_epoch ? RatePlan{} : previous_plan)) {
+    post_command_(bundle.id, SetRatePlan{bundle.id, plan});
+  }
   serve_waiting_requests(bundle);
 }
 

@@ -35,6 +35,8 @@ class Ownership {
   // Requires has_bundle().
   void serve_request(const SiteRequest& request);
 
+  void handle_record_changed(const control::RecordChanged& message);
+
   void handle_event(BundleClaimed event);
   void handle_event(const BundleFenced& event);
   void handle_event(const BundleIdle& event);

@@ -86,6 +86,8 @@ bool RequestRouter::authorize_join(const SiteRequest& request, const VersionedRe
     reason = RefusalReason::unknown_subscriber;
   } else if (versioned->record.is_removed()) {
     reason = RefusalReason::removed_subscriber;
+  } else if (versioned->record.is_suspended()) {
+    reason = RefusalReason::suspended_subscriber;
   } else if (get_addresses(versioned->record) == SubscriberAddresses{}) {
     reason = RefusalReason::no_address;
   } else if (std::ranges::count(versioned->record.retired_request_ids(), get_request_id(request.get_datagram())) > 0) {

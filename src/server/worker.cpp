@@ -2,6 +2,7 @@
 
 #include "server/bundle_table.h"
 #include "server/ingress_table.h"
+#include "server/request_limiter.h"
 #include "wire/handshake.h"
 
 namespace stackbond {
@@ -30,13 +31,14 @@ class Worker::Impl {
         bundles_({options, pool_, transport_, environment_.random, environment_.post_event,
                   [this](ServerId ingress_id, const ChannelHeader& header) { release_slot(ingress_id, header); }},
                  environment_.trunks, status_.counters),
+        request_limiter_(options),
         stale_data_filter_(stale_data_filter_size) {}
 
   void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now) {
     ++status_.counters[WorkerCounter::site_datagrams_received];
     const auto header = parse_header(datagram);
-    if (!header) return;
-    if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram);
+    if (!header) return refuse_unknown_version(path, datagram, now);
+    if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram, now);
     const bool is_admitted = ingress_.refresh_slot(*header, now);
     const TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path,
                               datagram};
@@ -74,6 +76,10 @@ class Worker::Impl {
     if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->handle_command(command, now);
   }
 
+  void handle_command(const SetRatePlan& command, TimePoint /*now*/) {
+    if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->set_rate_plan(command.plan);
+  }
+
   void handle_command(const SendToSite& command, TimePoint /*now*/) {
     transport_.send_from_ingress(command.path, command.datagram);
   }
@@ -109,12 +115,28 @@ class Worker::Impl {
     return std::nullopt;
   }
 
-  void handle_handshake_datagram(const DatagramPath& path, const ChannelHeader& header, ByteView datagram) {
+  void refuse_unknown_version(const DatagramPath& path, ByteView datagram, TimePoint now) {
+    if (std::get<DropReason>(parse_channel_header(datagram)) != DropReason::unsupported_version) return;
+    const auto refusal = make_version_refusal(datagram);
+    if (refusal && request_limiter_.try_admit_version_refusal(now)) transport_.send_from_ingress(path, *refusal);
+  }
+
+  void send_cookie_challenge(const DatagramPath& path, const ChannelHeader& header, ByteView datagram, TimePoint now) {
+    ++status_.counters[WorkerCounter::cookie_challenges];
+    const Cookie cookie = request_limiter_.make_cookie(path.remote.address, now);
+    transport_.send_from_ingress(path, make_cookie_challenge(header, datagram, cookie));
+  }
+
+  void handle_handshake_datagram(const DatagramPath& path, const ChannelHeader& header, ByteView datagram,
+                                 TimePoint now) {
     const bool is_join = header.type == DatagramType::join_request && datagram.size() == join_request_size;
     const bool is_confirmation = header.type == DatagramType::confirmation && datagram.size() == announcement_size;
     if (!is_join && !is_confirmation) return count_drop(DropReason::malformed);
     if (is_join && !verify_join_request(datagram, options_.identity.public_key)) return count_drop(DropReason::forged);
-    if (environment_.get_event_backlog() > max_backlog_for_joins) return count_drop(DropReason::overload);
+    const auto verdict = request_limiter_.check_handshake_datagram(path.remote.address, header, datagram, now);
+    if (verdict == RequestLimiter::Verdict::challenge) return send_cookie_challenge(path, header, datagram, now);
+    if (verdict == RequestLimiter::Verdict::drop || environment_.get_event_backlog() > max_backlog_for_joins)
+      return count_drop(DropReason::overload);
     environment_.post_event(SiteRequestReceived{options_.server_id, path, Bytes(datagram.begin(), datagram.end()),
                                                 is_join && !ingress_.can_admit_channel(header)});
   }
@@ -187,6 +209,7 @@ class Worker::Impl {
     StaleDataEntry& entry = stale_data_filter_[key % stale_data_filter_size];
     if ((entry.key == key && now < entry.next_time) || environment_.get_event_backlog() > max_backlog_for_stale_data)
       return;
+    if (!request_limiter_.try_admit_stale_data(now)) return;
     entry = {key, now + stale_data_interval};
     const ByteView start = record.datagram.first(announcement_size);
     environment_.post_event(SiteRequestReceived{ingress_id, record.path, Bytes(start.begin(), start.end())});
@@ -211,6 +234,7 @@ class Worker::Impl {
   SiteTransport transport_;
   IngressTable ingress_;
   BundleTable bundles_;
+  RequestLimiter request_limiter_;
   std::vector<StaleDataEntry> stale_data_filter_;
   TimePoint next_status_time_ = distant_past;
 };

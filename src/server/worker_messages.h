@@ -36,6 +36,14 @@ struct UpdateRoutes {
   std::shared_ptr<const RoutingTable> table;
 };
 
+// In kbit/s of IP packets. 0 means no limit.
+struct RatePlan {
+  uint32_t down_kbps = 0;
+  uint32_t up_kbps = 0;
+
+  friend bool operator==(const RatePlan&, const RatePlan&) = default;
+};
+
 // The epoch is committed. The worker replaces any earlier state of the bundle and claims it at the gateway.
 struct InstallBundle {
   BundleId bundle_id{};
@@ -55,6 +63,12 @@ struct MoveBundle {
   bool is_cancelled = false;
 };
 
+// Applies until the next InstallBundle, which has no limit.
+struct SetRatePlan {
+  BundleId bundle_id{};
+  RatePlan plan;
+};
+
 struct RemoveBundle {
   BundleId bundle_id{};
 };
@@ -69,10 +83,11 @@ struct QueryBundles {
   std::vector<BundleId> bundle_ids;
 };
 
-using WorkerCommand = std::variant<UpdateRoutes, InstallBundle, RemoveBundle, MoveBundle, SendToSite, QueryBundles>;
+using WorkerCommand =
+    std::variant<UpdateRoutes, InstallBundle, SetRatePlan, RemoveBundle, MoveBundle, SendToSite, QueryBundles>;
 
 STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded, datagrams_sent_direct,
-                     datagrams_relayed, channels_refused, trunk_disconnects);
+                     datagrams_relayed, channels_refused, cookie_challenges, trunk_disconnects);
 
 // Sent periodically. It also proves that the worker makes progress.
 struct WorkerStatus {

@@ -18,7 +18,17 @@ inline constexpr size_t max_channel_datagram_size = 1472;
 // The size of an announcement. A server answers no shorter datagram with one.
 inline constexpr size_t announcement_size = 52;
 
-enum class DatagramType : uint8_t { data, join_request, join_response, confirmation, announcement, channel_refusal };
+// The values of join_request and version_refusal are the same in every wire version.
+enum class DatagramType : uint8_t {
+  data,
+  join_request,
+  join_response,
+  confirmation,
+  announcement,
+  channel_refusal,
+  cookie_challenge,
+  version_refusal
+};
 
 // The clear header of every datagram between an agent and a server.
 struct ChannelHeader {
@@ -59,7 +69,7 @@ inline std::variant<ChannelHeader, DropReason> parse_channel_header(ByteView dat
   header.type = static_cast<DatagramType>(version_and_type & 0x0f);
   header.requests_relay = (flags_and_channel & 0x80) != 0;
   header.channel = flags_and_channel & 0x7f;
-  if (header.type > DatagramType::channel_refusal || header.channel >= max_channel_count) return DropReason::malformed;
+  if (header.type > DatagramType::version_refusal || header.channel >= max_channel_count) return DropReason::malformed;
   header.owner = reader.read<ServerId>();
   header.bundle_id = reader.read<BundleId>();
   header.epoch = reader.read<Epoch>();

@@ -45,7 +45,29 @@ std::optional<Body> open_datagram(ByteView datagram, const Key& secret, std::str
   return body && has_valid_mac(datagram, secret, label) ? body : std::nullopt;
 }
 
+ChannelHeader add_cookie(ChannelHeader header, Cookie cookie) {
+  header.epoch = static_cast<Epoch>(to_underlying(cookie) >> 32);
+  header.claim_tag = static_cast<uint8_t>(to_underlying(cookie) >> 24);
+  header.datagram_number = to_underlying(cookie) & 0xffffff;
+  return header;
+}
+
+EchoReply make_echo_reply(const ChannelHeader& header, ByteView request) {
+  EchoReply reply{};
+  ByteWriter writer(reply);
+  write_channel_header(header, writer);
+  writer.write_bytes(request.subspan(channel_header_size, sizeof(uint64_t)));
+  return reply;
+}
+
+DatagramType get_type_of_any_version(ByteView datagram) { return static_cast<DatagramType>(datagram[0] & 0x0f); }
+
 }  // namespace
+
+Cookie get_cookie(const ChannelHeader& header) {
+  return Cookie{uint64_t{to_underlying(header.epoch)} << 32 | uint64_t{header.claim_tag} << 24 |
+                header.datagram_number};
+}
 
 Refusal make_refusal(RefusalReason reason) {
   switch (reason) {
@@ -55,11 +77,14 @@ Refusal make_refusal(RefusalReason reason) {
       return {reason, 250};
     case RefusalReason::no_quorum:
     case RefusalReason::no_gateway:
+    case RefusalReason::unsupported_version:
       return {reason, 1000};
     case RefusalReason::server_full:
     case RefusalReason::no_address:
     case RefusalReason::unknown_subscriber:
       return {reason, 3000};
+    case RefusalReason::suspended_subscriber:
+      return {reason, 5000};
     case RefusalReason::removed_subscriber:
       break;
   }
@@ -84,9 +109,10 @@ Bytes make_datagram(const ChannelHeader& header, ByteView body) {
   return datagram;
 }
 
-Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key) {
-  return seal_datagram({.type = DatagramType::join_request, .channel = channel, .bundle_id = bundle_id}, noise_message,
-                       group_public_key, join_request_label);
+Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key,
+                        Cookie cookie) {
+  const ChannelHeader header{.type = DatagramType::join_request, .channel = channel, .bundle_id = bundle_id};
+  return seal_datagram(add_cookie(header, cookie), noise_message, group_public_key, join_request_label);
 }
 
 bool verify_join_request(ByteView datagram, const Key& group_public_key) {
@@ -104,9 +130,12 @@ SessionKeys SessionKeys::from_handshake(const NoiseResult& result) {
           derive_key(result.initiator_key, "session", result.responder_key)};
 }
 
-Bytes make_confirmation(const SessionKeys& session, BundleId bundle_id, ServerId owner, ChannelIndex channel) {
-  return seal_datagram({.type = DatagramType::confirmation, .channel = channel, .owner = owner, .bundle_id = bundle_id},
-                       encode_to_bytes(ConfirmationBody{session.id}), session.secret, confirmation_label);
+Bytes make_confirmation(const SessionKeys& session, BundleId bundle_id, ServerId owner, ChannelIndex channel,
+                        Cookie cookie) {
+  const ChannelHeader header{
+      .type = DatagramType::confirmation, .channel = channel, .owner = owner, .bundle_id = bundle_id};
+  return seal_datagram(add_cookie(header, cookie), encode_to_bytes(ConfirmationBody{session.id}), session.secret,
+                       confirmation_label);
 }
 
 std::optional<SessionId> parse_confirmation(ByteView datagram) {
@@ -117,6 +146,25 @@ std::optional<SessionId> parse_confirmation(ByteView datagram) {
 bool verify_confirmation(const Key& session_secret, ByteView datagram) {
   return open_datagram<ConfirmationBody>(datagram, session_secret, confirmation_label).has_value();
 }
+
+EchoReply make_cookie_challenge(const ChannelHeader& request_header, ByteView request, Cookie cookie) {
+  ChannelHeader header = add_cookie(request_header, cookie);
+  header.type = DatagramType::cookie_challenge;
+  return make_echo_reply(header, request);
+}
+
+std::optional<EchoReply> make_version_refusal(ByteView request) {
+  if (request.size() < echo_reply_size || get_type_of_any_version(request) != DatagramType::join_request) {
+    return std::nullopt;
+  }
+  return make_echo_reply({.type = DatagramType::version_refusal}, request);
+}
+
+bool is_version_refusal(ByteView datagram) {
+  return datagram.size() == echo_reply_size && get_type_of_any_version(datagram) == DatagramType::version_refusal;
+}
+
+uint64_t get_echoed_id(ByteView reply) { return ByteReader(reply.subspan(channel_header_size)).read<uint64_t>(); }
 
 Key Announcement::derive_upstream_key(const Key& session_secret) const {
   return derive_key(session_secret, "upstream", encode_to_bytes(*this));

@@ -5,12 +5,22 @@
 #include <array>
 #include <optional>
 
+#include "base/time.h"
 #include "crypto/keys.h"
 #include "crypto/noise.h"
 #include "wire/channel_header.h"
 #include "wire/codec.h"
 
 namespace stackbond {
+
+// An agent stops using its addresses after this long without an authentic datagram from an owner.
+inline constexpr Duration address_lease_duration = 60s;
+
+// Proves that the sender of a join request or a confirmation receives at its source address. It takes the last 8 bytes
+// of the header, which these two types do not use otherwise.
+enum class Cookie : uint64_t {};
+
+Cookie get_cookie(const ChannelHeader& header);
 
 struct JoinRequestPayload {
   // The session that the agent wants to resume, or 0.
@@ -47,7 +57,8 @@ Bytes make_datagram(const ChannelHeader& header, ByteView body);
 
 // A join request ends with a MAC under the group's public key. It lets a worker drop a forged request from anyone but
 // a subscriber with no public-key operation.
-Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key);
+Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key,
+                        Cookie cookie = {});
 // In these three, `datagram` has join_request_size bytes.
 bool verify_join_request(ByteView datagram, const Key& group_public_key);
 ByteView get_noise_message(ByteView datagram);
@@ -62,9 +73,24 @@ struct SessionKeys {
 };
 
 // Proves that the agent has the secret of a pending session.
-Bytes make_confirmation(const SessionKeys& session, BundleId bundle_id, ServerId owner, ChannelIndex channel);
+Bytes make_confirmation(const SessionKeys& session, BundleId bundle_id, ServerId owner, ChannelIndex channel,
+                        Cookie cookie = {});
 std::optional<SessionId> parse_confirmation(ByteView datagram);
 bool verify_confirmation(const Key& session_secret, ByteView datagram);
+
+// The two unauthenticated replies are a header and the first 8 bytes of the request's body, which a sender off the path
+// cannot guess.
+inline constexpr size_t echo_reply_size = channel_header_size + sizeof(uint64_t);
+using EchoReply = std::array<uint8_t, echo_reply_size>;
+
+// `request` has at least echo_reply_size bytes.
+EchoReply make_cookie_challenge(const ChannelHeader& request_header, ByteView request, Cookie cookie);
+// `request` has another wire version. Returns nothing unless it is a join request at least as large as the reply.
+std::optional<EchoReply> make_version_refusal(ByteView request);
+// Accepts any wire version.
+bool is_version_refusal(ByteView datagram);
+// Returns the request identifier or the session identifier that a reply of echo_reply_size bytes repeats.
+uint64_t get_echoed_id(ByteView reply);
 
 // Tells the agent of a term.
 struct Announcement {

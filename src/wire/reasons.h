@@ -14,11 +14,13 @@ namespace stackbond {
 //   core_port      The gateway's core port rejected the packet.
 //   unconfirmed    The packet may have been delivered; a site lost power or a gateway failed.
 //   source_address The packet did not have the subscriber's source address. Not part of the loss counter.
-STACKBOND_NAMED_ENUM(LossReason, passed, gap_timeout, owner_failure, no_owner, core_port, unconfirmed, source_address);
+//   rate_plan      The upstream packet exceeded the subscriber's rate plan.
+STACKBOND_NAMED_ENUM(LossReason, passed, gap_timeout, owner_failure, no_owner, core_port, unconfirmed, source_address,
+                     rate_plan);
 
 // Why a channel's join was refused. `timeout` means that the group could not decide in time, as during a failover.
 STACKBOND_NAMED_ENUM(RefusalReason, server_full, channel_limit, no_address, no_quorum, unknown_subscriber,
-                     removed_subscriber, no_gateway, timeout);
+                     removed_subscriber, no_gateway, timeout, suspended_subscriber, unsupported_version);
 
 // Why a datagram was dropped.
 STACKBOND_NAMED_ENUM(DropReason, malformed, unsupported_version, forged, replayed, stale_term, unknown_bundle,

@@ -6,6 +6,7 @@
 #include "agent/daemon/site_interface.h"
 #include "agent/daemon/uplink.h"
 #include "net/service_notifier.h"
+#include "wire/handshake.h"
 
 namespace stackbond {
 namespace {
@@ -98,6 +99,16 @@ class AgentDaemon final : private AgentListener {
   void handle_session_ended() override {
     spdlog::warn("the session has ended");
     site_interface_.remove_addresses();
+  }
+
+  void handle_lease_expired() override {
+    spdlog::warn("no server has answered for {} s; the site gives up its addresses",
+                 to_seconds(address_lease_duration));
+    site_interface_.remove_addresses();
+  }
+
+  void handle_lease_renewed(const SubscriberAddresses& addresses) override {
+    site_interface_.configure_addresses(addresses);
   }
 
   void handle_term_started(Term term, ServerId owner) override {

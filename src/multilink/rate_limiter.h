@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace stackbond {
+
+// A token bucket of bytes that may go into debt by one packet. It has no limit until set_rate() is called.
+class RateLimiter {
+ public:
+  // After a pause, the bytes of `burst_duration` may pass at once.
+  explicit RateLimiter(Duration burst_duration) : burst_duration_(burst_duration) {}
+
+  // 0 removes the limit.
+  void set_rate(uint32_t kilobits_per_second) {
+    kilobits_per_second_ = kilobits_per_second;
+    if (kilobits_per_second == 0) spent_until_ = distant_past;
+  }
+
+  // Returns the time from which the next packet may pass.
+  [[nodiscard]] TimePoint get_release_time() const { return spent_until_; }
+
+  void charge_packet(size_t size, TimePoint now) {
+    if (kilobits_per_second_ == 0) return;
+    const uint64_t millibits = size * 8000 + remaining_millibits_;
+    remaining_millibits_ = static_cast<uint32_t>(millibits % kilobits_per_second_);
+    spent_until_ = std::max(spent_until_, now - burst_duration_) + Duration(millibits / kilobits_per_second_);
+  }
+
+ private:
+  Duration burst_duration_;
+  uint32_t kilobits_per_second_ = 0;
+  // What the previous packet used of its last microsecond.
+  uint32_t remaining_millibits_ = 0;
+  TimePoint spent_until_ = distant_past;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,73 @@
+#include "server/request_limiter.h"
+
+#include <sodium.h>
+
+namespace stackbond {
+namespace {
+
+constexpr size_t recent_join_count = 4096;
+constexpr size_t source_budget_count = 1024;
+// No longer than the Handshaker caches a request, so a repeat costs no public-key operation.
+constexpr Duration repeat_timeout = 1s;
+constexpr Duration flood_mode_duration = 2s;
+// A cookie is valid in its own period and the next.
+constexpr Duration cookie_period = 10s;
+// One party usually holds a whole IPv6 /56.
+constexpr size_t ipv6_source_size = 7;
+
+TokenBucket make_budget(int rate, Duration burst_duration, uint16_t worker_count = 1) {
+  const Duration interval = Duration(1s) * worker_count / rate;
+  return {interval, std::max(1, static_cast<int>(burst_duration / interval))};
+}
+
+}  // namespace
+
+RequestLimiter::RequestLimiter(const ServerOptions& options)
+    : secret_(derive_key(options.identity.private_key, "cookie", encode_to_bytes(options.server_id))),
+      new_join_budget_(make_budget(max_new_join_rate, 500ms, options.worker_count)),
+      handshake_budget_(make_budget(max_handshake_datagram_rate, 200ms, options.worker_count)),
+      stale_data_budget_(make_budget(max_stale_data_rate, 200ms, options.worker_count)),
+      version_refusal_budget_(make_budget(max_version_refusal_rate, 200ms, options.worker_count)),
+      recent_joins_(recent_join_count),
+      source_budgets_(source_budget_count, make_budget(max_rate_per_source, 200ms)) {}
+
+RequestLimiter::Verdict RequestLimiter::check_handshake_datagram(const IpAddress& source, const ChannelHeader& header,
+                                                                 ByteView datagram, TimePoint now) {
+  if (!try_admit_without_cookie(header, datagram, now)) flood_end_time_ = now + flood_mode_duration;
+  if (now >= flood_end_time_) return Verdict::admit;
+  const Cookie cookie = get_cookie(header);
+  if (cookie != make_cookie(source, now) && cookie != make_cookie(source, now - cookie_period)) {
+    return Verdict::challenge;
+  }
+  const ByteView party = source.is_ipv4() ? source.get_bytes() : source.get_bytes().first(ipv6_source_size);
+  const bool has_token = source_budgets_[hash_bytes(party) % source_budget_count].try_acquire_token(now);
+  return has_token ? Verdict::admit : Verdict::drop;
+}
+
+Cookie RequestLimiter::make_cookie(const IpAddress& source, TimePoint now) const {
+  std::array<uint8_t, sizeof source.bytes + sizeof(uint64_t)> input{};
+  ByteWriter writer(input);
+  writer.write_bytes(source.bytes);
+  writer.write(static_cast<uint64_t>((now + cookie_period).time_since_epoch() / cookie_period));
+  return Cookie{hash_bytes(input)};
+}
+
+// It also runs in flood mode, to tell when the flood has ended.
+bool RequestLimiter::try_admit_without_cookie(const ChannelHeader& header, ByteView datagram, TimePoint now) {
+  if (!handshake_budget_.try_acquire_token(now)) return false;
+  if (header.type != DatagramType::join_request) return true;
+  const uint64_t fingerprint = hash_bytes(get_noise_message(datagram)) + to_underlying(header.bundle_id);
+  RecentJoin& recent = recent_joins_[fingerprint % recent_join_count];
+  const bool is_repeat = recent.fingerprint == fingerprint && now < recent.expiry_time;
+  if (!is_repeat && !new_join_budget_.try_acquire_token(now)) return false;
+  recent = {fingerprint, now + repeat_timeout};
+  return true;
+}
+
+uint64_t RequestLimiter::hash_bytes(ByteView bytes) const {
+  std::array<uint8_t, crypto_shorthash_BYTES> hash{};
+  crypto_shorthash(hash.data(), bytes.data(), bytes.size(), secret_.data());
+  return ByteReader(hash).read<uint64_t>();
+}
+
+}  // namespace stackbond

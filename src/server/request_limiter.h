@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "base/token_bucket.h"
+#include "server/server_options.h"
+#include "wire/handshake.h"
+
+namespace stackbond {
+
+// Limits the unauthenticated datagrams that one worker passes to the control thread or answers. Its memory is fixed.
+// Handshake datagrams above the limits put it into a flood mode, in which only sources that return a cookie are served
+// (journal/flood_protection.md).
+class RequestLimiter {
+ public:
+  // All rates are per second. All but the one per source are for the server and are divided among its workers.
+  static constexpr int max_new_join_rate = 2000;
+  static constexpr int max_handshake_datagram_rate = 20'000;
+  static constexpr int max_rate_per_source = 100;
+  static constexpr int max_stale_data_rate = 20'000;
+  static constexpr int max_version_refusal_rate = 1000;
+
+  enum class Verdict { admit, challenge, drop };
+
+  explicit RequestLimiter(const ServerOptions& options);
+
+  // `datagram` is a join request with a valid MAC or a confirmation.
+  Verdict check_handshake_datagram(const IpAddress& source, const ChannelHeader& header, ByteView datagram,
+                                   TimePoint now);
+  [[nodiscard]] Cookie make_cookie(const IpAddress& source, TimePoint now) const;
+  bool try_admit_stale_data(TimePoint now) { return stale_data_budget_.try_acquire_token(now); }
+  bool try_admit_version_refusal(TimePoint now) { return version_refusal_budget_.try_acquire_token(now); }
+
+ private:
+  struct RecentJoin {
+    uint64_t fingerprint = 0;
+    TimePoint expiry_time = distant_past;
+  };
+
+  bool try_admit_without_cookie(const ChannelHeader& header, ByteView datagram, TimePoint now);
+  [[nodiscard]] uint64_t hash_bytes(ByteView bytes) const;
+
+  Key secret_;
+  TokenBucket new_join_budget_;
+  TokenBucket handshake_budget_;
+  TokenBucket stale_data_budget_;
+  TokenBucket version_refusal_budget_;
+  // Both are indexed by a keyed hash. Sources that collide share a budget.
+  std::vector<RecentJoin> recent_joins_;
+  std::vector<TokenBucket> source_budgets_;
+  TimePoint flood_end_time_ = distant_past;
+};
+
+}  // namespace stackbond
