@@ -13,10 +13,8 @@ constexpr Duration max_announcement_delay = 1s;
 // Fewer packets than this may all be lost without any defect.
 constexpr size_t min_silent_offer_count = 5;
 
-bool is_blocking(const Fault& fault, Direction direction) {
-  const auto other_direction = direction == Direction::up ? FaultDirection::inbound : FaultDirection::outbound;
-  return (fault.kind == FaultKind::channel_stall || fault.kind == FaultKind::channel_blackhole) &&
-         fault.direction != other_direction;
+bool is_blocking(const Fault& fault) {
+  return fault.kind == FaultKind::channel_stall || fault.kind == FaultKind::channel_blackhole;
 }
 
 bool stops_owner(const Scenario& scenario, const Fault& fault) {
@@ -106,8 +104,8 @@ void ContinuityCheck::close_session(Duration time) {
   has_session_ = false;
 }
 
-// Returns the intervals in which no service was possible for the site: outages of the deployment and of its
-// gateway, and faults that block all of its channels in one direction.
+// Returns the intervals in which no service was possible for the site: outages of the deployment and of its gateway,
+// and faults that leave it no channel that works in both directions.
 std::vector<Interval> ContinuityCheck::find_outages(const DeploymentHistory& history,
                                                     const CheckContext& context) const {
   const Scenario& scenario = context.plan.scenario;
@@ -118,18 +116,16 @@ std::vector<Interval> ContinuityCheck::find_outages(const DeploymentHistory& his
     if (gateway == gateway_ || gateway_ == GatewayId{}) outages.push_back(interval);
   }
   for (const SiteFault& first : site_faults) {
-    for (const Direction direction : both_directions) {
-      const Duration start = scenario.faults[first.fault_index].start;
-      std::vector<Duration> ends(context.get_site().channels.size(), start);
-      for (const auto& [fault_index, target] : site_faults) {
-        const Interval interval = get_fault_interval(scenario, scenario.faults[fault_index]);
-        if (!is_blocking(scenario.faults[fault_index], direction) || !interval.contains(start)) continue;
-        for (size_t channel = 0; channel < ends.size(); ++channel) {
-          if ((target.channel_mask >> channel & 1) != 0) ends[channel] = std::max(ends[channel], interval.end);
-        }
+    const Duration start = scenario.faults[first.fault_index].start;
+    std::vector<Duration> ends(context.get_site().channels.size(), start);
+    for (const auto& [fault_index, target] : site_faults) {
+      const Interval interval = get_fault_interval(scenario, scenario.faults[fault_index]);
+      if (!is_blocking(scenario.faults[fault_index]) || !interval.contains(start)) continue;
+      for (size_t channel = 0; channel < ends.size(); ++channel) {
+        if ((target.channel_mask >> channel & 1) != 0) ends[channel] = std::max(ends[channel], interval.end);
       }
-      if (std::ranges::min(ends) > start) outages.push_back({start, std::ranges::min(ends)});
     }
+    if (std::ranges::min(ends) > start) outages.push_back({start, std::ranges::min(ends)});
   }
   return outages;
 }

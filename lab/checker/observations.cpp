@@ -22,13 +22,13 @@ CountersRead convert_counters(Direction direction, const management::DirectionCo
           .source_rejected_count = counters.source_rejected_packets()};
 }
 
-// Returns false if the faults that are active at `time` leave no ledger quorum, no server that the sites reach,
-// or too few bundle slots.
+// Returns false if the faults that are active at `time` leave no ledger quorum, no server that both the sites and
+// the other servers reach, or too few bundle slots.
 bool is_service_possible(const Scenario& scenario, std::span<const FaultSelection> selections,
                          std::span<const size_t> ledger_hosts, Duration time) {
   std::set<size_t> without_ledger;
   std::set<size_t> without_bundles;
-  std::set<size_t> without_sites;
+  std::set<size_t> without_ingress;
   for (const auto& [fault_index, servers] : selections) {
     const Fault& fault = scenario.faults[fault_index];
     if (!get_fault_interval(scenario, fault).contains(time)) continue;
@@ -38,8 +38,8 @@ bool is_service_possible(const Scenario& scenario, std::span<const FaultSelectio
     if (peers != PartitionPeers::sites && peers != PartitionPeers::core)
       without_ledger.insert(servers.begin(), servers.end());
     if (peers != PartitionPeers::sites) without_bundles.insert(servers.begin(), servers.end());
-    if (peers == PartitionPeers::sites || peers == PartitionPeers::all)
-      without_sites.insert(servers.begin(), servers.end());
+    if (peers != PartitionPeers::core && peers != PartitionPeers::listed)
+      without_ingress.insert(servers.begin(), servers.end());
   }
   const auto is_failed = [&](size_t host) { return without_ledger.contains(host); };
   const auto failed_host_count = static_cast<size_t>(std::ranges::count_if(ledger_hosts, is_failed));
@@ -51,7 +51,7 @@ bool is_service_possible(const Scenario& scenario, std::span<const FaultSelectio
   // Admission reserves the slots of one server for orphans.
   const size_t admitted_count = std::min(site_count, std::max<size_t>(settings.count - 1, 1) * settings.max_bundles);
   const bool has_slots = (settings.count - without_bundles.size()) * settings.max_bundles >= admitted_count;
-  return has_quorum && has_slots && without_sites.size() < settings.count;
+  return has_quorum && has_slots && without_ingress.size() < settings.count;
 }
 
 }  // namespace
