@@ -115,7 +115,7 @@ class LinkPair::End final : public LinkListener {
     (is_delivered ? counters.acknowledged_delivered_count : counters.acknowledged_undelivered_count) += range.size();
   }
 
-  void request_new_port(ChannelIndex channel) override { pair_.rebind_port(channel); }
+  void request_new_port(ChannelIndex channel) override { ++pair_.channels_[channel].port; }
 
   // Owner only: tells the link what the gateway has settled.
   void acknowledge_packets() {
@@ -251,7 +251,7 @@ void LinkPair::transmit_datagram(Side sender, ChannelIndex channel, Bytes datagr
   schedule_action(*arrival_time, [this, sender, channel, port, datagram = std::move(datagram)] {
     if (sender == Side::agent) {
       receive_upstream(channel, port, datagram);
-    } else if (port == channels_[channel].port) {
+    } else if (port >= channels_[channel].oldest_open_port) {
       receive_downstream(datagram);
     }
   });

@@ -67,7 +67,7 @@ class LinkPair final : public FlowNetwork {
   // The agent's current source port on `channel` stops working in both directions.
   void block_port(ChannelIndex channel) { channels_[channel].blocked_port = channels_[channel].port; }
   // A NAT changes the channel's public port without telling the agent.
-  void rebind_port(ChannelIndex channel) { ++channels_[channel].port; }
+  void rebind_port(ChannelIndex channel) { channels_[channel].oldest_open_port = ++channels_[channel].port; }
   void set_filter(DatagramFilter filter) { filter_ = std::move(filter); }
   void crash_owner();
   // Starts the next term at a new owner. The agent learns of it from the answer to its next datagram.
@@ -89,6 +89,8 @@ class LinkPair final : public FlowNetwork {
     uint32_t port = 1;
     uint32_t blocked_port = 0;
     // The port that the owner sends to.
+    // As in the agent, answers still arrive on the ports that the link itself has left.
+    uint32_t oldest_open_port = 0;
     uint32_t known_port = 0;
   };
 

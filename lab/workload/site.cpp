@@ -121,7 +121,7 @@ void Site::stop_agent() {
   address_.reset();
   set_connected(false);
   for (Channel& channel : channels_) {
-    ++channel.port_generation;
+    change_port(channel, ++channel.newest_port_generation);
     channel.retired_ports.clear();
     channel.is_joining = false;
   }
@@ -198,6 +198,23 @@ bool Site::is_port_open(const DatagramLabel& label) const {
   return label.port_generation == channel.port_generation;
 }
 
+void Site::change_port(Channel& channel, uint32_t port_generation) const {
+  std::erase_if(channel.retired_ports, [&](const RetiredPort& port) {
+    return port.port_generation == port_generation || port.close_time <= environment_.now;
+  });
+  if (channel.retired_ports.size() == max_retired_port_count)
+    channel.retired_ports.erase(channel.retired_ports.begin());
+  channel.retired_ports.push_back({std::exchange(channel.port_generation, port_generation),
+                                   channel.emulator.get_nat_generation(environment_.now),
+                                   environment_.now + retired_port_lifetime});
+  channel.is_port_answered = false;
+}
+
+void Site::select_answered_port(Channel& channel, uint32_t port_generation) const {
+  if (!channel.is_port_answered && port_generation != channel.port_generation) change_port(channel, port_generation);
+  channel.is_port_answered = true;
+}
+
 MutableByteView Site::transmit_datagram(const DatagramLabel& label, size_t size) {
   Channel& channel = channels_[label.channel];
   const Transmission transmission =
@@ -250,7 +267,8 @@ void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
     environment_.network.send_site_datagram(path, datagram);
   } else if (agent_ && is_port_open(label)) {
     prefetch_state();
-    agent_->handle_datagram(label.channel, datagram, environment_.now);
+    if (agent_->handle_datagram(label.channel, datagram, environment_.now))
+      select_answered_port(channels_[label.channel], label.port_generation);
   }
 }
 
@@ -279,10 +297,7 @@ void Site::handle_packets_acknowledged(SequenceRange range, bool is_delivered) {
 }
 
 void Site::request_new_port(ChannelIndex channel) {
-  Channel& state = channels_[channel];
-  if (state.retired_ports.size() == max_retired_port_count) state.retired_ports.erase(state.retired_ports.begin());
-  state.retired_ports.push_back({state.port_generation++, state.emulator.get_nat_generation(environment_.now),
-                                 environment_.now + retired_port_lifetime});
+  change_port(channels_[channel], ++channels_[channel].newest_port_generation);
 }
 
 void Site::handle_session_started(const SubscriberAddresses& addresses) {

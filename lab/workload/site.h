@@ -82,7 +82,9 @@ class Site final : public AgentListener {
   struct Channel {
     ChannelEmulator emulator;
     uint32_t port_generation = 0;
+    uint32_t newest_port_generation = 0;
     std::vector<RetiredPort> retired_ports;
+    bool is_port_answered = false;
     bool is_joining = false;
   };
 
@@ -119,6 +121,8 @@ class Site final : public AgentListener {
   [[nodiscard]] DatagramLabel make_label(ChannelIndex channel, Direction direction);
   [[nodiscard]] DatagramPath get_path(const DatagramLabel& label) const;
   [[nodiscard]] bool is_port_open(const DatagramLabel& label) const;
+  void change_port(Channel& channel, uint32_t port_generation) const;
+  void select_answered_port(Channel& channel, uint32_t port_generation) const;
   MutableByteView transmit_datagram(const DatagramLabel& label, size_t size);
   [[nodiscard]] Duration get_elapsed_time() const { return environment_.now - environment_.options.start_time; }
   void record_event(const EventData& data);

@@ -14,6 +14,8 @@ constexpr Duration rejoin_interval = 500ms;
 constexpr Duration rejoin_timeout = 2s;
 constexpr Duration initial_port_timeout = 1s;
 constexpr Duration max_port_timeout = 8s;
+// An unanswered confirmation costs a server no public-key operation, so it tries other ports sooner than a join.
+constexpr Duration confirmation_port_timeout = 250ms;
 constexpr Duration max_retry_delay = 300s;
 constexpr int max_timeout_backoff_exponent = 4;
 
@@ -43,13 +45,18 @@ class Agent::Impl {
     }
   }
 
-  void handle_datagram(ChannelIndex index, ByteView datagram, TimePoint now) {
-    if (index < channels_.size() && is_version_refusal(datagram)) return handle_version_refusal(index, datagram, now);
+  bool handle_datagram(ChannelIndex index, ByteView datagram, TimePoint now) {
+    if (index < channels_.size() && is_version_refusal(datagram)) {
+      handle_version_refusal(index, datagram, now);
+      return false;
+    }
+    has_answer_ = false;
     const auto parsed = parse_channel_header(datagram);
     const auto* header = std::get_if<ChannelHeader>(&parsed);
     const auto drop_reason = header != nullptr ? dispatch_datagram(index, *header, datagram, now)
                                                : std::optional(std::get<DropReason>(parsed));
     if (drop_reason) ++drops_[*drop_reason];
+    return has_answer_;
   }
 
   void set_channel_available(ChannelIndex index, bool is_available, TimePoint now) {
@@ -69,7 +76,9 @@ class Agent::Impl {
   }
 
   TimePoint poll(TimePoint now) {
-    TimePoint deadline = session_ ? std::min({poll_rejoin(now), poll_confirmation(now), poll_lease(now)}) : no_deadline;
+    TimePoint deadline = no_deadline;
+    if (session_)
+      deadline = std::min({poll_confirmation_ports(now), poll_rejoin(now), poll_confirmation(now), poll_lease(now)});
     for (ChannelIndex index = 0; index < channels_.size(); ++index) {
       deadline = std::min(deadline, poll_channel(index, now));
     }
@@ -139,6 +148,7 @@ class Agent::Impl {
     if (header.type != DatagramType::data) return DropReason::malformed;
     const ReceiveResult result = session_->link.handle_datagram(header, datagram, now);
     if (!result.drop_reason) accept_channel(index, now);
+    has_answer_ = result.is_answer;
     return result.drop_reason;
   }
 
@@ -211,6 +221,7 @@ class Agent::Impl {
     session_->addresses = addresses;
     // A refusal of the bundle no longer applies, and joined channels must confirm the session.
     for (Channel& channel : channels_) channel.next_send_time = now;
+    confirmation_port_deadline_ = now + confirmation_port_timeout;
     listener_.handle_session_started(addresses);
   }
 
@@ -232,6 +243,8 @@ class Agent::Impl {
     } else {
       session_->has_unproven_keys = false;
     }
+    // A later announcement of the term may be a replay.
+    has_answer_ = get_channel_status(index).state == ChannelState::joining;
     accept_channel(index, now);
     return std::nullopt;
   }
@@ -327,8 +340,8 @@ class Agent::Impl {
     if (now < channel.next_send_time) return channel.next_send_time;
 
     const bool is_new_join = channel.state == JoinState::waiting;
-    // With a term, the link changes the port of an open channel.
-    if (is_new_join || !has_term) rotate_port_if_due(index, now);
+    // With a session, poll_confirmation_ports() or the link changes the port of an open channel.
+    if (is_new_join || !session_) rotate_port_if_due(index, now);
     if (is_new_join) {
       channel.state = JoinState::joining;
       channel.join_start_time = now;
@@ -351,12 +364,22 @@ class Agent::Impl {
     channel.port_deadline = std::min(channel.port_deadline, now + channel.port_timeout);
   }
 
-  // A late refusal may have ended the join of every channel, including the one that brought the acceptance.
+  TimePoint poll_confirmation_ports(TimePoint now) {
+    if (session_->term) return no_deadline;
+    if (now < confirmation_port_deadline_) return confirmation_port_deadline_;
+    for (ChannelIndex index = 0; index < channels_.size(); ++index) {
+      if (channels_[index].state != JoinState::unavailable) listener_.request_new_port(index);
+    }
+    return confirmation_port_deadline_ = now + confirmation_port_timeout;
+  }
+
+  // A channel that has not joined confirms too: a late refusal may have ended the join of the channel that brought the
+  // acceptance, or that channel may have failed since.
   TimePoint poll_confirmation(TimePoint now) {
-    if (session_->term || std::ranges::count(channels_, JoinState::joined, &Channel::state) > 0) return no_deadline;
+    if (session_->term) return no_deadline;
     if (now < next_confirmation_time_) return next_confirmation_time_;
     for (ChannelIndex index = 0; index < channels_.size(); ++index) {
-      if (channels_[index].state != JoinState::unavailable) send_confirmation(index);
+      if (channels_[index].state == JoinState::waiting) send_confirmation(index);
     }
     return next_confirmation_time_ = now + confirmation_interval;
   }
@@ -417,6 +440,9 @@ class Agent::Impl {
   std::unique_ptr<NoiseInitiator> handshake_;
   TimePoint next_rejoin_time_ = distant_past;
   TimePoint next_confirmation_time_ = distant_past;
+  TimePoint confirmation_port_deadline_;
+  // The result of the running handle_datagram().
+  bool has_answer_ = false;
   Counters<DropReason> drops_;
 };
 
@@ -427,8 +453,8 @@ Agent::~Agent() = default;
 
 void Agent::enqueue_packet(ByteView packet, TimePoint now) { impl_->enqueue_packet(packet, now); }
 
-void Agent::handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now) {
-  impl_->handle_datagram(channel, datagram, now);
+bool Agent::handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now) {
+  return impl_->handle_datagram(channel, datagram, now);
 }
 
 void Agent::set_channel_available(ChannelIndex channel, bool is_available, TimePoint now) {

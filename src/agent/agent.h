@@ -12,8 +12,10 @@
 namespace stackbond {
 
 // After request_new_port(), the listener keeps receiving on earlier ports, because answers may be on their way there.
+// It returns to one of them if that is the first port to get an answer, so a slow channel tries several servers at
+// once.
 inline constexpr Duration retired_port_lifetime = 4s;
-inline constexpr size_t max_retired_port_count = 3;
+inline constexpr size_t max_retired_port_count = 7;
 
 struct AgentOptions {
   BundleId bundle_id{};
@@ -56,7 +58,8 @@ class Agent {
 
   // Queues an upstream IP packet. Without a session it is dropped.
   void enqueue_packet(ByteView packet, TimePoint now);
-  void handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now);
+  // Returns true if the datagram answers one that was sent from the port on which it arrived.
+  bool handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now);
   // Every channel is available at first. An unavailable channel, such as one without an interface, sends nothing.
   void set_channel_available(ChannelIndex channel, bool is_available, TimePoint now);
   // Uses `keys` from now on, and proves them to the owner without ending the session.

@@ -12,8 +12,8 @@ constexpr Duration unknown_rtt_port_timeout = 900ms;
 // The port timeout allows for a second round trip of up to this length.
 constexpr Duration max_rtt_allowance = 150ms;
 constexpr int max_port_backoff_exponent = 5;
-// A bundle that is down must find a working server soon after one exists, however long it has waited.
-constexpr int max_search_backoff_exponent = 1;
+// A bundle that is down must find a working server soon after one exists. After this long it tries half as many.
+constexpr Duration fast_search_time = 10s;
 constexpr Duration min_relay_duration = 10s;
 constexpr Duration max_relay_duration = 640s;
 // A failure this soon after a relay period means that direct return is still broken.
@@ -36,16 +36,14 @@ void ChannelMonitor::schedule_probe(Duration min_interval, Duration max_interval
 
 TimePoint ChannelMonitor::get_port_change_time(Duration rtt, bool is_searching) const {
   if (!is_probing()) return no_deadline;
+  // A search does not wait for the answer, which can still select the earlier port.
+  if (is_searching && rtt != Duration::zero())
+    return port_time_ + (port_time_ - start_time_ < fast_search_time ? 1 : 2) * min_port_timeout;
   const Duration timeout =
       rtt == Duration::zero() ? unknown_rtt_port_timeout : rtt + std::min(rtt, max_rtt_allowance) + 100ms;
   // The new port may reach the same dead server, so the backoff starts with the third change.
-  const int exponent =
-      std::clamp(port_change_count_ - 1, 0, is_searching ? max_search_backoff_exponent : max_port_backoff_exponent);
+  const int exponent = std::clamp(port_change_count_ - 1, 0, max_port_backoff_exponent);
   return port_time_ + std::max(timeout, min_port_timeout * (1 << exponent));
-}
-
-void ChannelMonitor::request_relay_if_due(TimePoint now) {
-  if (get_probing_duration(now) >= min_port_timeout) request_relay(now);
 }
 
 void ChannelMonitor::request_relay(TimePoint now) {

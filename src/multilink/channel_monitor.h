@@ -23,8 +23,6 @@ class ChannelMonitor {
   // `rtt` is zero if it is unknown. `is_searching` means that no other channel works either.
   [[nodiscard]] TimePoint get_port_change_time(Duration rtt, bool is_searching) const;
   void handle_port_change(TimePoint now);
-  // Asks for replies through the ingress server once the episode has lasted as long as the shortest port timeout.
-  void request_relay_if_due(TimePoint now);
   [[nodiscard]] bool requests_relay(TimePoint now) const { return now < relay_end_time_; }
 
  private:

@@ -76,6 +76,8 @@ struct ReceiveResult {
   std::optional<DropReason> drop_reason;
   // No datagram with a higher number has arrived on the channel, so the source address is the current one.
   bool is_newest = false;
+  // The datagram answers a probe.
+  bool is_answer = false;
 };
 
 // One end of a bundle: queueing, scheduling, congestion control, repair, encryption and reassembly. An owner creates

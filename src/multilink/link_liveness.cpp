@@ -26,6 +26,12 @@ TimePoint get_nat_keepalive_time(const Channel& channel) {
   return std::min(channel.last_send_time, channel.last_receive_time) + nat_keepalive_interval;
 }
 
+// True if no channel is known to carry datagrams to the owner, although some may still arrive from it.
+bool is_cut_off(const ChannelList& channels) {
+  return std::ranges::all_of(channels,
+                             [](const auto& channel) { return !channel->is_active() || channel->sender.is_stalled(); });
+}
+
 }  // namespace
 
 void Link::State::expire_datagrams(TimePoint now) {
@@ -70,9 +76,7 @@ void Link::State::schedule_agent_probe(Channel& channel, TimePoint now) {
     return;
   }
   monitor.start_probing(now);
-  // The port timeout of a slow channel is too long to wait for if direct return has failed.
-  if (is_searching_) monitor.request_relay_if_due(now);
-  if (now >= monitor.get_port_change_time(channel.sender.get_rtt(), is_searching_)) {
+  if (now >= monitor.get_port_change_time(channel.sender.get_rtt(), is_searching_ || is_cut_off(channels_))) {
     monitor.handle_port_change(now);
     listener_.request_new_port(channel.index);
   }
@@ -106,8 +110,8 @@ TimePoint Link::State::get_channel_deadline(const Channel& channel) const {
   if (!monitor.is_probing()) {
     return std::min({timeout, channel.answer_deadline, get_nat_keepalive_time(channel)});
   }
-  return std::min(
-      {timeout, monitor.get_probe_time(), monitor.get_port_change_time(channel.sender.get_rtt(), is_searching_)});
+  return std::min({timeout, monitor.get_probe_time(),
+                   monitor.get_port_change_time(channel.sender.get_rtt(), is_searching_ || is_cut_off(channels_))});
 }
 
 }  // namespace stackbond

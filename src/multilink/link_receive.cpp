@@ -39,7 +39,7 @@ ReceiveResult Link::State::handle_datagram(const ChannelHeader& header, ByteView
     reassembler_.add_floor(floor, now);
   }
   schedule_receipt(channel, frames.flags.receipt_mode, has_new_gap, now);
-  return {.is_newest = is_newest};
+  return {.is_newest = is_newest, .is_answer = frames.flags.is_answer};
 }
 
 std::optional<DropReason> Link::State::verify_datagram(const ChannelHeader& header, ByteView datagram) const {

@@ -162,7 +162,8 @@ void WiredGroup::deliver_datagram(const RecordedDatagram& datagram, const Socket
     case Port::control:
       return server.control_plane.handle_control_datagram(datagram.bytes, now_);
     case Port::agent:
-      return agent_->handle_datagram(static_cast<ChannelIndex>(datagram.index), datagram.bytes, now_);
+      agent_->handle_datagram(static_cast<ChannelIndex>(datagram.index), datagram.bytes, now_);
+      return;
   }
 }
 

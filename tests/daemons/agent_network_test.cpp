@@ -22,9 +22,12 @@ void send_byte(const UdpSocket& socket, const SocketAddress& destination, uint8_
 
 class UplinkTest : public PrivateNetworkTest {
  protected:
+  static constexpr uint8_t answer_byte = 100;
+
   Uplink create_uplink(UplinkConfig config) {
     const auto store_datagram = [this](ChannelIndex /*channel*/, ByteView datagram, TimePoint /*now*/) {
       received_bytes_.push_back(datagram[0]);
+      return datagram[0] == answer_byte;
     };
     return {0, std::move(config), {loop_, receiver_, random_, server_addresses_, store_datagram}};
   }
@@ -63,6 +66,22 @@ TEST_F(UplinkTest, ReadsThePreviousPortForAWhileAndOnlyFromTheDialedAddress) {
   EXPECT_EQ(uplink.flush(read_monotonic_clock() + 10s), no_deadline);
   loop_.run_once(distant_past);
   EXPECT_EQ(count_open_descriptors(), descriptor_count - 1);
+}
+
+TEST_F(UplinkTest, ContinuesFromTheFirstPortThatGetsAnAnswer) {
+  const UdpSocket server({.local_address = server_addresses_[0]});
+  Uplink uplink = create_uplink({.source_address = IpAddress::parse("127.0.0.5")});
+  ASSERT_TRUE(uplink.refresh_state());
+  std::vector<SocketAddress> sources;
+  for (int count = 0; count < 3; ++count) {
+    sources.push_back(probe_path(uplink, server).remote);
+    uplink.change_port();
+  }
+  for (const size_t index : {1, 2}) {
+    send_byte(server, sources[index], answer_byte);
+    ASSERT_TRUE(run_until(loop_, [&] { return received_bytes_.size() == index; }));
+    EXPECT_EQ(probe_path(uplink, server).remote, sources[1]);
+  }
 }
 
 TEST_F(UplinkTest, DialsEveryRecordOfItsAddressFamily) {

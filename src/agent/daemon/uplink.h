@@ -17,8 +17,8 @@ struct UplinkEnvironment {
   RandomSource& random;
   // The current addresses of the published name.
   const std::vector<SocketAddress>& server_addresses;
-  // Called for each datagram from a dialed address.
-  std::function<void(ChannelIndex, ByteView, TimePoint)> handle_datagram;
+  // Called for each datagram from a dialed address. Returns the result of Agent::handle_datagram().
+  std::function<bool(ChannelIndex, ByteView, TimePoint)> handle_datagram;
 };
 
 // The sockets of one channel: the current one, and recent ones on which answers may still arrive.
@@ -50,7 +50,8 @@ class Uplink {
   [[nodiscard]] bool is_port_valid(const UplinkState& new_state) const;
   SocketAddress choose_server_address();
   std::shared_ptr<Port> try_open_port();
-  void read_port(const Port& port) const;
+  void read_port(const std::shared_ptr<Port>& port);
+  void select_answered_port(const std::shared_ptr<Port>& port);
   void retire_current_port();
   void close_oldest_port();
 
@@ -62,6 +63,7 @@ class Uplink {
   UplinkState state_;
   std::string logged_failure_;
   std::shared_ptr<Port> current_port_;
+  bool is_current_port_answered_ = false;
   std::deque<std::shared_ptr<Port>> retired_ports_;
   Bytes discarded_datagram_;
 };
