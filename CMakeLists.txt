@@ -12,7 +12,7 @@ include(cmake/targets.cmake)
 include(CTest)
 
 # A directory may include headers only from directories that precede it.
-foreach(directory base crypto wire multilink ledger group net monitoring server gateway agent ctl)
+foreach(directory base crypto wire multilink ledger group net monitoring server gateway agent supervisor ctl)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(lab)

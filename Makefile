@@ -5,7 +5,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
   '/^MemAvailable:/ { jobs = int($$2 / 1572864); print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 JOBS := $(JOBS)
 
-PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbondctl stackbond-lab
+PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h')
 PYTHON_SOURCES = $(wildcard bench/*.py) bench/scale_runs
 SUDO = $(shell [ "$$(id -u)" = 0 ] || command -v sudo)

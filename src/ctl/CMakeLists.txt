@@ -1,2 +1,3 @@
 stackbond_add_library(ctl . stackbond_etcd stackbond_monitoring)
+add_subdirectory(setup)
 add_subdirectory(cli)

@@ -1,6 +1,7 @@
 #include "gateway/fence.h"
 
 #include "ledger/keys.h"
+#include "ledger/record_page.h"
 
 namespace stackbond {
 namespace {
@@ -201,6 +202,18 @@ void Fence::fill_status(management::GatewayStatus& status) const {
   status.set_bundle_count(static_cast<uint32_t>(
       std::ranges::count_if(bundles_, [](const auto& entry) { return entry.second.trunk != nullptr; })));
   counters_.add_to_map(*status.mutable_counters());
+}
+
+void Fence::export_records(const management::RecordRequest& request, management::RecordPage& page) const {
+  RecordPageWriter writer(request, page);
+  for (const auto& [bundle_id, bundle] : bundles_) {
+    if (!writer.visit_bundle(bundle_id)) continue;
+    ledger::BundleRecord record;
+    record.set_epoch(to_underlying(bundle.epoch));
+    record.set_ipv4_address(bundle.addresses.ipv4_address);
+    record.set_ipv6_prefix(bundle.addresses.ipv6_prefix);
+    writer.add_record(bundle_id, record, 0);
+  }
 }
 
 void Fence::add_bundle_counters(BundleId bundle_id, management::Response& response) const {

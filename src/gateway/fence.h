@@ -38,6 +38,7 @@ class Fence {
   void flush_trunks();
 
   void fill_status(management::GatewayStatus& status) const;
+  void export_records(const management::RecordRequest& request, management::RecordPage& page) const;
   void add_bundle_counters(BundleId bundle_id, management::Response& response) const;
 
  private:

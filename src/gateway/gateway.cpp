@@ -78,6 +78,7 @@ class Gateway::Impl {
     fence.fill_status(status);
     (*status.mutable_counters())["streams_rejected"] = acceptor.get_rejected_count();
     for (const uint32_t bundle_id : request.bundle_ids()) fence.add_bundle_counters(BundleId{bundle_id}, response);
+    if (request.has_record_request()) fence.export_records(request.record_request(), *response.mutable_record_page());
     stream.send_message(view_bytes(response.SerializeAsString()));
     return true;
   }

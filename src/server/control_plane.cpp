@@ -8,6 +8,7 @@
 #include "server/health_monitor.h"
 #include "server/join_tracker.h"
 #include "server/query_service.h"
+#include "server/record_export.h"
 #include "server/request_router.h"
 
 namespace stackbond {
@@ -57,7 +58,10 @@ class ControlPlane::Impl {
         health_(options),
         queries_(
             options, environment.management_streams, environment.random,
-            [this](management::ServerStatus& status) { fill_status(status); }, post_command_) {}
+            [this](management::ServerStatus& status) { fill_status(status); }, post_command_) {
+    queries_.set_record_source(
+        std::bind_front(export_records, std::cref(directory_), std::cref(cache_), std::cref(ownership_)));
+  }
 
   void handle_control_datagram(ByteView datagram, TimePoint now) {
     context_.now = now;

@@ -28,6 +28,9 @@ class Ownership {
   // Includes awards in progress.
   [[nodiscard]] uint32_t get_bundle_count() const { return static_cast<uint32_t>(bundles_.size()); }
   [[nodiscard]] bool has_bundle(BundleId bundle_id) const { return bundles_.contains(bundle_id); }
+  void visit_records(const std::function<void(BundleId, const ledger::BundleRecord&, Revision)>& visit_record) const {
+    for (const auto& [bundle_id, bundle] : bundles_) visit_record(bundle_id, bundle.record, bundle.revision);
+  }
 
   // `bid` is what this server would bid now. `request` is the award's join request, if it has one.
   void handle_award(ServerId coordinator_id, const control::Award& award, const control::Bid& bid,

@@ -27,6 +27,9 @@ bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream
       request.bundle_ids_size() > max_query_bundle_count) {
     return false;
   }
+  if (request.has_record_request()) {
+    fill_record_page_(request.record_request(), *queries_[stream_id].response.mutable_record_page());
+  }
   std::map<uint16_t, std::vector<BundleId>> ids_by_worker;
   for (const uint32_t id : request.bundle_ids()) {
     ids_by_worker[get_worker_index(BundleId{id}, worker_count_)].push_back(BundleId{id});

@@ -12,10 +12,13 @@ namespace stackbond {
 // Answers management queries. The state of a bundle's channels comes from its worker.
 class QueryService {
  public:
+  using RecordSource = std::function<void(const management::RecordRequest&, management::RecordPage&)>;
+
   QueryService(const ServerOptions& options, StreamTransport& streams, RandomSource& random,
                std::function<void(management::ServerStatus&)> fill_status,
                std::function<void(uint16_t worker_index, WorkerCommand)> post_command);
 
+  void set_record_source(RecordSource fill_record_page) { fill_record_page_ = std::move(fill_record_page); }
   void handle_event(BundlesQueried event);
   StreamAcceptor& get_acceptor() { return acceptor_; }
 
@@ -31,6 +34,7 @@ class QueryService {
   uint16_t worker_count_;
   std::function<void(management::ServerStatus&)> fill_status_;
   std::function<void(uint16_t, WorkerCommand)> post_command_;
+  RecordSource fill_record_page_;
   StreamAcceptor acceptor_;
   // A connection has one query at a time.
   std::map<StreamId, Query> queries_;

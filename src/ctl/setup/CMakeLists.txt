@@ -1,0 +1,2 @@
+stackbond_add_proto_library(backup_proto ctl/setup/backup.proto)
+stackbond_add_library(ctl_setup . stackbond_ctl stackbond_supervisor stackbond_backup_proto)

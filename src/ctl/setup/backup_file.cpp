@@ -1,0 +1,48 @@
+#include "ctl/setup/backup_file.h"
+
+#include <fmt/core.h>
+
+#include "crypto/keys.h"
+#include "ctl/setup/backup.pb.h"
+#include "net/files.h"
+
+namespace stackbond {
+namespace {
+
+// A checksum and a backup.Contents message follow.
+constexpr std::string_view file_header = "stackbond ledger backup 1\n";
+
+std::string compute_checksum(std::string_view body) {
+  return to_byte_string(derive_key(Key{}, file_header, view_bytes(body)));
+}
+
+}  // namespace
+
+void write_backup_file(const std::filesystem::path& path, const Backup& backup) {
+  backup::Contents message;
+  message.set_creation_time(backup.creation_time.time_since_epoch().count());
+  for (const auto& [key, value] : backup.contents) {
+    backup::Contents::Entry& entry = *message.add_entries();
+    entry.set_key(key);
+    entry.set_value(value);
+  }
+  const std::string body = message.SerializeAsString();
+  write_file_atomically(path, std::string(file_header) + compute_checksum(body) + body);
+}
+
+Backup read_backup_file(const std::filesystem::path& path) {
+  const std::string bytes = read_whole_file(path);
+  if (!bytes.starts_with(file_header)) {
+    throw std::invalid_argument(fmt::format("{} was not written by `stackbondctl ledger backup`", path.string()));
+  }
+  const std::string body = bytes.substr(std::min(bytes.size(), file_header.size() + sizeof(Key)));
+  backup::Contents message;
+  if (bytes.substr(file_header.size(), sizeof(Key)) != compute_checksum(body) || !message.ParseFromString(body)) {
+    throw std::invalid_argument(fmt::format("{} is truncated or damaged: its checksum differs", path.string()));
+  }
+  Backup backup{.creation_time = std::chrono::sys_seconds(std::chrono::seconds(message.creation_time()))};
+  for (const backup::Contents::Entry& entry : message.entries()) backup.contents[entry.key()] = entry.value();
+  return backup;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <string>
+
+namespace stackbond {
+
+// Values by key.
+using LedgerContents = std::map<std::string, std::string>;
+
+struct Backup {
+  LedgerContents contents;
+  std::chrono::sys_seconds creation_time;
+};
+
+// Replaces `path` atomically. The file is independent of etcd's version. Throws std::runtime_error.
+void write_backup_file(const std::filesystem::path& path, const Backup& backup);
+// Throws std::invalid_argument if the file is not a complete and unchanged backup.
+Backup read_backup_file(const std::filesystem::path& path);
+
+}  // namespace stackbond

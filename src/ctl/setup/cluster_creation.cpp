@@ -1,0 +1,87 @@
+#include "ctl/setup/cluster_creation.h"
+
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "ctl/ledger_client.h"
+#include "ledger/etcd/etcd_store.h"
+#include "ledger/keys.h"
+#include "supervisor/member_ports.h"
+
+namespace stackbond {
+namespace {
+
+void store_contents(const EtcdOptions& options, const LedgerContents& contents, Duration timeout) {
+  EtcdStore store(options);
+  LedgerClient client(store, timeout);
+  std::vector<Transaction> transactions;
+  for (const auto& [key, value] : contents) transactions.push_back({{{key, 0}}, {{key, value}}});
+  client.commit_transactions(transactions);
+  LedgerContents stored;
+  for (KeyValue& entry : client.read_prefix(std::string(ledger_prefix))) stored[entry.key] = std::move(entry.value);
+  if (stored != contents) throw std::runtime_error("the new cluster holds other keys than were written to it");
+}
+
+}  // namespace
+
+ClusterCreation::ClusterCreation(const EtcdOptions& options, Duration timeout)
+    : options_(options), timeout_(timeout), client_(options) {
+  wait_for_members({});
+}
+
+bool ClusterCreation::has_cluster(supervisor::Phase phase) const {
+  return std::ranges::any_of(statuses_, [&](const auto& entry) {
+    const supervisor::Cluster& cluster = entry.second.disk().cluster();
+    return cluster.generation() != 0 && cluster.phase() == phase;
+  });
+}
+
+void ClusterCreation::stage_cluster(supervisor::Phase phase) {
+  // The clock orders this cluster after one that only a detached disk remembers.
+  auto generation = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  for (const auto& [endpoint, status] : statuses_)
+    generation = std::max(generation, status.disk().cluster().generation() + 1);
+  request_.mutable_cluster()->set_generation(generation);
+  request_.mutable_cluster()->set_phase(phase);
+  wait_for_members(request_);
+}
+
+void ClusterCreation::open_cluster(const LedgerContents& contents) {
+  EtcdOptions staging_options = options_;
+  for (std::string& endpoint : staging_options.endpoints)
+    endpoint = get_member_address(endpoint, supervisor::Port::staging);
+  store_contents(staging_options, contents, timeout_);
+  request_.mutable_cluster()->set_phase(supervisor::OPEN);
+  wait_for_members(request_);
+}
+
+void ClusterCreation::wait_for_members(const supervisor::Request& request) {
+  const auto is_ready = [&](const supervisor::Status& status) {
+    if (!request.has_cluster()) return true;
+    const supervisor::Cluster& cluster = status.disk().cluster();
+    return cluster.generation() == request.cluster().generation() && cluster.phase() == request.cluster().phase() &&
+           (cluster.phase() != supervisor::OPEN || status.state() == "voter");
+  };
+  const TimePoint deadline = read_monotonic_clock() + timeout_;
+  while (true) {
+    statuses_ = client_.call_supervisors(request, 1s);
+    std::vector<std::string> causes;
+    for (const std::string& endpoint : options_.endpoints) {
+      const auto entry = statuses_.find(endpoint);
+      if (entry == statuses_.end()) {
+        causes.push_back(fmt::format("{} does not answer", get_member_address(endpoint, supervisor::Port::supervisor)));
+      } else if (!is_ready(entry->second)) {
+        causes.push_back(fmt::format("{} is in the state {}", endpoint, entry->second.state()));
+      }
+    }
+    if (causes.empty()) return;
+    if (read_monotonic_clock() >= deadline) {
+      throw std::runtime_error(fmt::format("stackbond-ledger must run on every member; after {} s, {}",
+                                           to_seconds(timeout_), fmt::join(causes, ", ")));
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+}  // namespace stackbond

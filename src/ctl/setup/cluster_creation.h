@@ -1,0 +1,34 @@
+#pragma once
+
+#include "ctl/setup/backup_file.h"
+#include "supervisor/member_client.h"
+
+namespace stackbond {
+
+// Replaces whatever the members hold with a new etcd cluster. Every function throws std::runtime_error; each member
+// must answer within `timeout`. After an interruption, start again with a new object.
+class ClusterCreation {
+ public:
+  // Reads the members' states and changes nothing.
+  ClusterCreation(const EtcdOptions& options, Duration timeout);
+
+  // Returns whether a member has a cluster in `phase`.
+  [[nodiscard]] bool has_cluster(supervisor::Phase phase) const;
+
+  // Stops the old cluster, and starts an empty one that servers and gateways cannot reach.
+  void stage_cluster(supervisor::Phase phase);
+  // Stores `contents`, and makes the cluster reachable.
+  void open_cluster(const LedgerContents& contents);
+
+ private:
+  // Repeats `request` until every member reports its cluster.
+  void wait_for_members(const supervisor::Request& request);
+
+  EtcdOptions options_;
+  Duration timeout_;
+  supervisor::MemberClient client_;
+  std::map<std::string, supervisor::Status> statuses_;
+  supervisor::Request request_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,150 @@
+#include "ctl/setup/group_files.h"
+
+#include <fmt/ranges.h>
+
+#include <map>
+
+#include "crypto/keys.h"
+#include "ctl/setup/certificates.h"
+#include "net/files.h"
+
+namespace stackbond {
+namespace {
+
+constexpr uint16_t ledger_port = 2379;
+constexpr uint16_t control_port = 4701;
+constexpr uint16_t tunnel_port = 4702;
+constexpr uint16_t trunk_port = 4703;
+constexpr const char* file_header = "# Written by `stackbondctl init`.\nversion = 1\n";
+
+// Contents by file name.
+using Files = std::map<std::string, std::string>;
+
+void write_files(const std::filesystem::path& directory, const Files& files) {
+  create_private_directory(directory);
+  for (const auto& [name, text] : files) write_file_atomically(directory / name, text);
+}
+
+// The directory appears complete or not at all, so a missing file later is an error and never means a new key.
+void create_secrets(const std::filesystem::path& directory) {
+  const auto generate_key = [] { return encode_key(SystemRandom().generate_array<sizeof(Key)>()) + '\n'; };
+  const CertifiedKey authority = create_certificate_authority();
+  const std::filesystem::path temporary_directory = directory.string() + ".partial";
+  write_files(temporary_directory, {{"group.key", generate_key()},
+                                    {"identity.key", generate_key()},
+                                    {"ledger-ca.crt", authority.certificate},
+                                    {"ledger-ca.key", authority.private_key}});
+  std::filesystem::rename(temporary_directory, directory);
+}
+
+std::string format_address(const HostPlan& host, uint16_t port) {
+  return SocketAddress{host.address, port}.to_string();
+}
+
+std::string format_ledger_table(const GroupPlan& plan) {
+  std::vector<std::string> endpoints;
+  for (const HostPlan& host : plan.hosts) {
+    if (host.is_ledger_member) endpoints.push_back(format_address(host, ledger_port));
+  }
+  return fmt::format(R"(
+[ledger]
+endpoints = ["{}"]
+ca_file = "ledger-ca.crt"
+certificate_file = "host.crt"
+key_file = "host.key"
+)",
+                     fmt::join(endpoints, "\", \""));
+}
+
+std::string format_server_config(const GroupPlan& plan, const HostPlan& host) {
+  const std::string published_address =
+      host.public_address ? SocketAddress{*host.public_address, plan.published_address.port}.to_string()
+                          : plan.published_address.to_string();
+  return fmt::format(R"(id = {}
+name = "{}"
+group_key_file = "group.key"
+identity_key_file = "identity.key"
+published_addresses = ["{}"]
+control_address = "{}"
+tunnel_address = "{}"
+{}
+)",
+                     host.id, host.name, published_address, format_address(host, control_port),
+                     format_address(host, tunnel_port), plan.server_settings);
+}
+
+std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
+  return fmt::format(R"(id = {}
+name = "{}{}"
+group_key_file = "group.key"
+trunk_address = "{}"
+{}
+[core_port]
+kind = "tun"
+device = "sbcore0"
+)",
+                     host.id, host.name, host.is_server ? "-gateway" : "", format_address(host, trunk_port),
+                     plan.gateway_settings);
+}
+
+std::string format_ctl_config(const GroupPlan& plan, const Key& identity_key) {
+  return fmt::format(R"(group_key_file = "group.key"
+
+[agent]
+server = "{}"
+group_public_key = "{}"
+)",
+                     plan.published_address.to_string(),
+                     encode_key(KeyPair::from_private_key(identity_key).public_key));
+}
+
+Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::filesystem::path& secrets) {
+  const CertifiedKey authority{read_whole_file(secrets / "ledger-ca.crt"), read_whole_file(secrets / "ledger-ca.key")};
+  const CertifiedKey host_key = issue_host_certificate(authority, host.name, host.address);
+  Files files{{"group.key", read_whole_file(secrets / "group.key")},
+              {"ledger-ca.crt", authority.certificate},
+              {"host.crt", host_key.certificate},
+              {"host.key", host_key.private_key}};
+  const auto add_config = [&](const char* name, const std::string& text) {
+    files[name] = file_header + text + format_ledger_table(plan);
+    // The plan's settings are copied as text, so this reports their syntax errors.
+    const ConfigFile parsed_file(std::filesystem::path(host.name) / name, files[name]);
+  };
+  add_config("ctl.toml", format_ctl_config(plan, read_key_file(secrets / "identity.key")));
+  if (host.is_ledger_member)
+    add_config("ledger.toml", fmt::format("endpoint = \"{}\"\n", format_address(host, ledger_port)));
+  if (host.is_gateway) add_config("gateway.toml", format_gateway_config(plan, host));
+  if (host.is_server) {
+    add_config("server.toml", format_server_config(plan, host));
+    files["identity.key"] = read_whole_file(secrets / "identity.key");
+  }
+  return files;
+}
+
+}  // namespace
+
+void write_group_files(const GroupPlan& plan, const std::filesystem::path& output_directory) {
+  const std::filesystem::path secrets = output_directory / "secrets";
+  const std::filesystem::path hosts = output_directory / "hosts";
+  create_private_directory(output_directory);
+  if (!exists(secrets)) {
+    if (exists(hosts))
+      throw std::runtime_error(
+          fmt::format("{} exists without {}; new keys would lock out every site", hosts.string(), secrets.string()));
+    create_secrets(secrets);
+  }
+  std::map<std::string, Files> files_by_host;
+  for (const HostPlan& host : plan.hosts) files_by_host[host.name] = make_host_files(plan, host, secrets);
+  create_private_directory(hosts);
+  for (const auto& [name, files] : files_by_host) write_files(hosts / name, files);
+}
+
+std::vector<std::string> list_host_services(const HostPlan& host) {
+  std::vector<std::string> services;
+  if (host.is_ledger_member) services.emplace_back("stackbond-ledger");
+  if (host.is_gateway) services.emplace_back("stackbond-gateway");
+  if (host.is_server) services.emplace_back("stackbond-server");
+  return services;
+}
+
+}  // namespace stackbond

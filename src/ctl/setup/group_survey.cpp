@@ -1,0 +1,97 @@
+#include "ctl/setup/group_survey.h"
+
+#include <fmt/ranges.h>
+
+#include "ctl/ledger_client.h"
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+class Survey {
+ public:
+  explicit Survey(const SurveyOptions& options) : options_(options) {
+    for (const SocketAddress& address : options.extra_addresses) add_address(address.to_string(), true);
+  }
+
+  // A process that is not `is_required` may have been decommissioned, so its silence is no error.
+  void add_address(const std::string& text, bool is_required) {
+    const std::optional<SocketAddress> address = SocketAddress::parse(text);
+    if (!address) return;
+    const auto [entry, is_new] = processes_.try_emplace(*address);
+    entry->second.is_required |= is_required;
+    if (is_new) pending_addresses_.push_back(*address);
+  }
+
+  GroupKnowledge query_processes() {
+    while (!pending_addresses_.empty()) {
+      const SocketAddress address = pending_addresses_.back();
+      pending_addresses_.pop_back();
+      try {
+        read_records(address);
+      } catch (const std::runtime_error& error) {
+        processes_[address].error = error.what();
+      }
+    }
+    check_silent_processes();
+    return std::move(knowledge_);
+  }
+
+ private:
+  struct Process {
+    bool is_required = false;
+    std::string error;
+  };
+
+  void read_records(const SocketAddress& address) {
+    const auto send_request = options_.connect(address);
+    management::Request request;
+    request.mutable_record_request();
+    do {
+      const management::Response response = send_request(request);
+      if (!response.has_record_page())
+        throw std::runtime_error(address.to_string() + ": its version exports no records");
+      const management::RecordPage& page = response.record_page();
+      knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
+      for (const std::string& peer_address : page.peer_addresses()) add_address(peer_address, true);
+      request.mutable_record_request()->set_first_bundle_id(page.next_bundle_id());
+    } while (request.record_request().first_bundle_id() != 0);
+  }
+
+  void check_silent_processes() {
+    std::vector<std::string> errors;
+    knowledge_.is_complete = !knowledge_.records.empty();
+    for (const auto& [address, process] : processes_) {
+      if (process.error.empty() || !process.is_required) continue;
+      knowledge_.is_complete = false;
+      if (!options_.stopped_hosts.contains(address.address)) errors.push_back(process.error);
+    }
+    if (errors.empty()) return;
+    throw std::runtime_error(
+        fmt::format("these servers or gateways may use epochs and addresses that the backup lacks:\n  {}\nMake them "
+                    "reachable, or stop them and name each IP address with --stopped",
+                    fmt::join(errors, "\n  ")));
+  }
+
+  const SurveyOptions& options_;
+  std::map<SocketAddress, Process> processes_;
+  std::vector<SocketAddress> pending_addresses_;
+  GroupKnowledge knowledge_;
+};
+
+}  // namespace
+
+GroupKnowledge survey_group(const LedgerContents& backup, const SurveyOptions& options) {
+  Survey survey(options);
+  for (const auto& [key, value] : backup) {
+    if (key.starts_with(member_prefix)) {
+      const auto member = parse_ledger_record<ledger::MemberRecord>({key, value});
+      survey.add_address(member.control_address(), !member.is_evicted());
+    } else if (key.starts_with(gateway_prefix)) {
+      survey.add_address(parse_ledger_record<ledger::GatewayRecord>({key, value}).trunk_address(), true);
+    }
+  }
+  return survey.query_processes();
+}
+
+}  // namespace stackbond

@@ -1,0 +1,159 @@
+#include "ctl/setup/reconciliation.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "ctl/ledger_client.h"
+#include "ctl/provisioning_keys.h"
+#include "ledger/keys.h"
+#include "ledger/subscriber_record.h"
+
+namespace stackbond {
+namespace {
+
+// Covers the commits that a coordinator had not seen when its watch ended.
+constexpr uint32_t epoch_margin = 1000;
+// A restored epoch is at least the number of seconds since this day. That is above the epochs that no process
+// remembers, also after an earlier restore, as long as a bundle averages less than one new epoch per second.
+constexpr std::chrono::sys_days epoch_origin = std::chrono::year(2026) / 1 / 1;
+// Without a complete answer, this many identifiers are skipped, because unknown subscribers may have them.
+constexpr uint32_t identifier_margin = 1'000'000;
+
+// In ascending order of trust.
+enum class Source { backup, gateway, server };
+
+struct MergedRecord {
+  BundleId id{};
+  ledger::BundleRecord record;
+  Source source = Source::backup;
+  Revision revision = 0;
+  uint32_t highest_epoch = 0;
+  bool is_in_backup = false;
+};
+
+LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix) {
+  LedgerContents extracted;
+  auto entry = contents.lower_bound(std::string(prefix));
+  while (entry != contents.end() && entry->first.starts_with(prefix)) extracted.insert(contents.extract(entry++));
+  return extracted;
+}
+
+void merge_record(MergedRecord& merged, const ledger::BundleRecord& record, Revision revision) {
+  merged.highest_epoch = std::max(merged.highest_epoch, record.epoch());
+  if (revision > merged.revision && (merged.source != Source::backup || record.epoch() >= merged.record.epoch())) {
+    merged.record = record;
+    merged.source = Source::server;
+    merged.revision = revision;
+  } else if (revision == 0 && merged.source == Source::backup && record.ipv4_address() != 0 &&
+             record.epoch() >= merged.record.epoch()) {
+    if (!record.routed_prefixes().empty()) merged.record.clear_routed_prefixes();
+    merged.record.MergeFrom(record);
+    merged.source = Source::gateway;
+  }
+}
+
+// Returns the most trusted records first.
+std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, const GroupKnowledge& knowledge) {
+  std::map<uint32_t, MergedRecord> records;
+  for (const auto& [key, value] : bundle_entries) {
+    const auto record = parse_ledger_record<ledger::BundleRecord>({key, value});
+    records[parse_key_id(key).value()] = {.record = record, .highest_epoch = record.epoch(), .is_in_backup = true};
+  }
+  for (const management::CachedRecord& cached : knowledge.records) {
+    const KeyValue entry{make_bundle_key(BundleId{cached.bundle_id()}), cached.record()};
+    merge_record(records[cached.bundle_id()], parse_ledger_record<ledger::BundleRecord>(entry), cached.revision());
+  }
+  std::vector<MergedRecord> result;
+  for (auto& [id, merged] : records) result.emplace_back(std::move(merged)).id = BundleId{id};
+  std::ranges::sort(result, std::greater(),
+                    [](const MergedRecord& merged) { return std::tuple(merged.source, merged.revision, merged.id); });
+  return result;
+}
+
+void release_bundle(MergedRecord& merged, uint32_t min_epoch) {
+  ledger::BundleRecord& record = merged.record;
+  record.set_epoch(std::max(merged.highest_epoch + epoch_margin, min_epoch));
+  record.set_is_resigned(record.is_resigned() || record.owner_id() != 0);
+  record.clear_owner_id();
+  record.clear_owner_incarnation();
+}
+
+// An older record loses a binding that was freed and given to another subscriber since.
+void restore_bindings(MergedRecord& merged, Reconciliation& result) {
+  ledger::BundleRecord& record = merged.record;
+  const std::string id_text = std::to_string(to_underlying(merged.id));
+  const auto try_bind = [&](const std::string& binding) {
+    const std::string& holder = result.contents.try_emplace(make_binding_key(binding), id_text).first->second;
+    if (holder == id_text) return true;
+    result.warnings.push_back(fmt::format("subscriber {} has lost {}, which now belongs to the subscriber with id {}",
+                                          record.name(), binding, holder));
+    return false;
+  };
+  if (record.ipv4_address() != 0 && !try_bind(IpAddress::from_ipv4(record.ipv4_address()).to_string())) {
+    record.clear_ipv4_address();
+    record.clear_ipv6_prefix();
+    record.clear_is_resigned();
+  }
+  for (auto* bindings : {record.mutable_routed_prefixes(), record.mutable_quarantined_bindings()}) {
+    bindings->erase(std::remove_if(bindings->begin(), bindings->end(), std::not_fn(try_bind)), bindings->end());
+  }
+}
+
+// A name is reused only after a removal, and always with a higher identifier.
+void restore_names(std::vector<MergedRecord>& records, LedgerContents& contents) {
+  std::ranges::sort(records, std::greater(), &MergedRecord::id);
+  for (MergedRecord& merged : records) {
+    const std::string id_text = std::to_string(to_underlying(merged.id));
+    if (!contents.try_emplace(make_name_key(merged.record.name()), id_text).second) merged.record.set_is_removed(true);
+  }
+}
+
+void restore_last_identifier(const std::vector<MergedRecord>& records, bool is_complete, LedgerContents& contents) {
+  std::string& value = contents[std::string(last_id_key)];
+  uint32_t last_id = 0;
+  if (!value.empty() && !absl::SimpleAtoi(value, &last_id))
+    throw std::runtime_error("the backup's last_id is no number");
+  for (const MergedRecord& merged : records) last_id = std::max(last_id, to_underlying(merged.id));
+  value = std::to_string(last_id + (is_complete ? 0 : identifier_margin));
+}
+
+void evict_members(LedgerContents& contents) {
+  for (const auto& [key, value] : extract_prefix(contents, member_prefix)) {
+    auto member = parse_ledger_record<ledger::MemberRecord>({key, value});
+    member.set_is_evicted(true);
+    contents[key] = member.SerializeAsString();
+  }
+}
+
+}  // namespace
+
+Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge,
+                                std::chrono::sys_seconds now) {
+  std::vector<MergedRecord> records = merge_records(extract_prefix(contents, bundle_prefix), knowledge);
+  for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
+    extract_prefix(contents, index_prefix);
+  evict_members(contents);
+  Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
+  const auto min_epoch = static_cast<uint32_t>(std::clamp<int64_t>((now - epoch_origin).count(), 0, INT32_MAX));
+  for (MergedRecord& merged : records) {
+    if (merged.record.name().empty()) {
+      merged.record.set_name(fmt::format("recovered-{}", to_underlying(merged.id)));
+      result.warnings.push_back(fmt::format(
+          "only a gateway knew subscriber {}: it keeps its address, and cannot join until it has a public key",
+          merged.record.name()));
+    } else if (!merged.is_in_backup) {
+      ++result.recovered_count;
+    }
+    release_bundle(merged, min_epoch);
+    restore_bindings(merged, result);
+  }
+  restore_names(records, result.contents);
+  restore_last_identifier(records, knowledge.is_complete, result.contents);
+  for (const MergedRecord& merged : records)
+    result.contents[make_bundle_key(merged.id)] = merged.record.SerializeAsString();
+  return result;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,32 @@
+#pragma once
+
+// Merges a backup with what the running servers and gateways have in memory. See journal/ledger_recovery.md.
+
+#include <string>
+#include <vector>
+
+#include "ctl/setup/backup_file.h"
+#include "wire/management.pb.h"
+
+namespace stackbond {
+
+struct GroupKnowledge {
+  std::vector<management::CachedRecord> records;
+  // Every server and gateway has answered.
+  bool is_complete = false;
+};
+
+struct Reconciliation {
+  LedgerContents contents;
+  size_t subscriber_count = 0;
+  // Subscribers that are not in the backup, and whose whole record a server had.
+  size_t recovered_count = 0;
+  // What the operator must repair.
+  std::vector<std::string> warnings;
+};
+
+// Returns a ledger in which no bundle has an owner, every epoch is above all earlier ones, and every address that a
+// process knew is bound. `now` is the wall-clock time.
+Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, std::chrono::sys_seconds now);
+
+}  // namespace stackbond

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/ids.h"
+#include "ledger/records.pb.h"
+#include "ledger/store.h"
+#include "wire/management.pb.h"
+
+namespace stackbond {
+
+// Answers a RecordRequest, with which a restore of the ledger reads what a running process knows about each bundle.
+class RecordPageWriter {
+ public:
+  RecordPageWriter(const management::RecordRequest& request, management::RecordPage& page)
+      : first_id_(request.first_bundle_id()), page_(page) {}
+
+  // Call this for every known bundle, in any order. Returns true if its record belongs on this page.
+  bool visit_bundle(BundleId bundle_id) {
+    const uint32_t id = to_underlying(bundle_id);
+    if (id < first_id_) return false;
+    if (id - first_id_ < ids_per_page) return true;
+    if (page_.next_bundle_id() == 0 || id < page_.next_bundle_id()) page_.set_next_bundle_id(id);
+    return false;
+  }
+
+  void add_record(BundleId bundle_id, const ledger::BundleRecord& record, Revision revision) {
+    management::CachedRecord& entry = *page_.add_records();
+    entry.set_bundle_id(to_underlying(bundle_id));
+    entry.set_record(record.SerializeAsString());
+    entry.set_revision(revision);
+  }
+
+ private:
+  // A server may have each record twice, as coordinator and as owner, and a message holds 1 MiB.
+  static constexpr uint32_t ids_per_page = 250;
+
+  uint32_t first_id_;
+  management::RecordPage& page_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace stackbond {
+
+// Gives `path` the mode 0600 and the contents `bytes`, durably. After a crash it has the old or the new contents.
+// Throws std::system_error.
+void write_file_atomically(const std::filesystem::path& path, std::string_view bytes);
+
+// Creates `path` with the mode 0700 unless it exists. Throws std::system_error.
+void create_private_directory(const std::filesystem::path& path);
+
+// Throws std::system_error.
+std::string read_whole_file(const std::filesystem::path& path);
+
+}  // namespace stackbond

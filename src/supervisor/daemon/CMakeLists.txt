@@ -1,0 +1,3 @@
+stackbond_add_library(supervisor_daemon . stackbond_supervisor stackbond_net)
+add_executable(stackbond-ledger main.cpp)
+target_link_libraries(stackbond-ledger PRIVATE stackbond_supervisor_daemon)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+
+#include "net/file_descriptor.h"
+#include "supervisor/supervisor.pb.h"
+
+namespace stackbond::supervisor {
+
+// The data directory of one member, locked against a second supervisor. Every function throws std::runtime_error.
+class MemberDisk {
+ public:
+  explicit MemberDisk(const std::filesystem::path& directory);
+
+  // etcd's --data-dir. The state file is inside it, so that no copy of one lacks the other.
+  [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / "current"; }
+  // Returns an empty state unless the state file and etcd's log both exist.
+  [[nodiscard]] DiskState read_state() const;
+  void write_state(const DiskState& state) const;
+  // Starts an empty etcd directory. Existing data moves to replaced-GENERATION, and replaces an earlier copy there.
+  void archive_data() const;
+
+ private:
+  [[nodiscard]] DiskState read_state_file() const;
+  [[nodiscard]] bool has_etcd_log() const;
+
+  std::filesystem::path directory_;
+  FileDescriptor lock_;
+};
+
+}  // namespace stackbond::supervisor

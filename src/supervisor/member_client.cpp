@@ -1,0 +1,157 @@
+#include "supervisor/member_client.h"
+
+#include <fmt/ranges.h>
+
+#include "ledger/etcd/channel_factory.h"
+#include "ledger/etcd/etcd_api.pb.h"
+#include "ledger/keys.h"
+#include "supervisor/member_ports.h"
+
+namespace stackbond::supervisor {
+namespace {
+
+constexpr Duration quorum_probe_timeout = 1s;
+constexpr Duration membership_change_timeout = 2s;
+// TCP's retransmission backoff would outlast the end of a partition, so a connection this silent is replaced.
+constexpr Duration reconnect_timeout = 3s;
+
+}  // namespace
+
+class MemberClient::Connections {
+ public:
+  explicit Connections(const EtcdOptions& options)
+      : endpoints_(options.endpoints), credentials_(etcd::load_credentials(options)) {}
+
+  [[nodiscard]] const std::vector<std::string>& get_endpoints() const { return endpoints_; }
+  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
+
+  template <typename Response, typename Message>
+  std::map<std::string, Response> call_members(const std::vector<std::string>& endpoints, Port port, const char* method,
+                                               const Message& request, Duration timeout) {
+    const TimePoint deadline = read_monotonic_clock() + timeout;
+    last_error_ = fmt::format("no response within {} s", to_seconds(timeout));
+    std::map<std::string, Response> responses;
+    std::vector<etcd::CallHandle> calls;
+    size_t pending_count = endpoints.size();
+    for (const std::string& endpoint : endpoints) {
+      Connection* connection = &get_connection(get_member_address(endpoint, port));
+      const auto handle_response = [&, endpoint, connection](const grpc::Status& status, Response& response) {
+        --pending_count;
+        connection->last_response_time = read_monotonic_clock();
+        if (status.ok()) {
+          responses[endpoint] = std::move(response);
+        } else {
+          last_error_ = fmt::format("{}: {}", endpoint, status.error_message());
+        }
+      };
+      calls.push_back(loop_.start_call<Response>(connection->channel, method, request, handle_response));
+    }
+    while (pending_count > 0 && read_monotonic_clock() < deadline) loop_.run_once(deadline);
+    return responses;
+  }
+
+  template <typename Response, typename Message>
+  Response call_cluster_service(const std::string& endpoint, const std::string& name, const Message& request) {
+    const std::string method = "/etcdserverpb.Cluster/" + name;
+    auto responses =
+        call_members<Response>({endpoint}, Port::client, method.c_str(), request, membership_change_timeout);
+    if (responses.empty()) throw std::runtime_error(fmt::format("etcd's {} failed: {}", name, last_error_));
+    return std::move(responses.begin()->second);
+  }
+
+ private:
+  struct Connection {
+    etcd::Channel channel;
+    TimePoint last_response_time = distant_past;
+  };
+
+  Connection& get_connection(const std::string& address) {
+    Connection& connection = connections_[address];
+    const TimePoint now = read_monotonic_clock();
+    if (now - connection.last_response_time >= reconnect_timeout)
+      connection = {etcd::create_channel(address, credentials_), now};
+    return connection;
+  }
+
+  std::vector<std::string> endpoints_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  etcd::RpcLoop loop_;
+  std::map<std::string, Connection> connections_;
+  std::string last_error_;
+};
+
+MemberClient::MemberClient(const EtcdOptions& options) : connections_(std::make_unique<Connections>(options)) {}
+
+MemberClient::~MemberClient() = default;
+
+std::map<std::string, Status> MemberClient::call_supervisors(const Request& request, Duration timeout) {
+  return connections_->call_members<Status>(connections_->get_endpoints(), Port::supervisor, supervisor_method, request,
+                                            timeout);
+}
+
+std::map<std::string, etcd_cluster::StatusResponse> MemberClient::query_etcd_statuses(Duration timeout) {
+  return connections_->call_members<etcd_cluster::StatusResponse>(
+      connections_->get_endpoints(), Port::client, "/etcdserverpb.Maintenance/Status", etcd_cluster::Empty(), timeout);
+}
+
+bool MemberClient::has_quorum() { return find_quorum({}); }
+
+bool MemberClient::find_quorum(const std::string& excluded_endpoint) {
+  std::vector<std::string> endpoints = connections_->get_endpoints();
+  std::erase(endpoints, excluded_endpoint);
+  etcdserverpb::RangeRequest probe;
+  probe.set_key(std::string(ledger_prefix));
+  const auto responses = connections_->call_members<etcdserverpb::RangeResponse>(
+      endpoints, Port::client, "/etcdserverpb.KV/Range", probe, quorum_probe_timeout);
+  if (!responses.empty()) quorum_endpoint_ = responses.begin()->first;
+  return !responses.empty();
+}
+
+// etcd 3.4 answers MemberList from local state. The linearizable read before it makes that state current.
+std::optional<etcd_cluster::Member> MemberClient::find_member(const std::string& endpoint) {
+  if (!find_quorum(endpoint))
+    throw std::runtime_error("the other members have no quorum: " + connections_->get_last_error());
+  const auto list = connections_->call_cluster_service<etcd_cluster::MemberListResponse>(quorum_endpoint_, "MemberList",
+                                                                                         etcd_cluster::Empty());
+  for (const etcd_cluster::Member& member : list.members()) {
+    if (std::ranges::count(member.peer_urls(), get_member_url(endpoint, Port::peer)) > 0) return member;
+  }
+  return std::nullopt;
+}
+
+bool MemberClient::remove_member(const std::string& endpoint) {
+  const auto member = find_member(endpoint);
+  if (!member) return false;
+  etcd_cluster::MemberRequest request;
+  request.set_id(member->id());
+  connections_->call_cluster_service<etcd_cluster::Empty>(quorum_endpoint_, "MemberRemove", request);
+  return true;
+}
+
+std::string MemberClient::add_learner(const std::string& endpoint) {
+  if (find_member(endpoint)) throw std::runtime_error(endpoint + " is already a member");
+  const std::string own_url = get_member_url(endpoint, Port::peer);
+  etcd_cluster::MemberAddRequest request;
+  request.add_peer_urls(own_url);
+  request.set_is_learner(true);
+  const auto response =
+      connections_->call_cluster_service<etcd_cluster::MemberAddResponse>(quorum_endpoint_, "MemberAdd", request);
+  std::vector<std::string> entries;
+  for (const etcd_cluster::Member& member : response.members()) {
+    for (const std::string& url : member.peer_urls()) {
+      entries.push_back(fmt::format("{}={}", url == own_url ? endpoint : std::to_string(member.id()), url));
+    }
+  }
+  return fmt::format("{}", fmt::join(entries, ","));
+}
+
+bool MemberClient::promote_member(const std::string& endpoint) {
+  const auto member = find_member(endpoint);
+  if (!member || !member->is_learner()) return member.has_value();
+  etcd_cluster::MemberRequest request;
+  request.set_id(member->id());
+  connections_->call_cluster_service<etcd_cluster::Empty>(quorum_endpoint_, "MemberPromote", request);
+  return true;
+}
+
+}  // namespace stackbond::supervisor

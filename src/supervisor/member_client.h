@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "ledger/etcd/etcd_options.h"
+#include "supervisor/etcd_cluster.pb.h"
+#include "supervisor/supervisor.pb.h"
+
+namespace stackbond::supervisor {
+
+inline constexpr const char* supervisor_method = "/stackbond.supervisor.Supervisor/Exchange";
+
+// Blocking calls to the supervisors and the etcd processes of the members in `options.endpoints`.
+class MemberClient {
+ public:
+  explicit MemberClient(const EtcdOptions& options);
+  ~MemberClient();
+
+  // Each asks all members at once, and returns by client endpoint the answers that arrive within `timeout`.
+  std::map<std::string, Status> call_supervisors(const Request& request, Duration timeout);
+  std::map<std::string, etcd_cluster::StatusResponse> query_etcd_statuses(Duration timeout);
+
+  [[nodiscard]] bool has_quorum();
+
+  // These need a quorum, and throw std::runtime_error without one.
+
+  // Removes the etcd member at `endpoint`. Returns false if there is none.
+  bool remove_member(const std::string& endpoint);
+  // Returns the value of etcd's --initial-cluster for the new member.
+  std::string add_learner(const std::string& endpoint);
+  // Returns true if the member at `endpoint` is a voter afterwards. etcd refuses until a learner has caught up.
+  bool promote_member(const std::string& endpoint);
+
+ private:
+  class Connections;
+
+  // Sets quorum_endpoint_ to a member other than `excluded_endpoint` that serves a linearizable read.
+  bool find_quorum(const std::string& excluded_endpoint);
+  std::optional<etcd_cluster::Member> find_member(const std::string& endpoint);
+
+  std::unique_ptr<Connections> connections_;
+  // The member that last answered with a quorum.
+  std::string quorum_endpoint_;
+};
+
+}  // namespace stackbond::supervisor
