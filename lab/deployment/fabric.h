@@ -30,6 +30,7 @@ class Fabric {
 
  private:
   void create_links(const std::vector<FabricHost>& hosts);
+  RouteQuery take_site_query();
   void configure_servers() const;
   void configure_sites() const;
   void configure_core() const;
@@ -40,6 +41,8 @@ class Fabric {
   std::mutex mutex_;
   std::map<FabricHost, RouteSocket> route_sockets_;
   HostPairs blocked_pairs_;
+  // A thread takes one for the time of a query, so that queries run in parallel.
+  std::vector<RouteQuery> idle_site_queries_;
 };
 
 }  // namespace stackbond::lab

@@ -14,13 +14,6 @@ void put_address(nlmsghdr* message, uint16_t type, const IpAddress& address) {
   mnl_attr_put_u32(message, type, htonl(address.to_ipv4()));
 }
 
-int read_next_hop(const nlattr* attribute, void* next_hop) {
-  if (mnl_attr_get_type(attribute) == RTA_GATEWAY) {
-    *static_cast<std::optional<IpAddress>*>(next_hop) = IpAddress::from_ipv4(ntohl(mnl_attr_get_u32(attribute)));
-  }
-  return MNL_CB_OK;
-}
-
 }  // namespace
 
 RouteSocket::RouteSocket(const NetworkNamespace& network_namespace, const char* device_name)
@@ -57,20 +50,6 @@ void RouteSocket::set_resilient_group(uint32_t group_id, std::span<const uint32_
   STACKBOND_CHECK(
       mnl_attr_put_check(request, buffer_.size(), NHA_GROUP, std::span(members).size_bytes(), members.data()));
   exchange_request();
-}
-
-std::optional<IpAddress> RouteSocket::find_next_hop(const SocketAddress& source, const SocketAddress& destination) {
-  nlmsghdr* request = start_request(RTM_GETROUTE, 0);
-  *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg))) = {
-      .rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32};
-  put_address(request, RTA_SRC, source.address);
-  put_address(request, RTA_DST, destination.address);
-  mnl_attr_put_u8(request, RTA_IP_PROTO, IPPROTO_UDP);
-  mnl_attr_put_u16(request, RTA_SPORT, htons(source.port));
-  mnl_attr_put_u16(request, RTA_DPORT, htons(destination.port));
-  std::optional<IpAddress> next_hop;
-  mnl_attr_parse(exchange_request(), sizeof(rtmsg), read_next_hop, &next_hop);
-  return next_hop;
 }
 
 nlmsghdr* RouteSocket::start_request(uint16_t type, uint16_t flags) {

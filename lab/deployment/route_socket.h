@@ -8,13 +8,12 @@
 
 #include "base/address.h"
 #include "lab/deployment/network_namespace.h"
+#include "net/route_query.h"
 
 struct mnl_socket;
 struct nlmsghdr;
 
 namespace stackbond::lab {
-
-using MacAddress = std::array<uint8_t, 6>;
 
 // The rtnetlink requests that are too frequent, too urgent or too large for `ip`. IPv4 only. Not thread-safe.
 class RouteSocket {
@@ -27,8 +26,6 @@ class RouteSocket {
   // only buckets that have carried no packet for `idle_timeout`.
   void set_resilient_group(uint32_t group_id, std::span<const uint32_t> next_hop_ids,
                            std::chrono::seconds idle_timeout);
-  // Returns the next hop of a UDP flow, or nothing if its route has none.
-  std::optional<IpAddress> find_next_hop(const SocketAddress& source, const SocketAddress& destination);
 
  private:
   nlmsghdr* start_request(uint16_t type, uint16_t flags);

@@ -8,13 +8,18 @@ namespace {
 constexpr uint16_t first_site_port = 20000;
 // Several hundred milliseconds of traffic, so that a thread that is late loses nothing.
 constexpr int socket_buffer_size = 256 << 20;
-constexpr size_t udp_header_size = 28;
 
 UdpSocket open_socket_inside(const NetworkNamespace& network_namespace, UdpOptions options) {
   options.buffer_size = socket_buffer_size;
   std::vector<UdpSocket> sockets;
   network_namespace.run_inside([&] { sockets.emplace_back(options); });
   return std::move(sockets.at(0));
+}
+
+std::unique_ptr<FrameSocket> open_frame_socket(const NetworkNamespace& network_namespace) {
+  std::unique_ptr<FrameSocket> socket;
+  network_namespace.run_inside([&] { socket = std::make_unique<FrameSocket>(); });
+  return socket;
 }
 
 }  // namespace
@@ -43,7 +48,8 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
           environment.deployment.get_namespace(sites_host),
           {.local_address = {IpAddress::from_ipv4(0), static_cast<uint16_t>(first_site_port + index)},
            .has_per_datagram_address = true})),
-      site_sender_(site_socket_),
+      frame_socket_(open_frame_socket(environment.deployment.get_namespace(sites_host))),
+      site_sender_(site_socket_, {.frame_socket = frame_socket_.get()}),
       inbox_batches_(environment.sizing.thread_count) {
   const size_t thread_count = environment.sizing.thread_count;
   get_loop().add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
@@ -53,8 +59,8 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
       get_loop().add_descriptor(socket.get_descriptor(),
                                 [this, gateway_index = core_senders_.size()] { read_core_socket(gateway_index); });
     }
-    core_senders_.emplace_back(socket,
-                               UdpSenderOptions{environment.plan.scenario.servers.fabric_mtu - udp_header_size});
+    core_senders_.emplace_back(
+        socket, UdpSenderOptions{environment.plan.scenario.servers.fabric_mtu - ipv4_and_udp_header_size});
   }
   core_statistics_.resize(core_senders_.size());
   for (const Subscriber& subscriber : environment.subscribers) {

@@ -50,6 +50,7 @@ class Shard final : public WorkloadLoop {
   size_t index_;
   UdpReceiver receiver_;
   UdpSocket site_socket_;
+  std::unique_ptr<FrameSocket> frame_socket_;
   UdpSender site_sender_;
   // Indexed by gateway.
   std::deque<UdpSender> core_senders_;

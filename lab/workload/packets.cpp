@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/internet_checksum.h"
 #include "base/random.h"
 
 namespace stackbond::lab {
@@ -35,11 +36,6 @@ ByteView get_payload_table() {
   return table;
 }
 
-uint16_t complement_sum(uint32_t sum) {
-  sum = (sum & 0xffff) + (sum >> 16);
-  return static_cast<uint16_t>(~(sum + (sum >> 16)));
-}
-
 // Writes a 16-bit field and updates the checksum that covers it, as in RFC 1624.
 void replace_field(MutableByteView packet, size_t offset, uint16_t value, size_t checksum_offset) {
   const auto read_complement = [&](size_t position) { return 0xffffU - load_big_u16(&packet[position]); };
@@ -67,9 +63,7 @@ void write_udp_packet(const UdpPacketFields& fields, MutableByteView packet) {
   writer.write<uint16_t>(0);
   writer.write(is_up ? fields.site_address : core_address);
   writer.write(is_up ? core_address : fields.site_address);
-  uint32_t sum = 0;
-  for (size_t offset = 0; offset < ip_header_size; offset += 2) sum += load_big_u16(&packet[offset]);
-  store_big_u16(&packet[ip_checksum_offset], complement_sum(sum));
+  store_big_u16(&packet[ip_checksum_offset], complement_sum(sum_words(packet.first(ip_header_size))));
 
   writer.write(is_up ? site_port : core_port);
   writer.write(is_up ? core_port : site_port);

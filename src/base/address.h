@@ -75,6 +75,9 @@ struct HostAndPort {
   [[nodiscard]] std::string to_string() const;
 };
 
+inline constexpr size_t ipv4_and_udp_header_size = 28;
+inline constexpr size_t ipv6_and_udp_header_size = 48;
+
 // Both ends of a UDP flow.
 struct DatagramPath {
   SocketAddress local;

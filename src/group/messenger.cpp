@@ -4,7 +4,7 @@ namespace stackbond {
 namespace {
 
 // Fits an MTU of 1,500 over IPv6.
-constexpr size_t max_batch_size = 1500 - 48 - peer_envelope_overhead;
+constexpr size_t max_batch_size = 1500 - ipv6_and_udp_header_size - peer_envelope_overhead;
 // A field tag and a length of up to two bytes.
 constexpr size_t message_framing_size = 3;
 

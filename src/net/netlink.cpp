@@ -1,45 +1,21 @@
 #include "net/netlink.h"
 
-#include <libmnl/libmnl.h>
-#include <linux/rtnetlink.h>
 #include <net/if.h>
 
 #include <array>
 #include <cerrno>
 
-#include "net/file_descriptor.h"
 #include "net/native_address.h"
+#include "net/netlink_request.h"
 
 namespace stackbond {
 namespace {
 
-NetlinkSocket open_netlink_socket(int flags, unsigned groups) {
-  NetlinkSocket socket(mnl_socket_open2(NETLINK_ROUTE, flags | SOCK_CLOEXEC), mnl_socket_close);
-  if (!socket) throw_system_error("cannot open a netlink socket");
-  check_system_call(mnl_socket_bind(socket.get(), groups, MNL_SOCKET_AUTOPID), "cannot bind a netlink socket");
-  return socket;
+template <typename Header>
+NetlinkRequest make_request(uint16_t type, const Header& header) {
+  return {type, static_cast<uint16_t>(NLM_F_ACK | (type == RTM_NEWADDR || type == RTM_NEWROUTE ? NLM_F_CREATE : 0)),
+          header};
 }
-
-class Request {
- public:
-  template <typename Header>
-  Request(uint16_t type, const Header& header) {
-    message_ = mnl_nlmsg_put_header(buffer_.data());
-    message_->nlmsg_type = type;
-    message_->nlmsg_flags =
-        NLM_F_REQUEST | NLM_F_ACK | (type == RTM_NEWADDR || type == RTM_NEWROUTE ? NLM_F_CREATE : 0);
-    std::memcpy(mnl_nlmsg_put_extra_header(message_, sizeof header), &header, sizeof header);
-  }
-
-  void add_address(uint16_t type, const IpAddress& address) {
-    mnl_attr_put(message_, type, address.get_bytes().size(), address.get_bytes().data());
-  }
-  [[nodiscard]] nlmsghdr* get_message() const { return message_; }
-
- private:
-  alignas(nlmsghdr) std::array<uint8_t, 256> buffer_{};
-  nlmsghdr* message_ = nullptr;
-};
 
 bool is_already_applied(uint16_t request_type, int error_number) {
   // A kernel without IPv6 has no link-local address to disable.
@@ -53,7 +29,7 @@ bool is_already_applied(uint16_t request_type, int error_number) {
 Netlink::Netlink(uint8_t table_id) : socket_(open_netlink_socket(0, 0)), table_id_(table_id) {}
 
 void Netlink::set_link_up(unsigned interface_index, uint32_t mtu, uint32_t queue_length) {
-  const Request request(
+  const NetlinkRequest request = make_request(
       RTM_NEWLINK,
       ifinfomsg{.ifi_index = static_cast<int>(interface_index), .ifi_flags = IFF_UP, .ifi_change = IFF_UP});
   mnl_attr_put_u32(request.get_message(), IFLA_MTU, mtu);
@@ -62,7 +38,7 @@ void Netlink::set_link_up(unsigned interface_index, uint32_t mtu, uint32_t queue
 }
 
 void Netlink::disable_link_local_address(unsigned interface_index) {
-  const Request request(RTM_NEWLINK, ifinfomsg{.ifi_index = static_cast<int>(interface_index)});
+  const NetlinkRequest request = make_request(RTM_NEWLINK, ifinfomsg{.ifi_index = static_cast<int>(interface_index)});
   nlmsghdr* message = request.get_message();
   nlattr* families = mnl_attr_nest_start(message, IFLA_AF_SPEC);
   nlattr* ipv6 = mnl_attr_nest_start(message, AF_INET6);
@@ -90,10 +66,11 @@ void Netlink::remove_route(unsigned interface_index, const IpPrefix& destination
 
 void Netlink::change_address(uint16_t type, unsigned interface_index, const IpPrefix& address,
                              std::string_view action) {
-  Request request(type, ifaddrmsg{.ifa_family = static_cast<uint8_t>(get_address_family(address.address)),
-                                  .ifa_prefixlen = address.length,
-                                  .ifa_flags = static_cast<uint8_t>(address.address.is_ipv4() ? 0 : IFA_F_NODAD),
-                                  .ifa_index = interface_index});
+  NetlinkRequest request =
+      make_request(type, ifaddrmsg{.ifa_family = static_cast<uint8_t>(get_address_family(address.address)),
+                                   .ifa_prefixlen = address.length,
+                                   .ifa_flags = static_cast<uint8_t>(address.address.is_ipv4() ? 0 : IFA_F_NODAD),
+                                   .ifa_index = interface_index});
   request.add_address(IFA_LOCAL, address.address);
   request.add_address(IFA_ADDRESS, address.address);
   send_request(request.get_message(), action);
@@ -101,12 +78,13 @@ void Netlink::change_address(uint16_t type, unsigned interface_index, const IpPr
 
 void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination,
                            std::string_view action) {
-  Request request(type, rtmsg{.rtm_family = static_cast<uint8_t>(get_address_family(destination.address)),
-                              .rtm_dst_len = destination.length,
-                              .rtm_table = table_id_,
-                              .rtm_protocol = RTPROT_STATIC,
-                              .rtm_scope = RT_SCOPE_LINK,
-                              .rtm_type = RTN_UNICAST});
+  NetlinkRequest request =
+      make_request(type, rtmsg{.rtm_family = static_cast<uint8_t>(get_address_family(destination.address)),
+                               .rtm_dst_len = destination.length,
+                               .rtm_table = table_id_,
+                               .rtm_protocol = RTPROT_STATIC,
+                               .rtm_scope = RT_SCOPE_LINK,
+                               .rtm_type = RTN_UNICAST});
   request.add_address(RTA_DST, destination.address);
   mnl_attr_put_u32(request.get_message(), RTA_OIF, interface_index);
   // The lowest metric of each family: IPv6 replaces 0 with 1024.

@@ -19,6 +19,15 @@ void set_socket_option(int descriptor, int level, int option, int value, std::st
   }
 }
 
+void set_buffer_sizes(int descriptor, int size) {
+  if (setsockopt(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, &size, sizeof size) < 0) {
+    set_socket_option(descriptor, SOL_SOCKET, SO_RCVBUF, size, "SO_RCVBUF");
+  }
+  if (setsockopt(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, &size, sizeof size) < 0) {
+    set_socket_option(descriptor, SOL_SOCKET, SO_SNDBUF, size, "SO_SNDBUF");
+  }
+}
+
 SocketAddress bind_socket(int descriptor, const SocketAddress& address) {
   NativeAddress native = to_native_address(address);
   socklen_t size = native.get_size();

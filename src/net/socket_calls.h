@@ -14,6 +14,9 @@ FileDescriptor open_socket(const IpAddress& address, int type);
 
 void set_socket_option(int descriptor, int level, int option, int value, std::string_view option_name);
 
+// Without CAP_NET_ADMIN, net.core.rmem_max and net.core.wmem_max limit `size`.
+void set_buffer_sizes(int descriptor, int size);
+
 // Returns the bound address, which has the chosen port if that of `address` is 0.
 SocketAddress bind_socket(int descriptor, const SocketAddress& address);
 

@@ -15,6 +15,8 @@ namespace {
 // These bound the work for one descriptor in one loop iteration.
 constexpr size_t max_read_size = size_t{256} << 10;
 constexpr int max_accept_count = 16;
+// A longer wait would save little.
+constexpr size_t large_write_size = size_t{48} << 10;
 
 // Keepalives only reclaim the descriptors of vanished peers. The protocols detect failures much sooner.
 void set_stream_options(int descriptor) {
@@ -22,6 +24,9 @@ void set_stream_options(int descriptor) {
   set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1, "SO_KEEPALIVE");
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 30, "TCP_KEEPIDLE");
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 5, "TCP_KEEPINTVL");
+  // BBR paces with a timer per segment and halts the stream for 200 ms every 10 s. Without CUBIC the default stays.
+  constexpr std::string_view algorithm = "cubic";
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
 }
 
 FileDescriptor start_connection(const SocketAddress& remote) {
@@ -36,8 +41,8 @@ FileDescriptor start_connection(const SocketAddress& remote) {
 
 }  // namespace
 
-TcpTransport::TcpTransport(EventLoop& loop, StreamHandlers handlers)
-    : loop_(loop), handlers_(std::move(handlers)), input_(max_read_size) {}
+TcpTransport::TcpTransport(EventLoop& loop, StreamHandlers handlers, CoalescingOptions coalescing)
+    : loop_(loop), handlers_(std::move(handlers)), pending_streams_(coalescing), input_(max_read_size) {}
 
 SocketAddress TcpTransport::start_listening(const SocketAddress& address, size_t max_stream_count) {
   listener_ = open_socket(address.address, SOCK_STREAM);
@@ -70,7 +75,7 @@ MutableByteView TcpTransport::append_stream_data(StreamId stream_id, size_t size
     discarded_output_.resize(size);
     return discarded_output_;
   }
-  if (!std::exchange(stream->is_write_scheduled, true)) pending_stream_ids_.push_back(stream_id);
+  if (!std::exchange(stream->is_write_scheduled, true)) pending_streams_.add_peer(stream_id);
   const size_t offset = stream->output.size();
   stream->output.resize(offset + size, boost::container::default_init);
   return {stream->output.data() + offset, size};
@@ -87,8 +92,13 @@ void TcpTransport::close_stream(StreamId stream_id) {
 }
 
 void TcpTransport::flush() {
-  for (const StreamId stream_id : pending_stream_ids_) write_stream(stream_id);
-  pending_stream_ids_.clear();
+  pending_streams_.write_all([this](StreamId stream_id) { write_stream(stream_id); });
+}
+
+TimePoint TcpTransport::flush_coalesced(TimePoint now) {
+  return pending_streams_.write_due(
+      now, [this](StreamId stream_id) { return get_backlog_size(stream_id) >= large_write_size; },
+      [this](StreamId stream_id) { write_stream(stream_id); });
 }
 
 TcpTransport::Stream* TcpTransport::find_stream(StreamId stream_id) const {

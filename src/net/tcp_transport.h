@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/io.h"
+#include "base/write_coalescer.h"
 #include "net/event_loop.h"
 
 namespace stackbond {
@@ -22,7 +23,7 @@ struct StreamHandlers {
 class TcpTransport final : public StreamTransport {
  public:
   // `loop` must outlive the transport and must not run after its destruction.
-  TcpTransport(EventLoop& loop, StreamHandlers handlers);
+  TcpTransport(EventLoop& loop, StreamHandlers handlers, CoalescingOptions coalescing = {});
 
   // Accepts connections on `address`, and closes each new one at once while `max_stream_count` streams are open.
   // Returns the bound address. Throws std::system_error.
@@ -36,6 +37,8 @@ class TcpTransport final : public StreamTransport {
 
   // Writes what was appended. The loop writes whatever the kernel does not accept now.
   void flush();
+  // Like flush(), but delays small writes as the coalescing options allow. Returns when to call it again.
+  [[nodiscard]] TimePoint flush_coalesced(TimePoint now);
 
  private:
   using OutputBuffer = boost::container::vector<uint8_t>;
@@ -45,7 +48,7 @@ class TcpTransport final : public StreamTransport {
     OutputBuffer output;
     // The prefix of `output` that the kernel has accepted.
     size_t written_size = 0;
-    // The stream is in pending_stream_ids_ or waits for its socket to become writable.
+    // The stream is in pending_streams_ or waits for its socket to become writable.
     bool is_write_scheduled = false;
   };
 
@@ -63,7 +66,7 @@ class TcpTransport final : public StreamTransport {
   size_t max_stream_count_ = 0;
   uint64_t last_stream_id_ = 0;
   absl::flat_hash_map<StreamId, std::unique_ptr<Stream>> streams_;
-  std::vector<StreamId> pending_stream_ids_;
+  WriteCoalescer<StreamId> pending_streams_;
   Bytes input_;
   Bytes discarded_output_;
 };

@@ -46,7 +46,7 @@ UdpSender::UdpSender(const UdpSocket& socket, const UdpSenderOptions& options)
     : socket_(socket), options_(options), buffer_(queue_byte_capacity) {
   // Messages point into these.
   batches_.reserve(queue_datagram_capacity);
-  vectors_.reserve(2 * queue_datagram_capacity);
+  vectors_.reserve(3 * queue_datagram_capacity);
 }
 
 bool UdpSender::has_capacity(size_t size) const {
@@ -64,6 +64,7 @@ MutableByteView UdpSender::append_datagram(const DatagramPath& path, size_t size
 std::span<const uint32_t> UdpSender::flush() {
   failed_indexes_.clear();
   if (datagrams_.empty()) return {};
+  if (options_.frame_socket != nullptr) options_.frame_socket->start_batch();
   batch_table_.assign(std::bit_ceil(2 * datagrams_.size()), no_index);
   for (uint32_t index = 0; index < datagrams_.size(); ++index) add_to_batch(index);
   for (Batch& batch : batches_) messages_.push_back({.msg_hdr = build_message(batch)});
@@ -109,8 +110,7 @@ uint32_t UdpSender::read_selector(const Datagram& datagram) const {
   return boost::endian::load_big_u32(&buffer_[datagram.offset + *options_.selector_offset]);
 }
 
-msghdr UdpSender::build_message(Batch& batch) {
-  const size_t first_vector_index = vectors_.size();
+void UdpSender::append_payload_vectors(const Batch& batch) {
   const uint8_t* previous_end = nullptr;
   for (uint32_t index = batch.first_index, count = 0; count < batch.datagram_count; ++count) {
     const Datagram& datagram = datagrams_[index];
@@ -120,6 +120,11 @@ msghdr UdpSender::build_message(Batch& batch) {
     previous_end = data + datagram.size;
     index = datagram.next_index;
   }
+}
+
+msghdr UdpSender::build_udp_message(Batch& batch) {
+  const size_t first_vector_index = vectors_.size();
+  append_payload_vectors(batch);
   const Datagram& first = datagrams_[batch.first_index];
   batch.destination = to_native_address(first.path.remote);
   msghdr header{.msg_name = &batch.destination,
@@ -134,31 +139,56 @@ msghdr UdpSender::build_message(Batch& batch) {
   return header;
 }
 
+msghdr UdpSender::build_message(Batch& batch) {
+  const Datagram& first = datagrams_[batch.first_index];
+  const size_t payload_size = size_t{batch.datagram_count - 1} * first.size + datagrams_[batch.last_index].size;
+  FrameHeader& header = batch.frame_header;
+  batch.is_frame = options_.frame_socket != nullptr &&
+                   options_.frame_socket->write_header(first.path, payload_size, first.size, header);
+  if (!batch.is_frame) return build_udp_message(batch);
+  const size_t first_vector_index = vectors_.size();
+  vectors_.push_back({header.bytes.data(), header.size});
+  append_payload_vectors(batch);
+  return {.msg_name = &header.destination,
+          .msg_namelen = sizeof header.destination,
+          .msg_iov = &vectors_[first_vector_index],
+          .msg_iovlen = vectors_.size() - first_vector_index};
+}
+
+// Each call covers a run of messages for one socket, so that the messages keep their order.
 void UdpSender::send_messages() {
-  size_t index = 0;
-  while (index < messages_.size()) {
+  for (size_t index = 0, run_end = 0; index < messages_.size();) {
+    const bool is_frame = batches_[index].is_frame;
+    run_end = std::max(run_end, index);
+    while (run_end < batches_.size() && batches_[run_end].is_frame == is_frame) ++run_end;
     // After a partial result, the next call starts at the rejected message and reports its error.
-    const int sent_count = sendmmsg(socket_.get_descriptor(), &messages_[index], messages_.size() - index, 0);
+    const int sent_count = sendmmsg(is_frame ? options_.frame_socket->get_descriptor() : socket_.get_descriptor(),
+                                    &messages_[index], run_end - index, 0);
     if (sent_count > 0) {
       index += sent_count;
       counters_.sent_messages += sent_count;
-      continue;
-    }
-    const Batch& batch = batches_[index++];
-    if (batch.datagram_count > 1 && is_segmentation_error(errno)) {
-      send_separately(batch);
+      counters_.sent_frames += is_frame ? sent_count : 0;
     } else {
-      for (uint32_t failed = batch.first_index; failed != no_index; failed = datagrams_[failed].next_index) {
-        record_failure(failed);
-      }
+      handle_rejected_batch(batches_[index++]);
     }
+  }
+}
+
+void UdpSender::handle_rejected_batch(const Batch& batch) {
+  const bool is_segmented = batch.datagram_count > 1;
+  if (batch.is_frame && is_segmented && errno == EINVAL) options_.frame_socket->disable_segmentation();
+  // A full queue may have taken some segments. Any other error of a frame may be due to an outdated link.
+  const bool is_queue_full = errno == ENOBUFS || errno == EAGAIN;
+  if (batch.is_frame ? !is_queue_full : is_segmented && is_segmentation_error(errno)) return send_separately(batch);
+  for (uint32_t index = batch.first_index; index != no_index; index = datagrams_[index].next_index) {
+    record_failure(index);
   }
 }
 
 void UdpSender::send_separately(const Batch& batch) {
   for (uint32_t index = batch.first_index; index != no_index; index = datagrams_[index].next_index) {
     Batch single{.first_index = index, .last_index = index, .datagram_count = 1};
-    const msghdr header = build_message(single);
+    const msghdr header = build_udp_message(single);
     if (sendmsg(socket_.get_descriptor(), &header, 0) < 0) {
       record_failure(index);
     } else {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/io.h"
+#include "net/frame_socket.h"
 #include "net/native_address.h"
 #include "net/udp_socket.h"
 
@@ -20,12 +21,17 @@ struct UdpSenderOptions {
   // For a receiver that uses open_steered_sockets(): datagrams share a GSO batch only if their 32-bit values at this
   // offset are equal.
   std::optional<size_t> selector_offset;
+  // If set, the datagrams of frequently used paths leave through it. It must outlive the sender, and `path.local` of
+  // every datagram must be its source address.
+  FrameSocket* frame_socket = nullptr;
 };
 
 struct UdpSendCounters {
   uint64_t sent_datagrams = 0;
   // Each is one datagram or one GSO batch.
   uint64_t sent_messages = 0;
+  // The messages that left through the frame socket.
+  uint64_t sent_frames = 0;
   uint64_t failed_datagrams = 0;
   int last_error_number = 0;
 };
@@ -64,6 +70,8 @@ class UdpSender final : public DatagramSender {
     uint32_t first_index = 0;
     uint32_t last_index = 0;
     uint32_t datagram_count = 0;
+    bool is_frame = false;
+    FrameHeader frame_header;
     NativeAddress destination;
     alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(uint16_t))> control;
   };
@@ -71,8 +79,11 @@ class UdpSender final : public DatagramSender {
   void add_to_batch(uint32_t index);
   [[nodiscard]] bool can_extend(const Batch& batch, const Datagram& datagram) const;
   [[nodiscard]] uint32_t read_selector(const Datagram& datagram) const;
+  void append_payload_vectors(const Batch& batch);
+  msghdr build_udp_message(Batch& batch);
   msghdr build_message(Batch& batch);
   void send_messages();
+  void handle_rejected_batch(const Batch& batch);
   void send_separately(const Batch& batch);
   void record_failure(uint32_t index);
 

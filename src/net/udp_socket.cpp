@@ -13,15 +13,6 @@
 namespace stackbond {
 namespace {
 
-void set_buffer_sizes(int descriptor, int size) {
-  if (setsockopt(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, &size, sizeof size) < 0) {
-    set_socket_option(descriptor, SOL_SOCKET, SO_RCVBUF, size, "SO_RCVBUF");
-  }
-  if (setsockopt(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, &size, sizeof size) < 0) {
-    set_socket_option(descriptor, SOL_SOCKET, SO_SNDBUF, size, "SO_SNDBUF");
-  }
-}
-
 void set_ipv4_options(int descriptor, const UdpOptions& options) {
   const int discovery_mode = options.is_fragmentation_allowed ? IP_PMTUDISC_DONT : IP_PMTUDISC_PROBE;
   set_socket_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, discovery_mode, "IP_MTU_DISCOVER");

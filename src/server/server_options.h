@@ -28,6 +28,8 @@ struct ServerOptions {
   size_t fabric_mtu = 1500;
   // Send from this server to a site whenever the address that the site dialed is in published_addresses.
   bool is_direct_return_enabled = true;
+  // Send frequent flows as Ethernet frames, past the kernel's IP stack.
+  bool is_packet_socket_enabled = true;
 
   uint16_t worker_count = 1;
   SeedBid seed_bid;

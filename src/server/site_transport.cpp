@@ -5,7 +5,7 @@
 namespace stackbond {
 namespace {
 
-constexpr size_t ipv6_and_udp_header_size = 48;
+constexpr CoalescingOptions tunnel_coalescing{.write_interval = 500us, .max_delay = 3500us};
 
 }  // namespace
 
@@ -17,10 +17,11 @@ SiteTransport::SiteTransport(const ServerOptions& options, uint16_t worker_index
       counters_(counters),
       envelope_(options.group_key, {options.server_id, worker_index}, random),
       max_payload_size_(options.fabric_mtu - ipv6_and_udp_header_size - peer_envelope_overhead),
+      queued_tunnels_(tunnel_coalescing),
       discard_buffer_(max_channel_datagram_size) {}
 
 void SiteTransport::set_routes(const RoutingTable& table) {
-  flush();
+  queued_tunnels_.write_all([this](Tunnel* tunnel) { flush_queued_tunnel(*tunnel); });
   peers_.clear();
   for (const auto& [server_id, route] : table.peers) {
     if (server_id == options_.server_id) continue;
@@ -75,7 +76,7 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
   const size_t record_size = get_encoded_size(TunnelRecord{kind, path}) + datagram_size;
   if (tunnel.size + record_size > max_payload_size_) flush_tunnel(tunnel);
   if (tunnel.size + record_size > tunnel.buffer.size()) tunnel.buffer.resize(tunnel.size + record_size);
-  if (!std::exchange(tunnel.is_queued, true)) queued_tunnels_.push_back(&tunnel);
+  if (!std::exchange(tunnel.is_queued, true)) queued_tunnels_.add_peer(&tunnel);
   ByteWriter writer(MutableByteView(tunnel.buffer).subspan(tunnel.size));
   tunnel.size += record_size;
   encode_value(writer, kind);
@@ -84,12 +85,15 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
   return writer.reserve(datagram_size);
 }
 
-void SiteTransport::flush() {
-  for (Tunnel* tunnel : queued_tunnels_) {
-    flush_tunnel(*tunnel);
-    tunnel->is_queued = false;
-  }
-  queued_tunnels_.clear();
+TimePoint SiteTransport::flush(TimePoint now) {
+  return queued_tunnels_.write_due(
+      now, [this](const Tunnel* tunnel) { return tunnel->size > max_payload_size_ / 2; },
+      [this](Tunnel* tunnel) { flush_queued_tunnel(*tunnel); });
+}
+
+void SiteTransport::flush_queued_tunnel(Tunnel& tunnel) {
+  flush_tunnel(tunnel);
+  tunnel.is_queued = false;
 }
 
 void SiteTransport::flush_tunnel(Tunnel& tunnel) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/write_coalescer.h"
 #include "server/server_options.h"
 #include "server/worker_messages.h"
 #include "wire/peer_envelope.h"
@@ -41,8 +42,8 @@ class SiteTransport {
   std::variant<PeerEnvelope::Message, DropReason> open_tunnel_datagram(ByteView datagram) {
     return envelope_.open(datagram);
   }
-  // Seals and sends the partly filled tunnel datagrams.
-  void flush();
+  // Seals and sends the partly filled tunnel datagrams that are due. Returns when the next one is.
+  TimePoint flush(TimePoint now);
 
  private:
   struct Tunnel {
@@ -62,6 +63,7 @@ class SiteTransport {
   MutableByteView append_record(ServerId destination, BundleId bundle_id, TunnelRecordKind kind,
                                 const DatagramPath& path, size_t datagram_size);
   void flush_tunnel(Tunnel& tunnel);
+  void flush_queued_tunnel(Tunnel& tunnel);
 
   const ServerOptions& options_;
   DatagramSender& site_sender_;
@@ -70,7 +72,7 @@ class SiteTransport {
   PeerEnvelope envelope_;
   size_t max_payload_size_;
   absl::flat_hash_map<ServerId, Peer> peers_;
-  std::vector<Tunnel*> queued_tunnels_;
+  WriteCoalescer<Tunnel*> queued_tunnels_;
   // Receives the datagrams for servers that are not in the routing table.
   Bytes discard_buffer_;
 };

@@ -97,9 +97,9 @@ class Worker::Impl {
 
   TimePoint poll(TimePoint now) {
     const TimePoint deadline = bundles_.poll(now);
-    transport_.flush();
+    const TimePoint flush_time = transport_.flush(now);
     if (now >= next_status_time_) post_status(now);
-    return std::min(deadline, next_status_time_);
+    return std::min({deadline, flush_time, next_status_time_});
   }
 
  private:

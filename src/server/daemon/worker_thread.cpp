@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include "wire/channel_header.h"
 
@@ -15,9 +16,21 @@ constexpr size_t queue_capacity = 8192;
 constexpr size_t max_datagrams_per_iteration = 256;
 constexpr size_t max_commands_per_iteration = 128;
 
-UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options) {
+constexpr CoalescingOptions trunk_coalescing{.write_interval = 1ms, .max_delay = 3500us};
+
+std::unique_ptr<FrameSocket> open_frame_socket(const ServerOptions& options) {
+  try {
+    return options.is_packet_socket_enabled ? std::make_unique<FrameSocket>() : nullptr;
+  } catch (const std::system_error& error) {
+    spdlog::warn("sending through UDP sockets only, which takes more CPU time: {}", error.what());
+    return nullptr;
+  }
+}
+
+UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSocket* frame_socket) {
   return {.max_segment_size = get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu),
-          .selector_offset = worker_selector_offset};
+          .selector_offset = worker_selector_offset,
+          .frame_socket = frame_socket};
 }
 
 Duration read_thread_cpu_time() {
@@ -49,10 +62,12 @@ std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
 WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, WorkerSockets sockets,
                            ChannelQuota& channel_quota)
     : loop_(batch_interval),
-      tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options)),
+      frame_socket_(open_frame_socket(options)),
+      tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get())),
       trunks_(loop_,
               {[this](StreamId id, ByteView data) { worker_.handle_stream_data(id, data, read_monotonic_clock()); },
-               [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }}),
+               [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }},
+              trunk_coalescing),
       commands_(queue_capacity),
       events_(queue_capacity),
       worker_(options, worker_index,
@@ -63,7 +78,9 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                .channel_quota = channel_quota,
                .post_event = [this](WorkerEvent event) { events_.push(std::move(event)); },
                .get_event_backlog = [this] { return events_.get_backlog_size(); }}) {
-  for (UdpSocket& socket : sockets.site_sockets) site_endpoints_.emplace_back(std::move(socket));
+  for (UdpSocket& socket : sockets.site_sockets) {
+    site_endpoints_.emplace_back(std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()});
+  }
   add_descriptors();
   thread_ = std::thread(&WorkerThread::run, this, worker_index);
 }
@@ -79,7 +96,8 @@ MutableByteView WorkerThread::append_datagram(const DatagramPath& path, size_t s
       return endpoint.get_sender().append_datagram(path, size);
   }
   // Only a peer with an outdated view names another local address. The site drops the datagram by its source.
-  return site_endpoints_.front().get_sender().append_datagram(path, size);
+  UdpEndpoint& endpoint = site_endpoints_.front();
+  return endpoint.get_sender().append_datagram({endpoint.get_socket().get_local_address(), path.remote}, size);
 }
 
 void WorkerThread::add_descriptors() {
@@ -113,10 +131,10 @@ TimePoint WorkerThread::poll_and_flush() {
   const TimePoint now = read_monotonic_clock();
   measure_cpu_utilization(now);
   const TimePoint deadline = worker_.poll(now);
-  trunks_.flush();
+  const TimePoint trunk_deadline = trunks_.flush_coalesced(now);
   tunnel_endpoint_.flush(now);
   for (UdpEndpoint& endpoint : site_endpoints_) endpoint.flush(now);
-  return std::min(deadline, events_.flush(now));
+  return std::min({deadline, trunk_deadline, events_.flush(now)});
 }
 
 void WorkerThread::measure_cpu_utilization(TimePoint now) {

@@ -43,6 +43,8 @@ class WorkerThread final : private DatagramSender {
 
   EventLoop loop_;
   UdpReceiver receiver_;
+  // Null if the UDP sockets send everything.
+  std::unique_ptr<FrameSocket> frame_socket_;
   std::deque<UdpEndpoint> site_endpoints_;
   UdpEndpoint tunnel_endpoint_;
   TcpTransport trunks_;

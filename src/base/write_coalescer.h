@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "base/token_bucket.h"
+
+namespace stackbond {
+
+struct CoalescingOptions {
+  // Writes that are at least this far apart on average are never delayed.
+  Duration write_interval{};
+  Duration max_delay{};
+};
+
+// Decides when a thread writes to each of its peers. A write costs as much as several packets, so a thread with many
+// busy peers lets small outputs grow for a few milliseconds (journal/write_coalescing.md).
+template <typename Peer>
+class WriteCoalescer {
+ public:
+  explicit WriteCoalescer(CoalescingOptions options)
+      : max_delay_(options.max_delay), budget_(options.write_interval, burst_write_count) {}
+
+  // `peer` has new output and is not yet pending.
+  void add_peer(Peer peer) { pending_.push_back({peer}); }
+
+  // Calls `write(peer)` for each peer that is due or for which `is_large(peer)` holds. Returns the next deadline.
+  template <typename Predicate, typename Writer>
+  TimePoint write_due(TimePoint now, Predicate is_large, Writer write) {
+    std::erase_if(pending_, [&](const Entry& entry) {
+      const bool is_due = budget_.try_acquire_token(now) || entry.deadline <= now || is_large(entry.peer);
+      if (is_due) write(entry.peer);
+      return is_due;
+    });
+    for (Entry& entry : pending_) entry.deadline = std::min(entry.deadline, now + max_delay_);
+    return pending_.empty() ? no_deadline : pending_.front().deadline;
+  }
+
+  template <typename Writer>
+  void write_all(Writer write) {
+    for (const Entry& entry : pending_) write(entry.peer);
+    pending_.clear();
+  }
+
+ private:
+  static constexpr int burst_write_count = 64;
+
+  struct Entry {
+    Peer peer;
+    TimePoint deadline = no_deadline;
+  };
+
+  Duration max_delay_;
+  TokenBucket budget_;
+  std::vector<Entry> pending_;
+};
+
+}  // namespace stackbond

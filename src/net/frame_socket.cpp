@@ -1,0 +1,115 @@
+#include "net/frame_socket.h"
+
+#include <net/ethernet.h>
+#include <netinet/ip.h>
+#include <netinet/udp.h>
+
+#include "base/internet_checksum.h"
+#include "net/socket_calls.h"
+#include "net/udp_socket.h"
+
+namespace stackbond {
+namespace {
+
+// linux/virtio_net.h is not valid C++. The fields have the host's byte order.
+struct OffloadHeader {
+  static constexpr uint8_t needs_checksum = 1;
+  static constexpr uint8_t udp_segmentation = 5;
+
+  uint8_t flags;
+  uint8_t segmentation_type;
+  // The kernel stores this many bytes in the linear part of its buffer.
+  uint16_t linear_size;
+  uint16_t segment_size;
+  uint16_t checksum_start;
+  uint16_t checksum_offset;
+};
+
+constexpr size_t max_linear_size = 2048;
+constexpr uint8_t hop_limit = 64;
+
+void write_ipv4_header(const DatagramPath& path, size_t udp_size, ByteWriter& writer) {
+  const MutableByteView header = writer.reserve(sizeof(iphdr));
+  ByteWriter fields(header);
+  fields.write<uint16_t>(0x4500);
+  fields.write(static_cast<uint16_t>(sizeof(iphdr) + udp_size));
+  // RFC 6864 allows any identification in a datagram that cannot be fragmented.
+  fields.write<uint32_t>(IP_DF);
+  fields.write(hop_limit);
+  fields.write<uint8_t>(IPPROTO_UDP);
+  fields.write<uint16_t>(0);
+  fields.write(path.local.address.to_ipv4());
+  fields.write(path.remote.address.to_ipv4());
+  boost::endian::store_big_u16(&header[offsetof(iphdr, check)], complement_sum(sum_words(header)));
+}
+
+void write_ipv6_header(const DatagramPath& path, size_t udp_size, ByteWriter& writer) {
+  writer.write<uint32_t>(6U << 28);
+  writer.write(static_cast<uint16_t>(udp_size));
+  writer.write<uint8_t>(IPPROTO_UDP);
+  writer.write(hop_limit);
+  writer.write_bytes(path.local.address.bytes);
+  writer.write_bytes(path.remote.address.bytes);
+}
+
+// The device or the kernel completes the checksum, starting from the sum of the pseudo-header.
+void write_udp_header(const DatagramPath& path, size_t udp_size, ByteWriter& writer) {
+  writer.write(path.local.port);
+  writer.write(path.remote.port);
+  writer.write(static_cast<uint16_t>(udp_size));
+  writer.write(fold_sum(sum_words(path.local.address.get_bytes()) + sum_words(path.remote.address.get_bytes()) +
+                        IPPROTO_UDP + static_cast<uint32_t>(udp_size)));
+}
+
+}  // namespace
+
+// With protocol 0 the socket receives nothing.
+FrameSocket::FrameSocket()
+    : descriptor_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                                    "cannot open a packet socket (it needs CAP_NET_RAW)")) {
+  set_socket_option(descriptor_.get(), SOL_PACKET, PACKET_VNET_HDR, 1, "PACKET_VNET_HDR");
+  set_buffer_sizes(descriptor_.get(), UdpOptions().buffer_size);
+}
+
+void FrameSocket::start_batch() {
+  batch_time_ = read_monotonic_clock();
+  next_hops_.read_changes();
+}
+
+bool FrameSocket::write_header(const DatagramPath& path, size_t payload_size, size_t segment_size,
+                               FrameHeader& header) {
+  const bool is_segmented = payload_size > segment_size;
+  if (is_segmented && !is_segmentation_enabled_) return false;
+  const NextHopCache::Entry* const entry = next_hops_.find_entry(path, batch_time_);
+  if (entry == nullptr || !entry->link || segment_size > get_udp_payload_size(path.remote.address, entry->link->mtu)) {
+    return false;
+  }
+  const bool is_ipv4 = path.remote.address.is_ipv4();
+  const uint16_t ether_type = is_ipv4 ? ETHERTYPE_IP : ETHERTYPE_IPV6;
+  header.destination = {.sll_family = AF_PACKET,
+                        .sll_protocol = htons(ether_type),
+                        .sll_ifindex = static_cast<int>(entry->next_hop.interface_index)};
+
+  ByteWriter writer(MutableByteView(header.bytes).subspan(sizeof(OffloadHeader)));
+  writer.write_bytes(entry->link->destination);
+  writer.write_bytes(entry->link->source);
+  writer.write(ether_type);
+  const size_t udp_size = sizeof(udphdr) + payload_size;
+  (is_ipv4 ? write_ipv4_header : write_ipv6_header)(path, udp_size, writer);
+  const auto udp_offset = static_cast<uint16_t>(writer.size());
+  write_udp_header(path, udp_size, writer);
+
+  const size_t frame_size = writer.size() + payload_size;
+  const OffloadHeader offload{
+      .flags = OffloadHeader::needs_checksum,
+      .segmentation_type = is_segmented ? OffloadHeader::udp_segmentation : uint8_t{0},
+      .linear_size = static_cast<uint16_t>(is_segmented || frame_size > max_linear_size ? writer.size() : frame_size),
+      .segment_size = static_cast<uint16_t>(is_segmented ? segment_size : 0),
+      .checksum_start = udp_offset,
+      .checksum_offset = offsetof(udphdr, check)};
+  std::memcpy(header.bytes.data(), &offload, sizeof offload);
+  header.size = sizeof offload + writer.size();
+  return true;
+}
+
+}  // namespace stackbond

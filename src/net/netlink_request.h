@@ -1,0 +1,46 @@
+#pragma once
+
+#include <libmnl/libmnl.h>
+#include <linux/rtnetlink.h>
+
+#include <array>
+#include <cstring>
+
+#include "net/file_descriptor.h"
+#include "net/netlink.h"
+
+namespace stackbond {
+
+// `groups` is a mask of RTMGRP_* values. Throws std::system_error.
+inline NetlinkSocket open_netlink_socket(int flags, unsigned groups) {
+  NetlinkSocket socket(mnl_socket_open2(NETLINK_ROUTE, flags | SOCK_CLOEXEC), mnl_socket_close);
+  if (!socket) throw_system_error("cannot open a netlink socket");
+  check_system_call(mnl_socket_bind(socket.get(), groups, MNL_SOCKET_AUTOPID), "cannot bind a netlink socket");
+  return socket;
+}
+
+// A rtnetlink message under construction.
+class NetlinkRequest {
+ public:
+  template <typename Header>
+  NetlinkRequest(uint16_t type, uint16_t flags, const Header& header) {
+    message_ = mnl_nlmsg_put_header(buffer_.data());
+    message_->nlmsg_type = type;
+    message_->nlmsg_flags = NLM_F_REQUEST | flags;
+    std::memcpy(mnl_nlmsg_put_extra_header(message_, sizeof header), &header, sizeof header);
+  }
+  NetlinkRequest(const NetlinkRequest&) = delete;
+  NetlinkRequest& operator=(const NetlinkRequest&) = delete;
+  ~NetlinkRequest() = default;
+
+  void add_address(uint16_t type, const IpAddress& address) {
+    mnl_attr_put(message_, type, address.get_bytes().size(), address.get_bytes().data());
+  }
+  [[nodiscard]] nlmsghdr* get_message() const { return message_; }
+
+ private:
+  alignas(nlmsghdr) std::array<uint8_t, 256> buffer_{};
+  nlmsghdr* message_ = nullptr;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,108 @@
+#include "net/route_query.h"
+
+#include <linux/neighbour.h>
+#include <net/if_arp.h>
+
+#include "net/native_address.h"
+#include "net/netlink_request.h"
+
+namespace stackbond {
+namespace {
+
+constexpr size_t max_reply_size = 8192;
+
+template <typename Header>
+const Header& get_header(const nlmsghdr* message) {
+  return *static_cast<const Header*>(mnl_nlmsg_get_payload(message));
+}
+
+// Returns an empty view if `message` has no attribute of `type`.
+template <typename Header>
+ByteView find_attribute(const nlmsghdr* message, uint16_t type) {
+  const auto* const end = static_cast<const char*>(mnl_nlmsg_get_payload_tail(message));
+  const auto* attribute = static_cast<const nlattr*>(mnl_nlmsg_get_payload_offset(message, sizeof(Header)));
+  for (; mnl_attr_ok(attribute, static_cast<int>(end - reinterpret_cast<const char*>(attribute)));
+       attribute = mnl_attr_next(attribute)) {
+    if (mnl_attr_get_type(attribute) == type) {
+      return {static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)};
+    }
+  }
+  return {};
+}
+
+template <typename T>
+bool read_attribute(ByteView attribute, T& value) {
+  if (attribute.size() != sizeof value) return false;
+  std::memcpy(&value, attribute.data(), sizeof value);
+  return true;
+}
+
+uint8_t get_family(const IpAddress& address) { return static_cast<uint8_t>(get_address_family(address)); }
+
+}  // namespace
+
+RouteQuery::RouteQuery() : socket_(open_netlink_socket(0, 0)), reply_(max_reply_size) {}
+
+std::optional<NextHop> RouteQuery::find_next_hop(const DatagramPath& path) {
+  const auto address_bits = static_cast<uint8_t>(8 * path.remote.address.get_bytes().size());
+  NetlinkRequest request(
+      RTM_GETROUTE, 0,
+      rtmsg{.rtm_family = get_family(path.remote.address), .rtm_dst_len = address_bits, .rtm_src_len = address_bits});
+  request.add_address(RTA_SRC, path.local.address);
+  request.add_address(RTA_DST, path.remote.address);
+  mnl_attr_put_u8(request.get_message(), RTA_IP_PROTO, IPPROTO_UDP);
+  mnl_attr_put_u16(request.get_message(), RTA_SPORT, htons(path.local.port));
+  mnl_attr_put_u16(request.get_message(), RTA_DPORT, htons(path.remote.port));
+  const nlmsghdr* const reply = exchange_request(request.get_message());
+  NextHop next_hop{.address = path.remote.address};
+  if (reply == nullptr || get_header<rtmsg>(reply).rtm_type != RTN_UNICAST ||
+      !find_attribute<rtmsg>(reply, RTA_ENCAP).empty() ||
+      !read_attribute(find_attribute<rtmsg>(reply, RTA_OIF), next_hop.interface_index)) {
+    return std::nullopt;
+  }
+  if (const ByteView gateway = find_attribute<rtmsg>(reply, RTA_GATEWAY); !gateway.empty()) {
+    next_hop.address = IpAddress::from_bytes(gateway);
+  }
+  // A gateway of the other address family, as with unnumbered BGP.
+  if (const ByteView via = find_attribute<rtmsg>(reply, RTA_VIA); via.size() > sizeof(rtvia)) {
+    next_hop.address = IpAddress::from_bytes(via.subspan(sizeof(rtvia)));
+  }
+  return next_hop;
+}
+
+std::optional<EthernetLink> RouteQuery::find_link(const NextHop& next_hop) {
+  const auto interface_index = static_cast<int>(next_hop.interface_index);
+  EthernetLink link;
+  NetlinkRequest neighbour_request(RTM_GETNEIGH, 0,
+                                   ndmsg{.ndm_family = get_family(next_hop.address), .ndm_ifindex = interface_index});
+  neighbour_request.add_address(NDA_DST, next_hop.address);
+  const nlmsghdr* reply = exchange_request(neighbour_request.get_message());
+  // A stale entry is confirmed only when the kernel itself sends to it.
+  constexpr uint16_t usable_states = NUD_PERMANENT | NUD_REACHABLE | NUD_DELAY | NUD_PROBE;
+  if (reply == nullptr || (get_header<ndmsg>(reply).ndm_state & usable_states) == 0 ||
+      !read_attribute(find_attribute<ndmsg>(reply, NDA_LLADDR), link.destination)) {
+    return std::nullopt;
+  }
+
+  const NetlinkRequest link_request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = interface_index});
+  mnl_attr_put_u32(link_request.get_message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
+  reply = exchange_request(link_request.get_message());
+  uint32_t mtu = 0;
+  if (reply == nullptr || get_header<ifinfomsg>(reply).ifi_type != ARPHRD_ETHER ||
+      !read_attribute(find_attribute<ifinfomsg>(reply, IFLA_ADDRESS), link.source) ||
+      !read_attribute(find_attribute<ifinfomsg>(reply, IFLA_MTU), mtu)) {
+    return std::nullopt;
+  }
+  link.mtu = mtu;
+  return link;
+}
+
+const nlmsghdr* RouteQuery::exchange_request(const nlmsghdr* request) {
+  // The kernel queues the reply before the send returns.
+  if (mnl_socket_sendto(socket_.get(), request, request->nlmsg_len) < 0) return nullptr;
+  const ssize_t size = mnl_socket_recvfrom(socket_.get(), reply_.data(), reply_.size());
+  const auto* const reply = reinterpret_cast<const nlmsghdr*>(reply_.data());
+  return size > 0 && mnl_nlmsg_ok(reply, static_cast<int>(size)) && reply->nlmsg_type != NLMSG_ERROR ? reply : nullptr;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "net/netlink.h"
+
+namespace stackbond {
+
+using MacAddress = std::array<uint8_t, 6>;
+
+// The neighbour to which the kernel sends the packets of a flow.
+struct NextHop {
+  unsigned interface_index = 0;
+  IpAddress address;
+
+  friend bool operator==(const NextHop&, const NextHop&) = default;
+};
+
+struct EthernetLink {
+  MacAddress source{};
+  MacAddress destination{};
+  size_t mtu = 0;
+};
+
+// Reads the routing and neighbour tables of the constructing thread's network namespace.
+class RouteQuery {
+ public:
+  // Throws std::system_error.
+  RouteQuery();
+
+  // Returns nothing unless the UDP flow has a unicast route without encapsulation.
+  std::optional<NextHop> find_next_hop(const DatagramPath& path);
+  // Returns nothing unless the interface is Ethernet and the kernel has a confirmed address of the neighbour, or is
+  // confirming it.
+  std::optional<EthernetLink> find_link(const NextHop& next_hop);
+
+ private:
+  // Returns null after an error. The result is valid until the next call.
+  const nlmsghdr* exchange_request(const nlmsghdr* request);
+
+  NetlinkSocket socket_;
+  Bytes reply_;
+};
+
+}  // namespace stackbond
