@@ -6,6 +6,7 @@
 
 #include "base/config_file.h"
 #include "ctl/cli/provisioning_commands.h"
+#include "ctl/cli/setup_commands.h"
 #include "ctl/cli/show_commands.h"
 #include "net/network_namespace.h"
 
@@ -33,6 +34,8 @@ class CommandLine {
     app_.add_option("--query-timeout", query_timeout_s_, "Seconds to wait for a server or a gateway")
         ->check(CLI::Range(0.01, 3600.0))
         ->capture_default_str();
+    add_init_command();
+    add_ledger_commands(add_group("ledger", "Create, inspect, back up and restore the ledger"));
     add_key_commands(add_group("key", "Create and read key files"));
     add_pool_commands(add_group("pool", "Manage address pools"));
     add_subscriber_commands(add_group("subscriber", "Manage subscribers"));
@@ -62,6 +65,41 @@ class CommandLine {
   CLI::App* add_command(CLI::App& group, const char* name, const char* description,
                         const std::function<Report()>& command) {
     return group.add_subcommand(name, description)->callback([this, command] { command_ = command; });
+  }
+
+  void add_init_command() {
+    CLI::App* init = add_command(app_, "init", "Write the keys and the configuration of every host of a group",
+                                 [this] { return run_init(path_, output_directory_); });
+    init->add_option("PLAN", path_, "TOML file that lists the hosts")->required();
+    init->add_option("--output-directory", output_directory_, "Keeps the keys of an earlier run")->required();
+  }
+
+  void add_ledger_commands(CLI::App& group) {
+    add_command(group, "bootstrap", "Form an empty ledger from the members, unless they have one",
+                [this] { return run_ledger_bootstrap(read_group_access()); });
+    add_command(group, "status", "List the members", [this] { return run_ledger_status(read_group_access()); });
+    add_command(group, "backup", "Write every key to FILE",
+                [this] { return run_ledger_backup(connect_to_group(), path_); })
+        ->add_option("FILE", path_, "Is replaced")
+        ->required();
+    CLI::App* restore =
+        add_command(group, "restore", "Rebuild a lost ledger from FILE and the running servers and gateways",
+                    [this] { return run_ledger_restore(read_group_access(), restore_arguments_); });
+    restore->add_option("FILE", restore_arguments_.path, "Written by `ledger backup`")->required();
+    restore
+        ->add_option("--stopped", restore_arguments_.stopped_hosts,
+                     "IP addresses whose silent servers and gateways are stopped")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    restore
+        ->add_option("--query", restore_arguments_.extra_addresses,
+                     "ADDRESS:PORT of servers and gateways that the backup lacks")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    add_command(group, "remove-member", "Remove a decommissioned member",
+                [this] { return run_ledger_remove_member(read_group_access(), name_); })
+        ->add_option("ENDPOINT", name_, "Its former element of ledger.endpoints")
+        ->required();
   }
 
   void add_key_commands(CLI::App& group) {
@@ -126,12 +164,17 @@ class CommandLine {
         ->required();
   }
 
-  Context& connect_to_group() {
+  GroupAccess read_group_access() {
     const Config config = read_config(config_path_);
     // No other thread exists yet, so every later one inherits the namespace.
     if (!config.network_namespace.empty()) enter_network_namespace(config.network_namespace);
     const auto to_duration = [](double seconds) { return std::chrono::round<Duration>(seconds * 1s); };
-    return context_.emplace(config, to_duration(ledger_timeout_s_), to_duration(query_timeout_s_));
+    return {config, to_duration(ledger_timeout_s_), to_duration(query_timeout_s_)};
+  }
+
+  Context& connect_to_group() {
+    const GroupAccess access = read_group_access();
+    return context_.emplace(access.config, access.ledger_timeout, access.query_timeout);
   }
 
   CLI::App app_{"Provisions and inspects a stackbond group.", "stackbondctl"};
@@ -143,6 +186,8 @@ class CommandLine {
   double ledger_timeout_s_ = 10;
   double query_timeout_s_ = 1;
   std::string path_;
+  std::string output_directory_;
+  RestoreArguments restore_arguments_;
   std::string name_;
   std::string public_key_;
   std::string ipv4_prefix_;

@@ -6,6 +6,7 @@
 #include "gateway/daemon/tun_port.h"
 #include "ledger/etcd/etcd_store.h"
 #include "net/group_key_watcher.h"
+#include "net/service_notifier.h"
 #include "net/tcp_transport.h"
 
 namespace stackbond {
@@ -41,6 +42,7 @@ class GatewayDaemon {
   }
 
   void run(int termination_descriptor) {
+    const ServiceNotifier service_notifier(loop_);
     bool is_running = true;
     loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
     while (is_running) {

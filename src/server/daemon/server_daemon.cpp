@@ -4,6 +4,7 @@
 
 #include "ledger/etcd/etcd_store.h"
 #include "net/group_key_watcher.h"
+#include "net/service_notifier.h"
 #include "server/control_plane.h"
 #include "server/daemon/worker_thread.h"
 
@@ -35,6 +36,7 @@ class ServerDaemon {
   }
 
   void run(int termination_descriptor) {
+    const ServiceNotifier service_notifier(loop_);
     bool is_running = true;
     loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
     while (is_running) loop_.run_once(poll_and_flush());
