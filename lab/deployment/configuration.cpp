@@ -8,6 +8,8 @@ namespace stackbond::lab {
 namespace {
 
 constexpr uint16_t tunnel_port = 4702;
+constexpr uint16_t server_monitoring_port = 4704;
+constexpr uint16_t gateway_monitoring_port = 4705;
 constexpr uint16_t etcd_client_port = 2379;
 constexpr uint16_t etcd_peer_port = 2380;
 
@@ -28,6 +30,14 @@ std::string format_member_address(const DeploymentOptions& options, size_t membe
 
 std::string format_ledger_table(const DeploymentOptions& options) {
   return fmt::format("\n[ledger]\nendpoints = [\"{}\"]\n", fmt::join(list_ledger_endpoints(options), "\", \""));
+}
+
+std::string format_monitoring_table(const DeploymentOptions& options, FabricHost host) {
+  if (options.listed_hosts) return {};
+  const SocketAddress address{host.get_address(),
+                              host.role == FabricHost::Role::server ? server_monitoring_port : gateway_monitoring_port};
+  return fmt::format("\n[monitoring]\naddress = \"{}\"\ntoken_file = \"{}\"\n", address.to_string(),
+                     monitoring_token_file_name);
 }
 
 std::string format_common_keys(FabricHost host) {
@@ -124,7 +134,8 @@ fabric_mtu = {}
                      get_management_address(options, host).to_string(),
                      SocketAddress{get_host_address(options, host), tunnel_port}.to_string(), settings.worker_count,
                      settings.max_bundles, settings.is_direct_return_enabled, settings.fabric_mtu) +
-         format_optional_server_keys(settings, server_index) + format_ledger_table(options);
+         format_optional_server_keys(settings, server_index) + format_monitoring_table(options, host) +
+         format_ledger_table(options);
 }
 
 std::string format_gateway_config(const DeploymentOptions& options, size_t gateway_index) {
@@ -134,10 +145,10 @@ std::string format_gateway_config(const DeploymentOptions& options, size_t gatew
           : fmt::format("kind = \"geneve\"\nlocal_address = \"{}\"\nremote_address = \"{}\"\n",
                         get_geneve_path(options, gateway_index).local.to_string(),
                         get_geneve_path(options, gateway_index).remote.to_string());
-  return fmt::format("{}trunk_address = \"{}\"\n{}\n[core_port]\n{}",
-                     format_common_keys(get_gateway_host(gateway_index)),
-                     get_management_address(options, get_gateway_host(gateway_index)).to_string(),
-                     format_ledger_table(options), core_port);
+  return fmt::format(
+      "{}trunk_address = \"{}\"\n{}\n[core_port]\n{}", format_common_keys(get_gateway_host(gateway_index)),
+      get_management_address(options, get_gateway_host(gateway_index)).to_string(),
+      format_monitoring_table(options, get_gateway_host(gateway_index)) + format_ledger_table(options), core_port);
 }
 
 std::string format_ctl_config(const DeploymentOptions& options, const std::string& network_namespace) {

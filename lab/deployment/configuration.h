@@ -12,6 +12,7 @@ namespace stackbond::lab {
 
 inline constexpr const char* group_key_file_name = "group.key";
 inline constexpr const char* identity_key_file_name = "identity.key";
+inline constexpr const char* monitoring_token_file_name = "monitoring.token";
 
 // Returns the address of a server or a gateway.
 IpAddress get_host_address(const DeploymentOptions& options, FabricHost host);

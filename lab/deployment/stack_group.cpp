@@ -55,6 +55,7 @@ void StackGroup::write_shared_files() {
   std::filesystem::create_directories(directory);
   replace_key_file(directory / group_key_file_name, group_key_);
   replace_key_file(directory / identity_key_file_name, identity_.private_key);
+  replace_key_file(directory / monitoring_token_file_name, SystemRandom().generate_array<sizeof(Key)>());
   const NetworkNamespace& management = fabric_.get_namespace(management_host);
   write_text_file(directory / "ctl.toml",
                   format_ctl_config(options_, management.get_name().empty() ? management.get_path().string()

@@ -100,6 +100,12 @@ void add_pool(LedgerClient& client, const Pool& pool) {
 
 std::vector<PoolUsage> list_pools(LedgerClient& client) { return AddressAllocator(client).get_pools(); }
 
+uint64_t sum_pool_capacities(LedgerClient& client) {
+  uint64_t capacity = 0;
+  for (const Pool& pool : read_pools(client)) capacity += get_capacity(pool);
+  return capacity;
+}
+
 AddressAllocator::AddressAllocator(LedgerClient& client) {
   for (const Pool& pool : read_pools(client)) pools_.push_back({.pool = pool, .capacity = get_capacity(pool)});
   next_offsets_.assign(pools_.size(), first_offset);

@@ -32,6 +32,8 @@ struct PoolUsage {
 // Does nothing if the same pool exists. Rejects any other overlap.
 void add_pool(LedgerClient& client, const Pool& pool);
 std::vector<PoolUsage> list_pools(LedgerClient& client);
+// Unlike list_pools(), reads no binding.
+uint64_t sum_pool_capacities(LedgerClient& client);
 
 struct AddressBinding {
   SubscriberAddresses addresses;

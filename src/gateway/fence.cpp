@@ -9,6 +9,8 @@ namespace {
 // Downstream packets for a trunk with a larger backlog are dropped and counted.
 constexpr size_t max_trunk_backlog_size = size_t{4} << 20;
 
+}  // namespace
+
 void fill_direction_counters(PacketCounts counts, management::DirectionCounters& output) {
   output.set_delivered_packets(counts.delivered);
   output.set_queue_dropped_packets(counts.queue_dropped);
@@ -17,8 +19,6 @@ void fill_direction_counters(PacketCounts counts, management::DirectionCounters&
   counts.undelivered.add_to_map(*output.mutable_lost_packets_by_reason());
   output.mutable_lost_packets_by_reason()->erase(std::string(get_name(LossReason::source_address)));
 }
-
-}  // namespace
 
 void Fence::apply_record(BundleId bundle_id, const ledger::BundleRecord& record, bool is_initial) {
   Bundle& bundle = get_or_create_bundle(bundle_id, Epoch{record.epoch()}, get_addresses(record));
@@ -53,6 +53,7 @@ void Fence::remove_trunk(StreamId stream_id) {
 void Fence::handle_core_packet(ByteView packet) {
   ++counters_[GatewayCounter::core_packets_received];
   Bundle* bundle = addresses_.find_destination(packet);
+  if (bundle != nullptr) capture_.record_packet(bundle->id, bundle->epoch, /*is_upstream=*/false, packet);
   if (bundle == nullptr) {
     ++counters_[GatewayCounter::unknown_destination_packets];
   } else if (packet.size() > max_packet_size) {
@@ -72,6 +73,7 @@ void Fence::send_downstream_packet(Bundle& bundle, ByteView packet) {
   } else {
     ++counters_[GatewayCounter::downstream_packets];
     bundle.account.record_handed_to_owner();
+    bundle.down_bytes += packet.size();
     bundle.trunk->send_record(trunk::DownstreamPacket{bundle.id, bundle.epoch, packet});
   }
 }
@@ -111,6 +113,7 @@ void Fence::handle_record(Trunk& trunk, const trunk::UpstreamPacket& packet) {
   if (bundle == nullptr) return;
   if (packet.sequence != bundle->expected_sequence) return count_sequence_error(*bundle);
   bundle->expected_sequence = packet.sequence + 1;
+  capture_.record_packet(bundle->id, bundle->epoch, /*is_upstream=*/true, packet.packet);
   if (has_source_address(packet.packet, bundle->addresses) || addresses_.has_routed_source(packet.packet, *bundle)) {
     write_batch_.push_back({packet.bundle_id, packet.epoch, packet.sequence, packet.packet});
     write_batch_bundles_.push_back(bundle);
@@ -139,7 +142,7 @@ void Fence::handle_record(Trunk& trunk, const trunk::Checkpoint& checkpoint) {
 
 Fence::Bundle& Fence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses) {
   Bundle& bundle = bundles_[bundle_id];
-  bundle.id = bundle_id;
+  if (std::exchange(bundle.id, bundle_id) != bundle_id) scan_order_.push_back(&bundle);
   // Every change of a binding raises the epoch, and an older one may name an address that another subscriber has now.
   if (epoch >= bundle.epoch && bundle.addresses != addresses) {
     addresses_.erase(bundle.addresses, bundle);
@@ -184,6 +187,7 @@ void Fence::write_to_core() {
     if (packet.is_written) {
       ++counters_[GatewayCounter::upstream_packets];
       bundle.account.record_delivered(packet.sequence + 1);
+      bundle.up_bytes += packet.packet.size();
       bundle.needs_confirmation = true;
     } else {
       settle_undelivered(bundle, {packet.sequence, packet.sequence + 1}, LossReason::core_port);

@@ -9,6 +9,7 @@
 #include "gateway/address_table.h"
 #include "gateway/core_port.h"
 #include "gateway/downstream_hold.h"
+#include "gateway/packet_capture.h"
 #include "ledger/records.pb.h"
 #include "wire/management.pb.h"
 #include "wire/trunk.h"
@@ -18,6 +19,8 @@ namespace stackbond {
 STACKBOND_NAMED_ENUM(GatewayCounter, claims_accepted, claims_rejected, stale_epoch_records, sequence_errors,
                      upstream_packets, core_packets_received, downstream_packets, unknown_destination_packets,
                      oversized_packets);
+
+void fill_direction_counters(PacketCounts counts, management::DirectionCounters& output);
 
 // Admits each bundle's upstream packets from one owner, in epoch and sequence order, and sends its downstream packets
 // to that owner.
@@ -40,6 +43,9 @@ class Fence {
   void fill_status(management::GatewayStatus& status) const;
   void export_records(const management::RecordRequest& request, management::RecordPage& page) const;
   void add_bundle_counters(BundleId bundle_id, management::Response& response) const;
+  // Defined in fence_scan.cpp.
+  void scan_bundles(const management::ScanRequest& request, management::BundleScan& scan) const;
+  PacketCapture& get_capture() { return capture_; }
 
  private:
   struct Trunk {
@@ -70,6 +76,9 @@ class Fence {
     // The bundle has no owner and will get none until its site dials.
     bool is_released = false;
     SubscriberAddresses addresses;
+    // Handed to an owner, and written to the core, by this process.
+    uint64_t down_bytes = 0;
+    uint64_t up_bytes = 0;
     BundleAccount account;
     SessionId initial_session_id{};
     uint64_t sequence_error_count = 0;
@@ -96,6 +105,9 @@ class Fence {
   StreamTransport& streams_;
   CorePort& core_port_;
   absl::node_hash_map<BundleId, Bundle> bundles_;
+  // The elements of bundles_, in the order of their creation.
+  std::vector<const Bundle*> scan_order_;
+  PacketCapture capture_;
   AddressTable<Bundle> addresses_;
   std::map<StreamId, Trunk> trunks_;
   size_t held_bytes_ = 0;

@@ -23,7 +23,10 @@ class Gateway::Impl {
             [this](StreamId stream_id, SecureStream& stream, ByteView message) {
               return handle_message(stream_id, stream, message);
             },
-            [this](StreamId stream_id) { fence.remove_trunk(stream_id); }),
+            [this](StreamId stream_id) {
+              fence.remove_trunk(stream_id);
+              fence.get_capture().handle_stream_closed(stream_id);
+            }),
         quarantine(store),
         options_(std::move(options)),
         store_(store) {
@@ -60,13 +63,13 @@ class Gateway::Impl {
   }
 
   bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message) {
-    if (stream.get_purpose() == StreamPurpose::management) return answer_query(stream, message);
+    if (stream.get_purpose() == StreamPurpose::management) return answer_query(stream_id, stream, message);
     // An owner sends only heartbeats until one is answered, so no claim precedes the ledger's epochs.
     if (!is_ready_) return message.empty();
     return fence.handle_trunk_message(stream_id, stream, message);
   }
 
-  bool answer_query(SecureStream& stream, ByteView message) const {
+  bool answer_query(StreamId stream_id, SecureStream& stream, ByteView message) {
     management::Request request;
     if (!request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
         request.bundle_ids_size() > max_query_bundle_count) {
@@ -79,6 +82,9 @@ class Gateway::Impl {
     (*status.mutable_counters())["streams_rejected"] = acceptor.get_rejected_count();
     for (const uint32_t bundle_id : request.bundle_ids()) fence.add_bundle_counters(BundleId{bundle_id}, response);
     if (request.has_record_request()) fence.export_records(request.record_request(), *response.mutable_record_page());
+    if (request.has_scan()) fence.scan_bundles(request.scan(), *response.mutable_scan());
+    if (request.has_capture())
+      fence.get_capture().answer_request(stream_id, request.capture(), *response.mutable_capture());
     stream.send_message(view_bytes(response.SerializeAsString()));
     return true;
   }
@@ -106,6 +112,7 @@ void Gateway::handle_stream_closed(StreamId stream_id) { impl_->acceptor.handle_
 TimePoint Gateway::poll(TimePoint now) {
   const TimePoint hold_deadline = impl_->fence.release_held_packets(now);
   impl_->fence.flush_trunks();
+  impl_->fence.get_capture().stamp_packets(now);
   return std::min({hold_deadline, impl_->acceptor.poll(now), impl_->quarantine.poll(now)});
 }
 

@@ -32,7 +32,7 @@ void PacketCapture::answer_request(StreamId stream_id, const management::Capture
 void PacketCapture::handle_stream_closed(StreamId stream_id) {
   if (stream_id != stream_id_) return;
   spdlog::info("a capture has ended: bundle_id={}", to_underlying(bundle_id_));
-  *this = {};
+  *this = PacketCapture();
 }
 
 void PacketCapture::start_capture(StreamId stream_id, const management::CaptureRequest& request) {

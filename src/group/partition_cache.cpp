@@ -84,7 +84,10 @@ void PartitionCache::handle_update(Partition& partition, const WatchUpdate& upda
 
 void PartitionCache::log_epoch_change(BundleId bundle_id, const ledger::BundleRecord& previous,
                                       const VersionedRecord& current) {
-  const auto reason = classify_epoch_change(previous, current.record, !directory_.has_active_owner(previous));
+  const Member* member = directory_.find_member(ServerId(previous.owner_id()));
+  const bool has_left = member != nullptr && member->record.has_left();
+  const auto reason =
+      classify_epoch_change(previous, current.record, !has_left && !directory_.has_active_owner(previous));
   if (!reason) return;
   context_.epoch_log.record_change({bundle_id, Epoch{current.record.epoch()}, ServerId(current.record.owner_id()),
                                     ServerId(previous.owner_id()), *reason, context_.now, current.revision},

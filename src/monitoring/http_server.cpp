@@ -70,6 +70,9 @@ class HttpServer::Impl {
                                                                 : -1;
     if (port < 0) throw std::system_error(errno, std::generic_category(), "cannot listen on " + address.to_string());
     address.port = static_cast<uint16_t>(port);
+  }
+
+  void start() {
     listener_ = std::async(std::launch::async, [this] { server_.listen_after_bind(); });
     // stop() has no effect before the listener runs.
     while (!server_.is_running() && listener_.wait_for(1ms) == std::future_status::timeout) {
@@ -150,6 +153,8 @@ HttpServer::HttpServer(const HttpOptions& options, HttpRoutes routes)
     : impl_(std::make_unique<Impl>(options, std::move(routes))) {}
 
 HttpServer::~HttpServer() = default;
+
+void HttpServer::start() { impl_->start(); }
 
 void HttpServer::set_token(const std::string& token) { impl_->set_token(token); }
 

@@ -30,7 +30,7 @@ using QueryParameters = std::multimap<std::string, std::string>;
 // By path. A handler runs on any thread. Its std::invalid_argument gives status 400, and any other exception 503.
 using HttpRoutes = std::map<std::string, std::function<HttpResponse(const QueryParameters&)>>;
 
-// Answers GET requests on threads of its own, from construction to destruction.
+// Answers GET requests on threads of its own, from start() to destruction.
 class HttpServer {
  public:
   // Throws std::runtime_error if it cannot listen.
@@ -39,6 +39,8 @@ class HttpServer {
   HttpServer& operator=(const HttpServer&) = delete;
   ~HttpServer();
 
+  // The threads inherit the network namespace of the caller.
+  void start();
   // Thread-safe.
   void set_token(const std::string& token);
   // Has the actual port, also if the options had port 0.

@@ -109,6 +109,13 @@ management::Response query_management(const SocketAddress& address, const GroupK
   return merged;
 }
 
+void add_scan_totals(const management::BundleScan& page, management::BundleScan& total) {
+  add_direction_counters(page.up(), *total.mutable_up());
+  add_direction_counters(page.down(), *total.mutable_down());
+  total.set_up_bytes(total.up_bytes() + page.up_bytes());
+  total.set_down_bytes(total.down_bytes() + page.down_bytes());
+}
+
 management::Response scan_gateway(ManagementConnection& connection, bool includes_rows) {
   management::Request request;
   request.mutable_scan()->set_includes_rows(includes_rows);
@@ -117,8 +124,7 @@ management::Response scan_gateway(ManagementConnection& connection, bool include
   do {
     const management::Response response = connection.send_request(request);
     *merged.mutable_gateway() = response.gateway();
-    add_direction_counters(response.scan().up(), *total.mutable_up());
-    add_direction_counters(response.scan().down(), *total.mutable_down());
+    add_scan_totals(response.scan(), total);
     total.mutable_rows()->MergeFrom(response.scan().rows());
     request.mutable_scan()->set_start_index(response.scan().next_index());
   } while (request.scan().start_index() != 0);

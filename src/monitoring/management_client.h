@@ -35,6 +35,9 @@ class ManagementConnection {
 management::Response query_management(const SocketAddress& address, const GroupKeyring& group_key,
                                       std::span<const BundleId> bundle_ids, Duration timeout);
 
+// Adds the counters of `page`, without its rows, to `total`.
+void add_scan_totals(const management::BundleScan& page, management::BundleScan& total);
+
 // Returns a gateway's status and all pages of its BundleScan, merged.
 management::Response scan_gateway(ManagementConnection& connection, bool includes_rows);
 

@@ -85,6 +85,7 @@ void add_server_metrics(const management::ServerStatus& status, MetricList& metr
     metrics.add_gauge(std::string("stackbond_server_") + name, help, value);
   };
   add_gauge("ready", "1 if the server is a member and reaches the ledger and every gateway.", status.is_ready());
+  add_gauge("draining", "1 while the server is drained or shutting down.", status.is_draining());
   add_gauge("ledger_quorum", "1 if the server reaches a ledger that has a quorum.", status.has_quorum());
   add_gauge("bundles", "Bundles that the server owns.", status.bundle_count());
   add_gauge("max_bundles", "The most bundles that the server may own; 0 if it does not bid.",
@@ -113,8 +114,11 @@ void add_census_metrics(const management::BundleCensus& census, MetricList& metr
   }
 }
 
-void add_direction_metrics(const char* direction, const management::DirectionCounters& counters, MetricList& metrics) {
+void add_direction_metrics(const char* direction, const management::DirectionCounters& counters, uint64_t byte_count,
+                           MetricList& metrics) {
   const Labels labels{{"direction", direction}};
+  metrics.add_counter("stackbond_gateway_forwarded_bytes_total",
+                      "Bytes of IP packets passed to the core or to an owner.", byte_count, labels);
   metrics.add_counter("stackbond_gateway_delivered_packets_total", "Packets that reached the core or a site.",
                       counters.delivered_packets(), labels);
   metrics.add_counter("stackbond_gateway_queue_dropped_packets_total",
@@ -128,8 +132,8 @@ void add_gateway_metrics(const management::Response& response, MetricList& metri
   metrics.add_gauge("stackbond_gateway_ready", "1 if the gateway has read the ledger.", status.is_ready());
   metrics.add_gauge("stackbond_gateway_trunks", "Connections from the servers' workers.", status.trunk_count());
   metrics.add_gauge("stackbond_gateway_bundles", "Bundles that an owner has claimed.", status.bundle_count());
-  add_direction_metrics("down", response.scan().down(), metrics);
-  add_direction_metrics("up", response.scan().up(), metrics);
+  add_direction_metrics("down", response.scan().down(), response.scan().down_bytes(), metrics);
+  add_direction_metrics("up", response.scan().up(), response.scan().up_bytes(), metrics);
   metrics.add_counter("stackbond_gateway_source_rejected_packets_total",
                       "Upstream packets whose source address was not the subscriber's.",
                       response.scan().up().source_rejected_packets());

@@ -29,6 +29,7 @@ const char* find_readiness_problem(const management::Response& response) {
   if (response.has_gateway()) return response.gateway().is_ready() ? nullptr : "the gateway does not accept claims";
   if (response.server().is_ready()) return nullptr;
   if (const char* problem = find_health_problem(response)) return problem;
+  if (response.server().is_draining()) return "the server is draining";
   if (!response.server().has_quorum()) return "the ledger is unreachable or has no quorum";
   return "the server is not a member or does not reach every gateway";
 }
@@ -68,6 +69,7 @@ void MonitoringService::apply_config(const MonitoringConfig& config) {
         *config.http, HttpRoutes{{"/metrics", [this](const QueryParameters&) { return serve_metrics(); }},
                                  {"/healthz", [this](const QueryParameters&) { return serve_health(); }},
                                  {"/readyz", [this](const QueryParameters&) { return serve_readiness(); }}});
+    http_server_->start();
     spdlog::info("serving metrics: address={}", config.http->address.to_string());
   }
   set_log_level(config.log_level);

@@ -18,11 +18,13 @@ class ChannelQuota {
     return false;
   }
 
+  // A lower limit takes no slot away.
+  void set_limit(uint32_t max_channels) { max_channels_ = max_channels; }
   void release_slot() { count_.fetch_sub(1, std::memory_order_relaxed); }
   [[nodiscard]] bool is_full() const { return count_.load(std::memory_order_relaxed) >= max_channels_; }
 
  private:
-  uint32_t max_channels_;
+  std::atomic<uint32_t> max_channels_;
   std::atomic<uint32_t> count_ = 0;
 };
 

@@ -57,7 +57,7 @@ class ControlPlane::Impl {
         change_notifier_(context_, directory_, cache_, messenger_),
         health_(options),
         queries_(
-            options, environment.management_streams, environment.random,
+            options, environment.management_streams, context_, cache_,
             [this](management::ServerStatus& status) { fill_status(status); }, post_command_) {
     queries_.set_record_source(
         std::bind_front(export_records, std::cref(directory_), std::cref(cache_), std::cref(ownership_)));
@@ -239,6 +239,10 @@ class ControlPlane::Impl {
     status.set_has_quorum(context_.has_quorum());
     status.set_bundle_count(ownership_.get_bundle_count());
     status.set_max_bundles(options_.max_bundles);
+    status.set_max_new_bundles(make_bid().max_new_bundles());
+    status.set_seed_bid(options_.seed_bid.to_string());
+    status.set_is_healthy(health_.is_healthy(context_.now));
+    status.set_utilization(health_.get_utilization());
     health_.fill_status(status);
     context_.counters.add_to_map(*status.mutable_counters());
     context_.drops.add_to_map(*status.mutable_dropped_datagrams());

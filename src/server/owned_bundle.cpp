@@ -171,6 +171,7 @@ management::OwnedBundle OwnedBundle::describe() const {
   management::OwnedBundle description;
   description.set_bundle_id(to_underlying(get_id()));
   description.set_epoch(to_underlying(get_epoch()));
+  if (link_) description.set_queued_bytes(link_->get_queued_bytes());
   for (ChannelIndex index = 0; index < max_channel_count; ++index) {
     if (!channels_[index]) continue;
     const ChannelStatus status = link_->get_channel_status(index);
@@ -187,6 +188,9 @@ management::OwnedBundle OwnedBundle::describe() const {
     channel.set_received_bytes(status.received_bytes);
     channel.set_sent_datagrams(status.sent_datagrams);
     channel.set_lost_datagrams(status.lost_datagrams);
+    channel.set_policy(std::array{"normal", "metered", "backup"}.at(to_underlying(status.policy)));
+    channel.set_is_slow(status.is_slow);
+    channel.set_loss_fraction(status.loss_fraction);
   }
   return description;
 }

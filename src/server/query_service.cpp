@@ -7,14 +7,16 @@ constexpr int max_query_bundle_count = 500;
 
 }  // namespace
 
-QueryService::QueryService(const ServerOptions& options, StreamTransport& streams, RandomSource& random,
-                           std::function<void(management::ServerStatus&)> fill_status,
+QueryService::QueryService(const ServerOptions& options, StreamTransport& streams, const ControlContext& context,
+                           const PartitionCache& cache, std::function<void(management::ServerStatus&)> fill_status,
                            std::function<void(uint16_t, WorkerCommand)> post_command)
-    : worker_count_(options.worker_count),
+    : context_(context),
+      cache_(cache),
+      worker_count_(options.worker_count),
       fill_status_(std::move(fill_status)),
       post_command_(std::move(post_command)),
       acceptor_(
-          options.group_key, streams, random,
+          options.group_key, streams, context.random,
           [this](StreamId stream_id, SecureStream& stream, ByteView message) {
             return handle_request(stream_id, stream, message);
           },
@@ -34,7 +36,12 @@ bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream
   for (const uint32_t id : request.bundle_ids()) {
     ids_by_worker[get_worker_index(BundleId{id}, worker_count_)].push_back(BundleId{id});
   }
-  queries_[stream_id].pending_worker_count = ids_by_worker.size();
+  Query& query = queries_[stream_id];
+  query.pending_worker_count = ids_by_worker.size();
+  if (request.includes_census()) cache_.fill_census(*query.response.mutable_census());
+  if (request.history_bundle_id() != 0) {
+    context_.epoch_log.describe_changes(BundleId{request.history_bundle_id()}, context_.now, query.response);
+  }
   for (auto& [worker_index, ids] : ids_by_worker) post_command_(worker_index, QueryBundles{stream_id, std::move(ids)});
   respond_if_complete(stream_id);
   return true;
@@ -53,6 +60,7 @@ void QueryService::respond_if_complete(StreamId stream_id) {
   if (query.pending_worker_count > 0) return;
   fill_status_(*query.response.mutable_server());
   (*query.response.mutable_server()->mutable_counters())["streams_rejected"] = acceptor_.get_rejected_count();
+  context_.epoch_log.get_counters().add_to_map(*query.response.mutable_server()->mutable_epoch_changes());
   acceptor_.find_stream(stream_id)->send_message(view_bytes(query.response.SerializeAsString()));
   queries_.erase(stream_id);
 }

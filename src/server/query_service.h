@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "group/partition_cache.h"
 #include "server/server_options.h"
 #include "server/worker_messages.h"
 #include "wire/stream_acceptor.h"
@@ -14,8 +15,8 @@ class QueryService {
  public:
   using RecordSource = std::function<void(const management::RecordRequest&, management::RecordPage&)>;
 
-  QueryService(const ServerOptions& options, StreamTransport& streams, RandomSource& random,
-               std::function<void(management::ServerStatus&)> fill_status,
+  QueryService(const ServerOptions& options, StreamTransport& streams, const ControlContext& context,
+               const PartitionCache& cache, std::function<void(management::ServerStatus&)> fill_status,
                std::function<void(uint16_t worker_index, WorkerCommand)> post_command);
 
   void set_record_source(RecordSource fill_record_page) { fill_record_page_ = std::move(fill_record_page); }
@@ -31,6 +32,8 @@ class QueryService {
   bool handle_request(StreamId stream_id, const SecureStream& stream, ByteView message);
   void respond_if_complete(StreamId stream_id);
 
+  const ControlContext& context_;
+  const PartitionCache& cache_;
   uint16_t worker_count_;
   std::function<void(management::ServerStatus&)> fill_status_;
   std::function<void(uint16_t, WorkerCommand)> post_command_;

@@ -30,12 +30,14 @@ struct Context {
   Context(const Config& config, Duration ledger_timeout, Duration process_timeout)
       : group_key(config.group_key),
         query_timeout(process_timeout),
+        ledger_options(config.ledger),
         store(config.ledger),
         ledger(store, ledger_timeout) {}
 
   GroupKeyring group_key;
   // For one request to a server or a gateway.
   Duration query_timeout;
+  EtcdOptions ledger_options;
   EtcdStore store;
   LedgerClient ledger;
 };

@@ -5,9 +5,32 @@
 #include <future>
 
 #include "ctl/cli/provisioning_commands.h"
-#include "monitoring/management_client.h"
+#include "ledger/bundle_state.h"
 
 namespace stackbond::ctl {
+namespace {
+
+std::vector<OptionalResponse> query_concurrently(
+    const std::vector<QueryTarget>& targets,
+    const std::function<management::Response(const SocketAddress&)>& query_address,
+    std::vector<std::string>& warnings) {
+  std::vector<std::future<management::Response>> futures;
+  futures.reserve(targets.size());
+  for (const QueryTarget& target : targets) {
+    futures.push_back(std::async(std::launch::async, [&] { return query_address(parse_target_address(target)); }));
+  }
+  std::vector<OptionalResponse> responses(targets.size());
+  for (size_t index = 0; index < targets.size(); ++index) {
+    try {
+      responses[index] = futures[index].get();
+    } catch (const std::runtime_error& error) {
+      warnings.push_back(fmt::format("{} is unreachable: {}", targets[index].name, error.what()));
+    }
+  }
+  return responses;
+}
+
+}  // namespace
 
 const ledger::MemberRecord* GroupView::find_owner(const ledger::BundleRecord& record) const {
   const auto entry = members.find(static_cast<ServerId>(record.owner_id()));
@@ -17,9 +40,33 @@ const ledger::MemberRecord* GroupView::find_owner(const ledger::BundleRecord& re
 }
 
 std::string GroupView::get_bundle_state(const ledger::BundleRecord& record) const {
-  if (record.is_removed()) return "removed";
-  if (find_owner(record) != nullptr) return "active";
-  return record.owner_id() != 0 || record.is_resigned() ? "orphaned" : "offline";
+  return std::string(get_name(classify_bundle(record, find_owner(record) != nullptr)));
+}
+
+Json GroupView::get_server_name(uint32_t server_id) const {
+  if (server_id == 0) return nullptr;
+  const auto member = members.find(static_cast<ServerId>(server_id));
+  return member != members.end() ? member->second.name() : std::to_string(server_id);
+}
+
+std::vector<QueryTarget> GroupView::list_server_targets() const {
+  std::vector<QueryTarget> targets;
+  for (const auto& [id, member] : members) {
+    if (!member.is_evicted()) targets.push_back({member.name(), member.control_address()});
+  }
+  return targets;
+}
+
+std::vector<QueryTarget> GroupView::list_gateway_targets() const {
+  std::vector<QueryTarget> targets;
+  for (const auto& [id, gateway] : gateways) targets.push_back({gateway.name(), gateway.trunk_address()});
+  return targets;
+}
+
+std::optional<QueryTarget> GroupView::find_gateway_target(const ledger::BundleRecord& record) const {
+  const auto gateway = gateways.find(static_cast<GatewayId>(record.gateway_id()));
+  if (gateway == gateways.end()) return std::nullopt;
+  return QueryTarget{gateway->second.name(), gateway->second.trunk_address()};
 }
 
 Json GroupView::describe_bundle(const Subscriber& subscriber) const {
@@ -31,27 +78,32 @@ Json GroupView::describe_bundle(const Subscriber& subscriber) const {
   return json;
 }
 
-std::vector<std::optional<management::Response>> query_targets(const Context& context,
-                                                               const std::vector<QueryTarget>& targets,
-                                                               const std::vector<BundleId>& bundle_ids,
-                                                               std::vector<std::string>& warnings) {
-  const auto query_target = [&](const QueryTarget& target) {
-    const std::optional<SocketAddress> address = SocketAddress::parse(target.address);
-    if (!address) throw std::runtime_error(fmt::format(R"(invalid address "{}" in the ledger)", target.address));
-    return query_management(*address, context.group_key, bundle_ids, context.query_timeout);
+SocketAddress parse_target_address(const QueryTarget& target) {
+  const std::optional<SocketAddress> address = SocketAddress::parse(target.address);
+  if (!address) throw std::runtime_error(fmt::format(R"(invalid address "{}" in the ledger)", target.address));
+  return *address;
+}
+
+std::vector<OptionalResponse> run_exchanges(const Context& context, const std::vector<QueryTarget>& targets,
+                                            const Exchange& exchange, std::vector<std::string>& warnings) {
+  const auto query_address = [&](const SocketAddress& address) {
+    ManagementConnection connection(address, context.group_key, context.query_timeout);
+    return exchange(connection);
   };
-  std::vector<std::future<management::Response>> futures;
-  futures.reserve(targets.size());
-  for (const QueryTarget& target : targets) futures.push_back(std::async(std::launch::async, query_target, target));
-  std::vector<std::optional<management::Response>> responses(targets.size());
-  for (size_t index = 0; index < targets.size(); ++index) {
-    try {
-      responses[index] = futures[index].get();
-    } catch (const std::runtime_error& error) {
-      warnings.push_back(fmt::format("{} is unreachable: {}", targets[index].name, error.what()));
-    }
-  }
-  return responses;
+  return query_concurrently(targets, query_address, warnings);
+}
+
+Exchange make_exchange(management::Request request) {
+  return [request = std::move(request)](ManagementConnection& connection) { return connection.send_request(request); };
+}
+
+std::vector<OptionalResponse> query_targets(const Context& context, const std::vector<QueryTarget>& targets,
+                                            const std::vector<BundleId>& bundle_ids,
+                                            std::vector<std::string>& warnings) {
+  const auto query_address = [&](const SocketAddress& address) {
+    return query_management(address, context.group_key, bundle_ids, context.query_timeout);
+  };
+  return query_concurrently(targets, query_address, warnings);
 }
 
 }  // namespace stackbond::ctl

@@ -8,9 +8,14 @@
 #include "ctl/cli/context.h"
 #include "ctl/cli/report.h"
 #include "ctl/provisioning.h"
-#include "wire/management.pb.h"
+#include "monitoring/management_client.h"
 
 namespace stackbond::ctl {
+
+struct QueryTarget {
+  std::string name;
+  std::string address;
+};
 
 // The members and gateways of the ledger at one time.
 struct GroupView {
@@ -20,19 +25,32 @@ struct GroupView {
   [[nodiscard]] const ledger::MemberRecord* find_owner(const ledger::BundleRecord& record) const;
   // Returns the keys of describe_subscriber(), and "state", "owner" and "epoch".
   [[nodiscard]] Json describe_bundle(const Subscriber& subscriber) const;
-  // Returns "active", "orphaned", "offline" or "removed".
+  // Returns the name of a BundleState.
   [[nodiscard]] std::string get_bundle_state(const ledger::BundleRecord& record) const;
+  // Returns null for 0, and the number for a server that the ledger no longer has.
+  [[nodiscard]] Json get_server_name(uint32_t server_id) const;
+  // Returns the servers that are not evicted, in the order of `members`.
+  [[nodiscard]] std::vector<QueryTarget> list_server_targets() const;
+  [[nodiscard]] std::vector<QueryTarget> list_gateway_targets() const;
+  // Returns the gateway that serves the bundle, or nothing if there is none.
+  [[nodiscard]] std::optional<QueryTarget> find_gateway_target(const ledger::BundleRecord& record) const;
 
   std::map<ServerId, ledger::MemberRecord> members;
   std::map<GatewayId, ledger::GatewayRecord> gateways;
 };
 
-struct QueryTarget {
-  std::string name;
-  std::string address;
-};
+using OptionalResponse = std::optional<management::Response>;
+using Exchange = std::function<management::Response(ManagementConnection&)>;
 
-// Queries all `targets` concurrently and returns the responses in order. A failed query adds to `warnings`.
+// Throws std::runtime_error.
+SocketAddress parse_target_address(const QueryTarget& target);
+
+// Runs `exchange` with all `targets` concurrently and returns the responses in order. A failure adds to `warnings`.
+std::vector<OptionalResponse> run_exchanges(const Context& context, const std::vector<QueryTarget>& targets,
+                                            const Exchange& exchange, std::vector<std::string>& warnings);
+Exchange make_exchange(management::Request request);
+
+// Like run_exchanges() with query_management().
 std::vector<std::optional<management::Response>> query_targets(const Context& context,
                                                                const std::vector<QueryTarget>& targets,
                                                                const std::vector<BundleId>& bundle_ids,

@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "base/config_file.h"
+#include "ctl/cli/inspection_commands.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ctl/cli/setup_commands.h"
 #include "ctl/cli/show_commands.h"
@@ -40,7 +41,9 @@ class CommandLine {
     add_pool_commands(add_group("pool", "Manage address pools"));
     add_subscriber_commands(add_group("subscriber", "Manage subscribers"));
     add_server_commands(add_group("server", "Manage the list of servers"));
-    add_show_commands(add_group("show", "Inspect the running group"));
+    add_inspection_commands(app_, add_group("show", "Inspect the running group"),
+                            {std::bind_front(&CommandLine::add_command, this),
+                             std::bind_front(&CommandLine::connect_to_group, this), config_path_, prints_json_});
   }
 
   int run_command(int argument_count, char** arguments) {
@@ -149,18 +152,6 @@ class CommandLine {
     const auto command = [this] { return run_server_remove(connect_to_group().ledger, name_); };
     add_command(group, "remove", "Delete the record of a decommissioned server", command)
         ->add_option("NAME", name_, "Server name")
-        ->required();
-  }
-
-  void add_show_commands(CLI::App& group) {
-    add_command(group, "status", "Summarize the group (the default command)", command_);
-    add_command(group, "servers", "List the servers", [this] { return run_show_servers(connect_to_group()); });
-    add_command(group, "gateways", "List the gateways", [this] { return run_show_gateways(connect_to_group()); });
-    add_command(group, "bundles", "List each bundle's owner and epoch",
-                [this] { return run_show_bundles(connect_to_group()); });
-    add_command(group, "bundle", "Show one bundle's counters and channels",
-                [this] { return run_show_bundle(connect_to_group(), name_); })
-        ->add_option("NAME", name_, "Subscriber name")
         ->required();
   }
 

@@ -12,6 +12,13 @@ std::string format_value(const Json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+std::string format_age(double seconds) {
+  if (seconds < 1) return fmt::format("{:.0f} ms", 1e3 * seconds);
+  if (seconds < 120) return fmt::format("{:.0f} s", seconds);
+  if (seconds < 7200) return fmt::format("{:.0f} min", seconds / 60);
+  return seconds < 172800 ? fmt::format("{:.0f} h", seconds / 3600) : fmt::format("{:.0f} d", seconds / 86400);
+}
+
 std::string format_table(const Json& rows, const std::vector<std::string>& keys, const std::string& indentation) {
   std::vector<std::string> lines(rows.size() + 1, indentation);
   size_t column_start = indentation.size();

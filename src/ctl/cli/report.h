@@ -19,6 +19,9 @@ struct Report {
 // Returns a string without quotes, a number, "yes" or "no", or "-" for null.
 std::string format_value(const Json& value);
 
+// Such as "850 ms", "42 s", "7 min" or "3 h".
+std::string format_age(double seconds);
+
 // Returns one aligned line per object of `rows`, below a heading of the upper-case `keys`.
 std::string format_table(const Json& rows, const std::vector<std::string>& keys, const std::string& indentation = "");
 

@@ -1,53 +1,75 @@
-#include <absl/strings/str_join.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
-#include "ctl/cli/group_view.h"
+#include "ctl/cli/bundle_inspection.h"
 #include "ctl/cli/show_commands.h"
 
 namespace stackbond::ctl {
 namespace {
 
-Json describe_direction(const management::DirectionCounters& counters) {
-  return {{"delivered_packets", counters.delivered_packets()},
-          {"lost_packets", counters.lost_packets()},
-          {"lost_packets_by_reason", to_sorted_json(counters.lost_packets_by_reason())},
-          {"queue_dropped_packets", counters.queue_dropped_packets()}};
+constexpr size_t max_printed_epoch_count = 5;
+
+std::string format_epoch_table(const Json& epochs) {
+  Json rows = Json::array();
+  for (Json row : epochs) {
+    if (rows.size() == max_printed_epoch_count) break;
+    std::vector<std::string> bids;
+    for (const Json& bid : row["bids"]) {
+      bids.push_back(fmt::format("{} {}/{}%", format_value(bid["server"]), format_value(bid["seed"]),
+                                 format_value(bid["headroom_percent"])));
+    }
+    const size_t bid_count = row["eligible_bid_count"];
+    if (bid_count > bids.size()) bids.push_back(fmt::format("{} more", bid_count - bids.size()));
+    row["age"] = format_age(row["age_s"]);
+    row["bids (seed/headroom)"] = bids.empty() ? Json() : Json(fmt::to_string(fmt::join(bids, ", ")));
+    rows.push_back(std::move(row));
+  }
+  return format_table(rows, {"epoch", "age", "reason", "previous_owner", "owner", "bids (seed/headroom)"}, "  ");
 }
 
-Json describe_channel(const management::Channel& channel, const GroupView& group) {
-  const auto server = group.members.find(static_cast<ServerId>(channel.server_id()));
-  return {{"index", channel.index()},
-          {"state", channel.state()},
-          {"server", server != group.members.end() ? Json(server->second.name()) : Json()},
-          {"rtt_ms", channel.rtt_ms()},
-          {"return_path", channel.is_relayed() ? "relayed" : "direct"},
-          {"site_address", channel.site_address()},
-          {"rate_mbps", static_cast<double>(channel.rate_bits_per_second()) / 1e6},
-          {"max_datagram_size", channel.max_datagram_size()},
-          {"sent_bytes", channel.sent_bytes()},
-          {"received_bytes", channel.received_bytes()},
-          {"sent_datagrams", channel.sent_datagrams()},
-          {"lost_datagrams", channel.lost_datagrams()}};
+std::string format_diagnosis(const Json& findings) {
+  std::string text;
+  for (const Json& finding : findings) {
+    text += fmt::format("  {}: {}\n", text.empty() ? "diagnosis" : "     also", format_value(finding["message"]));
+  }
+  return text;
 }
 
-// The gateway keeps the counters and the owner the channels. Returns the merged responses of both.
-management::Response query_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber,
-                                  std::vector<std::string>& warnings) {
-  const ledger::BundleRecord& record = subscriber.record;
-  std::vector<QueryTarget> targets;
-  if (const auto* owner = group.find_owner(record)) targets.push_back({owner->name(), owner->control_address()});
-  const auto gateway = group.gateways.find(static_cast<GatewayId>(record.gateway_id()));
-  if (gateway != group.gateways.end()) {
-    targets.push_back({gateway->second.name(), gateway->second.trunk_address()});
-  } else if (record.gateway_id() != 0) {
-    warnings.push_back(fmt::format("gateway {} has never registered in the ledger", record.gateway_id()));
+std::string format_traffic(const Json& bundle) {
+  std::string text;
+  const Json& plan = bundle["rate_plan"];
+  if (!plan["down_mbps"].is_null() || !plan["up_mbps"].is_null()) {
+    text += fmt::format("  rate plan: {} Mbit/s down, {} up\n", format_value(plan["down_mbps"]),
+                        format_value(plan["up_mbps"]));
   }
-  management::Response merged;
-  for (const auto& response : query_targets(context, targets, {subscriber.id}, warnings)) {
-    if (response) merged.MergeFrom(*response);
+  if (const Json& traffic = bundle["traffic"]; !traffic.is_null()) {
+    text += fmt::format("  traffic: {} Mbit/s down, {} up; {} KiB queued\n", format_value(traffic["down_mbps"]),
+                        format_value(traffic["up_mbps"]), traffic["queued_bytes"].get<uint64_t>() / 1024);
   }
-  return merged;
+  return text;
 }
+
+std::string format_bundle(const Json& bundle) {
+  const auto get_text = [&bundle](const char* key) { return format_value(bundle[key]); };
+  std::string text = fmt::format(
+      "bundle {} (id {}): {}\n{}"
+      "  owner: {}, epoch {}, gateway {}\n"
+      "  address: {}, IPv6 prefix {}\n{}"
+      "  packets up: {}\n"
+      "  packets down: {}\n",
+      get_text("name"), get_text("id"), get_text("state"), format_diagnosis(bundle["diagnosis"]), get_text("owner"),
+      get_text("epoch"), get_text("gateway"), get_text("address"), get_text("ipv6_prefix"), format_traffic(bundle),
+      format_direction(bundle["up"]), format_direction(bundle["down"]));
+  if (!bundle["channels"].empty()) {
+    text += '\n' + format_table(bundle["channels"],
+                                {"index", "state", "policy", "server", "return_path", "rtt_ms", "loss_percent",
+                                 "rate_mbps", "down_mbps", "up_mbps", "site_address"},
+                                "  ");
+  }
+  if (!bundle["epochs"].empty()) text += '\n' + format_epoch_table(bundle["epochs"]);
+  return text;
+}
+
+}  // namespace
 
 std::string format_direction(const Json& counters) {
   if (counters.is_null()) return "unknown";
@@ -57,26 +79,15 @@ std::string format_direction(const Json& counters) {
   }
   return fmt::format("{} delivered, {} lost{}, {} dropped in queues", format_value(counters["delivered_packets"]),
                      format_value(counters["lost_packets"]),
-                     reasons.empty() ? "" : " (" + absl::StrJoin(reasons, ", ") + ")",
+                     reasons.empty() ? "" : fmt::format(" ({})", fmt::join(reasons, ", ")),
                      format_value(counters["queue_dropped_packets"]));
 }
 
-std::string format_bundle(const Json& bundle) {
-  const auto get_text = [&bundle](const char* key) { return format_value(bundle[key]); };
-  std::string text = fmt::format(
-      "bundle {} (id {}): {}\n"
-      "  owner: {}, epoch {}\n"
-      "  address: {}, IPv6 prefix {}\n"
-      "  packets up: {}\n"
-      "  packets down: {}\n",
-      get_text("name"), get_text("id"), get_text("state"), get_text("owner"), get_text("epoch"), get_text("address"),
-      get_text("ipv6_prefix"), format_direction(bundle["up"]), format_direction(bundle["down"]));
-  if (bundle["channels"].empty()) return text;
-  return text + format_table(bundle["channels"],
-                             {"index", "state", "server", "return_path", "rtt_ms", "rate_mbps", "site_address"}, "  ");
+Subscriber get_subscriber(LedgerClient& client, const std::string& name) {
+  std::optional<Subscriber> subscriber = find_subscriber(client, name);
+  if (!subscriber) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
+  return *std::move(subscriber);
 }
-
-}  // namespace
 
 Report run_show_bundles(Context& context) {
   const GroupView group(context.ledger);
@@ -84,30 +95,15 @@ Report run_show_bundles(Context& context) {
   for (auto& [id, record] : context.ledger.list_bundles()) {
     if (!record.is_removed()) rows.push_back(group.describe_bundle({id, std::move(record)}));
   }
-  std::string text = format_table(rows, {"name", "id", "state", "owner", "epoch", "address"});
-  return {{{"bundles", std::move(rows)}}, std::move(text)};
+  Report report{.text = format_table(rows, {"name", "id", "state", "owner", "epoch", "address"})};
+  report.json["bundles"] = std::move(rows);
+  return report;
 }
 
-Report run_show_bundle(Context& context, const std::string& name) {
-  const std::optional<Subscriber> subscriber = find_subscriber(context.ledger, name);
-  if (!subscriber) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
-  const GroupView group(context.ledger);
-  Report report{.json = group.describe_bundle(*subscriber)};
-  Json& json = report.json;
-  const management::Response response = query_bundle(context, group, *subscriber, report.warnings);
-  json.update({{"up", nullptr}, {"down", nullptr}, {"sequence_errors", nullptr}, {"channels", Json::array()}});
-  for (const management::BundleCounters& counters : response.bundle_counters()) {
-    json["up"] = describe_direction(counters.up());
-    json["up"]["source_rejected_packets"] = counters.up().source_rejected_packets();
-    json["down"] = describe_direction(counters.down());
-    json["down"]["pending_packets"] = counters.down().pending_packets();
-    json["sequence_errors"] = counters.sequence_errors();
-  }
-  for (const management::OwnedBundle& bundle : response.owned_bundles()) {
-    for (const management::Channel& channel : bundle.channels())
-      json["channels"].push_back(describe_channel(channel, group));
-  }
-  report.text = format_bundle(json);
+Report run_show_bundle(Context& context, const std::string& name, Duration sample_duration) {
+  const Subscriber subscriber = get_subscriber(context.ledger, name);
+  Report report = inspect_bundle(context, GroupView(context.ledger), subscriber, sample_duration);
+  report.text = format_bundle(report.json);
   return report;
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
-// The `show` commands. A server or gateway that does not answer gives a warning and null values, not a failure.
+// The commands that inspect a group. A server or gateway that does not answer gives a warning and null values, not a
+// failure.
 
 #include <string>
 
-#include "ctl/cli/context.h"
-#include "ctl/cli/report.h"
+#include "ctl/cli/group_view.h"
 
 namespace stackbond::ctl {
 
@@ -13,6 +13,24 @@ Report run_show_status(Context& context);
 Report run_show_servers(Context& context);
 Report run_show_gateways(Context& context);
 Report run_show_bundles(Context& context);
-Report run_show_bundle(Context& context, const std::string& name);
+Report run_show_bundle(Context& context, const std::string& name, Duration sample_duration);
+// Lists at most `max_count` bundles.
+Report run_show_loss(Context& context, size_t max_count);
+
+struct TopOptions {
+  Duration interval{};
+  size_t max_count = 0;
+  // A key of the rows of describe_activity().
+  std::string sort_key;
+  // Redraws the terminal until the process is interrupted.
+  bool is_continuous = false;
+};
+
+Report run_top(Context& context, const TopOptions& options);
+
+// Throws std::runtime_error if no subscriber has `name`.
+Subscriber get_subscriber(LedgerClient& client, const std::string& name);
+// Formats the result of describe_direction(), or null.
+std::string format_direction(const Json& counters);
 
 }  // namespace stackbond::ctl

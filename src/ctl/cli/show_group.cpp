@@ -1,141 +1,159 @@
 #include <fmt/core.h>
 
-#include "ctl/cli/group_view.h"
+#include <future>
+#include <set>
+
+#include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
+#include "ledger/bundle_state.h"
+#include "ledger/keys.h"
 
 namespace stackbond::ctl {
 namespace {
 
-using OptionalResponse = std::optional<management::Response>;
+using Warnings = std::vector<std::string>;
 
-// Returns `status` with every value replaced by null if there was no response.
-Json mask_unknown_values(Json status, const OptionalResponse& response) {
-  if (!response) std::fill(status.begin(), status.end(), nullptr);
-  return status;
+Json list_gateways(const Context& context, const GroupView& group, Warnings& warnings) {
+  return describe_gateways(group, query_targets(context, group.list_gateway_targets(), {}, warnings));
 }
 
-Json describe_server(ServerId id, const ledger::MemberRecord& member, const OptionalResponse& response) {
-  const management::ServerStatus status = response ? response->server() : management::ServerStatus();
-  const char* state = member.is_evicted() ? "evicted"
-                      : !response         ? "unreachable"
-                      : status.is_ready() ? "ready"
-                                          : "not_ready";
-  Json json{{"name", member.name()},
-            {"id", to_underlying(id)},
-            {"state", state},
-            {"control_address", member.control_address()},
-            {"seed_bid", member.seed_bid()},
-            {"max_bundles", member.max_bundles()}};
-  json.update(mask_unknown_values({{"bundles", status.bundle_count()},
-                                   {"channels", status.channel_count()},
-                                   {"max_channels", status.max_channels()},
-                                   {"has_quorum", status.has_quorum()},
-                                   {"buffer_bytes", status.buffer_bytes()},
-                                   {"peak_buffer_bytes", status.peak_buffer_bytes()},
-                                   {"max_buffer_bytes", status.max_buffer_bytes()},
-                                   {"counters", to_sorted_json(status.counters())},
-                                   {"dropped_datagrams", to_sorted_json(status.dropped_datagrams())},
-                                   {"refusals", to_sorted_json(status.refusals())}},
-                                  response));
-  return json;
-}
-
-Json describe_gateway(GatewayId id, const ledger::GatewayRecord& gateway, const OptionalResponse& response) {
-  const management::GatewayStatus status = response ? response->gateway() : management::GatewayStatus();
-  Json json{{"name", gateway.name()},
-            {"id", to_underlying(id)},
-            {"state", !response           ? "unreachable"
-                      : status.is_ready() ? "ready"
-                                          : "not_ready"},
-            {"trunk_address", gateway.trunk_address()}};
-  json.update(mask_unknown_values({{"trunks", status.trunk_count()},
-                                   {"bundles", status.bundle_count()},
-                                   {"counters", to_sorted_json(status.counters())}},
-                                  response));
-  return json;
-}
-
-Json list_servers(const Context& context, const GroupView& group, std::vector<std::string>& warnings) {
-  std::vector<QueryTarget> targets;
-  for (const auto& [id, member] : group.members) {
-    if (!member.is_evicted()) targets.push_back({member.name(), member.control_address()});
-  }
-  const std::vector<OptionalResponse> responses = query_targets(context, targets, {}, warnings);
-  auto response = responses.begin();
-  Json rows = Json::array();
-  for (const auto& [id, member] : group.members) {
-    rows.push_back(describe_server(id, member, member.is_evicted() ? std::nullopt : *response++));
-  }
-  return rows;
-}
-
-Json list_gateways(const Context& context, const GroupView& group, std::vector<std::string>& warnings) {
-  std::vector<QueryTarget> targets;
-  for (const auto& [id, gateway] : group.gateways) targets.push_back({gateway.name(), gateway.trunk_address()});
-  const std::vector<OptionalResponse> responses = query_targets(context, targets, {}, warnings);
-  Json rows = Json::array();
-  for (const auto& [id, gateway] : group.gateways)
-    rows.push_back(describe_gateway(id, gateway, responses[rows.size()]));
-  return rows;
-}
-
-Json summarize_processes(const Json& rows, std::vector<std::string>& warnings) {
+Json summarize_processes(const Json& rows, Warnings& warnings) {
   size_t ready_count = 0;
   for (const Json& row : rows) {
     const std::string state = row["state"];
     ready_count += state == "ready";
-    if (state == "evicted") warnings.push_back(format_value(row["name"]) + " is evicted");
-    if (state == "not_ready") warnings.push_back(format_value(row["name"]) + " is not ready");
+    if (state == "ready" || state == "unreachable") continue;
+    warnings.push_back(fmt::format("{} is {}", format_value(row["name"]), state == "not_ready" ? "not ready" : state));
   }
   return {{"total", rows.size()}, {"ready", ready_count}};
 }
 
-Json count_bundles(LedgerClient& client, const GroupView& group) {
-  std::map<std::string, size_t> counts{{"active", 0}, {"orphaned", 0}, {"offline", 0}, {"removed", 0}};
-  for (const auto& [id, record] : client.list_bundles()) ++counts[group.get_bundle_state(record)];
-  return counts;
+struct Census {
+  std::map<std::string, uint64_t> bundle_counts;
+  uint64_t bound_address_count = 0;
+};
+
+// Returns nothing unless the responses cover each partition exactly once, which a change of membership can prevent.
+std::optional<Census> merge_censuses(const std::vector<OptionalResponse>& responses) {
+  Census total;
+  std::multiset<uint32_t> indexes;
+  for (const OptionalResponse& response : responses) {
+    if (!response) continue;
+    const management::BundleCensus& census = response->census();
+    indexes.insert(census.partition_indexes().begin(), census.partition_indexes().end());
+    for (const auto& [state, count] : census.bundle_counts()) total.bundle_counts[state] += count;
+    total.bound_address_count += census.bound_address_count();
+  }
+  if (indexes.size() != partition_count || std::ranges::adjacent_find(indexes) != indexes.end()) return std::nullopt;
+  return total;
 }
 
-Json count_addresses(LedgerClient& client) {
-  size_t bound_count = 0;
-  size_t capacity = 0;
-  for (const PoolUsage& usage : list_pools(client)) {
-    bound_count += usage.bound_count;
-    capacity += usage.capacity;
+Census read_census(LedgerClient& client, const GroupView& group) {
+  Census census;
+  Counters<BundleState> counts;
+  for (const auto& [id, record] : client.list_bundles()) {
+    ++counts[classify_bundle(record, group.find_owner(record) != nullptr)];
+    census.bound_address_count += count_bound_addresses(record);
   }
-  return {{"bound", bound_count}, {"capacity", capacity}};
+  counts.add_to_map(census.bundle_counts);
+  return census;
+}
+
+// Asks each configured member of the ledger for a linearizable read.
+Json probe_ledger_members(const Context& context, Warnings& warnings) {
+  const auto probe_member = [&context](const std::string& endpoint) {
+    EtcdOptions options = context.ledger_options;
+    options.endpoints = {endpoint};
+    EtcdStore store(options);
+    const auto has_result = [&store] { return store.has_quorum() || !store.get_last_error().empty(); };
+    const TimePoint deadline = read_monotonic_clock() + context.query_timeout;
+    // An error wakes no waiter, so the waits are short.
+    while (!store.run_until(has_result, 10ms) && read_monotonic_clock() < deadline) {
+    }
+    return store.has_quorum();
+  };
+  const std::vector<std::string>& endpoints = context.ledger_options.endpoints;
+  std::vector<std::future<bool>> results;
+  for (const std::string& endpoint : endpoints)
+    results.push_back(std::async(std::launch::async, probe_member, endpoint));
+  size_t ready_count = 0;
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    if (results[index].get()) {
+      ++ready_count;
+    } else {
+      warnings.push_back(fmt::format("ledger member {} does not answer", endpoints[index]));
+    }
+  }
+  const size_t quorum_size = endpoints.size() / 2 + 1;
+  return {{"total", endpoints.size()},
+          {"ready", ready_count},
+          {"tolerated_failures", ready_count - std::min(ready_count, quorum_size)}};
+}
+
+uint64_t get_count(const Json& status, const char* section, const char* key) { return status[section][key]; }
+
+void add_capacity_warnings(const Json& status, Warnings& warnings) {
+  if (get_count(status, "addresses", "bound") >= get_count(status, "addresses", "capacity")) {
+    warnings.emplace_back("no pool has a free address");
+  }
+  if (const uint64_t count = get_count(status, "bundles", "orphaned"); count > 0) {
+    warnings.push_back(fmt::format("{} bundles have lost their owner", count));
+  }
+  if (get_count(status, "capacity", "spare_bundles") == 0) warnings.emplace_back("no server has room for a new bundle");
+  if (get_count(status, "capacity", "tolerated_server_failures") == 0) {
+    warnings.emplace_back("a server failure would leave bundles without an owner");
+  }
+}
+
+std::string format_status(const Json& status) {
+  const auto get = [&status](const char* section, const char* key) { return get_count(status, section, key); };
+  return fmt::format(
+      "servers:   {} of {} ready; {} more may fail\n"
+      "gateways:  {} of {} ready\n"
+      "ledger:    {} of {} members ready; {} more may fail\n"
+      "bundles:   {} active, {} orphaned, {} offline, {} suspended; room for {} more\n"
+      "addresses: {} of {} bound\n",
+      get("servers", "ready"), get("servers", "total"), get("capacity", "tolerated_server_failures"),
+      get("gateways", "ready"), get("gateways", "total"), get("ledger", "ready"), get("ledger", "total"),
+      get("ledger", "tolerated_failures"), get("bundles", "active"), get("bundles", "orphaned"),
+      get("bundles", "offline"), get("bundles", "suspended"), get("capacity", "spare_bundles"),
+      get("addresses", "bound"), get("addresses", "capacity"));
 }
 
 }  // namespace
 
 Report run_show_status(Context& context) {
+  Warnings ledger_warnings;
+  auto ledger_members = std::async(std::launch::async, [&] { return probe_ledger_members(context, ledger_warnings); });
   const GroupView group(context.ledger);
   Report report;
   Json& json = report.json;
-  json["servers"] = summarize_processes(list_servers(context, group, report.warnings), report.warnings);
+  management::Request request;
+  request.set_includes_census(true);
+  const auto responses = run_exchanges(context, group.list_server_targets(), make_exchange(request), report.warnings);
+  const Json servers = describe_servers(group, responses);
+  json["servers"] = summarize_processes(servers, report.warnings);
   json["gateways"] = summarize_processes(list_gateways(context, group, report.warnings), report.warnings);
-  json["bundles"] = count_bundles(context.ledger, group);
-  json["addresses"] = count_addresses(context.ledger);
-  const auto get_count = [&json](const char* section, const char* key) { return json[section][key].get<size_t>(); };
-  if (get_count("addresses", "bound") >= get_count("addresses", "capacity")) {
-    report.warnings.emplace_back("no pool has a free address");
-  }
-  report.text = fmt::format(
-      "servers:   {} of {} ready\n"
-      "gateways:  {} of {} ready\n"
-      "bundles:   {} active, {} orphaned, {} offline\n"
-      "addresses: {} of {} bound\n",
-      get_count("servers", "ready"), get_count("servers", "total"), get_count("gateways", "ready"),
-      get_count("gateways", "total"), get_count("bundles", "active"), get_count("bundles", "orphaned"),
-      get_count("bundles", "offline"), get_count("addresses", "bound"), get_count("addresses", "capacity"));
+  json["ledger"] = ledger_members.get();
+  std::ranges::move(ledger_warnings, std::back_inserter(report.warnings));
+
+  std::optional<Census> census = merge_censuses(responses);
+  if (!census) census = read_census(context.ledger, group);
+  json["bundles"] = census->bundle_counts;
+  json["addresses"] = {{"bound", census->bound_address_count}, {"capacity", sum_pool_capacities(context.ledger)}};
+  json["capacity"] = compute_capacity(servers, census->bundle_counts["active"] + census->bundle_counts["orphaned"]);
+  add_capacity_warnings(json, report.warnings);
+  report.text = format_status(json);
   return report;
 }
 
 Report run_show_servers(Context& context) {
+  const GroupView group(context.ledger);
   Report report;
-  report.json["servers"] = list_servers(context, GroupView(context.ledger), report.warnings);
-  report.text = format_table(report.json["servers"],
-                             {"name", "id", "state", "bundles", "max_bundles", "channels", "buffer_bytes", "seed_bid"});
+  report.json["servers"] =
+      describe_servers(group, query_targets(context, group.list_server_targets(), {}, report.warnings));
+  report.text = format_table(report.json["servers"], {"name", "id", "state", "bundles", "max_bundles", "channels",
+                                                      "utilization_percent", "buffer_bytes", "seed_bid"});
   return report;
 }
 

@@ -29,6 +29,8 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.options.trunk_address = read_specific_address(root.get("trunk_address"));
   config.ledger = read_etcd_options(root.get("ledger"));
   config.core_port = read_core_port(root.get("core_port"));
+  config.monitoring = read_monitoring_config(root);
+  config.file = file;
   file.reject_unknown_keys();
   return config;
 }

@@ -5,6 +5,7 @@
 #include "base/config_file.h"
 #include "gateway/gateway.h"
 #include "ledger/etcd/etcd_options.h"
+#include "monitoring/monitoring_service.h"
 
 namespace stackbond {
 
@@ -24,6 +25,9 @@ struct GatewayConfig {
   EtcdOptions ledger;
   std::filesystem::path group_key_path;
   CorePortConfig core_port;
+  MonitoringConfig monitoring;
+  // What a reload is compared with.
+  std::optional<ConfigFile> file;
 };
 
 // Throws ConfigError.

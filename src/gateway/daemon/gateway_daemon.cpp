@@ -66,6 +66,9 @@ class GatewayDaemon {
 void run_gateway(const GatewayConfig& config, int termination_descriptor) {
   const GroupKeyWatcher key_watcher(config.group_key_path, config.options.group_key);
   GatewayDaemon daemon(config);
+  const auto read_config = [](const ConfigFile& file) { return ReloadedConfig{read_gateway_config(file).monitoring}; };
+  const MonitoringService monitoring(config.file.value(),
+                                     {config.options.trunk_address, config.options.group_key, {}, read_config});
   spdlog::info("{} (id {}) accepts trunks on {}", config.options.name, to_underlying(config.options.gateway_id),
                config.options.trunk_address.to_string());
   daemon.run(termination_descriptor);

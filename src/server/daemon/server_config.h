@@ -2,6 +2,7 @@
 
 #include "base/config_file.h"
 #include "ledger/etcd/etcd_options.h"
+#include "monitoring/monitoring_service.h"
 #include "server/server_options.h"
 
 namespace stackbond {
@@ -12,6 +13,9 @@ struct ServerConfig {
   std::filesystem::path group_key_path;
   // The device of the RouteAnnouncer. Empty: announce nothing.
   std::string announce_device;
+  MonitoringConfig monitoring;
+  // What a reload is compared with.
+  std::optional<ConfigFile> file;
 };
 
 // Throws ConfigError.

@@ -6,6 +6,7 @@
 #include "net/group_key_watcher.h"
 #include "net/service_notifier.h"
 #include "server/control_plane.h"
+#include "server/daemon/limit_reloader.h"
 #include "server/daemon/worker_thread.h"
 
 namespace stackbond {
@@ -20,9 +21,10 @@ constexpr size_t max_events_per_iteration = 64;
 // The control thread, which owns the worker threads.
 class ServerDaemon {
  public:
-  explicit ServerDaemon(const ServerConfig& config)
+  explicit ServerDaemon(ServerConfig& config)
       : loop_(batch_interval),
         channel_quota_(config.options.max_channels),
+        limit_reloader_(loop_, config.options, channel_quota_),
         control_endpoint_(
             UdpSocket({.local_address = config.options.control_address, .is_fragmentation_allowed = true}),
             {.max_segment_size =
@@ -34,6 +36,8 @@ class ServerDaemon {
     management_streams_.start_listening(config.options.control_address, max_management_connection_count);
     add_descriptors();
   }
+
+  LimitReloader& get_limit_reloader() { return limit_reloader_; }
 
   void run(int termination_descriptor) {
     const ServiceNotifier service_notifier(loop_);
@@ -99,6 +103,7 @@ class ServerDaemon {
   UdpReceiver receiver_;
   SystemRandom random_;
   ChannelQuota channel_quota_;
+  LimitReloader limit_reloader_;
   UdpEndpoint control_endpoint_;
   TcpTransport management_streams_;
   EtcdStore store_;
@@ -108,9 +113,10 @@ class ServerDaemon {
 
 }  // namespace
 
-void run_server(const ServerConfig& config, int termination_descriptor) {
+void run_server(ServerConfig config, int termination_descriptor) {
   const GroupKeyWatcher key_watcher(config.group_key_path, config.options.group_key);
   ServerDaemon daemon(config);
+  const MonitoringService monitoring(config.file.value(), daemon.get_limit_reloader().describe_process());
   spdlog::info("{} (id {}) runs with workers = {}", config.options.name, to_underlying(config.options.server_id),
                config.options.worker_count);
   daemon.run(termination_descriptor);

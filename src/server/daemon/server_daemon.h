@@ -5,6 +5,6 @@
 namespace stackbond {
 
 // Runs the server until `termination_descriptor` is readable. Throws std::runtime_error if it cannot start.
-void run_server(const ServerConfig& config, int termination_descriptor);
+void run_server(ServerConfig config, int termination_descriptor);
 
 }  // namespace stackbond

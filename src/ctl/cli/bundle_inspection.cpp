@@ -1,0 +1,171 @@
+#include "ctl/cli/bundle_inspection.h"
+
+#include <fmt/core.h>
+
+#include <future>
+#include <thread>
+
+#include "ctl/cli/diagnosis.h"
+
+namespace stackbond::ctl {
+namespace {
+
+constexpr size_t max_epoch_count = 16;
+
+struct OwnerSample {
+  management::OwnedBundle first;
+  management::OwnedBundle second;
+  Duration duration{};
+  double utilization = 0;
+};
+
+management::Request make_bundle_request(BundleId bundle_id) {
+  management::Request request;
+  request.add_bundle_ids(to_underlying(bundle_id));
+  return request;
+}
+
+std::optional<OwnerSample> sample_owner(const Context& context, const QueryTarget& owner, BundleId bundle_id,
+                                        Duration duration) {
+  ManagementConnection connection(parse_target_address(owner), context.group_key, context.query_timeout);
+  const management::Response first = connection.send_request(make_bundle_request(bundle_id));
+  const TimePoint first_time = read_monotonic_clock();
+  std::this_thread::sleep_for(duration);
+  const management::Response second = connection.send_request(make_bundle_request(bundle_id));
+  if (second.owned_bundles().empty()) return std::nullopt;
+  const management::OwnedBundle& latest = second.owned_bundles(0);
+  return OwnerSample{first.owned_bundles().empty() ? latest : first.owned_bundles(0), latest,
+                     read_monotonic_clock() - first_time, second.server().utilization()};
+}
+
+Json describe_channel(const management::Channel& channel, const OwnerSample& sample, const GroupView& group) {
+  const auto match = std::ranges::find(sample.first.channels(), channel.index(), &management::Channel::index);
+  const management::Channel& first = match != sample.first.channels().end() ? *match : channel;
+  return {{"index", channel.index()},
+          {"state", channel.state()},
+          {"server", group.get_server_name(channel.server_id())},
+          {"rtt_ms", channel.rtt_ms()},
+          {"return_path", channel.is_relayed() ? "relayed" : "direct"},
+          {"site_address", channel.site_address()},
+          {"policy", channel.policy()},
+          {"is_slow", channel.is_slow()},
+          {"rate_mbps", static_cast<double>(channel.rate_bits_per_second()) / 1e6},
+          {"down_mbps", compute_mbps(first.sent_bytes(), channel.sent_bytes(), sample.duration)},
+          {"up_mbps", compute_mbps(first.received_bytes(), channel.received_bytes(), sample.duration)},
+          {"loss_percent", 100 * channel.loss_fraction()},
+          {"max_datagram_size", channel.max_datagram_size()},
+          {"sent_bytes", channel.sent_bytes()},
+          {"received_bytes", channel.received_bytes()},
+          {"sent_datagrams", channel.sent_datagrams()},
+          {"lost_datagrams", channel.lost_datagrams()}};
+}
+
+void add_owner_sample(const OwnerSample& sample, const GroupView& group, Json& json) {
+  double down_mbps = 0;
+  double up_mbps = 0;
+  for (const management::Channel& channel : sample.second.channels()) {
+    const Json& described = json["channels"].emplace_back(describe_channel(channel, sample, group));
+    down_mbps += described["down_mbps"].get<double>();
+    up_mbps += described["up_mbps"].get<double>();
+  }
+  json["traffic"] = {{"down_mbps", down_mbps},
+                     {"up_mbps", up_mbps},
+                     {"queued_bytes", std::min(sample.first.queued_bytes(), sample.second.queued_bytes())},
+                     {"sample_s", to_seconds(sample.duration)}};
+  json["owner_utilization_percent"] = 100 * sample.utilization;
+}
+
+void add_gateway_counters(const management::BundleCounters& counters, Json& json) {
+  json["up"] = describe_direction(counters.up());
+  json["up"]["source_rejected_packets"] = counters.up().source_rejected_packets();
+  json["down"] = describe_direction(counters.down());
+  json["down"]["pending_packets"] = counters.down().pending_packets();
+  json["sequence_errors"] = counters.sequence_errors();
+}
+
+Json describe_epoch_change(const management::EpochChange& change, const GroupView& group) {
+  Json bids = Json::array();
+  for (const management::AuctionBid& bid : change.bids()) {
+    bids.push_back({{"server", group.get_server_name(bid.server_id())},
+                    {"seed", bid.seed()},
+                    {"headroom_percent", 100.0 * bid.headroom()}});
+  }
+  return {{"epoch", change.epoch()},
+          {"age_s", static_cast<double>(change.age_ms()) / 1e3},
+          {"owner", group.get_server_name(change.owner_id())},
+          {"previous_owner", group.get_server_name(change.previous_owner_id())},
+          {"reason", change.reason()},
+          {"bids", std::move(bids)},
+          {"eligible_bid_count", change.eligible_bid_count()}};
+}
+
+// A bundle's coordinators change with the membership, so any server may know a part of its history.
+Json collect_epochs(const Context& context, const GroupView& group, BundleId bundle_id,
+                    std::vector<std::string>& warnings) {
+  management::Request request;
+  request.set_history_bundle_id(to_underlying(bundle_id));
+  std::map<Revision, management::EpochChange, std::greater<>> changes;
+  for (const auto& response : run_exchanges(context, group.list_server_targets(), make_exchange(request), warnings)) {
+    if (!response) continue;
+    for (const management::EpochChange& change : response->epoch_changes()) {
+      const auto [entry, is_new] = changes.try_emplace(change.revision(), change);
+      if (!is_new && !change.bids().empty()) entry->second = change;
+    }
+  }
+  Json epochs = Json::array();
+  for (const auto& [revision, change] : changes) {
+    if (epochs.size() < max_epoch_count) epochs.push_back(describe_epoch_change(change, group));
+  }
+  return epochs;
+}
+
+void query_gateway(const Context& context, const GroupView& group, const Subscriber& subscriber, Report& report) {
+  const std::optional<QueryTarget> gateway = group.find_gateway_target(subscriber.record);
+  report.json["gateway"] = gateway ? Json(gateway->name) : Json();
+  if (!gateway) {
+    const uint32_t gateway_id = subscriber.record.gateway_id();
+    if (gateway_id != 0)
+      report.warnings.push_back(fmt::format("gateway {} has never registered in the ledger", gateway_id));
+    return;
+  }
+  const OptionalResponse response = query_targets(context, {*gateway}, {subscriber.id}, report.warnings).front();
+  if (response && !response->bundle_counters().empty()) add_gateway_counters(response->bundle_counters(0), report.json);
+}
+
+Json describe_rate_limit(uint32_t rate_kbps) { return rate_kbps == 0 ? Json() : Json(rate_kbps / 1e3); }
+
+}  // namespace
+
+Json describe_direction(const management::DirectionCounters& counters) {
+  return {{"delivered_packets", counters.delivered_packets()},
+          {"lost_packets", counters.lost_packets()},
+          {"lost_packets_by_reason", to_sorted_json(counters.lost_packets_by_reason())},
+          {"queue_dropped_packets", counters.queue_dropped_packets()}};
+}
+
+Report inspect_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber,
+                      Duration sample_duration) {
+  std::future<std::optional<OwnerSample>> owner_sample;
+  if (const ledger::MemberRecord* owner = group.find_owner(subscriber.record)) {
+    owner_sample = std::async(std::launch::async, sample_owner, std::cref(context),
+                              QueryTarget{owner->name(), owner->control_address()}, subscriber.id, sample_duration);
+  }
+  Report report{.json = group.describe_bundle(subscriber)};
+  Json& json = report.json;
+  json["rate_plan"] = {{"down_mbps", describe_rate_limit(subscriber.record.down_rate_kbps())},
+                       {"up_mbps", describe_rate_limit(subscriber.record.up_rate_kbps())}};
+  for (const char* key : {"up", "down", "sequence_errors", "traffic", "owner_utilization_percent"}) json[key] = nullptr;
+  json["channels"] = Json::array();
+  query_gateway(context, group, subscriber, report);
+  json["epochs"] = collect_epochs(context, group, subscriber.id, report.warnings);
+  try {
+    if (const auto sample = owner_sample.valid() ? owner_sample.get() : std::nullopt)
+      add_owner_sample(*sample, group, json);
+  } catch (const std::runtime_error& error) {
+    report.warnings.push_back(fmt::format("cannot read the channels at the owner: {}", error.what()));
+  }
+  json["diagnosis"] = diagnose_bundle(json);
+  return report;
+}
+
+}  // namespace stackbond::ctl

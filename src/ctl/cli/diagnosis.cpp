@@ -1,0 +1,169 @@
+#include "ctl/cli/diagnosis.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace stackbond::ctl {
+namespace {
+
+// The share of a limit from which traffic counts as limited by it. Samples are short, and TCP leaves some unused.
+constexpr double saturation_share = 0.85;
+// A queue that takes this long to send at both ends of a sample is a standing one. Batching holds packets for less.
+constexpr double standing_queue_s = 0.012;
+constexpr double min_standing_queue_bytes = 4500;
+// Keepalives and receipts stay below this.
+constexpr double idle_mbps = 0.05;
+constexpr double overload_percent = 90;
+constexpr double high_loss_percent = 3;
+constexpr double high_rtt_ms = 250;
+constexpr double high_drop_share = 0.01;
+constexpr double recent_change_s = 600;
+constexpr int frequent_change_count = 3;
+
+template <typename... Arguments>
+Json make_finding(const char* code, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {{"code", code}, {"message", fmt::format(format, std::forward<Arguments>(arguments)...)}};
+}
+
+double get_number(const Json& object, const char* key) {
+  return object.contains(key) && object.at(key).is_number() ? object.at(key).get<double>() : 0;
+}
+
+bool is_up(const Json& channel) { return channel.at("state") == "up"; }
+
+// Returns the estimated downstream capacity of the channels that may carry traffic now.
+double sum_capacity_mbps(const Json& channels) {
+  const auto is_primary = [](const Json& channel) { return is_up(channel) && channel.at("policy") != "backup"; };
+  const bool has_primary = std::any_of(channels.begin(), channels.end(), is_primary);
+  double capacity_mbps = 0;
+  for (const Json& channel : channels) {
+    if (has_primary ? is_primary(channel) : is_up(channel)) capacity_mbps += get_number(channel, "rate_mbps");
+  }
+  return capacity_mbps;
+}
+
+Json find_outage(const Json& bundle) {
+  const Json& state = bundle.at("state");
+  if (state == "removed") return make_finding("removed", "the subscriber is removed, and its joins are refused");
+  if (state == "suspended") return make_finding("suspended", "the subscriber is suspended, and its joins are refused");
+  if (bundle.at("address").is_null()) {
+    return make_finding("no_address", "the subscriber has no address; add a pool and add the subscriber again");
+  }
+  if (state == "orphaned") {
+    return make_finding("orphaned", "the owner failed or resigned, and no server has taken over; see `show status`");
+  }
+  if (state == "offline" && bundle.at("epoch") == 0) {
+    return make_finding("never_joined", "the site has never joined; check its agent's log, key and subscriber_id");
+  }
+  if (state == "offline")
+    return make_finding("offline", "the site has gone silent: it has no power or no working channel");
+  if (bundle.at("down").is_null()) return make_finding("gateway_unreachable", "the bundle's gateway does not answer");
+  if (bundle.at("traffic").is_null()) {
+    return make_finding("owner_unreachable", "the owner {} does not answer for the bundle",
+                        format_value(bundle.at("owner")));
+  }
+  const Json& channels = bundle.at("channels");
+  if (std::none_of(channels.begin(), channels.end(), is_up)) return make_finding("no_channel", "no channel is up");
+  return nullptr;
+}
+
+Json find_throughput_limit(const Json& bundle) {
+  const Json& traffic = bundle.at("traffic");
+  for (const auto& [key, direction] : {std::pair("down_mbps", "downstream"), std::pair("up_mbps", "upstream")}) {
+    const double limit_mbps = get_number(bundle.at("rate_plan"), key);
+    if (limit_mbps > 0 && get_number(traffic, key) >= saturation_share * limit_mbps) {
+      return make_finding("rate_plan", "the rate plan limits {} traffic to {:g} Mbit/s", direction, limit_mbps);
+    }
+  }
+  if (const double percent = get_number(bundle, "owner_utilization_percent"); percent >= overload_percent) {
+    return make_finding("owner_overloaded", "the owner {} uses {:.0f}% of a worker's CPU or buffers",
+                        format_value(bundle.at("owner")), percent);
+  }
+  const double down_mbps = get_number(traffic, "down_mbps");
+  const double up_mbps = get_number(traffic, "up_mbps");
+  const double capacity_mbps = sum_capacity_mbps(bundle.at("channels"));
+  const bool has_standing_queue =
+      get_number(traffic, "queued_bytes") >= std::max(min_standing_queue_bytes, standing_queue_s * down_mbps * 1e6 / 8);
+  if (has_standing_queue || (capacity_mbps > 0 && down_mbps >= saturation_share * capacity_mbps)) {
+    return make_finding("channels_full", "the channels are full: they carry {:.1f} Mbit/s downstream", down_mbps);
+  }
+  if (std::max(down_mbps, up_mbps) < idle_mbps) return make_finding("idle", "the bundle is idle");
+  if (up_mbps > down_mbps) {
+    return make_finding(
+        "uploading", "the site sends {:.1f} Mbit/s upstream; its agent's status shows the upstream capacity", up_mbps);
+  }
+  return make_finding("not_limited", "the channels have room: the senders offer only {:.1f} Mbit/s downstream",
+                      down_mbps);
+}
+
+void add_channel_findings(const Json& channel, Json& findings) {
+  const int index = channel.at("index");
+  if (!is_up(channel)) {
+    const std::string state = channel.at("state");
+    return findings.push_back(make_finding("channel_down", "channel {} is {} and carries nothing", index,
+                                           state == "joining" ? "still joining" : state));
+  }
+  if (const double percent = get_number(channel, "loss_percent"); percent >= high_loss_percent) {
+    findings.push_back(
+        make_finding("channel_loss", "channel {} loses {:.0f}% of its downstream datagrams", index, percent));
+  }
+  if (channel.at("is_slow") == true) {
+    findings.push_back(make_finding("channel_slow",
+                                    "channel {} has a round trip of {:.0f} ms, so it carries only bulk flows", index,
+                                    get_number(channel, "rtt_ms")));
+  }
+}
+
+void add_channel_set_findings(const Json& channels, Json& findings) {
+  std::vector<double> rtts_ms;
+  for (const Json& channel : channels) {
+    add_channel_findings(channel, findings);
+    if (is_up(channel)) rtts_ms.push_back(get_number(channel, "rtt_ms"));
+  }
+  if (!rtts_ms.empty() && std::ranges::min(rtts_ms) >= high_rtt_ms) {
+    findings.push_back(
+        make_finding("high_delay", "the fastest channel has a round trip of {:.0f} ms", std::ranges::min(rtts_ms)));
+  }
+}
+
+void add_counter_findings(const Json& bundle, Json& findings) {
+  for (const char* direction : {"down", "up"}) {
+    const Json& counters = bundle.at(direction);
+    for (const auto& [key, code, verb] :
+         {std::tuple("lost_packets", "packet_loss", "were lost"),
+          std::tuple("queue_dropped_packets", "queue_drops", "were dropped in a full queue")}) {
+      const double count = get_number(counters, key);
+      const double share = count / (count + get_number(counters, "delivered_packets"));
+      if (count == 0 || share < high_drop_share) continue;
+      findings.push_back(make_finding(code, "{:.1f}% of all {}stream packets so far {}", 100 * share, direction, verb));
+    }
+  }
+  if (const double count = get_number(bundle.at("up"), "source_rejected_packets"); count > 0) {
+    findings.push_back(make_finding(
+        "wrong_source", "{:.0f} upstream packets had a source address that is not the subscriber's", count));
+  }
+}
+
+void add_epoch_findings(const Json& epochs, Json& findings) {
+  const auto count = std::count_if(epochs.begin(), epochs.end(),
+                                   [](const Json& change) { return get_number(change, "age_s") < recent_change_s; });
+  if (count < frequent_change_count) return;
+  findings.push_back(make_finding("frequent_epochs",
+                                  "the owner or the session changed {} times in {}; the latest reason is {}", count,
+                                  format_age(recent_change_s), format_value(epochs.front().at("reason"))));
+}
+
+}  // namespace
+
+Json diagnose_bundle(const Json& bundle) {
+  const Json outage = find_outage(bundle);
+  Json findings = Json::array();
+  findings.push_back(outage.is_null() ? find_throughput_limit(bundle) : outage);
+  add_channel_set_findings(bundle.at("channels"), findings);
+  add_counter_findings(bundle, findings);
+  add_epoch_findings(bundle.at("epochs"), findings);
+  return findings;
+}
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,112 @@
+#include "ctl/cli/group_activity.h"
+
+#include "ctl/cli/bundle_inspection.h"
+#include "ctl/cli/process_list.h"
+#include "ledger/keys.h"
+
+namespace stackbond::ctl {
+namespace {
+
+constexpr std::array rate_keys{"down_mbps", "up_mbps", "lost_pps", "dropped_pps"};
+
+// In the order of rate_keys.
+struct Rates {
+  std::array<double, rate_keys.size()> values{};
+
+  Rates& operator+=(const Rates& other) {
+    std::ranges::transform(values, other.values, values.begin(), std::plus());
+    return *this;
+  }
+
+  [[nodiscard]] Json to_json() const {
+    Json json;
+    for (size_t index = 0; index < values.size(); ++index) json[rate_keys[index]] = values[index];
+    return json;
+  }
+};
+
+Rates compute_rates(const BundleTotals& first, const BundleTotals& second, Duration duration) {
+  const auto compute_pps = [&](uint64_t BundleTotals::*counter) {
+    return static_cast<double>(second.*counter - std::min(first.*counter, second.*counter)) / to_seconds(duration);
+  };
+  return {{compute_mbps(first.down_bytes, second.down_bytes, duration),
+           compute_mbps(first.up_bytes, second.up_bytes, duration), compute_pps(&BundleTotals::lost_packets),
+           compute_pps(&BundleTotals::queue_dropped_packets)}};
+}
+
+void add_rows(const management::BundleRows& rows, GroupSample& sample) {
+  for (int index = 0; index < rows.bundle_ids_size(); ++index) {
+    sample.bundles[BundleId{rows.bundle_ids(index)}] = {
+        rows.owner_incarnations().at(index), rows.down_bytes().at(index),   rows.up_bytes().at(index),
+        rows.delivered_packets().at(index),  rows.lost_packets().at(index), rows.queue_dropped_packets().at(index)};
+  }
+}
+
+Json list_top_bundles(std::vector<std::pair<BundleId, Rates>> bundles, size_t max_count, const std::string& sort_key) {
+  const size_t key_index = std::ranges::find(rate_keys, sort_key) - rate_keys.begin();
+  const auto end = bundles.begin() + static_cast<ptrdiff_t>(std::min(max_count, bundles.size()));
+  std::ranges::partial_sort(
+      bundles, end, {}, [&](const auto& entry) { return std::pair(-entry.second.values.at(key_index), entry.first); });
+  Json rows = Json::array();
+  for (auto entry = bundles.begin(); entry != end; ++entry) {
+    rows.emplace_back(entry->second.to_json())["id"] = to_underlying(entry->first);
+  }
+  return rows;
+}
+
+}  // namespace
+
+GroupSample take_group_sample(const Context& context, const GroupView& group) {
+  GroupSample sample;
+  sample.servers = describe_servers(group, query_targets(context, group.list_server_targets(), {}, sample.warnings));
+  sample.time = read_monotonic_clock();
+  const auto responses = run_exchanges(
+      context, group.list_gateway_targets(),
+      [](auto& connection) { return scan_gateway(connection, /*includes_rows=*/true); }, sample.warnings);
+  sample.gateways = describe_gateways(group, responses);
+  for (const OptionalResponse& response : responses) {
+    if (!response) continue;
+    add_scan_totals(response->scan(), sample.totals);
+    add_rows(response->scan().rows(), sample);
+  }
+  return sample;
+}
+
+Json describe_activity(const GroupView& group, const GroupSample& first, const GroupSample& second, size_t max_count,
+                       const std::string& sort_key) {
+  Rates total;
+  absl::flat_hash_map<uint64_t, Rates> rates_by_incarnation;
+  std::vector<std::pair<BundleId, Rates>> bundles;
+  for (const auto& [bundle_id, totals] : second.bundles) {
+    const auto previous = first.bundles.find(bundle_id);
+    if (previous == first.bundles.end()) continue;
+    const Rates rates = compute_rates(previous->second, totals, second.time - first.time);
+    total += rates;
+    rates_by_incarnation[totals.owner_incarnation] += rates;
+    bundles.emplace_back(bundle_id, rates);
+  }
+  Json json{{"interval_s", to_seconds(second.time - first.time)},
+            {"total", total.to_json()},
+            {"servers", second.servers},
+            {"gateways", second.gateways},
+            {"bundles", list_top_bundles(std::move(bundles), max_count, sort_key)}};
+  json["total"]["bundles"] = second.bundles.size();
+  for (Json& server : json["servers"]) {
+    server.update(rates_by_incarnation[group.members.at(server["id"].get<ServerId>()).incarnation()].to_json());
+  }
+  return json;
+}
+
+void add_bundle_names(LedgerClient& client, const GroupView& group, Json& rows) {
+  std::vector<std::string> keys;
+  for (const Json& row : rows) keys.push_back(make_bundle_key(row["id"].get<BundleId>()));
+  const std::vector<KeyValue> entries = client.read_keys(keys);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const auto record = parse_ledger_record<ledger::BundleRecord>(entries[index]);
+    const ledger::MemberRecord* owner = group.find_owner(record);
+    rows[index]["name"] = record.name();
+    rows[index]["owner"] = owner != nullptr ? Json(owner->name()) : Json();
+  }
+}
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,96 @@
+#include "ctl/cli/process_list.h"
+
+#include <numeric>
+
+namespace stackbond::ctl {
+namespace {
+
+// Returns `status` with every value replaced by null if there was no response.
+Json mask_unknown_values(Json status, const OptionalResponse& response) {
+  if (!response) std::fill(status.begin(), status.end(), nullptr);
+  return status;
+}
+
+Json describe_server(ServerId id, const ledger::MemberRecord& member, const OptionalResponse& response) {
+  const management::ServerStatus status = response ? response->server() : management::ServerStatus();
+  const char* state = member.is_evicted()    ? (member.has_left() ? "stopped" : "evicted")
+                      : !response            ? "unreachable"
+                      : status.is_draining() ? (status.bundle_count() > 0 ? "draining" : "drained")
+                      : status.is_ready()    ? "ready"
+                                             : "not_ready";
+  Json json{{"name", member.name()},
+            {"id", to_underlying(id)},
+            {"state", state},
+            {"control_address", member.control_address()},
+            // A reload changes these two at the server only.
+            {"seed_bid", response ? status.seed_bid() : member.seed_bid()},
+            {"max_bundles", response ? status.max_bundles() : member.max_bundles()}};
+  json.update(mask_unknown_values({{"bundles", status.bundle_count()},
+                                   {"max_new_bundles", status.max_new_bundles()},
+                                   {"utilization_percent", 100 * status.utilization()},
+                                   {"channels", status.channel_count()},
+                                   {"max_channels", status.max_channels()},
+                                   {"has_quorum", status.has_quorum()},
+                                   {"buffer_bytes", status.buffer_bytes()},
+                                   {"peak_buffer_bytes", status.peak_buffer_bytes()},
+                                   {"max_buffer_bytes", status.max_buffer_bytes()},
+                                   {"counters", to_sorted_json(status.counters())},
+                                   {"dropped_datagrams", to_sorted_json(status.dropped_datagrams())},
+                                   {"refusals", to_sorted_json(status.refusals())}},
+                                  response));
+  return json;
+}
+
+Json describe_gateway(GatewayId id, const ledger::GatewayRecord& gateway, const OptionalResponse& response) {
+  const management::GatewayStatus status = response ? response->gateway() : management::GatewayStatus();
+  Json json{{"name", gateway.name()},
+            {"id", to_underlying(id)},
+            {"state", !response           ? "unreachable"
+                      : status.is_ready() ? "ready"
+                                          : "not_ready"},
+            {"trunk_address", gateway.trunk_address()}};
+  json.update(mask_unknown_values({{"trunks", status.trunk_count()},
+                                   {"bundles", status.bundle_count()},
+                                   {"counters", to_sorted_json(status.counters())}},
+                                  response));
+  return json;
+}
+
+}  // namespace
+
+Json describe_servers(const GroupView& group, const std::vector<OptionalResponse>& responses) {
+  auto response = responses.begin();
+  Json rows = Json::array();
+  for (const auto& [id, member] : group.members) {
+    rows.push_back(describe_server(id, member, member.is_evicted() ? std::nullopt : *response++));
+  }
+  return rows;
+}
+
+Json describe_gateways(const GroupView& group, const std::vector<OptionalResponse>& responses) {
+  Json rows = Json::array();
+  for (const auto& [id, gateway] : group.gateways)
+    rows.push_back(describe_gateway(id, gateway, responses[rows.size()]));
+  return rows;
+}
+
+Json compute_capacity(const Json& servers, uint64_t bundle_count) {
+  uint64_t spare_count = 0;
+  std::vector<uint64_t> limits;
+  for (const Json& server : servers) {
+    if (server["state"] != "ready" || server["max_new_bundles"] == 0) continue;
+    const uint64_t max_new_bundles = server["max_new_bundles"];
+    spare_count += max_new_bundles - std::min(max_new_bundles, server["bundles"].get<uint64_t>());
+    limits.push_back(server["max_bundles"]);
+  }
+  std::ranges::sort(limits);
+  uint64_t remaining_limit = std::accumulate(limits.begin(), limits.end(), uint64_t{0});
+  size_t failure_count = 0;
+  for (; limits.size() > 1 && remaining_limit - limits.back() >= bundle_count; limits.pop_back()) {
+    remaining_limit -= limits.back();
+    ++failure_count;
+  }
+  return {{"spare_bundles", spare_count}, {"tolerated_server_failures", failure_count}};
+}
+
+}  // namespace stackbond::ctl

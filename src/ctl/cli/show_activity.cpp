@@ -1,0 +1,75 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "ctl/cli/bundle_inspection.h"
+#include "ctl/cli/group_activity.h"
+#include "ctl/cli/show_commands.h"
+
+namespace stackbond::ctl {
+namespace {
+
+std::string format_activity(const Json& activity) {
+  const auto get_total = [&activity](const char* key) { return format_value(activity["total"][key]); };
+  return fmt::format(
+      "{} bundles: {} Mbit/s down, {} up; {} packets/s lost, {} dropped in queues\n\n{}\n{}", get_total("bundles"),
+      get_total("down_mbps"), get_total("up_mbps"), get_total("lost_pps"), get_total("dropped_pps"),
+      format_table(activity["servers"],
+                   {"name", "state", "bundles", "channels", "utilization_percent", "down_mbps", "up_mbps"}),
+      format_table(activity["bundles"], {"name", "owner", "down_mbps", "up_mbps", "lost_pps", "dropped_pps"}));
+}
+
+Json list_lossy_bundles(const GroupSample& sample, size_t max_count) {
+  std::vector<std::pair<BundleId, BundleTotals>> bundles(sample.bundles.begin(), sample.bundles.end());
+  std::ranges::sort(bundles, {}, [](const auto& entry) { return std::pair(~entry.second.lost_packets, entry.first); });
+  Json rows = Json::array();
+  for (const auto& [bundle_id, totals] : bundles) {
+    if (rows.size() == max_count || totals.lost_packets == 0) break;
+    const auto lost_count = static_cast<double>(totals.lost_packets);
+    rows.push_back({{"id", to_underlying(bundle_id)},
+                    {"lost_packets", totals.lost_packets},
+                    {"loss_percent", 100 * lost_count / (lost_count + static_cast<double>(totals.delivered_packets))},
+                    {"queue_dropped_packets", totals.queue_dropped_packets}});
+  }
+  return rows;
+}
+
+}  // namespace
+
+Report run_show_loss(Context& context, size_t max_count) {
+  const GroupView group(context.ledger);
+  const GroupSample sample = take_group_sample(context, group);
+  Report report{.warnings = sample.warnings};
+  Json& json = report.json;
+  json["up"] = describe_direction(sample.totals.up());
+  json["down"] = describe_direction(sample.totals.down());
+  json["bundles"] = list_lossy_bundles(sample, max_count);
+  add_bundle_names(context.ledger, group, json["bundles"]);
+  report.text =
+      fmt::format("packets up: {}\npackets down: {}\n", format_direction(json["up"]), format_direction(json["down"]));
+  if (json["bundles"].empty()) return report;
+  report.text +=
+      '\n' + format_table(json["bundles"], {"name", "owner", "lost_packets", "loss_percent", "queue_dropped_packets"});
+  return report;
+}
+
+Report run_top(Context& context, const TopOptions& options) {
+  GroupSample previous = take_group_sample(context, GroupView(context.ledger));
+  while (true) {
+    std::this_thread::sleep_until(previous.time + options.interval);
+    const GroupView group(context.ledger);
+    GroupSample sample = take_group_sample(context, group);
+    Report report{.warnings = sample.warnings};
+    report.json = describe_activity(group, previous, sample, options.max_count, options.sort_key);
+    add_bundle_names(context.ledger, group, report.json["bundles"]);
+    report.text = format_activity(report.json);
+    if (!options.is_continuous) return report;
+    // Moves the cursor home and erases the screen.
+    fmt::print("\033[H\033[J{}", report.text);
+    for (const std::string& warning : report.warnings) fmt::print("warning: {}\n", warning);
+    std::fflush(stdout);
+    previous = std::move(sample);
+  }
+}
+
+}  // namespace stackbond::ctl
