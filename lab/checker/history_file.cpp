@@ -45,8 +45,18 @@ Report read_json_line(std::istream& file) {
   return value.is_object() ? value : Report::object();
 }
 
-RunPlan read_plan(std::istream& file) {
-  const Report header = read_json_line(file);
+}  // namespace
+
+Report encode_plan_header(const std::string& scenario_text, const ScenarioOverrides& overrides) {
+  Report header{{"format", format_name}, {"scenario", scenario_text}};
+  write_optional("scale", overrides.scale, header);
+  write_optional("traffic_scale", overrides.traffic_scale, header);
+  write_optional("max_interactive_pps", overrides.max_interactive_pps, header);
+  write_optional("seed", overrides.seed, header);
+  return header;
+}
+
+RunPlan decode_plan_header(const Report& header) {
   if (header.value("format", "") != format_name)
     throw std::runtime_error(fmt::format("expected format {}", format_name));
   const ScenarioOverrides overrides{
@@ -54,8 +64,6 @@ RunPlan read_plan(std::istream& file) {
       read_optional<double>("max_interactive_pps", header), read_optional<uint64_t>("seed", header)};
   return make_run_plan(parse_scenario("scenario", header.at("scenario").get<std::string>(), overrides));
 }
-
-}  // namespace
 
 void append_event(const Event& event, std::string& buffer) {
   append_value(static_cast<uint8_t>(event.data.index()), buffer);
@@ -85,12 +93,7 @@ HistoryWriter::HistoryWriter(const std::filesystem::path& path, const std::files
   if (!file_) throw std::system_error(errno, std::generic_category(), fmt::format("cannot write {}", path.string()));
   std::ostringstream scenario_text;
   scenario_text << std::ifstream(scenario_path).rdbuf();
-  Report header{{"format", format_name}, {"scenario", scenario_text.str()}};
-  write_optional("scale", overrides.scale, header);
-  write_optional("traffic_scale", overrides.traffic_scale, header);
-  write_optional("max_interactive_pps", overrides.max_interactive_pps, header);
-  write_optional("seed", overrides.seed, header);
-  file_ << header << '\n';
+  file_ << encode_plan_header(scenario_text.str(), overrides) << '\n';
 }
 
 void HistoryWriter::finish(const Report& report) {
@@ -117,7 +120,7 @@ Report check_history(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   if (!file) throw std::system_error(errno, std::generic_category(), fmt::format("cannot read {}", path.string()));
   try {
-    const RunPlan plan = read_plan(file);
+    const RunPlan plan = decode_plan_header(read_json_line(file));
     Checker checker(plan);
     replay_events(file, plan.sites.size(), checker.add_sink());
     Report report = make_report(plan, checker.finish(), {});

@@ -13,7 +13,10 @@
 
 namespace stackbond::lab {
 
-// The encoding of events, which the records of a multi-host run share.
+// The encodings of the plan and of events, which the records of a multi-host run share.
+Report encode_plan_header(const std::string& scenario_text, const ScenarioOverrides& overrides);
+// Throws std::runtime_error for another format.
+RunPlan decode_plan_header(const Report& header);
 void append_event(const Event& event, std::string& buffer);
 void append_end_marker(std::string& buffer);
 // Reads up to the end marker. Throws std::runtime_error for invalid input.

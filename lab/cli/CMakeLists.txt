@@ -1,5 +1,5 @@
 add_executable(stackbond-lab main.cpp)
-target_link_libraries(stackbond-lab PRIVATE stackbond_live stackbond_run stackbond_simulator CLI11::CLI11)
+target_link_libraries(stackbond-lab PRIVATE stackbond_hosts stackbond_live stackbond_run stackbond_simulator CLI11::CLI11)
 # The generator touches its memory before the run and must keep it.
 stackbond_use_huge_page_allocator(stackbond-lab dirty_decay_ms:-1 oversize_threshold:0)
 

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "lab/cli/demo_command.h"
+#include "lab/cli/host_commands.h"
 #include "lab/cli/run_commands.h"
 #include "lab/cli/simulation_commands.h"
 #include "lab/live/commands.h"
@@ -50,13 +51,15 @@ void add_live_commands(CLI::App& app) {
 int run_program(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("lab"));
   spdlog::set_pattern("%T.%e %l: %v");
-  CLI::App app("Runs stackbond deployments on one machine, injects faults and checks the promises", "stackbond-lab");
+  CLI::App app("Runs stackbond deployments, injects faults and checks the promises", "stackbond-lab");
   app.set_version_flag("--version", STACKBOND_VERSION);
   app.require_subcommand(1);
   int exit_status = 0;
   add_demo_command(app, exit_status);
   add_run_command(app, exit_status);
   add_check_command(app, exit_status);
+  add_host_command(app, exit_status);
+  add_merge_command(app, exit_status);
   add_simulation_commands(app, exit_status);
   add_live_commands(app);
   try {

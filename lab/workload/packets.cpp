@@ -75,6 +75,13 @@ void write_udp_packet(const UdpPacketFields& fields, MutableByteView packet) {
   writer.write_bytes(get_payload_table().subspan(offset, writer.get_remaining_size()));
 }
 
+UdpPacketFields read_udp_packet_fields(Direction direction, ByteView packet) {
+  const bool is_up = direction == Direction::up;
+  return {direction, boost::endian::load_big_u32(&packet[ip_source_offset + (is_up ? 0 : 4)]),
+          static_cast<uint8_t>(load_big_u16(&packet[ip_header_size + (is_up ? 0 : 2)]) - first_site_port),
+          read_packet_id(packet)};
+}
+
 bool is_tcp_packet(ByteView packet) {
   return packet.size() >= min_packet_size && packet[0] == ipv4_without_options &&
          packet[ip_protocol_offset] == tcp_protocol;

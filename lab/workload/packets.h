@@ -19,6 +19,8 @@ struct UdpPacketFields {
 
 // Fills `packet`, of min_packet_size to max_packet_size bytes, with an IPv4/UDP packet between a site and the core.
 void write_udp_packet(const UdpPacketFields& fields, MutableByteView packet);
+// The inverse of write_udp_packet(). Any other packet of at least min_packet_size bytes gives arbitrary fields.
+UdpPacketFields read_udp_packet_fields(Direction direction, ByteView packet);
 
 // True for an IPv4/TCP packet without IP options.
 bool is_tcp_packet(ByteView packet);

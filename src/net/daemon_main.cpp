@@ -21,13 +21,6 @@ struct Flags {
   bool is_check_only = false;
 };
 
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 void run_daemon(const DaemonProgram& program, const Flags& flags) {
   const DaemonFunction run = program.load_config(ConfigFile(flags.config_path));
   if (flags.is_check_only) {
@@ -45,6 +38,13 @@ void run_daemon(const DaemonProgram& program, const Flags& flags) {
 }
 
 }  // namespace
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& program) {
   Flags flags;

@@ -17,6 +17,9 @@ struct DaemonProgram {
   std::function<DaemonFunction(const ConfigFile&)> load_config;
 };
 
+// Raises the soft limit on open descriptors to the hard limit.
+void raise_descriptor_limit();
+
 // The main function of a daemon: flags, logging, signals and error reports. Returns 0 after SIGTERM or SIGINT, 1 after
 // a failure at run time, and 2 for a wrong flag or configuration file.
 int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& program);

@@ -1,0 +1,104 @@
+#include "lab/hosts/host_run.h"
+
+#include <fmt/format.h>
+#include <netdb.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "lab/deployment/files.h"
+#include "net/config_values.h"
+#include "net/native_address.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr size_t max_host_count = 10'000;
+// Each gateway has one byte of the IPv6 pools.
+constexpr size_t max_listed_gateway_count = 256;
+
+IpAddress resolve_host(const ConfigValue& value) {
+  const std::string name = value.to_string();
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* result = nullptr;
+  if (const int error = getaddrinfo(name.c_str(), nullptr, &hints, &result); error != 0) {
+    value.throw_error(fmt::format("cannot resolve '{}' to an IPv4 address: {}", name, gai_strerror(error)));
+  }
+  const IpAddress address = from_native_address(result->ai_addr).address;
+  freeaddrinfo(result);
+  return address;
+}
+
+// Only the role `sites` listens on no fixed port, so only it may have several processes on one address.
+std::vector<IpAddress> resolve_hosts(const ConfigValue& list, size_t min_count, size_t max_count,
+                                     bool allows_repeats = false) {
+  std::vector<IpAddress> addresses;
+  for (const ConfigValue& value : list.to_array(min_count, max_count)) {
+    const IpAddress address = resolve_host(value);
+    if (!allows_repeats && std::ranges::count(addresses, address) > 0) {
+      value.throw_error(fmt::format("{} is listed twice", address.to_string()));
+    }
+    addresses.push_back(address);
+  }
+  return addresses;
+}
+
+void read_host_list(HostRun& run) {
+  const ConfigFile file(run.options.host_list_path);
+  const ConfigValue root = file.get_root();
+  ServerSettings& settings = run.plan.scenario.servers;
+  run.group_key = read_configured_key(root.get("group_key_file"));
+  run.identity = KeyPair::from_private_key(read_configured_key(root.get("identity_key_file")));
+  const auto mtu = root.find("mtu");
+  settings.fabric_mtu = mtu ? mtu->to_integer<size_t>(1500, 65535) : 1500;
+
+  ListedHosts hosts{.ledger_members = resolve_hosts(root.get("ledger"), 1, 7),
+                    .servers = resolve_hosts(root.get("servers"), 1, max_host_count),
+                    .gateways = resolve_hosts(root.get("gateways"), 1, max_listed_gateway_count)};
+  if (hosts.servers.size() != settings.count) {
+    root.get("servers").throw_error(
+        fmt::format("lists {} hosts, but the scenario has servers.count={}", hosts.servers.size(), settings.count));
+  }
+  const size_t gateway_count = hosts.gateways.size();
+  const auto cores = root.find("cores");
+  hosts.cores = cores ? resolve_hosts(*cores, gateway_count, gateway_count) : hosts.gateways;
+  settings.gateway_count = gateway_count;
+  const size_t max_site_host_count = std::min(max_host_count, run.plan.sites.size());
+  run.addresses = {std::vector{resolve_host(root.get("observer"))},
+                   hosts.ledger_members,
+                   hosts.gateways,
+                   hosts.cores,
+                   hosts.servers,
+                   resolve_hosts(root.get("sites"), 1, max_site_host_count, /*allows_repeats=*/true)};
+  run.deployment = {.servers = settings, .listed_hosts = std::move(hosts)};
+  file.reject_unknown_keys();
+}
+
+uint64_t compute_fingerprint(const HostRun& run) {
+  const Scenario& scenario = run.plan.scenario;
+  std::string text = fmt::format("{} {} {} {} {} {}\n", scenario.seed, scenario.scale, scenario.traffic_scale,
+                                 scenario.max_interactive_pps.value_or(-1), scenario.servers.fabric_mtu,
+                                 encode_key(run.identity.public_key));
+  for (const std::vector<IpAddress>& addresses : run.addresses) {
+    for (const IpAddress& address : addresses) text += address.to_string() + " ";
+    text += "\n";
+  }
+  return boost::endian::load_big_u64(derive_key(run.group_key, "lab run", view_bytes(text + run.scenario_text)).data());
+}
+
+}  // namespace
+
+std::string HostId::get_name() const { return fmt::format("{}-{}", stackbond::get_name(role), index); }
+
+HostRun load_host_run(const HostOptions& options) {
+  HostRun run{.options = options, .plan = make_run_plan(load_scenario(options.scenario_path, options.overrides))};
+  run.scenario_text = read_text_file(options.scenario_path);
+  read_host_list(run);
+  run.fingerprint = compute_fingerprint(run);
+  if (const size_t count = run.get_addresses(options.id.role).size(); options.id.index >= count) {
+    throw std::runtime_error(fmt::format("--index is {}, but {} lists {} hosts for the role {}", options.id.index,
+                                         options.host_list_path.string(), count, get_name(options.id.role)));
+  }
+  return run;
+}
+
+}  // namespace stackbond::lab

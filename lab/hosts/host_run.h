@@ -1,0 +1,65 @@
+#pragma once
+
+// What every process of a multi-host run is started with. docs/multi-host-lab.md describes the host list.
+
+#include <array>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "crypto/keys.h"
+#include "lab/deployment/deployment_options.h"
+#include "lab/scenario/plan.h"
+
+namespace stackbond::lab {
+
+STACKBOND_NAMED_ENUM(HostRole, observer, ledger, gateway, core, server, sites);
+inline constexpr std::array all_host_roles{HostRole::observer, HostRole::ledger, HostRole::gateway,
+                                           HostRole::core,     HostRole::server, HostRole::sites};
+
+struct HostId {
+  HostRole role{};
+  size_t index = 0;
+
+  // Such as "server-0".
+  [[nodiscard]] std::string get_name() const;
+
+  friend std::strong_ordering operator<=>(const HostId&, const HostId&) = default;
+};
+
+struct HostOptions {
+  HostId id;
+  std::filesystem::path scenario_path;
+  ScenarioOverrides overrides;
+  std::filesystem::path host_list_path;
+  // Receives the record and the daemon's log.
+  std::filesystem::path output_directory;
+  // Receives a daemon's keys and configuration, and a ledger member's data.
+  std::filesystem::path state_directory;
+  // The ledger member has an empty disk and was added to a running ledger.
+  bool is_replacement = false;
+  Duration startup_timeout = 300s;
+};
+
+struct HostRun {
+  HostOptions options;
+  std::string scenario_text;
+  RunPlan plan;
+  // Indexed by HostRole.
+  std::array<std::vector<IpAddress>, enumerator_count<HostRole>> addresses;
+  DeploymentOptions deployment;
+  Key group_key{};
+  KeyPair identity;
+  // A hash of the scenario, its overrides, the addresses and the keys. Processes ignore peers with another value.
+  uint64_t fingerprint = 0;
+
+  [[nodiscard]] const std::vector<IpAddress>& get_addresses(HostRole role) const {
+    return addresses[to_underlying(role)];
+  }
+  [[nodiscard]] const IpAddress& get_address(HostId id) const { return get_addresses(id.role).at(id.index); }
+};
+
+// Throws ConfigError for a bad file, and std::runtime_error for an index that the host list does not have.
+HostRun load_host_run(const HostOptions& options);
+
+}  // namespace stackbond::lab

@@ -1,0 +1,140 @@
+// A record must lead to the verdict that the checker reaches from the whole history.
+
+#include "lab/hosts/site_recorder.h"
+
+#include "tests/checker/history_fixture.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr const char* crash_text = "[[faults]]\nkind = 'server_crash'\nat_s = 10\nservers = [0]\n";
+
+class SiteRecorderTest : public HistoryTest {
+ protected:
+  void send_interactive_packets(Duration end, bool is_delivered) {
+    for (; time_ < end; time_ += 20ms) {
+      offer_packet(Direction::down, next_id_, interactive_flow);
+      if (is_delivered) deliver_downstream(next_id_, next_sequence_++);
+      ++next_id_;
+      ++(is_delivered ? down_.delivered_count : down_.lost_count);
+    }
+  }
+
+  void start_term(uint32_t epoch, ServerId owner) {
+    record_event(TermStarted{{Epoch{epoch}}, owner});
+    next_sequence_ = 0;
+  }
+
+  Findings check_history(const std::function<Findings(EventSink&)>& record_events) const {
+    Checker checker(plan_);
+    EventSink& sink = checker.add_sink();
+    Findings findings = record_events(sink);
+    sink.record_event({35s, 0, down_});
+    sink.record_event({35s, 0, up_});
+    record_deployment_faults(plan_.scenario, selections_, {}, sink);
+    return findings += checker.finish();
+  }
+
+  // Returns the violations, after comparing both ways to find them.
+  Violations check_both_ways() {
+    const Findings expected = check_history([&](EventSink& sink) {
+      for (const Event& event : events_) sink.record_event(event);
+      return Findings{};
+    });
+    SiteRecorder recorder(plan_, 0, plan_.sites.size());
+    for (const Event& event : events_) recorder.record_event(event);
+    content_ = Json::from_cbor(Json::to_cbor(recorder.finish()));
+    findings_ = check_history([&](EventSink& sink) { return replay_site_record(content_, plan_, selections_, sink); });
+    EXPECT_EQ(findings_.violations, expected.violations);
+    EXPECT_EQ(findings_.joins, expected.joins);
+    EXPECT_EQ(findings_.traffic.down, expected.traffic.down);
+    EXPECT_EQ(findings_.interactive_delays.list_buckets(), expected.interactive_delays.list_buckets());
+    Violations violations;
+    findings_.violations.add_to_map(violations);
+    std::erase_if(violations, [](const auto& entry) { return entry.second == 0; });
+    return violations;
+  }
+
+  void stall_after_crash(Duration stall) {
+    send_interactive_packets(10s, true);
+    send_interactive_packets(10500ms, false);
+    start_term(2, ServerId{2});
+    send_interactive_packets(10s + stall, false);
+    send_interactive_packets(30s, true);
+  }
+
+  // The join's first second of datagrams goes to `server`.
+  void join_slowly(ServerId server) {
+    stall_after_crash(1s);
+    time_ = 12s;
+    record_event(JoinStarted{1});
+    const uint8_t is_dropped = server == ServerId{1} ? 1 : 0;
+    for (; time_ < 13s; time_ += 50ms) record_event(JoinDatagramRouted{1, is_dropped, server});
+    record_event(JoinDatagramRouted{1, 0, ServerId{3}});
+    time_ += 100ms;
+    record_event(JoinAccepted{1});
+  }
+
+  RunPlan plan_ = make_sample_plan({}, crash_text);
+  std::vector<FaultSelection> selections_{{0, {0}}};
+  CountersRead down_{Direction::down};
+  CountersRead up_{Direction::up};
+  uint32_t next_id_ = 0;
+  SequenceNumber next_sequence_ = 0;
+  Json content_;
+};
+
+TEST_F(SiteRecorderTest, MeasuresAStallExactlyAndOmitsTheOtherPackets) {
+  stall_after_crash(2s);
+  EXPECT_EQ(check_both_ways(), Violations{});
+  EXPECT_EQ(findings_.stalls[to_underlying(StallClass::owner_faulted)].get_max(), 2020ms);
+  EXPECT_LT(content_["events"].get_binary().size(), 1000) << events_.size() << " events";
+}
+
+TEST_F(SiteRecorderTest, FindsALongStall) {
+  stall_after_crash(3500ms);
+  EXPECT_EQ(check_both_ways(), (Violations{{"resume_time", 1}}));
+}
+
+TEST_F(SiteRecorderTest, FindsAFlowThatNeverResumes) {
+  stall_after_crash(20s);
+  EXPECT_EQ(check_both_ways(), (Violations{{"resume_time", 1}}));
+}
+
+TEST_F(SiteRecorderTest, FindsWrongCounters) {
+  stall_after_crash(1s);
+  down_.lost_count -= 3;
+  up_.lost_count = 2;
+  EXPECT_EQ(check_both_ways(), (Violations{{"uncounted_loss", 3}, {"overcounted_loss", 2}}));
+}
+
+TEST_F(SiteRecorderTest, FindsDuplicatesAndAcknowledgedLoss) {
+  send_upstream(2);
+  deliver_upstream(0);
+  deliver_upstream(0);
+  record_event(PacketsAcknowledged{{0, 2}, 1});
+  up_.delivered_count = 1;
+  up_.lost_count = 1;
+  stall_after_crash(1s);
+  EXPECT_EQ(check_both_ways(), (Violations{{"duplicate", 1}, {"acknowledged_lost", 1}}));
+}
+
+TEST_F(SiteRecorderTest, FindsASessionThatDeliversNothing) {
+  selections_.clear();
+  send_interactive_packets(30s, false);
+  EXPECT_EQ(check_both_ways(), (Violations{{"silent_refusal", 1}}));
+}
+
+TEST_F(SiteRecorderTest, ExcusesAJoinOnlyAtTheFaultedServer) {
+  join_slowly(ServerId{1});
+  EXPECT_EQ(check_both_ways(), Violations{});
+  EXPECT_EQ(findings_.joins[JoinCounter::excused], 1);
+}
+
+TEST_F(SiteRecorderTest, FindsASlowJoinAtAHealthyServer) {
+  join_slowly(ServerId{2});
+  EXPECT_EQ(check_both_ways(), (Violations{{"join_time", 1}}));
+}
+
+}  // namespace
+}  // namespace stackbond::lab

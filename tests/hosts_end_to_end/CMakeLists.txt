@@ -1,0 +1,3 @@
+stackbond_add_tests(hosts_end_to_end stackbond_hosts)
+target_compile_definitions(hosts_end_to_end_tests PRIVATE STACKBOND_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+add_dependencies(hosts_end_to_end_tests stackbond-lab stackbond-server stackbond-gateway)
