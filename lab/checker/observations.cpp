@@ -35,7 +35,7 @@ bool is_service_possible(const Scenario& scenario, std::span<const FaultSelectio
     if (fault.kind == FaultKind::ledger_stop) return false;
     const PartitionPeers peers = fault.kind == FaultKind::server_partition ? fault.peers : PartitionPeers::all;
     // Without its peers, or in a group that lists of peers have split, a server may be on the side of the minority.
-    if (peers != PartitionPeers::sites && peers != PartitionPeers::core)
+    if (peers != PartitionPeers::sites && peers != PartitionPeers::core && fault.kind != FaultKind::server_drain)
       without_ledger.insert(servers.begin(), servers.end());
     if (peers != PartitionPeers::sites) without_bundles.insert(servers.begin(), servers.end());
     if (peers != PartitionPeers::core && peers != PartitionPeers::listed)

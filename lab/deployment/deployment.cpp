@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include "lab/deployment/maintenance_runner.h"
 #include "lab/deployment/rotation_monitor.h"
 
 namespace stackbond::lab {
@@ -34,6 +35,7 @@ struct Deployment::State {
 
   StackGroup group;
   FaultInjector injector{group};
+  MaintenanceRunner maintenance{group};
   RotationMonitor rotation{group, injector};
 };
 
@@ -56,11 +58,14 @@ std::vector<Subscriber> Deployment::provision_sites(std::span<const Key> public_
 
 void Deployment::schedule_faults(std::span<const Fault> faults, TimePoint origin) {
   state_->injector.schedule_faults(faults, origin);
+  state_->maintenance.schedule_faults(faults, origin);
 }
 
 std::vector<AppliedFault> Deployment::get_applied_faults() const { return state_->injector.get_applied_faults(); }
 
-bool Deployment::has_pending_faults(TimePoint until) const { return state_->injector.has_pending_faults(until); }
+bool Deployment::has_pending_faults(TimePoint until) const {
+  return state_->injector.has_pending_faults(until) || state_->maintenance.has_pending_faults(until);
+}
 
 std::optional<size_t> Deployment::find_entry_server(const SocketAddress& source,
                                                     const SocketAddress& published_address) const {
@@ -116,6 +121,7 @@ std::vector<std::string> Deployment::get_failures() const {
 
 std::vector<std::string> Deployment::get_fault_failures() const {
   std::vector<std::string> failures = state_->injector.get_failures();
+  std::ranges::copy(state_->maintenance.get_failures(), std::back_inserter(failures));
   std::ranges::copy(state_->rotation.get_failures(), std::back_inserter(failures));
   return failures;
 }

@@ -54,6 +54,7 @@ FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t 
     for (const size_t index : applied.server_indexes) {
       RunState& state = effects.server_states.at(index);
       if (fault.kind == FaultKind::server_crash) crash_host(get_server_host(index), state);
+      if (fault.kind == FaultKind::server_drain) effects.drained_server_indexes.insert(index);
       if (fault.kind == FaultKind::server_pause) state = std::max(state, RunState::paused);
       if (fault.kind != FaultKind::server_partition) continue;
       for (const FabricHost peer : hosts) {
@@ -63,6 +64,21 @@ FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t 
     }
   }
   return effects;
+}
+
+std::vector<FabricHost> list_restarted_hosts(const Fault& fault, size_t server_count, size_t gateway_count) {
+  std::vector<FabricHost> hosts;
+  hosts.reserve(server_count + gateway_count);
+  for (const size_t index : fault.server_indexes) hosts.push_back(get_server_host(index));
+  for (size_t index = 0; fault.server_indexes.empty() && index < server_count; ++index)
+    hosts.push_back(get_server_host(index));
+  for (size_t index = 0; fault.restarts_gateways && index < gateway_count; ++index)
+    hosts.push_back(get_gateway_host(index));
+  return hosts;
+}
+
+bool has_restarted(const management::Response& response) {
+  return response.server().is_ready() || response.server().is_draining() || response.gateway().is_ready();
 }
 
 }  // namespace stackbond::lab

@@ -10,6 +10,7 @@
 
 #include "lab/deployment/address_plan.h"
 #include "lab/scenario/scenario.h"
+#include "wire/management.pb.h"
 
 namespace stackbond::lab {
 
@@ -37,6 +38,7 @@ struct FaultEffects {
   std::vector<RunState> gateway_states;
   bool is_ledger_stopped = false;
   HostPairs blocked_pairs;
+  std::set<size_t> drained_server_indexes;
 
   [[nodiscard]] bool is_separated_from_sites(size_t server_index) const {
     const FabricHost server = get_server_host(server_index);
@@ -46,5 +48,11 @@ struct FaultEffects {
 
 // Combines the elements of `faults` that have not ended.
 FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t server_count, size_t gateway_count);
+
+// Returns the hosts of a rolling_restart in order.
+std::vector<FabricHost> list_restarted_hosts(const Fault& fault, size_t server_count, size_t gateway_count);
+// Returns whether a rolling restart may continue after the restarted process that sent `response`. A drained server
+// never becomes ready.
+bool has_restarted(const management::Response& response);
 
 }  // namespace stackbond::lab

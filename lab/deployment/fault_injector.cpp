@@ -55,6 +55,11 @@ bool FaultInjector::is_separated_from_sites(size_t server_index) const {
   return effects_.is_separated_from_sites(server_index);
 }
 
+bool FaultInjector::is_drained(size_t server_index) const {
+  const std::scoped_lock lock(mutex_);
+  return effects_.drained_server_indexes.contains(server_index);
+}
+
 std::vector<std::string> FaultInjector::get_failures() const {
   const std::scoped_lock lock(mutex_);
   return failures_;

@@ -23,6 +23,7 @@ class FaultInjector {
   [[nodiscard]] std::vector<AppliedFault> get_applied_faults() const;
   [[nodiscard]] bool has_pending_faults(TimePoint until) const;
   [[nodiscard]] bool is_separated_from_sites(size_t server_index) const;
+  [[nodiscard]] bool is_drained(size_t server_index) const;
   // Describes each fault that could not be applied.
   [[nodiscard]] std::vector<std::string> get_failures() const;
 

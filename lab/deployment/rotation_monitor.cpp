@@ -10,6 +10,7 @@ namespace {
 constexpr Duration rotation_delay = 1s;
 constexpr Duration check_interval = 2ms;
 constexpr Duration probe_interval = 50ms;
+constexpr Duration drain_probe_interval = 200ms;
 
 }  // namespace
 
@@ -57,15 +58,18 @@ bool RotationMonitor::check_health(size_t index, bool was_healthy, TimePoint now
   const FabricHost host = get_server_host(index);
   ServerState& server = servers_[index];
   server.is_unreachable = !group_.get_service(host).is_running() || injector_.is_separated_from_sites(index);
-  std::future<bool>& probe = server.readiness_probe;
-  const bool is_ready = probe.valid() && probe.wait_for(0s) == std::future_status::ready && probe.get();
+  std::future<management::Response>& probe = server.probe;
+  const bool has_response = probe.valid() && probe.wait_for(0s) == std::future_status::ready;
+  const management::Response response = has_response ? probe.get() : management::Response();
   if (server.is_unreachable) return false;
-  if (was_healthy || is_ready) return true;
-  if (!probe.valid() && now >= server.next_probe_time) {
-    probe = std::async(std::launch::async, [this, host] { return group_.is_host_ready(host); });
-    server.next_probe_time = now + probe_interval;
+  // Probes cost the servers CPU time, so a measured run sends none to a server that cannot be draining.
+  const bool may_drain = !group_.get_options().namespace_prefix.empty() || injector_.is_drained(index) ||
+                         group_.get_service(host).is_shutting_down();
+  if ((!was_healthy || may_drain) && !probe.valid() && now >= server.next_probe_time) {
+    probe = std::async(std::launch::async, [this, host] { return group_.probe_host(host); });
+    server.next_probe_time = now + (was_healthy ? drain_probe_interval : probe_interval);
   }
-  return false;
+  return was_healthy ? !response.server().is_draining() : response.server().is_ready();
 }
 
 }  // namespace stackbond::lab

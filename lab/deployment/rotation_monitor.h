@@ -24,12 +24,12 @@ class RotationMonitor {
  private:
   struct ServerState {
     std::atomic<bool> is_unreachable = false;
-    std::future<bool> readiness_probe;
+    std::future<management::Response> probe;
     TimePoint next_probe_time;
   };
 
   void monitor_servers(const std::stop_token& stop_token);
-  // A healthy server stays healthy while it is reachable. Any other must be reachable and ready.
+  // A healthy server stays healthy while it is reachable and not draining. Any other must be reachable and ready.
   bool check_health(size_t index, bool was_healthy, TimePoint now);
 
   StackGroup& group_;

@@ -19,7 +19,13 @@ class Service {
   // Acts only on a change, so a process that someone else has killed stays dead until a fault restarts it.
   void set_run_state(RunState state);
 
+  // Sends SIGTERM, unless a fault has killed the process.
+  void start_shutdown();
+  // Starts the next process if the one that start_shutdown() signalled has ended. Returns false while that one exists.
+  bool restart_after_shutdown();
+
   [[nodiscard]] bool is_running() const;
+  [[nodiscard]] bool is_shutting_down() const;
   // Returns 0 before the first start.
   [[nodiscard]] pid_t get_process_id() const;
   [[nodiscard]] double get_cpu_seconds() const;
@@ -28,12 +34,14 @@ class Service {
   [[nodiscard]] std::optional<std::string> find_failure() const;
 
  private:
+  void start_process_locked();
   [[nodiscard]] std::optional<std::string> find_failure_locked() const;
 
   std::string name_;
   ProcessOptions options_;
   mutable std::mutex mutex_;
   RunState state_ = RunState::killed;
+  bool is_shutting_down_ = false;
   std::unique_ptr<Process> process_;
   double earlier_cpu_seconds_ = 0;
   size_t earlier_peak_memory_bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "ctl/maintenance.h"
 #include "ctl/provisioning.h"
 #include "lab/deployment/configuration.h"
 #include "lab/deployment/files.h"
@@ -128,6 +129,13 @@ void StackGroup::apply_fault_effects(const FaultEffects& effects) {
     ledger_members_[index].set_run_state(effects.is_ledger_stopped ? RunState::killed
                                                                    : effects.server_states.at(hosts[index]));
   }
+  for (size_t index = 0; index < options_.servers.count; ++index) {
+    const bool is_drained = effects.drained_server_indexes.contains(index);
+    if (is_drained == drained_server_indexes_.contains(index)) continue;
+    access_ledger(
+        [&](LedgerClient& client) { set_server_drained(client, static_cast<ServerId>(index + 1), is_drained); });
+  }
+  drained_server_indexes_ = effects.drained_server_indexes;
 }
 
 management::Response StackGroup::query_host(FabricHost host, std::span<const BundleId> bundle_ids,
@@ -140,13 +148,17 @@ management::Response StackGroup::query_host(FabricHost host, std::span<const Bun
   return response;
 }
 
-bool StackGroup::is_host_ready(FabricHost host) const {
+management::Response StackGroup::probe_host(FabricHost host) const {
   try {
-    const management::Response response = query_host(host, {}, readiness_query_timeout);
-    return response.server().is_ready() || response.gateway().is_ready();
+    return query_host(host, {}, readiness_query_timeout);
   } catch (const std::runtime_error&) {
-    return false;
+    return {};
   }
+}
+
+bool StackGroup::is_host_ready(FabricHost host) const {
+  const management::Response response = probe_host(host);
+  return response.server().is_ready() || response.gateway().is_ready();
 }
 
 const Service& StackGroup::get_service(FabricHost host) const { return daemons_.at(host); }

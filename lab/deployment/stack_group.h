@@ -24,8 +24,11 @@ class StackGroup {
   // `host` is a server or a gateway.
   [[nodiscard]] management::Response query_host(FabricHost host, std::span<const BundleId> bundle_ids,
                                                 Duration timeout) const;
+  // Returns an empty response if the host does not answer at once.
+  [[nodiscard]] management::Response probe_host(FabricHost host) const;
   [[nodiscard]] bool is_host_ready(FabricHost host) const;
   [[nodiscard]] const Service& get_service(FabricHost host) const;
+  [[nodiscard]] Service& get_service(FabricHost host) { return daemons_.at(host); }
 
   void access_ledger(const std::function<void(LedgerClient&)>& function) const;
   // Asks the running members. Returns the index of the leader's server.
@@ -53,6 +56,8 @@ class StackGroup {
   Fabric fabric_;
   std::deque<Service> ledger_members_;
   std::map<FabricHost, Service> daemons_;
+  // Only apply_fault_effects() uses it.
+  std::set<size_t> drained_server_indexes_;
 };
 
 }  // namespace stackbond::lab

@@ -108,6 +108,9 @@ void Observer::record_observations() {
     record_server_response(static_cast<ServerId>(index + 1), response, time, sink_);
   }
   record_faults();
+  if (deployment_.has_pending_faults(start_time_ + plan_.scenario.duration)) {
+    failures_.emplace_back("a rolling_restart or a rebalance has not finished by the end of the run");
+  }
   try {
     deployment_.access_ledger([&](LedgerClient& client) {
       for (const auto& [bundle_id, record] : client.list_bundles()) record_bundle_record(bundle_id, record, sink_);

@@ -210,6 +210,16 @@ void parse_site_selection(const ConfigValue& table, const Scenario& scenario, Fa
   profile.throw_error(fmt::format("no selected group has a channel with the profile {}", profile.to_string()));
 }
 
+void parse_restarted_hosts(const ConfigValue& table, const Scenario& scenario, Fault& fault) {
+  if (const auto value = table.find("servers")) {
+    for (const ConfigValue& element : value->to_array(1)) {
+      fault.server_indexes.push_back(element.to_integer<size_t>(0, scenario.servers.count - 1));
+    }
+  }
+  const auto gateways = table.find("gateways");
+  fault.restarts_gateways = gateways ? gateways->to_bool() : fault.server_indexes.empty();
+}
+
 Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max_start_seconds) {
   Fault fault{.kind = parse_enumerator<FaultKind>(table.get("kind")),
               .start = parse_duration(table.get("at_s"), 1s, 0, max_start_seconds)};
@@ -217,6 +227,7 @@ Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max
   if (fault.is_server_fault()) {
     fault.server_selector = parse_server_set<ServerSelector>(table.get("servers"), scenario, fault.server_indexes);
   }
+  if (fault.kind == FaultKind::rolling_restart) parse_restarted_hosts(table, scenario, fault);
   if (fault.is_site_fault()) parse_site_selection(table, scenario, fault);
   if (fault.kind == FaultKind::server_partition || fault.profile_index) {
     if (const auto value = table.find("direction")) fault.direction = parse_enumerator<FaultDirection>(*value);

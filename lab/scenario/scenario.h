@@ -80,7 +80,8 @@ struct TrafficModel {
 };
 
 STACKBOND_NAMED_ENUM(FaultKind, server_crash, server_pause, server_partition, channel_stall, channel_blackhole,
-                     channel_slowdown, site_power_loss, ledger_stop, gateway_crash);
+                     channel_slowdown, site_power_loss, ledger_stop, gateway_crash, server_drain, rolling_restart,
+                     rebalance);
 
 // As seen from the selected servers or sites. For a channel, outbound is up.
 STACKBOND_NAMED_ENUM(FaultDirection, both, outbound, inbound);
@@ -118,7 +119,12 @@ struct Fault {
   // gateway_crash.
   size_t gateway_index = 0;
 
-  [[nodiscard]] bool is_server_fault() const { return kind <= FaultKind::server_partition; }
+  // rolling_restart, which restarts every server if server_indexes is empty.
+  bool restarts_gateways = false;
+
+  [[nodiscard]] bool is_server_fault() const {
+    return kind <= FaultKind::server_partition || kind == FaultKind::server_drain;
+  }
   // True for the faults that the sites and their channels implement. The deployment implements the others.
   [[nodiscard]] bool is_site_fault() const {
     return kind >= FaultKind::channel_stall && kind <= FaultKind::site_power_loss;

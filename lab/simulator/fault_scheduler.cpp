@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/keys.h"
+
 namespace stackbond::lab {
 
 FaultScheduler::FaultScheduler(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin,
@@ -113,6 +115,11 @@ void FaultScheduler::apply_effects() {
   }
   for (VirtualServer& server : group_.servers) {
     apply_host_effects(server, effects.server_states[server.get_host().index]);
+    const bool is_drained = effects.drained_server_indexes.contains(server.get_host().index);
+    if (std::exchange(server.is_drained, is_drained) == is_drained) continue;
+    const std::string key = make_drain_key(static_cast<ServerId>(server.get_host().index + 1));
+    group_.infrastructure.ledger.apply_transaction(
+        {.writes = {{key, is_drained ? std::optional(std::string()) : std::nullopt}}});
   }
   for (VirtualGateway& gateway : group_.gateways) {
     apply_host_effects(gateway, effects.gateway_states[gateway.get_host().index]);

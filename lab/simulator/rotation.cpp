@@ -49,8 +49,8 @@ void Rotation::handle_group_change() {
 void Rotation::update_availability() {
   for (size_t index = 0; index < servers_.size(); ++index) {
     Server& server = servers_[index];
-    const bool is_available =
-        is_reachable(index) && server.ready_start_count == group_.servers[index].get_start_count();
+    const bool is_available = is_reachable(index) && !group_.servers[index].is_draining() &&
+                              server.ready_start_count == group_.servers[index].get_start_count();
     if (std::exchange(server.is_available, is_available) == is_available) continue;
     group_.infrastructure.events.schedule_after(
         rotation_delay, [this, index, change_count = ++server.change_count] { apply_change(index, change_count); });

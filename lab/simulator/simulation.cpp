@@ -33,6 +33,9 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   origin_ = events_.get_time();
   configure_trace(verbosity, [this] { return get_elapsed_time(); });
   faults_.emplace(plan_, group_, origin_, [this] { rotation_.handle_group_change(); });
+  maintenance_.emplace(plan_.scenario, group_, origin_,
+                       MaintenanceModel::Callbacks{[this] { rotation_.handle_group_change(); },
+                                                   [this](size_t index) { rotation_.handle_server_ready(index); }});
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
   monitor_servers();
 }
@@ -79,6 +82,9 @@ Report Simulation::finish() {
   Report report = make_report(run_plan_, checker_.finish(), measurements);
   if (liveness_) {
     for (const std::string& failure : liveness_->finish()) report["failures"].push_back(failure);
+  }
+  if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {
+    report["failures"].push_back(fmt::format("a rolling_restart has {} processes left at the end of the run", count));
   }
   report["simulation"] = {
       {"event_count", events_.get_event_count()},

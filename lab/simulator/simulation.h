@@ -9,6 +9,7 @@
 #include "lab/checker/report.h"
 #include "lab/simulator/access_model.h"
 #include "lab/simulator/liveness_check.h"
+#include "lab/simulator/maintenance_model.h"
 
 namespace stackbond::lab {
 
@@ -57,6 +58,7 @@ class Simulation final : private CorePort, private EventSink {
   TimePoint origin_;
   Rotation rotation_;
   std::optional<FaultScheduler> faults_;
+  std::optional<MaintenanceModel> maintenance_;
   std::optional<AccessModel> access_;
   // The latest status of each server process, by server index and start count.
   std::map<std::pair<size_t, uint64_t>, management::ServerStatus> server_statuses_;

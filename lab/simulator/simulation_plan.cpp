@@ -9,7 +9,7 @@ namespace {
 
 std::string describe_fault(const Scenario& scenario, const Fault& fault) {
   std::string text(get_name(fault.kind));
-  if (fault.is_server_fault()) {
+  if (fault.is_server_fault() || fault.kind == FaultKind::rolling_restart) {
     text += fmt::format(" servers={}[{}]", get_name(fault.server_selector), fmt::join(fault.server_indexes, ","));
   }
   if (fault.kind == FaultKind::server_partition) {

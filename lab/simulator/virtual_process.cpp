@@ -83,7 +83,14 @@ VirtualServer::VirtualServer(Infrastructure& infrastructure, size_t index, Serve
       get_host(), [this](const DatagramPath& path, Bytes datagram) { receive_datagram(path, std::move(datagram)); });
 }
 
+void VirtualServer::start_shutdown() {
+  is_shutting_down_ = true;
+  get_thread(0).run_step(StepKind::thread_message,
+                         [this](TimePoint now) { control_plane_->start_shutdown(options_.drain_timeout, now); });
+}
+
 void VirtualServer::start_components() {
+  is_shutting_down_ = false;
   channel_quota_.emplace(options_.max_channels);
   for (uint16_t index = 0; index < options_.worker_count; ++index) start_worker(index);
   get_thread(0).start([this](TimePoint now) {

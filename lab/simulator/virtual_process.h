@@ -35,6 +35,10 @@ class VirtualProcess {
   // A stop loses all memory and all output that was not transmitted.
   void set_running(bool is_running);
 
+  // Like SIGTERM. The process may stop once is_finished(), which requires is_running().
+  virtual void start_shutdown() {}
+  [[nodiscard]] virtual bool is_finished() const { return true; }
+
   [[nodiscard]] bool is_running() const { return threads_.front().is_started(); }
   [[nodiscard]] FabricHost get_host() const { return host_; }
   [[nodiscard]] size_t get_thread_count() const { return threads_.size(); }
@@ -64,6 +68,13 @@ class VirtualServer final : public VirtualProcess {
  public:
   VirtualServer(Infrastructure& infrastructure, size_t index, ServerOptions options, double max_clock_drift);
 
+  void start_shutdown() override;
+  [[nodiscard]] bool is_finished() const override { return control_plane_->is_finished(); }
+  [[nodiscard]] bool is_draining() const { return is_drained || is_shutting_down_; }
+
+  // The ledger has the server's drain key.
+  bool is_drained = false;
+
  private:
   struct WorkerSlot {
     WorkerSlot(Infrastructure& infrastructure, FabricHost host, VirtualThread& worker_thread);
@@ -89,6 +100,7 @@ class VirtualServer final : public VirtualProcess {
   std::optional<ChannelQuota> channel_quota_;
   std::deque<WorkerSlot> workers_;
   std::unique_ptr<ControlPlane> control_plane_;
+  bool is_shutting_down_ = false;
 };
 
 class VirtualGateway final : public VirtualProcess {

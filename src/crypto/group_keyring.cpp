@@ -30,17 +30,6 @@ std::vector<Key> read_group_key_file(const std::filesystem::path& path) {
   return keys;
 }
 
-Bytes wrap_secret(const GroupKeyring& keyring, const Key& secret, ByteView context, RandomSource& random) {
-  return wrap_secret(keyring.get_keys().front(), secret, context, random);
-}
-
-std::optional<Key> unwrap_secret(const GroupKeyring& keyring, ByteView wrapped, ByteView context) {
-  for (const Key& key : keyring.get_keys()) {
-    if (const auto secret = unwrap_secret(key, wrapped, context)) return secret;
-  }
-  return std::nullopt;
-}
-
 void GroupCipher::seal(Nonce nonce, ByteView associated_data, ByteView plaintext, MutableByteView output) {
   if (keyring_.get_version() != keyring_version_) derive_ciphers();
   ciphers_.front().seal(nonce, associated_data, plaintext, output);

@@ -45,9 +45,6 @@ class GroupKeyring {
 // Reads one key per line, the primary key first. Throws std::runtime_error with the path and the cause.
 std::vector<Key> read_group_key_file(const std::filesystem::path& path);
 
-Bytes wrap_secret(const GroupKeyring& keyring, const Key& secret, ByteView context, RandomSource& random);
-std::optional<Key> unwrap_secret(const GroupKeyring& keyring, ByteView wrapped, ByteView context);
-
 // An Aead under derive_key(group key, label, context) that follows the changes of a keyring. One thread uses an
 // instance at a time.
 class GroupCipher {

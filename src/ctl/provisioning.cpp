@@ -222,11 +222,13 @@ void remove_server(LedgerClient& client, const std::string& name) {
     const auto member = parse_ledger_record<ledger::MemberRecord>(entry);
     if (member.name() != name) continue;
     if (member.is_evicted()) {
-      const Transaction deletion{{{entry.key, entry.revision}}, {{entry.key, std::nullopt}}};
+      const Transaction deletion{
+          {{entry.key, entry.revision}},
+          {{entry.key, std::nullopt}, {make_drain_key(ServerId(parse_key_id(entry.key).value_or(0))), std::nullopt}}};
       const TransactionResult result = client.commit_transactions({deletion}).front();
       if (result.is_applied || result.current.front().revision == 0) return;
     }
-    throw std::runtime_error(fmt::format("server {} is a member: stop it and wait for its eviction", name));
+    throw std::runtime_error(fmt::format("server {} is a member: stop it first", name));
   }
   throw std::runtime_error(fmt::format("no server is named {}", absl::CHexEscape(name)));
 }

@@ -71,6 +71,7 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
   ranking_ = {};
   for (const auto& [server_id, entry] : bids_) {
     const control::Bid& bid = entry.bid;
+    if (criteria.required_id != no_server && server_id != criteria.required_id) continue;
     if (bid.bundle_count() + entry.award_count >= (criteria.is_orphan ? bid.max_bundles() : bid.max_new_bundles()))
       continue;
     if (std::ranges::count(bid.gateway_ids(), to_underlying(criteria.gateway_id)) == 0 ||
@@ -91,7 +92,8 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
 
 double BidBook::compute_headroom(ServerId server_id, const Entry& entry, const AuctionCriteria& criteria) const {
   // The other coordinators see the same bids, so each own award stands for one by each of them.
-  const auto coordinator_count = static_cast<double>(std::min(directory_.get_active_ids().size(), max_round_size));
+  const auto coordinator_count =
+      static_cast<double>(criteria.is_planned ? 1 : std::min(directory_.get_active_ids().size(), max_round_size));
   const double max_bundles = entry.bid.max_bundles();
   const double slot_headroom = 1 - entry.bid.bundle_count() / max_bundles;
   const double load_headroom = utilization_weight * (1 - entry.bid.utilization_percent() / 100.0);

@@ -21,6 +21,10 @@ struct AuctionCriteria {
   std::span<const ServerId> ingress_ids;
   // Servers that have declined this bundle.
   std::span<const ServerId> excluded_ids;
+  // The bundle's owner runs the auction, and the other servers run none like it.
+  bool is_planned = false;
+  // If set, no other server can win.
+  ServerId required_id{};
 };
 
 // Collects bids in rounds and selects winners. A bid describes the server and not a bundle, so one round serves every

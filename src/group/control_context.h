@@ -16,7 +16,8 @@ namespace stackbond {
 
 STACKBOND_NAMED_ENUM(ControlCounter, control_messages_sent, heartbeat_messages_sent, bid_rounds, auctions_won,
                      awards_declined, commit_conflicts, sessions_replaced, bundles_fenced, bundles_released,
-                     bundles_resigned, evictions_committed, own_evictions, channel_moves);
+                     bundles_resigned, evictions_committed, own_evictions, channel_moves, moves_completed,
+                     moves_cancelled);
 
 // What the components of a control thread share.
 class ControlContext {

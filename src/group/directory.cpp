@@ -38,9 +38,12 @@ bool Directory::is_orphan(const ledger::BundleRecord& record) const {
 void Directory::handle_update(const WatchUpdate& update) {
   if (update.is_snapshot) {
     members_.clear();
+    drained_ids_.clear();
+    rebalance_ = {};
     gateways_.clear();
   }
   for (const KeyValue& entry : update.entries) {
+    apply_maintenance(entry);
     const auto id = parse_key_id(entry.key);
     if (id && entry.key.starts_with(member_prefix)) apply_member(ServerId(*id), entry);
     if (id && entry.key.starts_with(gateway_prefix)) apply_gateway(GatewayId(*id), entry);
@@ -53,6 +56,16 @@ void Directory::handle_update(const WatchUpdate& update) {
   }
   is_loaded_ = true;
   has_changed_ = true;
+}
+
+void Directory::apply_maintenance(const KeyValue& entry) {
+  if (entry.key == rebalance_key) {
+    rebalance_.revision = entry.revision;
+    if (!rebalance_.record.ParseFromString(entry.value)) rebalance_.record.Clear();
+  } else if (const auto id = parse_key_id(entry.key); id && entry.key.starts_with(drained_server_prefix)) {
+    drained_ids_.erase(ServerId(*id));
+    if (entry.revision != 0) drained_ids_.insert(ServerId(*id));
+  }
 }
 
 void Directory::apply_member(ServerId server_id, const KeyValue& entry) {

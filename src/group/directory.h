@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/address.h"
@@ -17,6 +18,12 @@ struct Member {
 
   [[nodiscard]] bool is_active() const { return !record.is_evicted(); }
   [[nodiscard]] Incarnation get_incarnation() const { return Incarnation{record.incarnation()}; }
+};
+
+struct Rebalance {
+  ledger::RebalanceRecord record;
+  // 0 while no rebalance runs.
+  Revision revision = 0;
 };
 
 // This server's copy of the ledger's members and gateways. It may lag, so a decision that relies on it is committed on
@@ -36,6 +43,9 @@ class Directory {
   // Returns the number of members, evicted or not, that are not forward-only.
   [[nodiscard]] size_t get_bidder_count() const { return bidder_count_; }
 
+  [[nodiscard]] bool is_drained(ServerId server_id) const { return drained_ids_.contains(server_id); }
+  [[nodiscard]] const Rebalance& get_rebalance() const { return rebalance_; }
+
   [[nodiscard]] const Member* find_member(ServerId server_id) const;
   // Returns 0 for an unknown server.
   [[nodiscard]] Revision get_member_revision(ServerId server_id) const;
@@ -47,11 +57,14 @@ class Directory {
  private:
   void handle_update(const WatchUpdate& update);
   void apply_member(ServerId server_id, const KeyValue& entry);
+  void apply_maintenance(const KeyValue& entry);
   void apply_gateway(GatewayId gateway_id, const KeyValue& entry);
 
   std::map<ServerId, Member> members_;
   std::vector<ServerId> active_ids_;
   std::map<GatewayId, SocketAddress> gateways_;
+  std::set<ServerId> drained_ids_;
+  Rebalance rebalance_;
   size_t bidder_count_ = 0;
   bool is_loaded_ = false;
   bool has_changed_ = false;

@@ -26,16 +26,29 @@ Membership::Membership(ControlContext& context, const Directory& directory, ledg
 
 TimePoint Membership::poll(bool is_healthy) {
   observe_own_revision(directory_.get_member_revision(context_.self_id));
-  if (is_member() || is_registering_) return no_deadline;
+  if (is_member() || is_registering_ || is_leaving_) return no_deadline;
   if (context_.now < hold_down_deadline_) return hold_down_deadline_;
   if (is_healthy && directory_.is_loaded()) commit_registration();
   return no_deadline;
+}
+
+void Membership::leave_group() {
+  is_leaving_ = true;
+  if (!is_member()) return;
+  ledger::MemberRecord record = record_;
+  record.set_is_evicted(true);
+  record.set_has_left(true);
+  context_.commit_transaction({{make_condition()}, {{make_member_key(context_.self_id), record.SerializeAsString()}}},
+                              [this](const TransactionResult& result) {
+                                observe_own_revision(result.is_applied ? result.revision : result.current[0].revision);
+                              });
 }
 
 void Membership::observe_own_revision(Revision revision) {
   highest_observed_revision_ = std::max(highest_observed_revision_, revision);
   if (!revision_ || highest_observed_revision_ <= *revision_) return;
   revision_.reset();
+  if (is_leaving_) return handle_eviction_();
   const bool was_stable = context_.now - registration_time_ >= stable_membership_time;
   hold_down_ = was_stable ? min_hold_down : std::clamp(2 * hold_down_, min_hold_down, max_hold_down);
   hold_down_deadline_ = context_.now + hold_down_;

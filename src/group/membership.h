@@ -16,6 +16,8 @@ class Membership {
 
   // Registers only while `is_healthy`.
   TimePoint poll(bool is_healthy);
+  // Ends the membership for good. The peers then need no failure detection.
+  void leave_group();
   // Reports a revision of the own member record, from any source. One above the registration ends the membership.
   void observe_own_revision(Revision revision);
 
@@ -37,6 +39,7 @@ class Membership {
   std::optional<Revision> revision_;
   Revision highest_observed_revision_ = 0;
   bool is_registering_ = false;
+  bool is_leaving_ = false;
   TimePoint registration_time_ = distant_past;
   TimePoint hold_down_deadline_ = distant_past;
   Duration hold_down_{};

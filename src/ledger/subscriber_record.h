@@ -2,6 +2,7 @@
 
 // What servers, gateways and stackbondctl derive from the operator's fields of a BundleRecord.
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -20,5 +21,10 @@ inline std::string make_binding_key(const std::string& binding) {
 
 // Returns whether no server may own the bundle.
 inline bool is_disabled(const ledger::BundleRecord& record) { return record.is_removed() || record.is_suspended(); }
+
+// Returns whether `request_id` is that of an earlier session, so that its request is a replay.
+inline bool is_retired(const ledger::BundleRecord& record, uint64_t request_id) {
+  return std::ranges::count(record.retired_request_ids(), request_id) > 0;
+}
 
 }  // namespace stackbond

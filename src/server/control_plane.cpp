@@ -4,7 +4,9 @@
 
 #include "base/token_bucket.h"
 #include "group/failure_detector.h"
+#include "server/bundle_mover.h"
 #include "server/change_notifier.h"
+#include "server/drain_controller.h"
 #include "server/health_monitor.h"
 #include "server/join_tracker.h"
 #include "server/query_service.h"
@@ -55,6 +57,10 @@ class ControlPlane::Impl {
         router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, auctioneer_),
         join_tracker_(context_, handshaker_),
         change_notifier_(context_, directory_, cache_, messenger_),
+        mover_(
+            context_, directory_, messenger_, ownership_,
+            [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
+        drain_(context_, directory_, membership_),
         health_(options),
         queries_(
             options, environment.management_streams, context_, cache_,
@@ -86,12 +92,28 @@ class ControlPlane::Impl {
     TimePoint deadline = membership_.poll(health_.is_healthy(now));
     if (directory_.take_change()) handle_directory_change();
     deadline = std::min({deadline, failure_detector_.poll(), queries_.get_acceptor().poll(now)});
+    deadline = std::min(deadline, drain_.poll({ownership_.get_bundle_count(), health_.get_channel_count(),
+                                               health_.get_ingress_datagram_count()}));
     do {
-      deadline = std::min({deadline, auctioneer_.poll(), join_tracker_.poll(), change_notifier_.poll()});
+      deadline = std::min({deadline, auctioneer_.poll(), join_tracker_.poll(), change_notifier_.poll(),
+                           mover_.poll(drain_.is_draining())});
       router_.send_acknowledgements();
     } while (messenger_.deliver_local_messages());
     messenger_.flush();
     return deadline;
+  }
+
+  void start_shutdown(Duration timeout, TimePoint now) {
+    context_.now = now;
+    drain_.start_shutdown(timeout);
+  }
+
+  [[nodiscard]] bool is_finished() const { return drain_.is_finished(); }
+
+  [[nodiscard]] bool accepts_channels() const {
+    // Either loss alone can affect every server, and established bundles must then keep their routes.
+    const bool is_isolated = !context_.has_quorum() && health_.get_reachable_gateways().empty();
+    return membership_.is_member() && health_.is_healthy(context_.now) && !drain_.is_draining() && !is_isolated;
   }
 
  private:
@@ -106,6 +128,7 @@ class ControlPlane::Impl {
     failure_detector_.handle_directory_change();
     cache_.handle_directory_change();
     auctioneer_.handle_directory_change();
+    mover_.handle_directory_change(membership_.get_incarnation());
   }
 
   void handle_message(ServerId sender, const control::Message& message) {
@@ -119,11 +142,13 @@ class ControlPlane::Impl {
       case control::Message::kBidRequest:
         return answer_bid_request(sender, message.bid_request());
       case control::Message::kBid:
+        mover_.handle_bid(sender, message.bid());
         return auctioneer_.handle_bid(sender, message.bid());
       case control::Message::kAward:
         return ownership_.handle_award(sender, message.award(), make_bid(),
                                        parse_site_request(message.award().request()));
       case control::Message::kAwardResponse:
+        mover_.handle_award_response(sender, message.award_response());
         return auctioneer_.handle_award_response(sender, message.award_response());
       case control::Message::kSiteRequest:
         return router_.handle_peer_request(sender, message.site_request());
@@ -160,12 +185,13 @@ class ControlPlane::Impl {
   }
 
   [[nodiscard]] bool can_bid() const {
-    return membership_.is_established() && context_.has_quorum() && health_.is_healthy(context_.now);
+    return membership_.is_established() && context_.has_quorum() && health_.is_healthy(context_.now) &&
+           !drain_.is_draining();
   }
 
   [[nodiscard]] control::Bid make_bid() const {
-    // A forward-only server bids like one that is always full.
-    const uint32_t max_bundles = options_.seed_bid.get_value() ? options_.max_bundles : 0;
+    // A forward-only or draining server bids like one that is always full.
+    const uint32_t max_bundles = options_.seed_bid.get_value() && !drain_.is_draining() ? options_.max_bundles : 0;
     control::Bid bid;
     bid.set_incarnation(to_underlying(membership_.get_incarnation()));
     bid.set_seed(options_.seed_bid.get_value().value_or(0));
@@ -219,8 +245,12 @@ class ControlPlane::Impl {
   void handle_event(uint16_t /*worker_index*/, BundleClaimed event) { ownership_.handle_event(std::move(event)); }
   void handle_event(uint16_t /*worker_index*/, const BundleFenced& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, const BundleIdle& event) { ownership_.handle_event(event); }
-  void handle_event(uint16_t /*worker_index*/, const BundleFlushed& /*event*/) {}
   void handle_event(uint16_t /*worker_index*/, BundlesQueried event) { queries_.handle_event(std::move(event)); }
+
+  void handle_event(uint16_t /*worker_index*/, BundleFlushed event) {
+    ownership_.handle_event(event);
+    mover_.handle_event(std::move(event));
+  }
 
   void handle_event(uint16_t /*worker_index*/, const ChannelMoved& event) {
     ++context_.counters[ControlCounter::channel_moves];
@@ -236,6 +266,7 @@ class ControlPlane::Impl {
   void fill_status(management::ServerStatus& status) const {
     const size_t gateway_count = directory_.get_gateways().size();
     status.set_is_ready(can_bid() && gateway_count > 0 && health_.get_reachable_gateways().size() == gateway_count);
+    status.set_is_draining(drain_.is_draining());
     status.set_has_quorum(context_.has_quorum());
     status.set_bundle_count(ownership_.get_bundle_count());
     status.set_max_bundles(options_.max_bundles);
@@ -264,6 +295,8 @@ class ControlPlane::Impl {
   RequestRouter router_;
   JoinTracker join_tracker_;
   ChangeNotifier change_notifier_;
+  BundleMover mover_;
+  DrainController drain_;
   HealthMonitor health_;
   QueryService queries_;
   TokenBucket log_budget_{100ms, 50};
@@ -287,6 +320,12 @@ void ControlPlane::handle_stream_data(StreamId stream_id, ByteView data, TimePoi
 }
 
 void ControlPlane::handle_stream_closed(StreamId stream_id) { impl_->handle_stream_closed(stream_id); }
+
+void ControlPlane::start_shutdown(Duration timeout, TimePoint now) { impl_->start_shutdown(timeout, now); }
+
+bool ControlPlane::is_finished() const { return impl_->is_finished(); }
+
+bool ControlPlane::accepts_channels() const { return impl_->accepts_channels(); }
 
 TimePoint ControlPlane::poll(TimePoint now) { return impl_->poll(now); }
 

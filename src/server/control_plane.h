@@ -38,6 +38,13 @@ class ControlPlane {
   // Also call this after the store has run callbacks.
   TimePoint poll(TimePoint now);
 
+  // Starts to hand over the bundles and channels, for at most `timeout`. A later call can only shorten that time.
+  void start_shutdown(Duration timeout, TimePoint now);
+  // True when the process may exit after start_shutdown().
+  [[nodiscard]] bool is_finished() const;
+  // True while routers should send the published addresses to this server.
+  [[nodiscard]] bool accepts_channels() const;
+
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;

@@ -1,14 +1,12 @@
 #include "server/handshaker.h"
 
+#include "ledger/session_secret.h"
+
 namespace stackbond {
 namespace {
 
 constexpr Duration block_period = 60s;
 constexpr size_t max_blocked_request_count = 100'000;
-
-Bytes make_secret_context(BundleId bundle_id, const ledger::Session& session) {
-  return encode_to_bytes(std::array<uint64_t, 2>{to_underlying(bundle_id), session.id()});
-}
 
 }  // namespace
 
@@ -42,8 +40,7 @@ std::optional<ledger::Session> Handshaker::create_session(const SiteRequest& req
   session.set_id(to_underlying(keys.id));
   session.set_request_id(get_request_id(request.get_datagram()));
   session.set_response(to_byte_string(response.message));
-  session.set_wrapped_secret(to_byte_string(wrap_secret(
-      options_.group_key, keys.secret, make_secret_context(request.header.bundle_id, session), context_.random)));
+  wrap_session_secret(options_.group_key, request.header.bundle_id, keys.secret, session, context_.random);
   return session;
 }
 
@@ -59,8 +56,7 @@ void Handshaker::expire_blocked_requests() {
 }
 
 std::optional<Key> Handshaker::unwrap_session_secret(BundleId bundle_id, const ledger::Session& session) const {
-  return unwrap_secret(options_.group_key, view_bytes(session.wrapped_secret()),
-                       make_secret_context(bundle_id, session));
+  return stackbond::unwrap_session_secret(options_.group_key, bundle_id, session);
 }
 
 void Handshaker::refuse_join(const SiteRequest& request, RefusalReason reason, bool is_provisional) {

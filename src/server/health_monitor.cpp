@@ -57,11 +57,26 @@ double HealthMonitor::get_utilization() const {
   return std::min(utilization, 1.0);
 }
 
+size_t HealthMonitor::get_channel_count() const {
+  size_t count = 0;
+  for (const WorkerState& worker : workers_) count += worker.status.channel_count;
+  return count;
+}
+
+uint64_t HealthMonitor::get_ingress_datagram_count() const {
+  uint64_t count = 0;
+  for (const WorkerState& worker : workers_) {
+    const Counters<WorkerCounter>& counters = worker.status.counters;
+    count += counters[WorkerCounter::site_datagrams_received] + counters[WorkerCounter::datagrams_relayed];
+  }
+  return count;
+}
+
 void HealthMonitor::fill_status(management::ServerStatus& status) const {
   status.set_max_buffer_bytes(options_.max_buffer_bytes);
   status.set_max_channels(options_.max_channels);
+  status.set_channel_count(static_cast<uint32_t>(get_channel_count()));
   for (const WorkerState& worker : workers_) {
-    status.set_channel_count(status.channel_count() + static_cast<uint32_t>(worker.status.channel_count));
     status.set_buffer_bytes(status.buffer_bytes() + worker.status.buffer_bytes);
     status.set_peak_buffer_bytes(status.peak_buffer_bytes() + worker.status.peak_buffer_bytes);
     worker.status.counters.add_to_map(*status.mutable_counters());

@@ -26,6 +26,9 @@ class HealthMonitor {
   [[nodiscard]] const std::set<GatewayId>& get_reachable_gateways() const { return reachable_gateways_; }
   // Returns the highest CPU or buffer utilization of any worker, from 0 to 1.
   [[nodiscard]] double get_utilization() const;
+  [[nodiscard]] size_t get_channel_count() const;
+  // Returns the number of datagrams that this server has received from sites or relayed to them.
+  [[nodiscard]] uint64_t get_ingress_datagram_count() const;
   void fill_status(management::ServerStatus& status) const;
 
  private:

@@ -19,10 +19,6 @@ const ledger::Session* find_session(const ledger::BundleRecord& record, uint64_t
   return pending == record.pending_sessions().end() ? nullptr : &*pending;
 }
 
-bool is_retired(const ledger::BundleRecord& record, uint64_t request_id) {
-  return std::ranges::count(record.retired_request_ids(), request_id) > 0;
-}
-
 ledger::BundleRecord make_released_record(ledger::BundleRecord record, bool is_resigned) {
   record.clear_owner_id();
   record.clear_owner_incarnation();
@@ -65,23 +61,42 @@ bool Ownership::accept_award(ServerId coordinator_id, const control::Award& awar
     return false;
   }
 
-  ledger::BundleRecord proposed = record;
-  proposed.set_epoch(record.epoch() + 1);
-  proposed.set_owner_id(to_underlying(context_.self_id));
-  proposed.set_owner_incarnation(bid.incarnation());
-  proposed.set_is_resigned(false);
+  ledger::BundleRecord proposed = make_owned_record(record);
   if (request) add_session(proposed, *request);
   if (!proposed.has_session()) return false;
 
   Bundle& bundle = bundles_[bundle_id] = {.id = bundle_id, .record = std::move(record), .revision = award.revision()};
   bundle.coordinator_id = coordinator_id;
+  bundle.handover.assign(award.handover().begin(), award.handover().end());
   if (request) bundle.waiting.add_request(*request);
   std::optional<Transaction::Condition> previous_owner_condition;
-  if (previous_owner_id != no_server) {
+  // The award of a planned move is the previous owner's resignation.
+  if (previous_owner_id != no_server && bundle.handover.empty()) {
     previous_owner_condition = {make_member_key(previous_owner_id), award.previous_owner_revision()};
   }
   commit_record(bundle, std::move(proposed), std::move(previous_owner_condition));
   return true;
+}
+
+ledger::BundleRecord Ownership::make_owned_record(const ledger::BundleRecord& record) const {
+  ledger::BundleRecord proposed = record;
+  proposed.set_epoch(record.epoch() + 1);
+  proposed.set_owner_id(to_underlying(context_.self_id));
+  proposed.set_owner_incarnation(to_underlying(membership_.get_incarnation()));
+  proposed.set_is_resigned(false);
+  return proposed;
+}
+
+BundleId Ownership::get_next_bundle_id(BundleId bundle_id) const {
+  const auto entry = bundles_.upper_bound(bundle_id);
+  return (entry == bundles_.end() ? bundles_.begin() : entry)->first;
+}
+
+std::optional<VersionedRecord> Ownership::find_settled_record(BundleId bundle_id) const {
+  const auto entry = bundles_.find(bundle_id);
+  if (entry == bundles_.end() || entry->second.commit_id != 0 || entry->second.announcement.empty())
+    return std::nullopt;
+  return VersionedRecord{entry->second.record, entry->second.revision};
 }
 
 void Ownership::serve_request(const SiteRequest& request) {
@@ -228,7 +243,7 @@ void Ownership::handle_event(const BundleFenced& event) {
 // The resignation normally fails, because a later owner has changed the record. It applies if the gateway's epoch is
 // ahead of the ledger's; without it the record would name this server for ever.
 void Ownership::abandon_bundle(Bundle& bundle) {
-  ++context_.counters[ControlCounter::bundles_fenced];
+  ++context_.counters[bundle.is_moving ? ControlCounter::moves_completed : ControlCounter::bundles_fenced];
   const std::string key = make_bundle_key(bundle.id);
   context_.commit_transaction(
       {{{key, bundle.revision}}, {{key, make_released_record(bundle.record, true).SerializeAsString()}}},
@@ -239,6 +254,10 @@ void Ownership::abandon_bundle(Bundle& bundle) {
 void Ownership::handle_event(const BundleIdle& event) {
   Bundle* bundle = find_installed_bundle(event.bundle_id, event.epoch);
   if (bundle != nullptr && context_.now - bundle->last_join_time >= join_grace_period) release_bundle(*bundle, false);
+}
+
+void Ownership::handle_event(const BundleFlushed& event) {
+  if (Bundle* bundle = find_installed_bundle(event.bundle_id, event.epoch)) bundle->is_moving = true;
 }
 
 void Ownership::resign_bundles(GatewayId gateway_id) {
@@ -291,10 +310,14 @@ void Ownership::handle_commit_result(Bundle& bundle, const ledger::BundleRecord&
                         Incarnation{bundle.record.owner_incarnation()} == membership_.get_incarnation();
   if (is_owner && bundle.is_fenced && !is_new_epoch) return abandon_bundle(bundle);
   if (!is_owner) {
+    // The previous owner has not seen a change that left it the owner.
+    if (!bundle.handover.empty() && bundle.record.owner_id() != 0 && bundle.record.epoch() + 1 == proposed.epoch()) {
+      return commit_record(bundle, make_owned_record(bundle.record));
+    }
     if (is_award) send_award_response(bundle.coordinator_id, bundle.id, false);
     return drop_bundle(bundle);
   }
-  if (is_award) ++context_.counters[ControlCounter::auctions_won];
+  if (is_award && bundle.handover.empty()) ++context_.counters[ControlCounter::auctions_won];
   if (is_new_epoch) install_bundle(bundle);
   if (const RatePlan plan = get_rate_plan(bundle.record); plan != (is_new_epoch ? RatePlan{} : previous_plan)) {
     post_command_(bundle.id, SetRatePlan{bundle.id, plan});
@@ -304,7 +327,7 @@ void Ownership::handle_commit_result(Bundle& bundle, const ledger::BundleRecord&
 
 void Ownership::install_bundle(Bundle& bundle) {
   bundle.installed_epoch = Epoch{bundle.record.epoch()};
-  bundle.is_fenced = false;
+  bundle.is_fenced = bundle.is_moving = false;
   bundle.announcement.clear();
   auto secret = handshaker_.unwrap_session_secret(bundle.id, bundle.record.session());
   if (!secret) {
@@ -314,7 +337,7 @@ void Ownership::install_bundle(Bundle& bundle) {
   }
   post_command_(bundle.id, InstallBundle{bundle.id, bundle.installed_epoch, membership_.get_incarnation(),
                                          SessionId{bundle.record.session().id()}, *secret, get_addresses(bundle.record),
-                                         GatewayId(bundle.record.gateway_id())});
+                                         GatewayId(bundle.record.gateway_id()), std::exchange(bundle.handover, {})});
 }
 
 void Ownership::drop_bundle(Bundle& bundle) {

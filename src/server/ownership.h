@@ -5,6 +5,7 @@
 #include <set>
 
 #include "group/membership.h"
+#include "group/partition_cache.h"
 #include "server/handshaker.h"
 #include "server/worker_messages.h"
 
@@ -32,6 +33,11 @@ class Ownership {
     for (const auto& [bundle_id, bundle] : bundles_) visit_record(bundle_id, bundle.record, bundle.revision);
   }
 
+  // Returns the first bundle after `bundle_id` in cyclic order. Requires get_bundle_count() > 0.
+  [[nodiscard]] BundleId get_next_bundle_id(BundleId bundle_id) const;
+  // Returns the record of a bundle that the gateway has accepted and that has no commit in flight.
+  [[nodiscard]] std::optional<VersionedRecord> find_settled_record(BundleId bundle_id) const;
+
   // `bid` is what this server would bid now. `request` is the award's join request, if it has one.
   void handle_award(ServerId coordinator_id, const control::Award& award, const control::Bid& bid,
                     const std::optional<SiteRequest>& request);
@@ -43,6 +49,7 @@ class Ownership {
   void handle_event(BundleClaimed event);
   void handle_event(const BundleFenced& event);
   void handle_event(const BundleIdle& event);
+  void handle_event(const BundleFlushed& event);
   void set_reachable_gateways(std::set<GatewayId> gateway_ids) { reachable_gateways_ = std::move(gateway_ids); }
   // Hands every bundle of `gateway_id` back to the coordinators.
   void resign_bundles(GatewayId gateway_id);
@@ -63,12 +70,17 @@ class Ownership {
     Bytes announcement;
     // The coordinator to notify if the award's commit fails.
     ServerId coordinator_id{};
+    // From the previous owner in a planned move, until the bundle is installed.
+    Bytes handover;
+    // This server has offered the bundle to another one.
+    bool is_moving = false;
     TimePoint last_join_time = distant_past;
     WaitingRequests waiting;
   };
 
   bool accept_award(ServerId coordinator_id, const control::Award& award, const control::Bid& bid,
                     const std::optional<SiteRequest>& request);
+  [[nodiscard]] ledger::BundleRecord make_owned_record(const ledger::BundleRecord& record) const;
   void serve_join(Bundle& bundle, const SiteRequest& request);
   void serve_confirmation(Bundle& bundle, const SiteRequest& request);
   void send_announcement(Bundle& bundle, const SiteRequest& request);

@@ -1,5 +1,7 @@
 #include "server/request_router.h"
 
+#include "ledger/subscriber_record.h"
+
 namespace stackbond {
 namespace {
 
@@ -90,7 +92,7 @@ bool RequestRouter::authorize_join(const SiteRequest& request, const VersionedRe
     reason = RefusalReason::suspended_subscriber;
   } else if (get_addresses(versioned->record) == SubscriberAddresses{}) {
     reason = RefusalReason::no_address;
-  } else if (std::ranges::count(versioned->record.retired_request_ids(), get_request_id(request.get_datagram())) > 0) {
+  } else if (is_retired(versioned->record, get_request_id(request.get_datagram()))) {
     ++context_.drops[DropReason::replayed];
     return false;
   }

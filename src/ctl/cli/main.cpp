@@ -5,7 +5,9 @@
 #include <iostream>
 
 #include "base/config_file.h"
+#include "ctl/cli/group_key_commands.h"
 #include "ctl/cli/inspection_commands.h"
+#include "ctl/cli/maintenance_commands.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ctl/cli/setup_commands.h"
 #include "ctl/cli/show_commands.h"
@@ -44,6 +46,7 @@ class CommandLine {
     add_inspection_commands(app_, add_group("show", "Inspect the running group"),
                             {std::bind_front(&CommandLine::add_command, this),
                              std::bind_front(&CommandLine::connect_to_group, this), config_path_, prints_json_});
+    add_maintenance_commands();
   }
 
   int run_command(int argument_count, char** arguments) {
@@ -113,6 +116,10 @@ class CommandLine {
     add_command(group, "public", "Print the public key of the key in FILE", [this] { return run_key_public(path_); })
         ->add_option("FILE", path_, "Key file")
         ->required();
+    add_command(group, "status", "Show which group keys each process uses",
+                [this] { return run_key_status(connect_to_group()); });
+    add_command(group, "rewrap", "Encrypt the ledger's session secrets under the primary group key",
+                [this] { return run_key_rewrap(connect_to_group()); });
   }
 
   void add_pool_commands(CLI::App& group) {
@@ -155,6 +162,21 @@ class CommandLine {
         ->required();
   }
 
+  void add_maintenance_commands() {
+    CLI::App* drain = add_command(app_, "drain", "Move all traffic off a server, until undrain",
+                                  [this] { return run_drain(connect_to_group(), name_, drain_options_); });
+    drain->add_option("NAME", name_, "Server name")->required();
+    drain->add_flag("!--no-wait", drain_options_.should_wait, "Return before the bundles have moved");
+    drain->add_flag("--force", drain_options_.is_forced, "Drain although the other servers lack the slots");
+    add_command(app_, "undrain", "Let a drained server take traffic again",
+                [this] { return run_undrain(connect_to_group(), name_); })
+        ->add_option("NAME", name_, "Server name")
+        ->required();
+    add_command(app_, "rebalance", "Even out the servers' bundles", [this] {
+      return run_rebalance(connect_to_group(), is_dry_run_);
+    })->add_flag("--dry-run", is_dry_run_, "Only print the moves");
+  }
+
   GroupAccess read_group_access() {
     const Config config = read_config(config_path_);
     // No other thread exists yet, so every later one inherits the namespace.
@@ -185,6 +207,8 @@ class CommandLine {
   std::string ipv6_prefix_;
   uint16_t gateway_id_ = 0;
   bool includes_removed_ = false;
+  DrainOptions drain_options_;
+  bool is_dry_run_ = false;
 };
 
 }  // namespace

@@ -1,9 +1,11 @@
 #include "server/daemon/server_daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
 
 #include "ledger/etcd/etcd_store.h"
 #include "net/group_key_watcher.h"
+#include "net/route_announcer.h"
 #include "net/service_notifier.h"
 #include "server/control_plane.h"
 #include "server/daemon/limit_reloader.h"
@@ -18,11 +20,27 @@ constexpr size_t max_management_connection_count = 128;
 constexpr size_t max_datagrams_per_iteration = 1024;
 constexpr size_t max_events_per_iteration = 64;
 
+std::unique_ptr<RouteAnnouncer> create_announcer(const ServerConfig& config) {
+  return config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device);
+}
+
+std::vector<IpPrefix> list_published_prefixes(const ServerOptions& options) {
+  std::vector<IpPrefix> prefixes;
+  for (const SocketAddress& published : options.published_addresses) {
+    const IpPrefix prefix{published.address, static_cast<uint8_t>(8 * published.address.get_bytes().size())};
+    if (std::ranges::count(prefixes, prefix) == 0) prefixes.push_back(prefix);
+  }
+  return prefixes;
+}
+
 // The control thread, which owns the worker threads.
 class ServerDaemon {
  public:
   explicit ServerDaemon(ServerConfig& config)
-      : loop_(batch_interval),
+      : options_(config.options),
+        announcer_(create_announcer(config)),
+        published_prefixes_(list_published_prefixes(config.options)),
+        loop_(batch_interval),
         channel_quota_(config.options.max_channels),
         limit_reloader_(loop_, config.options, channel_quota_),
         control_endpoint_(
@@ -41,12 +59,19 @@ class ServerDaemon {
 
   void run(int termination_descriptor) {
     const ServiceNotifier service_notifier(loop_);
-    bool is_running = true;
-    loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
-    while (is_running) loop_.run_once(poll_and_flush());
+    loop_.add_descriptor(termination_descriptor, [&] { handle_termination_signal(termination_descriptor); });
+    while (!control_plane_.is_finished()) loop_.run_once(poll_and_flush());
   }
 
  private:
+  // A second signal ends the drain.
+  void handle_termination_signal(int descriptor) {
+    signalfd_siginfo signal_information{};
+    if (read(descriptor, &signal_information, sizeof signal_information) <= 0) return;
+    const Duration timeout = std::exchange(has_termination_signal_, true) ? 0s : options_.drain_timeout;
+    control_plane_.start_shutdown(timeout, read_monotonic_clock());
+  }
+
   std::vector<std::unique_ptr<WorkerThread>> start_workers(const ServerOptions& options) {
     std::vector<std::unique_ptr<WorkerThread>> workers;
     for (WorkerSockets& sockets : open_worker_sockets(options)) {
@@ -96,9 +121,16 @@ class ServerDaemon {
     control_endpoint_.flush(now);
     management_streams_.flush();
     for (const auto& worker : workers_) deadline = std::min(deadline, worker->get_commands().flush(now));
-    return deadline;
+    if (!announcer_) return deadline;
+    return std::min(deadline, control_plane_.accepts_channels() ? announcer_->update(published_prefixes_, now)
+                                                                : announcer_->update({}, now));
   }
 
+  const ServerOptions& options_;
+  // Null without announce_device.
+  std::unique_ptr<RouteAnnouncer> announcer_;
+  std::vector<IpPrefix> published_prefixes_;
+  bool has_termination_signal_ = false;
   EventLoop loop_;
   UdpReceiver receiver_;
   SystemRandom random_;

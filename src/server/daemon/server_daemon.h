@@ -4,7 +4,8 @@
 
 namespace stackbond {
 
-// Runs the server until `termination_descriptor` is readable. Throws std::runtime_error if it cannot start.
+// Runs the server until it has drained after a signal on the signalfd `termination_descriptor`. Throws
+// std::runtime_error if it cannot start.
 void run_server(ServerConfig config, int termination_descriptor);
 
 }  // namespace stackbond

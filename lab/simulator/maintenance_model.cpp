@@ -1,0 +1,84 @@
+#include "lab/simulator/maintenance_model.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ctl/maintenance.h"
+#include "lab/deployment/fault_effects.h"
+#include "ledger/keys.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration exit_check_interval = 5ms;
+constexpr Duration readiness_interval = 50ms;
+
+}  // namespace
+
+MaintenanceModel::MaintenanceModel(const Scenario& scenario, VirtualGroup& group, TimePoint origin, Callbacks callbacks)
+    : group_(group), events_(group.infrastructure.events), callbacks_(std::move(callbacks)) {
+  for (const Fault& fault : scenario.faults) {
+    if (fault.kind == FaultKind::rebalance) events_.schedule_at(origin + fault.start, [this] { start_rebalance(); });
+    if (fault.kind != FaultKind::rolling_restart) continue;
+    events_.schedule_at(origin + fault.start, [this, &fault] {
+      const bool was_idle = pending_hosts_.empty();
+      std::ranges::copy(list_restarted_hosts(fault, group_.servers.size(), group_.gateways.size()),
+                        std::back_inserter(pending_hosts_));
+      if (was_idle) start_shutdown();
+    });
+  }
+}
+
+void MaintenanceModel::start_rebalance() {
+  LedgerModel& ledger = group_.infrastructure.ledger;
+  const std::vector<size_t> bundle_counts = group_.count_bundles();
+  std::vector<ServerLoad> loads;
+  for (size_t index = 0; index < bundle_counts.size(); ++index) {
+    ServerLoad load{.server_id = static_cast<ServerId>(index + 1),
+                    .bundle_count = static_cast<uint32_t>(bundle_counts[index])};
+    STACKBOND_CHECK(load.member.ParseFromString(ledger.read_key(make_member_key(load.server_id)).value));
+    if (!load.member.is_evicted() && !group_.servers[index].is_draining()) loads.push_back(std::move(load));
+  }
+  ledger.apply_transaction({.writes = {{std::string(rebalance_key), plan_rebalance(loads).SerializeAsString()}}});
+}
+
+void MaintenanceModel::start_shutdown() {
+  if (pending_hosts_.empty()) return;
+  VirtualProcess& process = group_.get_process(pending_hosts_.front());
+  spdlog::info("restarting {}", get_host_name(process.get_host()));
+  process.start_shutdown();
+  callbacks_.handle_change();
+  wait_for_exit(process.get_start_count());
+}
+
+void MaintenanceModel::wait_for_exit(uint64_t start_count) {
+  VirtualProcess& process = group_.get_process(pending_hosts_.front());
+  // A fault that has killed the process also restarts it.
+  if (!process.is_running() || process.get_start_count() != start_count) return wait_until_ready();
+  if (!process.is_finished() || process.get_thread(0).is_paused()) {
+    return events_.schedule_after(exit_check_interval, [this, start_count] { wait_for_exit(start_count); });
+  }
+  process.set_running(false);
+  process.set_running(true);
+  callbacks_.handle_change();
+  wait_until_ready();
+}
+
+void MaintenanceModel::wait_until_ready() {
+  const FabricHost host = pending_hosts_.front();
+  const uint64_t query_index = ++query_count_;
+  events_.schedule_after(readiness_interval, [this, query_index] {
+    if (query_index == query_count_) wait_until_ready();
+  });
+  if (!group_.get_process(host).is_running()) return;
+  group_.query_process(host, {}, [this, host, query_index](const std::optional<management::Response>& response) {
+    if (query_index != query_count_ || !response || !has_restarted(*response)) return;
+    ++query_count_;
+    if (response->server().is_ready()) callbacks_.handle_server_ready(host.index);
+    events_.schedule_after({}, [this] {
+      pending_hosts_.pop_front();
+      start_shutdown();
+    });
+  });
+}
+
+}  // namespace stackbond::lab

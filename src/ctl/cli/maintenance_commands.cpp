@@ -1,0 +1,154 @@
+#include "ctl/cli/maintenance_commands.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "ctl/cli/group_view.h"
+#include "ctl/maintenance.h"
+
+namespace stackbond::ctl {
+namespace {
+
+constexpr Duration poll_interval = 100ms;
+// Longer than one move can take.
+constexpr Duration progress_timeout = 6s;
+
+using Members = std::map<ServerId, ledger::MemberRecord>;
+using Statuses = std::map<ServerId, management::ServerStatus>;
+
+ServerId find_server(const Members& members, const std::string& name) {
+  const auto entry = std::ranges::find_if(members, [&](const auto& member) { return member.second.name() == name; });
+  if (entry == members.end()) throw std::runtime_error(fmt::format("no server is named {}", absl::CHexEscape(name)));
+  return entry->first;
+}
+
+// Leaves out the members that are evicted or do not answer.
+Statuses query_servers(const Context& context, const Members& members, std::vector<std::string>& warnings) {
+  std::vector<ServerId> server_ids;
+  std::vector<QueryTarget> targets;
+  for (const auto& [server_id, member] : members) {
+    if (member.is_evicted()) continue;
+    server_ids.push_back(server_id);
+    targets.push_back({member.name(), member.control_address()});
+  }
+  Statuses statuses;
+  const auto responses = query_targets(context, targets, {}, warnings);
+  for (size_t index = 0; index < responses.size(); ++index) {
+    if (const auto& response = responses[index]) statuses[server_ids[index]] = response->server();
+  }
+  return statuses;
+}
+
+// Returns the last value of `count_remaining`: 0, or one that has not fallen for progress_timeout.
+uint64_t wait_for_moves(const std::function<uint64_t()>& count_remaining) {
+  uint64_t lowest_count = UINT64_MAX;
+  for (TimePoint deadline = no_deadline;; std::this_thread::sleep_for(poll_interval)) {
+    const uint64_t count = count_remaining();
+    if (count < lowest_count) deadline = read_monotonic_clock() + progress_timeout;
+    lowest_count = std::min(lowest_count, count);
+    if (count == 0 || read_monotonic_clock() >= deadline) return count;
+  }
+}
+
+void check_free_slots(const Members& members, const Statuses& statuses, ServerId drained_id) {
+  uint64_t slot_count = 0;
+  size_t ready_count = 0;
+  for (const auto& [server_id, status] : statuses) {
+    if (server_id == drained_id || !status.is_ready()) continue;
+    ++ready_count;
+    if (members.at(server_id).seed_bid() != "forward-only") slot_count += status.max_bundles() - status.bundle_count();
+  }
+  const uint32_t bundle_count = statuses.at(drained_id).bundle_count();
+  if (ready_count > 0 && slot_count >= bundle_count) return;
+  throw std::runtime_error(
+      fmt::format("{} owns {} bundles, and the {} other ready servers have {} free slots; --force drains it anyway",
+                  members.at(drained_id).name(), bundle_count, ready_count, slot_count));
+}
+
+void wait_until_drained(const Context& context, ServerId server_id, const ledger::MemberRecord& member) {
+  const uint64_t remaining_count = wait_for_moves([&]() -> uint64_t {
+    std::vector<std::string> warnings;
+    const Statuses statuses = query_servers(context, {{server_id, member}}, warnings);
+    if (statuses.empty()) throw std::runtime_error(warnings.front() + "; it stays drained");
+    const management::ServerStatus& status = statuses.at(server_id);
+    return std::max<uint64_t>(status.bundle_count(), status.is_draining() ? 0 : 1);
+  });
+  if (remaining_count == 0) return;
+  throw std::runtime_error(fmt::format("{} still owns {} bundles and has moved none for {} s; it keeps trying",
+                                       member.name(), remaining_count, to_seconds(progress_timeout)));
+}
+
+uint64_t count_completed_moves(const Statuses& statuses) {
+  uint64_t count = 0;
+  for (const auto& [server_id, status] : statuses) {
+    if (const auto entry = status.counters().find("moves_completed"); entry != status.counters().end()) {
+      count += entry->second;
+    }
+  }
+  return count;
+}
+
+void apply_rebalance(Context& context, const ledger::RebalanceRecord& record, uint64_t move_count,
+                     const Members& members, const Statuses& initial_statuses) {
+  const uint64_t final_count = count_completed_moves(initial_statuses) + move_count;
+  set_rebalance(context.ledger, record);
+  const uint64_t remaining_count = wait_for_moves([&] {
+    std::vector<std::string> warnings;
+    return final_count - std::min(final_count, count_completed_moves(query_servers(context, members, warnings)));
+  });
+  set_rebalance(context.ledger, std::nullopt);
+  if (remaining_count == 0) return;
+  throw std::runtime_error(
+      fmt::format("the rebalance stopped after {} s without a move, with up to {} of {} moves left",
+                  to_seconds(progress_timeout), std::min(remaining_count, move_count), move_count));
+}
+
+}  // namespace
+
+Report run_drain(Context& context, const std::string& name, DrainOptions options) {
+  const Members members = context.ledger.list_members();
+  const ServerId server_id = find_server(members, name);
+  Report report;
+  const Statuses statuses = query_servers(context, members, report.warnings);
+  const bool is_running = statuses.contains(server_id);
+  if (is_running && !options.is_forced) check_free_slots(members, statuses, server_id);
+  set_server_drained(context.ledger, server_id, true);
+  if (is_running && options.should_wait) wait_until_drained(context, server_id, members.at(server_id));
+  const char* state = is_running && !options.should_wait ? "draining" : "drained";
+  report.json = {{"name", name}, {"state", state}};
+  report.text = fmt::format("{} is {}\n", name, state);
+  return report;
+}
+
+Report run_undrain(Context& context, const std::string& name) {
+  set_server_drained(context.ledger, find_server(context.ledger.list_members(), name), false);
+  return {{{"name", name}, {"state", "undrained"}}, fmt::format("{} is no longer drained\n", name)};
+}
+
+Report run_rebalance(Context& context, bool is_dry_run) {
+  const Members members = context.ledger.list_members();
+  Report report;
+  const Statuses statuses = query_servers(context, members, report.warnings);
+  std::vector<ServerLoad> loads;
+  for (const auto& [server_id, status] : statuses) {
+    if (status.is_ready()) loads.push_back({server_id, members.at(server_id), status.bundle_count()});
+  }
+  const ledger::RebalanceRecord record = plan_rebalance(loads);
+  Json rows = Json::array();
+  uint64_t move_count = 0;
+  for (const ledger::RebalanceRecord::Transfer& transfer : record.transfers()) {
+    rows.push_back({{"from", members.at(static_cast<ServerId>(transfer.source_id())).name()},
+                    {"to", members.at(static_cast<ServerId>(transfer.destination_id())).name()},
+                    {"bundles", transfer.bundle_count()}});
+    move_count += transfer.bundle_count();
+  }
+  if (!is_dry_run && move_count > 0) apply_rebalance(context, record, move_count, members, statuses);
+  report.json = {{"transfers", rows}, {"move_count", move_count}};
+  if (move_count > 0) report.text = format_table(rows, {"from", "to", "bundles"});
+  report.text += fmt::format("{} {} bundles\n", is_dry_run ? "would move" : "moved", move_count);
+  return report;
+}
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,94 @@
+#include "ctl/maintenance.h"
+
+#include <algorithm>
+
+#include "group/bid_book.h"
+#include "group/seed_bid.h"
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+struct Share {
+  const ServerLoad* server = nullptr;
+  uint64_t capacity = 0;
+  // The bundles above the server's share, or below it if negative.
+  int64_t surplus = 0;
+};
+
+// Divides up to `bundle_count` bundles among `shares`, and returns how many fit.
+uint64_t divide_bundles(std::vector<Share>& shares, uint64_t bundle_count) {
+  uint64_t total_capacity = 0;
+  for (const Share& share : shares) total_capacity += share.capacity;
+  bundle_count = std::min(bundle_count, total_capacity);
+  uint64_t remainder = bundle_count;
+  for (Share& share : shares) {
+    const uint64_t count = bundle_count * share.capacity / total_capacity;
+    share.surplus = int64_t{share.server->bundle_count} - static_cast<int64_t>(count);
+    remainder -= count;
+  }
+  // Rounding up where the bundles already are saves moves.
+  std::ranges::stable_sort(shares, std::greater(), &Share::surplus);
+  for (size_t index = 0; index < remainder; ++index) --shares[index].surplus;
+  return bundle_count;
+}
+
+std::vector<Share> compute_shares(const std::vector<ServerLoad>& servers) {
+  std::map<uint32_t, std::vector<Share>, std::greater<>> shares_by_seed;
+  uint64_t bundle_count = 0;
+  size_t bidder_count = 0;
+  for (const ServerLoad& server : servers) {
+    const auto seed = SeedBid::parse(server.member.seed_bid()).value_or(SeedBid()).get_value();
+    if (!seed || server.member.max_bundles() == 0) continue;
+    shares_by_seed[*seed].push_back({&server});
+    bundle_count += server.bundle_count;
+    ++bidder_count;
+  }
+  std::vector<Share> all_shares;
+  for (auto& [seed, shares] : shares_by_seed) {
+    for (Share& share : shares) share.capacity = get_max_new_bundles(share.server->member.max_bundles(), bidder_count);
+    bundle_count -= divide_bundles(shares, bundle_count);
+    all_shares.insert(all_shares.end(), shares.begin(), shares.end());
+  }
+  return all_shares;
+}
+
+void write_key(LedgerClient& client, const std::string& key, const std::optional<std::string>& value) {
+  for (KeyValue current = client.read_keys({key}).front();;) {
+    const TransactionResult result = client.commit_transactions({{{{key, current.revision}}, {{key, value}}}}).front();
+    if (result.is_applied) return;
+    current = result.current.front();
+    if (value == (current.revision == 0 ? std::nullopt : std::optional(current.value))) return;
+  }
+}
+
+}  // namespace
+
+ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers) {
+  std::vector<Share> shares = compute_shares(servers);
+  ledger::RebalanceRecord record;
+  for (Share& source : shares) {
+    for (Share& destination : shares) {
+      const int64_t count = std::min(source.surplus, -destination.surplus);
+      if (count <= 0) continue;
+      source.surplus -= count;
+      destination.surplus += count;
+      ledger::RebalanceRecord::Transfer& transfer = *record.add_transfers();
+      transfer.set_source_id(to_underlying(source.server->server_id));
+      transfer.set_source_incarnation(source.server->member.incarnation());
+      transfer.set_destination_id(to_underlying(destination.server->server_id));
+      transfer.set_bundle_count(static_cast<uint32_t>(count));
+    }
+  }
+  return record;
+}
+
+void set_server_drained(LedgerClient& client, ServerId server_id, bool is_drained) {
+  write_key(client, make_drain_key(server_id), is_drained ? std::optional(std::string()) : std::nullopt);
+}
+
+void set_rebalance(LedgerClient& client, const std::optional<ledger::RebalanceRecord>& record) {
+  write_key(client, std::string(rebalance_key), record ? std::optional(record->SerializeAsString()) : std::nullopt);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,28 @@
+#pragma once
+
+// The operator's requests for planned moves. The servers read them from the ledger.
+
+#include <optional>
+#include <vector>
+
+#include "ctl/ledger_client.h"
+
+namespace stackbond {
+
+// A server that takes part in a rebalance.
+struct ServerLoad {
+  ServerId server_id{};
+  ledger::MemberRecord member;
+  uint32_t bundle_count = 0;
+};
+
+// Returns the fewest moves after which the bundles are where auctions would put them: on the servers with the highest
+// seed bid, in proportion to max_bundles, and outside the reserve for orphans.
+ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers);
+
+// These throw like LedgerClient.
+void set_server_drained(LedgerClient& client, ServerId server_id, bool is_drained);
+// Replaces the running rebalance, if any. Nothing stops it.
+void set_rebalance(LedgerClient& client, const std::optional<ledger::RebalanceRecord>& record);
+
+}  // namespace stackbond

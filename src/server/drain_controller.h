@@ -1,0 +1,47 @@
+#pragma once
+
+#include "group/membership.h"
+
+namespace stackbond {
+
+// Knows whether this server is draining, and takes it through an orderly shutdown: it waits until the bundles have
+// moved and the channels enter elsewhere, leaves the group, and then finishes.
+class DrainController {
+ public:
+  struct Load {
+    uint32_t bundle_count = 0;
+    size_t channel_count = 0;
+    // The datagrams that have passed between this server and sites as their ingress server, since its start.
+    uint64_t ingress_datagram_count = 0;
+  };
+
+  DrainController(ControlContext& context, const Directory& directory, Membership& membership)
+      : context_(context), directory_(directory), membership_(membership) {}
+
+  // Stops waiting for bundles and channels after `timeout`. A later call can only shorten the wait.
+  void start_shutdown(Duration timeout);
+  TimePoint poll(const Load& load);
+
+  [[nodiscard]] bool is_shutting_down() const { return state_ != State::running; }
+  [[nodiscard]] bool is_draining() const { return is_shutting_down() || directory_.is_drained(context_.self_id); }
+  [[nodiscard]] bool is_finished() const { return state_ == State::finished; }
+
+ private:
+  enum class State { running, draining, leaving, finished };
+
+  void observe_load(const Load& load);
+  [[nodiscard]] bool is_ready_to_leave() const;
+
+  ControlContext& context_;
+  const Directory& directory_;
+  Membership& membership_;
+  State state_ = State::running;
+  // When the state ends at the latest.
+  TimePoint deadline_ = no_deadline;
+  TimePoint drain_start_time_ = no_deadline;
+  Load load_;
+  TimePoint last_move_time_ = distant_past;
+  TimePoint last_ingress_time_ = distant_past;
+};
+
+}  // namespace stackbond

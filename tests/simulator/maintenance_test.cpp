@@ -1,0 +1,166 @@
+#include "tests/simulator/test_plan.h"
+
+namespace stackbond::lab {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+// Server 0 owns the bundles of all six sites at first. Their fastest channel has a round trip of 24 ms.
+class MaintenanceTest : public testing::Test {
+ protected:
+  MaintenanceTest() {
+    prefer_first_server(plan);
+    plan.scenario.warmup = 900ms;
+  }
+
+  static Report expect_hitless(Simulation& simulation, double round_trip_ms = 24) {
+    Report report = finish_and_expect_pass(simulation);
+    for (const char* direction : {"down", "up"}) {
+      const Report& traffic = report["traffic"][direction];
+      EXPECT_EQ(traffic["delivered_packets"], traffic["offered_packets"]) << direction;
+    }
+    EXPECT_LE(report["interactive_delay_ms"]["max"], round_trip_ms + 200);
+    EXPECT_EQ(report["sites"]["sessions"], report["sites"]["total"]);
+    EXPECT_EQ(report["eviction_count"], 0);
+    return report;
+  }
+
+  Report expect_hitless(double round_trip_ms = 24) {
+    Simulation simulation(plan);
+    return expect_hitless(simulation, round_trip_ms);
+  }
+
+  SimulationPlan plan = make_test_plan(5, 6, 5s);
+};
+
+TEST_F(MaintenanceTest, DrainMovesEveryBundleWithoutLoss) {
+  add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0});
+  Simulation simulation(plan);
+  simulation.run_until(1300ms);
+  EXPECT_EQ(simulation.get_group().count_bundles()[0], 0);
+  EXPECT_EQ(expect_hitless(simulation)["server_counters"]["moves_completed"], 6);
+}
+
+TEST_F(MaintenanceTest, DrainUnderHeavyLoadLosesNothing) {
+  plan.scenario.groups[0].count = 2;
+  plan.scenario.traffic.rate_mbps = {50, 8};
+  plan.scenario.warmup = 2500ms;
+  add_fault(plan, FaultKind::server_drain, 3s, std::nullopt, {0});
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_EQ(report["sites"]["owner_changes"], 2);
+  EXPECT_EQ(report["delivery_ratio"]["down"], 1.0);
+  EXPECT_EQ(report["delivery_ratio"]["up"], 1.0);
+  EXPECT_LE(report["interactive_delay_ms"]["max"], 224);
+}
+
+TEST_F(MaintenanceTest, GeostationarySiteStallsForOneRoundTrip) {
+  for (ChannelProfile& profile : plan.scenario.profiles) profile.delay = 312ms;
+  plan.scenario.warmup = 2500ms;
+  add_fault(plan, FaultKind::server_drain, 3s, std::nullopt, {0});
+  EXPECT_EQ(expect_hitless(624)["sites"]["owner_changes"], 6);
+}
+
+TEST_F(MaintenanceTest, QueueOfASaturatedBundleReturnsToTheGateway) {
+  plan.scenario.profiles[cellular_profile].delay = 312ms;
+  plan.scenario.groups[0].count = 1;
+  plan.scenario.groups[0].has_bulk_tcp.down = true;
+  plan.scenario.duration = 8s;
+  plan.scenario.warmup = 5500ms;
+  add_fault(plan, FaultKind::server_drain, 6s, std::nullopt, {0});
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_EQ(report["sites"]["owner_changes"], 1);
+  EXPECT_EQ(report["traffic"]["down"]["lost_packets"], 0);
+  EXPECT_LE(report["interactive_delay_ms"]["max"], 224);
+}
+
+TEST_F(MaintenanceTest, RollingRestartIsHitless) {
+  plan.scenario.servers.seed_bids.clear();
+  plan.scenario.duration = 14s;
+  add_fault(plan, FaultKind::rolling_restart, 1s, std::nullopt);
+  Simulation simulation(plan);
+  EXPECT_GE(expect_hitless(simulation)["sites"]["owner_changes"], 6);
+  for (const VirtualServer& server : simulation.get_group().servers) EXPECT_EQ(server.get_start_count(), 2);
+}
+
+TEST_F(MaintenanceTest, JoinsAreAcceptedDuringARollingRestart) {
+  plan.scenario.duration = 14s;
+  add_site_group(plan, 40, 1s);
+  plan.scenario.groups.back().dial_window = 11s;
+  plan.scenario.traffic.interactive_interval = 100ms;
+  add_fault(plan, FaultKind::rolling_restart, 1s, std::nullopt);
+  const Report report = expect_hitless(70);
+  EXPECT_EQ(report["sites"]["connected"], 46);
+  EXPECT_EQ(report["joins"]["refused"], 0);
+}
+
+TEST_F(MaintenanceTest, DrainOutlastsARestartAndRebalanceRefillsTheServer) {
+  plan.scenario.servers = {.count = 3, .max_bundles = 100};
+  plan.scenario.duration = 8s;
+  add_fault(plan, FaultKind::server_drain, 1s, 4s, {0});
+  add_fault(plan, FaultKind::rolling_restart, 2s, std::nullopt, {0});
+  add_fault(plan, FaultKind::rebalance, 4500ms, std::nullopt);
+  add_fault(plan, FaultKind::rebalance, 6s, std::nullopt);
+  Simulation simulation(plan);
+  simulation.run_until(5900ms);
+  EXPECT_THAT(simulation.get_group().count_bundles(), ElementsAre(0, 3, 3));
+  expect_hitless(simulation);
+  EXPECT_THAT(simulation.get_group().count_bundles(), Each(2));
+}
+
+TEST_F(MaintenanceTest, BundlesStayWhileNoServerHasASlot) {
+  plan.scenario.servers = {.count = 2, .max_bundles = 100, .seed_bids = {"default", "forward-only"}};
+  add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0});
+  const Report report = expect_hitless();
+  EXPECT_EQ(report["sites"]["owner_changes"], 0);
+  EXPECT_EQ(report["server_counters"]["moves_cancelled"], 0);
+}
+
+TEST_F(MaintenanceTest, MoveSucceedsOnARecordThatTheOwnerHasNotSeen) {
+  add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0});
+  Simulation simulation(plan);
+  simulation.run_until(900ms);
+  simulation.get_group().write_bundle_record(0, simulation.get_group().read_bundle_record(0));
+  EXPECT_EQ(expect_hitless(simulation)["sites"]["owner_changes"], 6);
+}
+
+TEST_F(MaintenanceTest, TrafficContinuesIfTheLedgerStopsDuringAMove) {
+  add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0});
+  add_fault(plan, FaultKind::ledger_stop, 1010ms, std::nullopt);
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_GT(report["server_counters"]["moves_cancelled"], 0);
+  EXPECT_EQ(report["delivery_ratio"]["down"], 1.0);
+  EXPECT_LE(report["interactive_delay_ms"]["max"], 1200);
+}
+
+TEST_F(MaintenanceTest, CrashOfEitherServerAtAnyStepOfAMoveIsSafe) {
+  plan.scenario.servers.seed_bids = {"offload", "100"};
+  plan.scenario.groups[0].count = 2;
+  plan.scenario.duration = 4s;
+  plan.recovery_deadline = 3500ms;
+  for (const size_t crashed_index : {0, 1}) {
+    for (Duration delay = 0ms; delay < 100ms; delay += 4ms) {
+      SCOPED_TRACE(testing::Message() << "server " << crashed_index << " after " << delay / 1ms << " ms");
+      plan.scenario.faults.clear();
+      add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0});
+      add_fault(plan, FaultKind::server_crash, 1s + delay, std::nullopt, {crashed_index});
+      EXPECT_EQ(run_and_expect_pass(plan)["delivery_ratio"]["up"], 1.0);
+    }
+  }
+}
+
+TEST_F(MaintenanceTest, TrafficKeysChangeAtTheDatagramLimitWithoutLoss) {
+  plan.configure_server = [](ServerOptions& options) { options.max_term_datagram_count = 100; };
+  Simulation simulation(plan);
+  Term last_term;
+  simulation.set_event_observer([&](const Event& event) {
+    const auto* started = std::get_if<TermStarted>(&event.data);
+    if (started != nullptr && event.site_index == 0) last_term = started->term;
+  });
+  expect_hitless(simulation);
+  EXPECT_EQ(last_term.epoch, Epoch{1});
+  EXPECT_GE(last_term.claim_index, 4);
+}
+
+}  // namespace
+}  // namespace stackbond::lab
