@@ -19,6 +19,8 @@ struct Flags {
   std::string log_level = "info";
   std::string log_format = "text";
   bool is_check_only = false;
+  std::optional<std::string> status_device;
+  bool is_json_status = false;
 };
 
 void run_daemon(const DaemonProgram& program, const Flags& flags) {
@@ -50,7 +52,7 @@ int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& p
   Flags flags;
   CLI::App parser(program.description, program.name);
   parser.set_version_flag("--version", program.name + " " STACKBOND_VERSION);
-  parser.add_option("--config", flags.config_path, "The TOML configuration file")->required()->type_name("FILE");
+  parser.add_option("--config", flags.config_path, "The TOML configuration file; required to run")->type_name("FILE");
   parser.add_flag("--check", flags.is_check_only, "Validate the configuration file and exit");
   parser.add_option("--log-level", flags.log_level, "The least severe level written to standard error")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
@@ -58,8 +60,18 @@ int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& p
   parser.add_option("--log-format", flags.log_format, "Lines of text, or one JSON object per line")
       ->check(CLI::IsMember({"text", "json"}))
       ->capture_default_str();
+  if (program.query_status) {
+    CLI::App* status = parser.add_subcommand("status", "Show the state of the running process");
+    status->add_option("DEVICE", flags.status_device, "The device of its configuration, unless that is the default");
+    status->add_flag("--json", flags.is_json_status, "Print JSON");
+  }
   try {
     parser.parse(argument_count, arguments);
+    if (!parser.get_subcommands().empty()) {
+      fmt::print("{}", program.query_status(flags.status_device, flags.is_json_status));
+      return 0;
+    }
+    if (flags.config_path.empty()) throw CLI::RequiredError("--config");
     run_daemon(program, flags);
     return 0;
   } catch (const CLI::ParseError& error) {

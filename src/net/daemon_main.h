@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/config_file.h"
@@ -15,6 +16,8 @@ struct DaemonProgram {
   std::string description;
   // Validates the file, changes nothing, and returns the daemon that the file describes.
   std::function<DaemonFunction(const ConfigFile&)> load_config;
+  // If set, the program has the command `status [DEVICE] [--json]`, which prints the result.
+  std::function<std::string(const std::optional<std::string>& device, bool is_json)> query_status;
 };
 
 // Raises the soft limit on open descriptors to the hard limit.

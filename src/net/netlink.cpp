@@ -103,8 +103,10 @@ void Netlink::send_request(nlmsghdr* message, std::string_view action) {
   }
 }
 
-InterfaceMonitor::InterfaceMonitor()
-    : socket_(open_netlink_socket(SOCK_NONBLOCK, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR)) {}
+InterfaceMonitor::InterfaceMonitor(Scope scope)
+    : socket_(open_netlink_socket(SOCK_NONBLOCK,
+                                  RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
+                                      (scope == Scope::with_routes ? RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE : 0))) {}
 
 int InterfaceMonitor::get_descriptor() const { return mnl_socket_get_fd(socket_.get()); }
 

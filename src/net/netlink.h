@@ -46,8 +46,10 @@ class Netlink {
 // A descriptor that becomes readable when an interface or an address of the network namespace changes.
 class InterfaceMonitor {
  public:
+  enum class Scope { without_routes, with_routes };
+
   // Throws std::system_error.
-  InterfaceMonitor();
+  explicit InterfaceMonitor(Scope scope = Scope::without_routes);
 
   [[nodiscard]] int get_descriptor() const;
   // The caller reads the current state afterwards, so a notification lost to an overflow does no harm.

@@ -11,32 +11,6 @@ namespace {
 
 constexpr size_t max_reply_size = 8192;
 
-template <typename Header>
-const Header& get_header(const nlmsghdr* message) {
-  return *static_cast<const Header*>(mnl_nlmsg_get_payload(message));
-}
-
-// Returns an empty view if `message` has no attribute of `type`.
-template <typename Header>
-ByteView find_attribute(const nlmsghdr* message, uint16_t type) {
-  const auto* const end = static_cast<const char*>(mnl_nlmsg_get_payload_tail(message));
-  const auto* attribute = static_cast<const nlattr*>(mnl_nlmsg_get_payload_offset(message, sizeof(Header)));
-  for (; mnl_attr_ok(attribute, static_cast<int>(end - reinterpret_cast<const char*>(attribute)));
-       attribute = mnl_attr_next(attribute)) {
-    if (mnl_attr_get_type(attribute) == type) {
-      return {static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)};
-    }
-  }
-  return {};
-}
-
-template <typename T>
-bool read_attribute(ByteView attribute, T& value) {
-  if (attribute.size() != sizeof value) return false;
-  std::memcpy(&value, attribute.data(), sizeof value);
-  return true;
-}
-
 uint8_t get_family(const IpAddress& address) { return static_cast<uint8_t>(get_address_family(address)); }
 
 }  // namespace

@@ -1,1 +1,1 @@
-stackbond_add_tests(daemons stackbond_server_daemon stackbond_gateway_daemon stackbond_agent_daemon)
+stackbond_add_tests(daemons stackbond_server_daemon stackbond_gateway_daemon stackbond_agent_daemon stackbond_deployment)

@@ -36,6 +36,11 @@ UplinkConfig read_uplink(const ConfigValue& table, const AgentConfig& config) {
     }
   }
   if (uplink.interface.empty() && !uplink.source_address) table.throw_error("missing key interface or source_address");
+  if (const auto value = table.find("gateway")) {
+    uplink.gateway = value->to_ip_address();
+    if (uplink.interface.empty() || !config.has_policy_routing)
+      value->throw_error("needs interface and policy_routing");
+  }
   return uplink;
 }
 
@@ -48,9 +53,13 @@ AgentConfig read_agent_config(const ConfigFile& file) {
   AgentOptions& options = config.options;
   options.bundle_id = BundleId{root.get("subscriber_id").to_integer<uint32_t>(1)};
   options.keys = KeyPair::from_private_key(read_configured_key(root.get("private_key_file")));
+  config.private_key_path = root.get("private_key_file").to_path();
   options.group_public_key = read_public_key(root.get("group_public_key"));
   config.server = root.get("server").to_host_and_port();
   if (const auto value = root.find("device")) config.device = read_interface_name(*value);
+  if (const auto value = root.find("policy_routing")) config.has_policy_routing = value->to_bool();
+  if (const auto value = root.find("first_routing_table"))
+    config.first_routing_table = value->to_integer<uint32_t>(256, 32'000);
   if (const auto value = root.find("queue_discipline")) {
     options.link.queue_discipline = value->to_choice<QueueDiscipline>({"fair", "fifo"});
   }

@@ -9,17 +9,23 @@
 
 namespace stackbond {
 
-// Where a channel leaves the site. At least one member is set.
+// Where a channel leaves the site. At least one of the first two members is set.
 struct UplinkConfig {
   std::string interface;
   std::optional<IpAddress> source_address;
+  // Replaces the next hop of the interface's default route.
+  std::optional<IpAddress> gateway;
 };
 
 struct AgentConfig {
   AgentOptions options;
+  std::filesystem::path private_key_path;
   HostAndPort server;
   std::string device = "stackbond0";
   std::vector<IpPrefix> routes;
+  bool has_policy_routing = true;
+  // Channel N has the routing table and the rule priority first_routing_table + N.
+  uint32_t first_routing_table = 4700;
   // One element per channel.
   std::vector<UplinkConfig> uplinks;
 };

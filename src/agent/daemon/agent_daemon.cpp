@@ -1,11 +1,16 @@
 #include "agent/daemon/agent_daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
 
+#include "agent/daemon/agent_status.h"
+#include "agent/daemon/policy_routing.h"
 #include "agent/daemon/server_resolver.h"
 #include "agent/daemon/site_interface.h"
+#include "agent/daemon/status_socket.h"
 #include "agent/daemon/uplink.h"
 #include "net/service_notifier.h"
+#include "net/signals.h"
 #include "wire/handshake.h"
 
 namespace stackbond {
@@ -19,10 +24,12 @@ constexpr Duration uplink_retry_interval = 250ms;
 class AgentDaemon final : private AgentListener {
  public:
   explicit AgentDaemon(const AgentConfig& config)
-      : site_interface_(config.device, config.routes),
+      : config_(config),
+        site_interface_(config.device, config.routes),
         resolver_(config.server, loop_, [this] { refresh_uplinks(); }),
         pool_(packet_pool_size),
-        agent_(config.options, pool_, *this, random_) {
+        agent_(config.options, pool_, *this, random_),
+        status_socket_(loop_, config.device, [this] { return format_status(); }) {
     const UplinkEnvironment environment{loop_, receiver_, random_, resolver_.get_addresses(),
                                         std::bind_front(&Agent::handle_datagram, &agent_)};
     for (const UplinkConfig& uplink : config.uplinks) {
@@ -35,6 +42,11 @@ class AgentDaemon final : private AgentListener {
       interface_monitor_.discard_notifications();
       refresh_uplinks();
     });
+    loop_.add_descriptor(reload_signal_.get(), [this] { reload_private_key(); });
+    if (config.has_policy_routing) {
+      policy_routing_.emplace(config, site_interface_.get_device().get_interface_index());
+      loop_.add_descriptor(policy_routing_->get_descriptor(), [this] { policy_routing_->refresh_tables(); });
+    }
   }
 
   void run(int termination_descriptor) {
@@ -45,6 +57,23 @@ class AgentDaemon final : private AgentListener {
   }
 
  private:
+  std::string format_status() {
+    session_status_.addresses = site_interface_.get_addresses();
+    return format_agent_status(config_, agent_, session_status_, uplinks_);
+  }
+
+  void reload_private_key() {
+    signalfd_siginfo signal_info{};
+    if (read(reload_signal_.get(), &signal_info, sizeof signal_info) <= 0) return;
+    try {
+      const KeyPair keys = KeyPair::from_private_key(read_key_file(config_.private_key_path));
+      agent_.change_keys(keys);
+      spdlog::info("read the private key again: public_key={}", encode_key(keys.public_key));
+    } catch (const std::runtime_error& error) {
+      spdlog::error("the previous private key stays in use: {}", error.what());
+    }
+  }
+
   void read_site_packets() {
     const TimePoint now = read_monotonic_clock();
     site_interface_.get_device().read_packets(max_packets_per_iteration, [&](ByteView packet) {
@@ -81,10 +110,12 @@ class AgentDaemon final : private AgentListener {
   }
 
   void deliver_packet(SequenceNumber /*sequence*/, ByteView packet) override {
+    ++session_status_.delivered_packet_count;
     site_interface_.get_device().write_packet(packet);
   }
 
   void skip_packets(SequenceRange range, LossReason reason) override {
+    session_status_.lost_packet_count += range.size();
     spdlog::debug("skipped {} downstream packets: {}", range.size(), get_name(reason));
   }
 
@@ -112,22 +143,29 @@ class AgentDaemon final : private AgentListener {
   }
 
   void handle_term_started(Term term, ServerId owner) override {
+    session_status_.owner_id = owner;
     spdlog::info("server {} owns the bundle in epoch {}", to_underlying(owner), to_underlying(term.epoch));
   }
 
-  void handle_join_accepted(ChannelIndex channel) override { spdlog::info("channel {} has joined", channel); }
+  void handle_join_accepted(ChannelIndex channel) override {
+    session_status_.refusal.reset();
+    spdlog::info("channel {} has joined", channel);
+  }
 
   void handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration retry_delay) override {
+    session_status_.refusal = reason;
     const bool is_repeated = std::exchange(logged_refusal_, reason) == reason;
     spdlog::log(is_repeated ? spdlog::level::debug : spdlog::level::warn,
                 "channel {} was refused: {}; the next attempt is in {:.0f} ms", channel, get_name(reason),
                 to_milliseconds(retry_delay));
   }
 
+  const AgentConfig& config_;
   EventLoop loop_;
   UdpReceiver receiver_;
   SystemRandom random_;
   SiteInterface site_interface_;
+  std::optional<PolicyRouting> policy_routing_;
   InterfaceMonitor interface_monitor_;
   ServerResolver resolver_;
   std::deque<Uplink> uplinks_;
@@ -135,6 +173,9 @@ class AgentDaemon final : private AgentListener {
   std::optional<RefusalReason> logged_refusal_;
   PacketPool pool_;
   Agent agent_;
+  SessionStatus session_status_;
+  StatusSocket status_socket_;
+  FileDescriptor reload_signal_ = open_reload_signal();
 };
 
 }  // namespace

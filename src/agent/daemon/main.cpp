@@ -1,11 +1,16 @@
 #include "agent/daemon/agent_daemon.h"
+#include "agent/daemon/status_socket.h"
 #include "net/daemon_main.h"
 
 int main(int argument_count, char** arguments) {
   const auto load_config = [](const stackbond::ConfigFile& file) {
     return std::bind_front(stackbond::run_agent, stackbond::read_agent_config(file));
   };
+  const auto query_status = [](const std::optional<std::string>& device, bool is_json) {
+    return stackbond::query_agent_status(device.value_or(stackbond::AgentConfig().device), is_json);
+  };
   return stackbond::run_daemon_main(
       argument_count, arguments,
-      {"stackbond-agent", "Bonds the uplinks of a site into one connection to a stackbond group.", load_config});
+      {"stackbond-agent", "Bonds the uplinks of a site into one connection to a stackbond group.", load_config,
+       query_status});
 }

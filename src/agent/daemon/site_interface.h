@@ -20,6 +20,7 @@ class SiteInterface {
   void configure_addresses(const SubscriberAddresses& addresses);
   void remove_addresses();
 
+  [[nodiscard]] const std::vector<IpPrefix>& get_addresses() const { return installed_addresses_; }
   TunDevice& get_device() { return device_; }
 
  private:

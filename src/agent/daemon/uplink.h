@@ -30,6 +30,8 @@ class Uplink {
   // Compares the socket with the state of the interface. Returns true if it opened, replaced or closed the socket.
   bool refresh_state();
   [[nodiscard]] bool is_available() const { return current_port_ != nullptr; }
+  // Returns why the uplink is unavailable.
+  [[nodiscard]] const std::string& get_failure() const { return logged_failure_; }
   // Continues from a new source port, to a newly chosen server address.
   void change_port();
 

@@ -1,0 +1,57 @@
+#include "agent/daemon/agent_status.h"
+
+#include <nlohmann/json.hpp>
+
+namespace stackbond {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Rises when a key is removed or changes its meaning.
+constexpr int json_format_version = 1;
+
+Json describe_channel(size_t index, const UplinkConfig& config, const Uplink& uplink, const ChannelStatus& status) {
+  return {{"index", index},
+          {"uplink", config.interface.empty() ? config.source_address->to_string() : config.interface},
+          {"state", uplink.is_available() ? get_name(status.state) : "unavailable"},
+          {"error", uplink.is_available() ? Json() : Json(uplink.get_failure())},
+          {"rtt_ms", to_milliseconds(status.rtt)},
+          {"rate_mbps", static_cast<double>(status.rate_bits_per_second) / 1e6},
+          {"loss_percent", 100 * status.loss_fraction},
+          {"max_datagram_size", status.max_datagram_size},
+          {"sent_bytes", status.sent_bytes},
+          {"received_bytes", status.received_bytes}};
+}
+
+}  // namespace
+
+std::string format_agent_status(const AgentConfig& config, const Agent& agent, const SessionStatus& session,
+                                const std::deque<Uplink>& uplinks) {
+  Json channels = Json::array();
+  size_t up_count = 0;
+  for (size_t index = 0; index < uplinks.size(); ++index) {
+    const ChannelStatus status = agent.get_channel_status(static_cast<ChannelIndex>(index));
+    up_count += status.state == ChannelState::up;
+    channels.push_back(describe_channel(index, config.uplinks[index], uplinks[index], status));
+  }
+  Json addresses = Json::array();
+  for (const IpPrefix& address : session.addresses) addresses.push_back(address.to_string());
+  const std::optional<Term> term = agent.get_term();
+  const Json status{{"format_version", json_format_version},
+                    {"device", config.device},
+                    {"subscriber_id", to_underlying(config.options.bundle_id)},
+                    {"state", up_count == 0               ? "dialing"
+                              : up_count < uplinks.size() ? "degraded"
+                                                          : "connected"},
+                    {"server", config.server.to_string()},
+                    {"owner_id", term ? Json(to_underlying(session.owner_id)) : Json()},
+                    {"epoch", term ? Json(to_underlying(term->epoch)) : Json()},
+                    {"addresses", addresses},
+                    {"refusal", session.refusal ? Json(get_name(*session.refusal)) : Json()},
+                    {"delivered_packets", session.delivered_packet_count},
+                    {"lost_packets", session.lost_packet_count},
+                    {"channels", channels}};
+  return status.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace stackbond

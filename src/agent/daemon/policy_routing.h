@@ -1,0 +1,49 @@
+#pragma once
+
+#include <set>
+
+#include "agent/daemon/agent_config.h"
+#include "agent/daemon/routing_tables.h"
+
+namespace stackbond {
+
+// Gives each channel that names an interface a routing table with that uplink's default route, and selects it for
+// packets that are bound to the interface or have its address as their source. Replies then leave by the uplink on
+// which the request arrived, and strict reverse-path filtering accepts the channel's datagrams.
+class PolicyRouting {
+ public:
+  // Removes what a killed agent has left in its tables. `config` must outlive this object.
+  PolicyRouting(const AgentConfig& config, unsigned device_index);
+  PolicyRouting(const PolicyRouting&) = delete;
+  PolicyRouting& operator=(const PolicyRouting&) = delete;
+  // Removes the routes and the rules.
+  ~PolicyRouting();
+
+  // Readable when an interface, an address or a route has changed. Call refresh_tables() then.
+  [[nodiscard]] int get_descriptor() const { return monitor_.get_descriptor(); }
+  // A step that fails is logged and skipped.
+  void refresh_tables();
+
+ private:
+  struct Entries {
+    std::set<KernelRoute> routes;
+    std::set<KernelRule> rules;
+  };
+
+  [[nodiscard]] uint32_t get_table_id(size_t channel_index) const;
+  void remove_leftovers();
+  void plan_table(size_t channel_index, const std::vector<KernelRoute>& main_routes, bool is_ipv4,
+                  Entries& entries) const;
+  void install_entries(Entries entries);
+  template <typename Function>
+  void log_failure(const Function& function);
+
+  const AgentConfig& config_;
+  unsigned device_index_;
+  InterfaceMonitor monitor_{InterfaceMonitor::Scope::with_routes};
+  RoutingTables tables_;
+  Entries installed_;
+  std::set<std::string> logged_failures_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,102 @@
+#include "agent/daemon/routing_tables.h"
+
+#include <linux/fib_rules.h>
+
+#include <cerrno>
+
+#include "net/native_address.h"
+#include "net/netlink_request.h"
+
+namespace stackbond {
+namespace {
+
+constexpr size_t max_reply_size = 32768;
+
+uint16_t get_change_flags(uint16_t type) {
+  return type == RTM_NEWROUTE || type == RTM_NEWRULE ? NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL : NLM_F_ACK;
+}
+
+int append_route(const nlmsghdr* message, void* routes) {
+  const auto& header = get_header<rtmsg>(message);
+  if (header.rtm_family != AF_INET && header.rtm_family != AF_INET6) return MNL_CB_OK;
+  KernelRoute& route = static_cast<std::vector<KernelRoute>*>(routes)->emplace_back();
+  route.destination = header.rtm_family == AF_INET ? IpAddress::from_ipv4(0) : IpAddress{};
+  route.prefix_length = header.rtm_dst_len;
+  if (route.prefix_length > 0) route.destination = IpAddress::from_bytes(find_attribute<rtmsg>(message, RTA_DST));
+  read_attribute(find_attribute<rtmsg>(message, RTA_TABLE), route.table_id);
+  read_attribute(find_attribute<rtmsg>(message, RTA_PRIORITY), route.metric);
+  if (header.rtm_type == RTN_UNICAST) read_attribute(find_attribute<rtmsg>(message, RTA_OIF), route.interface_index);
+  const ByteView gateway = find_attribute<rtmsg>(message, RTA_GATEWAY);
+  if (!gateway.empty()) route.gateway = IpAddress::from_bytes(gateway);
+  return MNL_CB_OK;
+}
+
+}  // namespace
+
+RoutingTables::RoutingTables() : socket_(open_netlink_socket(0, 0)) {}
+
+std::vector<KernelRoute> RoutingTables::list_routes() {
+  std::vector<KernelRoute> routes;
+  const NetlinkRequest request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{});
+  exchange_request(request.get_message(), "cannot list the routes", &routes);
+  return routes;
+}
+
+bool RoutingTables::add_entry(const KernelRoute& route) { return change_route(RTM_NEWROUTE, route); }
+
+bool RoutingTables::remove_entry(const KernelRoute& route) { return change_route(RTM_DELROUTE, route); }
+
+bool RoutingTables::add_entry(const KernelRule& rule) { return change_rule(RTM_NEWRULE, rule); }
+
+bool RoutingTables::remove_entry(const KernelRule& rule) { return change_rule(RTM_DELRULE, rule); }
+
+bool RoutingTables::change_route(uint16_t type, const KernelRoute& route) {
+  rtmsg header{.rtm_family = static_cast<uint8_t>(get_address_family(route.destination)),
+               .rtm_dst_len = route.prefix_length,
+               .rtm_protocol = static_cast<uint8_t>(type == RTM_NEWROUTE ? RTPROT_STATIC : RTPROT_UNSPEC),
+               .rtm_type = route.interface_index == 0 ? RTN_THROW : RTN_UNICAST};
+  // A cellular modem's gateway is often outside the prefix of its address.
+  if (type == RTM_NEWROUTE && route.gateway && route.gateway->is_ipv4()) header.rtm_flags = RTNH_F_ONLINK;
+  NetlinkRequest request(type, get_change_flags(type), header);
+  request.add_address(RTA_DST, route.destination);
+  mnl_attr_put_u32(request.get_message(), RTA_TABLE, route.table_id);
+  if (route.interface_index != 0) mnl_attr_put_u32(request.get_message(), RTA_OIF, route.interface_index);
+  if (route.gateway) request.add_address(RTA_GATEWAY, *route.gateway);
+  return exchange_request(request.get_message(), "cannot change a route of table " + std::to_string(route.table_id));
+}
+
+bool RoutingTables::change_rule(uint16_t type, const KernelRule& rule) {
+  const size_t source_length = rule.source_address ? 8 * rule.source_address->get_bytes().size() : 0;
+  NetlinkRequest request(type, get_change_flags(type),
+                         fib_rule_hdr{.family = static_cast<uint8_t>(rule.is_ipv4 ? AF_INET : AF_INET6),
+                                      .src_len = static_cast<uint8_t>(source_length),
+                                      .action = FR_ACT_TO_TBL});
+  mnl_attr_put_u32(request.get_message(), FRA_TABLE, rule.table_id);
+  mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.table_id);
+  if (rule.source_address) request.add_address(FRA_SRC, *rule.source_address);
+  if (!rule.output_interface.empty())
+    mnl_attr_put_strz(request.get_message(), FRA_OIFNAME, rule.output_interface.c_str());
+  return exchange_request(request.get_message(), "cannot change a rule for table " + std::to_string(rule.table_id));
+}
+
+bool RoutingTables::exchange_request(const nlmsghdr* request, std::string_view action,
+                                     std::vector<KernelRoute>* routes) {
+  check_system_call(mnl_socket_sendto(socket_.get(), request, request->nlmsg_len), action);
+  Bytes reply(max_reply_size);
+  int status = MNL_CB_OK;
+  while (status == MNL_CB_OK) {
+    const ssize_t size = check_system_call(mnl_socket_recvfrom(socket_.get(), reply.data(), reply.size()), action);
+    status = mnl_cb_run(reply.data(), size, 0, 0, routes != nullptr ? append_route : nullptr, routes);
+  }
+  if (status == MNL_CB_STOP) return true;
+  // A kernel without IPv6 or without policy routing has no rule to remove.
+  const bool is_unsupported = request->nlmsg_type == RTM_DELRULE && (errno == EAFNOSUPPORT || errno == EOPNOTSUPP);
+  if (errno == EEXIST || errno == ESRCH || errno == ENOENT || is_unsupported) return false;
+  const int error_number = errno;
+  // The rest of an interrupted dump must not be taken for the next reply.
+  socket_ = open_netlink_socket(0, 0);
+  errno = error_number;
+  throw_system_error(action);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "net/netlink.h"
+
+namespace stackbond {
+
+struct KernelRoute {
+  uint32_t table_id = 0;
+  IpAddress destination;
+  uint8_t prefix_length = 0;
+  // In a route to add, 0 makes a throw route, which passes the lookup on to the next rule.
+  unsigned interface_index = 0;
+  std::optional<IpAddress> gateway;
+  uint32_t metric = 0;
+
+  friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
+};
+
+// Selects the table `table_id`, which is also the rule's priority.
+struct KernelRule {
+  uint32_t table_id = 0;
+  bool is_ipv4 = true;
+  // One of these two is set. Removing a rule that has neither removes any one rule for the table.
+  std::optional<IpAddress> source_address;
+  std::string output_interface;
+
+  friend auto operator<=>(const KernelRule&, const KernelRule&) = default;
+};
+
+// Reads and changes the routes and rules of all tables. Every function throws std::system_error.
+class RoutingTables {
+ public:
+  RoutingTables();
+
+  std::vector<KernelRoute> list_routes();
+  // Each returns false if the entry already exists, or if there is none to remove.
+  bool add_entry(const KernelRoute& route);
+  bool remove_entry(const KernelRoute& route);
+  bool add_entry(const KernelRule& rule);
+  bool remove_entry(const KernelRule& rule);
+
+ private:
+  bool change_route(uint16_t type, const KernelRoute& route);
+  bool change_rule(uint16_t type, const KernelRule& rule);
+  // Appends the routes of the replies to `routes`.
+  bool exchange_request(const nlmsghdr* request, std::string_view action, std::vector<KernelRoute>* routes = nullptr);
+
+  NetlinkSocket socket_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,83 @@
+#include "agent/daemon/policy_routing.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/deployment/process.h"
+#include "tests/net/private_network.h"
+
+namespace stackbond {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+// A site with a LAN, a bond that has the default route, and two uplinks of which only wan0 has a default route.
+class PolicyRoutingTest : public PrivateNetworkTest {
+ protected:
+  void SetUp() override {
+    PrivateNetworkTest::SetUp();
+    if (IsSkipped()) return;
+    for (const std::string name : {"lan", "bond", "wan0", "wan1"}) {
+      run_ip("link add " + name + " up type veth peer name " + name + "-peer\nlink set " + name + "-peer up");
+    }
+    run_ip(R"(address add 172.16.0.1/24 dev lan
+              address add 192.168.0.2/24 dev wan0
+              address add 2001:db8::2/64 dev wan0 nodad
+              address add 192.168.1.2/32 dev wan1
+              route add default via 192.168.0.1 metric 100
+              route add default via fe80::1 dev wan0
+              route add default dev bond
+              route add 128.0.0.0/1 dev bond
+              route add ::/0 dev bond metric 1)");
+    config_.uplinks = {{.interface = "wan0"}, {.interface = "wan1", .gateway = IpAddress::parse("10.64.64.64")}};
+  }
+
+  static std::string run_ip(const std::string& commands) {
+    return lab::run_checked_command({"ip", "-batch", "-"}, nullptr, commands + "\n");
+  }
+
+  static std::string list_entries() {
+    return run_ip("rule\nroute show table all type throw\nroute show table all default") +
+           lab::run_checked_command({"ip", "-6", "rule"});
+  }
+
+  AgentConfig config_;
+};
+
+TEST_F(PolicyRoutingTest, SendsFromEachUplinksAddressThroughThatUplink) {
+  EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2"), HasSubstr("dev bond"));
+  const PolicyRouting routing(config_, if_nametoindex("bond"));
+  EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2"), HasSubstr("via 192.168.0.1 dev wan0"));
+  EXPECT_THAT(run_ip("route get 2001:db8:1::1 from 2001:db8::2"), HasSubstr("via fe80::1 dev wan0"));
+  EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.1.2"), HasSubstr("via 10.64.64.64 dev wan1"));
+  EXPECT_THAT(run_ip("route get 192.0.2.1 oif wan1"), HasSubstr("via 10.64.64.64 dev wan1"));
+  EXPECT_THAT(run_ip("route get 172.16.0.9 from 192.168.0.2"), HasSubstr("dev lan"));
+  EXPECT_THAT(run_ip("route get 192.168.0.9 from 192.168.0.2"), Not(HasSubstr("via")));
+  EXPECT_THAT(run_ip("route get 192.0.2.1"), HasSubstr("dev bond"));
+}
+
+TEST_F(PolicyRoutingTest, FollowsANewAddressAndGateway) {
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  run_ip(
+      "address del 192.168.0.2/24 dev wan0\naddress add 192.168.7.2/24 dev wan0\nroute add default via 192.168.7.1 "
+      "metric 100");
+  routing.refresh_tables();
+  EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.7.2"), HasSubstr("via 192.168.7.1 dev wan0"));
+  EXPECT_THAT(list_entries(), Not(HasSubstr("192.168.0.")));
+}
+
+TEST_F(PolicyRoutingTest, RemovesItsEntriesAndThoseOfAKilledAgent) {
+  const std::string original_entries = list_entries();
+  run_ip(R"(rule add from 192.168.9.2 table 4701 priority 4701
+            route add default via 192.168.0.77 table 4700
+            route add throw 2001:db8:9::/48 table 4700
+            route add throw 192.168.9.0/24 table 4707)");
+  {
+    const PolicyRouting routing(config_, if_nametoindex("bond"));
+    EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2"), HasSubstr("via 192.168.0.1 dev wan0"));
+  }
+  EXPECT_EQ(list_entries(), original_entries);
+}
+
+}  // namespace
+}  // namespace stackbond
