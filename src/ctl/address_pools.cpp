@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <thread>
 
+#include "crypto/keys.h"
 #include "ctl/provisioning_keys.h"
+#include "ledger/keys.h"
 
 namespace stackbond {
 namespace {
@@ -12,23 +15,7 @@ namespace {
 // The network address and the one after it, which is left to the operator's router.
 constexpr uint32_t first_offset = 2;
 
-uint64_t get_upper_half(const IpAddress& address) { return boost::endian::load_big_u64(address.bytes.data()); }
-
-// The half-open range of IPv4 addresses, or of IPv6 /64 prefixes, that a prefix covers.
-struct PrefixRange {
-  explicit PrefixRange(const IpPrefix& prefix)
-      : first(prefix.address.is_ipv4() ? prefix.address.to_ipv4() : get_upper_half(prefix.address)),
-        size(uint64_t{1} << ((prefix.address.is_ipv4() ? 32 : 64) - prefix.length)) {}
-
-  [[nodiscard]] bool contains(uint64_t value) const { return value - first < size; }
-  [[nodiscard]] bool overlaps(const PrefixRange& other) const { return contains(other.first) || other.contains(first); }
-
-  uint64_t first;
-  uint64_t size;
-};
-
-void validate_prefix(const IpPrefix& prefix, bool is_ipv4) {
-  const int max_length = is_ipv4 ? 30 : 62;
+void validate_prefix(const IpPrefix& prefix, bool is_ipv4, int max_length) {
   if (prefix.address.is_ipv4() != is_ipv4 || prefix.length < 8 || prefix.length > max_length) {
     throw std::invalid_argument(fmt::format("{} is not an IPv{} prefix with a length from 8 to {}", prefix.to_string(),
                                             is_ipv4 ? 4 : 6, max_length));
@@ -41,15 +28,19 @@ void validate_prefix(const IpPrefix& prefix, bool is_ipv4) {
 }
 
 void validate_pool(const Pool& pool) {
-  validate_prefix(pool.ipv4_prefix, true);
-  if (pool.ipv6_prefix) validate_prefix(*pool.ipv6_prefix, false);
+  validate_prefix(pool.ipv4_prefix, true, 30);
+  if (pool.ipv6_prefix) validate_prefix(*pool.ipv6_prefix, false, 62);
   if (pool.gateway_id == GatewayId{}) throw std::invalid_argument("a pool's gateway identifier must be 1 to 65535");
 }
 
-bool have_overlap(const Pool& first, const Pool& second) {
-  return PrefixRange(first.ipv4_prefix).overlaps(PrefixRange(second.ipv4_prefix)) ||
-         (first.ipv6_prefix && second.ipv6_prefix &&
-          PrefixRange(*first.ipv6_prefix).overlaps(PrefixRange(*second.ipv6_prefix)));
+bool has_overlap(const Pool& pool, const PrefixRange& range) {
+  return PrefixRange(pool.ipv4_prefix).overlaps(range) ||
+         (pool.ipv6_prefix && PrefixRange(*pool.ipv6_prefix).overlaps(range));
+}
+
+AddressBinding make_binding(const Pool& pool, uint32_t offset) {
+  const uint64_t ipv6_prefix = pool.ipv6_prefix ? PrefixRange(*pool.ipv6_prefix).first + offset : 0;
+  return {{pool.ipv4_prefix.address.to_ipv4() + offset, ipv6_prefix}, pool.gateway_id};
 }
 
 uint32_t get_capacity(const Pool& pool) {
@@ -78,22 +69,28 @@ std::vector<Pool> read_pools(LedgerClient& client) {
   return pools;
 }
 
+// Returns the number of pools, or nothing if `pool` exists.
+std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
+  const AddressAllocator allocator(client);
+  if (std::ranges::count(allocator.get_pools(), pool, &PoolUsage::pool) > 0) return std::nullopt;
+  allocator.check_overlap(pool.ipv4_prefix);
+  if (pool.ipv6_prefix) allocator.check_overlap(*pool.ipv6_prefix);
+  return allocator.get_pools().size();
+}
+
+std::string describe_holder(const KeyValue& entry) { return "the subscriber with id " + entry.value; }
+
 }  // namespace
 
 // Pool keys are consecutive, so creating the next one proves that no pool was added since the overlap check.
 void add_pool(LedgerClient& client, const Pool& pool) {
   validate_pool(pool);
-  while (true) {
-    const std::vector<Pool> pools = read_pools(client);
-    for (const Pool& other : pools) {
-      if (other == pool) return;
-      if (!have_overlap(pool, other)) continue;
-      throw std::runtime_error(fmt::format(
-          "the pool overlaps the pool {}{} of gateway {}", other.ipv4_prefix.to_string(),
-          other.ipv6_prefix ? " and " + other.ipv6_prefix->to_string() : "", to_underlying(other.gateway_id)));
-    }
-    const std::string key = fmt::format("{}{}", pool_prefix, pools.size());
-    const Transaction transaction{.conditions = {{key, 0}}, .writes = {{key, serialize_pool(pool)}}};
+  for (int attempt_count = 0; check_new_pool(client, pool); ++attempt_count) {
+    const Transaction::Condition lock = take_route_lock(client, attempt_count);
+    const std::optional<size_t> pool_count = check_new_pool(client, pool);
+    if (!pool_count) return;
+    const std::string key = fmt::format("{}{}", pool_prefix, *pool_count);
+    const Transaction transaction{.conditions = {{key, 0}, lock}, .writes = {{key, serialize_pool(pool)}}};
     if (client.commit_transactions({transaction}).front().is_applied) return;
   }
 }
@@ -106,15 +103,37 @@ uint64_t sum_pool_capacities(LedgerClient& client) {
   return capacity;
 }
 
+void validate_routed_prefix(const IpPrefix& prefix) {
+  validate_prefix(prefix, prefix.address.is_ipv4(), prefix.address.is_ipv4() ? 32 : 64);
+}
+
+Transaction::Condition take_route_lock(LedgerClient& client, int attempt_count) {
+  const std::string key(route_lock_key);
+  // A random value lets a process recognize its own write after a lost response.
+  const std::string token = std::to_string(SystemRandom().generate_uint64());
+  for (;; ++attempt_count) {
+    const uint64_t max_delay_ms = (uint64_t{50} << std::min(attempt_count, 6)) - 49;
+    std::this_thread::sleep_for(std::chrono::milliseconds(SystemRandom().generate_uint64() % max_delay_ms));
+    const Transaction transaction{{{key, client.read_keys({key}).front().revision}}, {{key, token}}};
+    const TransactionResult result = client.commit_transactions({transaction}).front();
+    if (result.is_applied) return {key, result.revision};
+    if (result.current.front().value == token) return {key, result.current.front().revision};
+  }
+}
+
 AddressAllocator::AddressAllocator(LedgerClient& client) {
   for (const Pool& pool : read_pools(client)) pools_.push_back({.pool = pool, .capacity = get_capacity(pool)});
   next_offsets_.assign(pools_.size(), first_offset);
   for (const KeyValue& entry : client.read_prefix(std::string(address_prefix))) {
     const auto address = IpAddress::parse(std::string_view(entry.key).substr(address_prefix.size()));
     if (!address) throw std::runtime_error(fmt::format("ledger key {} does not end in an address", entry.key));
-    bound_addresses_.insert(address->to_ipv4());
-    for (PoolUsage& usage : pools_)
-      usage.bound_count += PrefixRange(usage.pool.ipv4_prefix).contains(address->to_ipv4());
+    insert_address(address->to_ipv4(), describe_holder(entry));
+  }
+  for (const KeyValue& entry : client.read_prefix(std::string(route_prefix))) {
+    const auto prefix = IpPrefix::parse(std::string_view(entry.key).substr(route_prefix.size()));
+    if (!prefix) throw std::runtime_error(fmt::format("ledger key {} does not end in a prefix", entry.key));
+    validate_routed_prefix(*prefix);
+    routes_.emplace(*prefix, Route{*prefix, BundleId{parse_key_id(entry.value).value_or(0)}, describe_holder(entry)});
   }
 }
 
@@ -123,12 +142,65 @@ std::optional<AddressBinding> AddressAllocator::allocate_address() {
     return std::pair(candidate.bound_count >= candidate.capacity, candidate.bound_count);
   });
   if (usage == pools_.end() || usage->bound_count >= usage->capacity) return std::nullopt;
-  const Pool& pool = usage->pool;
   uint32_t& offset = next_offsets_[usage - pools_.begin()];
-  while (!bound_addresses_.insert(pool.ipv4_prefix.address.to_ipv4() + offset).second) ++offset;
-  ++usage->bound_count;
-  const uint64_t ipv6_prefix = pool.ipv6_prefix ? get_upper_half(pool.ipv6_prefix->address) + offset : 0;
-  return AddressBinding{{pool.ipv4_prefix.address.to_ipv4() + offset, ipv6_prefix}, pool.gateway_id};
+  while (!insert_address(usage->pool.ipv4_prefix.address.to_ipv4() + offset, {})) ++offset;
+  return make_binding(usage->pool, offset);
+}
+
+AddressBinding AddressAllocator::describe_address(uint32_t ipv4_address) const {
+  for (const PoolUsage& usage : pools_) {
+    const uint32_t offset = ipv4_address - usage.pool.ipv4_prefix.address.to_ipv4();
+    if (offset - first_offset < usage.capacity) return make_binding(usage.pool, offset);
+  }
+  throw std::runtime_error(fmt::format("the address {} is not a usable address of any pool",
+                                       IpAddress::from_ipv4(ipv4_address).to_string()));
+}
+
+void AddressAllocator::reserve_address(uint32_t ipv4_address, const std::string& holder) {
+  if (insert_address(ipv4_address, holder)) return;
+  throw std::runtime_error(fmt::format("the address {} is bound to {} or in its quarantine",
+                                       IpAddress::from_ipv4(ipv4_address).to_string(),
+                                       bound_addresses_.at(ipv4_address)));
+}
+
+void AddressAllocator::reserve_route(const IpPrefix& prefix, BundleId id, const std::string& holder) {
+  check_overlap(prefix, id);
+  routes_.emplace(prefix, Route{prefix, id, holder});
+}
+
+void AddressAllocator::check_overlap(const IpPrefix& prefix, BundleId id) const {
+  const PrefixRange range(prefix);
+  for (const PoolUsage& usage : pools_) {
+    const Pool& pool = usage.pool;
+    if (!has_overlap(pool, range)) continue;
+    throw std::runtime_error(
+        fmt::format("{} overlaps the pool {}{} of gateway {}", prefix.to_string(), pool.ipv4_prefix.to_string(),
+                    pool.ipv6_prefix ? " and " + pool.ipv6_prefix->to_string() : "", to_underlying(pool.gateway_id)));
+  }
+  const auto check_route = [&](const Route& route) {
+    if (id != BundleId{} && route.id == id) return;
+    throw std::runtime_error(fmt::format("{} overlaps {}, which is routed to {} or in its quarantine",
+                                         prefix.to_string(), route.prefix.to_string(), route.holder));
+  };
+  // Routes of different subscribers are disjoint, and a subscriber has few. So an enclosing route is among the nearest
+  // lower ones that have one holder.
+  PrefixRange start = range;
+  start.size = 0;
+  const auto first_inner = routes_.lower_bound(start);
+  const auto nearest_lower = std::make_reverse_iterator(first_inner);
+  for (auto lower = nearest_lower; lower != routes_.rend() && lower->second.id == nearest_lower->second.id; ++lower) {
+    if (lower->first.overlaps(range)) check_route(lower->second);
+    if (lower->second.id == BundleId{}) break;
+  }
+  for (auto inner = first_inner; inner != routes_.end() && inner->first.overlaps(range); ++inner) {
+    check_route(inner->second);
+  }
+}
+
+bool AddressAllocator::insert_address(uint32_t ipv4_address, const std::string& holder) {
+  if (!bound_addresses_.try_emplace(ipv4_address, holder).second) return false;
+  for (PoolUsage& usage : pools_) usage.bound_count += PrefixRange(usage.pool.ipv4_prefix).contains(ipv4_address);
+  return true;
 }
 
 }  // namespace stackbond

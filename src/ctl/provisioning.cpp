@@ -1,13 +1,15 @@
 #include "ctl/provisioning.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
+#include "ctl/error_list.h"
 #include "ctl/provisioning_keys.h"
+#include "ctl/record_editor.h"
 #include "ledger/keys.h"
 
 // Each operation reads the current state and commits conditionally on it. After a conflict or an ambiguous result it
@@ -15,8 +17,6 @@
 
 namespace stackbond {
 namespace {
-
-constexpr size_t max_name_size = 64;
 
 // What the ledger holds for one name. The revisions are 0 if the name is unknown.
 struct StoredSubscriber {
@@ -76,122 +76,140 @@ void add_write(Transaction& transaction, const std::string& key, Revision expect
   transaction.writes.push_back({key, std::move(value)});
 }
 
-// The addition of one subscriber, over as many attempts as it takes.
-class Addition {
- public:
-  Addition(const NewSubscriber& request, Subscriber& result) : request_(&request), result_(&result) {}
+// One change, over as many attempts as it takes.
+struct Task {
+  const SubscriberChange* change;
+  Subscriber* result;
+  // What the ledger held for the name at the start of the attempt. Only the name's revision if it is free.
+  StoredSubscriber stored;
+  BundleId reserved_id{};
+  // The bindings whose keys the transaction creates.
+  std::vector<std::string> new_bindings;
 
-  [[nodiscard]] const std::string& get_name() const { return request_->name; }
-  [[nodiscard]] bool needs_identifier() const { return !stored_.is_active() && reserved_id_ == BundleId{}; }
-  void set_identifier(BundleId id) { reserved_id_ = id; }
-
-  void set_stored_state(StoredSubscriber stored) {
-    stored_ = std::move(stored);
-    // An earlier attempt was applied, and the subscriber has been removed since. Its identifier stays used.
-    if (stored_.subscriber.id == reserved_id_) reserved_id_ = {};
-    if (stored_.is_active() && stored_.subscriber.record.public_key() != to_byte_string(request_->public_key)) {
-      throw std::runtime_error(fmt::format("subscriber {} exists with another public key", get_name()));
-    }
-  }
-
-  // Stores the intended state in the result. Returns nothing if the ledger already holds it.
-  std::optional<Transaction> plan_transaction(AddressAllocator& allocator) {
-    Transaction transaction;
-    *result_ = stored_.is_active() ? stored_.subscriber : make_subscriber();
-    ledger::BundleRecord& record = result_->record;
-    const std::string id_text = std::to_string(to_underlying(result_->id));
-    if (!stored_.is_active()) add_write(transaction, make_name_key(get_name()), stored_.name_revision, id_text);
-    if (const auto binding = record.ipv4_address() == 0 ? allocator.allocate_address() : std::nullopt) {
-      record.set_ipv4_address(binding->addresses.ipv4_address);
-      record.set_ipv6_prefix(binding->addresses.ipv6_prefix);
-      record.set_gateway_id(to_underlying(binding->gateway_id));
-      add_write(transaction, make_address_key(record.ipv4_address()), 0, id_text);
-    }
-    if (transaction.writes.empty()) return std::nullopt;
-    add_write(transaction, make_bundle_key(result_->id), stored_.is_active() ? stored_.bundle_revision : 0,
-              record.SerializeAsString());
-    return transaction;
-  }
-
- private:
-  [[nodiscard]] Subscriber make_subscriber() const {
-    Subscriber subscriber{.id = reserved_id_};
-    subscriber.record.set_name(get_name());
-    subscriber.record.set_public_key(to_byte_string(request_->public_key));
-    return subscriber;
-  }
-
-  const NewSubscriber* request_;
-  Subscriber* result_;
-  StoredSubscriber stored_;
-  BundleId reserved_id_{};
+  [[nodiscard]] bool is_addition() const { return stored.bundle_revision == 0; }
+  [[nodiscard]] bool needs_identifier() const { return is_addition() && reserved_id == BundleId{}; }
+  [[nodiscard]] bool needs_route_lock() const { return std::ranges::any_of(new_bindings, is_routed_prefix); }
+  [[nodiscard]] RecordEditor make_editor() { return {*change, stored.subscriber.id, result->record, new_bindings}; }
 };
 
-void prepare_additions(LedgerClient& client, std::vector<Addition>& additions) {
-  std::vector<std::string> name_keys;
-  name_keys.reserve(additions.size());
-  for (const Addition& addition : additions) name_keys.push_back(make_name_key(addition.get_name()));
-  auto next_addition = additions.begin();
-  for (StoredSubscriber& stored : read_subscribers(client, name_keys))
-    (next_addition++)->set_stored_state(std::move(stored));
+void validate_changes(const std::vector<SubscriberChange>& changes) {
+  ErrorList errors;
+  absl::flat_hash_map<std::string, const SubscriberChange*> changes_by_name;
+  for (const SubscriberChange& change : changes) {
+    errors.run_check(change.origin, [&] {
+      validate_change(change);
+      const auto [first, is_new] = changes_by_name.try_emplace(change.name, &change);
+      if (is_new) return;
+      const std::string& origin = first->second->origin;
+      throw std::invalid_argument(
+          fmt::format("subscriber {} is listed twice{}{}", change.name, origin.empty() ? "" : ", first at ", origin));
+    });
+  }
+  errors.throw_if_any<std::invalid_argument>();
+}
 
-  const size_t count = std::ranges::count_if(additions, &Addition::needs_identifier);
-  uint32_t next_id = count > 0 ? reserve_identifiers(client, count) : 0;
-  for (Addition& addition : additions) {
-    if (addition.needs_identifier()) addition.set_identifier(BundleId{next_id++});
+void read_stored_states(LedgerClient& client, std::vector<Task>& tasks) {
+  std::vector<std::string> name_keys;
+  name_keys.reserve(tasks.size());
+  for (const Task& task : tasks) name_keys.push_back(make_name_key(task.change->name));
+  auto task = tasks.begin();
+  for (StoredSubscriber& stored : read_subscribers(client, name_keys)) {
+    // An earlier attempt was applied, and the subscriber has been removed since. Its identifier stays used.
+    if (stored.subscriber.id == task->reserved_id) task->reserved_id = {};
+    (task++)->stored = stored.is_active() ? std::move(stored) : StoredSubscriber{.name_revision = stored.name_revision};
   }
 }
 
-// Returns the additions that need another attempt.
-std::vector<Addition> commit_additions(LedgerClient& client, std::vector<Addition>& additions) {
-  AddressAllocator allocator(client);
+// Stores the intended record in each task's result. Writes nothing.
+void plan_records(LedgerClient& client, std::vector<Task>& tasks) {
+  // Reading the bindings takes time in proportion to the subscribers, and most changes do without.
+  std::optional<AddressAllocator> allocator;
+  const auto needs_allocator = [](const Task& task) {
+    return task.change->ipv4_address || task.change->routed_prefixes ||
+           task.stored.subscriber.record.ipv4_address() == 0;
+  };
+  if (std::ranges::any_of(tasks, needs_allocator)) allocator.emplace(client);
+  ErrorList errors;
+  for (Task& task : tasks) {
+    *task.result = task.stored.subscriber;
+    task.new_bindings.clear();
+    errors.run_check(task.change->origin, [&] {
+      task.make_editor().apply_settings();
+      if (allocator) task.make_editor().apply_fixed_address(*allocator);
+    });
+  }
+  // Only now is it known which addresses are left.
+  for (Task& task : tasks) {
+    if (allocator) errors.run_check(task.change->origin, [&] { task.make_editor().apply_other_bindings(*allocator); });
+  }
+  errors.throw_if_any<std::runtime_error>();
+}
+
+void assign_identifiers(LedgerClient& client, std::vector<Task>& tasks) {
+  const size_t count = std::ranges::count_if(tasks, &Task::needs_identifier);
+  uint32_t next_id = count > 0 ? reserve_identifiers(client, count) : 0;
+  for (Task& task : tasks) {
+    if (task.needs_identifier()) task.reserved_id = BundleId{next_id++};
+    if (task.is_addition()) task.result->id = task.reserved_id;
+  }
+}
+
+// Returns nothing if the ledger already holds the task's result.
+std::optional<Transaction> make_transaction(const Task& task, const Transaction::Condition& route_lock) {
+  std::string value = task.result->record.SerializeAsString();
+  if (value == task.stored.subscriber.record.SerializeAsString()) return std::nullopt;
+  Transaction transaction;
+  const std::string id_text = std::to_string(to_underlying(task.result->id));
+  if (task.is_addition()) add_write(transaction, make_name_key(task.change->name), task.stored.name_revision, id_text);
+  for (const std::string& binding : task.new_bindings) add_write(transaction, make_binding_key(binding), 0, id_text);
+  add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
+  if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
+  return transaction;
+}
+
+// Returns the tasks that need another attempt.
+std::vector<Task> commit_tasks(LedgerClient& client, std::vector<Task>& tasks, const Transaction::Condition& route_lock,
+                               ChangeResult& result) {
   std::vector<Transaction> transactions;
-  std::vector<const Addition*> attempted;
-  for (Addition& addition : additions) {
-    if (std::optional<Transaction> transaction = addition.plan_transaction(allocator)) {
+  std::vector<Task*> attempted;
+  for (Task& task : tasks) {
+    if (std::optional<Transaction> transaction = make_transaction(task, route_lock)) {
       transactions.push_back(std::move(*transaction));
-      attempted.push_back(&addition);
+      attempted.push_back(&task);
     }
   }
   const std::vector<TransactionResult> results = client.commit_transactions(transactions);
-  std::vector<Addition> remaining;
+  std::vector<Task> remaining;
   for (size_t index = 0; index < results.size(); ++index) {
-    if (!results[index].is_applied) remaining.push_back(*attempted[index]);
+    if (results[index].is_applied) {
+      ++(attempted[index]->is_addition() ? result.added_count : result.changed_count);
+    } else {
+      remaining.push_back(std::move(*attempted[index]));
+    }
   }
   return remaining;
 }
 
 }  // namespace
 
-void validate_subscriber_name(const std::string& name) {
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) || std::string_view("-_.:@").find(character) != std::string_view::npos;
-  };
-  if (!name.empty() && name.size() <= max_name_size && absl::ascii_isalnum(name.front()) &&
-      std::ranges::all_of(name, is_allowed)) {
-    return;
-  }
-  throw std::invalid_argument(fmt::format(
-      R"(invalid subscriber name "{}": expected 1 to {} letters, digits and "-_.:@", beginning with a letter or a digit)",
-      absl::CHexEscape(name), max_name_size));
-}
-
-std::vector<Subscriber> add_subscribers(LedgerClient& client, const std::vector<NewSubscriber>& subscribers) {
-  std::vector<Subscriber> results(subscribers.size());
-  std::vector<Addition> additions;
-  absl::flat_hash_set<std::string> names;
-  for (const NewSubscriber& subscriber : subscribers) {
-    validate_subscriber_name(subscriber.name);
-    if (!names.insert(subscriber.name).second) {
-      throw std::invalid_argument(fmt::format("subscriber {} is listed twice", subscriber.name));
+ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberChange>& changes) {
+  validate_changes(changes);
+  ChangeResult result{std::vector<Subscriber>(changes.size())};
+  std::vector<Task> tasks;
+  tasks.reserve(changes.size());
+  for (const SubscriberChange& change : changes) tasks.push_back({&change, &result.subscribers[tasks.size()]});
+  for (int attempt_count = 0; !tasks.empty(); ++attempt_count) {
+    read_stored_states(client, tasks);
+    plan_records(client, tasks);
+    Transaction::Condition route_lock;
+    if (std::ranges::any_of(tasks, &Task::needs_route_lock)) {
+      route_lock = take_route_lock(client, attempt_count);
+      plan_records(client, tasks);
     }
-    additions.emplace_back(subscriber, results[additions.size()]);
+    assign_identifiers(client, tasks);
+    tasks = commit_tasks(client, tasks, route_lock, result);
   }
-  while (!additions.empty()) {
-    prepare_additions(client, additions);
-    additions = commit_additions(client, additions);
-  }
-  return results;
+  return result;
 }
 
 std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::string& name) {
@@ -203,10 +221,7 @@ Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {
   auto [subscriber, name_revision, revision] = read_subscriber(client, name);
   if (revision == 0) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
   ledger::BundleRecord& record = subscriber.record;
-  while (!record.is_removed()) {
-    record.set_is_removed(true);
-    record.set_epoch(record.epoch() + 1);
-    record.clear_owner_id();
+  while (mark_removed(record)) {
     Transaction transaction;
     add_write(transaction, make_bundle_key(subscriber.id), revision, record.SerializeAsString());
     const TransactionResult result = client.commit_transactions({transaction}).front();

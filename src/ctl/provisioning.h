@@ -16,31 +16,38 @@
 #include "crypto/keys.h"
 #include "ctl/address_pools.h"
 #include "ctl/ledger_client.h"
+#include "ctl/subscriber_change.h"
 
 namespace stackbond {
 
-struct NewSubscriber {
-  std::string name;
-  Key public_key{};
-};
+using NewSubscriber = SubscriberChange;
 
 struct Subscriber {
   BundleId id{};
   ledger::BundleRecord record;
 };
 
-// Accepts 1 to 64 ASCII letters, digits and the characters "-_.:@", beginning with a letter or a digit.
-void validate_subscriber_name(const std::string& name);
+struct ChangeResult {
+  // In the order of the changes.
+  std::vector<Subscriber> subscribers;
+  size_t added_count = 0;
+  size_t changed_count = 0;
+};
 
-// Returns the records in the order of `subscribers`. Identifiers are assigned in that order, from 1 in an empty ledger.
-// Each subscriber is bound in the non-full pool that has the fewest bindings; if all are full, its ipv4_address is 0.
-// Repeating an add with the same name and key changes nothing, except that it binds a missing address.
-std::vector<Subscriber> add_subscribers(LedgerClient& client, const std::vector<NewSubscriber>& subscribers);
+// Adds or changes subscribers. Checks every change against the ledger before the first write, and then commits each
+// subscriber atomically. Identifiers are assigned in order, from 1 in an empty ledger. A subscriber without an address
+// is bound in the non-full pool that has the fewest bindings; if all are full, its ipv4_address is 0. Repeating a call
+// changes nothing, except that it binds missing addresses.
+ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberChange>& changes);
+
+inline std::vector<Subscriber> add_subscribers(LedgerClient& client, const std::vector<SubscriberChange>& changes) {
+  return apply_changes(client, changes).subscribers;
+}
 
 // Returns nothing if no subscriber has `name`. A removed subscriber keeps its name until another one is added under it.
 std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::string& name);
 
-// Marks the subscriber as removed and fences its owner. Its addresses stay bound. Repeating it changes nothing.
+// Marks the subscriber as removed and fences its owner. Its bindings enter quarantine. Repeating it changes nothing.
 Subscriber remove_subscriber(LedgerClient& client, const std::string& name);
 
 // Deletes the member record of an evicted server, which then no longer counts toward the reserve for orphans. A server

@@ -13,6 +13,8 @@ namespace stackbond {
 
 // The highest identifier that was reserved, in decimal.
 inline constexpr std::string_view last_id_key = "/stackbond/v1/provisioning/last_id";
+// Only its revision matters; see take_route_lock().
+inline constexpr std::string_view route_lock_key = "/stackbond/v1/provisioning/route_lock";
 // Followed by 0, 1, 2 and so on. Each holds a PoolRecord.
 inline constexpr std::string_view pool_prefix = "/stackbond/v1/provisioning/pools/";
 // Followed by a name. Each holds a subscriber's identifier in decimal.

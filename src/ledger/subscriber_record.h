@@ -15,8 +15,10 @@ namespace stackbond {
 inline constexpr std::string_view address_prefix = "/stackbond/v1/provisioning/addresses/";
 inline constexpr std::string_view route_prefix = "/stackbond/v1/provisioning/routes/";
 
+inline bool is_routed_prefix(const std::string& binding) { return binding.find('/') != std::string::npos; }
+
 inline std::string make_binding_key(const std::string& binding) {
-  return std::string(binding.find('/') == std::string::npos ? address_prefix : route_prefix) + binding;
+  return std::string(is_routed_prefix(binding) ? route_prefix : address_prefix) + binding;
 }
 
 // Returns whether no server may own the bundle.

@@ -29,12 +29,16 @@ Config read_config(const std::filesystem::path& path);
 struct Context {
   Context(const Config& config, Duration ledger_timeout, Duration process_timeout)
       : group_key(config.group_key),
+        agent_server(config.agent_server),
+        group_public_key(config.group_public_key),
         query_timeout(process_timeout),
         ledger_options(config.ledger),
         store(config.ledger),
         ledger(store, ledger_timeout) {}
 
   GroupKeyring group_key;
+  std::optional<HostAndPort> agent_server;
+  std::optional<Key> group_public_key;
   // For one request to a server or a gateway.
   Duration query_timeout;
   EtcdOptions ledger_options;

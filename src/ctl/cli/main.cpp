@@ -11,6 +11,7 @@
 #include "ctl/cli/provisioning_commands.h"
 #include "ctl/cli/setup_commands.h"
 #include "ctl/cli/show_commands.h"
+#include "ctl/cli/subscriber_arguments.h"
 #include "net/network_namespace.h"
 
 namespace stackbond::ctl {
@@ -41,7 +42,8 @@ class CommandLine {
     add_ledger_commands(add_group("ledger", "Create, inspect, back up and restore the ledger"));
     add_key_commands(add_group("key", "Create and read key files"));
     add_pool_commands(add_group("pool", "Manage address pools"));
-    add_subscriber_commands(add_group("subscriber", "Manage subscribers"));
+    add_subscriber_commands(add_group("subscriber", "Manage subscribers"), command_,
+                            std::bind_front(&CommandLine::connect_to_group, this));
     add_server_commands(add_group("server", "Manage the list of servers"));
     add_inspection_commands(app_, add_group("show", "Inspect the running group"),
                             {std::bind_front(&CommandLine::add_command, this),
@@ -135,26 +137,6 @@ class CommandLine {
     add_command(group, "list", "List the pools", [this] { return run_pool_list(connect_to_group().ledger); });
   }
 
-  void add_subscriber_commands(CLI::App& group) {
-    CLI::App* add = add_command(group, "add", "Add subscribers and bind their addresses", [this] {
-      if (path_.empty() && public_key_.empty())
-        throw std::invalid_argument("expected NAME --public-key KEY, or --file FILE");
-      const auto subscribers =
-          path_.empty() ? std::vector{parse_subscriber(name_, public_key_)} : read_subscriber_file(path_);
-      return run_subscriber_add(connect_to_group().ledger, subscribers);
-    });
-    CLI::Option* name = add->add_option("NAME", name_, "Subscriber name");
-    add->add_option("--public-key", public_key_, "The site's public key in base64")->needs(name);
-    add->add_option("--file", path_, "File with one NAME PUBLIC_KEY pair per line")->excludes(name);
-    add_command(group, "remove", "Remove a subscriber and stop its traffic",
-                [this] { return run_subscriber_remove(connect_to_group().ledger, name_); })
-        ->add_option("NAME", name_, "Subscriber name")
-        ->required();
-    add_command(group, "list", "List the subscribers", [this] {
-      return run_subscriber_list(connect_to_group().ledger, includes_removed_);
-    })->add_flag("--all", includes_removed_, "Include removed subscribers");
-  }
-
   void add_server_commands(CLI::App& group) {
     const auto command = [this] { return run_server_remove(connect_to_group().ledger, name_); };
     add_command(group, "remove", "Delete the record of a decommissioned server", command)
@@ -202,11 +184,9 @@ class CommandLine {
   std::string output_directory_;
   RestoreArguments restore_arguments_;
   std::string name_;
-  std::string public_key_;
   std::string ipv4_prefix_;
   std::string ipv6_prefix_;
   uint16_t gateway_id_ = 0;
-  bool includes_removed_ = false;
   DrainOptions drain_options_;
   bool is_dry_run_ = false;
 };

@@ -1,0 +1,169 @@
+#include "ctl/cli/subscriber_arguments.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "ctl/cli/subscriber_commands.h"
+#include "ctl/subscriber_csv.h"
+
+namespace stackbond::ctl {
+namespace {
+
+char parse_separator(const std::string& text) {
+  if (text == "tab") return '\t';
+  if (text.size() == 1 && std::string_view(",;|\t").find(text[0]) != std::string_view::npos) return text[0];
+  throw std::invalid_argument(
+      fmt::format(R"(invalid separator {}: expected ",", ";", "|" or "tab")", quote_input(text)));
+}
+
+// The parsed arguments. The callbacks of the subcommands share it.
+class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberCommandLine> {
+ public:
+  SubscriberCommandLine(CLI::App& group, std::function<Report()>& command, std::function<Context&()> connect_to_group)
+      : group_(group), command_(command), connect_to_group_(std::move(connect_to_group)) {}
+
+  void add_change_commands() {
+    CLI::App& add = add_command("add", "Add subscribers and bind their addresses", [this] {
+      if (path_.empty() && !change_.public_key)
+        throw std::invalid_argument("expected NAME --public-key KEY, or --file FILE");
+      const auto changes = path_.empty() ? std::vector{change_} : read_subscriber_file(path_);
+      return run_subscriber_change(get_ledger(), changes);
+    });
+    CLI::Option* name = add.add_option("NAME", change_.name, "Subscriber name");
+    add_parsed_option(add, "--public-key", change_.public_key, parse_public_key, "The site's public key")->needs(name);
+    add.add_option("--file", path_, "File with one NAME PUBLIC_KEY pair per line")->excludes(name);
+    add_setting_options(add, name);
+
+    CLI::App& set = add_change_command("set", "Change a subscriber's address, routed prefixes or rate plan");
+    add_setting_options(set, set.get_option("NAME"));
+    add_change_command("suspend", "Close a subscriber's bundle and refuse its joins", true);
+    add_change_command("resume", "End a suspension", false);
+
+    CLI::App& rotate = add_change_command("rotate-key", "Accept a new key; the site's first use retires the old one");
+    add_parsed_option(rotate, "--public-key", change_.next_public_key, parse_public_key, "The new public key")
+        ->required();
+    rotate.add_flag("--revoke", change_.revokes_current_key, "Refuse the old key at once and end the session");
+
+    add_name(add_command("remove", "Remove a subscriber; its address is free after the quarantine",
+                         [this] { return run_subscriber_remove(get_ledger(), change_.name); }));
+  }
+
+  void add_file_commands() {
+    CLI::App& import_command = add_command("import", "Add and change subscribers from a CSV file", [this] {
+      std::ifstream file(path_, std::ios::binary);
+      if (!file || std::filesystem::is_directory(path_)) throw std::invalid_argument("cannot read " + path_);
+      const auto changes = read_subscriber_csv(file, path_, csv_options_);
+      return run_subscriber_import(get_ledger(), changes);
+    });
+    import_command.add_option("FILE", path_, "CSV file with a header row")->required();
+    import_command.add_option("--ignore-column", csv_options_.ignored_columns, "A column that is not a setting")
+        ->allow_extra_args(false);
+    add_separator_option(import_command);
+    add_separator_option(add_command("export", "Print the subscribers as CSV",
+                                     [this] { return run_subscriber_export(get_ledger(), csv_options_.separator); }));
+    add_command("list", "List the subscribers", [this] {
+      return run_subscriber_list(get_ledger(), includes_removed_);
+    }).add_flag("--all", includes_removed_, "Include removed subscribers");
+  }
+
+  void add_config_command() {
+    CLI::App& config =
+        add_command("config", "Print a subscriber's agent.toml", [this] { return print_agent_config(); });
+    add_name(config);
+    config.add_option("--interface", agent_.interfaces, "An uplink of the site; repeat it for each channel")
+        ->allow_extra_args(false)
+        ->required();
+    add_parsed_option(config, "--routes", agent_.routes, parse_prefix_list,
+                      "What the site sends through the bundle; the default is everything");
+    config.add_option("--private-key-file", agent_.private_key_file, "The key's path on the site")
+        ->capture_default_str();
+    config.add_option("--server", server_, "The published HOST:PORT; the default is from [agent]");
+    add_parsed_option(config, "--group-public-key", group_public_key_, parse_public_key, "The default is from [agent]");
+  }
+
+ private:
+  CLI::App& add_command(const char* name, const char* description, const std::function<Report()>& command) {
+    return *group_.add_subcommand(name, description)->callback([self = shared_from_this(), command] {
+      self->command_ = command;
+    });
+  }
+
+  CLI::App& add_change_command(const char* name, const char* description, std::optional<bool> is_suspended = {}) {
+    CLI::App& command = add_command(name, description, [this, is_suspended] {
+      change_.is_suspended = is_suspended;
+      return run_subscriber_change(get_ledger(), {change_});
+    });
+    add_name(command);
+    return command;
+  }
+
+  void add_name(CLI::App& command) { command.add_option("NAME", change_.name, "Subscriber name")->required(); }
+
+  template <typename Value, typename Parser>
+  static CLI::Option* add_parsed_option(CLI::App& command, const char* name, Value& value, Parser parse,
+                                        const char* description) {
+    const auto store_value = [&value, parse](const std::string& text) { value = parse(text); };
+    return command.add_option_function<std::string>(name, store_value, description);
+  }
+
+  void add_setting_options(CLI::App& command, CLI::Option* name) {
+    for (CLI::Option* option :
+         {add_parsed_option(command, "--address", change_.ipv4_address, parse_ipv4_address,
+                            "An IPv4 address of a pool"),
+          add_parsed_option(command, "--routed-prefixes", change_.routed_prefixes, parse_prefix_list,
+                            "Prefixes behind the site, separated by commas, or none"),
+          add_parsed_option(command, "--down-mbps", change_.down_rate_kbps, parse_rate,
+                            "Downstream rate, or unlimited"),
+          add_parsed_option(command, "--up-mbps", change_.up_rate_kbps, parse_rate, "Upstream rate, or unlimited")}) {
+      option->needs(name);
+    }
+  }
+
+  void add_separator_option(CLI::App& command) {
+    add_parsed_option(command, "--separator", csv_options_.separator, parse_separator,
+                      R"("," (default), ";", "|" or tab)");
+  }
+
+  Report print_agent_config() {
+    if (agent_.interfaces.size() > max_channel_count) {
+      throw std::invalid_argument(fmt::format("--interface may be given at most {} times", max_channel_count));
+    }
+    Context& context = connect_to_group_();
+    const auto server = server_.empty() ? context.agent_server : HostAndPort::parse(server_);
+    const auto group_public_key = group_public_key_ ? group_public_key_ : context.group_public_key;
+    if (!server || !group_public_key) {
+      throw std::invalid_argument(
+          "expected --server HOST:PORT and --group-public-key KEY, or the table [agent] in the configuration");
+    }
+    agent_.server = *server;
+    agent_.group_public_key = *group_public_key;
+    return run_subscriber_config(context.ledger, change_.name, agent_);
+  }
+
+  LedgerClient& get_ledger() { return connect_to_group_().ledger; }
+
+  CLI::App& group_;
+  std::function<Report()>& command_;
+  std::function<Context&()> connect_to_group_;
+  SubscriberChange change_;
+  std::string path_;
+  CsvOptions csv_options_;
+  bool includes_removed_ = false;
+  AgentConfigValues agent_{.routes = parse_prefix_list("0.0.0.0/0 ::/0")};
+  std::string server_;
+  std::optional<Key> group_public_key_;
+};
+
+}  // namespace
+
+void add_subscriber_commands(CLI::App& group, std::function<Report()>& command,
+                             std::function<Context&()> connect_to_group) {
+  const auto command_line = std::make_shared<SubscriberCommandLine>(group, command, std::move(connect_to_group));
+  command_line->add_change_commands();
+  command_line->add_file_commands();
+  command_line->add_config_command();
+}
+
+}  // namespace stackbond::ctl

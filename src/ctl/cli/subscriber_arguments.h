@@ -1,0 +1,15 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <functional>
+
+#include "ctl/cli/context.h"
+#include "ctl/cli/report.h"
+
+namespace stackbond::ctl {
+
+// Defines the subcommands and options of `group`. The one that is parsed stores its function in `command`.
+void add_subscriber_commands(CLI::App& group, std::function<Report()>& command,
+                             std::function<Context&()> connect_to_group);
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,137 @@
+#include "ctl/cli/subscriber_commands.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include <fstream>
+
+#include "ctl/cli/provisioning_commands.h"
+#include "ctl/error_list.h"
+#include "ctl/subscriber_csv.h"
+
+namespace stackbond::ctl {
+namespace {
+
+Json describe_rate(uint32_t kbps) { return kbps == 0 ? Json() : Json(kbps / 1000.0); }
+
+Json describe_settings(const Subscriber& subscriber) {
+  const ledger::BundleRecord& record = subscriber.record;
+  Json row = describe_subscriber(subscriber);
+  row["public_key"] = absl::Base64Escape(record.public_key());
+  row["next_public_key"] =
+      record.next_public_key().empty() ? Json() : Json(absl::Base64Escape(record.next_public_key()));
+  row["routed_prefixes"] = record.routed_prefixes();
+  row["down_mbps"] = describe_rate(record.down_rate_kbps());
+  row["up_mbps"] = describe_rate(record.up_rate_kbps());
+  row["suspended"] = record.is_suspended();
+  row["removed"] = record.is_removed();
+  row["quarantined"] = record.quarantined_bindings();
+  return row;
+}
+
+// Returns what few subscribers have, in one cell.
+std::string format_notes(const ledger::BundleRecord& record) {
+  std::vector<std::string> notes;
+  if (record.is_removed() || record.is_suspended()) notes.emplace_back(record.is_removed() ? "removed" : "suspended");
+  if (!record.next_public_key().empty()) notes.emplace_back("key rotation in progress");
+  if (!record.routed_prefixes().empty())
+    notes.push_back(fmt::format("routed {}", fmt::join(record.routed_prefixes(), " ")));
+  if (!record.quarantined_bindings().empty()) {
+    notes.push_back(fmt::format("in quarantine {}", fmt::join(record.quarantined_bindings(), " ")));
+  }
+  return notes.empty() ? "-" : fmt::format("{}", fmt::join(notes, "; "));
+}
+
+Json describe_subscribers(const std::vector<Subscriber>& subscribers) {
+  Json rows = Json::array();
+  for (const Subscriber& subscriber : subscribers) rows.push_back(describe_settings(subscriber));
+  return rows;
+}
+
+Report make_subscriber_report(const std::vector<Subscriber>& subscribers) {
+  Report report;
+  Json& rows = report.json["subscribers"] = describe_subscribers(subscribers);
+  for (size_t index = 0; index < rows.size(); ++index) rows[index]["notes"] = format_notes(subscribers[index].record);
+  report.text =
+      format_table(rows, {"name", "id", "address", "ipv6_prefix", "gateway_id", "down_mbps", "up_mbps", "notes"});
+  for (Json& row : rows) row.erase("notes");
+  return report;
+}
+
+std::vector<std::string> make_address_warnings(const std::vector<Subscriber>& subscribers) {
+  const auto unbound_count =
+      std::ranges::count(subscribers, 0U, [](const Subscriber& row) { return row.record.ipv4_address(); });
+  if (unbound_count == 0) return {};
+  return {fmt::format(
+      "no pool has a free address: {} of {} subscribers are stored without one, and their joins are refused with "
+      "no_address; add a pool, or wait for the quarantine of a removed address, and repeat this command",
+      unbound_count, subscribers.size())};
+}
+
+std::vector<Subscriber> list_subscribers(LedgerClient& client, bool includes_removed) {
+  std::vector<Subscriber> subscribers;
+  for (auto& [id, record] : client.list_bundles()) {
+    if (includes_removed || !record.is_removed()) subscribers.push_back({id, std::move(record)});
+  }
+  return subscribers;
+}
+
+}  // namespace
+
+std::vector<SubscriberChange> read_subscriber_file(const std::string& path) {
+  std::ifstream file(path);
+  std::vector<SubscriberChange> changes;
+  ErrorList errors;
+  std::string line;
+  for (size_t line_number = 1; std::getline(file, line); ++line_number) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    if (fields.empty() || fields.front().starts_with('#')) continue;
+    const std::string origin = fmt::format("{}:{}", path, line_number);
+    errors.run_check(origin, [&] {
+      if (fields.size() != 2) throw std::invalid_argument("expected NAME PUBLIC_KEY");
+      changes.push_back({.name = fields[0], .public_key = parse_public_key(fields[1]), .origin = origin});
+    });
+  }
+  if (!file.eof()) throw std::invalid_argument(fmt::format("cannot read {}", path));
+  errors.throw_if_any<std::invalid_argument>();
+  return changes;
+}
+
+Report run_subscriber_change(LedgerClient& client, const std::vector<SubscriberChange>& changes) {
+  const ChangeResult result = apply_changes(client, changes);
+  Report report = make_subscriber_report(result.subscribers);
+  report.warnings = make_address_warnings(result.subscribers);
+  return report;
+}
+
+Report run_subscriber_import(LedgerClient& client, const std::vector<SubscriberChange>& changes) {
+  const auto [subscribers, added_count, changed_count] = apply_changes(client, changes);
+  const size_t unchanged_count = subscribers.size() - added_count - changed_count;
+  return {{{"added", added_count}, {"changed", changed_count}, {"unchanged", unchanged_count}},
+          fmt::format("{} added, {} changed, {} unchanged\n", added_count, changed_count, unchanged_count),
+          make_address_warnings(subscribers)};
+}
+
+Report run_subscriber_remove(LedgerClient& client, const std::string& name) {
+  return make_subscriber_report({remove_subscriber(client, name)});
+}
+
+Report run_subscriber_list(LedgerClient& client, bool includes_removed) {
+  return make_subscriber_report(list_subscribers(client, includes_removed));
+}
+
+Report run_subscriber_export(LedgerClient& client, char separator) {
+  std::string text = format_subscriber_csv(list_subscribers(client, /*includes_removed=*/false), separator);
+  return {{{"csv", text}}, text};
+}
+
+Report run_subscriber_config(LedgerClient& client, const std::string& name, AgentConfigValues values) {
+  const std::optional<Subscriber> subscriber = find_subscriber(client, name);
+  if (!subscriber || subscriber->record.is_removed()) throw std::runtime_error("no subscriber is named " + name);
+  values.subscriber_id = subscriber->id;
+  const std::string text = format_agent_config(values);
+  return {{{"agent_config", text}}, text};
+}
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "ctl/address_pools.h"
+#include "ctl/subscriber_change.h"
+
+namespace stackbond {
+
+// Applies a change to a record in memory, in three steps. A conflict throws std::runtime_error.
+class RecordEditor {
+ public:
+  // `id` is 0 and `record` is empty for a new subscriber. `new_bindings` receives the bindings that need a key.
+  RecordEditor(const SubscriberChange& change, BundleId id, ledger::BundleRecord& record,
+               std::vector<std::string>& new_bindings)
+      : change_(change), id_(id), record_(record), new_bindings_(new_bindings) {}
+
+  // The keys, the rate plan and the suspension.
+  void apply_settings();
+  void apply_fixed_address(AddressAllocator& allocator);
+  // Binds any free address to a subscriber that has none, and the routed prefixes.
+  void apply_other_bindings(AddressAllocator& allocator);
+
+ private:
+  void apply_keys();
+  void apply_routed_prefixes(AddressAllocator& allocator);
+  void set_address(const AddressBinding& binding);
+  // Returns whether `binding` was in this subscriber's own quarantine, so that its key exists.
+  bool take_from_quarantine(const std::string& binding);
+  void add_to_quarantine(const std::string& binding);
+  void notify_owner();
+
+  const SubscriberChange& change_;
+  BundleId id_;
+  ledger::BundleRecord& record_;
+  std::vector<std::string>& new_bindings_;
+};
+
+// Fences the bundle with a final epoch and moves its bindings into quarantine. Returns false if that has been done.
+bool mark_removed(ledger::BundleRecord& record);
+
+}  // namespace stackbond

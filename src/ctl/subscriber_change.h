@@ -1,0 +1,51 @@
+#pragma once
+
+// An operator's request for one subscriber, and the text forms of its values. Bad input throws std::invalid_argument.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "crypto/keys.h"
+
+namespace stackbond {
+
+inline constexpr size_t max_routed_prefix_count = 16;
+
+// A field without a value leaves the subscriber's setting as it is.
+struct SubscriberChange {
+  std::string name;
+  // Required to add a subscriber. For an existing one it must be the current or the next key.
+  std::optional<Key> public_key;
+  // Accepted beside the current key until the site uses it. Giving the current key cancels a rotation.
+  std::optional<Key> next_public_key;
+  // Makes next_public_key the only key at once, and ends the session.
+  bool revokes_current_key = false;
+  std::optional<uint32_t> ipv4_address;
+  std::optional<std::vector<IpPrefix>> routed_prefixes;
+  // 0 means no limit.
+  std::optional<uint32_t> down_rate_kbps;
+  std::optional<uint32_t> up_rate_kbps;
+  std::optional<bool> is_suspended;
+  // Where the change was read, such as "sites.csv:7". It begins error messages.
+  std::string origin;
+};
+
+// Accepts 1 to 64 ASCII letters, digits and the characters "-_.:@", beginning with a letter or a digit.
+void validate_subscriber_name(const std::string& name);
+// Checks what can be checked without the ledger.
+void validate_change(const SubscriberChange& change);
+
+// Returns `text` in double quotes for an error message, escaped and shortened.
+std::string quote_input(const std::string& text);
+
+Key parse_public_key(const std::string& text);
+uint32_t parse_ipv4_address(const std::string& text);
+IpPrefix parse_prefix(const std::string& text);
+// Prefixes are separated by spaces, commas or semicolons. "none" is the same as an empty text.
+std::vector<IpPrefix> parse_prefix_list(const std::string& text);
+// Takes Mbit/s and returns kbit/s. "unlimited" and an empty text give 0.
+uint32_t parse_rate(const std::string& text);
+
+}  // namespace stackbond
