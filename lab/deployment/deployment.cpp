@@ -1,10 +1,11 @@
 #include "lab/deployment/deployment.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
+#include "lab/deployment/lab_provisioning.h"
 #include "lab/deployment/maintenance_runner.h"
 #include "lab/deployment/rotation_monitor.h"
+#include "net/daemon_main.h"
 
 namespace stackbond::lab {
 namespace {
@@ -18,14 +19,6 @@ void validate_options(const DeploymentOptions& options) {
     throw std::runtime_error(fmt::format("a lab has 1 to {} gateways, but the gateway count is {}", max_gateway_count,
                                          options.get_gateway_count()));
   }
-}
-
-// Each host takes two descriptors here, and a connection in each etcd member and gateway.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
 }
 
 }  // namespace
@@ -42,6 +35,7 @@ struct Deployment::State {
 Deployment::Deployment(DeploymentOptions options) {
   validate_options(options);
   require_lab_privileges();
+  // Each host takes two descriptors here, and a connection in each etcd member and gateway.
   raise_descriptor_limit();
   state_ = std::make_unique<State>(std::move(options));
 }
@@ -49,10 +43,8 @@ Deployment::Deployment(DeploymentOptions options) {
 Deployment::~Deployment() = default;
 
 std::vector<Subscriber> Deployment::provision_sites(std::span<const Key> public_keys) {
-  std::vector<NewSubscriber> sites;
-  for (const Key& key : public_keys) sites.push_back({fmt::format("site-{}", sites.size()), key});
   std::vector<Subscriber> subscribers;
-  access_ledger([&](LedgerClient& client) { subscribers = add_subscribers(client, sites); });
+  access_ledger([&](LedgerClient& client) { subscribers = add_lab_sites(client, public_keys); });
   return subscribers;
 }
 

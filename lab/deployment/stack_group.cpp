@@ -5,9 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "ctl/maintenance.h"
-#include "ctl/provisioning.h"
 #include "lab/deployment/configuration.h"
 #include "lab/deployment/files.h"
+#include "lab/deployment/lab_provisioning.h"
 #include "ledger/etcd/etcd_store.h"
 #include "monitoring/management_client.h"
 
@@ -39,7 +39,7 @@ StackGroup::StackGroup(DeploymentOptions options)
   write_shared_files();
   start_ledger();
   wait_until_ready("etcd-0", [&] { return is_ledger_ready(); });
-  add_pools();
+  access_ledger([&](LedgerClient& client) { add_lab_pools(client, options_); });
   for (size_t index = 0; index < options_.get_gateway_count(); ++index) {
     start_daemon(get_gateway_host(index), format_gateway_config(options_, index));
   }
@@ -80,17 +80,6 @@ bool StackGroup::is_ledger_ready() const {
   return run_command({"etcdctl", "endpoint", "health", "--command-timeout=500ms", endpoints},
                      &fabric_.get_namespace(management_host))
              .exit_status == 0;
-}
-
-void StackGroup::add_pools() const {
-  const size_t gateway_count = options_.get_gateway_count();
-  access_ledger([&](LedgerClient& client) {
-    for (size_t index = 0; index < gateway_count; ++index) {
-      IpPrefix ipv4_prefix = get_ipv4_pool(index, gateway_count);
-      ipv4_prefix.length = std::max(ipv4_prefix.length, options_.servers.min_pool_prefix_length);
-      add_pool(client, {ipv4_prefix, get_ipv6_pool(index), static_cast<GatewayId>(index + 1)});
-    }
-  });
 }
 
 void StackGroup::start_daemon(FabricHost host, const std::string& config) {

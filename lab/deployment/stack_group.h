@@ -44,7 +44,6 @@ class StackGroup {
   void write_shared_files();
   void start_ledger();
   [[nodiscard]] bool is_ledger_ready() const;
-  void add_pools() const;
   void start_daemon(FabricHost host, const std::string& config);
   void wait_until_ready(const std::string& name, const std::function<bool()>& is_ready) const;
 

@@ -20,6 +20,8 @@ struct Options {
   size_t client_count = 24;
   size_t subscriber_count = 40'000;
   size_t failover_count = 5;
+  // Of a running, empty ledger. Empty: the benchmark starts one.
+  std::vector<std::string> endpoints;
 };
 
 double read_cpu_seconds(pid_t process_id) {
@@ -39,10 +41,11 @@ std::string format_distribution(std::vector<double> values_ms) {
 
 class Benchmark {
  public:
-  explicit Benchmark(const Options& options) : options_(options), cluster_(options.member_count) {
+  explicit Benchmark(const Options& options) : options_(options) {
+    const EtcdOptions etcd_options = options.endpoints.empty() ? cluster_.emplace(options.member_count).get_options()
+                                                               : EtcdOptions{.endpoints = options.endpoints};
     for (size_t index = 0; index < options.client_count; ++index) {
-      descriptors_.push_back(
-          {.fd = stores_.emplace_back(cluster_.get_options()).get_event_descriptor(), .events = POLLIN});
+      descriptors_.push_back({.fd = stores_.emplace_back(etcd_options).get_event_descriptor(), .events = POLLIN});
     }
   }
 
@@ -114,11 +117,11 @@ class Benchmark {
     std::vector<double> watch_times_ms;
     for (size_t round = 0; round < options_.failover_count; ++round) {
       const size_t member_index =
-          (cluster_.find_leader() + (fails_leader ? 0 : 1 + marker_count_ % (options_.member_count - 1))) %
+          (cluster_->find_leader() + (fails_leader ? 0 : 1 + marker_count_ % (options_.member_count - 1))) %
           options_.member_count;
       marker_key_ = fmt::format("{}marker/{}", group_prefix, ++marker_count_);
       marker_times_ms_.clear();
-      pauses ? cluster_.pause_member(member_index) : cluster_.kill_member(member_index);
+      pauses ? cluster_->pause_member(member_index) : cluster_->kill_member(member_index);
       fault_time_ = read_monotonic_clock();
       for (EtcdStore& store : stores_) start_commit(store);
       stores_[round % stores_.size()].commit_transaction({{{marker_key_, 0}}, {{marker_key_, "x"}}}, [](auto) {});
@@ -126,7 +129,7 @@ class Benchmark {
         return marker_times_ms_.size() == stores_.size() && latencies_ms_.size() == (round + 1) * stores_.size();
       });
       for (const auto& [index, time_ms] : marker_times_ms_) watch_times_ms.push_back(time_ms);
-      pauses ? cluster_.resume_member(member_index) : cluster_.start_member(member_index);
+      pauses ? cluster_->resume_member(member_index) : cluster_->start_member(member_index);
       run_for(3s);
     }
     fmt::print("{} {}: commit {}; watch {}\n", pauses ? "paused" : "killed", fails_leader ? "leader" : "follower",
@@ -160,13 +163,13 @@ class Benchmark {
 
   [[nodiscard]] double read_etcd_cpu_seconds() const {
     double seconds = 0;
-    for (size_t index = 0; index < options_.member_count; ++index)
-      seconds += read_cpu_seconds(cluster_.get_process_id(index));
+    for (size_t index = 0; cluster_ && index < options_.member_count; ++index)
+      seconds += read_cpu_seconds(cluster_->get_process_id(index));
     return seconds;
   }
 
   Options options_;
-  LocalCluster cluster_;
+  std::optional<LocalCluster> cluster_;
   std::deque<EtcdStore> stores_;
   std::vector<pollfd> descriptors_;
   std::vector<KeyValue> records_;
@@ -191,7 +194,7 @@ void run_benchmark(const Options& options) {
   benchmark.measure_commits(30'000, 1e9, options.client_count);
   benchmark.measure_commits(1'700, 1e9, options.client_count);
   benchmark.measure_commits(1'700, 1e9, 1);
-  if (options.failover_count == 0) return;
+  if (options.failover_count == 0 || !options.endpoints.empty()) return;
   for (const bool fails_leader : {false, true}) {
     for (const bool pauses : {false, true}) benchmark.measure_failover(pauses, fails_leader);
   }
@@ -208,6 +211,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--clients", options.client_count, "Clients")->check(CLI::Range(1, 1000));
   app.add_option("--subscribers", options.subscriber_count, "Bundle records")->check(CLI::Range(30'000, 1'000'000));
   app.add_option("--failovers", options.failover_count, "Trials of each fault");
+  app.add_option("--endpoints", options.endpoints, "Uses this empty ledger instead, without faults and etcd's CPU time")
+      ->delimiter(',');
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(spdlog::level::off);
   try {
