@@ -1,9 +1,14 @@
 #pragma once
 
+#include <algorithm>
+#include <thread>
+
 #include "lab/cli/scenario_arguments.h"
 #include "lab/simulator/commands.h"
 
 namespace stackbond::lab {
+
+inline constexpr unsigned max_default_thread_count = 16;
 
 inline void add_simulation_commands(CLI::App& app, int& exit_status) {
   const auto arguments = std::make_shared<ScenarioArguments>();
@@ -11,9 +16,14 @@ inline void add_simulation_commands(CLI::App& app, int& exit_status) {
 
   CLI::App* simulate = app.add_subcommand("simulate", "Run a scenario in virtual time and check the promises");
   add_scenario_arguments(*simulate, *arguments);
-  simulate->callback([arguments, options, &exit_status] {
-    const Report report =
-        simulate_scenario(load_scenario(arguments->scenario_path, arguments->overrides), options->verbosity);
+  const auto thread_count =
+      std::make_shared<size_t>(std::clamp(std::thread::hardware_concurrency(), 1U, max_default_thread_count));
+  simulate->add_option("--jobs", *thread_count, "The number of threads for 10,000 sites or more")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  simulate->callback([arguments, options, thread_count, &exit_status] {
+    const Report report = simulate_scenario(load_scenario(arguments->scenario_path, arguments->overrides),
+                                            options->verbosity, *thread_count);
     exit_status = publish_report(report, arguments->report_path);
   });
 

@@ -5,16 +5,19 @@
 #include "lab/simulator/bulk_tcp_model.h"
 #include "lab/simulator/fault_scheduler.h"
 #include "lab/simulator/rotation.h"
+#include "lab/workload/channel_addresses.h"
 #include "lab/workload/workload.h"
 
 namespace stackbond::lab {
 
-// Connects a Workload to a group: its sites through the published address, and its core to the gateways.
-class AccessModel final : private WorkloadNetwork {
+// Connects the Workload of one lane to a group: its sites through the published address, and its core to the gateways.
+class AccessShard final : private WorkloadNetwork {
  public:
-  AccessModel(const RunPlan& plan, VirtualGroup& group, Rotation& rotation, const FaultScheduler& faults,
-              EventSink& sink);
+  AccessShard(const RunPlan& plan, VirtualGroup& group, Rotation& rotation, const FaultScheduler& faults,
+              EventSink& sink, size_t shard_index, size_t shard_count);
 
+  // `path` is the site's view.
+  void receive_site_datagram(const DatagramPath& path, Bytes datagram);
   void receive_core_packet(const CorePacket& packet);
 
  private:
@@ -38,7 +41,7 @@ class AccessModel final : private WorkloadNetwork {
   void deliver_tcp_packet(size_t site_index, Direction direction, ByteView packet) override;
 
   void route_to_server(const DatagramPath& path, ByteView datagram);
-  void receive_site_datagram(const DatagramPath& path, Bytes datagram);
+  void deliver_site_datagram(const DatagramPath& path, Bytes datagram);
   void record_datagram(Direction direction, const DatagramPath& path, ByteView datagram);
   void replay_datagram();
 
@@ -53,6 +56,21 @@ class AccessModel final : private WorkloadNetwork {
   std::map<std::pair<Direction, uint8_t>, Sample> samples_;
   Workload workload_;
   std::map<size_t, BulkTcpModel> tcp_models_;
+};
+
+// All sites, in one shard per lane.
+class AccessModel {
+ public:
+  AccessModel(const RunPlan& plan, VirtualGroup& group, Rotation& rotation, const FaultScheduler& faults,
+              EventSink& sink);
+
+  void receive_core_packet(const CorePacket& packet);
+
+ private:
+  [[nodiscard]] size_t find_shard_index(const SocketAddress& channel_address) const;
+
+  ChannelAddresses addresses_;
+  std::vector<std::unique_ptr<AccessShard>> shards_;
 };
 
 }  // namespace stackbond::lab

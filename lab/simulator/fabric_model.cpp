@@ -6,6 +6,7 @@ namespace stackbond::lab {
 namespace {
 
 constexpr Duration base_delay = 100us;
+static_assert(base_delay >= EventQueue::window_duration);
 constexpr Duration retransmission_delay = 200ms;
 
 }  // namespace
@@ -22,6 +23,16 @@ std::string get_host_name(FabricHost host) {
   return host.role <= FabricHost::Role::gateway ? fmt::format("{}-{}", role_name, host.index) : role_name;
 }
 
+FabricModel::FabricModel(EventQueue& events, uint64_t seed)
+    : events_(events),
+      lanes_(events, [seed](LaneIndex lane) { return LaneState{RandomStream(seed + mix_bits(lane))}; }) {}
+
+uint64_t FabricModel::get_traffic_digest() const {
+  uint64_t digest = 0;
+  lanes_.visit_values([&](const LaneState& lane) { digest += lane.traffic_digest; });
+  return digest;
+}
+
 void FabricModel::set_blocked_pairs(const HostPairs& pairs) {
   is_blocked_.assign(is_blocked_.size(), false);
   for (const auto& [source, destination] : pairs) is_blocked_[get_pair_index(source, destination)] = true;
@@ -34,19 +45,20 @@ bool FabricModel::is_reachable(FabricHost source, FabricHost destination) const 
 
 Duration FabricModel::draw_segment_delay(FabricHost source, FabricHost destination) {
   const Degradation degradation = get_degradation(source, destination);
-  const bool is_lost = random_.draw_uniform() < degradation.loss_probability;
+  const bool is_lost = lanes_.get_current().random.draw_uniform() < degradation.loss_probability;
   return draw_delay(degradation) + (is_lost ? retransmission_delay : Duration{});
 }
 
 void FabricModel::send_datagram(FabricHost source, FabricHost destination, const DatagramPath& path, Bytes datagram) {
   uint64_t digest = static_cast<uint64_t>(events_.get_time().time_since_epoch().count()) << 16 ^ datagram.size();
   if (datagram.size() >= sizeof digest) digest ^= boost::endian::load_big_u64(&*(datagram.end() - sizeof digest));
-  traffic_digest_ = mix_bits(traffic_digest_ + digest);
+  LaneState& lane = lanes_.get_current();
+  lane.traffic_digest = mix_bits(lane.traffic_digest + digest);
 
   if (!is_reachable(source, destination)) return;
   const Degradation degradation = get_degradation(source, destination);
-  if (random_.draw_uniform() < degradation.loss_probability) return;
-  if (random_.draw_uniform() < degradation.duplication_probability) {
+  if (lane.random.draw_uniform() < degradation.loss_probability) return;
+  if (lane.random.draw_uniform() < degradation.duplication_probability) {
     schedule_arrival(draw_delay(degradation), destination, path, datagram);
   }
   schedule_arrival(draw_delay(degradation), destination, path, std::move(datagram));
@@ -58,15 +70,18 @@ Degradation FabricModel::get_degradation(FabricHost source, FabricHost destinati
 }
 
 Duration FabricModel::draw_delay(const Degradation& degradation) {
-  return base_delay + random_.draw_duration(degradation.max_delay);
+  return base_delay + lanes_.get_current().random.draw_duration(degradation.max_delay);
 }
 
 void FabricModel::schedule_arrival(Duration delay, FabricHost destination, const DatagramPath& path, Bytes datagram) {
+  const Endpoint& endpoint = endpoints_[get_host_index(destination)];
   events_.schedule_after(
-      delay, [&receiver = receivers_[get_host_index(destination)], reverse_path = DatagramPath{path.remote, path.local},
-              datagram = std::move(datagram)]() mutable {
+      delay,
+      [&receiver = endpoint.receiver, reverse_path = DatagramPath{path.remote, path.local},
+       datagram = std::move(datagram)]() mutable {
         if (receiver) receiver(reverse_path, std::move(datagram));
-      });
+      },
+      endpoint.select_lane ? endpoint.select_lane(path.remote) : main_lane);
 }
 
 void FabricSender::transmit_datagrams() {

@@ -33,8 +33,10 @@ class FabricModel {
     std::optional<Degradation> degradation;
   };
   using Receiver = std::function<void(const DatagramPath& path, Bytes datagram)>;
+  // Returns the lane on which a host receives the datagrams for one of its addresses.
+  using LaneSelector = std::function<LaneIndex(const SocketAddress& address)>;
 
-  FabricModel(EventQueue& events, uint64_t seed) : events_(events), random_(seed) {}
+  FabricModel(EventQueue& events, uint64_t seed);
 
   [[nodiscard]] HostState& get_host_state(FabricHost host) { return hosts_[get_host_index(host)]; }
   [[nodiscard]] const HostState& get_host_state(FabricHost host) const { return hosts_[get_host_index(host)]; }
@@ -52,14 +54,27 @@ class FabricModel {
   // Returns the delay of a TCP segment, including its retransmissions.
   Duration draw_segment_delay(FabricHost source, FabricHost destination);
 
-  void set_receiver(FabricHost host, Receiver receiver) { receivers_[get_host_index(host)] = std::move(receiver); }
+  // Without `select_lane` the receiver runs on the main queue.
+  void set_receiver(FabricHost host, Receiver receiver, LaneSelector select_lane = {}) {
+    endpoints_[get_host_index(host)] = {std::move(receiver), std::move(select_lane)};
+  }
   // `path` is the sender's view. The receiver gets its own.
   void send_datagram(FabricHost source, FabricHost destination, const DatagramPath& path, Bytes datagram);
 
   // Returns a hash of the time, the size and the last bytes of every datagram so far.
-  [[nodiscard]] uint64_t get_traffic_digest() const { return traffic_digest_; }
+  [[nodiscard]] uint64_t get_traffic_digest() const;
 
  private:
+  struct Endpoint {
+    Receiver receiver;
+    LaneSelector select_lane;
+  };
+
+  struct LaneState {
+    RandomStream random;
+    uint64_t traffic_digest = 0;
+  };
+
   static constexpr size_t hosts_per_role = 256;
   static constexpr size_t host_count = (static_cast<size_t>(FabricHost::Role::management) + 1) * hosts_per_role;
 
@@ -72,12 +87,11 @@ class FabricModel {
   void schedule_arrival(Duration delay, FabricHost destination, const DatagramPath& path, Bytes datagram);
 
   EventQueue& events_;
-  RandomStream random_;
+  PerLane<LaneState> lanes_;
   std::vector<HostState> hosts_{host_count};
-  std::vector<Receiver> receivers_{host_count};
+  std::vector<Endpoint> endpoints_{host_count};
   // Indexed by get_pair_index().
   std::vector<bool> is_blocked_ = std::vector<bool>(host_count * host_count);
-  uint64_t traffic_digest_ = 0;
 };
 
 // Holds a thread's datagrams until it transmits.

@@ -24,23 +24,32 @@ ModelledStore::ModelledStore(EventQueue& events, FabricModel& fabric, LedgerMode
 }
 
 void ModelledStore::commit_transaction(Transaction transaction, std::function<void(TransactionResult)> handle_result) {
-  send_request({std::move(transaction), std::move(handle_result), reset_count_});
+  events_.run_exclusively([this, request = Request{std::move(transaction), std::move(handle_result),
+                                                   reset_count_}]() mutable { send_request(std::move(request)); });
 }
 
 WatchId ModelledStore::start_watch(std::string prefix, std::function<void(WatchUpdate)> handle_update) {
   const WatchId watch_id{++watch_count_};
-  Watch& watch = watches_[watch_id] = {std::move(prefix), std::move(handle_update)};
+  watches_[watch_id] = {std::move(prefix), std::move(handle_update)};
+  events_.run_exclusively([this, watch_id] { observe_prefix(watch_id); });
+  return watch_id;
+}
+
+void ModelledStore::observe_prefix(WatchId watch_id) {
+  const auto position = watches_.find(watch_id);
+  if (position == watches_.end()) return;
+  Watch& watch = position->second;
   watch.observer_id = ledger_.add_observer(watch.prefix, [this, watch_id, &watch](const KeyValue& entry) {
     watch.changes.push_back(entry);
     queue_update(watch_id);
   });
   queue_update(watch_id);
-  return watch_id;
 }
 
 void ModelledStore::cancel_watch(WatchId watch_id) {
   if (const auto node = watches_.extract(watch_id)) {
-    ledger_.remove_observer(node.mapped().prefix, node.mapped().observer_id);
+    events_.run_exclusively(
+        [this, prefix = node.mapped().prefix, id = node.mapped().observer_id] { ledger_.remove_observer(prefix, id); });
   }
 }
 

@@ -45,6 +45,7 @@ class ModelledStore final : public Store {
   void send_request(Request request);
   void serve_request(Request request, size_t member);
   void retry_request(Request request, size_t member);
+  void observe_prefix(WatchId watch_id);
   void queue_update(WatchId watch_id);
   void send_update(WatchId watch_id);
   void probe_quorum();

@@ -14,9 +14,10 @@ constexpr Duration max_startup_time = 1500ms;
 Rotation::Rotation(VirtualGroup& group, Publication publication, uint64_t seed)
     : group_(group),
       publication_(publication),
-      random_(seed),
       servers_(group.servers.size()),
-      indexes_in_rotation_(group.servers.size()) {
+      indexes_in_rotation_(group.servers.size()),
+      sources_(group.infrastructure.events,
+               [seed](LaneIndex lane) { return Sources{RandomStream(seed + mix_bits(lane))}; }) {
   std::iota(indexes_in_rotation_.begin(), indexes_in_rotation_.end(), 0);
 }
 
@@ -24,14 +25,15 @@ std::optional<size_t> Rotation::find_server(const DatagramPath& path) {
   if (publication_ == Publication::dns) {
     return path.remote.address.to_ipv4() - get_published_address().address.to_ipv4();
   }
-  const auto entry = assignments_.find(path.local);
-  if (entry != assignments_.end()) {
+  auto& [random, assignments] = sources_.get_current();
+  const auto entry = assignments.find(path.local);
+  if (entry != assignments.end()) {
     const auto [index, departure_count] = entry->second;
     if (servers_[index].departure_count == departure_count) return index;
   }
   if (indexes_in_rotation_.empty()) return std::nullopt;
-  const uint32_t index = indexes_in_rotation_[random_.draw_index(indexes_in_rotation_.size())];
-  assignments_[path.local] = {index, servers_[index].departure_count};
+  const uint32_t index = indexes_in_rotation_[random.draw_index(indexes_in_rotation_.size())];
+  assignments[path.local] = {index, servers_[index].departure_count};
   return index;
 }
 

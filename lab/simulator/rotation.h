@@ -41,17 +41,21 @@ class Rotation {
     uint32_t departure_count = 0;
   };
 
+  struct Sources {
+    RandomStream random;
+    absl::flat_hash_map<SocketAddress, Assignment> assignments;
+  };
+
   void update_availability();
   void apply_change(size_t server_index, uint64_t change_count);
 
   VirtualGroup& group_;
   Publication publication_;
-  RandomStream random_;
   TimePoint last_change_time_;
   std::vector<Server> servers_;
   std::vector<uint32_t> indexes_in_rotation_;
   std::vector<std::pair<TimePoint, TimePoint>> outages_;
-  absl::flat_hash_map<SocketAddress, Assignment> assignments_;
+  PerLane<Sources> sources_;
 };
 
 }  // namespace stackbond::lab

@@ -22,9 +22,9 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
     : plan_(std::move(plan)),
       run_plan_(make_run_plan(plan_.scenario)),
       checker_(run_plan_),
-      checker_sink_(checker_.add_sink()),
       group_(plan_, *this),
       events_(group_.infrastructure.events),
+      checker_sinks_(events_, [this](LaneIndex) { return &checker_.add_sink(); }),
       rotation_(group_, plan_.scenario.servers.publication, group_.infrastructure.seeds.draw_uint64()) {
   if (plan_.recovery_deadline) liveness_.emplace(run_plan_, *plan_.recovery_deadline);
   configure_trace(0);
@@ -114,7 +114,7 @@ void Simulation::write_packets(std::span<CorePacket> packets) {
 }
 
 void Simulation::record_event(const Event& event) {
-  checker_sink_.record_event(event);
+  checker_sinks_.get_current()->record_event(event);
   trace_event(event);
   if (liveness_) liveness_->handle_event(event);
   if (observe_event_) observe_event_(event);

@@ -50,11 +50,11 @@ class Simulation final : private CorePort, private EventSink {
   SimulationPlan plan_;
   RunPlan run_plan_;
   Checker checker_;
-  EventSink& checker_sink_;
   std::optional<LivenessCheck> liveness_;
   std::function<void(const Event&)> observe_event_;
   VirtualGroup group_;
   EventQueue& events_;
+  PerLane<EventSink*> checker_sinks_;
   TimePoint origin_;
   Rotation rotation_;
   std::optional<FaultScheduler> faults_;

@@ -48,6 +48,10 @@ struct SimulationPlan {
   bool is_crash_announced = false;
   // If set, every site must carry its interactive flow in both directions from this time on.
   std::optional<Duration> recovery_deadline;
+  // The parallel lanes of the EventQueue, over which the servers and the sites are distributed.
+  size_t lane_count = 0;
+  // More than one excludes a trace, a recovery deadline and an event observer.
+  size_t thread_count = 1;
   // Changes the options of each server before its first start.
   std::function<void(ServerOptions&)> configure_server;
 };

@@ -174,10 +174,16 @@ size_t StreamEndpoint::get_backlog_size(StreamId stream_id) const {
 }
 
 void StreamEndpoint::close_stream(StreamId stream_id) {
-  if (const auto node = streams_.extract(stream_id)) node.mapped().first->close_socket(node.mapped().second);
+  if (const auto node = streams_.extract(stream_id)) {
+    network_.events.run_exclusively([stream = node.mapped()] { stream.first->close_socket(stream.second); });
+  }
 }
 
 void StreamEndpoint::transmit_streams() {
+  if (!written_streams_.empty()) network_.events.run_exclusively([this] { queue_written_streams(); });
+}
+
+void StreamEndpoint::queue_written_streams() {
   for (const StreamId stream_id : written_streams_) {
     const auto entry = streams_.find(stream_id);
     if (entry != streams_.end()) entry->second.first->queue_appended_data(entry->second.second);
@@ -192,7 +198,7 @@ void StreamEndpoint::abort_streams() {
 StreamId StreamEndpoint::add_socket(const std::shared_ptr<Connection>& connection, size_t side) {
   Socket& socket = connection->sockets[side];
   socket.endpoint = this;
-  socket.id = StreamId{++network_.stream_count};
+  socket.id = StreamId{++stream_count_};
   streams_[socket.id] = {connection, side};
   return socket.id;
 }

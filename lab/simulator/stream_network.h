@@ -21,7 +21,6 @@ struct StreamNetwork {
   FabricModel& fabric;
   RandomStream random;
   std::map<SocketAddress, StreamEndpoint*> listeners;
-  uint64_t stream_count = 0;
 };
 
 // The TCP connections of one thread.
@@ -52,6 +51,7 @@ class StreamEndpoint final : public StreamTransport {
   struct Socket;
   class Connection;
 
+  void queue_written_streams();
   StreamId add_socket(const std::shared_ptr<Connection>& connection, size_t side);
 
   StreamNetwork& network_;
@@ -61,6 +61,7 @@ class StreamEndpoint final : public StreamTransport {
   // Each open stream's connection, and which of its two sockets belongs to this endpoint.
   std::map<StreamId, std::pair<std::shared_ptr<Connection>, size_t>> streams_;
   std::vector<StreamId> written_streams_;
+  uint64_t stream_count_ = 0;
 };
 
 }  // namespace stackbond::lab

@@ -14,7 +14,8 @@ constexpr uint32_t first_address_offset = 2;
 }  // namespace
 
 VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
-    : infrastructure(list_ledger_hosts(plan.scenario.servers.count), mix_bits(plan.scenario.seed)),
+    : infrastructure(list_ledger_hosts(plan.scenario.servers.count), mix_bits(plan.scenario.seed), plan.lane_count,
+                     plan.thread_count),
       random_(infrastructure.seeds.draw_uint64()),
       group_key_(random_.generate_array<sizeof(Key)>()),
       identity_(KeyPair::from_private_key(random_.generate_array<sizeof(Key)>())),

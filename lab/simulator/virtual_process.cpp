@@ -18,8 +18,10 @@ HostClock draw_clock(RandomStream& random, double max_drift) {
 
 }  // namespace
 
-Infrastructure::Infrastructure(std::vector<size_t> ledger_host_indexes, uint64_t seed)
+Infrastructure::Infrastructure(std::vector<size_t> ledger_host_indexes, uint64_t seed, size_t lane_count,
+                               size_t thread_count)
     : seeds(seed),
+      events(lane_count, thread_count),
       fabric(events, seeds.draw_uint64()),
       streams{events, fabric, RandomStream(seeds.draw_uint64())},
       ledger(events, fabric, std::move(ledger_host_indexes), seeds.draw_uint64()) {}
@@ -35,10 +37,12 @@ VirtualProcess::VirtualProcess(Infrastructure& infrastructure, FabricHost host, 
 
 std::deque<VirtualThread> VirtualProcess::make_threads(Infrastructure& infrastructure, FabricHost host,
                                                        size_t thread_count, const HostClock& clock) {
+  const LaneIndex lane =
+      host.role == FabricHost::Role::server ? infrastructure.events.select_lane(host.index) : main_lane;
   std::deque<VirtualThread> threads;
   for (size_t index = 0; index < thread_count; ++index) {
     threads.emplace_back(fmt::format("{}/{}", get_host_name(host), index), infrastructure.events, clock,
-                         infrastructure.seeds.draw_uint64());
+                         infrastructure.seeds.draw_uint64(), lane);
   }
   return threads;
 }
@@ -80,7 +84,8 @@ VirtualServer::VirtualServer(Infrastructure& infrastructure, size_t index, Serve
   }
   management_streams_.listen_at(options_.control_address);
   infrastructure.fabric.set_receiver(
-      get_host(), [this](const DatagramPath& path, Bytes datagram) { receive_datagram(path, std::move(datagram)); });
+      get_host(), [this](const DatagramPath& path, Bytes datagram) { receive_datagram(path, std::move(datagram)); },
+      [lane = get_thread(0).get_lane()](const SocketAddress&) { return lane; });
 }
 
 void VirtualServer::start_shutdown() {

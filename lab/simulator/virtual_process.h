@@ -15,7 +15,8 @@ namespace stackbond::lab {
 
 // What the processes of one simulation share.
 struct Infrastructure {
-  Infrastructure(std::vector<size_t> ledger_host_indexes, uint64_t seed);
+  Infrastructure(std::vector<size_t> ledger_host_indexes, uint64_t seed, size_t lane_count = 0,
+                 size_t thread_count = 1);
 
   RandomStream seeds;
   EventQueue events;

@@ -27,8 +27,9 @@ TimePoint HostClock::to_virtual_time(TimePoint local_time) const {
   return time;
 }
 
-VirtualThread::VirtualThread(std::string name, EventQueue& events, const HostClock& clock, uint64_t seed)
-    : name_(std::move(name)), events_(events), clock_(clock), random_(seed) {}
+VirtualThread::VirtualThread(std::string name, EventQueue& events, const HostClock& clock, uint64_t seed,
+                             LaneIndex lane)
+    : name_(std::move(name)), events_(events), clock_(clock), lane_(lane), random_(seed) {}
 
 void VirtualThread::start(PollFunction poll) {
   poll_ = std::move(poll);
@@ -76,10 +77,13 @@ void VirtualThread::finish_step(StepKind kind) {
 
 void VirtualThread::request_poll() {
   if (std::exchange(is_poll_queued_, true)) return;
-  events_.schedule_after(batch_duration, [this] {
-    is_poll_queued_ = false;
-    run_poll();
-  });
+  events_.schedule_after(
+      batch_duration,
+      [this] {
+        is_poll_queued_ = false;
+        run_poll();
+      },
+      lane_);
 }
 
 void VirtualThread::run_poll() {
@@ -100,12 +104,15 @@ void VirtualThread::run_poll() {
 void VirtualThread::arm_timer() {
   if (deadline_ >= timer_time_) return;
   timer_time_ = deadline_;
-  events_.schedule_at(deadline_, [this] {
-    if (events_.get_time() < timer_time_) return;
-    timer_time_ = no_deadline;
-    if (deadline_ <= events_.get_time()) return run_poll();
-    arm_timer();
-  });
+  events_.schedule_at(
+      deadline_,
+      [this] {
+        if (events_.get_time() < timer_time_) return;
+        timer_time_ = no_deadline;
+        if (deadline_ <= events_.get_time()) return run_poll();
+        arm_timer();
+      },
+      lane_);
 }
 
 }  // namespace stackbond::lab

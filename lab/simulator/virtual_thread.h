@@ -31,7 +31,8 @@ class VirtualThread {
   // Polls the component, transmits its output and returns its deadline.
   using PollFunction = std::function<TimePoint(TimePoint now)>;
 
-  VirtualThread(std::string name, EventQueue& events, const HostClock& clock, uint64_t seed);
+  VirtualThread(std::string name, EventQueue& events, const HostClock& clock, uint64_t seed,
+                LaneIndex lane = main_lane);
   VirtualThread(const VirtualThread&) = delete;
   VirtualThread& operator=(const VirtualThread&) = delete;
 
@@ -42,7 +43,8 @@ class VirtualThread {
   // Calls `callback` once, after the next step of `kind` and before the thread transmits that step's output.
   void call_after_step(StepKind kind, std::function<void()> callback);
 
-  // Calls `step(now)` at once, or when the pause ends. It must be called from an event, not from another step.
+  // Calls `step(now)` at once, or when the pause ends. It must be called from an event of the main queue or of the
+  // thread's lane, not from another step.
   template <typename Step>
   void run_step(StepKind kind, Step step) {
     if (!is_started()) return;
@@ -55,11 +57,15 @@ class VirtualThread {
   // Like run_step() after `delay`, unless the thread stops first.
   template <typename Step>
   void post_step(Duration delay, StepKind kind, Step step) {
-    events_.schedule_after(delay, [this, kind, start_count = start_count_, step = std::move(step)]() mutable {
-      if (start_count == start_count_) run_step(kind, std::move(step));
-    });
+    events_.schedule_after(
+        delay,
+        [this, kind, start_count = start_count_, step = std::move(step)]() mutable {
+          if (start_count == start_count_) run_step(kind, std::move(step));
+        },
+        lane_);
   }
 
+  [[nodiscard]] LaneIndex get_lane() const { return lane_; }
   [[nodiscard]] bool is_started() const { return poll_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] TimePoint get_local_time() const { return clock_.to_local_time(events_.get_time()); }
@@ -83,6 +89,7 @@ class VirtualThread {
   std::string name_;
   EventQueue& events_;
   const HostClock& clock_;
+  LaneIndex lane_;
   RandomStream random_;
   PollFunction poll_;
   uint64_t start_count_ = 0;
