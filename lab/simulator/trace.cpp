@@ -47,6 +47,12 @@ struct EventTracer {
     spdlog::debug("site-{} skipped down [{}, {}): {}", site_index, data.range.begin, data.range.end,
                   get_name(data.reason));
   }
+  void operator()(const JoinDatagram& data) const {
+    spdlog::trace("site-{} channel {} join datagram {} is_dropped={}", site_index, data.channel, get_name(data.direction), data.is_dropped);
+  }
+  void operator()(const JoinDatagramRouted& data) const {
+    spdlog::trace("site-{} channel {} join datagram routed is_dropped={}", site_index, data.channel, data.is_dropped);
+  }
   void operator()(const PacketOffered& data) const {
     spdlog::trace("site-{} offered {} id={}", site_index, get_name(data.direction), data.packet.id);
   }
