@@ -105,6 +105,12 @@ struct JoinDatagramRouted {
   ServerId server{};
 };
 
+// The site has started, and until `end` a slowed channel's queue holds what entered it before.
+struct ChannelBacklogged {
+  Duration end{};
+  ChannelIndex channel = 0;
+};
+
 // The receiving application of a bulk TCP connection read `size` bytes.
 struct TcpDataRead {
   Direction direction{};
@@ -209,7 +215,7 @@ using EventData =
                  SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
                  JoinDatagram, TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, GatewayFailed,
                  LimitExceeded, JoinDatagramRouted, GatewayObserved, GatewayOutage, FlowOffered, FlowDelivered,
-                 FlowContinued, PacketsCounted>;
+                 FlowContinued, PacketsCounted, ChannelBacklogged>;
 
 struct Event {
   Duration time{};

@@ -19,13 +19,18 @@ void JoinCheck::Join::add_datagram(DropSeries& drops, bool is_dropped, Duration 
 
 void JoinCheck::Join::end_drop_series(DropSeries& drops, Duration time) {
   // One lost datagram and a slow retry are no outage.
-  if (drops.count > 1 && time - drops.start_time > min_outage) limit_start_time = time;
+  if (drops.count > 1 && time - drops.start_time > min_outage) limit_start_time = std::max(limit_start_time, time);
   drops = {};
 }
 
 void JoinCheck::handle_event(const JoinStarted& event, const CheckContext& context) {
   if (std::ranges::count(open_joins_, event.channel, &Join::channel) > 0) return;
-  open_joins_.push_back({event.channel, context.time, context.time});
+  Join& join = open_joins_.emplace_back(Join{event.channel, context.time, context.time});
+  const auto backlog = std::ranges::find(backlogs_, event.channel, &ChannelBacklogged::channel);
+  if (backlog != backlogs_.end()) {
+    if (backlog->end - context.time > min_outage) join.limit_start_time = backlog->end;
+    backlogs_.erase(backlog);
+  }
   ++context.findings.joins[JoinCounter::started];
 }
 
@@ -74,7 +79,8 @@ void JoinCheck::judge_join(Join join, bool is_answered, const CheckContext& cont
   for (const Direction direction : both_directions) join.end_drop_series(join.channel_drops[direction], context.time);
   join.end_drop_series(join.server_drops, context.time);
   const Duration raw_time = context.time - join.start_time;
-  const Duration time = raw_time > join_limit ? context.time - join.limit_start_time : raw_time;
+  const Duration time =
+      raw_time > join_limit ? std::max(context.time - join.limit_start_time, Duration::zero()) : raw_time;
   Findings& findings = context.findings;
   if (time < raw_time) ++findings.joins[JoinCounter::excused];
   if (is_answered || time > join_limit) {

@@ -15,6 +15,7 @@ class JoinCheck {
   void handle_event(const JoinStarted& event, const CheckContext& context);
   void handle_event(const JoinDatagram& event, const CheckContext& context);
   void handle_event(const JoinDatagramRouted& event, const CheckContext& context);
+  void handle_event(const ChannelBacklogged& event, const CheckContext& /*context*/) { backlogs_.push_back(event); }
   void handle_event(const JoinAccepted& event, const CheckContext& context);
   void handle_event(const JoinRefused& event, const CheckContext& context);
   void handle_event(const PowerLost& event, const CheckContext& context);
@@ -46,6 +47,8 @@ class JoinCheck {
   void answer_join(ChannelIndex channel, const CheckContext& context);
 
   std::vector<Join> open_joins_;
+  // Those that no join has used yet.
+  std::vector<ChannelBacklogged> backlogs_;
   bool is_refused_ = false;
 };
 

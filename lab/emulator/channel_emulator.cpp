@@ -68,6 +68,18 @@ Transmission ChannelEmulator::transmit(Direction direction, size_t size, TimePoi
   return {std::nullopt, to_time_point(draw_arrival_time(direction, departure)), is_stalled};
 }
 
+TimePoint ChannelEmulator::get_slowed_drain_time(TimePoint now) const {
+  TimePoint time = now;
+  for (const Direction direction : both_directions) {
+    const auto is_slowing = [&](const ScheduledFault& fault) {
+      return fault.is_affected[direction] && fault.rate_factor < 1 && fault.start < states_[direction].idle_time &&
+             fault.end > to_nanoseconds(now);
+    };
+    if (std::ranges::any_of(faults_, is_slowing)) time = std::max(time, to_time_point(states_[direction].idle_time));
+  }
+  return time;
+}
+
 uint32_t ChannelEmulator::get_nat_generation(TimePoint now) const {
   if (profile_->nat_rebind_period == Duration::zero() || now < first_rebinding_) return 0;
   return static_cast<uint32_t>((now - first_rebinding_) / profile_->nat_rebind_period) + 1;

@@ -44,6 +44,9 @@ class ChannelEmulator {
   // The two directions share no mutable state, so each may be used by a different thread.
   Transmission transmit(Direction direction, size_t size, TimePoint now);
 
+  // Returns when both queues will be empty if nothing more enters them, or `now` if no fault reduces their rate.
+  [[nodiscard]] TimePoint get_slowed_drain_time(TimePoint now) const;
+
   // Returns the number of NAT rebindings up to `now`. The caller derives the public address and port from it, and drops
   // datagrams that are sent to earlier ones.
   [[nodiscard]] uint32_t get_nat_generation(TimePoint now) const;

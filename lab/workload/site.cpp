@@ -107,6 +107,11 @@ void Site::apply_power_change(const PowerChange& change) {
 
 void Site::start_agent() {
   dial_time_ = Duration::max();
+  for (ChannelIndex index = 0; index < channels_.size(); ++index) {
+    const TimePoint drain_time = channels_[index].emulator.get_slowed_drain_time(environment_.now);
+    if (drain_time > environment_.now)
+      record_event(ChannelBacklogged{drain_time - environment_.options.start_time, index});
+  }
   agent_.emplace(AgentOptions{.bundle_id = get_bundle_id(index_),
                               .keys = derive_site_keys(plan_),
                               .group_public_key = environment_.options.group_public_key,

@@ -82,6 +82,16 @@ TEST_F(ServiceCheck, CountsAJoinFromTheEndOfAnOutage) {
   EXPECT_EQ(findings_.join_times.get_max(), 700ms);
 }
 
+TEST_F(ServiceCheck, CountsTheFirstJoinFromTheEndOfASlowedChannelsBacklog) {
+  record_event(ChannelBacklogged{time_ + 800ms, 0});
+  for (const int violation_count : {0, 1}) {
+    record_event(JoinStarted{0});
+    time_ += 1500ms;
+    record_event(JoinAccepted{0});
+    EXPECT_EQ(check_events().size(), violation_count);
+  }
+}
+
 TEST_F(ServiceCheck, DoesNotExcuseAShortOutage) {
   record_event(JoinStarted{0});
   send_requests(200ms, true);
