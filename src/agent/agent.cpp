@@ -19,11 +19,14 @@ constexpr Duration confirmation_port_timeout = 250ms;
 constexpr Duration max_retry_delay = 300s;
 constexpr int max_timeout_backoff_exponent = 4;
 
-// Seven requests fit into the 1 s join limit after a geostationary round trip. Once a term exists, the link's probes
-// join the channel too.
-Duration get_request_interval(Duration elapsed, bool has_term) {
-  if (elapsed > 10s) return 250ms;
-  return has_term || elapsed > 1s ? 100ms : 50ms;
+// A request that is sent this late leaves a geostationary channel no time to wait for the group.
+constexpr Duration urgent_request_delay = 150ms;
+
+// The first seven requests fit into the 1 s join limit after a geostationary round trip. The later ones take 5.5
+// kbit/s, so that they do not fill the queue of a slow channel.
+Duration get_request_interval(Duration elapsed) {
+  if (elapsed < 300ms) return 50ms;
+  return elapsed < 700ms ? 100ms : 250ms;
 }
 
 }  // namespace
@@ -169,6 +172,8 @@ class Agent::Impl {
     Channel& channel = channels_[index];
     if (std::exchange(channel.cookie, get_cookie(header)) == get_cookie(header)) return std::nullopt;
     if (channel.state != JoinState::waiting) channel.next_send_time = now;
+    // The cookie is valid only at the server that this port reaches.
+    has_answer_ = true;
     return std::nullopt;
   }
 
@@ -348,10 +353,13 @@ class Agent::Impl {
       open_channel(index, now);
       listener_.handle_join_started(index);
     }
-    if (channel.state == JoinState::joining)
-      send_join_request(index, session_ ? session_->handshake : get_open_handshake());
-    if (channel.state == JoinState::joined) send_confirmation(index);
-    return channel.next_send_time = now + get_request_interval(now - channel.join_start_time, has_term);
+    if (channel.state == JoinState::joined) {
+      send_confirmation(index);
+      return channel.next_send_time = now + confirmation_interval;
+    }
+    const Duration elapsed = now - channel.join_start_time;
+    send_join_request(index, session_ ? session_->handshake : get_open_handshake(), elapsed >= urgent_request_delay);
+    return channel.next_send_time = now + get_request_interval(elapsed);
   }
 
   void rotate_port_if_due(ChannelIndex index, TimePoint now) {
@@ -416,9 +424,9 @@ class Agent::Impl {
     return *handshake_;
   }
 
-  void send_join_request(ChannelIndex index, const NoiseInitiator& handshake) {
+  void send_join_request(ChannelIndex index, const NoiseInitiator& handshake, bool is_urgent = false) {
     send_datagram(index, make_join_request(options_.bundle_id, index, handshake.get_request(),
-                                           options_.group_public_key, channels_[index].cookie));
+                                           options_.group_public_key, channels_[index].cookie, is_urgent));
   }
 
   void send_confirmation(ChannelIndex index) {

@@ -5,7 +5,10 @@
 namespace stackbond {
 namespace {
 
-// Probes keep their shortest interval for this long, which covers the replacement of an owner.
+// Probes keep their shortest interval for this long, which covers the usual replacement of an owner. Then it doubles,
+// because it would fill the queue of a very slow channel.
+constexpr Duration fastest_probing_time = 1s;
+// The interval stays the same up to the resume limit.
 constexpr Duration fast_probing_time = 3s;
 constexpr Duration min_port_timeout = 250ms;
 constexpr Duration unknown_rtt_port_timeout = 900ms;
@@ -31,6 +34,7 @@ void ChannelMonitor::start_probing(TimePoint now) {
 }
 
 void ChannelMonitor::schedule_probe(Duration min_interval, Duration max_interval, TimePoint now) {
+  if (get_probing_duration(now) > fastest_probing_time) min_interval *= 2;
   probe_time_ = now + std::clamp((get_probing_duration(now) - fast_probing_time) / 4, min_interval, max_interval);
 }
 

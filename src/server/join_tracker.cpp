@@ -11,11 +11,18 @@ constexpr Duration busy_answer_timeout = 250ms;
 constexpr size_t busy_join_count = 32;
 // Without a quorum only an existing owner can accept, and it answers at once.
 constexpr Duration no_quorum_answer_timeout = 25ms;
+// The earlier requests of an urgent join were lost, which has used up the time that answer_timeout needs.
+constexpr Duration urgent_answer_timeout = 10ms;
 // A join is remembered for this long after its answer or its latest refusal. It covers the repeats that a geostationary
 // channel sends before the first answer reaches the site.
 constexpr Duration repeat_timeout = 700ms;
 constexpr size_t max_join_count = 65536;
 constexpr size_t max_histogram_size = 1000;
+
+bool is_same_handshake(const SiteRequest& first, const SiteRequest& second) {
+  return first.is_join() &&
+         std::ranges::equal(get_noise_message(first.get_datagram()), get_noise_message(second.get_datagram()));
+}
 
 }  // namespace
 
@@ -23,7 +30,7 @@ bool JoinTracker::track_request(const SiteRequest& request) {
   if (joins_.size() >= max_join_count) return true;
   const JoinKey key(request.header.bundle_id, request.header.channel);
   Join& join = joins_[key];
-  if (join.state == State::answered && join.request.message.datagram() == request.message.datagram()) {
+  if (join.state == State::answered && is_same_handshake(join.request, request)) {
     handshaker_.send_reply(request, view_bytes(join.answer), /*is_provisional=*/true);
     return false;
   }
@@ -32,10 +39,15 @@ bool JoinTracker::track_request(const SiteRequest& request) {
     refuse_join(key, join);
   } else if (join.state == State::answered) {
     join.start_time = context_.now;
-    const Duration timeout = context_.has_quorum() ? answer_timeout : no_quorum_answer_timeout;
-    set_state(key, join, State::waiting, waiting_count_ < busy_join_count ? timeout : busy_answer_timeout);
+    set_state(key, join, State::waiting, get_answer_timeout(request));
   }
   return true;
+}
+
+Duration JoinTracker::get_answer_timeout(const SiteRequest& request) const {
+  if (waiting_count_ >= busy_join_count) return busy_answer_timeout;
+  if (is_urgent_request(request.header)) return context_.has_quorum() ? urgent_answer_timeout : Duration::zero();
+  return context_.has_quorum() ? answer_timeout : no_quorum_answer_timeout;
 }
 
 void JoinTracker::handle_reply(BundleId bundle_id, const control::SiteReply& reply) {

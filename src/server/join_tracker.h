@@ -37,6 +37,7 @@ class JoinTracker {
     TimePoint deadline = no_deadline;
   };
 
+  [[nodiscard]] Duration get_answer_timeout(const SiteRequest& request) const;
   void refuse_join(const JoinKey& key, Join& join);
   void set_state(const JoinKey& key, Join& join, State state, Duration timeout);
 

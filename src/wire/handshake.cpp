@@ -77,9 +77,9 @@ Refusal make_refusal(RefusalReason reason) {
       return {reason, 250};
     case RefusalReason::no_quorum:
     case RefusalReason::no_gateway:
+    case RefusalReason::server_full:
     case RefusalReason::unsupported_version:
       return {reason, 1000};
-    case RefusalReason::server_full:
     case RefusalReason::no_address:
     case RefusalReason::unknown_subscriber:
       return {reason, 3000};
@@ -110,8 +110,9 @@ Bytes make_datagram(const ChannelHeader& header, ByteView body) {
 }
 
 Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key,
-                        Cookie cookie) {
-  const ChannelHeader header{.type = DatagramType::join_request, .channel = channel, .bundle_id = bundle_id};
+                        Cookie cookie, bool is_urgent) {
+  const ChannelHeader header{
+      .type = DatagramType::join_request, .channel = channel, .requests_relay = is_urgent, .bundle_id = bundle_id};
   return seal_datagram(add_cookie(header, cookie), noise_message, group_public_key, join_request_label);
 }
 
