@@ -46,6 +46,7 @@ bool Rotation::is_reachable(size_t server_index) const {
 void Rotation::handle_group_change() {
   last_change_time_ = group_.infrastructure.events.get_time();
   update_availability();
+  update_outage();
 }
 
 void Rotation::update_availability() {
@@ -69,16 +70,35 @@ void Rotation::apply_change(size_t server_index, uint64_t change_count) {
   if (publication_ == Publication::dns) return;
   if (server.change_count != change_count || server.is_in_rotation == server.is_available) return;
   server.is_in_rotation = server.is_available;
-  const TimePoint now = group_.infrastructure.events.get_time();
   if (server.is_in_rotation) {
-    if (indexes_in_rotation_.empty()) {
-      outages_.back().second = std::min(now, last_change_time_ + max_startup_time + rotation_delay);
-    }
     indexes_in_rotation_.push_back(static_cast<uint32_t>(server_index));
   } else {
     ++server.departure_count;
     std::erase(indexes_in_rotation_, server_index);
-    if (indexes_in_rotation_.empty()) outages_.emplace_back(now, no_deadline);
+  }
+  update_outage();
+}
+
+// True if partitions separate the server from every other one that has power.
+bool Rotation::is_isolated(size_t server_index) const {
+  const FabricModel& fabric = group_.infrastructure.fabric;
+  bool has_peer = false;
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    if (index == server_index || !fabric.get_host_state(get_server_host(index)).has_power) continue;
+    if (fabric.is_connected(get_server_host(server_index), get_server_host(index))) return false;
+    has_peer = true;
+  }
+  return has_peer && fabric.get_host_state(get_server_host(server_index)).has_power;
+}
+
+void Rotation::update_outage() {
+  const TimePoint now = group_.infrastructure.events.get_time();
+  const bool is_outage = publication_ != Publication::dns &&
+                         std::ranges::all_of(indexes_in_rotation_, [this](size_t index) { return is_isolated(index); });
+  const bool was_outage = !outages_.empty() && outages_.back().second == no_deadline;
+  if (is_outage && !was_outage) outages_.emplace_back(now, no_deadline);
+  if (was_outage && !is_outage) {
+    outages_.back().second = std::min(now, last_change_time_ + max_startup_time + rotation_delay);
   }
 }
 

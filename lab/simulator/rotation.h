@@ -22,8 +22,8 @@ class Rotation {
   // A server that has restarted returns to the rotation only after it has reported that it is ready.
   void handle_server_ready(size_t server_index);
 
-  // Returns the intervals in which every server had left the rotation, without the excess of a slow start. The last may
-  // end at no_deadline. DNS publication has no rotation.
+  // Returns the intervals in which the rotation had only isolated servers or none, without the excess of a slow start.
+  // The last may end at no_deadline. DNS publication has no rotation.
   [[nodiscard]] const std::vector<std::pair<TimePoint, TimePoint>>& get_outages() const { return outages_; }
 
  private:
@@ -47,6 +47,8 @@ class Rotation {
   };
 
   void update_availability();
+  [[nodiscard]] bool is_isolated(size_t server_index) const;
+  void update_outage();
   void apply_change(size_t server_index, uint64_t change_count);
 
   VirtualGroup& group_;

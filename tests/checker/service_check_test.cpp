@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "lab/checker/observations.h"
 #include "tests/checker/history_fixture.h"
 
@@ -170,6 +172,20 @@ TEST_F(ServiceCheck, DoesNotRestartTheResumeTimeAtALaterFaultOfTheSameOwner) {
     servers = [0])";
   record_event(ServerFaulted{1, ServerId{1}});
   EXPECT_EQ(check_events({.delivered_count = packet_count_}), (Violations{{"resume_time", 1}}));
+}
+
+TEST_F(ServiceCheck, ExcusesOnlyASiteWithoutAChannelThatWorksInBothDirections) {
+  run_owner_crash(14s);
+  const auto add_blackhole = [&](const char* profile, const char* direction) {
+    fault_text_ += fmt::format(
+        "\n[[faults]]\nkind = 'channel_blackhole'\nat_s = 10\nduration_s = 2\nsites_percent = 100\nprofile = "
+        "'{}'\ndirection = '{}'",
+        profile, direction);
+  };
+  add_blackhole("dsl", "inbound");
+  EXPECT_EQ(check_events({.delivered_count = packet_count_}), (Violations{{"resume_time", 1}}));
+  add_blackhole("satellite", "outbound");
+  EXPECT_EQ(check_events({.delivered_count = packet_count_}), Violations{});
 }
 
 TEST_F(ServiceCheck, FindsAnIdleOrphanThatNeverResumes) {

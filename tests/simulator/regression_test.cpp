@@ -7,15 +7,6 @@
 namespace stackbond::lab {
 namespace {
 
-constexpr Duration geostationary_delay = 312ms;
-
-SimulationPlan make_satellite_plan(size_t site_count, Duration duration) {
-  SimulationPlan plan = make_test_plan(3, site_count, duration);
-  for (ChannelProfile& profile : plan.scenario.profiles) profile.delay = geostationary_delay;
-  plan.scenario.groups[0].dial_window = {};
-  return plan;
-}
-
 // The link changes the port after 0.9 s, while the answer to the first request that got through is on its way.
 TEST(RegressionTest, JoinAnswerArrivesOnARetiredPort) {
   SimulationPlan plan = make_test_plan(3, 1, 3s);

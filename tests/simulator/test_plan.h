@@ -10,6 +10,7 @@ namespace stackbond::lab {
 
 inline constexpr size_t dsl_profile = 0;
 inline constexpr size_t cellular_profile = 1;
+inline constexpr Duration geostationary_delay = 312ms;
 
 // The sites have two lossless channels, dial within 100 ms, and send a packet every 20 ms in each direction.
 inline SimulationPlan make_test_plan(size_t server_count, size_t site_count, Duration duration) {
@@ -29,6 +30,13 @@ inline SimulationPlan make_test_plan(size_t server_count, size_t site_count, Dur
   traffic.interactive_interval = 20ms;
   for (const Direction direction : both_directions) traffic.packet_mix[direction] = {{1500, 100}};
   return {scenario};
+}
+
+inline SimulationPlan make_satellite_plan(size_t site_count, Duration duration) {
+  SimulationPlan plan = make_test_plan(3, site_count, duration);
+  for (ChannelProfile& profile : plan.scenario.profiles) profile.delay = geostationary_delay;
+  plan.scenario.groups[0].dial_window = {};
+  return plan;
 }
 
 inline void add_site_group(SimulationPlan& plan, size_t site_count, Duration dial_start) {

@@ -1,0 +1,99 @@
+// Regression tests for the search of a working server and for the join limit. journal/simulator.md describes each.
+
+#include "tests/simulator/test_plan.h"
+
+namespace stackbond::lab {
+namespace {
+
+// Returns the time of the latest event of type `Data`.
+template <typename Data>
+Duration find_latest_event(SimulationPlan plan) {
+  Simulation simulation(std::move(plan));
+  Duration time{};
+  simulation.set_event_observer([&](const Event& event) {
+    if (std::holds_alternative<Data>(event.data)) time = event.time;
+  });
+  finish_and_expect_pass(simulation);
+  return time;
+}
+
+// Under DNS publication no router takes the failed servers out of the search.
+TEST(SearchTest, SatelliteSiteProbesSeveralServersAtOnce) {
+  SimulationPlan plan = make_satellite_plan(20, 9s);
+  plan.scenario.servers.count = 6;
+  plan.scenario.servers.publication = Publication::dns;
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::server_crash, 3s, std::nullopt, {0});
+  add_partition(plan, 3s, std::nullopt, {1, 2}, PartitionPeers::sites);
+  EXPECT_EQ(run_and_expect_pass(plan)["sites"]["owner_changes"], 20);
+}
+
+// The acceptances of the new sessions have left when three of the four ingress servers fail.
+TEST(SearchTest, ConfirmationLeavesAFailedIngress) {
+  SimulationPlan plan = make_satellite_plan(20, 9s);
+  plan.scenario.servers.count = 4;
+  plan.scenario.servers.publication = Publication::dns;
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::site_power_loss, 2s, 100ms);
+  add_partition(plan, 2600ms, std::nullopt, {1, 2, 3}, PartitionPeers::sites);
+  EXPECT_LT(find_latest_event<TermStarted>(plan), 4300ms);
+}
+
+// Server 0 is at its limit for new bundles, and the second site is refused just before server 1 returns.
+TEST(SearchTest, RefusedSiteReturnsSoonAfterASlotDoes) {
+  SimulationPlan plan = make_test_plan(2, 1, 9s);
+  plan.scenario.servers.max_bundles = 2;
+  prefer_first_server(plan);
+  add_partition(plan, 1s, 2s, {1}, PartitionPeers::all);
+  add_site_group(plan, 1, 2800ms);
+  EXPECT_LT(find_latest_event<SessionStarted>(plan), 5800ms);
+}
+
+// An outage of 250 ms, the round trip and the usual wait for the group add up to 1,010 ms.
+TEST(SearchTest, LateSatelliteRequestIsRefusedWithoutWaitingForTheGroup) {
+  SimulationPlan plan = make_satellite_plan(1, 4s);
+  for (ChannelProfile& profile : plan.scenario.profiles) profile.delay = 330ms;
+  add_fault(plan, FaultKind::ledger_stop, {}, 2s);
+  add_blackhole(plan, {}, 240ms, FaultDirection::outbound);
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_GT(report["refusals"]["timeout"], 0);
+  EXPECT_EQ(report["joins"]["excused"], 0);
+}
+
+// The channels carry 12.5 kbit/s, and no answer arrives for 2 s.
+TEST(SearchTest, RepeatedRequestsDoNotFillASlowChannel) {
+  SimulationPlan plan = make_test_plan(3, 1, 4s);
+  plan.scenario.groups[0].dial_window = {};
+  plan.scenario.traffic.interactive_interval = 1s;
+  for (ChannelProfile& profile : plan.scenario.profiles) {
+    profile.rate_mbps.up = 0.0125;
+    profile.queue_duration = 4s;
+  }
+  add_blackhole(plan, {}, 2s, FaultDirection::inbound);
+  Simulation simulation(plan);
+  size_t request_count = 0;
+  simulation.set_event_observer([&](const Event& event) {
+    const auto* datagram = std::get_if<JoinDatagram>(&event.data);
+    if (datagram != nullptr && datagram->channel == 0 && datagram->direction == Direction::up && event.time < 2s)
+      ++request_count;
+  });
+  finish_and_expect_pass(simulation);
+  // 2 s of the channel's rate are 18 requests.
+  EXPECT_LE(request_count, 18);
+}
+
+// The idle timeout releases the bundles while the channels are down, and only one server has slots when they return.
+TEST(SearchTest, ReleasedBundlesResumeInAGroupWithoutSpareSlots) {
+  SimulationPlan plan = make_test_plan(2, 4, 16s);
+  plan.scenario.servers.max_bundles = 5;
+  plan.configure_server = [](ServerOptions& options) { options.idle_timeout = 3s; };
+  add_blackhole(plan, 1s, 7s);
+  add_partition(plan, 7s, 2s, {1}, PartitionPeers::all);
+  plan.recovery_deadline = 12s;
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_EQ(report["server_counters"]["bundles_released"], 4);
+  EXPECT_EQ(report["sites"]["sessions"], 4);
+}
+
+}  // namespace
+}  // namespace stackbond::lab
