@@ -134,6 +134,7 @@ fabric_mtu = {}
                      get_management_address(options, host).to_string(),
                      SocketAddress{get_host_address(options, host), tunnel_port}.to_string(), settings.worker_count,
                      settings.max_bundles, settings.is_direct_return_enabled, settings.fabric_mtu) +
+         (options.namespace_prefix.empty() ? "" : "announce_device = \"sbannounce0\"\n") +
          format_optional_server_keys(settings, server_index) + format_monitoring_table(options, host) +
          format_ledger_table(options);
 }

@@ -11,6 +11,8 @@ constexpr Duration min_fault_duration = 2ms;
 constexpr Duration max_fault_duration = 6s;
 // A few faults outlast the default idle timeout and the lifetime of a silent channel.
 constexpr Duration max_long_fault_duration = 70s;
+// A server that can move no bundle exits this soon after SIGTERM.
+constexpr Duration max_shutdown_duration = 6s;
 constexpr size_t max_fault_count = 10;
 constexpr size_t ample_max_bundles = 100;
 // How long the traffic continues after the recovery deadline.
@@ -52,9 +54,10 @@ class PlanGenerator {
       has_disturbances&& draw_chance(0.5) ? draw_disturbance() : draw_fault();
     }
     if (draw_chance(0.25)) plan_.disturbances.push_back({DisturbanceKind::replay, {}, last_fault_end_});
-    std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
     plan_.max_clock_drift = 1e-3;
     plan_.is_crash_announced = draw_chance(0.5);
+    if (draw_chance(0.4)) draw_maintenance();
+    std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
     plan_.recovery_deadline = last_fault_end_ + recovery_limit;
     scenario_.duration = *plan_.recovery_deadline + observation_duration;
     return plan_;
@@ -155,6 +158,34 @@ class PlanGenerator {
     if (fault.is_site_fault()) draw_site_arguments(fault);
     if (fault.kind == FaultKind::gateway_crash) fault.gateway_index = draw_gateway().index;
     scenario_.faults.push_back(fault);
+  }
+
+  // Half of the moves start just before a fault, which then hits them in progress.
+  Duration draw_maintenance_start() {
+    if (draw_chance(0.5)) return draw_start();
+    return std::max(starts_[random_.draw_index(starts_.size())] - draw_log_uniform(1ms, 500ms), Duration{});
+  }
+
+  void draw_maintenance() {
+    for (size_t count = draw_between(1, 2); count > 0; --count) {
+      Fault fault{.kind = draw_chance(0.67) ? FaultKind::server_drain : FaultKind::rebalance,
+                  .start = draw_maintenance_start()};
+      fault.duration = draw_fault_duration(fault.start);
+      if (fault.is_server_fault()) draw_server_arguments(fault);
+      scenario_.faults.push_back(fault);
+    }
+    if (draw_chance(0.5)) {
+      scenario_.faults.push_back({.kind = FaultKind::rolling_restart,
+                                  .start = draw_maintenance_start(),
+                                  .server_indexes = {random_.draw_index(scenario_.servers.count)}});
+      last_fault_end_ = std::max(last_fault_end_, scenario_.faults.back().start + max_shutdown_duration);
+    }
+    if (draw_chance(0.25)) {
+      plan_.configure_server = [configure_server = plan_.configure_server](ServerOptions& options) {
+        if (configure_server) configure_server(options);
+        options.max_term_datagram_count = 200;
+      };
+    }
   }
 
   void draw_server_arguments(Fault& fault) {

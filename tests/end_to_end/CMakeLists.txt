@@ -1,3 +1,4 @@
 stackbond_add_tests(end_to_end stackbond_deployment)
-target_compile_definitions(end_to_end_tests PRIVATE STACKBOND_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+target_compile_definitions(end_to_end_tests PRIVATE STACKBOND_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
+  STACKBOND_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 add_dependencies(end_to_end_tests stackbond-lab stackbond-server stackbond-gateway stackbond-agent stackbondctl)
