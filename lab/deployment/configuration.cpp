@@ -113,7 +113,7 @@ std::vector<std::string> make_etcd_arguments(const DeploymentOptions& options, s
                                      "--auto-compaction-retention=5m",
                                      "--logger=zap"};
   // Five members on one machine would each start a Go scheduler thread per CPU, and those spin between requests.
-  if (!options.listed_hosts) arguments.insert(arguments.begin(), {"env", "GOMAXPROCS=2"});
+  if (!options.listed_hosts) arguments.insert(arguments.begin(), {"env", "GOMAXPROCS=2", "GOGC=400"});
   return arguments;
 }
 

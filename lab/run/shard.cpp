@@ -1,5 +1,6 @@
 #include "lab/run/shard.h"
 
+#include "base/prefetch.h"
 #include "wire/geneve.h"
 
 namespace stackbond::lab {
@@ -88,10 +89,16 @@ void Shard::read_socket(const UdpSocket& socket, Handler handle_datagram) {
 }
 
 void Shard::read_site_socket() {
-  read_socket(site_socket_, [this](const ReceivedDatagram& datagram, TimePoint now) {
-    ++statistics_.received_datagram_count;
-    get_workload().handle_site_datagram(datagram.path, datagram.payload, now);
-  });
+  do {
+    const std::span<const ReceivedDatagram> datagrams = receiver_.receive_batch(site_socket_);
+    const TimePoint now = read_monotonic_clock();
+    statistics_.received_datagram_count += datagrams.size();
+    PrefetchPipeline pipeline(datagrams.size(), Workload::prefetch_level_count);
+    for (const ReceivedDatagram& datagram : datagrams) {
+      pipeline.advance([&](size_t index, int level) { get_workload().prefetch_site(datagrams[index].path, level); });
+      get_workload().handle_site_datagram(datagram.path, datagram.payload, now);
+    }
+  } while (receiver_.is_batch_full());
 }
 
 void Shard::read_core_socket(size_t gateway_index) {

@@ -10,7 +10,7 @@ namespace {
 
 // In packets per second. Each leaves its thread about a third of idle time (journal/load_generator.md).
 constexpr double packet_rate_per_thread = 45'000;
-constexpr double packet_rate_per_gateway = 250'000;
+constexpr double packet_rate_per_gateway = 600'000;
 // An idle bundle's keepalives and their answers are 4. The rest is a reserve for handshakes and the probes of a
 // failover.
 constexpr double idle_datagram_rate = 12;

@@ -29,27 +29,19 @@ class DelayQueue {
     return MutableByteView(slot.buffer).first(size);
   }
 
-  // Calls `handle_arrival(Label, ByteView)` for each datagram that is due, and `prefetch_label(Label)` one datagram
-  // earlier. The handler may append.
-  template <typename Prefetcher, typename Handler>
-  void deliver_due(TimePoint now, Prefetcher prefetch_label, Handler handle_arrival) {
-    due_indexes_.clear();
-    while (const auto entry = timers_.pop_expired(now)) {
-      due_indexes_.push_back(entry->second.second);
-      prefetch_object(slots_[due_indexes_.back()]);
-    }
-    for (size_t position = 0; position < due_indexes_.size(); ++position) {
-      if (position + 1 < due_indexes_.size()) {
-        const Slot& next = slots_[due_indexes_[position + 1]];
-        prefetch_memory(next.buffer.data(), next.size);
-        prefetch_label(next.label);
-      }
-      const uint32_t index = due_indexes_[position];
-      const Label label = slots_[index].label;
-      handle_arrival(label, ByteView(slots_[index].buffer).first(slots_[index].size));
-      free_indexes_.push_back(index);
-    }
+  // Returns the handle of the earliest datagram that is due. The datagram stays valid until release().
+  std::optional<uint32_t> pop_due(TimePoint now) {
+    const auto entry = timers_.pop_expired(now);
+    if (!entry) return std::nullopt;
+    prefetch_object(slots_[entry->second.second]);
+    return entry->second.second;
   }
+
+  [[nodiscard]] Label get_label(uint32_t handle) const { return slots_[handle].label; }
+  [[nodiscard]] ByteView get_datagram(uint32_t handle) const {
+    return ByteView(slots_[handle].buffer).first(slots_[handle].size);
+  }
+  void release(uint32_t handle) { free_indexes_.push_back(handle); }
 
   [[nodiscard]] TimePoint get_next_deadline() const { return timers_.get_next_deadline(); }
 
@@ -62,7 +54,6 @@ class DelayQueue {
 
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_indexes_;
-  std::vector<uint32_t> due_indexes_;
   // The key is the position in the order of append() and the index of the slot.
   TimerQueue<std::pair<uint64_t, uint32_t>> timers_;
   uint64_t append_count_ = 0;

@@ -90,9 +90,12 @@ TimePoint Site::get_schedule_deadline() const {
 
 TimePoint Site::poll_agent() { return agent_ ? agent_->poll(environment_.now) : no_deadline; }
 
-void Site::prefetch_state() const {
-  prefetch_memory(channels_.data(), channels_.size() * sizeof(Channel));
-  if (agent_) agent_->prefetch_state();
+void Site::prefetch_state(std::optional<LinkAccess> access, int level) const {
+  if (level == 0) return prefetch_object(*this);
+  if (level == 1) prefetch_memory(channels_.data(), channels_.size() * sizeof(Channel));
+  if (!access && std::min(next_interactive_time_, bursts_.up.get_next().time) <= get_elapsed_time())
+    access = LinkAccess::poll;
+  if (agent_ && access) agent_->prefetch_state(*access, level - 1);
 }
 
 void Site::apply_power_change(const PowerChange& change) {
@@ -146,7 +149,6 @@ void Site::set_tcp_online(bool is_online) {
 bool Site::offer_planned_packet(Direction direction, uint8_t flow, size_t size) {
   if (!address_) return false;
   if (direction == Direction::up) {
-    prefetch_state();
     offer_udp_packet(direction, flow, size);
     return true;
   }
@@ -185,7 +187,8 @@ void Site::record_delivery(Direction direction, Epoch epoch, SequenceNumber sequ
 
 DatagramLabel Site::make_label(ChannelIndex channel, Direction direction) {
   const Channel& state = channels_[channel];
-  return {this, channel, direction, state.port_generation, state.emulator.get_nat_generation(environment_.now)};
+  return {static_cast<uint32_t>(index_), channel, direction, state.port_generation,
+          state.emulator.get_nat_generation(environment_.now)};
 }
 
 DatagramPath Site::get_path(const DatagramLabel& label) const {
@@ -271,7 +274,6 @@ void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
       record_event(JoinDatagramRouted{label.channel, environment_.network.is_path_broken(path)});
     environment_.network.send_site_datagram(path, datagram);
   } else if (agent_ && is_port_open(label)) {
-    prefetch_state();
     if (agent_->handle_datagram(label.channel, datagram, environment_.now))
       select_answered_port(channels_[label.channel], label.port_generation);
   }

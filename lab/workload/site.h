@@ -16,7 +16,7 @@ class Site;
 
 // Describes a datagram inside an emulated channel.
 struct DatagramLabel {
-  Site* site = nullptr;
+  uint32_t site_index = 0;
   ChannelIndex channel = 0;
   Direction direction{};
   // When the datagram entered: the channel's count of new source ports, and of NAT rebindings.
@@ -58,8 +58,11 @@ class Site final : public AgentListener {
   bool run_schedule();
   [[nodiscard]] TimePoint get_schedule_deadline() const;
   TimePoint poll_agent();
-  // Starts to load the channels and the agent into the cache.
-  void prefetch_state() const;
+  // Starts to load one level of the site's state into the cache (see PrefetchPipeline). The first two levels are enough
+  // for a datagram that enters a channel. The agent's levels are loaded if `access` is set or an upstream packet is
+  // due.
+  void prefetch_state(std::optional<LinkAccess> access, int level) const;
+  static constexpr int prefetch_level_count = 1 + Agent::prefetch_level_count;
 
   // A datagram from a server enters the channel.
   void receive_datagram(ChannelIndex channel, const DatagramPath& path, ByteView datagram);

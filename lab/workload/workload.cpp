@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <deque>
+#include <boost/container/deque.hpp>
 
 #include "lab/workload/site.h"
 
@@ -33,9 +33,14 @@ class Workload::Impl {
                      .addresses = {check_site_count(plan.sites.size()), options.first_port, options.port_count},
                      .pool = PacketPool(pool_size)} {
     for (size_t index = options.shard_index; index < plan.sites.size(); index += options.shard_count) {
-      Entry& entry = entries_.emplace_back(environment_, index);
-      schedule_timers_.schedule(get_position(index), entry.site.get_schedule_deadline(), entry.schedule_deadline);
+      const Site& site = sites_.emplace_back(environment_, index);
+      timers_.emplace_back().schedule.set_deadline(get_position(index), site.get_schedule_deadline(), schedule_timers_);
     }
+  }
+
+  void prefetch_site(const DatagramPath& path, int level) const {
+    const size_t site_index = environment_.addresses.find_channel(path.local.address).site_index;
+    if (has_site(site_index)) sites_[get_position(site_index)].prefetch_state(std::nullopt, level);
   }
 
   void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now) {
@@ -53,20 +58,22 @@ class Workload::Impl {
                         TimePoint now) {
     if (Site* site = enter_site(site_index, now)) {
       site->offer_tcp_packet(direction, connection, packet);
-      if (direction == Direction::up) schedule_agent(get_position(site_index));
+      if (direction == Direction::up) get_task(get_position(site_index)).agent_access = LinkAccess::poll;
     }
   }
 
   TimePoint poll(TimePoint now) {
     environment_.now = now;
-    const auto prefetch_label = [](const DatagramLabel& label) { prefetch_object(*label.site); };
-    environment_.datagrams.deliver_due(now, prefetch_label, [&](const DatagramLabel& label, ByteView datagram) {
-      label.site->handle_arrival(label, datagram);
-      if (label.direction == Direction::down) schedule_agent(get_position(label.site->get_index()));
-    });
-    run_schedules(now);
+    collect_tasks(now);
+    PrefetchPipeline pipeline(tasks_.size(), Site::prefetch_level_count);
+    // A task may add another, by offering a TCP packet.
+    for (size_t task_index = 0; task_index < tasks_.size(); ++task_index) {
+      pipeline.advance([this](size_t index, int level) { prefetch_task(tasks_[index], level); });
+      run_task(tasks_[task_index]);
+    }
+    tasks_.clear();
+    arrivals_.clear();
     send_due_packets();
-    poll_agents(now);
     return std::min({environment_.datagrams.get_next_deadline(), schedule_timers_.get_next_deadline(),
                      agent_timers_.get_next_deadline()});
   }
@@ -74,15 +81,35 @@ class Workload::Impl {
   [[nodiscard]] size_t get_connected_count() const { return environment_.connected_count; }
 
  private:
-  struct Entry {
-    Entry(SiteEnvironment& environment, size_t index) : site(environment, index) {}
+  static constexpr uint32_t no_index = UINT32_MAX;
 
-    TimePoint schedule_deadline = no_deadline;
-    TimePoint agent_deadline = no_deadline;
-    // The position is in ready_positions_.
-    bool is_agent_ready = false;
-    Site site;
+  // Apart from the sites, so that it stays in the cache.
+  struct SiteTimers {
+    MovableTimer schedule;
+    MovableTimer agent;
+    uint32_t task_index = no_index;
   };
+
+  // A datagram that is due, in the list of its site.
+  struct Arrival {
+    uint32_t handle = 0;
+    uint32_t next_index = no_index;
+  };
+
+  // Everything that is due at one site, so that each poll() loads the site into the cache once.
+  struct Task {
+    uint32_t position = 0;
+    uint32_t first_arrival_index = no_index;
+    uint32_t last_arrival_index = no_index;
+    bool is_schedule_due = false;
+    // Set if the agent must be polled.
+    std::optional<LinkAccess> agent_access;
+  };
+
+  [[nodiscard]] bool has_site(size_t site_index) const {
+    const WorkloadOptions& options = environment_.options;
+    return site_index < environment_.plan.sites.size() && site_index % options.shard_count == options.shard_index;
+  }
 
   [[nodiscard]] uint32_t get_position(size_t site_index) const {
     return static_cast<uint32_t>(site_index / environment_.options.shard_count);
@@ -90,24 +117,65 @@ class Workload::Impl {
 
   // Sets the time. Returns nothing for a site of no or another shard.
   Site* enter_site(size_t site_index, TimePoint now) {
-    const WorkloadOptions& options = environment_.options;
-    if (site_index >= environment_.plan.sites.size() || site_index % options.shard_count != options.shard_index)
-      return nullptr;
+    if (!has_site(site_index)) return nullptr;
     environment_.now = now;
-    return &entries_[get_position(site_index)].site;
+    return &sites_[get_position(site_index)];
   }
 
-  void schedule_agent(uint32_t position) {
-    if (!std::exchange(entries_[position].is_agent_ready, true)) ready_positions_.push_back(position);
-  }
-
-  void run_schedules(TimePoint now) {
-    while (const auto timer = schedule_timers_.pop_expired(now)) {
-      Entry& entry = entries_[timer->second];
-      if (entry.site.run_schedule()) schedule_agent(timer->second);
-      entry.schedule_deadline = no_deadline;
-      schedule_timers_.schedule(timer->second, entry.site.get_schedule_deadline(), entry.schedule_deadline);
+  Task& get_task(uint32_t position) {
+    uint32_t& index = timers_[position].task_index;
+    if (index == no_index) {
+      index = static_cast<uint32_t>(tasks_.size());
+      tasks_.push_back({position});
     }
+    return tasks_[index];
+  }
+
+  void collect_tasks(TimePoint now) {
+    while (const auto handle = environment_.datagrams.pop_due(now)) arrivals_.push_back({*handle});
+    while (const auto timer = schedule_timers_.pop_expired(now)) {
+      if (timers_[timer->second].schedule.handle_expiry(*timer, schedule_timers_, now))
+        get_task(timer->second).is_schedule_due = true;
+    }
+    while (const auto timer = agent_timers_.pop_expired(now)) {
+      if (timers_[timer->second].agent.handle_expiry(*timer, agent_timers_, now))
+        get_task(timer->second).agent_access = LinkAccess::poll;
+    }
+    for (uint32_t index = 0; index < arrivals_.size(); ++index) {
+      const DatagramLabel label = environment_.datagrams.get_label(arrivals_[index].handle);
+      Task& task = get_task(get_position(label.site_index));
+      const uint32_t previous_index = std::exchange(task.last_arrival_index, index);
+      (previous_index == no_index ? task.first_arrival_index : arrivals_[previous_index].next_index) = index;
+      if (label.direction == Direction::down) task.agent_access = LinkAccess::receive;
+    }
+  }
+
+  void prefetch_task(const Task& task, int level) const {
+    sites_[task.position].prefetch_state(task.agent_access, level);
+    if (level == Site::prefetch_level_count - 1) prefetch_arrival(task.first_arrival_index);
+  }
+
+  void prefetch_arrival(uint32_t index) const {
+    if (index == no_index) return;
+    const ByteView datagram = environment_.datagrams.get_datagram(arrivals_[index].handle);
+    prefetch_memory(datagram.data(), datagram.size());
+  }
+
+  void run_task(Task task) {
+    Site& site = sites_[task.position];
+    SiteTimers& timers = timers_[task.position];
+    timers.task_index = no_index;
+    for (uint32_t index = task.first_arrival_index; index != no_index; index = arrivals_[index].next_index) {
+      const uint32_t handle = arrivals_[index].handle;
+      prefetch_arrival(arrivals_[index].next_index);
+      site.handle_arrival(environment_.datagrams.get_label(handle), environment_.datagrams.get_datagram(handle));
+      environment_.datagrams.release(handle);
+    }
+    const bool has_agent_input = task.is_schedule_due && site.run_schedule();
+    if (task.is_schedule_due)
+      timers.schedule.set_deadline(task.position, site.get_schedule_deadline(), schedule_timers_);
+    if (has_agent_input || task.agent_access)
+      timers.agent.set_deadline(task.position, site.poll_agent(), agent_timers_);
   }
 
   // Packets that are due together leave in the order of their sizes, because only equal sizes share a GSO batch.
@@ -118,28 +186,14 @@ class Workload::Impl {
     packets.clear();
   }
 
-  void poll_agents(TimePoint now) {
-    while (const auto timer = agent_timers_.pop_expired(now)) {
-      Entry& entry = entries_[timer->second];
-      if (timer->first != entry.agent_deadline) continue;
-      entry.agent_deadline = no_deadline;
-      if (!entry.is_agent_ready) entry.site.prefetch_state();
-      schedule_agent(timer->second);
-    }
-    for (const uint32_t position : ready_positions_) {
-      Entry& entry = entries_[position];
-      entry.is_agent_ready = false;
-      agent_timers_.schedule(position, entry.site.poll_agent(), entry.agent_deadline);
-    }
-    ready_positions_.clear();
-  }
-
   SiteEnvironment environment_;
-  std::deque<Entry> entries_;
-  // The keys are positions in entries_.
+  // These two are indexed by position, which is also the key of the timer queues.
+  boost::container::deque<Site, void, boost::container::deque_options_t<boost::container::block_size<256>>> sites_;
+  std::vector<SiteTimers> timers_;
   TimerQueue<uint32_t> schedule_timers_;
   TimerQueue<uint32_t> agent_timers_;
-  std::vector<uint32_t> ready_positions_;
+  std::vector<Task> tasks_;
+  std::vector<Arrival> arrivals_;
 };
 
 Workload::Workload(const RunPlan& plan, const WorkloadOptions& options, WorkloadNetwork& network, EventSink& sink,
@@ -151,6 +205,8 @@ Workload::~Workload() = default;
 void Workload::handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now) {
   impl_->handle_site_datagram(path, datagram, now);
 }
+
+void Workload::prefetch_site(const DatagramPath& path, int level) const { impl_->prefetch_site(path, level); }
 
 void Workload::handle_core_packet(BundleId bundle_id, Epoch epoch, SequenceNumber sequence, ByteView packet,
                                   TimePoint now) {

@@ -64,6 +64,9 @@ class Workload {
 
   // A server sent `datagram` from `path.remote` to the public address `path.local`.
   void handle_site_datagram(const DatagramPath& path, ByteView datagram, TimePoint now);
+  // Starts to load one of two levels of the state that handle_site_datagram() will need (see PrefetchPipeline).
+  void prefetch_site(const DatagramPath& path, int level) const;
+  static constexpr int prefetch_level_count = 2;
   // A gateway wrote an upstream packet of a site of this shard to the core.
   void handle_core_packet(BundleId bundle_id, Epoch epoch, SequenceNumber sequence, ByteView packet, TimePoint now);
   // Offers an IPv4 packet of the bulk TCP connection whose data flows in `connection`. The workload writes its

@@ -88,9 +88,16 @@ class Agent::Impl {
     return session_ ? std::min(deadline, session_->link.poll(now)) : deadline;
   }
 
-  void prefetch_state() const {
-    prefetch_memory(channels_.data(), channels_.size() * sizeof(Channel));
-    if (session_) session_->link.prefetch_state();
+  void prefetch_state(LinkAccess access, int level) const {
+    if (level == 0) return prefetch_object(*this);
+    if (level == 1) prefetch_memory(channels_.data(), channels_.size() * sizeof(Channel));
+    if (!session_) return;
+    if (level == 1) {
+      prefetch_object(session_->has_lease);
+      prefetch_object(session_->link);
+    } else {
+      session_->link.prefetch_state(access, level - 2);
+    }
   }
 
   [[nodiscard]] std::optional<Term> get_term() const { return session_ ? session_->term : std::nullopt; }
@@ -473,10 +480,7 @@ void Agent::change_keys(const KeyPair& keys) { impl_->change_keys(keys); }
 
 TimePoint Agent::poll(TimePoint now) { return impl_->poll(now); }
 
-void Agent::prefetch_state() const {
-  prefetch_object(*impl_);
-  impl_->prefetch_state();
-}
+void Agent::prefetch_state(LinkAccess access, int level) const { impl_->prefetch_state(access, level); }
 
 std::optional<Term> Agent::get_term() const { return impl_->get_term(); }
 

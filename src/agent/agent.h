@@ -65,8 +65,9 @@ class Agent {
   // Uses `keys` from now on, and proves them to the owner without ending the session.
   void change_keys(const KeyPair& keys);
   TimePoint poll(TimePoint now);
-  // For a thread that runs many agents: starts to load the state of this one into the cache.
-  void prefetch_state() const;
+  // For a thread that runs many agents: starts to load one level of the state of this one into the cache.
+  void prefetch_state(LinkAccess access, int level) const;
+  static constexpr int prefetch_level_count = 2 + Link::prefetch_level_count;
 
   [[nodiscard]] std::optional<Term> get_term() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;

@@ -4,10 +4,11 @@
 
 namespace stackbond {
 
+inline constexpr size_t cache_line_size = 64;
+
 // Starts to load memory into the cache. With thousands of bundles per thread, each bundle's state is cold when its next
 // packet arrives, and loading it all at once is faster than one cache miss after another.
 inline void prefetch_memory(const void* address, size_t size) {
-  constexpr size_t cache_line_size = 64;
   for (size_t offset = 0; offset < size; offset += cache_line_size) {
     __builtin_prefetch(static_cast<const char*>(address) + offset);
   }
@@ -19,5 +20,28 @@ template <typename T>
 void prefetch_object(const T& object) {
   prefetch_memory(&object, sizeof object);
 }
+
+// Prefetches for a sequence of items whose state is a tree of pointers. Level N of the tree can be prefetched only once
+// level N - 1 has arrived, so each level of an item is requested one item after the previous level.
+class PrefetchPipeline {
+ public:
+  PrefetchPipeline(size_t item_count, int level_count) : item_count_(item_count), level_count_(level_count) {}
+
+  // Call it before handling each item. It calls `prefetch(item_index, level)` for this item and the following ones.
+  template <typename Prefetcher>
+  void advance(Prefetcher&& prefetch) {
+    for (const size_t end = handled_count_++ + level_count_ + 1; step_ < end; ++step_) {
+      for (int level = 0; level < level_count_; ++level) {
+        if (step_ - level < item_count_) prefetch(step_ - level, level);
+      }
+    }
+  }
+
+ private:
+  size_t item_count_;
+  int level_count_;
+  size_t handled_count_ = 0;
+  size_t step_ = 0;
+};
 
 }  // namespace stackbond

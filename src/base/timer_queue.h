@@ -37,4 +37,31 @@ class TimerQueue {
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> heap_;
 };
 
+// The deadline of one key of a TimerQueue. A deadline that has moved later is queued again when the earlier entry
+// expires, so the key's owner is not called before it is due.
+class MovableTimer {
+ public:
+  template <typename Key>
+  void set_deadline(Key key, TimePoint deadline, TimerQueue<Key>& queue) {
+    deadline_ = deadline;
+    queue.schedule(key, deadline, queued_deadline_);
+  }
+
+  // `entry` has expired in `queue`. Returns true, and clears the deadline, if the deadline has passed.
+  template <typename Key>
+  bool handle_expiry(const std::pair<TimePoint, Key>& entry, TimerQueue<Key>& queue, TimePoint now) {
+    if (entry.first != queued_deadline_) return false;
+    queued_deadline_ = no_deadline;
+    const bool is_due = deadline_ <= now;
+    set_deadline(entry.second, is_due ? no_deadline : deadline_, queue);
+    return is_due;
+  }
+
+  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+
+ private:
+  TimePoint deadline_ = no_deadline;
+  TimePoint queued_deadline_ = no_deadline;
+};
+
 }  // namespace stackbond

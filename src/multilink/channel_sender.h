@@ -40,6 +40,7 @@ class ChannelSender {
   // Marks the channel as stalled and requests the repair of everything in flight on it.
   void handle_timeout(TimePoint now);
   void trim() { log_.trim(); }
+  void prefetch_log() const { log_.prefetch_records(); }
 
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   [[nodiscard]] bool has_delay() const { return forward_delay_.is_known(); }

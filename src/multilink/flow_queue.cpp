@@ -22,14 +22,15 @@ constexpr int short_queue_factor = 3;
 constexpr size_t dominance_ratio = 2;
 // A short TCP transfer takes a fixed number of round trips, so its first packets are never held back.
 constexpr uint64_t slow_start_packet_count = 1000;
-// A batch of this size leaves at once.
-constexpr size_t max_batch_bytes = 16'000;
+// A flow that has sent this many packets, one of them this large, is a transfer. Calls and games send smaller ones.
+constexpr uint64_t min_transfer_packet_count = 8;
+constexpr size_t min_transfer_packet_size = 1260;
 
 }  // namespace
 
 void FlowQueue::set_options(const LinkOptions& options) {
   discipline_ = options.queue_discipline;
-  batch_delay_ = options.batch_delay;
+  batch_timer_.set_max_delay(options.batch_delay);
 }
 
 void FlowQueue::enqueue(ByteView packet, TimePoint now) {
@@ -46,7 +47,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   copy_bytes(packet, stored->get_storage());
 
   flow.tcp_packet_count += identity.is_tcp ? 1 : 0;
-  classify_arrival(flow, now);
+  classify_arrival(flow, packet.size(), now);
   if (flow.packets.empty()) ++backlogged_flow_count_;
   flow.packets.push_back(std::move(stored));
   flow.bytes += packet.size();
@@ -176,18 +177,19 @@ FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
   return entry->second;
 }
 
-void FlowQueue::classify_arrival(Flow& flow, TimePoint now) {
+void FlowQueue::classify_arrival(Flow& flow, size_t size, TimePoint now) {
   const Duration gap = std::min(now - flow.last_enqueue_time, initial_mean_gap);
   flow.last_enqueue_time = now;
   flow.mean_gap += (gap - flow.mean_gap) / 16;
   flow.is_sparse = flow.packets.empty() && std::min(gap, flow.mean_gap) >= min_sparse_gap;
-  // Waiting pays only if the flow will send more in that time.
-  const bool is_dense = flow.mean_gap < std::min(batch_delay_, min_sparse_gap);
+  ++flow.packet_count;
+  flow.has_large_packet = flow.has_large_packet || size >= min_transfer_packet_size;
+  const bool is_transfer = flow.has_large_packet && flow.packet_count > min_transfer_packet_count;
   const bool is_in_slow_start = flow.tcp_packet_count > 0 && flow.tcp_packet_count < slow_start_packet_count;
-  if (!is_dense || is_in_slow_start || direct_bytes_ >= max_batch_bytes) {
-    batch_time_ = distant_past;
-  } else if (empty()) {
-    batch_time_ = now + batch_delay_;
+  if ((is_transfer || flow.mean_gap < min_sparse_gap) && !is_in_slow_start) {
+    batch_timer_.add_bulk_packet(direct_bytes_, empty(), now);
+  } else {
+    batch_timer_.add_urgent_packet();
   }
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "multilink/batch_timer.h"
 #include "multilink/link_options.h"
 #include "multilink/packet_pool.h"
 #include "multilink/queue_manager.h"
@@ -54,6 +55,9 @@ class FlowQueue {
   void release_held_flows(TimePoint now);
   [[nodiscard]] TimePoint get_release_time() const { return release_time_; }
 
+  // Starts to load the flows (`level` 0), their rings (1) or their first packets (2).
+  void prefetch_flows(int level) const;
+
   void drop_older_than(TimePoint time);
   // Empties the queue without a drop, flow by flow.
   void extract_packets(const std::function<void(ByteView)>& handle_packet);
@@ -63,7 +67,7 @@ class FlowQueue {
   [[nodiscard]] bool empty() const { return backlogged_flow_count_ == 0; }
   // Returns whether a flow that is not held has a packet.
   [[nodiscard]] bool has_ready_packet() const { return backlogged_flow_count_ > held_flows_.size(); }
-  [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_time_; }
+  [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_timer_.get_batch_time(); }
   [[nodiscard]] size_t get_bytes() const { return bytes_; }
   // Returns the size of the packets that are not preloaded.
   [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
@@ -71,7 +75,7 @@ class FlowQueue {
  private:
   using FlowIndex = uint16_t;
 
-  // High enough that the first few dozen packets of a flow never wait for a batch.
+  // High enough that a flow counts as dense only after a few dozen packets.
   static constexpr Duration initial_mean_gap = 100ms;
 
   struct Flow {
@@ -89,17 +93,19 @@ class FlowQueue {
     size_t recent_tcp_bytes = 0;
     // Since when the flow has been a large part of a high TCP load.
     TimePoint heavy_start_time = no_deadline;
+    uint64_t packet_count = 0;
     uint64_t tcp_packet_count = 0;
     int32_t deficit = 0;
     uint16_t key = 0;
     bool is_allocated = false;
+    bool has_large_packet = false;
     // The flow is in new_flows_, old_flows_ or held_flows_.
     bool is_scheduled = false;
     bool is_sparse = false;
   };
 
   FlowIndex get_flow_index(uint16_t key);
-  void classify_arrival(Flow& flow, TimePoint now);
+  void classify_arrival(Flow& flow, size_t size, TimePoint now);
   void find_heavy_flows(TimePoint now);
   [[nodiscard]] TimePoint get_release_time(const Flow& flow, TimePoint now) const;
   void hold_flow(FlowIndex index, TimePoint now);
@@ -114,8 +120,7 @@ class FlowQueue {
   PoolAccount& account_;
   FlowQueueListener& listener_;
   QueueDiscipline discipline_ = QueueDiscipline::fair;
-  Duration batch_delay_{};
-  TimePoint batch_time_ = distant_past;
+  BatchTimer batch_timer_;
   std::vector<Flow> flows_;
   absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;
   RingBuffer<FlowIndex> free_flows_;

@@ -1,6 +1,5 @@
 #include "multilink/link.h"
 
-#include "base/prefetch.h"
 #include "multilink/link_state.h"
 
 namespace stackbond {
@@ -266,13 +265,6 @@ void Link::State::update_hints(TimePoint now) {
   }
 }
 
-void Link::State::prefetch_members() const {
-  for (const auto& channel : channels_) prefetch_object(*channel);
-  if (!term_) return;
-  term_->send_aead.prefetch_key();
-  term_->receive_aead.prefetch_key();
-}
-
 Link::Link(LinkRole role, const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now)
     : state_(std::make_unique<State>(role, options, pool, listener, now)) {}
 
@@ -305,10 +297,7 @@ void Link::acknowledge_packets(SequenceNumber settled_below, std::span<const Seq
 
 TimePoint Link::poll(TimePoint now) { return state_->poll(now); }
 
-void Link::prefetch_state() const {
-  prefetch_object(*state_);
-  state_->prefetch_members();
-}
+TimePoint Link::get_deadline() const { return state_->get_deadline(); }
 
 std::optional<SiteReport> Link::get_site_report() const { return state_->get_site_report(); }
 

@@ -18,6 +18,9 @@ namespace stackbond {
 
 enum class LinkRole { agent, owner };
 
+// The kinds of calls of a Link, by the state that they touch.
+enum class LinkAccess : uint8_t { enqueue, acknowledge, poll, receive };
+
 STACKBOND_NAMED_ENUM(ChannelState, joining, up, stalled, down);
 
 struct ChannelStatus {
@@ -125,8 +128,11 @@ class Link {
 
   // Runs expired timers, sends what may be sent and returns the next deadline, which is after `now`.
   TimePoint poll(TimePoint now);
-  // Starts to load the state of the link into the cache, for a call that follows soon.
-  void prefetch_state() const;
+  // Returns the time before which poll() has nothing to do.
+  [[nodiscard]] TimePoint get_deadline() const;
+  // Starts to load one level of the state that `access` needs into the cache (see PrefetchPipeline).
+  void prefetch_state(LinkAccess access, int level) const;
+  static constexpr int prefetch_level_count = 4;
 
   // Owner only: the agent's latest report in this term. It becomes exact within a second after traffic stops.
   [[nodiscard]] std::optional<SiteReport> get_site_report() const;

@@ -23,8 +23,8 @@ inline constexpr Duration channel_live_timeout = 30s;
 struct LinkOptions {
   // How long a gap may block a later packet, counted from that packet's arrival.
   Duration gap_timeout = 1s;
-  // How long a packet of a flow with more than about 140 packets per second may wait for the following ones, so that
-  // they share datagrams and system calls. Any other packet ends the wait. 0 disables it (journal/send_batching.md).
+  // How long a packet of a bulk flow may wait for the following ones, so that they share datagrams and system calls.
+  // Any other packet ends the wait. 0 disables it.
   Duration batch_delay = 8ms;
 
   // The remaining options are set at the agent, which tells the owner.

@@ -74,7 +74,8 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   [[nodiscard]] size_t get_queued_bytes() const { return source_.get_queued_bytes(); }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex index) const;
-  void prefetch_members() const;
+  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+  void prefetch_state(LinkAccess access, int level) const;
 
  private:
   // Everything that starts afresh with each term.

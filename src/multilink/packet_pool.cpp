@@ -2,6 +2,8 @@
 
 #include <new>
 
+#include "base/prefetch.h"
+
 namespace stackbond {
 namespace {
 
@@ -19,6 +21,8 @@ Packet* PacketPool::allocate(size_t packet_size) {
   void* block = free_lists_[size_class];
   if (block != nullptr) {
     free_lists_[size_class] = free_lists_[size_class]->next;
+    // A recycled block was last used a round trip ago, and the next packet will overwrite it.
+    if (const FreeBlock* const next = free_lists_[size_class]) prefetch_memory(next, block_size);
   } else {
     free_recycled_blocks(max_bytes_ - block_size);
     block = ::operator new(block_size);

@@ -68,7 +68,9 @@ class PacketSource final : private FlowQueueListener {
   void discard_duplicates() { duplicates_.clear(); }
 
   [[nodiscard]] FlowQueue& get_queue() { return queue_; }
+  [[nodiscard]] const FlowQueue& get_queue() const { return queue_; }
   [[nodiscard]] SendBuffer& get_buffer() { return buffer_; }
+  [[nodiscard]] const SendBuffer& get_buffer() const { return buffer_; }
   [[nodiscard]] uint64_t get_payload_floor() const { return payloads_.get_floor(); }
 
  private:

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <utility>
+
+#include "base/prefetch.h"
 
 namespace stackbond {
 
@@ -18,6 +21,15 @@ class RingBuffer {
   T& front() { return (*this)[0]; }
   [[nodiscard]] const T& front() const { return (*this)[0]; }
   T& back() { return (*this)[size_ - 1]; }
+
+  // Starts to load up to `count` elements from the front, and the storage of the next push_back().
+  void prefetch_ends(size_t count) const {
+    if (capacity_ == 0) return;
+    for (size_t index = 0; index < std::min(count, size()); index += std::max<size_t>(cache_line_size / sizeof(T), 1)) {
+      __builtin_prefetch(&(*this)[index]);
+    }
+    prefetch_object((*this)[size_]);
+  }
 
   void push_back(T value) {
     if (size_ == capacity_) grow();

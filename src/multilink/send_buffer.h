@@ -107,6 +107,9 @@ class SendBuffer {
   // Makes every retained packet pending, for a new term.
   void restart(TimePoint now);
   void trim() { entries_.trim(); }
+  void prefetch_entries() const;
+  // Starts to load the headers of the oldest packets, which the next receipt or acknowledgement frees.
+  void prefetch_packets() const;
 
   // Returns the sequence numbers that were assigned and not released.
   [[nodiscard]] SequenceRange get_range() const { return {begin_, begin_ + entries_.size()}; }

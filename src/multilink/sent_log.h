@@ -70,6 +70,7 @@ class SentLog {
   // Forgets everything and restarts the numbers at 0.
   void clear();
   void trim();
+  void prefetch_records() const;
 
   [[nodiscard]] size_t get_in_flight_bytes() const { return in_flight_bytes_; }
   [[nodiscard]] bool has_overdue() const { return overdue_count_ > 0; }

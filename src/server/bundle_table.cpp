@@ -2,7 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.h"
+
 namespace stackbond {
+namespace {
+
+template <typename Record>
+constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPacket> ? LinkAccess::enqueue
+                                     : std::is_same_v<Record, trunk::Confirmation>   ? LinkAccess::acknowledge
+                                                                                     : LinkAccess::poll;
+
+}  // namespace
 
 void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now) {
   for (const auto& [gateway_id, address] : gateways) {
@@ -22,11 +32,17 @@ void BundleTable::install_bundle(const InstallBundle& installation) {
   if (trunk.is_connected()) entry.bundle->send_claim();
 }
 
-OwnedBundle* BundleTable::find_bundle(BundleId bundle_id) {
+OwnedBundle* BundleTable::find_bundle(BundleId bundle_id) const {
   const auto entry = entries_.find(bundle_id);
-  if (entry == entries_.end()) return nullptr;
-  request_poll(bundle_id, entry->second);
-  return entry->second.bundle.get();
+  return entry == entries_.end() ? nullptr : entry->second.bundle.get();
+}
+
+void BundleTable::request_poll(BundleId bundle_id) {
+  if (const auto entry = entries_.find(bundle_id); entry != entries_.end()) request_poll(bundle_id, entry->second);
+}
+
+void BundleTable::prefetch_bundle(BundleId bundle_id, LinkAccess access, int level) const {
+  if (const OwnedBundle* bundle = find_bundle(bundle_id)) bundle->prefetch_state(access, level);
 }
 
 void BundleTable::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
@@ -41,15 +57,18 @@ void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint now) {
 TimePoint BundleTable::poll(TimePoint now) {
   while (const auto timer = timers_.pop_expired(now)) {
     const auto entry = entries_.find(timer->second);
-    if (entry == entries_.end() || entry->second.queued_deadline != timer->first) continue;
-    entry->second.queued_deadline = no_deadline;
-    request_poll(timer->second, entry->second);
+    if (entry != entries_.end() && entry->second.timer.handle_expiry(*timer, timers_, now)) {
+      request_poll(timer->second, entry->second);
+    }
   }
+  PrefetchPipeline pipeline(bundles_to_poll_.size(), OwnedBundle::prefetch_level_count);
   for (const BundleId bundle_id : bundles_to_poll_) {
+    pipeline.advance(
+        [this](size_t index, int level) { prefetch_bundle(bundles_to_poll_[index], LinkAccess::poll, level); });
     const auto entry = entries_.find(bundle_id);
     if (entry == entries_.end()) continue;
     entry->second.needs_poll = false;
-    timers_.schedule(bundle_id, entry->second.bundle->poll(now), entry->second.queued_deadline);
+    entry->second.timer.set_deadline(bundle_id, entry->second.bundle->poll(now), timers_);
   }
   bundles_to_poll_.clear();
   TimePoint deadline = timers_.get_next_deadline();
@@ -76,11 +95,7 @@ TrunkClient::Callbacks BundleTable::make_trunk_callbacks(GatewayId gateway_id) {
                 spdlog::warn("trunk disconnected: gateway_id={}", to_underlying(gateway_id));
                 for (OwnedBundle* bundle : list_bundles(gateway_id)) bundle->handle_trunk_disconnected();
               },
-          .handle_message =
-              [this](ByteView message) {
-                return trunk::GatewayRecords::parse_message(message,
-                                                            [this](const auto& record) { handle_record(record); });
-              }};
+          .handle_message = [this](ByteView message) { return handle_message(message); }};
 }
 
 TrunkClient* BundleTable::find_trunk(StreamId stream_id) {
@@ -101,19 +116,42 @@ std::vector<OwnedBundle*> BundleTable::list_bundles(GatewayId gateway_id) {
 }
 
 void BundleTable::request_poll(BundleId bundle_id, Entry& entry) {
-  if (std::exchange(entry.needs_poll, true)) return;
-  bundles_to_poll_.push_back(bundle_id);
-  entry.bundle->prefetch_state();
+  if (!std::exchange(entry.needs_poll, true)) bundles_to_poll_.push_back(bundle_id);
+}
+
+bool BundleTable::handle_message(ByteView message) {
+  accesses_.clear();
+  trunk::GatewayRecords::parse_message(message, [this]<typename Record>(const Record& record) {
+    accesses_.emplace_back(record.bundle_id, record_access<Record>);
+  });
+  PrefetchPipeline pipeline(accesses_.size(), OwnedBundle::prefetch_level_count - 1);
+  return trunk::GatewayRecords::parse_message(message, [&](const auto& record) {
+    pipeline.advance([this](size_t index, int level) {
+      if (index == 0 || accesses_[index] != accesses_[index - 1])
+        prefetch_bundle(accesses_[index].first, accesses_[index].second, level);
+    });
+    handle_record(record);
+  });
 }
 
 template <typename Record>
 void BundleTable::handle_record(const Record& record) {
-  OwnedBundle* bundle = find_bundle(record.bundle_id);
-  if (bundle != nullptr && bundle->get_epoch() == record.epoch) bundle->handle_record(record, receive_time_);
+  const auto found = entries_.find(record.bundle_id);
+  if (found == entries_.end() || found->second.bundle->get_epoch() != record.epoch) return;
+  Entry& entry = found->second;
+  entry.bundle->handle_record(record, receive_time_);
+  const TimePoint deadline =
+      record_access<Record> == LinkAccess::poll ? distant_past : entry.bundle->get_record_deadline();
+  if (deadline <= receive_time_) {
+    request_poll(record.bundle_id, entry);
+  } else if (deadline < entry.timer.get_deadline()) {
+    entry.timer.set_deadline(record.bundle_id, deadline, timers_);
+  }
 }
 
 void BundleTable::handle_record(const trunk::ClaimAccepted& record) {
   if (OwnedBundle* bundle = find_bundle(record.bundle_id)) bundle->handle_record(record, receive_time_);
+  request_poll(record.bundle_id);
 }
 
 void BundleTable::handle_record(const trunk::Fenced& record) {

@@ -20,8 +20,11 @@ class BundleTable {
   void set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now);
   void install_bundle(const InstallBundle& installation);
   void remove_bundle(BundleId bundle_id) { entries_.erase(bundle_id); }
-  // The next poll() polls the returned bundle.
-  OwnedBundle* find_bundle(BundleId bundle_id);
+  [[nodiscard]] OwnedBundle* find_bundle(BundleId bundle_id) const;
+  // Makes the next poll() poll the bundle. Call it after changing the result of find_bundle().
+  void request_poll(BundleId bundle_id);
+  // Starts to load one of OwnedBundle::prefetch_level_count levels of the bundle's state into the cache.
+  void prefetch_bundle(BundleId bundle_id, LinkAccess access, int level) const;
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id, TimePoint now);
@@ -32,7 +35,7 @@ class BundleTable {
  private:
   struct Entry {
     std::unique_ptr<OwnedBundle> bundle;
-    TimePoint queued_deadline = no_deadline;
+    MovableTimer timer;
     bool needs_poll = false;
   };
 
@@ -41,6 +44,7 @@ class BundleTable {
   // Returns the bundles of `gateway_id` in identifier order.
   std::vector<OwnedBundle*> list_bundles(GatewayId gateway_id);
   void request_poll(BundleId bundle_id, Entry& entry);
+  bool handle_message(ByteView message);
 
   template <typename Record>
   void handle_record(const Record& record);
@@ -54,6 +58,8 @@ class BundleTable {
   std::map<GatewayId, TrunkClient> trunks_;
   absl::flat_hash_map<BundleId, Entry> entries_;
   std::vector<BundleId> bundles_to_poll_;
+  // The bundles of the trunk message being handled.
+  std::vector<std::pair<BundleId, LinkAccess>> accesses_;
   TimerQueue<BundleId> timers_;
   // The arrival time of the trunk data being handled.
   TimePoint receive_time_;

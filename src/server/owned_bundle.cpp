@@ -132,9 +132,17 @@ TimePoint OwnedBundle::poll_idle_timeout(TimePoint now) {
   return next_idle_event_time_ = now + idle_event_interval;
 }
 
-void OwnedBundle::prefetch_state() const {
-  prefetch_object(*this);
-  if (link_) link_->prefetch_state();
+void OwnedBundle::prefetch_state(LinkAccess access, int level) const {
+  if (level > 0) {
+    if (link_) link_->prefetch_state(access, level - 1);
+  } else if (access == LinkAccess::enqueue) {
+    prefetch_object(installation_.epoch);
+    prefetch_object(handover_state_);
+    prefetch_object(link_);
+    prefetch_object(account_);
+  } else {
+    prefetch_object(*this);
+  }
 }
 
 void OwnedBundle::release_slots() {

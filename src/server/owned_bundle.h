@@ -71,7 +71,12 @@ class OwnedBundle final : private LinkListener {
   }
 
   TimePoint poll(TimePoint now);
-  void prefetch_state() const;
+  // Returns when poll() has work because of the downstream packets and confirmations since its last call.
+  [[nodiscard]] TimePoint get_record_deadline() const {
+    return link_ && handover_state_ == HandoverState::none ? link_->get_deadline() : distant_past;
+  }
+  void prefetch_state(LinkAccess access, int level) const;
+  static constexpr int prefetch_level_count = 1 + Link::prefetch_level_count;
   void release_slots();
   [[nodiscard]] management::OwnedBundle describe() const;
 

@@ -1,5 +1,6 @@
 #include "server/worker.h"
 
+#include "base/prefetch.h"
 #include "server/bundle_table.h"
 #include "server/ingress_table.h"
 #include "server/request_limiter.h"
@@ -46,6 +47,9 @@ class Worker::Impl {
       ++status_.counters[WorkerCounter::datagrams_forwarded];
       transport_.send_record(header->owner, header->bundle_id, record);
     } else {
+      for (int level = 0; level < OwnedBundle::prefetch_level_count; ++level) {
+        bundles_.prefetch_bundle(header->bundle_id, LinkAccess::receive, level);
+      }
       handle_forwarded_datagram(options_.server_id, *header, record, now);
     }
   }
@@ -54,12 +58,13 @@ class Worker::Impl {
     const auto opened = transport_.open_tunnel_datagram(datagram);
     const auto* message = std::get_if<PeerEnvelope::Message>(&opened);
     if (message == nullptr) return count_drop(std::get<DropReason>(opened));
-    for (ByteReader reader(message->payload); reader.get_remaining_size() > 0;) {
-      TunnelRecord record;
-      decode_value(reader, record);
-      if (!reader.is_valid()) return count_drop(DropReason::malformed);
-      if (const auto header = parse_header(record.datagram))
-        handle_tunnel_record(message->sender, *header, record, now);
+    parse_tunnel_records(message->payload);
+    PrefetchPipeline pipeline(tunnel_records_.size(), OwnedBundle::prefetch_level_count);
+    for (const auto& [header, record] : tunnel_records_) {
+      pipeline.advance([this](size_t index, int level) {
+        bundles_.prefetch_bundle(tunnel_records_[index].first.bundle_id, LinkAccess::receive, level);
+      });
+      handle_tunnel_record(message->sender, header, record, now);
     }
   }
 
@@ -74,10 +79,12 @@ class Worker::Impl {
 
   void handle_command(const MoveBundle& command, TimePoint now) {
     if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->handle_command(command, now);
+    bundles_.request_poll(command.bundle_id);
   }
 
   void handle_command(const SetRatePlan& command, TimePoint /*now*/) {
     if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->set_rate_plan(command.plan);
+    bundles_.request_poll(command.bundle_id);
   }
 
   void handle_command(const SendToSite& command, TimePoint /*now*/) {
@@ -113,6 +120,16 @@ class Worker::Impl {
     if (const auto* header = std::get_if<ChannelHeader>(&parsed)) return *header;
     count_drop(std::get<DropReason>(parsed));
     return std::nullopt;
+  }
+
+  void parse_tunnel_records(ByteView payload) {
+    tunnel_records_.clear();
+    for (ByteReader reader(payload); reader.get_remaining_size() > 0;) {
+      TunnelRecord record;
+      decode_value(reader, record);
+      if (!reader.is_valid()) return count_drop(DropReason::malformed);
+      if (const auto header = parse_header(record.datagram)) tunnel_records_.emplace_back(*header, record);
+    }
   }
 
   void refuse_unknown_version(const DatagramPath& path, ByteView datagram, TimePoint now) {
@@ -175,8 +192,9 @@ class Worker::Impl {
     if (record.kind == TunnelRecordKind::forward_refused)
       return refuse_channel(*bundle, ingress_id, header, record.path);
     if (const auto drop_reason = bundle->handle_datagram(ingress_id, record.path, header, record.datagram, now)) {
-      count_drop(*drop_reason);
+      return count_drop(*drop_reason);
     }
+    bundles_.request_poll(header.bundle_id);
   }
 
   TunnelRecordKind admit_channel(const ChannelHeader& header, TimePoint now) {
@@ -235,6 +253,7 @@ class Worker::Impl {
   IngressTable ingress_;
   BundleTable bundles_;
   RequestLimiter request_limiter_;
+  std::vector<std::pair<ChannelHeader, TunnelRecord>> tunnel_records_;
   std::vector<StaleDataEntry> stale_data_filter_;
   TimePoint next_status_time_ = distant_past;
 };

@@ -142,6 +142,21 @@ TEST_F(FlowQueueTest, BatchesADenseFlowUntilAnotherPacketArrives) {
   EXPECT_LE(queue.get_batch_time(), now);
 }
 
+TEST_F(FlowQueueTest, BatchesSlowTransfersTogetherButNeverACall) {
+  queue.set_options({});
+  Duration longest_wait{};
+  for (int step = 0; step < 4200; ++step, now += 5ms) {
+    while (queue.dequeue(limits, now).packet) {
+    }
+    enqueue_packets(1, make_packet(static_cast<uint8_t>(1 + step % 4), 1400));
+    longest_wait = std::max(longest_wait, queue.get_batch_time() - now);
+    if (step % 4 != 0) continue;
+    enqueue_packets(1, make_packet(9, 200));
+    EXPECT_LE(queue.get_batch_time(), now);
+  }
+  EXPECT_EQ(longest_wait, LinkOptions().batch_delay);
+}
+
 TEST_F(FlowQueueTest, AppliesTheDelayFloorOnlyToALongHeavyFlow) {
   queue.set_delay_floor(20ms, 100'000);
   for (int second = 0; second < 10; ++second) {

@@ -42,7 +42,13 @@ Aead::Aead(Aead&& other) noexcept = default;
 Aead& Aead::operator=(Aead&& other) noexcept = default;
 Aead::~Aead() = default;
 
-void Aead::prefetch_key() const { prefetch_object(*state_); }
+// Loads what a short message needs: the 11 round keys, and the lowest powers of the hash key, which come last.
+void Aead::prefetch_key() const {
+  constexpr size_t part_size = 3 * cache_line_size;
+  const auto* const bytes = reinterpret_cast<const uint8_t*>(state_.get());
+  prefetch_memory(bytes, part_size);
+  prefetch_memory(bytes + sizeof(State) - part_size, part_size);
+}
 
 void Aead::seal(Nonce nonce, ByteView associated_data, ByteView plaintext, MutableByteView output) const {
   STACKBOND_CHECK(output.size() == plaintext.size() + aead_tag_size);

@@ -13,6 +13,7 @@ namespace stackbond {
 namespace {
 
 constexpr Duration batch_interval = 1ms;
+constexpr CoalescingOptions trunk_coalescing{.write_interval = 250us, .max_delay = 3500us};
 // Each worker of each server has one trunk.
 constexpr size_t max_connection_count = 16384;
 constexpr size_t max_core_packets_per_iteration = 2048;
@@ -30,7 +31,8 @@ class GatewayDaemon {
         core_port_(open_core_port(config.core_port)),
         streams_(loop_,
                  {[this](StreamId id, ByteView data) { gateway_.handle_stream_data(id, data, read_monotonic_clock()); },
-                  [this](StreamId id) { gateway_.handle_stream_closed(id); }}),
+                  [this](StreamId id) { gateway_.handle_stream_closed(id); }},
+                 trunk_coalescing),
         store_(config.ledger),
         gateway_(config.options, store_, streams_, *core_port_, random_) {
     streams_.start_listening(config.options.trunk_address, max_connection_count);
@@ -46,9 +48,9 @@ class GatewayDaemon {
     bool is_running = true;
     loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
     while (is_running) {
-      const TimePoint deadline = gateway_.poll(read_monotonic_clock());
-      streams_.flush();
-      loop_.run_once(deadline);
+      const TimePoint now = read_monotonic_clock();
+      const TimePoint deadline = gateway_.poll(now);
+      loop_.run_once(std::min(deadline, streams_.flush_coalesced(now)));
     }
   }
 

@@ -1,5 +1,6 @@
 #include "ledger/etcd/etcd_store.h"
 
+#include <absl/synchronization/mutex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
@@ -132,7 +133,10 @@ struct EtcdStore::State {
   std::thread thread;
 };
 
-EtcdStore::EtcdStore(const EtcdOptions& options) : state_(std::make_unique<State>(options)) {}
+EtcdStore::EtcdStore(const EtcdOptions& options) : state_(std::make_unique<State>(options)) {
+  // Debian builds Abseil with its debug checks, which record a lock graph for every mutex of gRPC.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+}
 
 EtcdStore::~EtcdStore() = default;
 

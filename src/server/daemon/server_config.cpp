@@ -49,6 +49,7 @@ void read_optional_settings(const ConfigValue& root, ServerOptions& options) {
     options.max_buffer_bytes = value->to_integer<size_t>(options.worker_count, 1 << 20) << 20;
   }
   if (const auto value = root.find("direct_return")) options.is_direct_return_enabled = value->to_bool();
+  if (const auto value = root.find("packet_socket")) options.is_packet_socket_enabled = value->to_bool();
   if (const auto value = root.find("fabric_mtu")) options.fabric_mtu = value->to_integer<size_t>(1280, 65535);
   if (const auto value = root.find("idle_timeout_s")) options.idle_timeout = value->to_integer(2, 86'400) * 1s;
   if (const auto value = root.find("drain_timeout_s")) options.drain_timeout = value->to_integer(0, 3600) * 1s;
