@@ -28,7 +28,7 @@ bool is_same_handshake(const SiteRequest& first, const SiteRequest& second) {
 
 bool JoinTracker::track_request(const SiteRequest& request) {
   if (joins_.size() >= max_join_count) return true;
-  const JoinKey key(request.header.bundle_id, request.header.channel);
+  const JoinKey key(request.header.bundle_id, request.header.channel, get_request_id(request.get_datagram()));
   Join& join = joins_[key];
   if (join.state == State::answered && is_same_handshake(join.request, request)) {
     handshaker_.send_reply(request, view_bytes(join.answer), /*is_provisional=*/true);
@@ -51,10 +51,10 @@ Duration JoinTracker::get_answer_timeout(const SiteRequest& request) const {
 }
 
 void JoinTracker::handle_reply(BundleId bundle_id, const control::SiteReply& reply) {
-  const auto entry = joins_.find(JoinKey(bundle_id, static_cast<ChannelIndex>(reply.channel())));
+  const auto entry = joins_.find(JoinKey(bundle_id, static_cast<ChannelIndex>(reply.channel()), reply.request_id()));
   if (entry == joins_.end()) return;
   Join& join = entry->second;
-  if (join.state == State::answered || reply.request_id() != get_request_id(join.request.get_datagram())) return;
+  if (join.state == State::answered) return;
   const size_t index = std::min(static_cast<size_t>((context_.now - join.start_time) / 1ms), max_histogram_size - 1);
   histogram_.resize(std::max(histogram_.size(), index + 1));
   ++histogram_[index];

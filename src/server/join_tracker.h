@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <tuple>
 #include <vector>
 
 #include "base/timer_queue.h"
@@ -24,7 +25,8 @@ class JoinTracker {
   [[nodiscard]] const std::vector<uint64_t>& get_histogram() const { return histogram_; }
 
  private:
-  using JoinKey = std::pair<BundleId, ChannelIndex>;
+  // With the request identifier, a forged request cannot affect the join of a real one.
+  using JoinKey = std::tuple<BundleId, ChannelIndex, uint64_t>;
 
   // The repeats of a request that has timed out are refused at once.
   enum class State { answered, waiting, timed_out };

@@ -5,10 +5,9 @@
 namespace stackbond {
 namespace {
 
-constexpr size_t recent_join_count = 4096;
 constexpr size_t source_budget_count = 1024;
-// No longer than the Handshaker caches a request, so a repeat costs no public-key operation.
-constexpr Duration repeat_timeout = 1s;
+// Two of these are no longer than the Handshaker caches a request, so a repeat costs no public-key operation.
+constexpr Duration repeat_period = 500ms;
 constexpr Duration flood_mode_duration = 2s;
 // A cookie is valid in its own period and the next.
 constexpr Duration cookie_period = 10s;
@@ -28,7 +27,6 @@ RequestLimiter::RequestLimiter(const ServerOptions& options)
       handshake_budget_(make_budget(max_handshake_datagram_rate, 200ms, options.worker_count)),
       stale_data_budget_(make_budget(max_stale_data_rate, 200ms, options.worker_count)),
       version_refusal_budget_(make_budget(max_version_refusal_rate, 200ms, options.worker_count)),
-      recent_joins_(recent_join_count),
       source_budgets_(source_budget_count, make_budget(max_rate_per_source, 200ms)) {}
 
 RequestLimiter::Verdict RequestLimiter::check_handshake_datagram(const IpAddress& source, const ChannelHeader& header,
@@ -57,10 +55,14 @@ bool RequestLimiter::try_admit_without_cookie(const ChannelHeader& header, ByteV
   if (!handshake_budget_.try_acquire_token(now)) return false;
   if (header.type != DatagramType::join_request) return true;
   const uint64_t fingerprint = hash_bytes(get_noise_message(datagram)) + to_underlying(header.bundle_id);
-  RecentJoin& recent = recent_joins_[fingerprint % recent_join_count];
-  const bool is_repeat = recent.fingerprint == fingerprint && now < recent.expiry_time;
+  if (now >= rotation_time_) {
+    std::swap(recent_joins_[0], recent_joins_[1]);
+    recent_joins_[0].clear();
+    rotation_time_ = now + repeat_period;
+  }
+  const bool is_repeat = recent_joins_[0].contains(fingerprint) || recent_joins_[1].contains(fingerprint);
   if (!is_repeat && !new_join_budget_.try_acquire_token(now)) return false;
-  recent = {fingerprint, now + repeat_timeout};
+  recent_joins_[0].insert(fingerprint);
   return true;
 }
 

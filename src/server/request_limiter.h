@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
 #include <vector>
 
 #include "base/token_bucket.h"
@@ -8,7 +11,7 @@
 
 namespace stackbond {
 
-// Limits the unauthenticated datagrams that one worker passes to the control thread or answers. Its memory is fixed.
+// Limits the unauthenticated datagrams that one worker passes to the control thread or answers. Its memory is bounded.
 // Handshake datagrams above the limits put it into a flood mode, in which only sources that return a cookie are served
 // (journal/flood_protection.md).
 class RequestLimiter {
@@ -32,11 +35,6 @@ class RequestLimiter {
   bool try_admit_version_refusal(TimePoint now) { return version_refusal_budget_.try_acquire_token(now); }
 
  private:
-  struct RecentJoin {
-    uint64_t fingerprint = 0;
-    TimePoint expiry_time = distant_past;
-  };
-
   bool try_admit_without_cookie(const ChannelHeader& header, ByteView datagram, TimePoint now);
   [[nodiscard]] uint64_t hash_bytes(ByteView bytes) const;
 
@@ -45,8 +43,10 @@ class RequestLimiter {
   TokenBucket handshake_budget_;
   TokenBucket stale_data_budget_;
   TokenBucket version_refusal_budget_;
-  // Both are indexed by a keyed hash. Sources that collide share a budget.
-  std::vector<RecentJoin> recent_joins_;
+  // The fingerprints of the join requests admitted in the current and in the previous period.
+  std::array<absl::flat_hash_set<uint64_t>, 2> recent_joins_;
+  TimePoint rotation_time_ = distant_past;
+  // Indexed by a keyed hash. Sources that collide share a budget.
   std::vector<TokenBucket> source_budgets_;
   TimePoint flood_end_time_ = distant_past;
 };

@@ -7,7 +7,6 @@
 namespace stackbond {
 namespace {
 
-constexpr Key group_key{1};
 constexpr Duration step_duration = 2ms;
 constexpr uint16_t first_site_port = 1000;
 const IpAddress subscriber_address = *IpAddress::parse("100.64.0.2");
@@ -20,7 +19,7 @@ ServerOptions make_server_options(uint16_t index, const KeyPair& identity) {
   const auto id = static_cast<uint16_t>(index + 1);
   return {.server_id = ServerId{id},
           .name = fmt::format("server-{}", index),
-          .group_key = group_key,
+          .group_key = WiredGroup::group_key,
           .identity = identity,
           .published_addresses = {published_address},
           .control_address = {*IpAddress::parse("10.0.0.1"), id},

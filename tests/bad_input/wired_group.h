@@ -22,10 +22,11 @@ struct RecordedDatagram {
 };
 
 // Two servers, a gateway and one site, joined by a lossless network in virtual time. Channel N enters at server N.
-class WiredGroup : private AgentListener {
+class WiredGroup : protected AgentListener {
  public:
   static constexpr size_t server_count = 2;
   static constexpr BundleId bundle_id{1};
+  static constexpr Key group_key{1};
 
   // Returns when the site has joined.
   WiredGroup();
@@ -50,7 +51,7 @@ class WiredGroup : private AgentListener {
   // The size of what the servers sent to the address of injected datagrams.
   size_t reflected_size = 0;
 
- private:
+ protected:
   struct Server {
     Server(WiredGroup& group, uint16_t index);
 
@@ -76,7 +77,7 @@ class WiredGroup : private AgentListener {
   void run_step();
   void run_server(Server& server);
   void transmit_datagrams(Server& server);
-  void deliver_datagram(const RecordedDatagram& datagram, const SocketAddress& site_address);
+  virtual void deliver_datagram(const RecordedDatagram& datagram, const SocketAddress& site_address);
   management::Response query_server(Server& server);
 
   TimePoint now_{1s};

@@ -1,0 +1,2 @@
+stackbond_add_tests(subscribers stackbond_agent stackbond_ctl stackbond_gateway stackbond_server)
+target_sources(subscribers_tests PRIVATE ../bad_input/wired_group.cpp)
