@@ -62,7 +62,9 @@ void read_host_list(HostRun& run) {
   const auto cores = root.find("cores");
   hosts.cores = cores ? resolve_hosts(*cores, gateway_count, gateway_count) : hosts.gateways;
   settings.gateway_count = gateway_count;
-  const size_t max_site_host_count = std::min(max_host_count, run.plan.sites.size());
+  size_t site_count = 0;
+  for (const SiteGroup& group : run.plan.scenario.groups) site_count += group.count;
+  const size_t max_site_host_count = std::min(max_host_count, site_count);
   run.addresses = {std::vector{resolve_host(root.get("observer"))},
                    hosts.ledger_members,
                    hosts.gateways,
@@ -90,7 +92,8 @@ uint64_t compute_fingerprint(const HostRun& run) {
 std::string HostId::get_name() const { return fmt::format("{}-{}", stackbond::get_name(role), index); }
 
 HostRun load_host_run(const HostOptions& options) {
-  HostRun run{.options = options, .plan = make_run_plan(load_scenario(options.scenario_path, options.overrides))};
+  HostRun run{.options = options, .plan = {load_scenario(options.scenario_path, options.overrides)}};
+  if (!is_daemon_role(options.id.role)) run.plan = make_run_plan(std::move(run.plan.scenario));
   run.scenario_text = read_text_file(options.scenario_path);
   read_host_list(run);
   run.fingerprint = compute_fingerprint(run);

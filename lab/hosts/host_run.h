@@ -17,6 +17,10 @@ STACKBOND_NAMED_ENUM(HostRole, observer, ledger, gateway, core, server, sites);
 inline constexpr std::array all_host_roles{HostRole::observer, HostRole::ledger, HostRole::gateway,
                                            HostRole::core,     HostRole::server, HostRole::sites};
 
+inline bool is_daemon_role(HostRole role) {
+  return role == HostRole::ledger || role == HostRole::gateway || role == HostRole::server;
+}
+
 struct HostId {
   HostRole role{};
   size_t index = 0;
@@ -44,6 +48,7 @@ struct HostOptions {
 struct HostRun {
   HostOptions options;
   std::string scenario_text;
+  // A daemon's role has only the scenario, because planning the sites would delay its restart.
   RunPlan plan;
   // Indexed by HostRole.
   std::array<std::vector<IpAddress>, enumerator_count<HostRole>> addresses;

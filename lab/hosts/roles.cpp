@@ -10,16 +10,10 @@ namespace stackbond::lab {
 namespace {
 
 HostRecord run_role(const HostRun& run) {
-  switch (run.options.id.role) {
-    case HostRole::observer:
-      return run_observer(run);
-    case HostRole::core:
-      return run_core(run);
-    case HostRole::sites:
-      return run_sites(run);
-    default:
-      return run_daemon(run);
-  }
+  const HostRole role = run.options.id.role;
+  if (is_daemon_role(role)) return run_daemon(run);
+  if (role == HostRole::observer) return run_observer(run);
+  return role == HostRole::core ? run_core(run) : run_sites(run);
 }
 
 }  // namespace
