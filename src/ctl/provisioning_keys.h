@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/address.h"
+#include "ledger/keys.h"
 #include "ledger/subscriber_record.h"
 
 namespace stackbond {
@@ -15,8 +16,6 @@ namespace stackbond {
 inline constexpr std::string_view last_id_key = "/stackbond/v1/provisioning/last_id";
 // Only its revision matters; see take_route_lock().
 inline constexpr std::string_view route_lock_key = "/stackbond/v1/provisioning/route_lock";
-// Followed by 0, 1, 2 and so on. Each holds a PoolRecord.
-inline constexpr std::string_view pool_prefix = "/stackbond/v1/provisioning/pools/";
 // Followed by a name. Each holds a subscriber's identifier in decimal.
 inline constexpr std::string_view name_prefix = "/stackbond/v1/provisioning/names/";
 

@@ -15,6 +15,8 @@ struct CorePacket {
   ByteView packet;
   // Set by the core port.
   bool is_written = false;
+  // The deadline filter may have dropped the packet.
+  bool is_unconfirmed = false;
 };
 
 // Where the gateway writes upstream packets.

@@ -44,6 +44,7 @@ class DownstreamHold {
   }
 
   [[nodiscard]] bool empty() const { return packets_.empty(); }
+  [[nodiscard]] size_t size() const { return packets_.size(); }
   // Requires !empty().
   Bytes take_packet() {
     Bytes packet = std::move(packets_.front());

@@ -1,5 +1,7 @@
 #include "gateway/fence.h"
 
+#include <absl/strings/str_join.h>
+
 #include "ledger/keys.h"
 #include "ledger/record_page.h"
 
@@ -13,6 +15,7 @@ constexpr size_t max_trunk_backlog_size = size_t{4} << 20;
 
 void fill_direction_counters(PacketCounts counts, management::DirectionCounters& output) {
   output.set_delivered_packets(counts.delivered);
+  output.set_delivered_bytes(counts.delivered_bytes);
   output.set_queue_dropped_packets(counts.queue_dropped);
   output.set_source_rejected_packets(std::exchange(counts.undelivered[LossReason::source_address], 0));
   output.set_lost_packets(counts.undelivered.get_total());
@@ -22,8 +25,13 @@ void fill_direction_counters(PacketCounts counts, management::DirectionCounters&
 
 void Fence::apply_record(BundleId bundle_id, const ledger::BundleRecord& record, bool is_initial) {
   Bundle& bundle = get_or_create_bundle(bundle_id, Epoch{record.epoch()}, get_addresses(record));
-  addresses_.set_routed_prefixes(record.routed_prefixes(), bundle);
-  if (is_initial) bundle.initial_session_id = SessionId{record.session().id()};
+  set_routed_prefixes(bundle, absl::StrJoin(record.routed_prefixes(), " "));
+  changes_.mark_changed(bundle);
+  const SessionId session_id{record.session().id()};
+  if (is_initial && session_id != SessionId{} && session_id != bundle.account.get_session_id()) {
+    bundle.account.start_session(session_id);
+    bundle.account.start_recovery(0);
+  }
   const Epoch epoch{record.epoch()};
   const bool has_owner = record.owner_id() != 0;
   if (epoch > bundle.epoch || (epoch == bundle.epoch && !has_owner)) {
@@ -32,8 +40,12 @@ void Fence::apply_record(BundleId bundle_id, const ledger::BundleRecord& record,
   }
 }
 
-bool Fence::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message) {
-  Trunk& trunk = trunks_.try_emplace(stream_id, Trunk{stream_id, &stream}).first->second;
+bool Fence::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now) {
+  if (const auto signal = trunk::parse_signal(message)) return handle_signal(stream_id, stream, *signal, now);
+  const auto entry = trunks_.find(stream_id);
+  if (entry == trunks_.end()) return false;
+  Trunk& trunk = entry->second;
+  trunk.last_message_time = now;
   if (message.empty()) stream.send_message({});
   const bool is_valid =
       trunk::OwnerRecords::parse_message(message, [&](const auto& record) { handle_record(trunk, record); });
@@ -45,35 +57,49 @@ void Fence::remove_trunk(StreamId stream_id) {
   const auto entry = trunks_.find(stream_id);
   if (entry == trunks_.end()) return;
   for (auto& [bundle_id, bundle] : bundles_) {
-    if (bundle.trunk == &entry->second) bundle.trunk = nullptr;
+    if (bundle.trunk == &entry->second) set_trunk(bundle, nullptr);
   }
   trunks_.erase(entry);
 }
 
-void Fence::handle_core_packet(ByteView packet) {
-  ++counters_[GatewayCounter::core_packets_received];
+void Fence::set_trunk(Bundle& bundle, Trunk* trunk) {
+  if (bundle.trunk != nullptr) --claimed_count_;
+  if (trunk != nullptr) ++claimed_count_;
+  bundle.trunk = trunk;
+}
+
+bool Fence::handle_core_packet(ByteView packet) {
   Bundle* bundle = addresses_.find_destination(packet);
-  if (bundle != nullptr) capture_.record_packet(bundle->id, bundle->epoch, /*is_upstream=*/false, packet);
-  if (bundle == nullptr) {
-    ++counters_[GatewayCounter::unknown_destination_packets];
-  } else if (packet.size() > max_packet_size) {
+  if (bundle == nullptr) return false;
+  capture_.record_packet(bundle->id, bundle->epoch, /*is_upstream=*/false, packet);
+  changes_.mark_changed(*bundle);
+  if (packet.size() > max_packet_size) {
     ++counters_[GatewayCounter::oversized_packets];
   } else if (bundle->hold == nullptr) {
     send_downstream_packet(*bundle, packet);
   } else if (!bundle->hold->add_packet(packet)) {
-    bundle->account.record_trunk_overflow();
+    record_event(*bundle, GatewayEvent::queue_dropped);
   }
+  return true;
+}
+
+void Fence::drop_core_packet(ByteView packet) {
+  if (Bundle* bundle = addresses_.find_destination(packet)) record_event(*bundle, GatewayEvent::queue_dropped);
+}
+
+void Fence::record_event(Bundle& bundle, GatewayEvent event) {
+  bundle.account.record_event(event);
+  changes_.mark_urgent(bundle);
 }
 
 void Fence::send_downstream_packet(Bundle& bundle, ByteView packet) {
   if (bundle.trunk == nullptr) {
-    bundle.account.record_no_owner();
+    record_event(bundle, GatewayEvent::no_owner);
   } else if (streams_.get_backlog_size(bundle.trunk->stream_id) > max_trunk_backlog_size) {
-    bundle.account.record_trunk_overflow();
+    record_event(bundle, GatewayEvent::queue_dropped);
   } else {
     ++counters_[GatewayCounter::downstream_packets];
     bundle.account.record_handed_to_owner();
-    bundle.down_bytes += packet.size();
     bundle.trunk->send_record(trunk::DownstreamPacket{bundle.id, bundle.epoch, packet});
   }
 }
@@ -92,16 +118,12 @@ void Fence::handle_record(Trunk& trunk, const trunk::Claim& claim) {
     trunk.send_record(trunk::Fenced{claim.bundle_id, claim.term.epoch});
     return;
   }
-  const bool is_first_claim = bundle.account.get_session_id() == SessionId{};
-  if (is_first_claim && claim.account) {
-    bundle.account.restore(*claim.account);
-  } else if (bundle.account.get_session_id() != claim.session_id) {
-    bundle.account.start_session(claim.session_id, claim.session_id != bundle.initial_session_id);
-  }
-  bundle.account.start_term();
+  bundle.account.start_term(claim.session_id, claim.account);
   bundle.expected_sequence = bundle.account.get_position();
   bundle.min_claim_index = claim.term.claim_index + 1;
-  bundle.trunk = &trunk;
+  set_trunk(bundle, &trunk);
+  bundle.trunk_token = trunk.token;
+  changes_.mark_urgent(bundle);
   if (bundle.hold != nullptr) bundle.hold->release();
   bundle.is_released = false;
   ++counters_[GatewayCounter::claims_accepted];
@@ -136,7 +158,7 @@ void Fence::handle_record(Trunk& trunk, const trunk::Skip& skip) {
 
 void Fence::handle_record(Trunk& trunk, const trunk::Checkpoint& checkpoint) {
   if (Bundle* bundle = find_claimed_bundle(trunk, checkpoint.bundle_id, checkpoint.epoch)) {
-    bundle->account.apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.report);
+    bundle->account.apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.sent_bytes, checkpoint.report);
   }
 }
 
@@ -154,14 +176,19 @@ Fence::Bundle& Fence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, cons
 
 Fence::Bundle* Fence::find_claimed_bundle(const Trunk& trunk, BundleId bundle_id, Epoch epoch) {
   const auto entry = bundles_.find(bundle_id);
-  if (entry != bundles_.end() && entry->second.trunk == &trunk && entry->second.epoch == epoch) return &entry->second;
+  if (entry != bundles_.end() && entry->second.trunk == &trunk && entry->second.epoch == epoch) {
+    changes_.mark_changed(entry->second);
+    return &entry->second;
+  }
   ++counters_[GatewayCounter::stale_epoch_records];
   return nullptr;
 }
 
 void Fence::raise_fence(Bundle& bundle, Epoch epoch, Incarnation incarnation) {
   if (bundle.trunk != nullptr) bundle.trunk->send_record(trunk::Fenced{bundle.id, bundle.epoch});
-  bundle.trunk = nullptr;
+  set_trunk(bundle, nullptr);
+  bundle.trunk_token = {};
+  changes_.mark_changed(bundle);
   bundle.epoch = epoch;
   bundle.incarnation = incarnation;
   bundle.min_claim_index = 0;
@@ -186,26 +213,24 @@ void Fence::write_to_core() {
     Bundle& bundle = *write_batch_bundles_[index];
     if (packet.is_written) {
       ++counters_[GatewayCounter::upstream_packets];
-      bundle.account.record_delivered(packet.sequence + 1);
-      bundle.up_bytes += packet.packet.size();
+      bundle.account.record_delivered(packet.sequence + 1, bundle.account.get_upstream_bytes() + packet.packet.size());
       bundle.needs_confirmation = true;
     } else {
-      settle_undelivered(bundle, {packet.sequence, packet.sequence + 1}, LossReason::core_port);
+      settle_undelivered(bundle, {packet.sequence, packet.sequence + 1},
+                         packet.is_unconfirmed ? LossReason::unconfirmed : LossReason::core_port);
     }
   }
   for (Bundle* bundle : write_batch_bundles_) {
     if (!std::exchange(bundle->needs_confirmation, false)) continue;
-    bundle->trunk->send_record(trunk::Confirmation{bundle->id, bundle->epoch, *bundle->account.get_position()});
+    bundle->trunk->send_record(trunk::Confirmation{bundle->id, bundle->epoch, *bundle->account.get_position(), bundle->account.get_upstream_bytes()});
   }
   write_batch_.clear();
   write_batch_bundles_.clear();
 }
 
 void Fence::fill_status(management::GatewayStatus& status) const {
-  status.set_trunk_count(static_cast<uint32_t>(trunks_.size()));
-  status.set_bundle_count(static_cast<uint32_t>(
-      std::ranges::count_if(bundles_, [](const auto& entry) { return entry.second.trunk != nullptr; })));
-  counters_.add_to_map(*status.mutable_counters());
+  status.set_trunk_count(status.trunk_count() + static_cast<uint32_t>(trunks_.size()));
+  status.set_bundle_count(status.bundle_count() + static_cast<uint32_t>(claimed_count_));
 }
 
 void Fence::export_records(const management::RecordRequest& request, management::RecordPage& page) const {
@@ -228,6 +253,8 @@ void Fence::add_bundle_counters(BundleId bundle_id, management::Response& respon
   output.set_bundle_id(to_underlying(bundle_id));
   output.set_epoch(to_underlying(bundle.epoch));
   output.set_sequence_errors(bundle.sequence_error_count);
+  output.set_gateway_failovers(bundle.account.get_state().gateway_counts[GatewayEvent::failover]);
+  output.set_shard_unattributed_packets(unattributed_count_);
   fill_direction_counters(bundle.account.get_upstream_counts(), *output.mutable_up());
   PacketCounts down = bundle.account.get_downstream_counts();
   if (bundle.is_released) {

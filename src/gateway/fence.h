@@ -2,14 +2,17 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <vector>
 
 #include "base/io.h"
 #include "gateway/address_table.h"
+#include "gateway/change_log.h"
 #include "gateway/core_port.h"
 #include "gateway/downstream_hold.h"
 #include "gateway/packet_capture.h"
+#include "gateway/standby_records.h"
 #include "ledger/records.pb.h"
 #include "wire/management.pb.h"
 #include "wire/trunk.h"
@@ -18,24 +21,31 @@ namespace stackbond {
 
 STACKBOND_NAMED_ENUM(GatewayCounter, claims_accepted, claims_rejected, stale_epoch_records, sequence_errors,
                      upstream_packets, core_packets_received, downstream_packets, unknown_destination_packets,
-                     oversized_packets);
+                     oversized_packets, core_port_dropped_packets, misrouted_packets, forwarded_packets, takeovers,
+                     handovers, shards_lost);
 
 void fill_direction_counters(PacketCounts counts, management::DirectionCounters& output);
 
-// Admits each bundle's upstream packets from one owner, in epoch and sequence order, and sends its downstream packets
-// to that owner.
+// The data plane of one shard. Admits each bundle's upstream packets from one owner, in epoch and sequence order, and
+// sends its downstream packets to that owner. A fence without trunks also serves as the standby's replica.
 class Fence {
  public:
-  Fence(StreamTransport& streams, CorePort& core_port) : streams_(streams), core_port_(core_port) {}
+  using StateHandler = std::function<void(const standby::BundleState&)>;
 
-  // `is_initial` marks the records that existed when this process started. A predecessor may have served their
-  // sessions.
+  Fence(StreamTransport& streams, CorePort& core_port, Counters<GatewayCounter>& counters, PacketCapture& capture)
+      : streams_(streams), core_port_(core_port), capture_(capture), counters_(counters) {}
+
+  // `is_initial` marks the records that existed when the previous holder had failed. It may have served their sessions.
   void apply_record(BundleId bundle_id, const ledger::BundleRecord& record, bool is_initial);
 
   // `stream` stays valid until remove_trunk(). Returns false if `message` is malformed.
-  bool handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message);
+  bool handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now);
   void remove_trunk(StreamId stream_id);
-  void handle_core_packet(ByteView packet);
+  // Returns false if the destination belongs to no bundle.
+  bool handle_core_packet(ByteView packet);
+  // Counts the packet as a queue drop.
+  void drop_core_packet(ByteView packet);
+  [[nodiscard]] bool has_destination(ByteView packet) const { return addresses_.find_destination(packet) != nullptr; }
   // Call this before flush_trunks(). Returns the next deadline.
   TimePoint release_held_packets(TimePoint now);
   void flush_trunks();
@@ -45,13 +55,53 @@ class Fence {
   void add_bundle_counters(BundleId bundle_id, management::Response& response) const;
   // Defined in fence_scan.cpp.
   void scan_bundles(const management::ScanRequest& request, management::BundleScan& scan) const;
-  PacketCapture& get_capture() { return capture_; }
+  [[nodiscard]] size_t get_bundle_count() const { return bundles_.size(); }
+  // The shard's downstream packets that a kernel has dropped, so that no bundle's counter includes them.
+  [[nodiscard]] uint64_t get_unattributed_count() const { return unattributed_count_; }
+  void set_unattributed_count(uint64_t count) { unattributed_count_ = count; }
+  void add_unattributed_count(uint64_t count);
+
+  // The remaining functions are in fence_handover.cpp. These copy the state to the standby and the ledger (ChangeLog).
+  void restart_replica() { changes_.restart_replica(bundles_); }
+  void export_changes(size_t max_count, const StateHandler& handle_state);
+  [[nodiscard]] bool is_replica_complete() const { return changes_.is_replica_complete(); }
+  [[nodiscard]] bool has_changed_chunk() const { return changes_.has_changed_chunk(); }
+  std::optional<uint32_t> take_changed_chunk() { return changes_.take_changed_chunk(); }
+  void mark_chunk_changed(uint32_t chunk_index) { changes_.mark_chunk(chunk_index); }
+  void export_chunk(uint32_t chunk_index, const StateHandler& handle_state);
+  void import_bundle(const standby::BundleState& state);
+  // Treats the imported state as a delayed copy of a failed holder's.
+  void start_recovery();
+  // Tells every bundle's account that downstream packets went uncounted.
+  void record_failover();
+
+  // A handover, in the order of the calls. The last two run at the standby.
+  void suspend_trunks(TimePoint now);
+  [[nodiscard]] bool is_suspended() const;
+  [[nodiscard]] standby::Handover describe_handover() const;
+  void take_held_packets(const std::function<void(ByteView)>& handle_packet);
+  void detach_trunks();
+  void import_handover(const standby::Handover& handover);
+  [[nodiscard]] bool has_unresumed_trunk() const { return !suspended_terms_.empty(); }
+
+  [[nodiscard]] bool has_trunk(StreamId stream_id) const { return trunks_.contains(stream_id); }
+  [[nodiscard]] std::vector<StreamId> list_trunks() const;
 
  private:
+  enum class TrunkState : uint8_t { open, suspending, suspended };
+
   struct Trunk {
     StreamId stream_id{};
     SecureStream* stream = nullptr;
+    trunk::Token token{};
+    TimePoint last_message_time;
+    TrunkState state = TrunkState::open;
     trunk::MessageWriter<trunk::GatewayRecords> writer;
+
+    void send_signal(trunk::SignalKind kind) {
+      writer.flush(*stream);
+      stream->send_message(trunk::encode_signal({kind}));
+    }
 
     template <typename Record>
     void send_record(const Record& record) {
@@ -66,6 +116,7 @@ class Fence {
     // The only incarnation that may claim `epoch`, or 0.
     Incarnation incarnation{};
     uint32_t min_claim_index = 0;
+    uint8_t change_flags = 0;
     // The trunk of the current term, or null.
     Trunk* trunk = nullptr;
     // The entry in holds_, or null.
@@ -76,14 +127,24 @@ class Fence {
     // The bundle has no owner and will get none until its site dials.
     bool is_released = false;
     SubscriberAddresses addresses;
-    // Handed to an owner, and written to the core, by this process.
-    uint64_t down_bytes = 0;
-    uint64_t up_bytes = 0;
     BundleAccount account;
-    SessionId initial_session_id{};
+    // The trunk of the latest accepted claim, until the epoch rises.
+    trunk::Token trunk_token{};
+    // Separated by spaces.
+    std::string routed_prefixes;
+    // In a replica: the packets in the holder's DownstreamHold.
+    uint64_t replica_held_count = 0;
     uint64_t sequence_error_count = 0;
   };
 
+  using Changes = ChangeLog<Bundle>;
+
+  bool handle_signal(StreamId stream_id, SecureStream& stream, const trunk::Signal& signal, TimePoint now);
+  static standby::BundleState describe_bundle(const Bundle& bundle);
+  void set_routed_prefixes(Bundle& bundle, std::string prefixes);
+  void set_trunk(Bundle& bundle, Trunk* trunk);
+  void start_hold(Bundle& bundle);
+  void record_event(Bundle& bundle, GatewayEvent event);
   void handle_record(Trunk& trunk, const trunk::Claim& claim);
   void handle_record(Trunk& trunk, const trunk::UpstreamPacket& packet);
   void handle_record(Trunk& trunk, const trunk::Skip& skip);
@@ -97,7 +158,7 @@ class Fence {
   Bundle& get_or_create_bundle(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses);
   // Returns the bundle if `trunk` holds its current term in `epoch`.
   Bundle* find_claimed_bundle(const Trunk& trunk, BundleId bundle_id, Epoch epoch);
-  static void raise_fence(Bundle& bundle, Epoch epoch, Incarnation incarnation);
+  void raise_fence(Bundle& bundle, Epoch epoch, Incarnation incarnation);
   void count_sequence_error(Bundle& bundle);
   void settle_undelivered(Bundle& bundle, SequenceRange range, LossReason reason);
   void write_to_core();
@@ -107,15 +168,21 @@ class Fence {
   absl::node_hash_map<BundleId, Bundle> bundles_;
   // The elements of bundles_, in the order of their creation.
   std::vector<const Bundle*> scan_order_;
-  PacketCapture capture_;
+  PacketCapture& capture_;
   AddressTable<Bundle> addresses_;
   std::map<StreamId, Trunk> trunks_;
+  // The bundles that have a trunk.
+  size_t claimed_count_ = 0;
+  // After a handover: the bundles and the epochs of each trunk that its owner may resume.
+  std::map<trunk::Token, std::vector<std::pair<Bundle*, Epoch>>> suspended_terms_;
+  Changes changes_;
+  uint64_t unattributed_count_ = 0;
   size_t held_bytes_ = 0;
   std::map<BundleId, DownstreamHold> holds_;
   // Parallel vectors. They refer to the trunk message being handled and are empty between messages.
   std::vector<CorePacket> write_batch_;
   std::vector<Bundle*> write_batch_bundles_;
-  Counters<GatewayCounter> counters_;
+  Counters<GatewayCounter>& counters_;
 };
 
 }  // namespace stackbond

@@ -11,6 +11,11 @@ constexpr Duration release_retry_delay = 1ms;
 
 }  // namespace
 
+void Fence::start_hold(Bundle& bundle) {
+  bundle.hold = &holds_.try_emplace(bundle.id, held_bytes_).first->second;
+  bundle.hold->start();
+}
+
 void Fence::handle_record(Trunk& trunk, const trunk::Hold& hold) {
   Bundle* bundle = find_claimed_bundle(trunk, hold.bundle_id, hold.epoch);
   if (bundle == nullptr) return;
@@ -18,8 +23,7 @@ void Fence::handle_record(Trunk& trunk, const trunk::Hold& hold) {
     if (bundle->hold != nullptr) bundle->hold->release();
     return;
   }
-  bundle->hold = &holds_.try_emplace(bundle->id, held_bytes_).first->second;
-  bundle->hold->start();
+  start_hold(*bundle);
   trunk.send_record(hold);
 }
 
@@ -28,7 +32,7 @@ void Fence::handle_record(Trunk& trunk, const trunk::DownstreamPacket& packet) {
   if (bundle == nullptr) return;
   bundle->account.record_returned_by_owner();
   if (bundle->hold == nullptr || !bundle->hold->add_returned_packet(packet.packet)) {
-    bundle->account.record_trunk_overflow();
+    record_event(*bundle, GatewayEvent::queue_dropped);
   }
 }
 
@@ -49,6 +53,7 @@ TimePoint Fence::release_held_packets(TimePoint now) {
 }
 
 bool Fence::send_held_packets(Bundle& bundle) {
+  changes_.mark_changed(bundle);
   while (!bundle.hold->empty()) {
     if (bundle.trunk != nullptr && streams_.get_backlog_size(bundle.trunk->stream_id) > max_release_backlog_size) {
       return false;

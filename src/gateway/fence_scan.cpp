@@ -8,6 +8,7 @@ constexpr size_t page_size = 2048;
 
 void add_packet_counts(const PacketCounts& counts, PacketCounts& total) {
   total.delivered += counts.delivered;
+  total.delivered_bytes += counts.delivered_bytes;
   total.queue_dropped += counts.queue_dropped;
   total.undelivered += counts.undelivered;
 }
@@ -30,14 +31,14 @@ void Fence::scan_bundles(const management::ScanRequest& request, management::Bun
     const PacketCounts down = bundle.account.get_downstream_counts();
     add_packet_counts(up, total_up);
     add_packet_counts(down, total_down);
-    scan.set_up_bytes(scan.up_bytes() + bundle.up_bytes);
-    scan.set_down_bytes(scan.down_bytes() + bundle.down_bytes);
+    scan.set_up_bytes(scan.up_bytes() + up.delivered_bytes);
+    scan.set_down_bytes(scan.down_bytes() + down.delivered_bytes);
     if (!request.includes_rows() || bundle.trunk == nullptr) continue;
     management::BundleRows& rows = *scan.mutable_rows();
     rows.add_bundle_ids(to_underlying(bundle.id));
     rows.add_owner_incarnations(to_underlying(bundle.incarnation));
-    rows.add_down_bytes(bundle.down_bytes);
-    rows.add_up_bytes(bundle.up_bytes);
+    rows.add_down_bytes(down.delivered_bytes);
+    rows.add_up_bytes(up.delivered_bytes);
     rows.add_delivered_packets(up.delivered + down.delivered);
     rows.add_lost_packets(count_lost_packets(up) + count_lost_packets(down));
     rows.add_queue_dropped_packets(up.queue_dropped + down.queue_dropped);

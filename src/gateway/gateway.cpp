@@ -2,71 +2,164 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/address_quarantine.h"
-#include "gateway/fence.h"
+#include "gateway/shard.h"
 #include "ledger/keys.h"
-#include "wire/stream_acceptor.h"
 
 namespace stackbond {
 namespace {
 
 constexpr int max_query_bundle_count = 2000;
+// Polls are at most this far apart, so a gap of more than `min_stall_duration` means that the process was stalled.
+constexpr Duration max_poll_interval = 50ms;
+constexpr Duration min_stall_duration = 150ms;
 
 }  // namespace
 
 class Gateway::Impl {
  public:
-  Impl(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port, RandomSource& random)
-      : fence(streams, core_port),
-        acceptor(
-            options.group_key, streams, random,
+  Impl(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port, RandomSource& random,
+       DeadlineFilter* filter)
+      : options_(std::move(options)),
+        acceptor_(
+            options_.group_key, streams, random,
             [this](StreamId stream_id, SecureStream& stream, ByteView message) {
               return handle_message(stream_id, stream, message);
             },
-            [this](StreamId stream_id) {
-              fence.remove_trunk(stream_id);
-              fence.get_capture().handle_stream_closed(stream_id);
-            }),
-        quarantine(store),
-        options_(std::move(options)),
-        store_(store) {
-    store_.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& update) { handle_watch_update(update); });
+            [this](StreamId stream_id) { forget_stream(stream_id); }),
+        context_{options_, store, streams, acceptor_, random, core_port, filter} {
+    store.start_watch(std::string(group_prefix), [this](const WatchUpdate& update) { apply_group_update(update); });
     register_gateway(0);
   }
 
-  Fence fence;
-  StreamAcceptor acceptor;
-  AddressQuarantine quarantine;
+  void handle_core_packet(ByteView packet) {
+    ++context_.counters[GatewayCounter::core_packets_received];
+    for (Shard* shard : lookup_order_) {
+      if (shard->handle_core_packet(packet)) return;
+    }
+    ++context_.counters[GatewayCounter::unknown_destination_packets];
+  }
+
+  void add_core_port_drops(uint64_t count) {
+    context_.counters[GatewayCounter::core_port_dropped_packets] += count;
+    for (const auto& [shard_id, shard] : shards_) {
+      if (Fence* fence = shard.find_fence()) fence->add_unattributed_count(count);
+    }
+  }
+
+  void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
+    set_time(now);
+    if (!stream_shards_.contains(stream_id)) {
+      for (auto& [shard_id, shard] : shards_) {
+        if (shard.handle_holder_data(stream_id, data)) return;
+      }
+    }
+    acceptor_.handle_stream_data(stream_id, data, now);
+  }
+
+  void handle_stream_closed(StreamId stream_id) {
+    acceptor_.handle_stream_closed(stream_id);
+    for (auto& [shard_id, shard] : shards_) shard.handle_holder_closed(stream_id);
+  }
+
+  TimePoint poll(TimePoint now) {
+    set_time(now);
+    context_.capture.stamp_packets(now);
+    context_.is_draining = is_drained_by_operator_ || shutdown_deadline_ != no_deadline;
+    if (shutdown_deadline_ != no_deadline && is_every_shard(&Shard::is_drained)) context_.is_stopping = true;
+    TimePoint deadline = std::min(acceptor_.poll(now), now + max_poll_interval);
+    lookup_order_.clear();
+    for (auto& [shard_id, shard] : shards_) {
+      deadline = std::min(deadline, shard.poll());
+      if (!context_.is_stopping) lookup_order_.insert(shard.is_held() ? lookup_order_.begin() : lookup_order_.end(), &shard);
+    }
+    return deadline;
+  }
+
+  void start_shutdown(TimePoint deadline) { shutdown_deadline_ = std::min(shutdown_deadline_, deadline); }
+
+  [[nodiscard]] bool is_finished() const {
+    return context_.now >= shutdown_deadline_ || (context_.is_stopping && is_every_shard(&Shard::is_saved));
+  }
+
+  [[nodiscard]] std::vector<GatewayId> list_routed_shards() const {
+    std::vector<GatewayId> shard_ids;
+    for (const auto& [shard_id, shard] : shards_) {
+      if (shard.is_routed_here()) shard_ids.push_back(shard_id);
+    }
+    return shard_ids;
+  }
 
  private:
+  void set_time(TimePoint now) {
+    if (now - std::exchange(context_.now, now) > min_stall_duration) context_.stall_end_time = now;
+  }
+
+  [[nodiscard]] bool is_every_shard(bool (Shard::*predicate)() const) const {
+    return std::ranges::all_of(shards_, [&](const auto& entry) { return (entry.second.*predicate)(); });
+  }
+
+  Shard& get_or_create_shard(GatewayId shard_id) { return shards_.try_emplace(shard_id, context_, shard_id).first->second; }
+
   void register_gateway(Revision revision) {
     ledger::GatewayRecord record;
     record.set_name(options_.name);
     record.set_trunk_address(options_.trunk_address.to_string());
     const std::string key = make_gateway_key(options_.gateway_id);
     const std::string value = record.SerializeAsString();
-    store_.commit_transaction({{{key, revision}}, {{key, value}}}, [this, value](const TransactionResult& result) {
+    context_.store.commit_transaction({{{key, revision}}, {{key, value}}}, [this, value](const TransactionResult& result) {
       if (!result.is_applied && result.current[0].value != value) register_gateway(result.current[0].revision);
     });
   }
 
-  void handle_watch_update(const WatchUpdate& update) {
-    for (const KeyValue& entry : update.entries) {
-      const auto bundle_id = parse_key_id(entry.key);
-      ledger::BundleRecord record;
-      if (!bundle_id || entry.revision == 0 || !record.ParseFromString(entry.value)) continue;
-      if (GatewayId(record.gateway_id()) != options_.gateway_id) continue;
-      fence.apply_record(BundleId{*bundle_id}, record, !is_ready_);
-      quarantine.handle_record(BundleId{*bundle_id}, record, entry.revision, update.is_snapshot);
+  void apply_group_update(const WatchUpdate& update) {
+    if (update.is_snapshot) {
+      context_.registered_ids.clear();
+      is_drained_by_operator_ = false;
     }
-    if (!std::exchange(is_ready_, true)) spdlog::info("gateway ready name={}", options_.name);
+    for (const KeyValue& entry : update.entries) {
+      const auto id = static_cast<GatewayId>(parse_key_id(entry.key).value_or(0));
+      if (entry.key == make_drain_key(options_.gateway_id)) is_drained_by_operator_ = entry.revision != 0;
+      if (id == GatewayId{}) continue;
+      if (entry.key.starts_with(shard_prefix)) get_or_create_shard(id).apply_record(entry);
+      if (entry.key.starts_with(gateway_prefix) && entry.revision != 0) context_.registered_ids.insert(id);
+    }
+    get_or_create_shard(options_.gateway_id);
+    context_.is_group_loaded = true;
   }
 
   bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message) {
-    if (stream.get_purpose() == StreamPurpose::management) return answer_query(stream_id, stream, message);
-    // An owner sends only heartbeats until one is answered, so no claim precedes the ledger's epochs.
-    if (!is_ready_) return message.empty();
-    return fence.handle_trunk_message(stream_id, stream, message);
+    const StreamPurpose purpose = stream.get_purpose();
+    if (purpose == StreamPurpose::management) return answer_query(stream_id, stream, message);
+    const auto entry = stream_shards_.find(stream_id);
+    if (purpose == StreamPurpose::standby) {
+      return entry == stream_shards_.end() ? handle_offer(stream_id, stream, message)
+                                           : entry->second->handle_standby_message(stream_id, message);
+    }
+    context_.last_trunk_message_time = context_.now;
+    if (entry != stream_shards_.end()) return entry->second->handle_trunk_message(stream_id, stream, message);
+    const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
+    if (!signal || signal->shard_id == GatewayId{}) return false;
+    // A server can read the shard's record before this gateway does.
+    Shard& shard = get_or_create_shard(signal->shard_id);
+    stream_shards_[stream_id] = &shard;
+    return shard.handle_trunk_message(stream_id, stream, message);
+  }
+
+  bool handle_offer(StreamId stream_id, SecureStream& stream, ByteView message) {
+    std::optional<standby::Offer> offer;
+    standby::StandbyRecords::parse_message(message, [&]<typename Record>(const Record& record) {
+      if constexpr (std::is_same_v<Record, standby::Offer>) offer = record;
+    });
+    const auto entry = offer ? shards_.find(offer->shard_id) : shards_.end();
+    if (entry == shards_.end()) return false;
+    stream_shards_[stream_id] = &entry->second;
+    entry->second.handle_offer(stream_id, stream, *offer);
+    return true;
+  }
+
+  void forget_stream(StreamId stream_id) {
+    context_.capture.handle_stream_closed(stream_id);
+    if (const auto entry = stream_shards_.extract(stream_id)) entry.mapped()->handle_stream_closed(stream_id);
   }
 
   bool answer_query(StreamId stream_id, SecureStream& stream, ByteView message) {
@@ -76,44 +169,80 @@ class Gateway::Impl {
       return false;
     }
     management::Response response;
-    management::GatewayStatus& status = *response.mutable_gateway();
-    status.set_is_ready(is_ready_);
-    fence.fill_status(status);
-    (*status.mutable_counters())["streams_rejected"] = acceptor.get_rejected_count();
-    for (const uint32_t bundle_id : request.bundle_ids()) fence.add_bundle_counters(BundleId{bundle_id}, response);
-    if (request.has_record_request()) fence.export_records(request.record_request(), *response.mutable_record_page());
-    if (request.has_scan()) fence.scan_bundles(request.scan(), *response.mutable_scan());
-    if (request.has_capture())
-      fence.get_capture().answer_request(stream_id, request.capture(), *response.mutable_capture());
+    fill_status(*response.mutable_gateway());
+    for (const auto& [shard_id, shard] : shards_) {
+      const Fence* fence = shard.find_fence();
+      if (fence == nullptr) continue;
+      for (const uint32_t bundle_id : request.bundle_ids()) fence->add_bundle_counters(BundleId{bundle_id}, response);
+      if (request.has_record_request()) fence->export_records(request.record_request(), *response.mutable_record_page());
+    }
+    if (request.has_scan()) scan_bundles(request.scan(), *response.mutable_scan());
+    if (request.has_capture()) context_.capture.answer_request(stream_id, request.capture(), *response.mutable_capture());
     stream.send_message(view_bytes(response.SerializeAsString()));
     return true;
   }
 
+  void fill_status(management::GatewayStatus& status) const {
+    status.set_is_ready(context_.is_group_loaded && is_every_shard(&Shard::is_ready));
+    status.set_is_draining(context_.is_draining);
+    status.set_is_drained(context_.is_draining && is_every_shard(&Shard::is_idle));
+    for (const auto& [shard_id, shard] : shards_) shard.add_status(status);
+    context_.counters.add_to_map(*status.mutable_counters());
+    (*status.mutable_counters())["streams_rejected"] = acceptor_.get_rejected_count();
+  }
+
+  // The indexes run through the served shards in turn, and a page ends with its shard.
+  void scan_bundles(management::ScanRequest request, management::BundleScan& scan) const {
+    const uint32_t start_index = request.start_index();
+    uint32_t first_index = 0;
+    for (const auto& [shard_id, shard] : shards_) {
+      const Fence* fence = shard.find_fence();
+      const auto count = static_cast<uint32_t>(fence != nullptr ? fence->get_bundle_count() : 0);
+      if (count > 0 && first_index > start_index) return scan.set_next_index(first_index);
+      if (start_index >= first_index && start_index - first_index < count) {
+        request.set_start_index(start_index - first_index);
+        fence->scan_bundles(request, scan);
+        if (scan.next_index() != 0) return scan.set_next_index(first_index + scan.next_index());
+      }
+      first_index += count;
+    }
+  }
+
   GatewayOptions options_;
-  Store& store_;
-  // The fence has the epochs of a linearizable read that began after any predecessor had stopped.
-  bool is_ready_ = false;
+  StreamAcceptor acceptor_;
+  ShardContext context_;
+  // A shard is never removed.
+  std::map<GatewayId, Shard> shards_;
+  // The held shards first.
+  std::vector<Shard*> lookup_order_;
+  // The accepted trunks and standby connections.
+  absl::flat_hash_map<StreamId, Shard*> stream_shards_;
+  bool is_drained_by_operator_ = false;
+  TimePoint shutdown_deadline_ = no_deadline;
 };
 
 Gateway::Gateway(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port,
-                 RandomSource& random)
-    : impl_(std::make_unique<Impl>(std::move(options), store, streams, core_port, random)) {}
+                 RandomSource& random, DeadlineFilter* filter)
+    : impl_(std::make_unique<Impl>(std::move(options), store, streams, core_port, random, filter)) {}
 
 Gateway::~Gateway() = default;
 
-void Gateway::handle_core_packet(ByteView packet) { impl_->fence.handle_core_packet(packet); }
+void Gateway::handle_core_packet(ByteView packet) { impl_->handle_core_packet(packet); }
+
+void Gateway::add_core_port_drops(uint64_t count) { impl_->add_core_port_drops(count); }
 
 void Gateway::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
-  impl_->acceptor.handle_stream_data(stream_id, data, now);
+  impl_->handle_stream_data(stream_id, data, now);
 }
 
-void Gateway::handle_stream_closed(StreamId stream_id) { impl_->acceptor.handle_stream_closed(stream_id); }
+void Gateway::handle_stream_closed(StreamId stream_id) { impl_->handle_stream_closed(stream_id); }
 
-TimePoint Gateway::poll(TimePoint now) {
-  const TimePoint hold_deadline = impl_->fence.release_held_packets(now);
-  impl_->fence.flush_trunks();
-  impl_->fence.get_capture().stamp_packets(now);
-  return std::min({hold_deadline, impl_->acceptor.poll(now), impl_->quarantine.poll(now)});
-}
+TimePoint Gateway::poll(TimePoint now) { return impl_->poll(now); }
+
+void Gateway::start_shutdown(TimePoint deadline) { impl_->start_shutdown(deadline); }
+
+bool Gateway::is_finished() const { return impl_->is_finished(); }
+
+std::vector<GatewayId> Gateway::list_routed_shards() const { return impl_->list_routed_shards(); }
 
 }  // namespace stackbond

@@ -2,12 +2,13 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/io.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "crypto/group_keyring.h"
-#include "gateway/core_port.h"
+#include "gateway/deadline_filter.h"
 #include "ledger/store.h"
 
 namespace stackbond {
@@ -16,24 +17,36 @@ struct GatewayOptions {
   GatewayId gateway_id{};
   std::string name;
   GroupKeyring group_key;
-  // Where the gateway accepts TCP connections: trunks and management queries.
+  // Where the gateway accepts TCP connections: trunks, standbys and management queries.
   SocketAddress trunk_address;
 };
 
-// The protocol logic of a gateway: it terminates trunks, fences what enters the core and steers downstream packets.
+// The protocol logic of a gateway: for each shard that it holds, it terminates trunks, fences what enters the core and
+// steers downstream packets. It is also the standby of other shards.
 class Gateway {
  public:
-  Gateway(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port, RandomSource& random);
+  // Without a `filter`, no other gateway takes this one's shards unless it hands them over.
+  Gateway(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port, RandomSource& random,
+          DeadlineFilter* filter = nullptr);
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
   ~Gateway();
 
   // `packet` is an IP packet from the core.
   void handle_core_packet(ByteView packet);
+  // The kernel has dropped up to `count` more packets from the core.
+  void add_core_port_drops(uint64_t count);
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
   // Also call this after the store has run callbacks.
   TimePoint poll(TimePoint now);
+
+  // Hands over every shard that has a standby, and saves the accounts of the others. is_finished() becomes true after
+  // that, or at `deadline`.
+  void start_shutdown(TimePoint deadline);
+  [[nodiscard]] bool is_finished() const;
+  // Returns the shards whose packets the core should send to this gateway.
+  [[nodiscard]] std::vector<GatewayId> list_routed_shards() const;
 
  private:
   class Impl;

@@ -46,7 +46,7 @@ void Directory::handle_update(const WatchUpdate& update) {
     apply_maintenance(entry);
     const auto id = parse_key_id(entry.key);
     if (id && entry.key.starts_with(member_prefix)) apply_member(ServerId(*id), entry);
-    if (id && entry.key.starts_with(gateway_prefix)) apply_gateway(GatewayId(*id), entry);
+    if (id && entry.key.starts_with(shard_prefix)) apply_gateway(GatewayId(*id), entry);
   }
   active_ids_.clear();
   bidder_count_ = 0;
@@ -85,11 +85,11 @@ void Directory::apply_member(ServerId server_id, const KeyValue& entry) {
 void Directory::apply_gateway(GatewayId gateway_id, const KeyValue& entry) {
   gateways_.erase(gateway_id);
   if (entry.revision == 0) return;
-  ledger::GatewayRecord record;
+  ledger::ShardRecord record;
   const auto address =
       record.ParseFromString(entry.value) ? SocketAddress::parse(record.trunk_address()) : std::nullopt;
   if (!address) {
-    spdlog::error("ignoring a malformed gateway record key={}", entry.key);
+    spdlog::error("ignoring a malformed shard record key={}", entry.key);
     return;
   }
   gateways_[gateway_id] = *address;

@@ -39,6 +39,7 @@ class Directory {
   // Includes evicted members.
   [[nodiscard]] const std::map<ServerId, Member>& get_members() const { return members_; }
   [[nodiscard]] const std::vector<ServerId>& get_active_ids() const { return active_ids_; }
+  // Returns the trunk address of each shard's holder.
   [[nodiscard]] const std::map<GatewayId, SocketAddress>& get_gateways() const { return gateways_; }
   // Returns the number of members, evicted or not, that are not forward-only.
   [[nodiscard]] size_t get_bidder_count() const { return bidder_count_; }

@@ -22,6 +22,16 @@ std::string make_gateway_key(GatewayId gateway_id) {
   return fmt::format("{}{}", gateway_prefix, to_underlying(gateway_id));
 }
 
+std::string make_drain_key(GatewayId gateway_id) {
+  return fmt::format("{}{}", drained_gateway_prefix, to_underlying(gateway_id));
+}
+
+std::string make_shard_key(GatewayId shard_id) { return fmt::format("{}{}", shard_prefix, to_underlying(shard_id)); }
+
+std::string make_account_prefix(GatewayId shard_id) {
+  return fmt::format("{}accounts/{}/", ledger_prefix, to_underlying(shard_id));
+}
+
 std::string make_partition_prefix(PartitionIndex partition_index) {
   return fmt::format("{}{:04}/", bundle_prefix, partition_index);
 }

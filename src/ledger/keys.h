@@ -18,10 +18,16 @@ inline constexpr std::string_view ledger_prefix = "/stackbond/v1/";
 inline constexpr std::string_view group_prefix = "/stackbond/v1/group/";
 inline constexpr std::string_view member_prefix = "/stackbond/v1/group/members/";
 inline constexpr std::string_view gateway_prefix = "/stackbond/v1/group/gateways/";
+// The pools with one gateway identifier form the shard of that identifier.
+inline constexpr std::string_view shard_prefix = "/stackbond/v1/group/shards/";
+// A gateway that has a key here is drained. The value is empty.
+inline constexpr std::string_view drained_gateway_prefix = "/stackbond/v1/group/drained_gateways/";
 // A server that has a key here is drained. The value is empty.
 inline constexpr std::string_view drained_server_prefix = "/stackbond/v1/group/drained_servers/";
 // Holds a RebalanceRecord while a rebalance runs.
 inline constexpr std::string_view rebalance_key = "/stackbond/v1/group/rebalance";
+// Followed by 0, 1, 2 and so on. Each holds a PoolRecord.
+inline constexpr std::string_view pool_prefix = "/stackbond/v1/provisioning/pools/";
 inline constexpr std::string_view bundle_prefix = "/stackbond/v1/bundles/";
 
 using PartitionIndex = uint16_t;
@@ -32,6 +38,10 @@ PartitionIndex get_partition_index(BundleId bundle_id);
 std::string make_member_key(ServerId server_id);
 std::string make_drain_key(ServerId server_id);
 std::string make_gateway_key(GatewayId gateway_id);
+std::string make_drain_key(GatewayId gateway_id);
+std::string make_shard_key(GatewayId shard_id);
+// Holds the shard's AccountChunk records by chunk index.
+std::string make_account_prefix(GatewayId shard_id);
 std::string make_partition_prefix(PartitionIndex partition_index);
 std::string make_bundle_key(BundleId bundle_id);
 

@@ -17,7 +17,7 @@ constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPac
 void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now) {
   for (const auto& [gateway_id, address] : gateways) {
     trunks_
-        .try_emplace(gateway_id, environment_.options.group_key, address, streams_, environment_.random,
+        .try_emplace(gateway_id, environment_.options.group_key, gateway_id, address, streams_, environment_.random,
                      make_trunk_callbacks(gateway_id))
         .first->second.set_address(address, now);
   }

@@ -25,7 +25,7 @@ void OwnedBundle::send_claim() {
 
 void OwnedBundle::handle_trunk_disconnected() {
   if (!link_) return;
-  account_->apply_checkpoint(link_->get_queue_dropped_count(), link_->get_site_report());
+  account_->apply_checkpoint(link_->get_queue_dropped_count(), sent_bytes_, link_->get_site_report());
   if (const auto position = account_->get_position(); position && forwarded_below_) {
     account_->record_undelivered({*position, *forwarded_below_}, LossReason::unconfirmed);
   }
@@ -41,6 +41,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   account_ = record.account;
   forwarded_below_ = account_->get_position();
   last_checkpoint_ = {};
+  sent_bytes_ = 0;
   const Announcement announcement{get_id(), environment_.options.server_id, term_,
                                   environment_.random.generate_array<sizeof(Announcement::salt)>()};
   link_.emplace(LinkRole::owner, environment_.options.link, environment_.pool, static_cast<LinkListener&>(*this), now);
@@ -72,7 +73,7 @@ void OwnedBundle::handle_record(const trunk::Skip& record, TimePoint now) {
 
 void OwnedBundle::handle_record(const trunk::Confirmation& record, TimePoint now) {
   if (!link_) return;
-  account_->record_delivered(record.next_sequence);
+  account_->record_delivered(record.next_sequence, record.delivered_bytes);
   acknowledge_packets(now);
 }
 
@@ -109,7 +110,7 @@ TimePoint OwnedBundle::poll(TimePoint now) {
 
 TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
   if (link_->get_queue_dropped_count() == last_checkpoint_.queue_dropped_count &&
-      link_->get_site_report() == last_checkpoint_.report) {
+      link_->get_site_report() == last_checkpoint_.report && sent_bytes_ == last_checkpoint_.sent_bytes) {
     return no_deadline;
   }
   if (now < next_checkpoint_time_) return next_checkpoint_time_;
@@ -119,8 +120,8 @@ TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
 }
 
 void OwnedBundle::send_checkpoint() {
-  last_checkpoint_ = {get_id(), get_epoch(), link_->get_queue_dropped_count(), link_->get_site_report()};
-  account_->apply_checkpoint(last_checkpoint_.queue_dropped_count, last_checkpoint_.report);
+  last_checkpoint_ = {get_id(), get_epoch(), link_->get_queue_dropped_count(), link_->get_site_report(), sent_bytes_};
+  account_->apply_checkpoint(last_checkpoint_.queue_dropped_count, sent_bytes_, last_checkpoint_.report);
   trunk_.send_record(last_checkpoint_);
 }
 

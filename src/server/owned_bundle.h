@@ -91,6 +91,7 @@ class OwnedBundle final : private LinkListener {
   MutableByteView append_datagram(ChannelIndex channel, size_t size) override;
   void deliver_packet(SequenceNumber sequence, ByteView packet) override;
   void skip_packets(SequenceRange range, LossReason reason) override;
+  void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override { sent_bytes_ += packet.size(); }
 
   void acknowledge_packets(TimePoint now);
   TimePoint poll_checkpoint(TimePoint now);
@@ -113,6 +114,8 @@ class OwnedBundle final : private LinkListener {
   bool is_moving_ = false;
   // Sent and received in this term.
   uint64_t datagram_count_ = 0;
+  // The downstream packets that have received a sequence number in this term.
+  uint64_t sent_bytes_ = 0;
   // Exists from the gateway's acceptance of a claim until the trunk disconnects.
   std::optional<Link> link_;
   std::array<std::optional<ChannelPath>, max_channel_count> channels_;

@@ -100,7 +100,7 @@ struct SecureStream::State {
     ByteReader reader(peer_hello);
     if (reader.read<uint8_t>() != wire_version) return false;
     const auto peer_purpose = reader.read<StreamPurpose>();
-    if (is_connecting_side ? peer_purpose != purpose : peer_purpose > StreamPurpose::management) return false;
+    if (is_connecting_side ? peer_purpose != purpose : peer_purpose > StreamPurpose::standby) return false;
     purpose = peer_purpose;
     if (!is_connecting_side) send_hello();
 

@@ -11,7 +11,7 @@
 
 namespace stackbond {
 
-enum class StreamPurpose : uint8_t { trunk, management };
+enum class StreamPurpose : uint8_t { trunk, management, standby };
 
 inline constexpr size_t max_stream_message_size = 1 << 20;
 

@@ -23,6 +23,8 @@ class StreamAcceptor {
   // Closes the connections that have sent no authentic message for several seconds.
   TimePoint poll(TimePoint now);
 
+  // Must not be called while a message of `stream_id` is being handled.
+  void close_connection(StreamId stream_id);
   SecureStream* find_stream(StreamId stream_id);
   // Returns the number of connections closed for a wrong key or a malformed message.
   [[nodiscard]] uint64_t get_rejected_count() const { return rejected_count_; }
@@ -32,8 +34,6 @@ class StreamAcceptor {
     SecureStream stream;
     TimePoint deadline;
   };
-
-  void close_connection(StreamId stream_id);
 
   GroupKeyring group_key_;
   StreamTransport& transport_;

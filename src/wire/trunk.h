@@ -2,6 +2,7 @@
 
 // The records of a trunk between a worker and a gateway. A SecureStream message is a series of records, each an 8-bit
 // type followed by its fields. An empty message is a heartbeat, which the gateway answers with an empty message.
+// A message that starts with signal_type is one Signal.
 
 #include <variant>
 
@@ -11,13 +12,42 @@
 
 namespace stackbond::trunk {
 
+// Names a trunk across a handover of its shard. The owner draws it at random.
+enum class Token : uint64_t {};
+
+// open     The owner's first message. The gateway repeats it once it accepts claims.
+// resume   The first message after `detach`. The gateway repeats it if the trunk's terms continue, or answers `open`.
+// suspend  The gateway is about to hand over the shard. The owner repeats it, and then holds its records.
+// detach   The gateway's last message. The owner resumes the trunk at the shard's next gateway.
+STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach);
+
+struct Signal {
+  SignalKind kind{};
+  // Only the owner sets these two.
+  GatewayId shard_id{};
+  Token token{};
+  STACKBOND_FIELDS(kind, shard_id, token);
+};
+
+inline constexpr uint8_t signal_type = 0xff;
+
+inline Bytes encode_signal(const Signal& signal) {
+  Bytes message = encode_to_bytes(signal);
+  message.insert(message.begin(), signal_type);
+  return message;
+}
+
+inline std::optional<Signal> parse_signal(ByteView message) {
+  return !message.empty() && message[0] == signal_type ? decode_from_bytes<Signal>(message.subspan(1)) : std::nullopt;
+}
+
 struct Claim {
   BundleId bundle_id{};
   Term term;
   Incarnation incarnation{};
   SessionId session_id{};
   SubscriberAddresses addresses;
-  // The owner's copy from an earlier term of this epoch. Only a gateway that has restarted uses it.
+  // The owner's copy from an earlier term of this epoch. Only the successor of a failed gateway uses it.
   std::optional<BundleAccount> account;
   STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, account);
 };
@@ -44,7 +74,9 @@ struct Checkpoint {
   Epoch epoch{};
   uint64_t queue_dropped_count = 0;
   std::optional<SiteReport> report;
-  STACKBOND_FIELDS(bundle_id, epoch, queue_dropped_count, report);
+  // The bytes of the downstream packets that have received a sequence number in this term.
+  uint64_t sent_bytes = 0;
+  STACKBOND_FIELDS(bundle_id, epoch, queue_dropped_count, report, sent_bytes);
 };
 
 struct ClaimAccepted {
@@ -74,7 +106,9 @@ struct Confirmation {
   BundleId bundle_id{};
   Epoch epoch{};
   SequenceNumber next_sequence = 0;
-  STACKBOND_FIELDS(bundle_id, epoch, next_sequence);
+  // The bundle's total.
+  uint64_t delivered_bytes = 0;
+  STACKBOND_FIELDS(bundle_id, epoch, next_sequence, delivered_bytes);
 };
 
 // From the owner: keep the bundle's downstream packets until the next claim, or stop keeping them. From the gateway:
@@ -120,12 +154,12 @@ struct RecordList {
 using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket>;
 using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation, Hold>;
 
-// Collects records into messages.
+// Collects records into messages. `Stream` has send_message(ByteView), like SecureStream.
 template <typename Records>
 class MessageWriter {
  public:
-  template <typename Record>
-  void append_record(const Record& record, SecureStream& stream) {
+  template <typename Record, typename Stream>
+  void append_record(const Record& record, Stream& stream) {
     const size_t record_size = 1 + get_encoded_size(record);
     if (size_ + record_size > max_message_size) flush(stream);
     if (size_ + record_size > buffer_.size()) buffer_.resize(size_ + record_size);
@@ -135,7 +169,8 @@ class MessageWriter {
     size_ += record_size;
   }
 
-  void flush(SecureStream& stream) {
+  template <typename Stream>
+  void flush(Stream& stream) {
     if (size_ > 0) stream.send_message(ByteView(buffer_).first(std::exchange(size_, 0)));
   }
 

@@ -7,85 +7,139 @@ namespace {
 // safe; the counters stay exact.
 constexpr size_t max_undelivered_range_count = 64;
 
+uint64_t compute_excess(uint64_t value, uint64_t limit) { return value - std::min(value, limit); }
+
 }  // namespace
 
-void BundleAccount::start_session(SessionId session_id, bool has_position) {
-  BundleAccount next;
-  next.session_id_ = session_id;
-  if (has_position) next.position_ = 0;
-  next.closed_up_ = get_upstream_counts();
-  next.closed_down_ = get_downstream_counts();
-  next.closed_down_.undelivered[LossReason::unconfirmed] += get_pending_count();
-  *this = next;
+void BundleAccount::start_session(SessionId session_id) {
+  State next{.session_id = session_id,
+             .has_position = true,
+             .closed_up = get_upstream_counts(),
+             .closed_down = get_handed_counts(),
+             .gateway_counts = state_.gateway_counts,
+             .recovered_counts = state_.recovered_counts};
+  next.closed_down.undelivered[LossReason::unconfirmed] += get_pending_count();
+  state_ = std::move(next);
 }
 
-void BundleAccount::start_term() {
-  handed_before_term_ = handed_count_;
-  dropped_before_term_ += std::exchange(dropped_in_term_, 0);
+void BundleAccount::start_recovery(uint64_t held_count) {
+  if (is_empty()) return;
+  state_.has_position = false;
+  if (!state_.recovered_counts) {
+    state_.recovered_counts = state_.gateway_counts;
+    record_event(GatewayEvent::failover);
+  }
+  state_.gateway_counts[GatewayEvent::unconfirmed] += held_count;
 }
 
-void BundleAccount::restore(const BundleAccount& copy) {
-  const Counters<LossReason> undelivered = closed_down_.undelivered;
-  *this = copy;
-  closed_down_.undelivered += undelivered;
+void BundleAccount::start_term(SessionId session_id, const std::optional<BundleAccount>& owner_copy) {
+  if (state_.recovered_counts && owner_copy) {
+    adopt_owner_copy(owner_copy->state_);
+  } else if (session_id != state_.session_id) {
+    start_session(session_id);
+  } else if (state_.recovered_counts) {
+    state_.is_handed_count_low = true;
+  }
+  state_.recovered_counts.reset();
+  if (state_.is_handed_count_low) {
+    // The site's report cannot tell these packets from those that are missing in `handed_count`.
+    const uint64_t pending_count = get_pending_count();
+    state_.closed_down.undelivered[LossReason::unconfirmed] += pending_count;
+    state_.handed_count -= pending_count;
+  }
+  state_.handed_before_term = state_.handed_count;
+  state_.dropped_before_term += std::exchange(state_.dropped_in_term, 0);
+  state_.closed_down.delivered_bytes += std::exchange(state_.sent_bytes_in_term, 0);
 }
 
-void BundleAccount::record_delivered(SequenceNumber end) {
-  closed_up_.delivered += end - position_.value_or(end);
-  position_ = end;
+// The owner's copy is newer in everything but `gateway_counts`, which it knows only from the start of its term.
+void BundleAccount::adopt_owner_copy(const State& copy) {
+  Counters<GatewayEvent> counts = state_.gateway_counts;
+  for (size_t index = 0; index < counts.values.size(); ++index) {
+    counts.values[index] += compute_excess(copy.gateway_counts.values[index], state_.recovered_counts->values[index]);
+  }
+  if (copy.session_id == state_.session_id) {
+    counts[GatewayEvent::unconfirmed] += compute_excess(state_.handed_count, copy.handed_count);
+  }
+  state_ = copy;
+  state_.gateway_counts = counts;
+}
+
+void BundleAccount::record_delivered(SequenceNumber end, uint64_t total_bytes) {
+  state_.closed_up.delivered += end - state_.position;
+  state_.closed_up.delivered_bytes = total_bytes;
+  state_.position = end;
 }
 
 void BundleAccount::record_undelivered(SequenceRange range, LossReason reason) {
-  record_delivered(range.begin);
+  std::vector<SequenceRange>& ranges = state_.undelivered_ranges;
+  if (std::exchange(state_.has_position, true)) {
+    state_.closed_up.delivered += range.begin - state_.position;
+    state_.closed_up.undelivered[reason] += range.size();
+  } else {
+    state_.closed_up.undelivered[LossReason::unconfirmed] += compute_excess(range.end, state_.position);
+    ranges.clear();
+  }
+  state_.position = range.end;
   if (range.size() == 0) return;
-  position_ = range.end;
-  closed_up_.undelivered[reason] += range.size();
-  if (!undelivered_ranges_.empty() && undelivered_ranges_.back().end == range.begin) {
-    undelivered_ranges_.back().end = range.end;
+  if (!ranges.empty() && ranges.back().end == range.begin) {
+    ranges.back().end = range.end;
     return;
   }
-  undelivered_ranges_.push_back(range);
-  if (undelivered_ranges_.size() > max_undelivered_range_count) {
-    undelivered_ranges_[1].begin = undelivered_ranges_[0].begin;
-    undelivered_ranges_.erase(undelivered_ranges_.begin());
+  ranges.push_back(range);
+  if (ranges.size() > max_undelivered_range_count) {
+    ranges[1].begin = ranges[0].begin;
+    ranges.erase(ranges.begin());
   }
 }
 
-void BundleAccount::apply_checkpoint(uint64_t queue_dropped_count, const std::optional<SiteReport>& report) {
-  dropped_in_term_ = queue_dropped_count;
+void BundleAccount::apply_checkpoint(uint64_t queue_dropped_count, uint64_t sent_bytes,
+                                     const std::optional<SiteReport>& report) {
+  state_.dropped_in_term = queue_dropped_count;
+  state_.sent_bytes_in_term = sent_bytes;
   if (!report) return;
-  report_ = *report;
-  std::erase_if(undelivered_ranges_, [&](SequenceRange range) { return range.end <= report_.acknowledged_below; });
+  state_.report = *report;
+  std::erase_if(state_.undelivered_ranges, [&](SequenceRange range) { return range.end <= report->acknowledged_below; });
 
-  const uint64_t explained_count = dropped_before_term_ + report_.settled_before_term;
-  if (explained_count > handed_before_term_) {
-    // A predecessor of this gateway handed out the difference.
-    handed_count_ += explained_count - handed_before_term_;
-    handed_before_term_ = explained_count;
-  }
-  owner_failure_count_ = handed_before_term_ - explained_count;
+  const uint64_t explained_count = state_.dropped_before_term + report->settled_before_term;
+  // A failed gateway handed out any excess.
+  const uint64_t excess_count = compute_excess(explained_count + state_.owner_failure_count, state_.handed_before_term);
+  state_.handed_count += excess_count;
+  state_.handed_before_term += excess_count;
+  state_.is_handed_count_low = false;
+  state_.owner_failure_count = state_.handed_before_term - explained_count;
 }
 
 PacketCounts BundleAccount::get_upstream_counts() const {
-  PacketCounts counts = closed_up_;
-  counts.queue_dropped += report_.queue_dropped_count;
+  PacketCounts counts = state_.closed_up;
+  counts.queue_dropped += state_.report.queue_dropped_count;
+  return counts;
+}
+
+PacketCounts BundleAccount::get_handed_counts() const {
+  PacketCounts counts = state_.closed_down;
+  counts.delivered += state_.report.delivered_count;
+  counts.delivered_bytes += state_.sent_bytes_in_term;
+  counts.queue_dropped += state_.dropped_before_term + state_.dropped_in_term;
+  counts.undelivered[LossReason::passed] += state_.report.passed_count;
+  counts.undelivered[LossReason::gap_timeout] += state_.report.gap_timeout_count;
+  counts.undelivered[LossReason::owner_failure] += state_.owner_failure_count;
   return counts;
 }
 
 PacketCounts BundleAccount::get_downstream_counts() const {
-  PacketCounts counts = closed_down_;
-  counts.delivered += report_.delivered_count;
-  counts.queue_dropped += dropped_before_term_ + dropped_in_term_;
-  counts.undelivered[LossReason::passed] += report_.passed_count;
-  counts.undelivered[LossReason::gap_timeout] += report_.gap_timeout_count;
-  counts.undelivered[LossReason::owner_failure] += owner_failure_count_;
+  PacketCounts counts = get_handed_counts();
+  counts.queue_dropped += state_.gateway_counts[GatewayEvent::queue_dropped];
+  counts.undelivered[LossReason::no_owner] += state_.gateway_counts[GatewayEvent::no_owner];
+  counts.undelivered[LossReason::unconfirmed] += state_.gateway_counts[GatewayEvent::unconfirmed];
   return counts;
 }
 
 uint64_t BundleAccount::get_pending_count() const {
-  const uint64_t settled_count = report_.delivered_count + report_.passed_count + report_.gap_timeout_count +
-                                 dropped_before_term_ + dropped_in_term_ + owner_failure_count_;
-  return handed_count_ - std::min(handed_count_, settled_count);
+  const SiteReport& report = state_.report;
+  return compute_excess(state_.handed_count, report.delivered_count + report.passed_count + report.gap_timeout_count +
+                                                 state_.dropped_before_term + state_.dropped_in_term +
+                                                 state_.owner_failure_count);
 }
 
 }  // namespace stackbond

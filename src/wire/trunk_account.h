@@ -10,63 +10,97 @@ namespace stackbond {
 
 struct PacketCounts {
   uint64_t delivered = 0;
+  uint64_t delivered_bytes = 0;
   uint64_t queue_dropped = 0;
   Counters<LossReason> undelivered;
-  STACKBOND_FIELDS(delivered, queue_dropped, undelivered);
+  STACKBOND_FIELDS(delivered, delivered_bytes, queue_dropped, undelivered);
 };
 
-// A bundle's upstream position and its counters. The gateway keeps the authoritative account. The owner keeps a copy
-// by applying the same operations, and hands it to a gateway that has restarted.
+// What only a gateway sees. The values are ledger format: append only.
+//   no_owner       A downstream packet found no owner.
+//   queue_dropped  A downstream packet found its trunk or its hold full.
+//   unconfirmed    A downstream packet was at a gateway that failed, or on its trunk.
+//   failover       The bundle's gateway failed, so an unknown number of downstream packets reached no counter.
+STACKBOND_NAMED_ENUM(GatewayEvent, no_owner, queue_dropped, unconfirmed, failover);
+
+// A bundle's upstream position and its counters. The gateway keeps the authoritative account, and copies it to its
+// standby and the ledger with some delay. The owner keeps an exact copy by applying the same operations.
 class BundleAccount {
  public:
-  // Closes the previous session: its downstream packets of unknown fate become `unconfirmed`. Without `has_position`,
-  // the next record_undelivered() sets the position.
-  void start_session(SessionId session_id, bool has_position);
-  void start_term();
-  // Adopts an owner's copy, and keeps the packets counted here while the bundle had no owner.
-  void restore(const BundleAccount& copy);
+  struct State {
+    SessionId session_id{};
+    // Without `has_position`, only a lower bound.
+    SequenceNumber position = 0;
+    bool has_position = false;
+    std::vector<SequenceRange> undelivered_ranges;
+    // Totals over all sessions, without the values that the fields below still hold.
+    PacketCounts closed_up;
+    PacketCounts closed_down;
+    Counters<GatewayEvent> gateway_counts;
+    // From start_recovery() until the next term: the `gateway_counts` of the copy that the recovery began with.
+    std::optional<Counters<GatewayEvent>> recovered_counts;
 
-  // Every upstream packet from the position up to `end` reached the core.
-  void record_delivered(SequenceNumber end);
+    // Downstream, in the current session.
+    uint64_t handed_count = 0;
+    uint64_t handed_before_term = 0;
+    uint64_t dropped_before_term = 0;
+    uint64_t dropped_in_term = 0;
+    uint64_t sent_bytes_in_term = 0;
+    uint64_t owner_failure_count = 0;
+    // Until the site's next report: a failed gateway handed out an unknown number of packets beyond `handed_count`.
+    bool is_handed_count_low = false;
+    SiteReport report;
+
+    STACKBOND_FIELDS(session_id, position, has_position, undelivered_ranges, closed_up, closed_down, gateway_counts,
+                     recovered_counts, handed_count, handed_before_term, dropped_before_term, dropped_in_term,
+                     sent_bytes_in_term, owner_failure_count, is_handed_count_low, report);
+  };
+
+  BundleAccount() = default;
+  explicit BundleAccount(State state) : state_(std::move(state)) {}
+
+  // Closes the previous session: its downstream packets of unknown fate become `unconfirmed`.
+  void start_session(SessionId session_id);
+  // Marks the account as a delayed copy of a failed gateway's, which held `held_count` downstream packets. The position
+  // is unknown until an owner's copy or the next record_undelivered() sets it.
+  void start_recovery(uint64_t held_count);
+  // `owner_copy` is from an earlier term of the claimed epoch. Only a recovering account uses it.
+  void start_term(SessionId session_id, const std::optional<BundleAccount>& owner_copy);
+
+  // Every upstream packet from the position up to `end` reached the core, and `total_bytes` have so far.
+  void record_delivered(SequenceNumber end, uint64_t total_bytes);
   // Every upstream packet from the position up to `range` reached the core, and those in `range` did not.
   void record_undelivered(SequenceRange range, LossReason reason);
 
-  void record_handed_to_owner() { ++handed_count_; }
-  void record_returned_by_owner() { --handed_count_; }
-  void record_no_owner() { ++closed_down_.undelivered[LossReason::no_owner]; }
-  void record_trunk_overflow() { ++closed_down_.queue_dropped; }
-  // `queue_dropped_count` is the owner's total for the current term, and `report` is from the current term.
-  void apply_checkpoint(uint64_t queue_dropped_count, const std::optional<SiteReport>& report);
+  void record_handed_to_owner() { ++state_.handed_count; }
+  void record_returned_by_owner() { --state_.handed_count; }
+  void record_event(GatewayEvent event) { ++state_.gateway_counts[event]; }
+  // The counts are the owner's totals for the current term, and `report` is from the current term.
+  void apply_checkpoint(uint64_t queue_dropped_count, uint64_t sent_bytes, const std::optional<SiteReport>& report);
 
-  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  [[nodiscard]] const State& get_state() const { return state_; }
+  [[nodiscard]] SessionId get_session_id() const { return state_.session_id; }
+  [[nodiscard]] bool is_empty() const { return get_session_id() == SessionId{} && state_.gateway_counts.get_total() == 0; }
   // Returns the upstream sequence number below which every packet is settled.
-  [[nodiscard]] std::optional<SequenceNumber> get_position() const { return position_; }
+  [[nodiscard]] std::optional<SequenceNumber> get_position() const {
+    return state_.has_position ? std::optional(state_.position) : std::nullopt;
+  }
+  [[nodiscard]] uint64_t get_upstream_bytes() const { return state_.closed_up.delivered_bytes; }
   // Returns the undelivered upstream ranges that the agent may not have seen.
-  [[nodiscard]] const std::vector<SequenceRange>& get_undelivered_ranges() const { return undelivered_ranges_; }
+  [[nodiscard]] const std::vector<SequenceRange>& get_undelivered_ranges() const { return state_.undelivered_ranges; }
   [[nodiscard]] PacketCounts get_upstream_counts() const;
   [[nodiscard]] PacketCounts get_downstream_counts() const;
   // Returns the number of downstream packets that an owner has and that are not yet delivered, lost or dropped.
   [[nodiscard]] uint64_t get_pending_count() const;
 
+  STACKBOND_FIELDS(state_);
+
  private:
-  SessionId session_id_{};
-  std::optional<SequenceNumber> position_;
-  std::vector<SequenceRange> undelivered_ranges_;
-  // Totals over all sessions, without the values that `report_` and the downstream fields below still hold.
-  PacketCounts closed_up_;
-  PacketCounts closed_down_;
+  void adopt_owner_copy(const State& copy);
+  // Without `gateway_counts`.
+  [[nodiscard]] PacketCounts get_handed_counts() const;
 
-  // Downstream, in the current session.
-  uint64_t handed_count_ = 0;
-  uint64_t handed_before_term_ = 0;
-  uint64_t dropped_before_term_ = 0;
-  uint64_t dropped_in_term_ = 0;
-  uint64_t owner_failure_count_ = 0;
-  SiteReport report_;
-
- public:
-  STACKBOND_FIELDS(session_id_, position_, undelivered_ranges_, closed_up_, closed_down_, handed_count_,
-                   handed_before_term_, dropped_before_term_, dropped_in_term_, owner_failure_count_, report_);
+  State state_;
 };
 
 }  // namespace stackbond

@@ -34,6 +34,11 @@ class TrunkPeer {
     return receive_records();
   }
 
+  Transcript send_signal(trunk::SignalKind kind) {
+    client.get_stream().send_message(trunk::encode_signal({kind, GatewayId{1}, trunk::Token{to_underlying(stream_id)}}));
+    return receive_records();
+  }
+
   Transcript send_claim(uint32_t epoch, uint32_t claim_index = 0, SessionId session_id = first_session,
                         const std::optional<BundleAccount>& copy = std::nullopt) {
     return send_records(
@@ -48,6 +53,10 @@ class TrunkPeer {
   Transcript receive_records() {
     Transcript transcript;
     for (const Bytes& message : client.receive_messages()) {
+      if (const auto signal = trunk::parse_signal(message)) {
+        transcript.emplace_back(get_name(signal->kind));
+        continue;
+      }
       if (message.empty()) transcript.emplace_back("heartbeat");
       EXPECT_TRUE(trunk::GatewayRecords::parse_message(
           message, [&](const auto& record) { transcript.push_back(describe_record(record)); }));
@@ -90,18 +99,26 @@ class GatewayTest : public testing::Test {
 
   GatewayTest() {
     start_gateway();
-    store_.run_callbacks();
+    run_ledger();
   }
 
-  // The gateway is not ready before store_.run_callbacks().
+  // The gateway is not ready before run_ledger().
   void start_gateway() {
     store_.drop_clients();
     gateway_.emplace(GatewayOptions{GatewayId{1}, "gateway-0", group_key}, store_, streams_, core_port_, random_);
   }
 
+  // A gateway acquires its shard in several steps.
+  void run_ledger() {
+    for (int count = 0; count < 4; ++count) {
+      store_.run_callbacks();
+      gateway_->poll(now_);
+    }
+  }
+
   void restart_gateway() {
     start_gateway();
-    store_.run_callbacks();
+    run_ledger();
   }
 
   // The gateway sees the record after store_.run_callbacks(). An `owner` of 0 releases the bundle.
@@ -127,7 +144,9 @@ class GatewayTest : public testing::Test {
 
   TrunkPeer connect_trunk(Incarnation incarnation) {
     const StreamId stream_id = streams_.connect_stream({});
-    return {stream_id, incarnation, make_exchange(stream_id)};
+    TrunkPeer peer(stream_id, incarnation, make_exchange(stream_id));
+    peer.send_signal(trunk::SignalKind::open);
+    return peer;
   }
 
   management::Response query_gateway() {

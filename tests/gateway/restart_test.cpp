@@ -18,9 +18,9 @@ TEST_F(GatewayRestart, ServesNoTrunkBeforeReadingLedger) {
   EXPECT_THAT(connect_trunk(first_owner).send_claim(1), IsEmpty());
   EXPECT_FALSE(query_gateway().gateway().is_ready());
 
-  store_.run_callbacks();
-  current.client.get_stream().send_message({});
-  EXPECT_THAT(current.receive_records(), ElementsAre("heartbeat"));
+  run_ledger();
+  EXPECT_THAT(current.receive_records(), ElementsAre("open", "heartbeat"));
+  EXPECT_THAT(core_port_.written, IsEmpty());
 }
 
 TEST_F(GatewayRestart, KeepsFenceOfPredecessor) {
@@ -37,7 +37,7 @@ TEST_F(GatewayRestart, ResumesAboveEverythingThatOwnerHadSent) {
   commit_epoch(1, first_owner);
   TrunkPeer before = connect_trunk(first_owner);
   before.send_claim(1);
-  before.account.record_delivered(3);
+  before.account.record_delivered(3, 300);
   before.account.record_undelivered({3, 5}, LossReason::unconfirmed);
   restart_gateway();
   TrunkPeer after = connect_trunk(first_owner);

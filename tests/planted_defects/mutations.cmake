@@ -26,7 +26,7 @@ mutate(gateway/fence.cpp "packet.sequence != bundle->expected_sequence" "!is_pla
 
 mutate(multilink/reassembler.cpp "number == window.begin" "(is_planted(Defect::delivery_on_arrival) || @)")
 
-mutate(gateway/fence.cpp "bundle.account.get_session_id() != claim.session_id"
+mutate(wire/trunk_account.cpp "session_id != state_.session_id"
   "is_planted(Defect::position_reset_by_claim) || @")
 
 mutate(multilink/reassembler.cpp "subspan(frame.offset)"
@@ -37,11 +37,11 @@ mutate(multilink/reassembler.cpp "if (number < window.begin) return true;"
      advance_to(number, LossReason::passed);
    @")
 
-mutate(wire/trunk_account.cpp "+= owner_failure_count_;"
-  "+= is_planted(Defect::owner_failure_not_counted) ? 0 : owner_failure_count_;")
+mutate(wire/trunk_account.cpp "+= state_.owner_failure_count;"
+  "+= is_planted(Defect::owner_failure_not_counted) ? 0 : state_.owner_failure_count;")
 
-mutate(wire/trunk_account.cpp "owner_failure_count_ = handed_before_term_ - explained_count;"
-  "@ if (is_planted(Defect::delivered_counted_as_lost)) owner_failure_count_ = handed_before_term_;")
+mutate(wire/trunk_account.cpp "state_.owner_failure_count = state_.handed_before_term - explained_count;"
+  "@ if (is_planted(Defect::delivered_counted_as_lost)) state_.owner_failure_count = state_.handed_before_term;")
 
 mutate(server/owned_bundle.cpp "const TimePoint link_deadline ="
   "if (is_planted(Defect::acknowledgement_before_delivery)) { link_->acknowledge_packets(*forwarded_below_, {}, now); } @")

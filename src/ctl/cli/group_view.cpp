@@ -64,7 +64,8 @@ std::vector<QueryTarget> GroupView::list_gateway_targets() const {
 }
 
 std::optional<QueryTarget> GroupView::find_gateway_target(const ledger::BundleRecord& record) const {
-  const auto gateway = gateways.find(static_cast<GatewayId>(record.gateway_id()));
+  const auto shard = shards.find(static_cast<GatewayId>(record.gateway_id()));
+  const auto gateway = gateways.find(static_cast<GatewayId>(shard == shards.end() ? 0 : shard->second.holder_id()));
   if (gateway == gateways.end()) return std::nullopt;
   return QueryTarget{gateway->second.name(), gateway->second.trunk_address()};
 }

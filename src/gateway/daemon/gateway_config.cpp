@@ -9,10 +9,11 @@ CorePortConfig read_core_port(const ConfigValue& table) {
   if (table.get("kind").to_choice({"tun", "geneve"}) == 0)
     return TunPortConfig{read_interface_name(table.get("device"))};
   const ConfigValue remote = table.get("remote_address");
-  const GenevePortConfig config{read_specific_address(table.get("local_address")), read_specific_address(remote)};
+  GenevePortConfig config{read_specific_address(table.get("local_address")), read_specific_address(remote)};
   if (config.local_address.address.is_ipv4() != config.remote_address.address.is_ipv4()) {
     remote.throw_error("expected the address family of local_address, got " + config.remote_address.to_string());
   }
+  if (const auto device = table.find("device")) config.device = read_interface_name(*device);
   return config;
 }
 
@@ -29,6 +30,7 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.options.trunk_address = read_specific_address(root.get("trunk_address"));
   config.ledger = read_etcd_options(root.get("ledger"));
   config.core_port = read_core_port(root.get("core_port"));
+  if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
   config.monitoring = read_monitoring_config(root);
   config.file = file;
   file.reject_unknown_keys();

@@ -16,6 +16,8 @@ struct TunPortConfig {
 struct GenevePortConfig {
   SocketAddress local_address;
   SocketAddress remote_address;
+  // The interface through which `remote_address` is reached. Empty: the gateway has no deadline filter.
+  std::string device;
 };
 
 using CorePortConfig = std::variant<TunPortConfig, GenevePortConfig>;
@@ -25,6 +27,8 @@ struct GatewayConfig {
   EtcdOptions ledger;
   std::filesystem::path group_key_path;
   CorePortConfig core_port;
+  // Empty: the gateway announces no route.
+  std::string announce_device;
   MonitoringConfig monitoring;
   // What a reload is compared with.
   std::optional<ConfigFile> file;

@@ -73,6 +73,13 @@ bool GenevePort::read_packets(size_t max_count, const std::function<void(ByteVie
   });
 }
 
+uint64_t GenevePort::take_drop_count() {
+  // The kernel counts a dropped GRO batch as one datagram.
+  constexpr uint64_t max_gro_segment_count = 64;
+  const uint32_t count = endpoint_.get_socket().get_receive_drop_count();
+  return max_gro_segment_count * (count - std::exchange(socket_drop_count_, count));
+}
+
 void GenevePort::count_rejected_datagram(const SocketAddress& source) {
   // Logging at powers of two keeps a flood out of the log.
   if (!std::has_single_bit(++rejected_datagram_count_)) return;

@@ -17,6 +17,7 @@ class GenevePort final : public CoreInterface {
   void write_packets(std::span<CorePacket> packets) override;
   [[nodiscard]] int get_descriptor() const override { return endpoint_.get_socket().get_descriptor(); }
   bool read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) override;
+  uint64_t take_drop_count() override;
 
   [[nodiscard]] const SocketAddress& get_local_address() const { return path_.local; }
 
@@ -32,6 +33,7 @@ class GenevePort final : public CoreInterface {
   std::vector<std::pair<uint32_t, uint32_t>> send_order_;
   std::vector<CorePacket*> queued_packets_;
   uint64_t rejected_datagram_count_ = 0;
+  uint32_t socket_drop_count_ = 0;
 };
 
 }  // namespace stackbond

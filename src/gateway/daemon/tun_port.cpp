@@ -1,8 +1,31 @@
 #include "gateway/daemon/tun_port.h"
 
-namespace stackbond {
+#include <ifaddrs.h>
+#include <linux/if_link.h>
+#include <sys/socket.h>
 
-TunPort::TunPort(const std::string& device_name) : device_(device_name) {
+namespace stackbond {
+namespace {
+
+// What the host sends to a TUN device counts as transmitted.
+std::optional<uint32_t> read_transmit_drop_count(const std::string& device_name) {
+  ifaddrs* addresses = nullptr;
+  if (getifaddrs(&addresses) != 0) return std::nullopt;
+  std::optional<uint32_t> count;
+  for (const ifaddrs* entry = addresses; entry != nullptr; entry = entry->ifa_next) {
+    const bool is_link = entry->ifa_addr == nullptr || entry->ifa_addr->sa_family == AF_PACKET;
+    if (is_link && entry->ifa_data != nullptr && entry->ifa_name == device_name) {
+      count = static_cast<const rtnl_link_stats*>(entry->ifa_data)->tx_dropped;
+    }
+  }
+  freeifaddrs(addresses);
+  return count;
+}
+
+}  // namespace
+
+TunPort::TunPort(const std::string& device_name) 
+    : device_(device_name), device_name_(device_name), device_drop_count_(read_transmit_drop_count(device_name).value_or(0)) {
   // Holds 40 ms of 400,000 packets per second.
   constexpr uint32_t queue_length = 16384;
   device_.bring_up(queue_length);
@@ -10,6 +33,11 @@ TunPort::TunPort(const std::string& device_name) : device_(device_name) {
 
 void TunPort::write_packets(std::span<CorePacket> packets) {
   for (CorePacket& packet : packets) packet.is_written = device_.write_packet(packet.packet);
+}
+
+uint64_t TunPort::take_drop_count() {
+  const uint32_t count = read_transmit_drop_count(device_name_).value_or(device_drop_count_);
+  return count - std::exchange(device_drop_count_, count);
 }
 
 bool TunPort::read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) {

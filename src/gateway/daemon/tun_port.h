@@ -14,9 +14,12 @@ class TunPort final : public CoreInterface {
   void write_packets(std::span<CorePacket> packets) override;
   [[nodiscard]] int get_descriptor() const override { return device_.get_descriptor(); }
   bool read_packets(size_t max_count, const std::function<void(ByteView)>& handle_packet) override;
+  uint64_t take_drop_count() override;
 
  private:
   TunDevice device_;
+  std::string device_name_;
+  uint32_t device_drop_count_ = 0;
 };
 
 }  // namespace stackbond

@@ -1,0 +1,127 @@
+#include "gateway/account_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+// About 30 kB/s per shard. A round over 10,000 busy bundles takes 20 s.
+constexpr Duration write_interval = 500ms;
+constexpr size_t accounts_per_interval = 256;
+constexpr size_t urgent_accounts_per_round = 8192;
+
+template <typename Enum, typename Field>
+void write_counters(const Counters<Enum>& counters, Field& field) {
+  field.Add(counters.values.begin(), counters.values.end());
+}
+
+template <typename Enum, typename Field>
+void read_counters(const Field& field, Counters<Enum>& counters) {
+  std::copy_n(field.begin(), std::min<size_t>(field.size(), counters.values.size()), counters.values.begin());
+}
+
+void write_counts(const PacketCounts& counts, ledger::PacketCounts& record) {
+  record.set_delivered(counts.delivered);
+  record.set_delivered_bytes(counts.delivered_bytes);
+  record.set_queue_dropped(counts.queue_dropped);
+  write_counters(counts.undelivered, *record.mutable_undelivered());
+}
+
+PacketCounts read_counts(const ledger::PacketCounts& record) {
+  PacketCounts counts{record.delivered(), record.delivered_bytes(), record.queue_dropped()};
+  read_counters(record.undelivered(), counts.undelivered);
+  return counts;
+}
+
+// Omits what a gateway discards when it recovers the account: the undelivered ranges and the term.
+void write_account(const BundleAccount::State& state, ledger::Account& record) {
+  record.set_session_id(to_underlying(state.session_id));
+  record.set_position(state.position);
+  write_counts(state.closed_up, *record.mutable_closed_up());
+  write_counts(state.closed_down, *record.mutable_closed_down());
+  write_counters(state.gateway_counts, *record.mutable_gateway_counts());
+  record.set_handed_count(state.handed_count);
+  record.set_dropped_count(state.dropped_before_term + state.dropped_in_term);
+  record.set_sent_bytes(state.sent_bytes_in_term);
+  record.set_owner_failure_count(state.owner_failure_count);
+  record.set_site_delivered_count(state.report.delivered_count);
+  record.set_site_passed_count(state.report.passed_count);
+  record.set_site_gap_timeout_count(state.report.gap_timeout_count);
+  record.set_site_queue_dropped_count(state.report.queue_dropped_count);
+}
+
+BundleAccount read_account(const ledger::Account& record) {
+  BundleAccount::State state{.session_id = SessionId{record.session_id()},
+                             .position = record.position(),
+                             .closed_up = read_counts(record.closed_up()),
+                             .closed_down = read_counts(record.closed_down()),
+                             .handed_count = record.handed_count(),
+                             .dropped_before_term = record.dropped_count(),
+                             .sent_bytes_in_term = record.sent_bytes(),
+                             .owner_failure_count = record.owner_failure_count(),
+                             .report = {.delivered_count = record.site_delivered_count(),
+                                        .passed_count = record.site_passed_count(),
+                                        .gap_timeout_count = record.site_gap_timeout_count(),
+                                        .queue_dropped_count = record.site_queue_dropped_count()}};
+  read_counters(record.gateway_counts(), state.gateway_counts);
+  return BundleAccount(std::move(state));
+}
+
+}  // namespace
+
+void AccountStore::load_accounts(const WatchUpdate& snapshot, Fence& fence) {
+  for (const KeyValue& entry : snapshot.entries) {
+    const auto chunk_index = parse_key_id(entry.key);
+    if (chunk_index) revisions_[*chunk_index] = entry.revision;
+    ledger::AccountChunk chunk;
+    if (!chunk_index || !chunk.ParseFromString(entry.value)) {
+      spdlog::error("ignoring a malformed account record: key={}", entry.key);
+      continue;
+    }
+    fence.set_unattributed_count(std::max(fence.get_unattributed_count(), chunk.unattributed_count()));
+    for (const ledger::Account& account : chunk.accounts()) {
+      fence.import_bundle({.bundle_id = BundleId{account.bundle_id()},
+                           .sequence_error_count = account.sequence_error_count(),
+                           .account = read_account(account)});
+    }
+  }
+}
+
+TimePoint AccountStore::poll(Fence& fence, Revision shard_revision, bool is_urgent) {
+  for (const uint32_t chunk_index : std::exchange(failed_chunk_indexes_, {})) fence.mark_chunk_changed(chunk_index);
+  if (commit_count_ > 0 || !fence.has_changed_chunk()) return no_deadline;
+  if (!is_urgent && context_.now < next_write_time_) return next_write_time_;
+  next_write_time_ = context_.now + write_interval;
+  for (size_t count = 0; count < (is_urgent ? urgent_accounts_per_round : accounts_per_interval);) {
+    const std::optional<uint32_t> chunk_index = fence.take_changed_chunk();
+    if (!chunk_index) break;
+    count += write_chunk(*chunk_index, fence, shard_revision);
+  }
+  return no_deadline;
+}
+
+size_t AccountStore::write_chunk(uint32_t chunk_index, Fence& fence, Revision shard_revision) {
+  ledger::AccountChunk chunk;
+  chunk.set_unattributed_count(fence.get_unattributed_count());
+  fence.export_chunk(chunk_index, [&](const standby::BundleState& state) {
+    ledger::Account& account = *chunk.add_accounts();
+    account.set_bundle_id(to_underlying(state.bundle_id));
+    account.set_sequence_error_count(state.sequence_error_count);
+    write_account(state.account.get_state(), account);
+  });
+  if (chunk.ByteSizeLong() == 0) return 0;
+  const std::string key = make_account_prefix(shard_id_) + std::to_string(chunk_index);
+  ++commit_count_;
+  context_.store.commit_transaction(
+      {{{key, revisions_[chunk_index]}, {make_shard_key(shard_id_), shard_revision}}, {{key, chunk.SerializeAsString()}}},
+      [this, chunk_index](const TransactionResult& result) {
+        --commit_count_;
+        revisions_[chunk_index] = result.is_applied ? result.revision : result.current[0].revision;
+        if (!result.is_applied) failed_chunk_indexes_.push_back(chunk_index);
+      });
+  return static_cast<size_t>(chunk.accounts_size());
+}
+
+}  // namespace stackbond

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "gateway/deadline_filter.h"
+#include "net/file_descriptor.h"
+
+namespace stackbond {
+
+// A tc-BPF program that compares CLOCK_MONOTONIC with a deadline in shared memory. It stays attached if the process
+// dies, and the next process replaces it.
+class KernelDeadlineFilter final : public DeadlineFilter {
+ public:
+  // With `udp_source_port`, filters the datagrams of that port that leave through the device. Without, filters all that
+  // enters the host from the device, which is what a process writes to a TUN device. The deadline starts in the past.
+  // Throws std::system_error.
+  KernelDeadlineFilter(const std::string& device_name, std::optional<uint16_t> udp_source_port);
+  KernelDeadlineFilter(const KernelDeadlineFilter&) = delete;
+  KernelDeadlineFilter& operator=(const KernelDeadlineFilter&) = delete;
+  ~KernelDeadlineFilter() override;
+
+  void set_deadline(TimePoint deadline) override;
+  [[nodiscard]] bool has_expired() const override { return read_monotonic_clock() >= deadline_; }
+
+ private:
+  struct Unmapper {
+    void operator()(std::atomic<uint64_t>* address) const;
+  };
+
+  int interface_index_ = 0;
+  std::optional<uint16_t> udp_source_port_;
+  std::unique_ptr<std::atomic<uint64_t>, Unmapper> deadline_nanoseconds_;
+  TimePoint deadline_ = distant_past;
+};
+
+}  // namespace stackbond

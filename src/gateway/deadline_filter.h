@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/time.h"
+#include "gateway/core_port.h"
+
+namespace stackbond {
+
+// Makes the kernel drop what the gateway writes to the core after a deadline, even if the gateway is paused between its
+// last check and the write.
+class DeadlineFilter {
+ public:
+  virtual ~DeadlineFilter() = default;
+  virtual void set_deadline(TimePoint deadline) = 0;
+  // Reads the clock.
+  [[nodiscard]] virtual bool has_expired() const = 0;
+};
+
+// Writes one shard's packets under the deadline of its lease.
+class LeasedCorePort final : public CorePort {
+ public:
+  // Without a `filter` the deadline must stay no_deadline.
+  LeasedCorePort(CorePort& core_port, DeadlineFilter* filter) : core_port_(core_port), filter_(filter) {}
+
+  void set_deadline(TimePoint deadline) { deadline_ = deadline; }
+
+  void write_packets(std::span<CorePacket> packets) override {
+    if (filter_ != nullptr) filter_->set_deadline(deadline_);
+    core_port_.write_packets(packets);
+    if (deadline_ == no_deadline || !filter_->has_expired()) return;
+    for (CorePacket& packet : packets) {
+      packet.is_written = false;
+      packet.is_unconfirmed = true;
+    }
+  }
+
+ private:
+  CorePort& core_port_;
+  DeadlineFilter* filter_;
+  TimePoint deadline_ = no_deadline;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,93 @@
+#include "gateway/holder_link.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration silence_timeout = 600ms;
+// Longer than a holder forwards without a packet.
+constexpr Duration forwarding_silence_timeout = 3s;
+constexpr size_t max_queued_bytes = size_t{256} << 20;
+// Lets the trunks drain between two releases.
+constexpr size_t max_release_count = 2048;
+
+}  // namespace
+
+HolderLink::HolderLink(ShardContext& context, const SocketAddress& address, const standby::Offer& offer, Fence& replica)
+    : context_(context),
+      offer_(offer),
+      replica_(replica),
+      stream_id_(context.streams.connect_stream(address)),
+      stream_(std::in_place, context.options.group_key, StreamPurpose::standby, context.streams, stream_id_,
+              context.random),
+      silence_deadline_(context.now + silence_timeout) {}
+
+void HolderLink::handle_stream_data(ByteView data) {
+  const bool was_ready = stream_->is_ready();
+  const auto handle_message = [this](ByteView message) {
+    return standby::HolderRecords::parse_message(message, [this](const auto& record) { handle_record(record); });
+  };
+  if (!stream_->handle_data(data, handle_message) || is_refused_ || is_forwarding_finished_) return close_connection();
+  if (!was_ready && stream_->is_ready()) writer_.append_record(offer_, *stream_);
+  if (has_route_changed_) return;
+  silence_deadline_ = context_.now + (is_handed_over_ ? forwarding_silence_timeout : silence_timeout);
+}
+
+void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
+  last_grant_time_ = context_.now;
+  has_complete_replica_ = heartbeat.is_replica_complete;
+  replica_.set_unattributed_count(heartbeat.unattributed_count);
+  writer_.append_record(standby::Grant{heartbeat.send_time, has_complete_replica_, context_.store.has_quorum(),
+                                       context_.is_hearing_servers(), context_.is_draining},
+                        *stream_);
+}
+
+void HolderLink::handle_record(const standby::Handover& handover) {
+  is_handed_over_ = true;
+  replica_.import_handover(handover);
+}
+
+TimePoint HolderLink::poll() {
+  if (context_.now >= std::max(silence_deadline_, context_.stall_end_time + standby::heartbeat_interval)) {
+    close_connection();
+  }
+  if (!stream_) return no_deadline;
+  writer_.flush(*stream_);
+  return std::max(silence_deadline_, context_.stall_end_time + standby::heartbeat_interval);
+}
+
+void HolderLink::queue_core_packet(ByteView packet) {
+  if (!std::exchange(has_route_changed_, true) && stream_) {
+    writer_.append_record(standby::RouteChanged{}, *stream_);
+    silence_deadline_ = context_.now + silence_timeout;
+  }
+  queue_packet(packet, core_packets_);
+}
+
+void HolderLink::queue_packet(ByteView packet, std::deque<Bytes>& queue) {
+  if (queued_bytes_ + packet.size() > max_queued_bytes) return replica_.drop_core_packet(packet);
+  queued_bytes_ += queue.emplace_back(packet.begin(), packet.end()).size();
+}
+
+bool HolderLink::has_releasable_packet() const {
+  return !forwarded_packets_.empty() || (is_closed() && !core_packets_.empty());
+}
+
+bool HolderLink::release_packets() {
+  for (size_t count = 0; count < max_release_count && has_releasable_packet(); ++count) {
+    std::deque<Bytes>& queue = forwarded_packets_.empty() ? core_packets_ : forwarded_packets_;
+    replica_.handle_core_packet(queue.front());
+    queued_bytes_ -= queue.front().size();
+    queue.pop_front();
+  }
+  if (!is_closed() || has_releasable_packet()) return false;
+  // The previous holder failed with an unknown number of packets.
+  if (!is_forwarding_finished_) replica_.record_failover();
+  return true;
+}
+
+void HolderLink::close_connection() {
+  if (stream_) context_.streams.close_stream(stream_id_);
+  stream_.reset();
+}
+
+}  // namespace stackbond

@@ -1,0 +1,147 @@
+#include "gateway/shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+// How long a draining holder without a standby waits for an offer.
+constexpr Duration standby_search_timeout = 1s;
+// After a handover both gateways announce the shard for this long, so that the core is never without a route.
+constexpr Duration announcement_overlap = 300ms;
+
+}  // namespace
+
+Shard::Shard(ShardContext& context, GatewayId shard_id)
+    : context_(context),
+      id_(shard_id),
+      core_port_(context.core_port, context.filter),
+      accounts_(context, shard_id),
+      quarantine_(context.store) {
+  reset_fence();
+}
+
+void Shard::apply_record(const KeyValue& entry) {
+  if (entry.revision > revision_) set_record(entry);
+}
+
+void Shard::set_record(const KeyValue& entry) {
+  revision_ = entry.revision;
+  if (record_.ParseFromString(entry.value)) return;
+  spdlog::error("ignoring a malformed shard record: key={}", entry.key);
+  record_.Clear();
+}
+
+void Shard::commit_record(const ledger::ShardRecord& record) {
+  proposed_record_ = record;
+  const std::string key = make_shard_key(id_);
+  const std::string value = record.SerializeAsString();
+  context_.store.commit_transaction(
+      {{{key, revision_}}, {{key, value}}}, [this, key, value, revision = revision_](const TransactionResult& result) {
+        proposed_record_.reset();
+        const KeyValue entry = result.is_applied ? KeyValue{key, value, result.revision} : result.current[0];
+        if (entry.revision > revision_ || revision == revision_) set_record(entry);
+      });
+}
+
+void Shard::set_role(Role role) {
+  role_ = role;
+  role_time_ = context_.now;
+}
+
+void Shard::reset_fence() {
+  fence_ = std::make_unique<Fence>(context_.streams, core_port_, context_.counters, context_.capture);
+  is_fence_complete_ = false;
+}
+
+TimePoint Shard::poll() {
+  last_grant_time_ = std::min(last_grant_time_, context_.now);
+  if (std::exchange(followed_revision_, revision_) != revision_) follow_record();
+  TimePoint deadline = is_held() ? poll_tenure() : no_deadline;
+  if (role_ == Role::forwarding) deadline = poll_forwarding();
+  return role_ == Role::idle ? poll_idle() : deadline;
+}
+
+void Shard::follow_record() {
+  record_time_ = context_.now;
+  const bool is_own_tenure = tenure_ != Incarnation{} && Incarnation{record_.tenure()} == tenure_;
+  if (is_own_tenure && role_ == Role::idle) start_tenure();
+  if (is_own_tenure || !is_held()) return;
+  spdlog::warn("lost a shard: shard_id={} holder_id={}", to_underlying(id_), record_.holder_id());
+  ++context_.counters[GatewayCounter::shards_lost];
+  close_standby_link();
+  close_holder_link();
+  end_tenure();
+  set_role(Role::idle);
+}
+
+bool Shard::divert_core_packet(ByteView packet) {
+  const bool is_receiving = holder_link_ && holder_link_->is_handed_over();
+  if (is_held() && !is_receiving) return fence_->handle_core_packet(packet);
+  if (!fence_->has_destination(packet)) return false;
+  if (is_receiving) {
+    holder_link_->queue_core_packet(packet);
+  } else if (role_ == Role::forwarding && standby_link_) {
+    standby_link_->forward_packet(packet);
+  } else {
+    ++context_.counters[GatewayCounter::misrouted_packets];
+  }
+  return true;
+}
+
+bool Shard::handle_holder_data(StreamId stream_id, ByteView data) {
+  if (!holder_link_ || holder_link_->is_closed() || holder_link_->get_stream_id() != stream_id) return false;
+  holder_link_->handle_stream_data(data);
+  return true;
+}
+
+void Shard::handle_holder_closed(StreamId stream_id) {
+  if (holder_link_ && holder_link_->get_stream_id() == stream_id) holder_link_->handle_stream_closed();
+}
+
+void Shard::handle_stream_closed(StreamId stream_id) {
+  fence_->remove_trunk(stream_id);
+  for (const DeferredMessage& deferred : deferred_messages_) {
+    if (deferred.stream_id == stream_id) deferred_bytes_ -= deferred.message.size();
+  }
+  std::erase_if(deferred_messages_, [&](const DeferredMessage& deferred) { return deferred.stream_id == stream_id; });
+  if (standby_link_ && standby_link_->get_stream_id() == stream_id) standby_link_.reset();
+}
+
+bool Shard::is_routed_here() const {
+  return is_held() || (role_ == Role::forwarding &&
+                       (get_holder_id() == get_self_id() || context_.now < record_time_ + announcement_overlap));
+}
+
+bool Shard::is_ready() const {
+  const bool is_assigned = revision_ == 0 ? id_ == get_self_id() : get_holder_id() == get_self_id();
+  return !is_assigned || is_serving() || role_ == Role::forwarding;
+}
+
+bool Shard::is_idle() const {
+  const bool is_needed = holder_link_ && (holder_link_->is_handed_over() || get_standby_id() == get_self_id());
+  return role_ == Role::idle && !proposed_record_ && !is_needed;
+}
+
+bool Shard::is_saved() const { return !is_serving() || accounts_.is_idle(*fence_) || !context_.store.has_quorum(); }
+
+bool Shard::is_drained() const {
+  if (is_idle()) return true;
+  const bool has_candidate = standby_link_ && !standby_link_->get_grant().is_draining;
+  const bool may_get_offer = context_.registered_ids.size() > 1 && context_.now - record_time_ < standby_search_timeout;
+  return role_ == Role::serving && !holder_link_ && !has_candidate && !may_get_offer;
+}
+
+void Shard::add_status(management::GatewayStatus& status) const {
+  if (!is_serving()) return;
+  management::ShardStatus& shard = *status.add_shards();
+  shard.set_shard_id(to_underlying(id_));
+  shard.set_standby_id(record_.standby_id());
+  shard.set_is_takeover_allowed(record_.is_takeover_allowed());
+  shard.set_unattributed_packets(fence_->get_unattributed_count());
+  fence_->fill_status(status);
+}
+
+}  // namespace stackbond

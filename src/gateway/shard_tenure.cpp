@@ -1,0 +1,211 @@
+// The part of Shard that acts as the holder.
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/shard.h"
+
+namespace stackbond {
+namespace {
+
+// Leaves 300 ms of the lease for the commit that removes the standby.
+constexpr Duration standby_timeout = 200ms;
+constexpr Duration standby_link_timeout = 1s;
+// After a handover, the previous holder's last packets reach the core within this time.
+constexpr Duration core_port_delay = 30ms;
+// The longest waits of a handover: for the owners to suspend their trunks, and to resume them.
+constexpr Duration suspension_timeout = 500ms;
+constexpr Duration resumption_timeout = 500ms;
+// How long the previous holder waits for its successor's commit.
+constexpr Duration handover_timeout = 1s;
+// A holder that hears no server for this long gives the shard to a standby that does.
+constexpr Duration isolation_timeout = 400ms;
+// Gives the servers time to connect before a new holder counts as isolated.
+constexpr Duration min_isolated_tenure = 1500ms;
+// The shard returns to its home gateway after that has been the standby for this long.
+constexpr Duration return_delay = 3s;
+constexpr size_t max_deferred_bytes = size_t{256} << 20;
+
+}  // namespace
+
+bool Shard::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message) {
+  last_trunk_message_time_ = context_.now;
+  if (deferred_messages_.empty() && can_handle_trunk(stream_id)) {
+    core_port_.set_deadline(get_lease_deadline());
+    return fence_->handle_trunk_message(stream_id, stream, message, context_.now);
+  }
+  if (deferred_bytes_ + message.size() > max_deferred_bytes) return false;
+  deferred_bytes_ += message.size();
+  deferred_messages_.push_back({stream_id, Bytes(message.begin(), message.end())});
+  return true;
+}
+
+// The standby in a proposed record counts too, because that commit may have applied.
+TimePoint Shard::get_lease_deadline() const {
+  const bool has_standby = record_.standby_id() != 0 || (proposed_record_ && proposed_record_->standby_id() != 0);
+  if (Incarnation{record_.tenure()} != tenure_) return distant_past;
+  return has_standby && record_.is_takeover_allowed() ? lease_start_ + standby::lease_duration : no_deadline;
+}
+
+bool Shard::can_handle_trunk(StreamId stream_id) const {
+  const bool is_open = role_ == Role::serving || (role_ == Role::suspending && fence_->has_trunk(stream_id));
+  return is_open && !context_.is_stopping && context_.now < get_lease_deadline();
+}
+
+void Shard::handle_deferred_messages() {
+  if (deferred_messages_.empty() || context_.now >= get_lease_deadline()) return;
+  core_port_.set_deadline(get_lease_deadline());
+  for (DeferredMessage& deferred : std::exchange(deferred_messages_, {})) {
+    SecureStream* stream = context_.acceptor.find_stream(deferred.stream_id);
+    if (stream != nullptr && !can_handle_trunk(deferred.stream_id)) {
+      deferred_messages_.push_back(std::move(deferred));
+      continue;
+    }
+    deferred_bytes_ -= deferred.message.size();
+    if (stream != nullptr && !fence_->handle_trunk_message(deferred.stream_id, *stream, deferred.message, context_.now)) {
+      context_.acceptor.close_connection(deferred.stream_id);
+    }
+  }
+}
+
+void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
+  const bool is_current = role_ == Role::serving && offer.tenure == tenure_;
+  const bool is_home = offer.gateway_id == id_;
+  const bool is_vacant = get_standby_id() == GatewayId{} && !proposed_record_;
+  const bool can_replace = !standby_link_ || is_home || standby_link_->get_standby_id() == offer.gateway_id;
+  if (is_current && (offer.gateway_id == get_standby_id() || (is_vacant && can_replace))) {
+    close_standby_link();
+    if (is_vacant) lease_start_ = distant_past;
+    standby_link_.emplace(context_, stream_id, stream, offer.gateway_id, *fence_);
+    return;
+  }
+  if (is_current && is_home && !proposed_record_) {
+    ledger::ShardRecord record = record_;
+    record.clear_standby_id();
+    commit_record(record);
+  }
+  trunk::MessageWriter<standby::HolderRecords> writer;
+  writer.append_record(standby::Refusal{}, stream);
+  writer.flush(stream);
+}
+
+bool Shard::handle_standby_message(StreamId stream_id, ByteView message) {
+  if (!standby_link_ || standby_link_->get_stream_id() != stream_id || !standby_link_->handle_message(message)) {
+    return false;
+  }
+  lease_start_ = std::max(lease_start_, standby_link_->get_lease_start());
+  return true;
+}
+
+TimePoint Shard::poll_tenure() {
+  const TimePoint now = context_.now;
+  if (role_ == Role::loading) {
+    if (!has_epochs_) return no_deadline;
+    if (holder_link_ && now < role_time_ + core_port_delay) return role_time_ + core_port_delay;
+    spdlog::info("serving a shard: shard_id={} load_ms={:.0f}", to_underlying(id_), to_milliseconds(now - role_time_));
+    set_role(Role::serving);
+  }
+  handle_deferred_messages();
+  TimePoint deadline = std::min({release_queued_packets(), fence_->release_held_packets(now), quarantine_.poll(now)});
+  if (role_ == Role::serving) {
+    update_standby();
+    deadline = std::min(deadline, accounts_.poll(*fence_, revision_, context_.is_stopping));
+    if (should_hand_over()) {
+      set_role(Role::suspending);
+      fence_->suspend_trunks(now);
+    }
+  }
+  fence_->flush_trunks();
+  if (role_ == Role::suspending && (fence_->is_suspended() || now >= role_time_ + suspension_timeout)) hand_over();
+  return standby_link_ ? std::min(deadline, standby_link_->poll()) : deadline;
+}
+
+TimePoint Shard::release_queued_packets() {
+  if (!holder_link_) return no_deadline;
+  const TimePoint deadline = holder_link_->poll();
+  if (fence_->has_unresumed_trunk() && context_.now < role_time_ + resumption_timeout) {
+    return std::min(deadline, role_time_ + resumption_timeout);
+  }
+  if (!holder_link_->release_packets()) return holder_link_->has_releasable_packet() ? context_.now + 1us : deadline;
+  holder_link_.reset();
+  return no_deadline;
+}
+
+bool Shard::has_working_standby() const {
+  return standby_link_ && context_.now - lease_start_ < standby_timeout && !standby_link_->get_grant().is_draining;
+}
+
+void Shard::update_standby() {
+  if (standby_link_ && context_.now - std::max(lease_start_, standby_link_->get_start_time()) > standby_link_timeout) {
+    close_standby_link();
+  }
+  if (proposed_record_) return;
+  ledger::ShardRecord record = record_;
+  if (get_standby_id() != GatewayId{}) {
+    // A broken connection alone is no reason: the standby connects again within standby_timeout.
+    const bool is_draining = standby_link_ && standby_link_->get_grant().is_draining;
+    if (context_.now - lease_start_ < standby_timeout && !is_draining) return;
+    record.clear_standby_id();
+  } else if (standby_link_ && standby_link_->get_grant().is_draining) {
+    return close_standby_link();
+  } else {
+    // Without a quorum the commit would wait, and the shard would depend on the lease meanwhile.
+    if (!has_working_standby() || !standby_link_->get_grant().has_complete_replica || !context_.store.has_quorum()) return;
+    // A standby that has just been removed leaves the home gateway time for its offer.
+    if (standby_link_->get_start_time() < record_time_ && id_ != get_self_id() &&
+        context_.now - record_time_ < standby_timeout) {
+      return;
+    }
+    record.set_standby_id(to_underlying(standby_link_->get_standby_id()));
+  }
+  spdlog::info("changing the standby: shard_id={} standby_id={}", to_underlying(id_), record.standby_id());
+  commit_record(record);
+}
+
+bool Shard::is_isolated() const {
+  const standby::Grant& grant = standby_link_->get_grant();
+  return context_.now - std::max(last_trunk_message_time_, context_.stall_end_time) > isolation_timeout &&
+         context_.now - role_time_ > min_isolated_tenure &&
+         (grant.is_hearing_servers || !context_.store.has_quorum());
+}
+
+bool Shard::should_hand_over() const {
+  if (proposed_record_ || holder_link_ || !has_working_standby() || standby_link_->get_standby_id() != get_standby_id() ||
+      !standby_link_->get_grant().has_quorum || !standby_link_->get_grant().has_complete_replica) {
+    return false;
+  }
+  const bool is_return_due = get_standby_id() == id_ && context_.now - record_time_ >= return_delay;
+  return is_isolated() || ((context_.is_draining || is_return_due) && context_.store.has_quorum());
+}
+
+// Without a connection to the standby, the trunks close and this gateway acquires the shard again.
+void Shard::hand_over() {
+  spdlog::info("handing over a shard: shard_id={} standby_id={}", to_underlying(id_), record_.standby_id());
+  if (standby_link_) {
+    standby_link_->hand_over();
+    fence_->detach_trunks();
+  }
+  end_tenure();
+  set_role(Role::forwarding);
+}
+
+TimePoint Shard::poll_forwarding() {
+  const TimePoint deadline = standby_link_ ? standby_link_->poll() : no_deadline;
+  const bool is_abandoned = get_holder_id() == get_self_id() && context_.now >= role_time_ + handover_timeout;
+  // The standby closes the connection once it has read ForwardingFinished.
+  if (standby_link_ && !is_abandoned) return deadline;
+  close_standby_link();
+  set_role(Role::idle);
+  return no_deadline;
+}
+
+void Shard::close_standby_link() {
+  if (standby_link_) context_.acceptor.close_connection(standby_link_->get_stream_id());
+}
+
+void Shard::end_tenure() {
+  tenure_ = {};
+  cancel_watch();
+  for (const StreamId stream_id : fence_->list_trunks()) context_.acceptor.close_connection(stream_id);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,95 @@
+#include "gateway/standby_link.h"
+
+namespace stackbond {
+namespace {
+
+// One heartbeat carries an eighth of the shard at most, or this many bundles, so that it never delays packets for long.
+constexpr size_t min_replication_batch_size = 1024;
+constexpr size_t max_replication_backlog_size = size_t{4} << 20;
+constexpr size_t max_forwarding_backlog_size = size_t{64} << 20;
+// Forwarding ends after this much silence from the core, before and after the standby has seen the route change.
+constexpr Duration idle_forwarding_timeout = 2s;
+constexpr Duration route_convergence_timeout = 50ms;
+// The standby holds its own packets meanwhile, so forwarding ends this long after the route change at the latest.
+constexpr Duration max_route_convergence_time = 120ms;
+
+}  // namespace
+
+StandbyLink::StandbyLink(ShardContext& context, StreamId stream_id, SecureStream& stream, GatewayId standby_id,
+                         Fence& fence)
+    : context_(context),
+      stream_id_(stream_id),
+      stream_(stream),
+      standby_id_(standby_id),
+      fence_(fence),
+      start_time_(context.now) {
+  fence.restart_replica();
+}
+
+bool StandbyLink::handle_message(ByteView message) {
+  return standby::StandbyRecords::parse_message(message, [this](const auto& record) { handle_record(record); });
+}
+
+void StandbyLink::handle_record(const standby::Grant& grant) {
+  grant_ = grant;
+  lease_start_ = std::min(TimePoint(Duration(grant.send_time)), context_.now);
+}
+
+void StandbyLink::handle_record(const standby::RouteChanged& /*record*/) {
+  route_change_time_ = last_activity_time_ = context_.now;
+}
+
+TimePoint StandbyLink::poll() {
+  const TimePoint deadline = is_handed_over_ ? poll_forwarding() : poll_replication();
+  writer_.flush(stream_);
+  return deadline;
+}
+
+TimePoint StandbyLink::poll_replication() {
+  if (context_.now < next_heartbeat_time_) return next_heartbeat_time_;
+  if (context_.streams.get_backlog_size(stream_id_) < max_replication_backlog_size) {
+    send_bundles(std::max(min_replication_batch_size, fence_.get_bundle_count() / 8));
+  }
+  writer_.append_record(standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
+                                           fence_.is_replica_complete(), fence_.get_unattributed_count()},
+                        stream_);
+  return next_heartbeat_time_ = context_.now + standby::heartbeat_interval;
+}
+
+void StandbyLink::send_bundles(size_t max_count) {
+  fence_.export_changes(max_count, [this](const standby::BundleState& state) { writer_.append_record(state, stream_); });
+}
+
+void StandbyLink::hand_over() {
+  send_bundles(SIZE_MAX);
+  writer_.append_record(fence_.describe_handover(), stream_);
+  fence_.take_held_packets([this](ByteView packet) { forward_packet(packet); });
+  is_handed_over_ = true;
+  last_activity_time_ = context_.now;
+}
+
+void StandbyLink::forward_packet(ByteView packet) {
+  has_forwarded_packet_ = true;
+  if (is_forwarding_finished_ || packet.size() > max_packet_size ||
+      context_.streams.get_backlog_size(stream_id_) > max_forwarding_backlog_size) {
+    ++context_.counters[GatewayCounter::misrouted_packets];
+    return;
+  }
+  ++context_.counters[GatewayCounter::forwarded_packets];
+  writer_.append_record(standby::ForwardedPacket{packet}, stream_);
+}
+
+TimePoint StandbyLink::poll_forwarding() {
+  if (is_forwarding_finished_) return no_deadline;
+  if (std::exchange(has_forwarded_packet_, false)) last_activity_time_ = context_.now;
+  const TimePoint deadline =
+      route_change_time_ == no_deadline
+          ? last_activity_time_ + idle_forwarding_timeout
+          : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time);
+  if (context_.now < deadline) return deadline;
+  writer_.append_record(standby::ForwardingFinished{}, stream_);
+  is_forwarding_finished_ = true;
+  return no_deadline;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,92 @@
+#pragma once
+
+// The records between the gateway that holds a shard and its standby, in the encoding of a trunk. The standby connects.
+
+#include "base/time.h"
+#include "wire/trunk.h"
+
+namespace stackbond::standby {
+
+// The holder may write to the core until this long after it sent a Heartbeat that the standby has answered.
+inline constexpr Duration lease_duration = 500ms;
+inline constexpr Duration heartbeat_interval = 50ms;
+
+// The standby's first record.
+struct Offer {
+  GatewayId shard_id{};
+  GatewayId gateway_id{};
+  Incarnation tenure{};
+  STACKBOND_FIELDS(shard_id, gateway_id, tenure);
+};
+
+// The standby promises not to take the shard for lease_duration.
+struct Grant {
+  // That of the answered Heartbeat.
+  uint64_t send_time = 0;
+  bool has_complete_replica = false;
+  bool has_quorum = false;
+  bool is_hearing_servers = false;
+  bool is_draining = false;
+  STACKBOND_FIELDS(send_time, has_complete_replica, has_quorum, is_hearing_servers, is_draining);
+};
+
+// After a Handover: the core has started to send the shard's packets to the standby.
+struct RouteChanged {
+  STACKBOND_FIELDS();
+};
+
+struct Refusal {
+  STACKBOND_FIELDS();
+};
+
+struct Heartbeat {
+  // The holder's clock in microseconds.
+  uint64_t send_time = 0;
+  // Every bundle has been sent on this connection.
+  bool is_replica_complete = false;
+  uint64_t unattributed_count = 0;
+  STACKBOND_FIELDS(send_time, is_replica_complete, unattributed_count);
+};
+
+struct BundleState {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  Incarnation incarnation{};
+  uint32_t min_claim_index = 0;
+  trunk::Token trunk_token{};
+  bool is_released = false;
+  // The packets in its DownstreamHold.
+  uint64_t held_count = 0;
+  SubscriberAddresses addresses;
+  // Separated by spaces.
+  ByteView routed_prefixes;
+  uint64_t sequence_error_count = 0;
+  BundleAccount account;
+  STACKBOND_FIELDS(bundle_id, epoch, incarnation, min_claim_index, trunk_token, is_released, held_count, addresses,
+                   routed_prefixes, sequence_error_count, account);
+};
+
+// The holder writes nothing more to the core, and the replica is exact.
+struct Handover {
+  // The trunks that were suspended with no record in flight.
+  std::vector<trunk::Token> trunk_tokens;
+  // The bundles whose downstream packets stay held until their next claim.
+  std::vector<BundleId> held_bundle_ids;
+  uint64_t unattributed_count = 0;
+  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count);
+};
+
+// After a Handover: a downstream packet that reached the previous holder.
+struct ForwardedPacket {
+  ByteView packet;
+  STACKBOND_FIELDS(packet);
+};
+
+struct ForwardingFinished {
+  STACKBOND_FIELDS();
+};
+
+using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged>;
+using HolderRecords = trunk::RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished>;
+
+}  // namespace stackbond::standby
