@@ -64,6 +64,15 @@ class MemoryStore final : public Store {
 
   [[nodiscard]] Revision get_revision() const { return revision_; }
 
+  // Returns the latest change of a key that does not start with `prefix`.
+  [[nodiscard]] Revision get_revision_outside(const std::string& prefix) const {
+    Revision revision = 0;
+    for (const auto& [key, entry] : entries_) {
+      if (!key.starts_with(prefix)) revision = std::max(revision, entry.revision);
+    }
+    return revision;
+  }
+
   // Lets a test commit a competing write.
   std::function<void(const Transaction&)> before_transaction;
   // Returning true models a lost response: the transaction is attempted twice.
