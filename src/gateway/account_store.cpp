@@ -114,13 +114,14 @@ size_t AccountStore::write_chunk(uint32_t chunk_index, Fence& fence, Revision sh
   if (chunk.ByteSizeLong() == 0) return 0;
   const std::string key = make_account_prefix(shard_id_) + std::to_string(chunk_index);
   ++commit_count_;
-  context_.store.commit_transaction(
-      {{{key, revisions_[chunk_index]}, {make_shard_key(shard_id_), shard_revision}}, {{key, chunk.SerializeAsString()}}},
-      [this, chunk_index](const TransactionResult& result) {
-        --commit_count_;
-        revisions_[chunk_index] = result.is_applied ? result.revision : result.current[0].revision;
-        if (!result.is_applied) failed_chunk_indexes_.push_back(chunk_index);
-      });
+  context_.store.commit_transaction({{{key, revisions_[chunk_index]}, {make_shard_key(shard_id_), shard_revision}},
+                                     {{key, chunk.SerializeAsString()}}},
+                                    [this, chunk_index](const TransactionResult& result) {
+                                      --commit_count_;
+                                      revisions_[chunk_index] =
+                                          result.is_applied ? result.revision : result.current[0].revision;
+                                      if (!result.is_applied) failed_chunk_indexes_.push_back(chunk_index);
+                                    });
   return static_cast<size_t>(chunk.accounts_size());
 }
 

@@ -72,7 +72,8 @@ class ChangeLog {
   std::optional<uint32_t> take_changed_chunk() {
     if (chunk_indexes_.empty()) return std::nullopt;
     const auto next = chunk_indexes_.upper_bound(last_chunk_index_);
-    return last_chunk_index_ = chunk_indexes_.extract(next == chunk_indexes_.end() ? chunk_indexes_.begin() : next).value();
+    return last_chunk_index_ =
+               chunk_indexes_.extract(next == chunk_indexes_.end() ? chunk_indexes_.begin() : next).value();
   }
   static void clear_ledger_flag(Bundle& bundle) { bundle.change_flags &= ~ledger_flag; }
   [[nodiscard]] bool has_changed_chunk() const { return !chunk_indexes_.empty(); }

@@ -222,7 +222,8 @@ void Fence::write_to_core() {
   }
   for (Bundle* bundle : write_batch_bundles_) {
     if (!std::exchange(bundle->needs_confirmation, false)) continue;
-    bundle->trunk->send_record(trunk::Confirmation{bundle->id, bundle->epoch, *bundle->account.get_position(), bundle->account.get_upstream_bytes()});
+    bundle->trunk->send_record(trunk::Confirmation{bundle->id, bundle->epoch, *bundle->account.get_position(),
+                                                   bundle->account.get_upstream_bytes()});
   }
   write_batch_.clear();
   write_batch_bundles_.clear();

@@ -70,7 +70,8 @@ class Gateway::Impl {
     lookup_order_.clear();
     for (auto& [shard_id, shard] : shards_) {
       deadline = std::min(deadline, shard.poll());
-      if (!context_.is_stopping) lookup_order_.insert(shard.is_held() ? lookup_order_.begin() : lookup_order_.end(), &shard);
+      if (!context_.is_stopping)
+        lookup_order_.insert(shard.is_held() ? lookup_order_.begin() : lookup_order_.end(), &shard);
     }
     return deadline;
   }
@@ -98,7 +99,9 @@ class Gateway::Impl {
     return std::ranges::all_of(shards_, [&](const auto& entry) { return (entry.second.*predicate)(); });
   }
 
-  Shard& get_or_create_shard(GatewayId shard_id) { return shards_.try_emplace(shard_id, context_, shard_id).first->second; }
+  Shard& get_or_create_shard(GatewayId shard_id) {
+    return shards_.try_emplace(shard_id, context_, shard_id).first->second;
+  }
 
   void register_gateway(Revision revision) {
     ledger::GatewayRecord record;
@@ -106,9 +109,11 @@ class Gateway::Impl {
     record.set_trunk_address(options_.trunk_address.to_string());
     const std::string key = make_gateway_key(options_.gateway_id);
     const std::string value = record.SerializeAsString();
-    context_.store.commit_transaction({{{key, revision}}, {{key, value}}}, [this, value](const TransactionResult& result) {
-      if (!result.is_applied && result.current[0].value != value) register_gateway(result.current[0].revision);
-    });
+    context_.store.commit_transaction({{{key, revision}}, {{key, value}}},
+                                      [this, value](const TransactionResult& result) {
+                                        if (!result.is_applied && result.current[0].value != value)
+                                          register_gateway(result.current[0].revision);
+                                      });
   }
 
   void apply_group_update(const WatchUpdate& update) {
@@ -174,10 +179,12 @@ class Gateway::Impl {
       const Fence* fence = shard.find_fence();
       if (fence == nullptr) continue;
       for (const uint32_t bundle_id : request.bundle_ids()) fence->add_bundle_counters(BundleId{bundle_id}, response);
-      if (request.has_record_request()) fence->export_records(request.record_request(), *response.mutable_record_page());
+      if (request.has_record_request())
+        fence->export_records(request.record_request(), *response.mutable_record_page());
     }
     if (request.has_scan()) scan_bundles(request.scan(), *response.mutable_scan());
-    if (request.has_capture()) context_.capture.answer_request(stream_id, request.capture(), *response.mutable_capture());
+    if (request.has_capture())
+      context_.capture.answer_request(stream_id, request.capture(), *response.mutable_capture());
     stream.send_message(view_bytes(response.SerializeAsString()));
     return true;
   }

@@ -71,7 +71,9 @@ TimePoint Shard::get_offer_time() const {
   if (context_.is_draining) return no_deadline;
   if (id_ == get_self_id()) return next_offer_time_;
   if (get_standby_id() != GatewayId{}) return no_deadline;
-  const auto get_distance = [this](GatewayId id) { return static_cast<uint16_t>(to_underlying(id) - record_.holder_id()); };
+  const auto get_distance = [this](GatewayId id) {
+    return static_cast<uint16_t>(to_underlying(id) - record_.holder_id());
+  };
   const auto rank = std::ranges::count_if(context_.registered_ids, [&](GatewayId id) {
     return id != get_holder_id() && get_distance(id) < get_distance(get_self_id());
   });

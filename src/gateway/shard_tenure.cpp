@@ -61,7 +61,8 @@ void Shard::handle_deferred_messages() {
       continue;
     }
     deferred_bytes_ -= deferred.message.size();
-    if (stream != nullptr && !fence_->handle_trunk_message(deferred.stream_id, *stream, deferred.message, context_.now)) {
+    if (stream != nullptr &&
+        !fence_->handle_trunk_message(deferred.stream_id, *stream, deferred.message, context_.now)) {
       context_.acceptor.close_connection(deferred.stream_id);
     }
   }
@@ -149,7 +150,8 @@ void Shard::update_standby() {
     return close_standby_link();
   } else {
     // Without a quorum the commit would wait, and the shard would depend on the lease meanwhile.
-    if (!has_working_standby() || !standby_link_->get_grant().has_complete_replica || !context_.store.has_quorum()) return;
+    if (!has_working_standby() || !standby_link_->get_grant().has_complete_replica || !context_.store.has_quorum())
+      return;
     // A standby that has just been removed leaves the home gateway time for its offer.
     if (standby_link_->get_start_time() < record_time_ && id_ != get_self_id() &&
         context_.now - record_time_ < standby_timeout) {
@@ -164,13 +166,13 @@ void Shard::update_standby() {
 bool Shard::is_isolated() const {
   const standby::Grant& grant = standby_link_->get_grant();
   return context_.now - std::max(last_trunk_message_time_, context_.stall_end_time) > isolation_timeout &&
-         context_.now - role_time_ > min_isolated_tenure &&
-         (grant.is_hearing_servers || !context_.store.has_quorum());
+         context_.now - role_time_ > min_isolated_tenure && (grant.is_hearing_servers || !context_.store.has_quorum());
 }
 
 bool Shard::should_hand_over() const {
-  if (proposed_record_ || holder_link_ || !has_working_standby() || standby_link_->get_standby_id() != get_standby_id() ||
-      !standby_link_->get_grant().has_quorum || !standby_link_->get_grant().has_complete_replica) {
+  if (proposed_record_ || holder_link_ || !has_working_standby() ||
+      standby_link_->get_standby_id() != get_standby_id() || !standby_link_->get_grant().has_quorum ||
+      !standby_link_->get_grant().has_complete_replica) {
     return false;
   }
   const bool is_return_due = get_standby_id() == id_ && context_.now - record_time_ >= return_delay;

@@ -57,7 +57,8 @@ TimePoint StandbyLink::poll_replication() {
 }
 
 void StandbyLink::send_bundles(size_t max_count) {
-  fence_.export_changes(max_count, [this](const standby::BundleState& state) { writer_.append_record(state, stream_); });
+  fence_.export_changes(max_count,
+                        [this](const standby::BundleState& state) { writer_.append_record(state, stream_); });
 }
 
 void StandbyLink::hand_over() {

@@ -92,7 +92,8 @@ void TrunkClient::end_terms() {
 TimePoint TrunkClient::poll(TimePoint now) {
   if (is_connected()) {
     writer_.flush(output_);
-    is_congested_ = (state_ == State::open ? transport_.get_backlog_size(stream_id_) : output_.held_bytes) > max_backlog_size;
+    is_congested_ =
+        (state_ == State::open ? transport_.get_backlog_size(stream_id_) : output_.held_bytes) > max_backlog_size;
   }
   if (now < next_tick_time_) return next_tick_time_;
   next_tick_time_ = now + heartbeat_interval;

@@ -8,8 +8,8 @@
 
 namespace stackbond {
 
-// A worker's connection to the gateway of one shard. It reconnects by itself, and follows a planned handover of the shard
-// with no end of a term.
+// A worker's connection to the gateway of one shard. It reconnects by itself, and follows a planned handover of the
+// shard with no end of a term.
 class TrunkClient {
  public:
   struct Callbacks {
@@ -21,8 +21,8 @@ class TrunkClient {
     std::function<bool(ByteView)> handle_message;
   };
 
-  TrunkClient(const GroupKeyring& group_key, GatewayId shard_id, const SocketAddress& address, StreamTransport& transport,
-              RandomSource& random, Callbacks callbacks)
+  TrunkClient(const GroupKeyring& group_key, GatewayId shard_id, const SocketAddress& address,
+              StreamTransport& transport, RandomSource& random, Callbacks callbacks)
       : group_key_(group_key),
         shard_id_(shard_id),
         address_(address),

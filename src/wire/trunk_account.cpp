@@ -99,7 +99,8 @@ void BundleAccount::apply_checkpoint(uint64_t queue_dropped_count, uint64_t sent
   state_.sent_bytes_in_term = sent_bytes;
   if (!report) return;
   state_.report = *report;
-  std::erase_if(state_.undelivered_ranges, [&](SequenceRange range) { return range.end <= report->acknowledged_below; });
+  std::erase_if(state_.undelivered_ranges,
+                [&](SequenceRange range) { return range.end <= report->acknowledged_below; });
 
   const uint64_t explained_count = state_.dropped_before_term + report->settled_before_term;
   // A failed gateway handed out any excess.

@@ -80,7 +80,9 @@ class BundleAccount {
 
   [[nodiscard]] const State& get_state() const { return state_; }
   [[nodiscard]] SessionId get_session_id() const { return state_.session_id; }
-  [[nodiscard]] bool is_empty() const { return get_session_id() == SessionId{} && state_.gateway_counts.get_total() == 0; }
+  [[nodiscard]] bool is_empty() const {
+    return get_session_id() == SessionId{} && state_.gateway_counts.get_total() == 0;
+  }
   // Returns the upstream sequence number below which every packet is settled.
   [[nodiscard]] std::optional<SequenceNumber> get_position() const {
     return state_.has_position ? std::optional(state_.position) : std::nullopt;

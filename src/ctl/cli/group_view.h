@@ -19,7 +19,8 @@ struct QueryTarget {
 
 // The members and gateways of the ledger at one time.
 struct GroupView {
-  explicit GroupView(LedgerClient& client) : members(client.list_members()), gateways(client.list_gateways()), shards(client.list_shards()) {}
+  explicit GroupView(LedgerClient& client)
+      : members(client.list_members()), gateways(client.list_gateways()), shards(client.list_shards()) {}
 
   // Returns nothing if the bundle has no owner, or its owner has been evicted or has restarted since.
   [[nodiscard]] const ledger::MemberRecord* find_owner(const ledger::BundleRecord& record) const;

@@ -33,7 +33,8 @@ std::unique_ptr<CoreInterface> open_core_port(const CorePortConfig& config) {
 std::unique_ptr<DeadlineFilter> install_deadline_filter(const CorePortConfig& config) {
   const auto* geneve = std::get_if<GenevePortConfig>(&config);
   try {
-    if (geneve == nullptr) return std::make_unique<KernelDeadlineFilter>(std::get<TunPortConfig>(config).device, std::nullopt);
+    if (geneve == nullptr)
+      return std::make_unique<KernelDeadlineFilter>(std::get<TunPortConfig>(config).device, std::nullopt);
     if (geneve->device.empty()) throw std::runtime_error("core_port.device is not set");
     return std::make_unique<KernelDeadlineFilter>(geneve->device, geneve->local_address.port);
   } catch (const std::runtime_error& error) {
@@ -77,7 +78,8 @@ class GatewayDaemon {
   void handle_termination_signal(int descriptor) {
     signalfd_siginfo signal_information{};
     if (read(descriptor, &signal_information, sizeof signal_information) <= 0) return;
-    gateway_.start_shutdown(read_monotonic_clock() + (std::exchange(has_termination_signal_, true) ? 0s : shutdown_timeout));
+    gateway_.start_shutdown(read_monotonic_clock() +
+                            (std::exchange(has_termination_signal_, true) ? 0s : shutdown_timeout));
   }
 
   TimePoint poll_and_flush() {

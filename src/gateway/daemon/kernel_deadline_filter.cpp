@@ -117,7 +117,9 @@ int check_bpf_call(int result, const std::string& action) {
 }
 
 bpf_tc_hook make_hook(int interface_index, bool is_egress) {
-  return {.sz = sizeof(bpf_tc_hook), .ifindex = interface_index, .attach_point = is_egress ? BPF_TC_EGRESS : BPF_TC_INGRESS};
+  return {.sz = sizeof(bpf_tc_hook),
+          .ifindex = interface_index,
+          .attach_point = is_egress ? BPF_TC_EGRESS : BPF_TC_INGRESS};
 }
 
 // Gateways that share a device have different ports.
@@ -132,17 +134,17 @@ KernelDeadlineFilter::KernelDeadlineFilter(const std::string& device_name, std::
   if (interface_index_ == 0) throw_system_error("cannot find the device " + device_name);
   libbpf_set_print(nullptr);
   const bpf_map_create_opts map_options{.sz = sizeof(bpf_map_create_opts), .map_flags = BPF_F_MMAPABLE};
-  const FileDescriptor map(
-      check_bpf_call(bpf_map_create(BPF_MAP_TYPE_ARRAY, "sb_deadline", sizeof(uint32_t), sizeof(uint64_t), 1, &map_options),
-                     "cannot create a BPF map (it needs CAP_BPF)"));
+  const FileDescriptor map(check_bpf_call(
+      bpf_map_create(BPF_MAP_TYPE_ARRAY, "sb_deadline", sizeof(uint32_t), sizeof(uint64_t), 1, &map_options),
+      "cannot create a BPF map (it needs CAP_BPF)"));
   void* address = mmap(nullptr, sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED, map.get(), 0);
   if (address == MAP_FAILED) throw_system_error("cannot map the BPF map");
   deadline_nanoseconds_.reset(static_cast<std::atomic<uint64_t>*>(address));
 
   const std::vector<bpf_insn> instructions = assemble_program(map.get(), udp_source_port);
-  const FileDescriptor program(check_bpf_call(
-      bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "sb_deadline", "Apache-2.0", instructions.data(), instructions.size(), nullptr),
-      "cannot load the BPF program (it needs CAP_BPF and CAP_NET_ADMIN)"));
+  const FileDescriptor program(check_bpf_call(bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "sb_deadline", "Apache-2.0",
+                                                            instructions.data(), instructions.size(), nullptr),
+                                              "cannot load the BPF program (it needs CAP_BPF and CAP_NET_ADMIN)"));
   bpf_tc_hook hook = make_hook(interface_index_, udp_source_port.has_value());
   const int result = bpf_tc_hook_create(&hook);
   check_bpf_call(result == -EEXIST ? 0 : result, "cannot add a clsact qdisc to " + device_name);

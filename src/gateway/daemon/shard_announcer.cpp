@@ -15,7 +15,8 @@ void ShardAnnouncer::apply_pools(const WatchUpdate& update) {
     ledger::PoolRecord record;
     if (!record.ParseFromString(entry.value)) continue;
     for (const std::string& text : {record.ipv4_prefix(), record.ipv6_prefix()}) {
-      if (const auto prefix = IpPrefix::parse(text)) pools_.emplace_back(*prefix, static_cast<GatewayId>(record.gateway_id()));
+      if (const auto prefix = IpPrefix::parse(text))
+        pools_.emplace_back(*prefix, static_cast<GatewayId>(record.gateway_id()));
     }
   }
 }

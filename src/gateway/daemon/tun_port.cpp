@@ -24,8 +24,10 @@ std::optional<uint32_t> read_transmit_drop_count(const std::string& device_name)
 
 }  // namespace
 
-TunPort::TunPort(const std::string& device_name) 
-    : device_(device_name), device_name_(device_name), device_drop_count_(read_transmit_drop_count(device_name).value_or(0)) {
+TunPort::TunPort(const std::string& device_name)
+    : device_(device_name),
+      device_name_(device_name),
+      device_drop_count_(read_transmit_drop_count(device_name).value_or(0)) {
   // Holds 40 ms of 400,000 packets per second.
   constexpr uint32_t queue_length = 16384;
   device_.bring_up(queue_length);
