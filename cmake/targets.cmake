@@ -25,6 +25,9 @@ add_custom_target(generated_headers)
 
 # Adds the static library stackbond_<name> from the .proto files in ARGN, which are relative to src/.
 function(stackbond_add_proto_library name)
+  if(STACKBOND_AGENT_ONLY)
+    return()
+  endif()
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${output_directory})
   foreach(proto ${ARGN})

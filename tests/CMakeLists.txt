@@ -11,6 +11,15 @@ function(stackbond_add_tests name)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name})
 endfunction()
 
+# What a site router of another architecture must agree on with the servers.
+if(STACKBOND_AGENT_ONLY)
+  add_subdirectory(crypto)
+  add_subdirectory(cluster_security)
+  stackbond_add_tests(multilink stackbond_multilink)
+  target_sources(multilink_tests PRIVATE multilink/frames_test.cpp multilink/link_input_test.cpp multilink/reassembler_test.cpp)
+  return()
+endif()
+
 file(GLOB list_files CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(list_file ${list_files})
   get_filename_component(directory ${list_file} DIRECTORY)

@@ -40,6 +40,17 @@ SocketAddress read_specific_address(const ConfigValue& value) {
 
 Duration read_batch_delay(const ConfigValue& value) { return value.to_integer(0, 50) * 1ms; }
 
+IpPrefix read_route_prefix(const ConfigValue& value) {
+  const IpPrefix prefix = value.to_ip_prefix();
+  const ByteView bytes = prefix.address.get_bytes();
+  for (size_t bit = prefix.length; bit < bytes.size() * 8; ++bit) {
+    if ((bytes[bit / 8] & (0x80U >> bit % 8)) != 0) {
+      value.throw_error(prefix.to_string() + " has address bits set beyond its prefix length");
+    }
+  }
+  return prefix;
+}
+
 Duration read_gap_timeout(const ConfigValue& value) { return value.to_integer(10, 10'000) * 1ms; }
 
 std::string read_interface_name(const ConfigValue& value) {

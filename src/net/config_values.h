@@ -20,6 +20,9 @@ GroupKeyring read_configured_keyring(const ConfigValue& value);
 // Rejects a wildcard address and port 0, which no peer could be told to use.
 SocketAddress read_specific_address(const ConfigValue& value);
 
+// Rejects address bits beyond the prefix length.
+IpPrefix read_route_prefix(const ConfigValue& value);
+
 Duration read_gap_timeout(const ConfigValue& value);
 Duration read_batch_delay(const ConfigValue& value);
 

@@ -11,17 +11,6 @@ Key read_public_key(const ConfigValue& value) {
   return *key;
 }
 
-IpPrefix read_route(const ConfigValue& value) {
-  const IpPrefix prefix = value.to_ip_prefix();
-  const ByteView bytes = prefix.address.get_bytes();
-  for (size_t bit = prefix.length; bit < bytes.size() * 8; ++bit) {
-    if ((bytes[bit / 8] & (0x80U >> bit % 8)) != 0) {
-      value.throw_error(prefix.to_string() + " has address bits set beyond its prefix length");
-    }
-  }
-  return prefix;
-}
-
 UplinkConfig read_uplink(const ConfigValue& table, const AgentConfig& config) {
   UplinkConfig uplink;
   if (const auto value = table.find("interface")) {
@@ -70,7 +59,7 @@ AgentConfig read_agent_config(const ConfigFile& file) {
   if (const auto value = root.find("batch_delay_ms")) options.link.batch_delay = read_batch_delay(*value);
   if (const auto value = root.find("gap_timeout_ms")) options.link.gap_timeout = read_gap_timeout(*value);
   if (const auto routes = root.find("routes")) {
-    for (const ConfigValue& value : routes->to_array()) config.routes.push_back(read_route(value));
+    for (const ConfigValue& value : routes->to_array()) config.routes.push_back(read_route_prefix(value));
   }
   for (const ConfigValue& table : root.get("channels").to_array(1, max_channel_count)) {
     config.uplinks.push_back(read_uplink(table, config));

@@ -1,5 +1,5 @@
 stackbond_add_library(ctl_cli . stackbond_ctl stackbond_ctl_setup nlohmann_json::nlohmann_json CLI11::CLI11
-  stackbond_agent_daemon stackbond_gateway_daemon stackbond_server_daemon)
+  stackbond_agent_daemon stackbond_gateway_daemon stackbond_server_daemon stackbond_supervisor_daemon)
 add_executable(stackbondctl main.cpp)
 target_link_libraries(stackbondctl PRIVATE stackbond_ctl_cli CLI11::CLI11)
 

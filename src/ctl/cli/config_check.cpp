@@ -6,6 +6,7 @@
 #include "ctl/cli/context.h"
 #include "gateway/daemon/gateway_config.h"
 #include "server/daemon/server_config.h"
+#include "supervisor/daemon/supervisor_config.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -22,6 +23,7 @@ const std::vector<ConfigKind> config_kinds{
     {"server", {"published_addresses", "control_address", "tunnel_address"}, read_server_config},
     {"gateway", {"trunk_address", "core_port"}, read_gateway_config},
     {"agent", {"subscriber_id", "private_key_file", "channels"}, read_agent_config},
+    {"ledger", {"endpoint", "data_directory"}, supervisor::read_supervisor_config},
     {"ctl", {}, [](const ConfigFile& file) { read_config(file.get_path()); }}};
 
 const ConfigKind& select_kind(const ConfigFile& file, const std::string& name) {

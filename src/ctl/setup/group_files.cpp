@@ -5,6 +5,7 @@
 #include <map>
 
 #include "crypto/keys.h"
+#include "ctl/setup/bird_template.h"
 #include "ctl/setup/certificates.h"
 #include "net/files.h"
 
@@ -15,6 +16,7 @@ constexpr uint16_t ledger_port = 2379;
 constexpr uint16_t control_port = 4701;
 constexpr uint16_t tunnel_port = 4702;
 constexpr uint16_t trunk_port = 4703;
+constexpr const char* core_device = "sbcore0";
 constexpr const char* file_header = "# Written by `stackbondctl init`.\nversion = 1\n";
 
 // Contents by file name.
@@ -56,10 +58,16 @@ key_file = "host.key"
                      fmt::join(endpoints, "\", \""));
 }
 
+SocketAddress get_published_address(const GroupPlan& plan, const HostPlan& host) {
+  return {host.public_address ? *host.public_address : IpAddress::parse(plan.published_address.host).value(),
+          plan.published_address.port};
+}
+
+std::string format_announcement(const GroupPlan& plan, const char* device) {
+  return plan.bgp ? fmt::format("announce_device = \"{}\"\n", device) : "";
+}
+
 std::string format_server_config(const GroupPlan& plan, const HostPlan& host) {
-  const std::string published_address =
-      host.public_address ? SocketAddress{*host.public_address, plan.published_address.port}.to_string()
-                          : plan.published_address.to_string();
   return fmt::format(R"(id = {}
 name = "{}"
 group_key_file = "group.key"
@@ -67,10 +75,13 @@ identity_key_file = "identity.key"
 published_addresses = ["{}"]
 control_address = "{}"
 tunnel_address = "{}"
-{}
+{}{}
+[monitoring]
+address = "127.0.0.1:4704"
 )",
-                     host.id, host.name, published_address, format_address(host, control_port),
-                     format_address(host, tunnel_port), plan.server_settings);
+                     host.id, host.name, get_published_address(plan, host).to_string(),
+                     format_address(host, control_port), format_address(host, tunnel_port),
+                     format_announcement(plan, "sbserver0"), plan.server_settings);
 }
 
 std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
@@ -78,13 +89,39 @@ std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
 name = "{}{}"
 group_key_file = "group.key"
 trunk_address = "{}"
-{}
+{}{}
 [core_port]
 kind = "tun"
-device = "sbcore0"
+device = "{}"
+
+[monitoring]
+address = "127.0.0.1:4705"
 )",
                      host.id, host.name, host.is_server ? "-gateway" : "", format_address(host, trunk_port),
-                     plan.gateway_settings);
+                     format_announcement(plan, "sbgateway0"), plan.gateway_settings, core_device);
+}
+
+// The device and its routes end with the gateway. The blackhole routes then keep packets from returning to the router.
+std::string format_gateway_routes(const GroupPlan& plan) {
+  std::string text;
+  for (const IpPrefix& prefix : plan.subscriber_prefixes) {
+    text += fmt::format("route replace {0} dev {1}\nroute replace blackhole {0} metric 4096\n", prefix.to_string(),
+                        core_device);
+  }
+  return text;
+}
+
+std::string format_bird_config(const BgpPlan& bgp, const HostPlan& host) {
+  const std::map<std::string, std::string> definitions{{"host_address", host.address.to_string()},
+                                                       {"host_as", std::to_string(bgp.host_as)},
+                                                       {"router_address", bgp.router_address.to_string()},
+                                                       {"router_as", std::to_string(bgp.router_as)}};
+  std::string text = bird_template;
+  for (const auto& [name, value] : definitions) {
+    const size_t start = text.find("\ndefine " + name + " = ");
+    text.replace(start, text.find(';', start) - start, fmt::format("\ndefine {} = {}", name, value));
+  }
+  return text;
 }
 
 std::string format_ctl_config(const GroupPlan& plan, const Key& identity_key) {
@@ -113,9 +150,15 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
   add_config("ctl.toml", format_ctl_config(plan, read_key_file(secrets / "identity.key")));
   if (host.is_ledger_member)
     add_config("ledger.toml", fmt::format("endpoint = \"{}\"\n", format_address(host, ledger_port)));
-  if (host.is_gateway) add_config("gateway.toml", format_gateway_config(plan, host));
+  if (plan.bgp && (host.is_server || host.is_gateway)) files["bird.conf"] = format_bird_config(*plan.bgp, host);
+  if (host.is_gateway) {
+    add_config("gateway.toml", format_gateway_config(plan, host));
+    files["gateway.ip"] = format_gateway_routes(plan);
+  }
   if (host.is_server) {
     add_config("server.toml", format_server_config(plan, host));
+    files["server.ip"] =
+        fmt::format("address replace {} dev lo\n", get_published_address(plan, host).address.to_string());
     files["identity.key"] = read_whole_file(secrets / "identity.key");
   }
   return files;

@@ -11,6 +11,7 @@ namespace stackbond {
 namespace {
 
 constexpr size_t max_host_count = 1000;
+constexpr size_t max_prefix_count = 1000;
 // Leaves room for the suffix of a gateway's name.
 constexpr size_t max_host_name_size = 56;
 
@@ -46,6 +47,9 @@ HostPlan read_host(const ConfigValue& table, const GroupPlan& plan) {
   } else if (const auto value = table.find("public_address")) {
     value->throw_error("only a server has one, and only if published_address is a DNS name");
   }
+  if (plan.bgp && !(host.address.is_ipv4() && plan.bgp->router_address.is_ipv4())) {
+    table.get("address").throw_error("bgp needs IPv4 addresses, because the host's address is also its router id");
+  }
   for (const HostPlan& other : plan.hosts) {
     if (other.id == host.id || other.name == host.name || other.address == host.address) {
       table.throw_error(fmt::format("{} has the same id, name or address as {}", host.name, other.name));
@@ -71,6 +75,13 @@ GroupPlan read_group_plan(const ConfigFile& file) {
   const ConfigValue root = file.get_root();
   check_config_version(root);
   GroupPlan plan{.published_address = root.get("published_address").to_host_and_port()};
+  for (const ConfigValue& value : root.get("subscriber_prefixes").to_array(1, max_prefix_count)) {
+    plan.subscriber_prefixes.push_back(read_route_prefix(value));
+  }
+  if (const auto table = root.find("bgp")) {
+    plan.bgp = {read_host_address(table->get("router_address")), table->get("router_as").to_integer<uint32_t>(1),
+                table->get("host_as").to_integer<uint32_t>(1)};
+  }
   if (const auto value = root.find("server_settings")) plan.server_settings = value->to_string();
   if (const auto value = root.find("gateway_settings")) plan.gateway_settings = value->to_string();
   const ConfigValue hosts = root.get("hosts");

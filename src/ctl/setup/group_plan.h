@@ -20,10 +20,19 @@ struct HostPlan {
   bool is_gateway = false;
 };
 
+struct BgpPlan {
+  IpAddress router_address;
+  uint32_t router_as = 0;
+  uint32_t host_as = 0;
+};
+
 // The input of `stackbondctl init`.
 struct GroupPlan {
   // What sites dial: an IP address that every server has, or a DNS name.
   HostAndPort published_address;
+  // They cover every pool and every routed prefix.
+  std::vector<IpPrefix> subscriber_prefixes;
+  std::optional<BgpPlan> bgp;
   std::vector<HostPlan> hosts;
   // TOML text that is copied into each server's or gateway's file.
   std::string server_settings;

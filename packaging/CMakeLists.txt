@@ -1,0 +1,101 @@
+# Installation rules. Each component becomes one Debian package.
+include(GNUInstallDirs)
+
+set(STACKBOND_UNIT_DIRECTORY lib/systemd/system CACHE STRING "Where systemd units are installed")
+set(example_directory ${CMAKE_INSTALL_DATADIR}/stackbond/examples)
+set(package_components "")
+
+# Installs `program` with its manual page and its shell completion, and describes its package. DEPENDS lists the
+# packages that it needs besides libraries.
+function(stackbond_add_package component program section summary)
+  cmake_parse_arguments(PARSE_ARGV 4 package "" "" "DEPENDS;RECOMMENDS")
+  set(page ${CMAKE_CURRENT_BINARY_DIR}/${program}.${section}.gz)
+  add_custom_command(
+    OUTPUT ${page}
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/write_manual_page.sh ${page} ${PROJECT_VERSION} "${summary}"
+      ${CMAKE_CROSSCOMPILING_EMULATOR} $<TARGET_FILE:${program}>
+    DEPENDS ${program} write_manual_page.sh
+    VERBATIM)
+  add_custom_target(${program}_manual ALL DEPENDS ${page})
+  add_dependencies(installed_files ${program}_manual)
+  install(TARGETS ${program} COMPONENT ${component})
+  install(FILES ${page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man${section} COMPONENT ${component})
+  install(FILES completion.bash RENAME ${program} DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
+    COMPONENT ${component})
+  install(FILES debian/copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/stackbond-${component} COMPONENT ${component})
+
+  string(TOUPPER ${component} name)
+  list(JOIN package_DEPENDS ", " depends)
+  list(JOIN package_RECOMMENDS ", " recommends)
+  set(CPACK_COMPONENT_${name}_DESCRIPTION "stackbond bonds a site's channels into one address and one ordered stream.
+This package has ${program}, which ${summary}." PARENT_SCOPE)
+  set(CPACK_DEBIAN_${name}_PACKAGE_DEPENDS "${depends}" PARENT_SCOPE)
+  set(CPACK_DEBIAN_${name}_PACKAGE_RECOMMENDS "${recommends}" PARENT_SCOPE)
+  set(package_components ${package_components} ${component} PARENT_SCOPE)
+endfunction()
+
+# Installs the systemd unit, the example file and the maintainer scripts of the daemon stackbond-<component>.
+function(stackbond_add_service component)
+  set(directory ${CMAKE_CURRENT_BINARY_DIR}/${component})
+  file(READ systemd/hardening.conf hardening)
+  configure_file(systemd/stackbond-${component}.service.in ${directory}/stackbond-${component}.service @ONLY)
+  install(FILES ${directory}/stackbond-${component}.service DESTINATION ${STACKBOND_UNIT_DIRECTORY} COMPONENT ${component})
+  install(FILES examples/${component}.toml DESTINATION ${example_directory} COMPONENT ${component})
+  foreach(script postinst prerm postrm)
+    configure_file(debian/${script}.in ${directory}/${script} @ONLY)
+    list(APPEND scripts ${directory}/${script})
+  endforeach()
+  string(TOUPPER ${component} name)
+  set(CPACK_DEBIAN_${name}_PACKAGE_CONTROL_EXTRA ${scripts} PARENT_SCOPE)
+endfunction()
+
+add_custom_target(installed_files)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/hardening.conf)
+set(same_version "(= ${PROJECT_VERSION})")
+
+stackbond_add_package(agent stackbond-agent 8 "bonds the uplinks of a site" DEPENDS adduser procps)
+stackbond_add_service(agent)
+
+if(NOT STACKBOND_AGENT_ONLY)
+  stackbond_add_package(server stackbond-server 8 "terminates channels and owns bundles"
+    DEPENDS adduser iproute2 procps RECOMMENDS stackbond-cli bird2)
+  stackbond_add_package(gateway stackbond-gateway 8 "connects the bundles to the core network"
+    DEPENDS adduser iproute2 procps RECOMMENDS stackbond-cli bird2)
+  stackbond_add_package(ledger stackbond-ledger 8 "runs one etcd member of the ledger"
+    DEPENDS adduser "etcd-server (>= 3.4)" RECOMMENDS stackbond-cli)
+  stackbond_add_package(cli stackbondctl 1 "sets up, provisions and inspects a group")
+  stackbond_add_package(lab stackbond-lab 1 "tests a whole deployment on one machine"
+    DEPENDS "stackbond-server ${same_version}" "stackbond-gateway ${same_version}" "stackbond-agent ${same_version}"
+      "stackbond-cli ${same_version}" etcd-client etcd-server iperf3 iproute2 iputils-ping nftables)
+  foreach(component server gateway ledger)
+    stackbond_add_service(${component})
+  endforeach()
+
+  foreach(unit stackbond-backup.service stackbond-backup.timer)
+    file(READ systemd/hardening.conf hardening)
+    configure_file(systemd/${unit}.in ${unit} @ONLY)
+    install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit} DESTINATION ${STACKBOND_UNIT_DIRECTORY} COMPONENT ledger)
+  endforeach()
+  install(FILES examples/group.toml examples/ctl.toml DESTINATION ${example_directory} COMPONENT cli)
+  install(DIRECTORY bird monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/stackbond COMPONENT cli OPTIONAL)
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/stackbond-cli COMPONENT cli)
+  install(DIRECTORY ${PROJECT_SOURCE_DIR}/lab/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/stackbond COMPONENT lab)
+  install(FILES ${PROJECT_SOURCE_DIR}/lab/cli/demo.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/stackbond/scenarios COMPONENT lab)
+endif()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_COMPONENTS_ALL ${package_components})
+set(CPACK_PACKAGE_CONTACT "stackbond maintainers <maintainers@stackbond.example>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "server-side channel bonding")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+# dpkg-shlibdeps knows only installed libraries, so a toolchain file lists the dependencies of a cross build.
+if(CMAKE_CROSSCOMPILING)
+  string(APPEND CPACK_DEBIAN_AGENT_PACKAGE_DEPENDS ", ${STACKBOND_LIBRARY_PACKAGES}")
+else()
+  set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+endif()
+include(CPack)
