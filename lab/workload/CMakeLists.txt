@@ -1,1 +1,1 @@
-stackbond_add_library(workload . stackbond_agent stackbond_checker stackbond_emulator)
+stackbond_add_library(workload . stackbond_agent stackbond_checker stackbond_emulator xxhash)

@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/prefetch.h"
-#include "base/timer_queue.h"
+#include "base/timer_wheel.h"
 
 namespace stackbond::lab {
 
@@ -20,6 +20,7 @@ class DelayQueue {
     }
     const uint32_t index = free_indexes_.back();
     free_indexes_.pop_back();
+    if (!free_indexes_.empty()) prefetch_object(slots_[free_indexes_.back()]);
     Slot& slot = slots_[index];
     slot.label = label;
     slot.size = size;
@@ -55,7 +56,7 @@ class DelayQueue {
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_indexes_;
   // The key is the position in the order of append() and the index of the slot.
-  TimerQueue<std::pair<uint64_t, uint32_t>> timers_;
+  TimerWheel<std::pair<uint64_t, uint32_t>> timers_;
   uint64_t append_count_ = 0;
 };
 

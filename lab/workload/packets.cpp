@@ -1,7 +1,11 @@
 #include "lab/workload/packets.h"
 
-#define XXH_INLINE_ALL
+#ifdef __x86_64__
+// Selects the widest vector instructions at run time.
+#include <xxh_x86dispatch.h>
+#else
 #include <xxhash.h>
+#endif
 
 #include "base/internet_checksum.h"
 #include "base/random.h"

@@ -25,6 +25,7 @@ Site::Site(SiteEnvironment& environment, size_t index)
     : environment_(environment),
       index_(index),
       plan_(environment.plan.sites[index]),
+      published_address_seed_(derive_site_seed(plan_, SiteStream::published_address)),
       dial_time_(plan_.dial_time),
       bursts_{{environment.plan.scenario, Direction::down, plan_.bursts.down,
                derive_site_seed(plan_, SiteStream::down_traffic)},
@@ -193,8 +194,7 @@ DatagramLabel Site::make_label(ChannelIndex channel, Direction direction) {
 
 DatagramPath Site::get_path(const DatagramLabel& label) const {
   const std::vector<SocketAddress>& published = environment_.options.published_addresses;
-  const uint64_t choice =
-      derive_seed(derive_site_seed(plan_, SiteStream::published_address), label.channel) + label.port_generation;
+  const uint64_t choice = derive_seed(published_address_seed_, label.channel) + label.port_generation;
   return {environment_.addresses.get_address({index_, label.channel}, label.port_generation + label.nat_generation),
           published[choice % published.size()]};
 }

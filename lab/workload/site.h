@@ -133,6 +133,7 @@ class Site final : public AgentListener {
   SiteEnvironment& environment_;
   size_t index_;
   const SitePlan& plan_;
+  uint64_t published_address_seed_;
   std::vector<Channel> channels_;
   std::optional<Agent> agent_;
   bool is_connected_ = false;

@@ -190,8 +190,8 @@ class Workload::Impl {
   // These two are indexed by position, which is also the key of the timer queues.
   boost::container::deque<Site, void, boost::container::deque_options_t<boost::container::block_size<256>>> sites_;
   std::vector<SiteTimers> timers_;
-  TimerQueue<uint32_t> schedule_timers_;
-  TimerQueue<uint32_t> agent_timers_;
+  TimerWheel<uint32_t> schedule_timers_;
+  TimerWheel<uint32_t> agent_timers_;
   std::vector<Task> tasks_;
   std::vector<Arrival> arrivals_;
 };

@@ -32,24 +32,25 @@ class TimerQueue {
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const { return heap_.empty() ? no_deadline : heap_.top().first; }
+  [[nodiscard]] bool precedes(const Entry& entry) const { return !heap_.empty() && heap_.top() < entry; }
 
  private:
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> heap_;
 };
 
-// The deadline of one key of a TimerQueue. A deadline that has moved later is queued again when the earlier entry
-// expires, so the key's owner is not called before it is due.
+// The deadline of one key of a TimerQueue or TimerWheel. A deadline that has moved later is queued again when the
+// earlier entry expires, so the key's owner is not called before it is due.
 class MovableTimer {
  public:
-  template <typename Key>
-  void set_deadline(Key key, TimePoint deadline, TimerQueue<Key>& queue) {
+  template <typename Key, typename Queue>
+  void set_deadline(Key key, TimePoint deadline, Queue& queue) {
     deadline_ = deadline;
     queue.schedule(key, deadline, queued_deadline_);
   }
 
   // `entry` has expired in `queue`. Returns true, and clears the deadline, if the deadline has passed.
-  template <typename Key>
-  bool handle_expiry(const std::pair<TimePoint, Key>& entry, TimerQueue<Key>& queue, TimePoint now) {
+  template <typename Queue>
+  bool handle_expiry(const typename Queue::Entry& entry, Queue& queue, TimePoint now) {
     if (entry.first != queued_deadline_) return false;
     queued_deadline_ = no_deadline;
     const bool is_due = deadline_ <= now;

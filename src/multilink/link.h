@@ -57,6 +57,8 @@ class LinkListener {
   virtual void handle_packet_dropped(ByteView /*packet*/) {}
   // Agent only: the owner acknowledged `range` as delivered to the core, or as not delivered.
   virtual void handle_packets_acknowledged(SequenceRange /*range*/, bool /*is_delivered*/) {}
+  // Owner only: returns whether the datagrams of `channel` return through its ingress server.
+  [[nodiscard]] virtual bool is_relayed(ChannelIndex /*channel*/) const { return false; }
   // Agent only: `channel` gets no answers and should continue from a new source port.
   virtual void request_new_port(ChannelIndex /*channel*/) {}
 };

@@ -22,6 +22,7 @@ ReceiveResult Link::State::handle_datagram(const ChannelHeader& header, ByteView
   channel.last_receive_time = last_receive_time_ = now;
   channel.answer_deadline = no_deadline;
   channel.is_joined = true;
+  if (is_agent() && !header.requests_relay) channel.monitor.cancel_relay();
   channel.needs_answer = channel.needs_answer || frames.flags.is_probe;
   last_receive_channel_ = channel.index;
   is_searching_ = has_open_keepalive_ = false;

@@ -290,7 +290,7 @@ void Link::State::send_datagram(Channel& channel, OutgoingDatagram& datagram, Ti
                                                       {datagram.pieces.data(), datagram.pieces.size()});
   ChannelHeader header = term_->header;
   header.channel = channel.index;
-  header.requests_relay = channel.monitor.requests_relay(now);
+  header.requests_relay = is_agent() ? channel.monitor.requests_relay(now) : listener_.is_relayed(channel.index);
   header.datagram_number = to_underlying(truncate_number(number));
 
   const MutableByteView output = listener_.append_datagram(channel.index, datagram.size());

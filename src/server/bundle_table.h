@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/timer_queue.h"
+#include "base/timer_wheel.h"
 #include "server/owned_bundle.h"
 
 namespace stackbond {
@@ -60,7 +60,7 @@ class BundleTable {
   std::vector<BundleId> bundles_to_poll_;
   // The bundles of the trunk message being handled.
   std::vector<std::pair<BundleId, LinkAccess>> accesses_;
-  TimerQueue<BundleId> timers_;
+  TimerWheel<BundleId> timers_;
   // The arrival time of the trunk data being handled.
   TimePoint receive_time_;
 };

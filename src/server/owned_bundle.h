@@ -89,6 +89,9 @@ class OwnedBundle final : private LinkListener {
   enum class HandoverState : uint8_t { none, holding, returning, flushing, flushed };
 
   MutableByteView append_datagram(ChannelIndex channel, size_t size) override;
+  [[nodiscard]] bool is_relayed(ChannelIndex channel) const override {
+    return channels_[channel] && channels_[channel]->is_relayed;
+  }
   void deliver_packet(SequenceNumber sequence, ByteView packet) override;
   void skip_packets(SequenceRange range, LossReason reason) override;
   void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override { sent_bytes_ += packet.size(); }

@@ -35,6 +35,7 @@ struct ChannelHeader {
   DatagramType type = DatagramType::data;
   ChannelIndex channel = 0;
   // Set by the agent: reply through the server that received this datagram.
+  // From the owner: the datagram is relayed.
   bool requests_relay = false;
   ServerId owner{};
   BundleId bundle_id{};

@@ -43,10 +43,12 @@ class ServerDaemon {
         loop_(batch_interval),
         channel_quota_(config.options.max_channels),
         limit_reloader_(loop_, config.options, channel_quota_),
+        frame_socket_(open_frame_socket(config.options)),
         control_endpoint_(
             UdpSocket({.local_address = config.options.control_address, .is_fragmentation_allowed = true}),
             {.max_segment_size =
-                 get_udp_payload_size(config.options.control_address.address, config.options.fabric_mtu)}),
+                 get_udp_payload_size(config.options.control_address.address, config.options.fabric_mtu),
+             .frame_socket = frame_socket_.get()}),
         management_streams_(loop_, create_management_handlers()),
         store_(config.ledger),
         workers_(start_workers(config.options)),
@@ -136,6 +138,7 @@ class ServerDaemon {
   SystemRandom random_;
   ChannelQuota channel_quota_;
   LimitReloader limit_reloader_;
+  std::unique_ptr<FrameSocket> frame_socket_;
   UdpEndpoint control_endpoint_;
   TcpTransport management_streams_;
   EtcdStore store_;

@@ -18,15 +18,6 @@ constexpr size_t max_commands_per_iteration = 128;
 
 constexpr CoalescingOptions trunk_coalescing{.write_interval = 1ms, .max_delay = 3500us};
 
-std::unique_ptr<FrameSocket> open_frame_socket(const ServerOptions& options) {
-  try {
-    return options.is_packet_socket_enabled ? std::make_unique<FrameSocket>() : nullptr;
-  } catch (const std::system_error& error) {
-    spdlog::warn("sending through UDP sockets only, which takes more CPU time: {}", error.what());
-    return nullptr;
-  }
-}
-
 UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSocket* frame_socket) {
   return {.max_segment_size = get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu),
           .selector_offset = worker_selector_offset,
@@ -40,6 +31,15 @@ Duration read_thread_cpu_time() {
 }
 
 }  // namespace
+
+std::unique_ptr<FrameSocket> open_frame_socket(const ServerOptions& options) {
+  try {
+    return options.is_packet_socket_enabled ? std::make_unique<FrameSocket>() : nullptr;
+  } catch (const std::system_error& error) {
+    spdlog::warn("sending through UDP sockets only, which takes more CPU time: {}", error.what());
+    return nullptr;
+  }
+}
 
 std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options) {
   // One tunnel flow carries datagrams for every worker, and GRO would merge them into one batch for one socket.

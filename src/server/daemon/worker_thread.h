@@ -22,6 +22,9 @@ struct WorkerSockets {
 // std::system_error.
 std::vector<WorkerSockets> open_worker_sockets(const ServerOptions& options);
 
+// Returns null if the option is off or the process may not open a packet socket.
+std::unique_ptr<FrameSocket> open_frame_socket(const ServerOptions& options);
+
 // Runs a Worker with its sockets on a thread of its own, from construction to destruction.
 class WorkerThread final : private DatagramSender {
  public:
