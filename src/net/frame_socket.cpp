@@ -73,7 +73,7 @@ FrameSocket::FrameSocket()
 
 void FrameSocket::start_batch() {
   batch_time_ = read_monotonic_clock();
-  next_hops_.read_changes();
+  next_hops_.read_changes(batch_time_);
 }
 
 bool FrameSocket::write_header(const DatagramPath& path, size_t payload_size, size_t segment_size,

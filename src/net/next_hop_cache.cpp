@@ -22,8 +22,10 @@ constexpr size_t max_entry_count = 1024;
 constexpr Duration lookup_interval = 200us;
 constexpr int lookup_burst_count = 32;
 // The kernel does not report every change of a neighbour's state.
-constexpr Duration link_lifetime = 5s;
-constexpr Duration missing_link_lifetime = 100ms;
+constexpr Duration refresh_interval = 5s;
+constexpr Duration missing_link_refresh_interval = 250ms;
+// Bounds the rate of queries while the tables keep changing.
+constexpr Duration change_refresh_delay = 10ms;
 
 constexpr unsigned get_group_bit(rtnetlink_groups group) { return 1U << (group - 1); }
 constexpr unsigned monitored_groups = RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE |
@@ -37,7 +39,7 @@ NextHopCache::NextHopCache()
       slots_(slot_count),
       lookup_budget_(lookup_interval, lookup_burst_count) {}
 
-void NextHopCache::read_changes() {
+void NextHopCache::read_changes(TimePoint now) {
   constexpr int max_notification_count = 256;
   bool has_neighbour_change = false;
   bool has_route_change = false;
@@ -51,9 +53,32 @@ void NextHopCache::read_changes() {
     std::ranges::fill(slots_, 0);
     entries_.clear();
   }
-  if (has_neighbour_change) {
-    for (Entry& entry : entries_) entry.expiry_time = distant_past;
+  if (has_route_change || has_neighbour_change) {
+    for (Entry& entry : entries_) entry.link.reset();
+    are_queried_links_outdated_ = true;
+    next_refresh_time_ = std::min(next_refresh_time_, now + change_refresh_delay);
   }
+  refresh_links(now);
+}
+
+void NextHopCache::refresh_links(TimePoint now) {
+  if (queried_links_.valid()) {
+    if (queried_links_.wait_for(0s) != std::future_status::ready) return;
+    const std::vector<std::optional<EthernetLink>> links = queried_links_.get();
+    for (size_t index = 0; index < links.size() && !are_queried_links_outdated_; ++index) {
+      entries_[index].link = links[index];
+      if (!links[index]) next_refresh_time_ = std::min(next_refresh_time_, now + missing_link_refresh_interval);
+    }
+  }
+  if (now < next_refresh_time_) return;
+  next_refresh_time_ = now + refresh_interval;
+  are_queried_links_outdated_ = false;
+  queried_links_ = std::async(std::launch::async, [this, entries = entries_] {
+    std::vector<std::optional<EthernetLink>> links;
+    links.reserve(entries.size());
+    for (const Entry& entry : entries) links.push_back(link_query_.find_link(entry.next_hop));
+    return links;
+  });
 }
 
 const NextHopCache::Entry* NextHopCache::find_entry(const DatagramPath& path, TimePoint now) {
@@ -68,21 +93,19 @@ const NextHopCache::Entry* NextHopCache::find_entry(const DatagramPath& path, Ti
   slot = (hash & ~state_mask) | state;
   if (state < first_entry_state) return nullptr;
 
-  Entry& entry = entries_[state - first_entry_state];
-  if (now >= entry.expiry_time) {
-    if (!lookup_budget_.try_acquire_token(now)) return nullptr;
-    entry.link = query_.find_link(entry.next_hop);
-    entry.expiry_time = now + (entry.link ? link_lifetime : missing_link_lifetime);
-  }
+  const Entry& entry = entries_[state - first_entry_state];
   return entry.link ? &entry : nullptr;
 }
 
 uint64_t NextHopCache::resolve_flow(const DatagramPath& path) {
-  const std::optional<NextHop> next_hop = query_.find_next_hop(path);
+  const std::optional<NextHop> next_hop = route_query_.find_next_hop(path);
   if (!next_hop) return unusable_state;
   const size_t index = std::ranges::find(entries_, *next_hop, &Entry::next_hop) - entries_.begin();
   if (index == max_entry_count) return unusable_state;
-  if (index == entries_.size()) entries_.push_back({*next_hop});
+  if (index == entries_.size()) {
+ entries_.push_back({*next_hop});
+ next_refresh_time_ = distant_past;
+}
   return first_entry_state + index;
 }
 

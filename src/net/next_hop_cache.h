@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <vector>
 
 #include "base/time.h"
@@ -14,28 +15,35 @@ class NextHopCache {
   struct Entry {
     NextHop next_hop;
     std::optional<EthernetLink> link;
-    TimePoint expiry_time = distant_past;
   };
 
   // Uses the network namespace of the constructing thread. Throws std::system_error.
   NextHopCache();
 
   // Applies the changes that the kernel has reported. Call it before each batch of find_entry().
-  void read_changes();
+  void read_changes(TimePoint now);
   // Returns null if the flow is new or has no Ethernet link. Otherwise the entry has a link, and is valid until the
   // next call.
   const Entry* find_entry(const DatagramPath& path, TimePoint now);
 
  private:
+  void refresh_links(TimePoint now);
   // Returns the new state of the flow's slot.
   uint64_t resolve_flow(const DatagramPath& path);
 
-  RouteQuery query_;
+  RouteQuery route_query_;
+  RouteQuery link_query_;
   NetlinkSocket route_monitor_;
   // A direct-mapped table. The upper 48 bits are those of the flow's hash, and the rest is its state.
   std::vector<uint64_t> slots_;
   std::vector<Entry> entries_;
   TokenBucket lookup_budget_;
+  TimePoint next_refresh_time_ = no_deadline;
+  // A change was reported after the start of the query.
+  bool are_queried_links_outdated_ = false;
+  // The links of the first entries. Another thread reads them, because that takes the kernel's RTNL lock, which any
+  // process can hold for hundreds of milliseconds.
+  std::future<std::vector<std::optional<EthernetLink>>> queried_links_;
 };
 
 }  // namespace stackbond
