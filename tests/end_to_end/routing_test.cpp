@@ -18,13 +18,15 @@ class RoutingTest : public LabTest {
 
   void start_routing() {
     start_lab({.server_count = server_count});
-    const std::string first_namespace = read_topology().at("servers").at(0).at("namespace");
-    namespace_prefix_ = first_namespace.substr(0, first_namespace.rfind("server-0"));
-    start_bird(sites_host, "router.conf");
-    for (size_t index = 0; index < server_count; ++index) start_bird(get_server_host(index), "server.conf");
+    const nlohmann::json topology = read_topology();
+    router_namespace_ = topology.at("router").at("namespace");
+    start_bird(sites_host, router_namespace_, "router.conf");
+    for (size_t index = 0; index < server_count; ++index) {
+      start_bird(get_server_host(index), topology.at("servers").at(index).at("namespace"), "server.conf");
+    }
     ASSERT_TRUE(wait_until([&] { return list_next_hops().size() == server_count; }));
     // From now on only BIRD's route leads to the servers.
-    run_in_namespace(namespace_prefix_ + "sites", {"ip", "route", "delete", published_address_, "proto", "boot"});
+    run_in_namespace(router_namespace_, {"ip", "route", "delete", published_address_, "proto", "boot"});
   }
 
   // Runs `fail_server`, and prints how long the router took to withdraw the server and no other.
@@ -46,23 +48,22 @@ class RoutingTest : public LabTest {
   }
 
  private:
-  void start_bird(FabricHost host, const std::string& file_name) {
+  void start_bird(FabricHost host, const std::string& namespace_name, const std::string& file_name) {
     const std::string stem = directory / ("bird-" + host.get_name());
     const std::string text = read_text_file(STACKBOND_SOURCE_DIRECTORY "/packaging/bird/" + file_name);
     write_text_file(
         stem + ".conf",
         absl::StrReplaceAll(text, {{"host_address = 10.0.0.1", "host_address = " + host.get_address().to_string()},
                                    {"log syslog", "log stderr"}}));
-    birds_.try_emplace(
-        host, ProcessOptions{.arguments = {"ip", "netns", "exec", namespace_prefix_ + host.get_name(), "/usr/sbin/bird",
-                                           "-d", "-c", stem + ".conf", "-s", stem + ".ctl"},
-                             .output_path = stem + ".log"});
+    birds_.try_emplace(host, ProcessOptions{.arguments = {"ip", "netns", "exec", namespace_name, "/usr/sbin/bird", "-d",
+                                                          "-c", stem + ".conf", "-s", stem + ".ctl"},
+                                            .output_path = stem + ".log"});
   }
 
   // Returns the indexes of the servers in the route that BIRD has installed in the router's kernel.
   [[nodiscard]] std::set<size_t> list_next_hops() const {
-    const std::string route = run_checked_command(
-        {"ip", "-n", namespace_prefix_ + "sites", "route", "show", published_address_, "proto", "bird"});
+    const std::string route =
+        run_checked_command({"ip", "-n", router_namespace_, "route", "show", published_address_, "proto", "bird"});
     std::set<size_t> indexes;
     for (size_t index = 0; index < server_count; ++index) {
       const std::string next_hop = fmt::format("via {} ", get_server_host(index).get_address().to_string());
@@ -72,7 +73,7 @@ class RoutingTest : public LabTest {
   }
 
   std::string published_address_ = get_published_address().address.to_string();
-  std::string namespace_prefix_;
+  std::string router_namespace_;
   std::map<FabricHost, Process> birds_;
 };
 

@@ -149,6 +149,23 @@ TEST_F(MaintenanceTest, CrashOfEitherServerAtAnyStepOfAMoveIsSafe) {
   }
 }
 
+TEST_F(MaintenanceTest, ServerWithdrawsItsAddressWhileAWorkerIsStalledOrItIsIsolatedButNotWithoutTheLedger) {
+  plan.scenario.duration = 8s;
+  plan.disturbances = {{DisturbanceKind::thread_pause, 1s, 1s, get_server_host(1), {}, 1}};
+  add_fault(plan, FaultKind::ledger_stop, 4s, std::nullopt);
+  add_partition(plan, 6s, std::nullopt, {1}, PartitionPeers::core);
+  Simulation simulation(plan);
+  const auto accepts_channels_at = [&](Duration time) {
+    simulation.run_until(time);
+    return simulation.get_group().servers[1].accepts_channels();
+  };
+  EXPECT_TRUE(accepts_channels_at(900ms));
+  EXPECT_FALSE(accepts_channels_at(1400ms));
+  EXPECT_TRUE(accepts_channels_at(3900ms));
+  EXPECT_TRUE(accepts_channels_at(5900ms));
+  EXPECT_FALSE(accepts_channels_at(6500ms));
+}
+
 TEST_F(MaintenanceTest, TrafficKeysChangeAtTheDatagramLimitWithoutLoss) {
   plan.configure_server = [](ServerOptions& options) { options.max_term_datagram_count = 100; };
   Simulation simulation(plan);
