@@ -7,7 +7,7 @@ JOBS := $(JOBS)
 
 PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h')
-PYTHON_SOURCES = $(wildcard bench/*.py) bench/scale_runs
+PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py) bench/scale_runs
 SUDO = $(shell [ "$$(id -u)" = 0 ] || command -v sudo)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=lld
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900

@@ -11,6 +11,7 @@ inline void add_run_command(CLI::App& app, int& exit_status) {
   const auto options = std::make_shared<RunOptions>();
   CLI::App* command = app.add_subcommand("run", "Run a scenario against real processes and check the promises");
   add_scenario_arguments(*command, *arguments);
+  add_html_option(*command, *arguments);
   command->add_option("--history", options->history_path, "Receives every event, for the command check");
   command->add_option("--state-directory", options->state_directory, "Keeps the keys, configuration and logs");
   command->add_option("--threads", options->thread_count, "Generator threads; by default chosen from the packet rate")
@@ -18,7 +19,8 @@ inline void add_run_command(CLI::App& app, int& exit_status) {
   command->callback([arguments, options, &exit_status] {
     options->scenario_path = arguments->scenario_path;
     options->overrides = arguments->overrides;
-    exit_status = publish_report(run_scenario(*options), arguments->report_path);
+    options->records_timeline = !arguments->html_path.empty();
+    exit_status = publish_reports(run_scenario(*options), *arguments);
   });
 }
 

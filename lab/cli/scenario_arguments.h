@@ -6,6 +6,7 @@
 #include <string>
 
 #include "lab/checker/report.h"
+#include "lab/timeline/html_report.h"
 
 namespace stackbond::lab {
 
@@ -13,6 +14,7 @@ namespace stackbond::lab {
 struct ScenarioArguments {
   std::string scenario_path;
   std::string report_path;
+  std::string html_path;
   ScenarioOverrides overrides;
 };
 
@@ -27,11 +29,24 @@ inline void add_scenario_arguments(CLI::App& command, ScenarioArguments& argumen
   command.add_option("--seed", overrides.seed, "Replaces the file's seed")->check(CLI::NonNegativeNumber);
 }
 
+inline void add_html_option(CLI::App& command, ScenarioArguments& arguments) {
+  command.add_option("--html", arguments.html_path, "Receives a page with plots of throughput, joins and stalls");
+}
+
 // Prints the summary, writes the report unless `report_path` is empty, and returns the exit status.
 inline int publish_report(const Report& report, const std::string& report_path) {
   fmt::print("{}", format_summary(report));
   if (!report_path.empty()) write_report(report_path, report);
   return get_exit_status(report);
+}
+
+// Also writes the HTML report if `arguments` names one.
+inline int publish_reports(const Report& report, const ScenarioArguments& arguments) {
+  const int exit_status = publish_report(report, arguments.report_path);
+  if (!arguments.html_path.empty()) {
+    write_html_report(arguments.html_path, std::filesystem::path(arguments.scenario_path).stem(), report);
+  }
+  return exit_status;
 }
 
 }  // namespace stackbond::lab

@@ -1,1 +1,1 @@
-stackbond_add_library(run . stackbond_workload stackbond_deployment stackbond_net)
+stackbond_add_library(run . stackbond_workload stackbond_deployment stackbond_net stackbond_timeline)

@@ -9,6 +9,7 @@
 #include "lab/checker/history_file.h"
 #include "lab/run/generator.h"
 #include "lab/run/observer.h"
+#include "lab/timeline/timeline.h"
 
 namespace stackbond::lab {
 namespace {
@@ -37,11 +38,11 @@ class ProgressLog {
       std::this_thread::sleep_until(start_time_ + next_log_time_);
       const double cpu_seconds = deployment_.get_cpu_seconds().get_total();
       spdlog::info(
-          "{:>4.0f} of {:.0f} s: {} of {} sites connected, {:.1f} CPUs in the deployment, generator lag {:.1f} ms",
+          "{:>4.0f} of {:.0f} s: {} of {} sites connected, {:.1f} CPUs in the deployment, generator lag {:.1f} ms{}",
           to_seconds(next_log_time_), to_seconds(plan_.scenario.duration + drain_duration),
           generator_.get_connected_count(), plan_.sites.size(),
           (cpu_seconds - previous_cpu_seconds_) / to_seconds(progress_interval),
-          to_milliseconds(generator_.take_recent_lag()));
+          to_milliseconds(generator_.take_recent_lag()), format_active_faults(plan_.scenario, next_log_time_));
       previous_cpu_seconds_ = cpu_seconds;
     }
     std::this_thread::sleep_until(start_time_ + time);
@@ -72,8 +73,10 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   RunSizing sizing = choose_sizing(plan, count_usable_cpus());
   sizing.thread_count = std::min(options.thread_count.value_or(sizing.thread_count), plan.sites.size());
   Checker checker(plan);
+  Timeline timeline(plan);
   const auto add_sink = [&]() -> EventSink& {
-    return history != nullptr ? history->add_sink(checker.add_sink()) : checker.add_sink();
+    EventSink& sink = history != nullptr ? history->add_sink(checker.add_sink()) : checker.add_sink();
+    return options.records_timeline ? timeline.add_sink(&sink) : sink;
   };
 
   spdlog::info("starting {} servers for {} sites", plan.scenario.servers.count, plan.sites.size());
@@ -101,6 +104,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
       {"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
   observer.add_to_report(report);
   generator.add_to_report(observer.get_core_packet_counts(), report);
+  if (options.records_timeline) report["timeline"] = timeline.finish();
   return report;
 }
 

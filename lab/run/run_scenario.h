@@ -16,6 +16,8 @@ struct RunOptions {
   std::filesystem::path state_directory;
   // Empty: chosen from the offered packet rate.
   std::optional<size_t> thread_count;
+  // Adds the key "timeline" to the report.
+  bool records_timeline = false;
 };
 
 // Runs a scenario against real processes and logs its progress. Throws std::runtime_error for bad input and for a

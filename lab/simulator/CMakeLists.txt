@@ -1,2 +1,2 @@
 stackbond_add_library(simulator . stackbond_server stackbond_gateway stackbond_workload stackbond_deployment stackbond_link_pair
-  absl::any_invocable)
+  stackbond_timeline absl::any_invocable)

@@ -7,11 +7,10 @@
 namespace stackbond::ctl {
 namespace {
 
-// The share of a limit from which traffic counts as limited by it. Samples are short, and TCP leaves some unused.
+// The share of a limit from which traffic counts as limited by it. TCP leaves some of it unused.
 constexpr double saturation_share = 0.85;
-// A queue that takes this long to send at both ends of a sample is a standing one. Batching holds packets for less.
-constexpr double standing_queue_s = 0.012;
-constexpr double min_standing_queue_bytes = 4500;
+// A queue that the channels need this long to send is more than one burst of a sender.
+constexpr double standing_queue_s = 0.1;
 // Keepalives and receipts stay below this.
 constexpr double idle_mbps = 0.05;
 constexpr double overload_percent = 90;
@@ -32,15 +31,26 @@ double get_number(const Json& object, const char* key) {
 
 bool is_up(const Json& channel) { return channel.at("state") == "up"; }
 
-// Returns the estimated downstream capacity of the channels that may carry traffic now.
-double sum_capacity_mbps(const Json& channels) {
-  const auto is_primary = [](const Json& channel) { return is_up(channel) && channel.at("policy") != "backup"; };
-  const bool has_primary = std::any_of(channels.begin(), channels.end(), is_primary);
+// Slow, metered and backup channels get traffic only once the others are full or down.
+bool are_preferred_channels_full(const Json& channels) {
   double capacity_mbps = 0;
+  double down_mbps = 0;
   for (const Json& channel : channels) {
-    if (has_primary ? is_primary(channel) : is_up(channel)) capacity_mbps += get_number(channel, "rate_mbps");
+    if (!is_up(channel) || channel.at("policy") != "normal" || channel.at("is_slow") == true) continue;
+    // A channel that has never been full has no estimate.
+    if (get_number(channel, "rate_mbps") == 0) return false;
+    capacity_mbps += get_number(channel, "rate_mbps");
+    down_mbps += get_number(channel, "down_mbps");
   }
-  return capacity_mbps;
+  return capacity_mbps > 0 && down_mbps >= saturation_share * capacity_mbps;
+}
+
+bool has_standing_queue(const Json& bundle) {
+  double capacity_mbps = 0;
+  for (const Json& channel : bundle.at("channels")) {
+    if (is_up(channel)) capacity_mbps += std::max(get_number(channel, "rate_mbps"), get_number(channel, "down_mbps"));
+  }
+  return 8e-6 * get_number(bundle.at("traffic"), "queued_bytes") > standing_queue_s * capacity_mbps;
 }
 
 Json find_outage(const Json& bundle) {
@@ -82,10 +92,7 @@ Json find_throughput_limit(const Json& bundle) {
   }
   const double down_mbps = get_number(traffic, "down_mbps");
   const double up_mbps = get_number(traffic, "up_mbps");
-  const double capacity_mbps = sum_capacity_mbps(bundle.at("channels"));
-  const bool has_standing_queue =
-      get_number(traffic, "queued_bytes") >= std::max(min_standing_queue_bytes, standing_queue_s * down_mbps * 1e6 / 8);
-  if (has_standing_queue || (capacity_mbps > 0 && down_mbps >= saturation_share * capacity_mbps)) {
+  if (has_standing_queue(bundle) || are_preferred_channels_full(bundle.at("channels"))) {
     return make_finding("channels_full", "the channels are full: they carry {:.1f} Mbit/s downstream", down_mbps);
   }
   if (std::max(down_mbps, up_mbps) < idle_mbps) return make_finding("idle", "the bundle is idle");

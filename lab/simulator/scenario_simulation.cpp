@@ -1,0 +1,48 @@
+#include "lab/simulator/scenario_simulation.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "lab/checker/check_context.h"
+#include "lab/simulator/simulation.h"
+#include "lab/timeline/timeline.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration progress_interval = 5s;
+constexpr Duration virtual_step = 100ms;
+
+void run_with_progress(Simulation& simulation, const Scenario& scenario) {
+  const TimePoint start_time = read_monotonic_clock();
+  const Duration end = get_run_end(scenario);
+  TimePoint next_print_time = start_time + progress_interval;
+  for (Duration time = virtual_step; time < end; time += virtual_step) {
+    simulation.run_until(time);
+    const TimePoint now = read_monotonic_clock();
+    if (now < next_print_time) continue;
+    next_print_time = now + progress_interval;
+    const auto counts = simulation.get_group().count_bundles();
+    fmt::print(stderr, "{:>6.1f} of {:.0f} s: {} bundles owned, {:.2g} times real time{}\n", to_seconds(time),
+               to_seconds(end), std::reduce(counts.begin(), counts.end()),
+               to_seconds(time) / to_seconds(now - start_time), format_active_faults(scenario, time));
+  }
+}
+
+}  // namespace
+
+Report simulate_scenario(const Scenario& scenario, const ScenarioSimulationOptions& options) {
+  const RunPlan plan = options.records_timeline ? make_run_plan(scenario) : RunPlan();
+  Timeline timeline(plan);
+  Simulation simulation({scenario}, options.verbosity);
+  if (options.records_timeline) {
+    simulation.set_event_observer(std::bind_front(&EventSink::record_event, &timeline.add_sink(nullptr)));
+  }
+  run_with_progress(simulation, scenario);
+  Report report = simulation.finish();
+  if (options.records_timeline) report["timeline"] = timeline.finish();
+  return report;
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,1 @@
+stackbond_add_library(timeline . stackbond_checker)

@@ -1,0 +1,20 @@
+# An example configuration of Prometheus. The alert rules and the dashboard rely on the two job names.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: stackbond-server
+    authorization:
+      credentials_file: monitoring.token
+    static_configs:
+      - targets: ["10.0.0.1:4704", "10.0.0.2:4704", "10.0.0.3:4704"]
+
+  - job_name: stackbond-gateway
+    authorization:
+      credentials_file: monitoring.token
+    static_configs:
+      - targets: ["10.0.1.1:4705"]

@@ -1,0 +1,210 @@
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <csignal>
+#include <regex>
+
+#include "lab/deployment/address_plan.h"
+#include "lab/deployment/files.h"
+#include "ledger/keys.h"
+#include "tests/end_to_end/lab_fixture.h"
+
+namespace stackbond::lab {
+namespace {
+
+using nlohmann::json;
+using testing::FieldsAre;
+using testing::HasSubstr;
+
+constexpr const char* ctl_program = STACKBOND_PROGRAM_DIRECTORY "/stackbondctl";
+const std::filesystem::path monitoring_directory = STACKBOND_SOURCE_DIRECTORY "/packaging/monitoring";
+
+// Every client runs in the lab's management namespace, from which nothing outside the lab is reachable.
+class MonitoringTest : public LabTest {
+ protected:
+  [[nodiscard]] std::vector<std::string> make_command(std::vector<std::string> arguments) const {
+    arguments.insert(arguments.begin(),
+                     {"ip", "netns", "exec", absl::StrReplaceAll(get_core_namespace(), {{"-core", "-management"}})});
+    return arguments;
+  }
+
+  // Returns the body and the status code, separated by a space.
+  [[nodiscard]] std::string fetch_url(const std::string& url, bool has_token = true) const {
+    const std::string header = "Authorization: Bearer " + read_text_file(directory / "monitoring.token");
+    return run_command(make_command({"curl", "-s", "--noproxy", "*", "-H", "@-", "-w", " %{http_code}", url}), nullptr,
+                       has_token ? header : "")
+        .output;
+  }
+
+  [[nodiscard]] std::string fetch_metrics(const std::string& address) const {
+    const std::string response = fetch_url("http://" + address + "/metrics");
+    EXPECT_THAT(response, testing::EndsWith("\n 200"));
+    return response.substr(0, response.rfind(' '));
+  }
+
+  [[nodiscard]] json query_prometheus(const std::string& expression) const {
+    const CommandResult result =
+        run_command(make_command({"promtool", "query", "instant", "-o", "json", "http://127.0.0.1:9090", expression}));
+    return result.exit_status == 0 ? json::parse(result.output) : json::array();
+  }
+
+  [[nodiscard]] std::unique_ptr<Process> start_prometheus() const {
+    std::filesystem::copy(monitoring_directory / "alerts.yml", directory);
+    write_text_file(directory / "prometheus.yml",
+                    absl::StrReplaceAll(read_text_file(monitoring_directory / "prometheus.yml"), {{"15s", "500ms"}}));
+    return std::make_unique<Process>(ProcessOptions{
+        .arguments = make_command({"prometheus", "--config.file", directory / "prometheus.yml", "--storage.tsdb.path",
+                                   directory / "prometheus", "--web.listen-address=127.0.0.1:9090"}),
+        .output_path = directory / "prometheus.log"});
+  }
+
+  void expect_dashboard_data() const {
+    const json dashboard = json::parse(read_text_file(monitoring_directory / "dashboard.json"));
+    for (const json& panel : dashboard.at("panels")) {
+      const std::string expression =
+          absl::StrReplaceAll(panel.at("targets").at(0).at("expr").get<std::string>(), {{"$__rate_interval", "1m"}});
+      EXPECT_TRUE(wait_until([&] { return !query_prometheus(expression).empty(); })) << expression;
+    }
+  }
+
+  [[nodiscard]] std::unique_ptr<Process> start_download() const {
+    return std::make_unique<Process>(
+        ProcessOptions{.arguments = {"ip", "netns", "exec", get_site_namespace(), "iperf3", "-c", core_ipv4_address,
+                                     "-R", "-t600", "-C", "cubic"},
+                       .output_path = directory / "iperf-client.log"});
+  }
+
+  // Writes `text` to the configuration of server-0, and waits for `expected_message` in its log.
+  void reload_server(const std::string& text, const std::string& expected_message) const {
+    write_text_file(directory / "server-0.toml", text);
+    signal_server(0, SIGHUP);
+    ASSERT_TRUE(wait_until([&] { return has_logged("server-0", expected_message); }));
+  }
+
+  [[nodiscard]] std::string list_diagnosis_codes() const {
+    const json bundle = show_bundle();
+    std::string codes;
+    for (const json& finding : bundle.at("diagnosis")) codes += finding.at("code").get<std::string>() + ' ';
+    return codes;
+  }
+};
+
+TEST_F(MonitoringTest, PrometheusScrapesTheLabAndAlertsOnAnOwnerCrash) {
+  start_lab({.site_count = 3});
+  const std::unique_ptr<Process> prometheus = start_prometheus();
+  const std::string server_metrics = fetch_metrics("10.0.0.1:4704");
+  const std::string gateway_metrics = fetch_metrics("10.0.1.1:4705");
+  for (const std::string& text : {server_metrics, gateway_metrics}) {
+    EXPECT_THAT(run_command({"promtool", "check", "metrics"}, nullptr, text), FieldsAre(0, ""));
+  }
+  const std::string rules = read_text_file(monitoring_directory / "alerts.yml");
+  const std::regex metric_name(R"(stackbond_\w+)");
+  for (std::sregex_iterator match(rules.begin(), rules.end(), metric_name); match != std::sregex_iterator(); ++match) {
+    EXPECT_THAT(server_metrics + gateway_metrics, testing::ContainsRegex("\n" + match->str() + "[ {]"));
+  }
+  EXPECT_THAT(fetch_url("http://10.0.0.1:4704/metrics", /*has_token=*/false), testing::EndsWith(" 401"));
+  EXPECT_EQ(fetch_url("http://10.0.0.1:4704/readyz"), "ok\n 200");
+  EXPECT_EQ(fetch_url("http://10.0.1.1:4705/readyz"), "ok\n 200");
+  ASSERT_TRUE(wait_until([&] { return query_prometheus("up == 1").size() == 4; }, 30s));
+  expect_dashboard_data();
+  const std::string alert = R"(ALERTS{alertname="StackbondOwnerFailed", alertstate="firing"})";
+  EXPECT_THAT(query_prometheus(alert), testing::IsEmpty());
+
+  const json owner = show_bundle().at("owner");
+  const size_t owner_index = get_owner_index();
+  signal_server(owner_index, SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return !query_prometheus(alert).empty(); }));
+  ASSERT_TRUE(wait_until([&] { return can_ping_core(); }));
+  const json bundle = show_bundle();
+  const json& change = bundle.at("epochs").at(0);
+  EXPECT_EQ(change.at("reason"), "owner_failure");
+  EXPECT_EQ(change.at("previous_owner"), owner);
+  EXPECT_EQ(change.at("bids").at(0).at("server"), bundle.at("owner"));
+  const json status = run_ctl({"status"});
+  EXPECT_EQ(status.at("bundles").at("active"), 3);
+  EXPECT_EQ(status.at("capacity"), json::parse(R"({"spare_bundles": 23, "tolerated_server_failures": 1})"));
+
+  apply_faults({"kind = 'ledger_stop'"});
+  const std::string url = fmt::format("http://10.0.0.{}:4704", (owner_index + 1) % 3 + 1);
+  EXPECT_TRUE(wait_until([&] { return fetch_url(url + "/readyz").ends_with("no quorum\n 503"); }));
+  EXPECT_EQ(fetch_url(url + "/healthz"), "ok\n 200");
+}
+
+TEST_F(MonitoringTest, ReloadAppliesValidFilesAndKeepsTheBundle) {
+  start_lab({.server_keys = "seed_bids = ['offload']"});
+  for (const auto& [name, kind] :
+       {std::pair("server-0", "server"), {"gateway-0", "gateway"}, {"site-0", "agent"}, {"ctl", "ctl"}}) {
+    EXPECT_EQ(run_ctl({"config", "check", directory / fmt::format("{}.toml", name)}).at("kind"), kind);
+  }
+  NumberedStream upstream = start_stream(StreamKind::upstream_udp);
+  const json before = show_bundle();
+  const std::string original = read_text_file(directory / "server-0.toml");
+  const auto get_max_bundles = [&] { return run_ctl({"show", "servers"}).at("servers").at(0).at("max_bundles"); };
+
+  reload_server(
+      absl::StrReplaceAll(
+          original, {{"max_bundles = 20", "max_bundles = 7"}, {"workers = 1", "workers = 2"}, {":4704", ":4714"}}),
+      "only after a restart: keys=workers\n");
+  EXPECT_TRUE(wait_until([&] { return get_max_bundles() == 7; }));
+  EXPECT_THAT(fetch_metrics("10.0.0.1:4714"), HasSubstr("\nstackbond_config_last_reload_successful 1"));
+
+  reload_server("unknown = 1\n" + original,
+                "stays in effect: " + (directory / "server-0.toml:1: unknown: unknown key").string());
+  EXPECT_THAT(run_command({ctl_program, "config", "check", directory / "server-0.toml"}),
+              FieldsAre(2, HasSubstr("server-0.toml:1: unknown")));
+  reload_server(absl::StrReplaceAll(original, {{":4704", ":4701"}}), "stays in effect: cannot listen on 10.0.0.1:4701");
+  EXPECT_THAT(fetch_metrics("10.0.0.1:4714"), HasSubstr("\nstackbond_config_last_reload_successful 0"));
+  EXPECT_EQ(get_max_bundles(), 7);
+
+  check_system_call(kill(read_topology().at("gateways").at(0).at("pid"), SIGHUP), "kill");
+  EXPECT_TRUE(wait_until([&] { return has_logged("gateway-0", "reloaded the configuration"); }));
+  expect_complete_delivery(upstream);
+  EXPECT_EQ(show_bundle().at("epoch"), before.at("epoch"));
+}
+
+TEST_F(MonitoringTest, OperatorFindsWhatLimitsADownload) {
+  start_lab({.site_count = 2, .channels = {"a", "b"}});
+  const std::unique_ptr<Process> server = start_iperf_server();
+  const std::unique_ptr<Process> download = start_download();
+  EXPECT_TRUE(wait_until([&] { return list_diagnosis_codes().starts_with("channels_full "); }));
+  apply_faults({make_blackhole("a", 0)});
+  EXPECT_TRUE(wait_until([&] { return list_diagnosis_codes().starts_with("channels_full channel_down "); }));
+  EXPECT_EQ(show_bundle(1).at("diagnosis").at(0).at("code"), "idle");
+
+  const json busiest = run_ctl({"top", "--interval=1"}).at("bundles").at(0);
+  EXPECT_EQ(busiest.at("name"), "site-0");
+  EXPECT_GT(busiest.at("down_mbps"), 0);
+  EXPECT_GT(run_ctl({"show", "loss"}).at("down").at("delivered_packets"), 0);
+
+  const std::string path = directory / "site.pcapng";
+  EXPECT_EQ(run_ctl({"capture", "site-0", "--output", path, "--count=300"}).at("packets"), 300);
+  const std::string filter = fmt::format(
+      "tcp.port == 5201 && frame.comment contains \"epoch\" && ((frame.packet_flags_direction == 1 && ip.src == {0}) "
+      "|| (frame.packet_flags_direction == 2 && ip.dst == {0}))",
+      get_site_address());
+  const std::string lines =
+      run_checked_command({"tshark", "-n", "-r", path, "-Y", filter, "-T", "fields", "-e", "frame.interface_name"});
+  EXPECT_EQ(std::ranges::count(std::vector<std::string>(absl::StrSplit(lines, '\n')), "site-0"), 300);
+}
+
+TEST_F(MonitoringTest, WebPageShowsTheGroupAndKeepsNamesAsText) {
+  start_lab({.site_count = 2, .channels = {"a", "b"}});
+  // stackbondctl would reject this name.
+  ledger::BundleRecord record;
+  record.set_name("<img src=x id=injected>");
+  run_checked_command(make_command({"etcdctl", "--endpoints=10.0.0.1:2379", "put", make_bundle_key(BundleId{99})}),
+                      nullptr, record.SerializeAsString());
+  const std::unique_ptr<Process> server = start_iperf_server();
+  const std::unique_ptr<Process> download = start_download();
+  const Process web({.arguments = make_command({ctl_program, "--config", directory / "ctl.toml", "web"}),
+                     .output_path = directory / "web.log"});
+  ASSERT_TRUE(wait_until([&] { return has_logged("web", "serving http://127.0.0.1:4706/"); }));
+  const CommandResult result =
+      run_command(make_command({"/usr/bin/python3", STACKBOND_SOURCE_DIRECTORY "/tests/end_to_end/check_web_page.py",
+                                "http://127.0.0.1:4706/", record.name()}));
+  EXPECT_EQ(result.exit_status, 0) << result.output;
+}
+
+}  // namespace
+}  // namespace stackbond::lab

@@ -1,0 +1,93 @@
+#include "ctl/cli/diagnosis.h"
+
+#include <gmock/gmock.h>
+
+#include "ctl/cli/process_list.h"
+
+namespace stackbond::ctl {
+namespace {
+
+// A download that uses a fifth of two channels.
+constexpr const char* healthy_bundle = R"({
+  "state": "active", "owner": "server-1", "epoch": 1, "address": "100.64.0.2", "owner_utilization_percent": 30,
+  "rate_plan": {"down_mbps": null, "up_mbps": null}, "traffic": {"down_mbps": 10, "up_mbps": 0.2, "queued_bytes": 0},
+  "down": {"delivered_packets": 10000, "lost_packets": 3, "queue_dropped_packets": 5},
+  "up": {"delivered_packets": 0, "lost_packets": 0, "queue_dropped_packets": 0, "source_rejected_packets": 0},
+  "epochs": [{"age_s": 5, "reason": "join"}, {"age_s": 9, "reason": "idle"}, {"age_s": 900, "reason": "join"}],
+  "channels": [
+    {"index": 0, "state": "up", "policy": "normal", "is_slow": false, "rtt_ms": 20, "loss_percent": 0.5, "rate_mbps": 25, "down_mbps": 10},
+    {"index": 1, "state": "up", "policy": "normal", "is_slow": false, "rtt_ms": 60, "loss_percent": 0, "rate_mbps": 25, "down_mbps": 0}]})";
+
+std::string list_codes(const std::map<std::string, Json>& changes) {
+  Json bundle = Json::parse(healthy_bundle);
+  for (const auto& [pointer, value] : changes) bundle.at(Json::json_pointer(pointer)) = value;
+  std::string codes;
+  for (const Json& finding : diagnose_bundle(bundle))
+    codes += (codes.empty() ? "" : " ") + format_value(finding["code"]);
+  return codes;
+}
+
+TEST(Diagnosis, NamesWhyABundleCarriesNothing) {
+  EXPECT_EQ(list_codes({{"/state", "removed"}}), "removed");
+  EXPECT_EQ(list_codes({{"/state", "suspended"}}), "suspended");
+  EXPECT_EQ(list_codes({{"/state", "orphaned"}}), "orphaned");
+  EXPECT_EQ(list_codes({{"/state", "offline"}}), "offline");
+  EXPECT_EQ(list_codes({{"/state", "offline"}, {"/epoch", 0}}), "never_joined");
+  EXPECT_EQ(list_codes({{"/state", "offline"}, {"/address", nullptr}}), "no_address");
+  EXPECT_EQ(list_codes({{"/down", nullptr}, {"/up", nullptr}}), "gateway_unreachable");
+  EXPECT_EQ(list_codes({{"/traffic", nullptr}}), "owner_unreachable");
+  EXPECT_EQ(list_codes({{"/channels/0/state", "down"}, {"/channels/1/state", "stalled"}}),
+            "no_channel channel_down channel_down");
+}
+
+TEST(Diagnosis, NamesTheLimitOfTheThroughput) {
+  EXPECT_EQ(list_codes({}), "not_limited");
+  EXPECT_EQ(list_codes({{"/traffic/down_mbps", 0}, {"/traffic/up_mbps", 0.01}}), "idle");
+  EXPECT_EQ(list_codes({{"/traffic/up_mbps", 20}}), "uploading");
+  EXPECT_EQ(list_codes({{"/rate_plan/down_mbps", 50}}), "not_limited");
+  EXPECT_EQ(list_codes({{"/rate_plan/down_mbps", 10}, {"/traffic/queued_bytes", 900'000}}), "rate_plan");
+  EXPECT_EQ(list_codes({{"/rate_plan/up_mbps", 0.2}}), "rate_plan");
+  EXPECT_EQ(list_codes({{"/owner_utilization_percent", 97}}), "owner_overloaded");
+  EXPECT_EQ(list_codes({{"/traffic/queued_bytes", 900'000}}), "channels_full");
+  // One burst of a sender is no standing queue.
+  EXPECT_EQ(list_codes({{"/traffic/queued_bytes", 128'000}}), "not_limited");
+}
+
+TEST(Diagnosis, CountsOnlyTheChannelsThatCouldTakeMoreTraffic) {
+  const auto list_codes_with_full_channel = [](const std::string& key, const Json& value) {
+    return list_codes({{"/channels/0/down_mbps", 24}, {"/traffic/down_mbps", 24}, {"/channels/1/" + key, value}});
+  };
+  EXPECT_EQ(list_codes_with_full_channel("down_mbps", 0), "not_limited");
+  EXPECT_EQ(list_codes_with_full_channel("rate_mbps", 0), "not_limited");
+  EXPECT_EQ(list_codes_with_full_channel("down_mbps", 23), "channels_full");
+  EXPECT_EQ(list_codes_with_full_channel("policy", "backup"), "channels_full");
+  EXPECT_EQ(list_codes_with_full_channel("state", "stalled"), "channels_full channel_down");
+  EXPECT_EQ(list_codes_with_full_channel("is_slow", true), "channels_full channel_slow");
+}
+
+TEST(Diagnosis, ListsContributingProblems) {
+  EXPECT_EQ(list_codes({{"/channels/1/loss_percent", 12}}), "not_limited channel_loss");
+  EXPECT_EQ(list_codes({{"/channels/0/rtt_ms", 600}}), "not_limited");
+  EXPECT_EQ(list_codes({{"/channels/0/rtt_ms", 600}, {"/channels/1/rtt_ms", 640}}), "not_limited high_delay");
+  EXPECT_EQ(list_codes({{"/down/lost_packets", 500}}), "not_limited packet_loss");
+  EXPECT_EQ(list_codes({{"/up/queue_dropped_packets", 500}}), "not_limited queue_drops");
+  EXPECT_EQ(list_codes({{"/up/source_rejected_packets", 1}}), "not_limited wrong_source");
+  EXPECT_EQ(list_codes({{"/epochs/2/age_s", 300}}), "not_limited frequent_epochs");
+}
+
+TEST(Capacity, AssumesThatTheLargestReadyServersFail) {
+  const Json servers = Json::parse(R"([
+    {"state": "ready", "bundles": 90, "max_bundles": 100, "max_new_bundles": 75},
+    {"state": "ready", "bundles": 50, "max_bundles": 400, "max_new_bundles": 300},
+    {"state": "ready", "bundles": 10, "max_bundles": 100, "max_new_bundles": 75},
+    {"state": "ready", "bundles": 0, "max_bundles": 100, "max_new_bundles": 0},
+    {"state": "drained", "bundles": 0, "max_bundles": 100, "max_new_bundles": 75},
+    {"state": "evicted", "bundles": null, "max_bundles": 100, "max_new_bundles": null}])");
+  EXPECT_EQ(compute_capacity(servers, 150)["spare_bundles"], 315);
+  for (const auto& [bundle_count, expected] : {std::pair(0, 2), {100, 2}, {101, 1}, {200, 1}, {201, 0}}) {
+    EXPECT_EQ(compute_capacity(servers, bundle_count)["tolerated_server_failures"], expected) << bundle_count;
+  }
+}
+
+}  // namespace
+}  // namespace stackbond::ctl

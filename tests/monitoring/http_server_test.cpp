@@ -1,0 +1,86 @@
+#include "monitoring/http_server.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <fstream>
+
+namespace stackbond {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const SocketAddress loopback_address = *SocketAddress::parse("127.0.0.1:0");
+const std::string token = "0123456789abcdef";
+
+class HttpServerTest : public testing::Test {
+ protected:
+  httplib::Client start_server(const std::string& required_token) {
+    const auto echo_text = [](const QueryParameters& parameters) {
+      if (!parameters.contains("text")) throw std::invalid_argument("expected text");
+      return HttpResponse{.body = parameters.find("text")->second};
+    };
+    const auto throw_error = [](const QueryParameters&) -> HttpResponse { throw std::runtime_error("no answer"); };
+    server.emplace(HttpOptions{loopback_address, required_token},
+                   HttpRoutes{{"/echo", echo_text}, {"/error", throw_error}});
+    server->start();
+    return httplib::Client("127.0.0.1", server->get_address().port);
+  }
+
+  std::optional<HttpServer> server;
+};
+
+TEST_F(HttpServerTest, MapsResultsAndErrorsToStatusCodes) {
+  httplib::Client client = start_server("");
+  EXPECT_EQ(client.Get("/echo?text=a%20b")->body, "a b");
+  EXPECT_EQ(client.Get("/echo")->status, 400);
+  EXPECT_EQ(client.Get("/absent")->status, 404);
+  EXPECT_EQ(client.Delete("/echo?text=a")->status, 405);
+  EXPECT_EQ(client.Get("/error")->status, 503);
+  EXPECT_EQ(client.Get("/error")->body, "no answer\n");
+}
+
+TEST_F(HttpServerTest, RequiresTheCurrentToken) {
+  httplib::Client client = start_server(token);
+  const auto get_status = [&](const httplib::Headers& headers) { return client.Get("/echo?text=a", headers)->status; };
+  EXPECT_EQ(get_status({}), 401);
+  EXPECT_EQ(get_status({{"Authorization", "Basic %%"}}), 401);
+  EXPECT_EQ(get_status({{"Authorization", "Bearer " + token.substr(1)}}), 401);
+  EXPECT_EQ(get_status({{"Authorization", "Bearer " + token}}), 200);
+  EXPECT_EQ(get_status({httplib::make_basic_authentication_header("anyone", token)}), 200);
+  server->set_token("another " + token);
+  EXPECT_EQ(get_status({{"Authorization", "Bearer " + token}}), 401);
+}
+
+TEST_F(HttpServerTest, RefusesOtherHostNamesWithoutAToken) {
+  httplib::Client client = start_server("");
+  EXPECT_EQ(client.Get("/echo?text=a", {{"Host", "site.example:4706"}})->status, 403);
+  EXPECT_EQ(client.Get("/echo?text=a", {{"Host", "localhost:4706"}})->status, 200);
+  EXPECT_EQ(client.Get("/echo?text=a", {{"Host", "[::1]:4706"}})->status, 200);
+}
+
+TEST_F(HttpServerTest, DoesNotShareItsAddress) {
+  start_server("");
+  EXPECT_THAT([&] { HttpServer({server->get_address()}, {}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("already in use")));
+}
+
+TEST(HttpOptions, OnlyLoopbackNeedsNoToken) {
+  const SocketAddress any_address = *SocketAddress::parse("0.0.0.0:4704");
+  const std::string path = testing::TempDir() + "http_options.token";
+  const auto expect_error = [&](const std::string& token_file, const char* text) {
+    EXPECT_THAT([&] { make_http_options(any_address, token_file); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr(text)));
+  };
+  EXPECT_EQ(make_http_options(*SocketAddress::parse("[::1]:4704"), "").token, "");
+  expect_error("", "requires a token file");
+  expect_error(path + ".absent", "No such file");
+  std::ofstream(path) << "short\n";
+  expect_error(path, "fewer than 16 characters");
+  std::ofstream(path) << token << "\r\n";
+  EXPECT_EQ(make_http_options(any_address, path).token, token);
+}
+
+}  // namespace
+}  // namespace stackbond
