@@ -5,6 +5,7 @@
 
 #include "lab/cli/scenario_arguments.h"
 #include "lab/simulator/commands.h"
+#include "lab/simulator/scenario_simulation.h"
 
 namespace stackbond::lab {
 
@@ -16,6 +17,7 @@ inline void add_simulation_commands(CLI::App& app, int& exit_status) {
 
   CLI::App* simulate = app.add_subcommand("simulate", "Run a scenario in virtual time and check the promises");
   add_scenario_arguments(*simulate, *arguments);
+  add_html_option(*simulate, *arguments);
   const auto thread_count =
       std::make_shared<size_t>(std::clamp(std::thread::hardware_concurrency(), 1U, max_default_thread_count));
   simulate->add_option("--jobs", *thread_count, "The number of threads for 10,000 sites or more")
@@ -23,8 +25,8 @@ inline void add_simulation_commands(CLI::App& app, int& exit_status) {
       ->capture_default_str();
   simulate->callback([arguments, options, thread_count, &exit_status] {
     const Report report = simulate_scenario(load_scenario(arguments->scenario_path, arguments->overrides),
-                                            options->verbosity, *thread_count);
-    exit_status = publish_report(report, arguments->report_path);
+                                            {options->verbosity, *thread_count, !arguments->html_path.empty()});
+    exit_status = publish_reports(report, *arguments);
   });
 
   CLI::App* random = app.add_subcommand("simulate-random", "Simulate small groups under random faults");

@@ -12,10 +12,6 @@
 namespace stackbond::lab {
 namespace {
 
-// With fewer sites, a window has too few events to share among threads.
-constexpr size_t min_parallel_site_count = 10'000;
-constexpr size_t parallel_lane_count = 32;
-
 std::string list_problems(const Report& report) {
   std::string text;
   for (const auto& [kind, examples] : report.at("violation_examples").items()) {
@@ -55,14 +51,6 @@ pid_t start_seed_process(uint64_t seed, const RandomSimulationOptions& options) 
 }
 
 }  // namespace
-
-Report simulate_scenario(Scenario scenario, int verbosity, size_t thread_count) {
-  SimulationPlan plan{.scenario = std::move(scenario), .thread_count = verbosity == 0 ? thread_count : 1};
-  size_t site_count = 0;
-  for (const SiteGroup& group : plan.scenario.groups) site_count += group.count;
-  if (site_count >= min_parallel_site_count) plan.lane_count = parallel_lane_count;
-  return Simulation(std::move(plan), verbosity).finish();
-}
 
 int simulate_random_plans(const RandomSimulationOptions& options) {
   std::map<pid_t, uint64_t> running_seeds;

@@ -1,14 +1,10 @@
 #pragma once
 
-// The subcommands `simulate` and `simulate-random`.
+// The subcommand `simulate-random`.
 
 #include "lab/checker/report.h"
 
 namespace stackbond::lab {
-
-// `verbosity` 1 prints the log of every process, 2 also ledger writes and the sites' events, and 3 also each packet.
-// A large scenario without a trace uses up to `thread_count` threads, which do not change the result.
-Report simulate_scenario(Scenario scenario, int verbosity, size_t thread_count);
 
 struct RandomSimulationOptions {
   uint64_t first_seed = 1;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <mutex>
 #include <numeric>
 
 #include "lab/checker/check_context.h"
@@ -13,6 +14,17 @@ namespace {
 
 constexpr Duration progress_interval = 5s;
 constexpr Duration virtual_step = 100ms;
+// With fewer sites, a window has too few events to share among threads.
+constexpr size_t min_parallel_site_count = 10'000;
+constexpr size_t parallel_lane_count = 32;
+
+SimulationPlan make_simulation_plan(const Scenario& scenario, const ScenarioSimulationOptions& options) {
+  SimulationPlan plan{.scenario = scenario, .thread_count = options.verbosity == 0 ? options.thread_count : 1};
+  size_t site_count = 0;
+  for (const SiteGroup& group : scenario.groups) site_count += group.count;
+  if (site_count >= min_parallel_site_count) plan.lane_count = parallel_lane_count;
+  return plan;
+}
 
 void run_with_progress(Simulation& simulation, const Scenario& scenario) {
   const TimePoint start_time = read_monotonic_clock();
@@ -35,9 +47,14 @@ void run_with_progress(Simulation& simulation, const Scenario& scenario) {
 Report simulate_scenario(const Scenario& scenario, const ScenarioSimulationOptions& options) {
   const RunPlan plan = options.records_timeline ? make_run_plan(scenario) : RunPlan();
   Timeline timeline(plan);
-  Simulation simulation({scenario}, options.verbosity);
+  // The lanes of a large simulation report their events concurrently.
+  std::mutex timeline_mutex;
+  Simulation simulation(make_simulation_plan(scenario, options), options.verbosity);
   if (options.records_timeline) {
-    simulation.set_event_observer(std::bind_front(&EventSink::record_event, &timeline.add_sink(nullptr)));
+    simulation.set_event_observer([&sink = timeline.add_sink(nullptr), &timeline_mutex](const Event& event) {
+      const std::lock_guard lock(timeline_mutex);
+      sink.record_event(event);
+    });
   }
   run_with_progress(simulation, scenario);
   Report report = simulation.finish();

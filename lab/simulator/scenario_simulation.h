@@ -7,6 +7,8 @@ namespace stackbond::lab {
 struct ScenarioSimulationOptions {
   // 1 prints the log of every process, 2 also ledger writes and the sites' events, and 3 also each packet.
   int verbosity = 0;
+  // A large scenario without a trace uses up to this many threads, which do not change the result.
+  size_t thread_count = 1;
   // Adds the key "timeline" to the report.
   bool records_timeline = false;
 };

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <csignal>
+#include <sstream>
 
 #include "lab/deployment/address_plan.h"
 #include "lab/deployment/network_namespace.h"
@@ -150,9 +151,11 @@ nlohmann::json LabTest::run_ctl(const std::vector<std::string>& arguments) const
                                    read_topology().at("ctl_config")};
   command.insert(command.end(), arguments.begin(), arguments.end());
   command.emplace_back("--json");
-  // The output includes standard error, where warnings precede the document.
+  // The output includes standard error, where messages precede or follow the document.
   const std::string output = "\n" + run_checked_command(command);
-  return nlohmann::json::parse(output.substr(std::min(output.find("\n{"), output.find("\n[\n"))));
+  nlohmann::json document;
+  std::istringstream(output.substr(std::min(output.find("\n{"), output.find("\n[\n")))) >> document;
+  return document;
 }
 
 nlohmann::json LabTest::show_bundle(size_t site_index) const {
