@@ -141,6 +141,8 @@ class Agent::Impl {
     bool has_lease = true;
     // The keys have changed, and no announcement has answered a request under the new ones.
     bool has_unproven_keys = false;
+    // The group has accepted the session's request again, as after the late confirmation of an earlier session.
+    bool may_be_discarded = false;
     std::optional<Term> term;
     Link link;
   };
@@ -214,7 +216,10 @@ class Agent::Impl {
         return std::nullopt;
       }
       // A second acceptance of the session's request means that a server has lost that session's pending state.
-      if (!is_for_open_handshake) return DropReason::replayed;
+      if (!is_for_open_handshake) {
+        if (!session_->term && !std::exchange(session_->may_be_discarded, true)) next_rejoin_time_ = now;
+        return DropReason::replayed;
+      }
       start_session(*response, message, header.owner, payload->addresses, now);
     }
     accept_channel(index, now);
@@ -401,7 +406,7 @@ class Agent::Impl {
 
   TimePoint poll_rejoin(TimePoint now) {
     const TimePoint silence_deadline = session_->link.get_last_receive_time() + rejoin_timeout;
-    if (now < silence_deadline && !session_->has_unproven_keys) {
+    if (now < silence_deadline && !session_->has_unproven_keys && (session_->term || !session_->may_be_discarded)) {
       handshake_.reset();
       return next_rejoin_time_ = silence_deadline;
     }

@@ -99,6 +99,25 @@ TEST(RegressionTest, SessionIsConfirmedAlthoughEveryChannelWasRefused) {
   EXPECT_EQ(std::get<ChannelHeader>(parse_channel_header(group.datagrams[0])).type, DatagramType::confirmation);
 }
 
+TEST(RegressionTest, AgentDialsAgainAtOnceIfItsPendingSessionWasDiscarded) {
+  ScriptedGroup group;
+  PacketPool pool(1 << 20);
+  Agent agent(
+      {ScriptedGroup::bundle_id, KeyPair::from_private_key({1}), group.identity.public_key, {ChannelPolicy::normal}},
+      pool, group, group.random);
+  TimePoint now;
+  agent.poll(now);
+  for (const Bytes& response :
+       {group.make_response({.is_accepted = true}), group.make_response({.is_accepted = true})}) {
+    group.datagrams.clear();
+    agent.handle_datagram(0, response, now += 1ms);
+    agent.poll(now);
+  }
+
+  ASSERT_EQ(group.datagrams.size(), 1);
+  EXPECT_EQ(std::get<ChannelHeader>(parse_channel_header(group.datagrams[0])).type, DatagramType::join_request);
+}
+
 // Server 0 stays in rotation but reaches no peer, and the sites have searched for 10 s when the quorum returns.
 TEST(RegressionTest, SiteLeavesAnIsolatedIngressSoonAfterALongOutage) {
   SimulationPlan plan = make_test_plan(3, 20, 16s);
