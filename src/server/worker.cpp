@@ -101,6 +101,7 @@ class Worker::Impl {
 
   BundleTable& get_bundles() { return bundles_; }
   void set_cpu_utilization(double utilization) { status_.cpu_utilization = utilization; }
+  void count_overload_drops(uint64_t count) { status_.drops[DropReason::overload] += count; }
 
   TimePoint poll(TimePoint now) {
     const TimePoint deadline = bundles_.poll(now);
@@ -282,6 +283,8 @@ void Worker::handle_command(WorkerCommand command, TimePoint now) {
 }
 
 void Worker::set_cpu_utilization(double utilization) { impl_->set_cpu_utilization(utilization); }
+
+void Worker::count_overload_drops(uint64_t count) { impl_->count_overload_drops(count); }
 
 TimePoint Worker::poll(TimePoint now) { return impl_->poll(now); }
 
