@@ -270,6 +270,7 @@ PacketPtr FlowQueue::pop_managed_packet(Flow& flow, const QueueLimits& limits, T
 
 PacketPtr FlowQueue::pop_packet(Flow& flow) {
   PacketPtr packet = flow.packets.pop_front();
+  if (!flow.packets.empty()) prefetch_memory(flow.packets.front().get(), sizeof(Packet) + packet->size);
   const size_t direct_size = packet->is_preloaded ? 0 : packet->size;
   if (flow.preload_index > 0) {
     --flow.preload_index;

@@ -41,9 +41,8 @@ void FlowQueue::prefetch_flows(int level) const {
       flow.packets.prefetch_ends(1);
       continue;
     }
-    for (size_t index = 0; index < std::min<size_t>(flow.packets.size(), 2); ++index) {
-      prefetch_memory(flow.packets[index].get(), 4 * cache_line_size);
-    }
+    if (!flow.packets.empty())
+      prefetch_memory(flow.packets.front().get(), sizeof(Packet) + std::min(flow.bytes, max_packet_size));
   }
 }
 

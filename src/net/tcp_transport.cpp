@@ -13,7 +13,8 @@ namespace stackbond {
 namespace {
 
 // These bound the work for one descriptor in one loop iteration.
-constexpr size_t max_read_size = size_t{256} << 10;
+constexpr size_t read_size = size_t{64} << 10;
+constexpr int max_read_count = 4;
 constexpr int max_accept_count = 16;
 // A longer wait would save little.
 constexpr size_t large_write_size = size_t{48} << 10;
@@ -42,7 +43,7 @@ FileDescriptor start_connection(const SocketAddress& remote) {
 }  // namespace
 
 TcpTransport::TcpTransport(EventLoop& loop, StreamHandlers handlers, CoalescingOptions coalescing)
-    : loop_(loop), handlers_(std::move(handlers)), pending_streams_(coalescing), input_(max_read_size) {}
+    : loop_(loop), handlers_(std::move(handlers)), pending_streams_(coalescing), input_(read_size) {}
 
 SocketAddress TcpTransport::start_listening(const SocketAddress& address, size_t max_stream_count) {
   listener_ = open_socket(address.address, SOCK_STREAM);
@@ -129,14 +130,20 @@ void TcpTransport::accept_connections() {
   }
 }
 
+// Several small reads keep the data in the L2 cache until it is handled.
 void TcpTransport::read_stream(StreamId stream_id) {
-  const ssize_t size = recv(find_stream(stream_id)->descriptor.get(), input_.data(), input_.size(), 0);
-  if (size == std::ssize(input_)) loop_.report_backlog();
-  if (size > 0) {
-    handlers_.handle_data(stream_id, ByteView(input_).first(size));
-  } else if (size == 0 || errno != EAGAIN) {
-    report_failure(stream_id);
+  for (int count = 0; count < max_read_count; ++count) {
+    const Stream* const stream = find_stream(stream_id);
+    if (stream == nullptr) return;
+    const ssize_t size = recv(stream->descriptor.get(), input_.data(), input_.size(), 0);
+    if (size > 0) {
+      handlers_.handle_data(stream_id, ByteView(input_).first(size));
+    } else if (size == 0 || errno != EAGAIN) {
+      report_failure(stream_id);
+    }
+    if (size < std::ssize(input_)) return;
   }
+  loop_.report_backlog();
 }
 
 void TcpTransport::write_stream(StreamId stream_id) {

@@ -9,7 +9,8 @@
 namespace stackbond {
 namespace {
 
-constexpr size_t queue_byte_capacity = size_t{512} << 10;
+// Small enough to stay in the L2 cache between encryption and the copy to the kernel.
+constexpr size_t queue_byte_capacity = size_t{128} << 10;
 // UIO_MAXIOV, the limit of one sendmmsg().
 constexpr size_t queue_datagram_capacity = 1024;
 // UDP_MAX_SEGMENTS before Linux 6.9.

@@ -15,7 +15,7 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration batch_interval = 1ms;
+constexpr Duration batch_interval = 2ms;
 constexpr CoalescingOptions trunk_coalescing{.write_interval = 250us, .max_delay = 3500us};
 // Each worker of each server has one trunk.
 constexpr size_t max_connection_count = 16384;

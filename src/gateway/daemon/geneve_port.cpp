@@ -19,25 +19,21 @@ GenevePort::GenevePort(const SocketAddress& local_address, const SocketAddress& 
           {.local_address = local_address, .is_fragmentation_allowed = true, .buffer_size = socket_buffer_size})),
       path_{endpoint_.get_socket().get_local_address(), remote_address} {}
 
-// GSO needs consecutive packets of one size. Each packet joins the latest run of its size, unless an earlier packet of
-// its bundle is in a later run. The tables are lossy: a collision costs an extra run and never reorders a bundle.
+// GSO needs consecutive packets of one size. Each packet joins the first run of its size that does not precede an
+// earlier packet of its bundle. The table is lossy: a collision may cost an extra run and never reorders a bundle.
 void GenevePort::sort_into_runs(std::span<const CorePacket> packets) {
-  struct SizeRun {
-    size_t packet_size = 0;
-    uint32_t run_index = 0;
-  };
-  std::array<SizeRun, 61> size_runs{};
+  constexpr ptrdiff_t max_searched_run_count = 64;
   std::array<uint32_t, 1024> bundle_run_indexes{};
-  uint32_t run_count = 0;
+  run_sizes_.clear();
   send_order_.clear();
   for (const CorePacket& packet : packets) {
-    SizeRun& run = size_runs[packet.packet.size() % size_runs.size()];
-    uint32_t& bundle_run_index = bundle_run_indexes[to_underlying(packet.bundle_id) % bundle_run_indexes.size()];
-    if (run.packet_size != packet.packet.size() || run.run_index < bundle_run_index) {
-      run = {packet.packet.size(), run_count++};
-    }
-    bundle_run_index = run.run_index;
-    send_order_.emplace_back(run.run_index, send_order_.size());
+    uint32_t& run_index = bundle_run_indexes[to_underlying(packet.bundle_id) % bundle_run_indexes.size()];
+    const auto first_run = std::max(run_sizes_.begin() + run_index,
+                                    run_sizes_.end() - std::min(std::ssize(run_sizes_), max_searched_run_count));
+    run_index =
+        static_cast<uint32_t>(std::find(first_run, run_sizes_.end(), packet.packet.size()) - run_sizes_.begin());
+    if (run_index == run_sizes_.size()) run_sizes_.push_back(packet.packet.size());
+    send_order_.emplace_back(run_index, send_order_.size());
   }
   std::ranges::sort(send_order_);
 }

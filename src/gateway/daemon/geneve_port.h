@@ -27,10 +27,12 @@ class GenevePort final : public CoreInterface {
   void count_rejected_datagram(const SocketAddress& source);
 
   UdpEndpoint endpoint_;
-  UdpReceiver receiver_;
+  // A message can be a GRO batch of 64 KiB, and all of one call should fit into the L2 cache.
+  UdpReceiver receiver_{8};
   DatagramPath path_;
   // Each element is a run index and a packet index.
   std::vector<std::pair<uint32_t, uint32_t>> send_order_;
+  std::vector<size_t> run_sizes_;
   std::vector<CorePacket*> queued_packets_;
   uint64_t rejected_datagram_count_ = 0;
   uint32_t socket_drop_count_ = 0;
