@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares one CUBIC flow through a whole bundle with the same flow through its best channel alone.
+"""Compares one TCP flow through a whole bundle with the same flow through its best channel alone.
 
 Each scenario has one site, whose `bulk_tcp` names the directions. `link_bench export` writes random ones.
 """
@@ -47,7 +47,8 @@ def measure_channels(options: argparse.Namespace, experiment: Experiment, only_c
         for channel in range(len(experiment.ceilings)):
             if only_channel not in (None, channel):
                 run_command(*lab.make_site_command("ip", "link", "set", f"wan{channel}", "down"))
-        return get_steady_goodput(measure_goodput(lab, Transfer(experiment.direction, options.duration_s)))
+        transfer = Transfer(experiment.direction, options.duration_s, options.congestion_control)
+        return get_steady_goodput(measure_goodput(lab, transfer))
 
 
 def compare_with_best_channel(options: argparse.Namespace, experiment: Experiment) -> tuple[float, float]:
@@ -69,6 +70,7 @@ def main() -> None:
     parser.add_argument("--lab-program", type=Path, default=DEFAULT_LAB_PROGRAM)
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--duration-s", type=int, default=60)
+    parser.add_argument("--congestion-control", default="cubic")
     parser.add_argument("--jobs", type=int, default=1, help="labs that run at once; each needs one or two cores")
     options = parser.parse_args()
     experiments = [experiment for path in options.scenarios for experiment in list_experiments(path, options.seeds)]

@@ -12,15 +12,13 @@ constexpr size_t max_searched_flow_count = 32;
 constexpr Duration flow_timeout = 1s;
 // Calls and games send at most one packet in this time.
 constexpr Duration min_sparse_gap = 7ms;
-// BBR renews its minimum round-trip time after 10 s. A delay floor that starts much earlier only slows it down.
-constexpr Duration delay_floor_onset = 7s;
 constexpr size_t heavy_share_divisor = 16;
 // A held flow resumes with a burst of this length.
 constexpr Duration release_granularity = 2ms;
 // Multiplies the target while the queue is below QueueLimits::target_bytes.
 constexpr int short_queue_factor = 3;
 constexpr size_t dominance_ratio = 2;
-// A short TCP transfer takes a fixed number of round trips, so its first packets are never held back.
+// A short TCP or QUIC transfer takes a fixed number of round trips, so its first packets are never held back.
 constexpr uint64_t slow_start_packet_count = 1000;
 // A flow that has sent this many packets, one of them this large, is a transfer. Calls and games send smaller ones.
 constexpr uint64_t min_transfer_packet_count = 8;
@@ -46,7 +44,12 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   stored->enqueue_time = now;
   copy_bytes(packet, stored->get_storage());
 
-  flow.tcp_packet_count += identity.is_tcp ? 1 : 0;
+  if (identity.is_responsive) {
+    ++flow.responsive_packet_count;
+    ++flow.recent_packet_count;
+    flow.recent_bytes += packet.size();
+    if (flow.delay_floor) flow.delay_floor->add_arrival(now - flow.last_enqueue_time, now);
+  }
   classify_arrival(flow, packet.size(), now);
   if (flow.packets.empty()) ++backlogged_flow_count_;
   flow.packets.push_back(std::move(stored));
@@ -54,7 +57,6 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   flow.direct_bytes += packet.size();
   bytes_ += packet.size();
   direct_bytes_ += packet.size();
-  flow.recent_tcp_bytes += identity.is_tcp ? packet.size() : 0;
   if (!flow.is_scheduled) {
     flow.is_scheduled = true;
     flow.deficit = quantum;
@@ -142,7 +144,7 @@ void FlowQueue::extract_packets(const std::function<void(ByteView)>& handle_pack
 }
 
 void FlowQueue::run_maintenance(TimePoint now) {
-  find_heavy_flows(now);
+  update_delay_floors(now);
   if (empty()) {
     for (auto* list : {&new_flows_, &old_flows_}) {
       while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;
@@ -185,7 +187,8 @@ void FlowQueue::classify_arrival(Flow& flow, size_t size, TimePoint now) {
   ++flow.packet_count;
   flow.has_large_packet = flow.has_large_packet || size >= min_transfer_packet_size;
   const bool is_transfer = flow.has_large_packet && flow.packet_count > min_transfer_packet_count;
-  const bool is_in_slow_start = flow.tcp_packet_count > 0 && flow.tcp_packet_count < slow_start_packet_count;
+  const bool is_in_slow_start =
+      flow.responsive_packet_count > 0 && flow.responsive_packet_count < slow_start_packet_count;
   if ((is_transfer || flow.mean_gap < min_sparse_gap) && !is_in_slow_start) {
     batch_timer_.add_bulk_packet(direct_bytes_, empty(), now);
   } else {
@@ -193,15 +196,21 @@ void FlowQueue::classify_arrival(Flow& flow, size_t size, TimePoint now) {
   }
 }
 
-void FlowQueue::find_heavy_flows(TimePoint now) {
-  const double min_bytes = delay_floor_rate_ * to_seconds(now - std::exchange(maintenance_time_, now));
+void FlowQueue::update_delay_floors(TimePoint now) {
+  const double seconds = to_seconds(now - std::exchange(maintenance_time_, now));
   size_t total_bytes = 0;
-  for (const Flow& flow : flows_) total_bytes += flow.recent_tcp_bytes;
+  for (const Flow& flow : flows_) total_bytes += flow.recent_bytes;
+  const double total_rate = static_cast<double>(total_bytes) / seconds;
   for (Flow& flow : flows_) {
     const bool is_heavy =
-        static_cast<double>(total_bytes) > min_bytes && flow.recent_tcp_bytes > total_bytes / heavy_share_divisor;
-    flow.heavy_start_time = is_heavy ? std::min(flow.heavy_start_time, now) : no_deadline;
-    flow.recent_tcp_bytes = 0;
+        total_rate > floor_limits_.heavy_rate && flow.recent_bytes > total_bytes / heavy_share_divisor;
+    if (is_heavy && !flow.delay_floor) flow.delay_floor = std::make_unique<DelayFloor>(now);
+    if (!is_heavy && flow.delay_floor && !flow.delay_floor->is_raised(now)) flow.delay_floor.reset();
+    if (flow.delay_floor) {
+      flow.delay_floor->update({flow.recent_packet_count / seconds, total_rate, flow.preload_index > 0}, floor_limits_,
+                               now);
+    }
+    flow.recent_bytes = flow.recent_packet_count = 0;
   }
 }
 
@@ -212,7 +221,7 @@ TimePoint FlowQueue::get_release_time(const Flow& flow, TimePoint now) const {
   if (packet.is_preloaded && flow.bytes > (dominance_ratio + 1) * flow.direct_bytes &&
       listener_.get_preload_status(packet) == PayloadStatus::in_flight)
     return now + release_granularity;
-  return flow.heavy_start_time > now - delay_floor_onset ? distant_past : packet.enqueue_time + delay_floor_;
+  return flow.delay_floor ? packet.enqueue_time + flow.delay_floor->get_duration(floor_limits_, now) : distant_past;
 }
 
 void FlowQueue::hold_flow(FlowIndex index, TimePoint now) {

@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "multilink/batch_timer.h"
+#include "multilink/delay_floor.h"
 #include "multilink/link_options.h"
 #include "multilink/packet_pool.h"
 #include "multilink/queue_manager.h"
@@ -45,12 +47,11 @@ class FlowQueue {
   Packet* preload_packet(size_t lead_bytes);
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
 
-  // While TCP flows carry more than `min_rate` bytes per second, the packets of those that have done so for long stay
-  // queued for at least `duration` (journal/bbr_delay_floor.md).
-  void set_delay_floor(Duration duration, double min_rate) {
-    delay_floor_ = duration;
-    delay_floor_rate_ = min_rate;
+  // Returns whether a packet with FlowIdentity::is_responsive has arrived since the last maintenance.
+  [[nodiscard]] bool has_responsive_load() const {
+    return std::ranges::any_of(flows_, [](const Flow& flow) { return flow.recent_bytes > 0; });
   }
+  void set_delay_floor_limits(const DelayFloorLimits& limits) { floor_limits_ = limits; }
   // Lets the flows continue whose first packet has reached the delay floor.
   void release_held_flows(TimePoint now);
   [[nodiscard]] TimePoint get_release_time() const { return release_time_; }
@@ -89,12 +90,13 @@ class FlowQueue {
     // No packet from this index on is preloaded.
     size_t preload_index = 0;
     size_t direct_bytes_before_preload_index = 0;
-    // The TCP bytes queued since the last maintenance.
-    size_t recent_tcp_bytes = 0;
-    // Since when the flow has been a large part of a high TCP load.
-    TimePoint heavy_start_time = no_deadline;
     uint64_t packet_count = 0;
-    uint64_t tcp_packet_count = 0;
+    // Set while the flow is a large part of a high responsive load.
+    std::unique_ptr<DelayFloor> delay_floor;
+    // These count packets with FlowIdentity::is_responsive. "Recent" is since the last maintenance.
+    uint64_t responsive_packet_count = 0;
+    size_t recent_bytes = 0;
+    uint32_t recent_packet_count = 0;
     int32_t deficit = 0;
     uint16_t key = 0;
     bool is_allocated = false;
@@ -106,7 +108,7 @@ class FlowQueue {
 
   FlowIndex get_flow_index(uint16_t key);
   void classify_arrival(Flow& flow, size_t size, TimePoint now);
-  void find_heavy_flows(TimePoint now);
+  void update_delay_floors(TimePoint now);
   [[nodiscard]] TimePoint get_release_time(const Flow& flow, TimePoint now) const;
   void hold_flow(FlowIndex index, TimePoint now);
   PacketPtr allocate_packet(size_t size, const Flow& flow);
@@ -129,8 +131,7 @@ class FlowQueue {
   RingBuffer<FlowIndex> held_flows_;
   TimePoint release_time_ = no_deadline;
   TimePoint maintenance_time_ = distant_past;
-  Duration delay_floor_{};
-  double delay_floor_rate_ = 0;
+  DelayFloorLimits floor_limits_;
   // Where the searches over flows_ continue.
   size_t search_position_ = 0;
   size_t backlogged_flow_count_ = 0;

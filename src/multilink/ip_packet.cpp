@@ -13,18 +13,22 @@ constexpr size_t ipv4_header_size = 20;
 constexpr size_t ipv6_header_size = 40;
 constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;
+constexpr uint16_t quic_port = 443;
 
 bool is_ipv4(ByteView packet) { return packet.size() >= ipv4_header_size && packet[0] >> 4 == 4; }
 bool is_ipv6(ByteView packet) { return packet.size() >= ipv6_header_size && packet[0] >> 4 == 6; }
 
 FlowIdentity hash_flow(ByteView addresses, uint8_t protocol, ByteView transport_header) {
   uint64_t hash = uint64_t{protocol} << 32;
+  bool is_responsive = protocol == tcp_protocol;
   if ((protocol == tcp_protocol || protocol == udp_protocol) && transport_header.size() >= 4) {
-    hash |= load_big_u32(transport_header.data());
+    const uint32_t ports = load_big_u32(transport_header.data());
+    hash |= ports;
+    is_responsive = is_responsive || ports >> 16 == quic_port || (ports & 0xffff) == quic_port;
   }
   for (size_t offset = 0; offset < addresses.size(); offset += 8)
     hash = mix_bits(hash) ^ load_big_u64(&addresses[offset]);
-  return {mix_bits(hash), protocol == tcp_protocol};
+  return {mix_bits(hash), is_responsive};
 }
 
 }  // namespace

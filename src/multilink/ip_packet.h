@@ -7,7 +7,8 @@ namespace stackbond {
 struct FlowIdentity {
   // A hash of the addresses, the protocol and the ports. It is 0 for anything but IPv4 and IPv6.
   uint64_t hash = 0;
-  bool is_tcp = false;
+  // The packet is TCP, or UDP with the port of QUIC, so its sender has congestion control.
+  bool is_responsive = false;
 };
 
 FlowIdentity identify_flow(ByteView packet);

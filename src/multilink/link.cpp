@@ -249,6 +249,12 @@ void Link::State::run_maintenance(TimePoint now) {
     source_.get_queue().drop_older_than(now - max_queue_delay);
   }
   if (!is_agent() && term_) update_hints(now);
+  if (source_.get_queue().has_responsive_load()) {
+    const Schedule schedule = make_schedule(channels_, options_.scheduling, now);
+    if (!schedule.assignments.empty()) {
+      source_.get_queue().set_delay_floor_limits(get_delay_floor_limits(schedule, options_.scheduling, now));
+    }
+  }
   source_.get_queue().run_maintenance(now);
   if (now - std::max(last_data_send_time_, last_data_receive_time_) < maintenance_interval) return;
   source_.trim();

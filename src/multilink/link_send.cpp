@@ -12,8 +12,6 @@ constexpr Duration max_control_channel_silence = 80ms;
 constexpr Duration min_outage_duration = 100ms;
 constexpr Duration max_recovery_time = 15s;
 constexpr size_t max_burst_datagram_count = 40;
-// TCP traffic above this share of the fastest channel's capacity will soon need a second channel.
-constexpr double heavy_load_fraction = 0.7;
 
 }  // namespace
 
@@ -59,8 +57,6 @@ PacketSource::Context Link::State::prepare_queue(const Schedule& schedule, TimeP
 
   queue_limits_.follow(schedule.queue_limits, now - std::exchange(queue_limits_time_, now));
   const ChannelSender& fastest = schedule.assignments.front().channel->sender;
-
-  source_.get_queue().set_delay_floor(schedule.skew / 2, heavy_load_fraction * fastest.get_controller().get_capacity());
   const Duration feedback_delay = fastest.get_feedback_delay(now);
   const TimePoint abandon_before = now - std::max(repair_deadline, 3 * feedback_delay);
   return {.now = now,

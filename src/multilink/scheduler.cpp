@@ -18,6 +18,11 @@ constexpr Duration lead_margin = 15ms;
 constexpr Duration min_queue_target = 25ms;
 // Added to the queue target while a channel's rate is still rising fast.
 constexpr Duration ramp_allowance = 250ms;
+// A load above this share of the fastest channel's capacity will soon need a second channel.
+constexpr double heavy_load_share = 0.7;
+constexpr double saturation_share = 0.75;
+// Slow channels with less than this share of the others' capacity do not repay a longer round trip.
+constexpr double min_slow_gain = 0.15;
 
 bool is_usable_or_in_grace(const Channel& channel, TimePoint now) {
   return channel.is_usable() || (channel.is_active() && channel.monitor.is_probing() &&
@@ -87,7 +92,6 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
 
     limits.target = std::max(limits.target, min_queue_target + target);
     capacity += get_capacity(assignment);
-    if (!is_slow) schedule.skew = std::max(schedule.skew, assignment.delay - schedule.assignments.front().delay);
     is_ramping = is_ramping || sender.get_controller().is_accelerating();
   }
   if (is_ramping) limits.target += ramp_allowance;
@@ -95,6 +99,26 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
 }
 
 }  // namespace
+
+DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling, TimePoint now) {
+  const Assignment& first = schedule.assignments.front();
+  DelayFloorLimits limits{.heavy_rate = heavy_load_share * get_capacity(first)};
+  double fast_capacity = 0;
+  double slow_capacity = 0;
+  for (const Assignment& assignment : schedule.assignments) {
+    const Channel& channel = *assignment.channel;
+    if (!channel.is_slow) {
+      limits.skew_floor = std::max(limits.skew_floor, (assignment.delay - first.delay) / 2);
+      fast_capacity += get_capacity(assignment);
+    } else if (channel.policy == first.channel->policy && scheduling == Scheduling::late_binding) {
+      limits.lead_time = std::max(limits.lead_time, get_lead_time(channel, now));
+      slow_capacity += channel.sender.get_controller().is_measured() ? get_capacity(assignment) : fast_capacity;
+    }
+  }
+  limits.saturation_rate = saturation_share * fast_capacity;
+  if (slow_capacity < min_slow_gain * fast_capacity) limits.lead_time = {};
+  return limits;
+}
 
 Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, TimePoint now) {
   Schedule schedule;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "multilink/channel.h"
+#include "multilink/delay_floor.h"
 #include "multilink/queue_manager.h"
 
 namespace stackbond {
@@ -18,11 +19,12 @@ struct Assignment {
 struct Schedule {
   boost::container::static_vector<Assignment, max_channel_count> assignments;
   QueueLimits queue_limits;
-  // The delay by which the channels that are not slow differ.
-  Duration skew{};
 };
 
 // Orders the usable channels by predicted arrival time and policy, and updates Channel::is_slow.
 Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, TimePoint now);
+
+// Requires a schedule with at least one assignment.
+DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling, TimePoint now);
 
 }  // namespace stackbond

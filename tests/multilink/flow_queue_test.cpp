@@ -158,7 +158,7 @@ TEST_F(FlowQueueTest, BatchesSlowTransfersTogetherButNeverACall) {
 }
 
 TEST_F(FlowQueueTest, AppliesTheDelayFloorOnlyToALongHeavyFlow) {
-  queue.set_delay_floor(20ms, 100'000);
+  queue.set_delay_floor_limits({.skew_floor = 20ms, .heavy_rate = 100'000});
   for (int second = 0; second < 10; ++second) {
     if (second == 5) {
       EXPECT_LT(last_sojourn, 5ms);
@@ -172,6 +172,18 @@ TEST_F(FlowQueueTest, AppliesTheDelayFloorOnlyToALongHeavyFlow) {
   EXPECT_GE(last_sojourn, 20ms);
   enqueue_packets(1, make_packet(2));
   EXPECT_EQ(dequeue_port(), 2);
+}
+
+TEST(IpPacketTest, TakesTcpAndQuicAsResponsive) {
+  Bytes packet = make_packet(1);
+  EXPECT_TRUE(identify_flow(packet).is_responsive);
+  packet[9] = 17;
+  EXPECT_FALSE(identify_flow(packet).is_responsive);
+  for (const size_t offset : {20, 22}) {
+    Bytes quic_packet = packet;
+    boost::endian::store_big_u16(&quic_packet[offset], 443);
+    EXPECT_TRUE(identify_flow(quic_packet).is_responsive);
+  }
 }
 
 TEST(IpPacketTest, KeepsIpFragmentsInOneFlow) {
