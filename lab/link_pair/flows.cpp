@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;
+constexpr uint8_t expedited_traffic_class = 46 << 2;
 constexpr size_t stamp_offset = 24;
 constexpr size_t segment_payload_size = 1448;
 constexpr size_t ack_size = 52;
@@ -72,8 +73,9 @@ Duration UdpFlow::get_delay(double percentile) const {
 void UdpFlow::send_next_packet(uint32_t generation, double time_us) {
   if (generation != generation_) return;
   const size_t size = packet_sizes_[sent_count_ % packet_sizes_.size()];
-  pair_.send_packet(sender_,
-                    make_packet(size, udp_protocol, port_, {pair_.get_time(), static_cast<uint32_t>(sent_count_++)}));
+  Bytes packet = make_packet(size, udp_protocol, port_, {pair_.get_time(), static_cast<uint32_t>(sent_count_++)});
+  if (is_expedited_) packet[1] = expedited_traffic_class;
+  pair_.send_packet(sender_, packet);
   time_us += 8 * static_cast<double>(size) / rate_mbps_;
   pair_.schedule_action(TimePoint(Duration(std::llround(time_us))),
                         [this, generation, time_us] { send_next_packet(generation, time_us); });

@@ -17,6 +17,8 @@ class UdpFlow {
 
   // A rate of 0 pauses the flow.
   void set_rate(double rate_mbps);
+  // Marks the following packets for Expedited Forwarding.
+  void mark_expedited() { is_expedited_ = true; }
   // Restarts the delay and gap statistics.
   void reset_statistics();
 
@@ -37,6 +39,7 @@ class UdpFlow {
   uint16_t port_;
   std::vector<size_t> packet_sizes_;
   double rate_mbps_ = 0;
+  bool is_expedited_ = false;
   // Rises with each change of rate, which cancels the scheduled packet.
   uint32_t generation_ = 0;
   uint64_t sent_count_ = 0;

@@ -62,7 +62,8 @@ PathHint ChannelSender::get_hint() const {
       .max_datagram_size = static_cast<uint16_t>(mtu_prober_.is_measured() ? mtu_prober_.get_max_size() : 0)};
 }
 
-void ChannelSender::start_burst(TimePoint now) {
+void ChannelSender::start_burst(bool carries_slow_start, TimePoint now) {
+  carries_slow_start_ = carries_slow_start;
   is_burst_limited_ = is_waiting_ || now <= next_send_time_ + timer_slack;
 }
 
@@ -92,7 +93,8 @@ uint64_t ChannelSender::add_datagram(SentDatagram datagram, std::span<const Piec
     if (forward_delay_.get_mean() - expected_delay > max_stale_delay) forward_delay_.assume(expected_delay);
   }
   if (log_.forget_before(now - record_lifetime)) mtu_prober_.cancel_probes();
-  const double seconds = static_cast<double>(datagram.size + outer_header_size) / controller_.get_pacing_rate(now);
+  const double seconds =
+      static_cast<double>(datagram.size + outer_header_size) / controller_.get_pacing_rate(carries_slow_start_, now);
   next_send_time_ = std::max(next_send_time_, now - timer_slack) + Duration(std::lround(seconds * 1e6));
   datagram.burst_time = std::max(next_send_time_ - now, Duration::zero());
   datagram.is_limited = is_burst_limited_ && !pieces.empty();
@@ -136,11 +138,13 @@ void ChannelSender::handle_timeout(TimePoint now) {
 }
 
 Duration ChannelSender::get_expected_delay(TimePoint now) const {
-  Duration delay = get_forward_delay(now) + get_penalty(now);
-  if (loss_fraction_ > 0.02) {
-    delay += scale_duration(loss_cost, loss_fraction_ * get_decay(now - last_sample_time_, 4 * penalty_half_life));
-  }
-  return delay;
+  return get_forward_delay(now) + get_failure_cost(now);
+}
+
+Duration ChannelSender::get_failure_cost(TimePoint now) const {
+  if (loss_fraction_ <= 0.02) return get_penalty(now);
+  return get_penalty(now) +
+         scale_duration(loss_cost, loss_fraction_ * get_decay(now - last_sample_time_, 4 * penalty_half_life));
 }
 
 Duration ChannelSender::get_feedback_delay(TimePoint now) const {
@@ -163,8 +167,7 @@ size_t ChannelSender::get_window(TimePoint now) const {
   const Duration flight_time = get_base_feedback_delay() + 2 * return_delay_.get_deviation() +
                                controller_.get_tolerated_delay() + get_receipt_delay(ReceiptMode::normal) +
                                timeout_margin;
-  const double rate = std::max(controller_.get_pacing_rate(now), controller_.get_capacity());
-  return static_cast<size_t>(rate * to_seconds(flight_time)) + 2 * max_packet_size;
+  return static_cast<size_t>(controller_.get_window_rate(now) * to_seconds(flight_time)) + 2 * max_packet_size;
 }
 
 Duration ChannelSender::get_forward_delay(TimePoint now) const {

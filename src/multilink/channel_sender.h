@@ -22,7 +22,7 @@ class ChannelSender {
 
   // Pacing. A burst starts when is_ready() and lasts while can_continue_burst().
   [[nodiscard]] bool is_ready(TimePoint now) const { return next_send_time_ <= now && has_window(now); }
-  void start_burst(TimePoint now);
+  void start_burst(bool carries_slow_start, TimePoint now);
   [[nodiscard]] bool can_continue_burst(TimePoint now) const;
   // Records whether data waits for this channel. Returns when it may be sent, unless that takes a receipt.
   TimePoint set_waiting(bool is_waiting, TimePoint now);
@@ -49,6 +49,8 @@ class ChannelSender {
   [[nodiscard]] bool has_sent() const { return log_.get_next_number() > 0; }
   // Returns the one-way delay plus the expected cost of losses and stalls. Only differences are meaningful.
   [[nodiscard]] Duration get_expected_delay(TimePoint now) const;
+  // Returns that cost.
+  [[nodiscard]] Duration get_failure_cost(TimePoint now) const;
   // Returns the usual time from sending a datagram to its receipt, excluding the receiver's receipt delay.
   [[nodiscard]] Duration get_feedback_delay(TimePoint now) const;
   // Returns the round-trip time on this channel alone, or zero if it is unknown.
@@ -92,6 +94,7 @@ class ChannelSender {
   bool is_stalled_ = false;
   bool is_waiting_ = false;
   bool is_burst_limited_ = false;
+  bool carries_slow_start_ = false;
 };
 
 }  // namespace stackbond

@@ -44,6 +44,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   stored->enqueue_time = now;
   copy_bytes(packet, stored->get_storage());
 
+  if (identity.is_expedited) expedited_maintenance_count_ = 2;
   if (identity.is_responsive) {
     ++flow.responsive_packet_count;
     ++flow.recent_packet_count;
@@ -145,6 +146,7 @@ void FlowQueue::extract_packets(const std::function<void(ByteView)>& handle_pack
 
 void FlowQueue::run_maintenance(TimePoint now) {
   update_delay_floors(now);
+  if (has_expedited_flow()) --expedited_maintenance_count_;
   if (empty()) {
     for (auto* list : {&new_flows_, &old_flows_}) {
       while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;
@@ -187,9 +189,8 @@ void FlowQueue::classify_arrival(Flow& flow, size_t size, TimePoint now) {
   ++flow.packet_count;
   flow.has_large_packet = flow.has_large_packet || size >= min_transfer_packet_size;
   const bool is_transfer = flow.has_large_packet && flow.packet_count > min_transfer_packet_count;
-  const bool is_in_slow_start =
-      flow.responsive_packet_count > 0 && flow.responsive_packet_count < slow_start_packet_count;
-  if ((is_transfer || flow.mean_gap < min_sparse_gap) && !is_in_slow_start) {
+  is_in_slow_start_ = flow.responsive_packet_count > 0 && flow.responsive_packet_count < slow_start_packet_count;
+  if ((is_transfer || flow.mean_gap < min_sparse_gap) && !is_in_slow_start_) {
     batch_timer_.add_bulk_packet(direct_bytes_, empty(), now);
   } else {
     batch_timer_.add_urgent_packet();

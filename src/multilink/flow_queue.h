@@ -70,6 +70,10 @@ class FlowQueue {
   [[nodiscard]] bool has_ready_packet() const { return backlogged_flow_count_ > held_flows_.size(); }
   [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_timer_.get_batch_time(); }
   [[nodiscard]] size_t get_bytes() const { return bytes_; }
+  // Returns whether the latest packet is among the first of a responsive flow.
+  [[nodiscard]] bool is_in_slow_start() const { return is_in_slow_start_; }
+  // Returns whether a packet with FlowIdentity::is_expedited has arrived within the last one or two maintenances.
+  [[nodiscard]] bool has_expedited_flow() const { return expedited_maintenance_count_ > 0; }
   // Returns the size of the packets that are not preloaded.
   [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
 
@@ -122,6 +126,8 @@ class FlowQueue {
   PoolAccount& account_;
   FlowQueueListener& listener_;
   QueueDiscipline discipline_ = QueueDiscipline::fair;
+  bool is_in_slow_start_ = false;
+  uint8_t expedited_maintenance_count_ = 0;
   BatchTimer batch_timer_;
   std::vector<Flow> flows_;
   absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;

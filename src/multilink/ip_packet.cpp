@@ -14,11 +14,12 @@ constexpr size_t ipv6_header_size = 40;
 constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;
 constexpr uint16_t quic_port = 443;
+constexpr uint8_t expedited_code_point = 46;
 
 bool is_ipv4(ByteView packet) { return packet.size() >= ipv4_header_size && packet[0] >> 4 == 4; }
 bool is_ipv6(ByteView packet) { return packet.size() >= ipv6_header_size && packet[0] >> 4 == 6; }
 
-FlowIdentity hash_flow(ByteView addresses, uint8_t protocol, ByteView transport_header) {
+FlowIdentity hash_flow(uint8_t traffic_class, ByteView addresses, uint8_t protocol, ByteView transport_header) {
   uint64_t hash = uint64_t{protocol} << 32;
   bool is_responsive = protocol == tcp_protocol;
   if ((protocol == tcp_protocol || protocol == udp_protocol) && transport_header.size() >= 4) {
@@ -28,18 +29,21 @@ FlowIdentity hash_flow(ByteView addresses, uint8_t protocol, ByteView transport_
   }
   for (size_t offset = 0; offset < addresses.size(); offset += 8)
     hash = mix_bits(hash) ^ load_big_u64(&addresses[offset]);
-  return {mix_bits(hash), is_responsive};
+  return {mix_bits(hash), is_responsive, traffic_class >> 2 == expedited_code_point};
 }
 
 }  // namespace
 
 FlowIdentity identify_flow(ByteView packet) {
-  if (is_ipv6(packet)) return hash_flow(packet.subspan(8, 32), packet[6], packet.subspan(ipv6_header_size));
+  if (is_ipv6(packet)) {
+    const auto traffic_class = static_cast<uint8_t>(load_big_u16(packet.data()) >> 4);
+    return hash_flow(traffic_class, packet.subspan(8, 32), packet[6], packet.subspan(ipv6_header_size));
+  }
   if (!is_ipv4(packet)) return {};
   // Only the first IP fragment has ports, and all fragments must stay in one flow.
   const bool is_fragment = (load_big_u16(&packet[6]) & 0x3fff) != 0;
   const size_t header_size = std::min(size_t{packet[0] & 0x0fU} * 4, packet.size());
-  return hash_flow(packet.subspan(12, 8), packet[9], is_fragment ? ByteView() : packet.subspan(header_size));
+  return hash_flow(packet[1], packet.subspan(12, 8), packet[9], is_fragment ? ByteView() : packet.subspan(header_size));
 }
 
 bool mark_congestion(MutableByteView packet) {

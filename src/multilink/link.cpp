@@ -250,7 +250,7 @@ void Link::State::run_maintenance(TimePoint now) {
   }
   if (!is_agent() && term_) update_hints(now);
   if (source_.get_queue().has_responsive_load()) {
-    const Schedule schedule = make_schedule(channels_, options_.scheduling, now);
+    const Schedule schedule = schedule_channels(now);
     if (!schedule.assignments.empty()) {
       source_.get_queue().set_delay_floor_limits(get_delay_floor_limits(schedule, options_.scheduling, now));
     }

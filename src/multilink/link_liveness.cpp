@@ -49,7 +49,7 @@ TimePoint Link::State::schedule_keepalive(TimePoint now) {
   const bool has_data_stopped = last_receive_time_ - last_data_receive_time_ < data_silence_timeout / 2;
   const TimePoint keepalive_time = last_receive_time_ + (has_data_stopped ? data_silence_timeout : keepalive_interval);
   if (now < keepalive_time) return keepalive_time;
-  const Schedule schedule = make_schedule(channels_, options_.scheduling, now);
+  const Schedule schedule = schedule_channels(now);
   if (schedule.assignments.empty()) {
     is_searching_ = true;
   } else {

@@ -8,6 +8,7 @@ constexpr Duration lazy_receipt_pause = 60ms;
 constexpr Duration min_piggyback_interval = 10ms;
 // A channel that has been silent for this long while another was not may have failed.
 constexpr Duration max_control_channel_silence = 80ms;
+constexpr Duration max_control_skew = 55ms;
 // All channels must fail for this long to count as an outage.
 constexpr Duration min_outage_duration = 100ms;
 constexpr Duration max_recovery_time = 15s;
@@ -27,7 +28,7 @@ TimePoint Link::State::send_data(TimePoint now) {
   }
   const TimePoint batch_time = source_.get_batch_time();
   const bool is_batching = has_work && now < batch_time;
-  const Schedule schedule = has_work && !is_batching ? make_schedule(channels_, options_.scheduling, now) : Schedule();
+  const Schedule schedule = has_work && !is_batching ? schedule_channels(now) : Schedule();
   if (schedule.assignments.empty()) {
     outage_start_time_ = has_work && !is_batching ? std::min(outage_start_time_, now) : no_deadline;
     for (const auto& channel : channels_) channel->sender.set_waiting(false, now);
@@ -44,6 +45,10 @@ TimePoint Link::State::send_data(TimePoint now) {
     deadline = std::min(deadline, assignment.channel->sender.set_waiting(has_data(assignment), now));
   }
   return deadline;
+}
+
+Schedule Link::State::schedule_channels(TimePoint now) {
+  return make_schedule(channels_, options_.scheduling, source_.get_queue().has_expedited_flow(), now);
 }
 
 PacketSource::Context Link::State::prepare_queue(const Schedule& schedule, TimePoint now) {
@@ -72,7 +77,7 @@ bool Link::State::has_data(const Assignment& assignment) {
 
 void Link::State::send_burst(const Assignment& assignment, const PacketSource::Context& context) {
   Channel& channel = *assignment.channel;
-  channel.sender.start_burst(context.now);
+  channel.sender.start_burst(source_.get_queue().is_in_slow_start(), context.now);
   bool has_full_datagram = false;
   for (size_t count = 0; count < max_burst_datagram_count; ++count) {
     has_full_datagram = send_data_datagram(assignment, context) || has_full_datagram;
@@ -180,7 +185,7 @@ TimePoint Link::State::send_link_control(TimePoint now) {
 }
 
 Channel* Link::State::select_control_channel(TimePoint now) {
-  const Schedule schedule = make_schedule(channels_, options_.scheduling, now);
+  const Schedule schedule = schedule_channels(now);
   if (schedule.assignments.empty()) return nullptr;
   // Alternating between the two fastest channels that the peer uses keeps receipts flowing when one of them fails.
   uses_second_control_channel_ = !uses_second_control_channel_;
@@ -188,7 +193,11 @@ Channel* Link::State::select_control_channel(TimePoint now) {
   Channel* selected = nullptr;
   for (const Assignment& assignment : schedule.assignments) {
     Channel* const channel = assignment.channel;
-    if (channel->is_slow || channel->policy != first->policy) break;
+    if (channel->policy != first->policy) continue;
+    // A channel that is slow only because of its past failures can replace silent ones.
+    if (channel->is_slow && (selected != nullptr || assignment.delay - channel->sender.get_failure_cost(now) >
+                                                        schedule.assignments.front().delay + max_control_skew))
+      continue;
     if (last_receive_time_ - channel->last_receive_time > max_control_channel_silence) continue;
     if (std::exchange(selected, channel) != nullptr || !uses_second_control_channel_) break;
   }

@@ -145,6 +145,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
 
   // link_send.cpp. The functions that return a time return their next deadline.
   TimePoint send_data(TimePoint now);
+  Schedule schedule_channels(TimePoint now);
   PacketSource::Context prepare_queue(const Schedule& schedule, TimePoint now);
   bool has_data(const Assignment& assignment);
   void send_burst(const Assignment& assignment, const PacketSource::Context& context);

@@ -23,6 +23,19 @@ constexpr Duration max_noise = 60ms;
 constexpr Duration drain_margin = 2ms;
 constexpr Duration max_drain_amount = 300ms;
 constexpr size_t min_interval_bytes = 4'000;
+// A sender in slow start takes any pacing delay for saturation, and then grows only slowly. Its own window limits what
+// this rate can put into the queue of a slower channel.
+constexpr double slow_start_rate = 5e6;
+// The standing queue grows by this much per unit of variation above that of a constant channel.
+constexpr Duration standing_queue_slope = 300ms;
+constexpr Duration max_standing_queue = 15ms;
+constexpr double constant_variation = 0.04;
+constexpr double min_variable_variation = 0.05;
+constexpr double variation_sample_count = 64;
+// Below the period of MinimumFilter, which needs a sample without a queue.
+constexpr Duration full_drain_interval = 4s;
+// The standing queue is refilled within this time plus two feedback delays.
+constexpr Duration refill_time = 30ms;
 
 }  // namespace
 
@@ -51,12 +64,20 @@ void RateController::start_term() {
 void RateController::assume_capacity(double capacity) {
   capacity_ = std::clamp(capacity, min_capacity, max_capacity);
   gain_ = max_cruise_gain;
+  is_starting_ = false;
   is_measured_ = true;
 }
 
-double RateController::get_pacing_rate(TimePoint now) const {
-  return capacity_ * (now < drain_.end_time ? drain_gain : gain_);
+double RateController::get_pacing_rate(bool carries_slow_start, TimePoint now) const {
+  if (is_starting_ && carries_slow_start) return std::max(capacity_ * gain_, slow_start_rate);
+  return capacity_ * (now < drain_.end_time ? drain_gain : gain_ + refill_gain_);
 }
+
+double RateController::get_window_rate(TimePoint now) const {
+  return capacity_ * (now < drain_.end_time ? 1 : gain_ + refill_gain_);
+}
+
+bool RateController::is_variable() const { return variation_ > min_variable_variation; }
 
 void RateController::update_delays(const DeliverySample& sample) {
   if (!empty_delay_) {
@@ -80,6 +101,7 @@ void RateController::evaluate_drain(const DeliverySample& sample) {
   if (sample.send_time <= drain_.start_time) drain_.start_delay = sample.delay;
   if (sample.send_time < drain_.end_time) return;
   drain_.is_evaluated = true;
+  if (drain_.is_partial) return;
   drain_.has_emptied_queue = drain_.start_delay - sample.delay < drain_.amount * 2 / 3;
   if (sample.delay < *empty_delay_) {
     empty_delay_ = sample.delay;
@@ -92,8 +114,16 @@ void RateController::start_drain(Duration delay, TimePoint now) {
   // The queue has grown further while this sample was under way.
   const Duration growth = scale_duration(std::min(feedback_delay_, now - gain_time_), std::min(gain_ - 1, 0.1));
   const Duration margin = drain_margin + (drain_.has_emptied_queue ? 0ms : noise_ / 2);
-  const Duration amount = std::min(queue_delay_ + growth + margin, max_drain_amount);
-  drain_ = {now, now + scale_duration(amount, 1 / (1 - drain_gain)), amount, delay, false};
+  const bool is_partial = get_standing_queue() > 0ms && now - full_drain_time_ < full_drain_interval;
+  if (!is_partial) full_drain_time_ = now;
+  const Duration amount =
+      std::min(queue_delay_ + growth + (is_partial ? -get_standing_queue() : margin), max_drain_amount);
+  drain_ = {.start_time = now,
+            .end_time = now + scale_duration(amount, 1 / (1 - drain_gain)),
+            .amount = amount,
+            .start_delay = delay,
+            .is_evaluated = false,
+            .is_partial = is_partial};
   reset_gain(drain_.end_time);
 }
 
@@ -117,7 +147,10 @@ void RateController::finish_interval(const DeliverySample& sample, TimePoint now
       has_long_queue || (is_limited && !is_in_drain && (queue_delay_ > get_queue_limit() / 3 || is_lossy));
 
   if (is_saturated && (has_queue || is_lossy || !is_accelerating())) {
-    const double rate = std::min(carried_bytes / to_seconds(arrival_span), 2 * capacity_ * gain_);
+    const double rate = std::min(carried_bytes / to_seconds(arrival_span),
+                                 2 * std::max(capacity_ * gain_, is_starting_ ? slow_start_rate : 0));
+    if (gain_ <= max_cruise_gain)
+      variation_ += (std::min(std::abs(rate / capacity_ - 1), 0.5) - variation_) / variation_sample_count;
     capacity_ += (rate - capacity_) * (has_long_queue || gain_ > max_cruise_gain ? 0.6 : 0.25);
     is_measured_ = true;
   } else if (const double rate = carried_bytes / to_seconds(std::max(arrival_span, send_span)); rate > capacity_) {
@@ -126,9 +159,12 @@ void RateController::finish_interval(const DeliverySample& sample, TimePoint now
   }
   capacity_ = std::clamp(capacity_, min_capacity, max_capacity);
 
-  if (has_queue && drain_.is_evaluated && (is_limited || has_long_queue)) {
+  const Duration standing_queue = get_standing_queue();
+  const Duration missing_queue = std::clamp(standing_queue - queue_delay_, Duration::zero(), standing_queue);
+  refill_gain_ = is_lossy ? 0 : to_seconds(missing_queue) / to_seconds(refill_time + 2 * feedback_delay_);
+  if (queue_delay_ > get_drain_threshold() && drain_.is_evaluated && (is_limited || has_long_queue)) {
     start_drain(sample.delay, now);
-  } else if (is_lossy) {
+  } else if (is_lossy || (has_queue && is_saturated && standing_queue > 0ms && drain_.is_evaluated)) {
     reset_gain(now);
   } else if (is_limited && !has_queue && interval_->send_time >= gain_time_) {
     raise_gain(send_span, now);
@@ -144,6 +180,7 @@ void RateController::raise_gain(Duration send_span, TimePoint now) {
 }
 
 void RateController::reset_gain(TimePoint now) {
+  is_starting_ = false;
   // A saturated channel reaches the queue limit after about this long.
   const Duration cycle_time = 150ms + feedback_delay_;
   gain_ = std::clamp(1 + to_seconds(get_queue_limit()) / to_seconds(cycle_time), min_gain, max_cruise_gain);
@@ -152,5 +189,12 @@ void RateController::reset_gain(TimePoint now) {
 }
 
 Duration RateController::get_queue_limit() const { return min_queue_limit + 2 * jitter_; }
+
+Duration RateController::get_standing_queue() const {
+  return std::clamp<Duration>(scale_duration(standing_queue_slope, variation_ - constant_variation), 0ms,
+                              max_standing_queue);
+}
+
+Duration RateController::get_drain_threshold() const { return get_queue_limit() + get_standing_queue(); }
 
 }  // namespace stackbond

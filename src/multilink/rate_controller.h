@@ -25,7 +25,8 @@ struct DeliverySample {
 // The congestion controller of one channel (journal/congestion_control.md). It paces slightly above the measured
 // capacity, and faster for as long as that builds no queue. When a short queue has formed, it slows down for just long
 // enough to remove it. The delay at the end of such a drain is the reference for the next one, so jitter and route
-// changes are not taken for a queue. Rates are in bytes per second.
+// changes are not taken for a queue. A channel whose capacity varies keeps a short standing queue, which it sends when
+// the capacity rises. Rates are in bytes per second.
 class RateController {
  public:
   // `feedback_delay` is the time from sending a datagram to its receipt, without queueing.
@@ -37,11 +38,16 @@ class RateController {
   void assume_capacity(double capacity);
 
   [[nodiscard]] double get_capacity() const { return capacity_; }
-  [[nodiscard]] double get_pacing_rate(TimePoint now) const;
+  // `carries_slow_start` means that the data comes from a sender whose own window is still small.
+  [[nodiscard]] double get_pacing_rate(bool carries_slow_start, TimePoint now) const;
+  // Returns the rate that sizes the window.
+  [[nodiscard]] double get_window_rate(TimePoint now) const;
   // Returns the highest delay above DeliverySample::base_delay that starts no drain.
-  [[nodiscard]] Duration get_tolerated_delay() const { return noise_ + get_queue_limit(); }
+  [[nodiscard]] Duration get_tolerated_delay() const { return noise_ + get_drain_threshold(); }
   // Returns whether the rate is rising fast enough to need prompt receipts.
   [[nodiscard]] bool is_accelerating() const { return gain_ >= 1.5; }
+  // Returns whether the capacity or the delay of the saturated channel changes from one measurement to the next.
+  [[nodiscard]] bool is_variable() const;
   // Returns whether get_capacity() is more than the initial guess.
   [[nodiscard]] bool is_measured() const { return is_measured_; }
 
@@ -65,6 +71,8 @@ class RateController {
     bool is_evaluated = true;
     // The delay fell by less than `amount`, so no queue was left.
     bool has_emptied_queue = true;
+    // It leaves the standing queue, so it says nothing about the delay without a queue.
+    bool is_partial = false;
   };
 
   void update_delays(const DeliverySample& sample);
@@ -74,6 +82,8 @@ class RateController {
   void raise_gain(Duration send_span, TimePoint now);
   void reset_gain(TimePoint now);
   [[nodiscard]] Duration get_queue_limit() const;
+  [[nodiscard]] Duration get_standing_queue() const;
+  [[nodiscard]] Duration get_drain_threshold() const;
 
   double capacity_ = 480'000;
   // The pacing rate over the capacity, except in a drain.
@@ -82,6 +92,11 @@ class RateController {
   // The queue that the current gain would have built if the channel were saturated.
   Duration probed_queue_{};
   double loss_fraction_ = 0;
+  // Added to the gain while the queue is shorter than the standing queue.
+  double refill_gain_ = 0;
+  // The mean relative difference between the capacity and its next sample.
+  double variation_ = 0;
+  TimePoint full_drain_time_ = distant_past;
   // The delay of the loaded channel without a queue, and its excess over the base delay.
   std::optional<Duration> empty_delay_;
   Duration noise_ = 4ms;
@@ -93,6 +108,8 @@ class RateController {
   std::optional<Interval> interval_;
   Drain drain_;
   bool is_measured_ = false;
+  // The channel has never been saturated, and its capacity is not assumed.
+  bool is_starting_ = true;
 };
 
 }  // namespace stackbond

@@ -10,10 +10,15 @@ constexpr Duration slow_exit_skew = 55ms;
 constexpr Duration grace_time = 200ms;
 // The backlog, at the rate of the other channels, that counts as saturation for a metered channel.
 constexpr Duration metered_backlog_time = 100ms;
-// A packet that waits for a faster channel can arrive later than on a slower one. But one on the slower channel also
-// delays every later packet. The threshold is therefore this fraction of the backlog for equal arrival times.
-constexpr double skew_fraction = 0.5;
+// A packet on a slower channel delays every later packet. That channel therefore starts only at most of the backlog
+// for equal arrival times. While it is in use, that delay is there already, and a backlog would only add to it.
+constexpr double start_skew_fraction = 0.75;
+constexpr double stop_skew_fraction = 0.1;
+constexpr Duration max_use_gap = 10ms;
 constexpr double min_head_share = 0.015;
+// Steady channels replace variable ones if they have this share of the capacity and this much more delay at most.
+constexpr double min_steady_share = 0.05;
+constexpr Duration max_steady_skew = 30ms;
 constexpr Duration lead_margin = 15ms;
 constexpr Duration min_queue_target = 25ms;
 // Added to the queue target while a channel's rate is still rising fast.
@@ -48,7 +53,10 @@ Duration get_threshold_time(const Assignment& assignment, const Assignment& fast
                             TimePoint now) {
   const Duration skew = std::max(assignment.delay - faster.delay, Duration::zero());
   const Duration policy_time = assignment.channel->policy > faster.channel->policy ? metered_backlog_time : 0ms;
-  if (!assignment.channel->is_slow) return scale_duration(skew, skew_fraction) + policy_time;
+  if (!assignment.channel->is_slow) {
+    const bool is_in_use = now - assignment.channel->last_send_time < max_use_gap;
+    return scale_duration(skew, is_in_use ? stop_skew_fraction : start_skew_fraction) + policy_time;
+  }
   return (scheduling == Scheduling::late_binding ? get_lead_time(*assignment.channel, now) : skew) + policy_time;
 }
 
@@ -67,6 +75,26 @@ void mark_slow_channels(Schedule& schedule, Duration fastest_delay) {
         head_capacity > 0 && head_capacity < total_capacity * (is_slow ? min_head_share : 2 * min_head_share);
     is_slow = !is_needed && assignment.delay - fastest_delay > (is_slow ? slow_exit_skew : slow_entry_skew);
     if (!is_slow) head_capacity += get_capacity(assignment);
+  }
+}
+
+// Every drop in the rate of a channel that carries the head of the queue delays all flows. Variable channels therefore
+// count as slow if steady ones of similar delay can take their place. The assignments are in order of delay.
+void mark_variable_channels(Schedule& schedule, ChannelPolicy primary_policy) {
+  const auto is_variable = [](const Assignment& assignment) {
+    return assignment.channel->sender.get_controller().is_variable();
+  };
+  const Duration max_delay = schedule.assignments.front().delay + max_steady_skew;
+  double total_capacity = 0;
+  double steady_capacity = 0;
+  for (const Assignment& assignment : schedule.assignments) {
+    total_capacity += get_capacity(assignment);
+    if (assignment.channel->is_slow || assignment.channel->policy != primary_policy) continue;
+    if (!is_variable(assignment) && assignment.delay < max_delay) steady_capacity += get_capacity(assignment);
+  }
+  if (steady_capacity < min_steady_share * total_capacity) return;
+  for (const Assignment& assignment : schedule.assignments) {
+    if (is_variable(assignment)) assignment.channel->is_slow = true;
   }
 }
 
@@ -120,21 +148,33 @@ DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling sch
   return limits;
 }
 
-Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, TimePoint now) {
+Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, bool has_expedited_flow, TimePoint now) {
   Schedule schedule;
   const ChannelPolicy primary_policy = find_primary_policy(channels, now);
   Duration fastest_delay = Duration::max();
+  Duration failed_delay = Duration::max();
+  const ChannelSender* fastest = nullptr;
   for (const auto& channel : channels) {
     if (channel->policy > std::max(primary_policy, ChannelPolicy::metered) || !channel->sender.has_delay() ||
         !is_usable_or_in_grace(*channel, now))
       continue;
     const Duration delay = channel->sender.get_expected_delay(now);
     if (channel->is_usable()) schedule.assignments.push_back({channel.get(), delay});
-    if (channel->policy == primary_policy) fastest_delay = std::min(fastest_delay, delay);
+    if (channel->policy != primary_policy) continue;
+    if (!channel->is_usable()) {
+      failed_delay = std::min(failed_delay, delay);
+    } else if (delay < fastest_delay) {
+      fastest_delay = delay;
+      fastest = &channel->sender;
+    }
   }
-  if (schedule.assignments.empty() || fastest_delay == Duration::max()) return {};
+  if (fastest == nullptr) return {};
+  // The head of the queue waits for a failed channel because of the others' delay, but not of their past failures.
+  if (failed_delay < fastest_delay)
+    fastest_delay = std::min(fastest_delay, failed_delay + fastest->get_failure_cost(now));
 
   mark_slow_channels(schedule, fastest_delay);
+  if (has_expedited_flow && scheduling == Scheduling::late_binding) mark_variable_channels(schedule, primary_policy);
   std::ranges::sort(schedule.assignments, {}, [](const Assignment& assignment) {
     return std::tuple(assignment.channel->is_slow, assignment.channel->policy, assignment.delay);
   });

@@ -17,7 +17,7 @@ class FieldReportTest : public LinkPairTest {
 };
 
 TEST_P(FieldReportTest, AFastAndASlowLineAddUp) {
-  EXPECT_GT(measure_share({make_channel(65, 65, 10ms), make_channel(12, 12, 40ms)}, 1, 15s, 10s), 0.85);
+  EXPECT_GT(measure_share({make_channel(65, 65, 10ms), make_channel(12, 12, 40ms)}, 1, 5s, 5s), 0.85);
 }
 
 TEST_P(FieldReportTest, LeoAndCellularExceedEitherAlone) {
@@ -175,6 +175,18 @@ TEST_P(FieldReportTest, LeoReconfigurationsLoseNothing) {
   EXPECT_EQ(pair->get_port(1), 1);
 }
 
+TEST_P(FieldReportTest, AChannelWhoseRateChangesQuicklyStaysFull) {
+  // As on Starlink, the rate changes by tens of percent within a few round trips. The mean is 18 Mbit/s.
+  ChannelModel channel = make_channel(18, 18, 11ms);
+  std::mt19937_64 random(1);
+  for (int64_t start_ms = 0; start_ms < 20'000; start_ms += 40) {
+    const auto count = static_cast<int64_t>(30 + random() % 61);
+    for (int64_t index = 1; index <= count; ++index)
+      channel.down.capacity_trace.push_back(start_ms + 40 * index / count);
+  }
+  EXPECT_GT(measure_share({channel}, 1, 10s, 20s), 0.95);
+}
+
 TEST_P(FieldReportTest, TheRateEstimateFollowsAStepDown) {
   start({make_channel(100, 100, 20ms)});
   add_udp_flow(sender, 100);
@@ -193,6 +205,21 @@ TEST_P(FieldReportTest, ACallStaysFastBesideSaturatingTransfers) {
   call.reset_statistics();
   pair->run_for(15s);
   EXPECT_LT(call.get_delay(99), 150ms);
+  expect_complete(call);
+}
+
+TEST_P(FieldReportTest, AnExpeditedCallAvoidsVariableChannels) {
+  const ChannelModel adsl = make_dsl_channel(13, 1);
+  const std::vector channels{adsl, adsl, adsl, make_lte_channel()};
+  start(channels);
+  for (const Side side : both_sides) add_tcp_flows(side);
+  UdpFlow& call = add_call(sender);
+  call.mark_expedited();
+  pair->run_for(15s);
+  call.reset_statistics();
+  const double ceiling = get_goodput_ceiling(channels, Side::owner) + get_goodput_ceiling(channels, Side::agent);
+  EXPECT_GT(measure_goodput(20s), 0.8 * ceiling);
+  EXPECT_LT(call.get_delay(99), 100ms);
   expect_complete(call);
 }
 

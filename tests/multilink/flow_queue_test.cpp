@@ -186,6 +186,18 @@ TEST(IpPacketTest, TakesTcpAndQuicAsResponsive) {
   }
 }
 
+TEST(IpPacketTest, ReadsTheExpeditedCodePointBesideTheEcnField) {
+  Bytes packet = make_packet(1, 1000, true);
+  EXPECT_FALSE(identify_flow(packet).is_expedited);
+  packet[1] = 0xba;
+  EXPECT_TRUE(identify_flow(packet).is_expedited);
+  packet[0] = 0x6b;
+  packet[1] = 0x20;
+  EXPECT_FALSE(identify_flow(packet).is_expedited);
+  packet[1] = 0xa0;
+  EXPECT_TRUE(identify_flow(packet).is_expedited);
+}
+
 TEST(IpPacketTest, KeepsIpFragmentsInOneFlow) {
   Bytes first = make_packet(1);
   Bytes second = make_packet(2);
