@@ -18,6 +18,9 @@ from live_lab import (DEFAULT_LAB_PROGRAM, DIRECTIONS, Lab, Transfer, get_steady
 DELAYS_MS = (10, 25, 40, 310)
 LOSS_PERCENTS = (0.1, 0.5, 0.5, 1.0)
 PING_INTERVAL_S = 0.02
+SECONDS_PER_MONTH = 31 * 86400
+# How much longer the header of IPv6 is than that of IPv4.
+IPV6_EXTRA_BYTES = 20
 
 
 @dataclass(frozen=True)
@@ -26,7 +29,7 @@ class Case:
     congestion_control: str = "cubic"
     flow_count: int = 1
     is_lossy: bool = False
-    # "bulk", "download" or "black-hole"
+    # "bulk", "download", "black-hole" or "idle"
     kind: str = "bulk"
 
 
@@ -38,16 +41,17 @@ CASES = (
     Case("download-cubic", kind="download"),
     Case("download-bbr", "bbr", kind="download"),
     Case("black-hole", kind="black-hole"),
+    Case("idle", kind="idle"),
 )
 
 
-def make_scenario(is_lossy: bool) -> str:
-    """Returns a site with four 25 Mbit/s channels and 300 ms of skew."""
+def make_scenario(is_lossy: bool, copy_count: int = 1) -> str:
+    """Returns a site with `copy_count` times four 25 Mbit/s channels and 300 ms of skew."""
     text = "seed = 1\nduration_s = 60\nwarmup_s = 30\n[servers]\ncount = 3\nmax_bundles = 20\n"
     for delay_ms, loss_percent in zip(DELAYS_MS, LOSS_PERCENTS):
         text += (f"[profiles.delay_{delay_ms}]\nqueue_ms = 100\nmtu_bytes = 1500\ndown_mbps = 25\nup_mbps = 25\n"
                  f"delay_ms = {delay_ms}\nloss_percent = {loss_percent if is_lossy else 0}\n")
-    channels = json.dumps([f"delay_{delay_ms}" for delay_ms in DELAYS_MS])
+    channels = json.dumps([f"delay_{delay_ms}" for delay_ms in DELAYS_MS] * copy_count)
     return text + (f"[groups.site]\ncount = 1\nchannels = {channels}\ndial_window_s = 1\n"
                    "[traffic]\ndown_mbps = 0\nup_mbps = 0\nzipf_exponent = 0\nsite_cap_percent = 80\n"
                    "burst_on_ms = 1000\nburst_off_ms = 0\ndown_packet_mix = [[1400, 100]]\n"
@@ -60,6 +64,12 @@ def ping_core(lab: Lab, duration_s: float, interval_s: float) -> list[tuple[floa
     command = lab.make_site_command("ping", "-D", "-i", str(interval_s), "-w", str(round(duration_s)), lab.core_address)
     output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     return [(float(arrival), float(rtt)) for arrival, rtt in re.findall(r"\[([\d.]+)\].* time=([\d.]+) ms", output)]
+
+
+def make_fault_command(lab: Lab, fault: str) -> list[str]:
+    path = lab.state_directory / "fault.toml"
+    path.write_text(f"[[faults]]\nsites_percent = 100\n{fault}")
+    return [str(lab.program), "fault", "--state-directory", str(lab.state_directory), str(path)]
 
 
 def measure_bulk(lab: Lab, case: Case, direction: str, duration_s: int) -> str:
@@ -86,18 +96,15 @@ def measure_download(lab: Lab, case: Case, direction: str) -> str:
     return ", ".join(f"{seconds:.2f} s" for seconds in times)
 
 
-def measure_black_holes(lab: Lab, case: Case, direction: str, scenario: str) -> str:
+def measure_black_holes(lab: Lab, case: Case, direction: str) -> str:
     """Black-holes each channel in turn under load. Reports the longest gap between ping replies."""
     results = []
     with ThreadPoolExecutor(1) as executor:
         load = executor.submit(measure_goodput, lab, Transfer(direction, 55, case.congestion_control))
         time.sleep(20)
         for delay_ms in DELAYS_MS:
-            fault_file = lab.state_directory / "fault.toml"
-            fault_file.write_text(scenario + '[[faults]]\nkind = "channel_blackhole"\nat_s = 1\nduration_s = 2\n'
-                                  f'sites_percent = 100\nprofile = "delay_{delay_ms}"\n')
-            with run_in_background([str(lab.program), "fault", "--state-directory", str(lab.state_directory),
-                                    str(fault_file)]):
+            fault = f'kind = "channel_blackhole"\nat_s = 1\nduration_s = 2\nprofile = "delay_{delay_ms}"\n'
+            with run_in_background(make_fault_command(lab, fault)):
                 arrivals = [arrival for arrival, _ in ping_core(lab, 8, 0.005)]
             gap_ms = 1000 * max(later - earlier for earlier, later in zip(arrivals, arrivals[1:]))
             results.append(f"{delay_ms} ms channel: {gap_ms:.0f} ms")
@@ -105,15 +112,52 @@ def measure_black_holes(lab: Lab, case: Case, direction: str, scenario: str) -> 
     return "longest gap " + ", ".join(results)
 
 
+def read_uplink_counters(lab: Lab) -> list[dict[str, dict[str, int]]]:
+    interfaces = json.loads(run_command(*lab.make_site_command("ip", "-json", "-stats", "link")))
+    return [interface["stats64"] for interface in interfaces if interface["ifname"].startswith("wan")]
+
+
+def measure_idle_cost(lab: Lab, direction: str) -> str:
+    """Counts both directions of eight uplinks, the last a backup, for 100 s. The silence is that of `direction`."""
+    with (lab.state_directory / "site-0.toml").open("a") as config:
+        config.write('policy = "backup"\n')
+    run_command(*make_fault_command(lab, 'kind = "site_power_loss"\nat_s = 0\nduration_s = 1\nredial_window_s = 0\n'))
+    time.sleep(15)
+    start_time = time.monotonic()
+    first = last = read_uplink_counters(lab)
+    activity_times = [start_time] * len(first)
+    max_silence_s = 0.0
+    side = "rx" if direction == "down" else "tx"
+    while (now := time.monotonic()) < start_time + 100:
+        previous, last = last, read_uplink_counters(lab)
+        max_silence_s = max(max_silence_s, now - min(activity_times))
+        activity_times = [activity_time if old[side] == new[side] else now
+                          for activity_time, old, new in zip(activity_times, previous, last)]
+        time.sleep(0.2)
+
+    def get_monthly_mb(channels: slice, extra_bytes: int) -> float:
+        byte_count = sum(new[key]["bytes"] - old[key]["bytes"]
+                         + extra_bytes * (new[key]["packets"] - old[key]["packets"])
+                         for old, new in zip(first[channels], last[channels]) for key in ("rx", "tx"))
+        return byte_count / (now - start_time) * SECONDS_PER_MONTH / 1e6
+
+    return ", ".join(f"{family} {get_monthly_mb(slice(None), extra_bytes):.0f} MB per month (backup "
+                     f"{get_monthly_mb(slice(-1, None), extra_bytes):.0f})"
+                     for family, extra_bytes in (("IPv4", 0), ("as IPv6", IPV6_EXTRA_BYTES))
+                     ) + f", longest silence {max_silence_s:.1f} s"
+
+
 def run_case(arguments: argparse.Namespace, case: Case, direction: str, seed: int) -> str:
-    scenario = make_scenario(case.is_lossy)
+    scenario = make_scenario(case.is_lossy, 2 if case.kind == "idle" else 1)
     with tempfile.NamedTemporaryFile(suffix=".toml") as file:
         Path(file.name).write_text(scenario)
         with start_lab(arguments.lab_program, Path(file.name), seed) as lab:
             if case.kind == "download":
                 result = measure_download(lab, case, direction)
+            elif case.kind == "idle":
+                result = measure_idle_cost(lab, direction)
             elif case.kind == "black-hole":
-                result = measure_black_holes(lab, case, direction, scenario)
+                result = measure_black_holes(lab, case, direction)
             else:
                 result = measure_bulk(lab, case, direction, arguments.duration_s)
     return f"{case.name:15} {direction:4} seed {seed}: {result}"

@@ -20,6 +20,7 @@ constexpr size_t call_packet_size = 200;
 
 struct Settings {
   LinkOptions link;
+  Transport transport = Transport::tcp;
   uint64_t seed = 1;
   int set_count = 50;
   std::string trace_directory = "../shared/data";
@@ -70,7 +71,7 @@ BulkResult measure_bulk(const std::vector<ChannelModel>& channels, Side sender, 
   constexpr int half_time_s = 30;
   LinkPair pair({.channels = channels, .link = settings.link, .seed = settings.seed});
   pair.run_for(1s);
-  const CubicFlow flow(pair, sender);
+  const CubicFlow flow(pair, sender, settings.transport);
   UdpFlow call(pair, sender, call_rate_mbps, {call_packet_size});
   run_seconds(pair, sender, half_time_s, settings);
   const uint64_t start_bytes = flow.get_delivered_bytes();
@@ -305,6 +306,8 @@ int run_program(int argument_count, char** arguments) {
   application.add_flag("--verbose", settings.is_verbose, "Print the channels each second");
   application.add_option("--output-directory", settings.output_directory, "Where `export` writes the random sets");
   application.add_flag("--earliest-arrival", uses_earliest_arrival, "Schedule without late binding");
+  application.add_flag_callback(
+      "--quic", [&] { settings.transport = Transport::quic; }, "Model QUIC instead of TCP");
   application.add_option_function<int>(
       "--batch-delay-ms", [&](int delay_ms) { settings.link.batch_delay = std::chrono::milliseconds(delay_ms); });
   CLI11_PARSE(application, argument_count, arguments);

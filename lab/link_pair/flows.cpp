@@ -9,7 +9,10 @@ constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;
 constexpr uint8_t expedited_traffic_class = 46 << 2;
 constexpr size_t stamp_offset = 24;
-constexpr size_t segment_payload_size = 1448;
+constexpr uint16_t quic_port = 443;
+constexpr size_t quic_packet_size = 1280;
+// About the same for both transports.
+constexpr size_t segment_header_size = 52;
 constexpr size_t ack_size = 52;
 // A socket buffer of 32 MB.
 constexpr double max_tcp_window = 16'000;
@@ -32,6 +35,16 @@ Bytes make_packet(size_t size, uint8_t protocol, uint16_t port, Stamp stamp) {
   std::memcpy(&packet[stamp_offset], &stamp, sizeof stamp);
   // Makes a fragment that lands at a wrong offset change the content.
   for (size_t offset = stamp_offset + sizeof stamp; offset < size; offset += 16) packet[offset] ^= offset / 16;
+  return packet;
+}
+
+size_t get_segment_size(Transport transport) {
+  return transport == Transport::tcp ? max_packet_size : quic_packet_size;
+}
+
+Bytes make_segment(size_t size, Transport transport, uint16_t port, Stamp stamp) {
+  Bytes packet = make_packet(size, transport == Transport::tcp ? tcp_protocol : udp_protocol, port, stamp);
+  if (transport == Transport::quic) boost::endian::store_big_u16(&packet[22], quic_port);
   return packet;
 }
 
@@ -90,9 +103,10 @@ void UdpFlow::handle_packet(ByteView packet) {
   last_delivery_time_ = now;
 }
 
-CubicFlow::CubicFlow(FlowNetwork& network, Side sender)
+CubicFlow::CubicFlow(FlowNetwork& network, Side sender, Transport transport)
     : network_(network),
       sender_(sender),
+      transport_(transport),
       data_port_(network.add_flow([this](ByteView packet) { handle_segment(packet); })),
       ack_port_(network.add_flow([this](ByteView packet) { handle_ack(packet); })),
       last_ack_time_(network.get_time()) {
@@ -100,12 +114,14 @@ CubicFlow::CubicFlow(FlowNetwork& network, Side sender)
   check_timeout();
 }
 
-uint64_t CubicFlow::get_delivered_bytes() const { return received_count_ * segment_payload_size; }
+uint64_t CubicFlow::get_delivered_bytes() const {
+  return received_count_ * (get_segment_size(transport_) - segment_header_size);
+}
 
 void CubicFlow::send_segments() {
   while (!is_stopped_ && static_cast<double>(next_segment_ - acked_end_) < window_) {
     const Stamp stamp{network_.get_time(), static_cast<uint32_t>(next_segment_++)};
-    network_.send_packet(sender_, make_packet(max_packet_size, tcp_protocol, data_port_, stamp));
+    network_.send_packet(sender_, make_segment(get_segment_size(transport_), transport_, data_port_, stamp));
   }
 }
 
@@ -116,7 +132,7 @@ void CubicFlow::handle_segment(ByteView packet) {
   if (++received_count_ % 2 != 0 && !follows_gap) return;
   const Stamp ack{stamp.time, static_cast<uint32_t>(received_end_),
                   static_cast<uint32_t>(received_end_ - received_count_)};
-  network_.send_packet(get_peer(sender_), make_packet(ack_size, tcp_protocol, ack_port_, ack));
+  network_.send_packet(get_peer(sender_), make_segment(ack_size, transport_, ack_port_, ack));
 }
 
 void CubicFlow::handle_ack(ByteView packet) {

@@ -50,17 +50,20 @@ class UdpFlow {
   Duration max_gap_{};
 };
 
+// QUIC uses smaller packets, on UDP port 443.
+enum class Transport { tcp, quic };
+
 // A model of one unlimited CUBIC connection (RFC 9438) with HyStart, delayed ACKs and perfect SACK. A lost
 // segment reduces the window and is not sent again, which does not change the goodput.
 class CubicFlow {
  public:
-  CubicFlow(FlowNetwork& network, Side sender);
+  CubicFlow(FlowNetwork& network, Side sender, Transport transport = Transport::tcp);
   CubicFlow(const CubicFlow&) = delete;
   CubicFlow& operator=(const CubicFlow&) = delete;
   ~CubicFlow() = default;
 
   void stop() { is_stopped_ = true; }
-  // Returns the delivered TCP payload.
+  // Returns the delivered payload.
   [[nodiscard]] uint64_t get_delivered_bytes() const;
 
  private:
@@ -73,6 +76,7 @@ class CubicFlow {
 
   FlowNetwork& network_;
   Side sender_;
+  Transport transport_;
   uint16_t data_port_;
   uint16_t ack_port_;
   // Sender. Windows count segments.

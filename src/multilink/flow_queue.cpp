@@ -44,7 +44,6 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   stored->enqueue_time = now;
   copy_bytes(packet, stored->get_storage());
 
-  if (identity.is_expedited) expedited_maintenance_count_ = 2;
   if (identity.is_responsive) {
     ++flow.responsive_packet_count;
     ++flow.recent_packet_count;
@@ -52,6 +51,8 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
     if (flow.delay_floor) flow.delay_floor->add_arrival(now - flow.last_enqueue_time, now);
   }
   classify_arrival(flow, packet.size(), now);
+  if (identity.is_expedited) expedited_lifetime_ = 2;
+  if (flow.is_sparse && !flow.has_large_packet && !identity.is_responsive) call_lifetime_ = 2;
   if (flow.packets.empty()) ++backlogged_flow_count_;
   flow.packets.push_back(std::move(stored));
   flow.bytes += packet.size();
@@ -146,7 +147,8 @@ void FlowQueue::extract_packets(const std::function<void(ByteView)>& handle_pack
 
 void FlowQueue::run_maintenance(TimePoint now) {
   update_delay_floors(now);
-  if (has_expedited_flow()) --expedited_maintenance_count_;
+  if (expedited_lifetime_ > 0) --expedited_lifetime_;
+  if (call_lifetime_ > 0) --call_lifetime_;
   if (empty()) {
     for (auto* list : {&new_flows_, &old_flows_}) {
       while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;

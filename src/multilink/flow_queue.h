@@ -72,8 +72,11 @@ class FlowQueue {
   [[nodiscard]] size_t get_bytes() const { return bytes_; }
   // Returns whether the latest packet is among the first of a responsive flow.
   [[nodiscard]] bool is_in_slow_start() const { return is_in_slow_start_; }
-  // Returns whether a packet with FlowIdentity::is_expedited has arrived within the last one or two maintenances.
-  [[nodiscard]] bool has_expedited_flow() const { return expedited_maintenance_count_ > 0; }
+  // Returns whether a call should be kept off variable channels: it is marked, or the backlog reaches slow channels
+  // anyway. A call counts until the second maintenance after its latest packet.
+  [[nodiscard]] bool prefers_steady_channels() const {
+    return expedited_lifetime_ > 0 || (call_lifetime_ > 0 && bytes_ > direct_bytes_);
+  }
   // Returns the size of the packets that are not preloaded.
   [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
 
@@ -127,7 +130,9 @@ class FlowQueue {
   FlowQueueListener& listener_;
   QueueDiscipline discipline_ = QueueDiscipline::fair;
   bool is_in_slow_start_ = false;
-  uint8_t expedited_maintenance_count_ = 0;
+  // In maintenances: of packets with FlowIdentity::is_expedited, and of sparse flows that are not responsive.
+  uint8_t expedited_lifetime_ = 0;
+  uint8_t call_lifetime_ = 0;
   BatchTimer batch_timer_;
   std::vector<Flow> flows_;
   absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;

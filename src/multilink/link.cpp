@@ -55,7 +55,9 @@ void Link::State::start_term(const TermParameters& parameters, TimePoint now) {
   report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
   source_.restart(now);
   if (term_) expect_backlog(now);
+  const bool has_earlier_term = term_.has_value();
   term_.emplace(parameters);
+  term_->has_unconfirmed_usage = has_earlier_term;
   deadline_ = distant_past;
   for (const auto& channel : channels_) {
     channel->sender.start_term();
@@ -194,6 +196,7 @@ void Link::State::handle_packet_dropped(ByteView packet) {
 void Link::State::confirm_state(uint8_t state_items, TimePoint send_time) {
   if ((state_items & get_item_bit(StateItem::settings)) != 0 && send_time > term_->settings_change_time) {
     term_->are_settings_confirmed = true;
+    term_->has_unconfirmed_usage = false;
   }
 }
 

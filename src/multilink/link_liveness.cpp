@@ -7,6 +7,9 @@ namespace {
 // only sign of a failed owner that a site without upstream traffic gets.
 constexpr Duration keepalive_interval = 550ms;
 constexpr Duration data_silence_timeout = 200ms;
+// After idle_time without data, this interval keeps eight IPv6 channels below 1 GB per month.
+constexpr Duration idle_keepalive_interval = 700ms;
+constexpr Duration idle_time = 10s;
 // Below the 30 s after which a NAT may drop a mapping.
 constexpr Duration nat_keepalive_interval = 25s;
 // A timeout starts the search on all channels if nothing has arrived for this long.
@@ -47,7 +50,9 @@ void Link::State::expire_datagrams(TimePoint now) {
 TimePoint Link::State::schedule_keepalive(TimePoint now) {
   if (!is_agent() || has_open_keepalive_ || is_searching_) return no_deadline;
   const bool has_data_stopped = last_receive_time_ - last_data_receive_time_ < data_silence_timeout / 2;
-  const TimePoint keepalive_time = last_receive_time_ + (has_data_stopped ? data_silence_timeout : keepalive_interval);
+  const bool is_idle = last_receive_time_ - std::max(last_data_receive_time_, last_data_send_time_) > idle_time;
+  const Duration interval = is_idle ? idle_keepalive_interval : keepalive_interval;
+  const TimePoint keepalive_time = last_receive_time_ + (has_data_stopped ? data_silence_timeout : interval);
   if (now < keepalive_time) return keepalive_time;
   const Schedule schedule = schedule_channels(now);
   if (schedule.assignments.empty()) {

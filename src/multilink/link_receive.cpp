@@ -29,7 +29,7 @@ ReceiveResult Link::State::handle_datagram(const ChannelHeader& header, ByteView
 
   apply_control_frames(channel, frames, now);
   const bool has_data = !frames.fragments.empty() || !frames.bindings.empty();
-  if (has_data) last_data_receive_time_ = now;
+  if (has_data && now - std::exchange(last_data_receive_time_, now) > max_dense_gap) dense_receive_start_time_ = now;
   const bool is_stored = apply_data_frames(frames, now);
   const bool has_new_gap = channel.arrivals.add_datagram(number, is_stored, has_data, now);
   if (frames.payload_floor) reassembler_.discard_payloads_below(*frames.payload_floor);
@@ -75,6 +75,7 @@ std::variant<uint64_t, DropReason> Link::State::open_datagram(const ChannelHeade
 void Link::State::apply_control_frames(Channel& channel, const Frames& frames, TimePoint now) {
   if (!is_agent()) {
     if (frames.settings) apply_settings(*frames.settings, now);
+    if (frames.usage) apply_usage(*frames.usage);
     if (frames.report) apply_report(*frames.report, now);
   }
   if (frames.receipt) apply_receipt(channel, *frames.receipt, frames.flags, now);
@@ -130,6 +131,13 @@ void Link::State::apply_settings(const SettingsFrame& settings, TimePoint now) {
                                channel_settings->hint);
   }
   assume_return_delay();
+}
+
+void Link::State::apply_usage(const UsageFrame& usage) {
+  for (const auto& channel : channels_) {
+    channel->received_bytes = std::max(channel->received_bytes, usage.channels[channel->index].up_bytes);
+    channel->sent_bytes = std::max(channel->sent_bytes, usage.channels[channel->index].down_bytes);
+  }
 }
 
 void Link::State::apply_receipt(Channel& channel, const ReceiptFrame& receipt, DatagramFlags flags, TimePoint now) {

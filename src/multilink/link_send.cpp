@@ -5,6 +5,7 @@ namespace {
 
 // A packet after a pause of this length may wait longer for its receipt, which can then join a packet that returns.
 constexpr Duration lazy_receipt_pause = 60ms;
+constexpr Duration min_dense_duration = 100ms;
 constexpr Duration min_piggyback_interval = 10ms;
 // A channel that has been silent for this long while another was not may have failed.
 constexpr Duration max_control_channel_silence = 80ms;
@@ -48,7 +49,7 @@ TimePoint Link::State::send_data(TimePoint now) {
 }
 
 Schedule Link::State::schedule_channels(TimePoint now) {
-  return make_schedule(channels_, options_.scheduling, source_.get_queue().has_expedited_flow(), now);
+  return make_schedule(channels_, options_.scheduling, source_.get_queue().prefers_steady_channels(), now);
 }
 
 PacketSource::Context Link::State::prepare_queue(const Schedule& schedule, TimePoint now) {
@@ -104,14 +105,22 @@ bool Link::State::send_data_datagram(const Assignment& assignment, const PacketS
   }
   if (datagram.empty()) return false;
 
-  const bool follows_pause = now - last_data_send_time_ >= lazy_receipt_pause;
-  datagram.request_receipt(follows_pause ? ReceiptMode::lazy : channel.sender.select_receipt_mode(now));
+  datagram.request_receipt(select_receipt_mode(channel, now));
   last_data_send_time_ = now;
   // Segmentation offload needs datagrams of equal size.
   const bool is_full = datagram.writer.get_remaining_size() < 2 * max_fragment_header_size;
   if (is_full) datagram.pad_to(max_size);
   send_datagram(channel, datagram, now);
   return is_full;
+}
+
+ReceiptMode Link::State::select_receipt_mode(Channel& channel, TimePoint now) {
+  if (now - last_data_send_time_ >= lazy_receipt_pause) return ReceiptMode::lazy;
+  const ReceiptMode mode = channel.sender.select_receipt_mode(now);
+  // The receipt then joins the peer's data, and the shorter mode lets a failed channel time out sooner.
+  const bool is_peer_dense =
+      now - last_data_receive_time_ < max_dense_gap && now - dense_receive_start_time_ > min_dense_duration;
+  return is_peer_dense ? std::max(mode, ReceiptMode::normal) : mode;
 }
 
 void Link::State::send_duplicates(const Schedule& schedule, const Channel& first_channel, TimePoint now) {
@@ -209,6 +218,7 @@ void Link::State::write_common_frames(OutgoingDatagram& datagram) {
   if (!is_agent() || term_->are_settings_confirmed) return;
   write_frame(make_settings(), datagram.writer);
   write_frame(report_, datagram.writer);
+  if (term_->has_unconfirmed_usage) write_frame(make_usage(), datagram.writer);
   datagram.state_items |= get_item_bit(StateItem::settings);
 }
 
@@ -245,6 +255,12 @@ void Link::State::write_receipt(OutgoingDatagram& datagram, TimePoint now) {
   term_->receipt_deadline = no_deadline;
   term_->last_receipt_time = now;
   term_->unreceipted_count = 0;
+}
+
+UsageFrame Link::State::make_usage() const {
+  UsageFrame usage;
+  for (const auto& channel : channels_) usage.channels[channel->index] = {channel->sent_bytes, channel->received_bytes};
+  return usage;
 }
 
 SettingsFrame Link::State::make_settings() const {

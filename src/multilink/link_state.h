@@ -16,6 +16,8 @@
 namespace stackbond {
 
 inline constexpr size_t datagram_overhead = channel_header_size + aead_tag_size;
+// A peer that sends data at least this often needs no separate datagram for a receipt in normal mode.
+inline constexpr Duration max_dense_gap = 12ms;
 using PlaintextBuffer = std::array<uint8_t, max_channel_datagram_size - datagram_overhead>;
 
 // A datagram under construction.
@@ -102,6 +104,8 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
     SequenceRange retained;
     TimePoint settings_change_time;
     bool are_settings_confirmed = false;
+    // An earlier term has used the channels, and the owner has not confirmed their byte counters.
+    bool has_unconfirmed_usage = false;
 
     // Owner only.
     std::optional<SiteReport> peer_report;
@@ -136,6 +140,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   void apply_control_frames(Channel& channel, const Frames& frames, TimePoint now);
   bool apply_data_frames(const Frames& frames, TimePoint now);
   void apply_settings(const SettingsFrame& settings, TimePoint now);
+  void apply_usage(const UsageFrame& usage);
   void apply_receipt(Channel& channel, const ReceiptFrame& receipt, DatagramFlags flags, TimePoint now);
   void apply_acknowledgement(const AcknowledgementFrame& acknowledgement);
   void apply_report(const SiteReport& report, TimePoint now);
@@ -150,6 +155,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   bool has_data(const Assignment& assignment);
   void send_burst(const Assignment& assignment, const PacketSource::Context& context);
   bool send_data_datagram(const Assignment& assignment, const PacketSource::Context& context);
+  ReceiptMode select_receipt_mode(Channel& channel, TimePoint now);
   void send_duplicates(const Schedule& schedule, const Channel& first_channel, TimePoint now);
   void send_mtu_probes(Channel& channel, TimePoint now);
   void send_channel_control(Channel& channel, TimePoint now);
@@ -158,6 +164,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   void write_common_frames(OutgoingDatagram& datagram);
   void write_state(OutgoingDatagram& datagram, TimePoint now);
   void write_receipt(OutgoingDatagram& datagram, TimePoint now);
+  [[nodiscard]] UsageFrame make_usage() const;
   [[nodiscard]] SettingsFrame make_settings() const;
   [[nodiscard]] AcknowledgementFrame make_acknowledgement() const;
   void send_datagram(Channel& channel, OutgoingDatagram& datagram, TimePoint now);
@@ -188,6 +195,8 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   HintsFrame hints_;
   TimePoint last_receive_time_;
   TimePoint last_data_receive_time_ = distant_past;
+  // Since when data has arrived without a pause.
+  TimePoint dense_receive_start_time_ = distant_past;
   TimePoint last_data_send_time_ = distant_past;
   // Since when no channel has been usable, and when the last long period of that ended.
   TimePoint outage_start_time_ = no_deadline;

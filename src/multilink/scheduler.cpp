@@ -148,7 +148,8 @@ DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling sch
   return limits;
 }
 
-Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, bool has_expedited_flow, TimePoint now) {
+Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, bool prefers_steady_channels,
+                       TimePoint now) {
   Schedule schedule;
   const ChannelPolicy primary_policy = find_primary_policy(channels, now);
   Duration fastest_delay = Duration::max();
@@ -174,7 +175,8 @@ Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, bool 
     fastest_delay = std::min(fastest_delay, failed_delay + fastest->get_failure_cost(now));
 
   mark_slow_channels(schedule, fastest_delay);
-  if (has_expedited_flow && scheduling == Scheduling::late_binding) mark_variable_channels(schedule, primary_policy);
+  if (prefers_steady_channels && scheduling == Scheduling::late_binding)
+    mark_variable_channels(schedule, primary_policy);
   std::ranges::sort(schedule.assignments, {}, [](const Assignment& assignment) {
     return std::tuple(assignment.channel->is_slow, assignment.channel->policy, assignment.delay);
   });

@@ -22,7 +22,7 @@ struct Schedule {
 };
 
 // Orders the usable channels by predicted arrival time and policy, and updates Channel::is_slow.
-Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, bool has_expedited_flow, TimePoint now);
+Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, bool prefers_steady_channels, TimePoint now);
 
 // Requires a schedule with at least one assignment.
 DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling, TimePoint now);

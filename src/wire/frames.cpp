@@ -17,6 +17,7 @@ enum class FrameType : uint8_t {
   settings,
   hints,
   probe_request,
+  usage,
 };
 
 // A fragment's type byte is fragment_type plus the three bits below it.
@@ -24,6 +25,10 @@ constexpr uint8_t fragment_type = 0x10;
 constexpr uint8_t begin_bit = 0x01;
 constexpr uint8_t end_bit = 0x02;
 constexpr uint8_t payload_bit = 0x04;
+
+constexpr uint64_t usage_unit = 1024;
+// Five bytes of a varint.
+constexpr uint64_t max_usage_units = (uint64_t{1} << 35) - 1;
 
 constexpr uint8_t receipt_mode_mask = 0x07;
 constexpr uint8_t probe_bit = 0x08;
@@ -172,6 +177,14 @@ HintsFrame read_hints(ByteReader& reader) {
   return frame;
 }
 
+UsageFrame read_usage(ByteReader& reader) {
+  UsageFrame frame;
+  for (ChannelUsage& usage : frame.channels) {
+    usage = {read_varint(reader, max_usage_units) * usage_unit, read_varint(reader, max_usage_units) * usage_unit};
+  }
+  return frame;
+}
+
 void read_control_frame(FrameType type, ByteReader& reader, Frames& frames) {
   switch (type) {
     case FrameType::padding:
@@ -200,6 +213,9 @@ void read_control_frame(FrameType type, ByteReader& reader, Frames& frames) {
       return;
     case FrameType::hints:
       frames.hints = read_hints(reader);
+      return;
+    case FrameType::usage:
+      frames.usage = read_usage(reader);
       return;
     case FrameType::probe_request:
       frames.probe_request = reader.read<ChannelMask>();
@@ -318,6 +334,15 @@ void write_frame(const SettingsFrame& frame, ByteWriter& writer) {
 void write_frame(const HintsFrame& frame, ByteWriter& writer) {
   writer.write(FrameType::hints);
   for (const PathHint& hint : frame.channels) write_hint(hint, writer);
+}
+
+void write_frame(const UsageFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::usage);
+  for (const ChannelUsage& usage : frame.channels) {
+    for (const uint64_t bytes : {usage.up_bytes, usage.down_bytes}) {
+      write_varint(std::min(bytes / usage_unit, max_usage_units), writer);
+    }
+  }
 }
 
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer) {

@@ -131,6 +131,17 @@ struct SettingsFrame {
   std::array<std::optional<ChannelSettings>, max_channel_count> channels;
 };
 
+// What an agent has sent and received on one channel in its session. Encoding rounds both down to KiB.
+struct ChannelUsage {
+  uint64_t up_bytes = 0;
+  uint64_t down_bytes = 0;
+};
+
+// Lets a new owner continue the byte counters of its predecessors.
+struct UsageFrame {
+  std::array<ChannelUsage, max_channel_count> channels{};
+};
+
 struct Frames {
   DatagramFlags flags;
   std::optional<ReceiptFrame> receipt;
@@ -138,6 +149,7 @@ struct Frames {
   std::optional<SiteReport> report;
   std::optional<SettingsFrame> settings;
   std::optional<HintsFrame> hints;
+  std::optional<UsageFrame> usage;
   // The sender will not send or repair any lower sequence number.
   std::optional<TruncatedNumber> floor;
   // The sender will not bind any lower payload identifier.
@@ -159,6 +171,7 @@ void write_frame(const AcknowledgementFrame& frame, ByteWriter& writer);
 void write_frame(const SiteReport& report, ByteWriter& writer);
 void write_frame(const SettingsFrame& frame, ByteWriter& writer);
 void write_frame(const HintsFrame& frame, ByteWriter& writer);
+void write_frame(const UsageFrame& frame, ByteWriter& writer);
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_payload_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_probe_request_frame(ChannelMask channels, ByteWriter& writer);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <regex>
 
 #include "lab/deployment/address_plan.h"
@@ -38,6 +39,23 @@ class UplinkTest : public LabTest {
     EXPECT_EQ(times.size(), 100);
     std::ranges::sort(times);
     return times.at(times.size() / 2);
+  }
+
+  // Connects the site to server 0 with IPv6 and an MTU of 1,280. Each of the two uses the link after its restart.
+  void add_ipv6_uplink() const {
+    const std::string server_namespace = read_topology().at("servers").at(0).at("namespace");
+    run_checked_command({"ip", "-n", get_site_namespace(), "-batch", "-"}, nullptr,
+                        fmt::format("link add wan2 mtu 1280 type veth peer name site0 mtu 1280 netns {}\n"
+                                    "address add fd01::2/64 dev wan2 nodad\nlink set wan2 up\n",
+                                    server_namespace));
+    run_checked_command({"ip", "-n", server_namespace, "-batch", "-"}, nullptr,
+                        "address add fd01::1/64 dev site0 nodad\nlink set site0 up\n");
+    const std::string server_config = read_text_file(directory / "server-0.toml");
+    write_text_file(
+        directory / "server-0.toml",
+        std::regex_replace(server_config, std::regex(R"(published_addresses = \[)"), R"($&"[fd01::1]:4700", )"));
+    std::ofstream(directory / "hosts", std::ios::app) << "fd01::1 stackbond.test\n";
+    std::ofstream(directory / "site-0.toml", std::ios::app) << "[[channels]]\ninterface = 'wan2'\n";
   }
 
   // Removes wan0 from the site and returns it with a new index and address. Deleting it would end its emulation.
@@ -124,7 +142,45 @@ TEST_F(UplinkTest, FailingSocketDoesNotDelayTheOthers) {
   // Every send on this interface now returns an error.
   run_in_namespace(get_site_namespace(),
                    {"nft", "table ip test { chain fail { type filter hook output priority 0; oifname wan1 drop; }; }"});
-  EXPECT_LT(measure_median_rtt_ms(), normal_rtt_ms + 5);
+  // Each measurement lasts 2 s.
+  for (int round = 0; round < 5; ++round) EXPECT_LT(measure_median_rtt_ms(), normal_rtt_ms + 5) << "round " << round;
+}
+
+TEST_F(UplinkTest, Ipv6UplinkJoinsBesideIpv4AndCarriesFullSizePackets) {
+  start_lab({.server_keys = "publication = 'dns'", .channels = {"a", "b"}});
+  add_ipv6_uplink();
+  apply_faults({"kind = 'server_crash', servers = [0], duration_s = 0.1"});
+  restart_sites();
+  ASSERT_TRUE(wait_until([&] { return has_logged("site-0", "channel 2 has joined"); }));
+  ASSERT_TRUE(wait_until([&] { return can_ping_core() && list_entry_servers().size() == 3; }));
+  EXPECT_THAT(show_channel(2).at("site_address").get<std::string>(), testing::StartsWith("[fd01::2]:"));
+
+  NumberedStream connection = start_stream(StreamKind::echoed_tcp);
+  apply_faults({make_blackhole("a", 0), make_blackhole("b", 0)});
+  EXPECT_TRUE(connection.wait_for_delivery());
+  EXPECT_THAT(run_in_namespace(get_site_namespace(), {"ping", "-c20", "-i0.05", "-Mdo", "-s1472", core_ipv4_address}),
+              testing::HasSubstr(" 20 received"));
+  expect_complete_delivery(connection);
+}
+
+TEST_F(UplinkTest, SiteRejoinsWithAnyWallClock) {
+  start_lab({.channels = {"a", "b"}});
+  const std::string address = get_site_address();
+  apply_faults({"kind = 'site_power_loss', sites_percent = 100, redial_window_s = 0"});
+  ASSERT_TRUE(wait_until([&] { return !can_ping_core(); }));
+  // Each clock is behind the one of the previous session.
+  for (const char* const clock : {"+1d", "-1d", "@1970-01-02 00:00:00"}) {
+    const std::string preload = run_checked_command({"faketime", "-m", "-f", clock, "sh", "-c", "printf $LD_PRELOAD"});
+    const Process agent(
+        {.arguments = {"ip", "netns", "exec", get_site_namespace(), "env", "LD_PRELOAD=" + preload,
+                       fmt::format("FAKETIME={}", clock), "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                       STACKBOND_PROGRAM_DIRECTORY "/stackbond-agent", "--config", directory / "site-0.toml"},
+         .output_path = directory / "site-0.log"});
+    EXPECT_TRUE(wait_until([&] { return can_ping_core(); })) << clock;
+    EXPECT_THAT(run_in_namespace(get_site_namespace(), {"ip", "address", "show", "bond0"}),
+                testing::HasSubstr("inet " + address + "/"));
+  }
+  EXPECT_TRUE(has_logged("site-0", "1970-01-02"));
 }
 
 }  // namespace

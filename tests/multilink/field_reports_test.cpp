@@ -25,6 +25,18 @@ TEST_P(FieldReportTest, LeoAndCellularExceedEitherAlone) {
   EXPECT_GT(measure_share({make_leo_channel(7), make_lte_channel(18)}, 1, 10s, 30s), 0.75);
 }
 
+TEST_P(FieldReportTest, LeoAndCellularExceedEitherAloneWithQuic) {
+  const auto measure_quic = [&](const std::vector<ChannelModel>& channels) {
+    tcp_flows.clear();
+    start_in_direction(channels);
+    tcp_flows.emplace_back(*pair, sender, Transport::quic);
+    pair->run_for(10s);
+    return measure_goodput(20s);
+  };
+  const double single_goodput = measure_quic({make_lte_channel(18)});
+  EXPECT_GT(measure_quic({make_leo_channel(7), make_lte_channel(18)}), single_goodput);
+}
+
 TEST_P(FieldReportTest, UnequalAdslLinesAddUp) {
   EXPECT_GT(measure_share({make_channel(2, 2, 20ms), make_channel(3, 3, 20ms)}, 1, 10s, 20s), 0.9);
 }
@@ -254,6 +266,29 @@ TEST_P(FieldReportTest, AMeteredChannelCarriesOnlyOverflow) {
   flow.set_rate(32);
   pair->run_for(1s);
   EXPECT_GT(measure_load(1, 2s), 6);
+}
+
+TEST_P(FieldReportTest, UsageCountersSurviveAnOwnerCrash) {
+  loses_owner = true;
+  start({make_dsl_channel(), make_lte_channel()});
+  UdpFlow& flow = add_udp_flow(sender, 10);
+  const auto get_usage = [&](Side side) {
+    const ChannelStatus status = pair->get_link(side).get_channel_status(0);
+    return static_cast<double>(side == sender ? status.sent_bytes : status.received_bytes);
+  };
+  for (int crash = 0; crash < 3; ++crash) {
+    pair->run_for(3s);
+    const double usage = get_usage(Side::owner);
+    EXPECT_GT(usage, 500'000);
+    pair->crash_owner();
+    pair->run_for(350ms);
+    pair->start_owner();
+    pair->run_for(500ms);
+    EXPECT_GT(get_usage(Side::owner), usage);
+  }
+  flow.set_rate(0);
+  pair->run_for(2s);
+  EXPECT_NEAR(get_usage(Side::owner) / get_usage(Side::agent), 1, 0.02);
 }
 
 INSTANTIATE_TEST_SUITE_P(Directions, FieldReportTest, testing::ValuesIn(both_sides), name_direction);

@@ -84,6 +84,13 @@ TEST(FramesTest, RoundTripsStateFrames) {
   EXPECT_THAT(received.channels[5], testing::Optional(testing::FieldsAre(2, 620, testing::FieldsAre(25'000, 1400))));
 }
 
+TEST(FramesTest, RoundsUsageDownAndLimitsIt) {
+  UsageFrame sent;
+  sent.channels[7] = {5000, UINT64_MAX};
+  EXPECT_THAT(round_trip(sent).usage.value_or(UsageFrame()).channels[7],
+              testing::FieldsAre(4096, (uint64_t{1} << 45) - 1024));
+}
+
 TEST(FramesTest, RejectsMalformedPlaintext) {
   EXPECT_TRUE(is_valid({0, 0x13, 0, 0, 0, 0, 1, 9}));
   EXPECT_FALSE(is_valid({})) << "no flags";

@@ -242,12 +242,13 @@ TEST_P(LinkTest, CostsLittleWhenIdleAndKeepsNatMappings) {
   channels.back().policy = ChannelPolicy::backup;
   start(channels);
   pair->run_for(10s);
+  constexpr size_t udp_ipv6_header_size = 48;
   uint64_t total_bytes = 0;
   uint64_t backup_bytes = 0;
   std::array<TimePoint, max_channel_count> send_times{};
   pair->set_filter([&](Side side, ChannelIndex channel, ByteView datagram) {
-    total_bytes += datagram.size() + 28;
-    backup_bytes += channel == max_channel_count - 1 ? datagram.size() + 28 : 0;
+    total_bytes += datagram.size() + udp_ipv6_header_size;
+    backup_bytes += channel == max_channel_count - 1 ? datagram.size() + udp_ipv6_header_size : 0;
     if (side == sender) {
       EXPECT_LT(pair->get_time() - std::exchange(send_times[channel], pair->get_time()), 29s);
     }
