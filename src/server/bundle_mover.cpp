@@ -81,7 +81,7 @@ TimePoint BundleMover::start_moves(bool is_draining) {
     }
   }
   // A destination that takes nothing must not block the others.
-  if (moves_.empty() && !transfers_.empty()) std::ranges::rotate(transfers_, transfers_.begin() + 1);
+  if (moves_.empty() && !transfers_.empty()) std::rotate(transfers_.begin(), transfers_.begin() + 1, transfers_.end());
   return next_start_time_ = context_.now + tick_interval;
 }
 

@@ -24,14 +24,7 @@ struct BundleEnvironment {
 
 // What the next term of a bundle needs to send to the site before it has heard from it.
 struct Handover {
-  struct Channel {
-    ServerId ingress_id{};
-    DatagramPath path;
-    bool is_relayed = false;
-    STACKBOND_FIELDS(ingress_id, path, is_relayed);
-  };
-
-  std::array<std::optional<Channel>, max_channel_count> channels;
+  std::array<std::optional<ChannelPath>, max_channel_count> channels;
   // From Link::export_settings().
   ByteView link_settings;
   STACKBOND_FIELDS(channels, link_settings);

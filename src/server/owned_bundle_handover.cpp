@@ -57,12 +57,7 @@ TimePoint OwnedBundle::poll_handover(TimePoint now) {
 
 Bytes OwnedBundle::export_handover() const {
   const Bytes link_settings = link_->export_settings();
-  Handover handover{.link_settings = link_settings};
-  for (ChannelIndex index = 0; index < max_channel_count; ++index) {
-    const std::optional<ChannelPath>& channel = channels_[index];
-    if (channel) handover.channels[index] = {channel->ingress_id, channel->path, channel->is_relayed};
-  }
-  return encode_to_bytes(handover);
+  return encode_to_bytes(Handover{channels_, link_settings});
 }
 
 void OwnedBundle::import_handover(ByteView encoded_handover, ByteView announcement, TimePoint now) {
@@ -70,7 +65,7 @@ void OwnedBundle::import_handover(ByteView encoded_handover, ByteView announceme
   if (!handover) return;
   link_->import_settings(handover->link_settings, now);
   for (ChannelIndex index = 0; index < max_channel_count; ++index) {
-    const std::optional<Handover::Channel>& channel = handover->channels[index];
+    const std::optional<ChannelPath>& channel = handover->channels[index];
     if (!channel) continue;
     channels_[index] = environment_.transport.select_path(channel->ingress_id, channel->path, channel->is_relayed);
     // On every channel, so that no datagram of the term precedes it.

@@ -20,6 +20,7 @@ struct ChannelPath {
   DatagramPath path;
   // Datagrams go back through the ingress server instead of straight to the site.
   bool is_relayed = false;
+  STACKBOND_FIELDS(ingress_id, path, is_relayed);
 };
 
 // A worker's outputs towards sites: directly, or in the tunnels to the workers of other servers.
