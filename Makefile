@@ -5,6 +5,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
   '/^MemAvailable:/ { jobs = int($$2 / 1572864); print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 JOBS := $(JOBS)
 
+SCENARIO_DIRECTORY ?= ../shared/scenarios
 PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h')
 PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py) bench/scale_runs
@@ -29,10 +30,11 @@ demo: build
 
 # The figures of docs/bonding.md: first in virtual time, then with real processes. It takes about an hour.
 bench: build
-	tools/install_packages.sh demo
+	tools/install_packages.sh demo bench
 	cmake --build build/release --parallel $(JOBS) --target link_bench
 	for experiment in sites random open-loop black-hole calls; do build/release/bench/link_bench $$experiment || exit; done
 	$(SUDO) bench/bonding.py
+	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml
 
 test: lint test-sanitized test-release
 

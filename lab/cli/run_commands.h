@@ -16,6 +16,8 @@ inline void add_run_command(CLI::App& app, int& exit_status) {
   command->add_option("--state-directory", options->state_directory, "Keeps the keys, configuration and logs");
   command->add_option("--threads", options->thread_count, "Generator threads; by default chosen from the packet rate")
       ->check(CLI::Range(1, 256));
+  command->add_flag("--isolate-cpus", options->isolates_cpus,
+                    "Give the generator and the deployment separate CPUs, and count all busy time of the deployment's");
   command->callback([arguments, options, &exit_status] {
     options->scenario_path = arguments->scenario_path;
     options->overrides = arguments->overrides;

@@ -42,11 +42,14 @@ TimePoint Generator::start() {
   const auto prepared = std::make_shared<std::latch>(std::ssize(shards_));
   std::promise<TimePoint> start_promise;
   const std::shared_future<TimePoint> start_future = start_promise.get_future().share();
+  const CpuList& cpus = environment_.sizing.cpu_sets.generator;
   for (Shard& shard : shards_) {
+    const std::span<const int> cpu = cpus.empty() ? std::span(cpus) : std::span(cpus).subspan(threads_.size(), 1);
     threads_.push_back(
-        std::async(std::launch::async, [&shard, prepared, start_future, token = stop_source_.get_token()] {
+        std::async(std::launch::async, [&shard, cpu, prepared, start_future, token = stop_source_.get_token()] {
           pthread_setname_np(pthread_self(), "lab-generator");
           raise_priority(gettid());
+          if (!cpu.empty()) set_thread_cpus(cpu);
           shard.prepare_thread();
           prepared->count_down();
           shard.run_workload(start_future.get(), token);

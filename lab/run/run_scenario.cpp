@@ -1,6 +1,5 @@
 #include "lab/run/run_scenario.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -17,11 +16,6 @@ namespace {
 constexpr Duration progress_interval = 5s;
 // Lets the generator read the packets that a gateway had counted when it answered.
 constexpr Duration stop_delay = 100ms;
-
-size_t count_usable_cpus() {
-  cpu_set_t cpus{};
-  return sched_getaffinity(0, sizeof cpus, &cpus) == 0 ? CPU_COUNT(&cpus) : std::thread::hardware_concurrency();
-}
 
 // Waits for points of a run, and logs the progress meanwhile.
 class ProgressLog {
@@ -57,21 +51,37 @@ class ProgressLog {
   Duration next_log_time_ = progress_interval;
 };
 
+struct CpuUse {
+  CpuSeconds processes;
+  // Of the deployment's CPU set, if it has one.
+  double busy_seconds = 0;
+};
+
 // Waits for the end of the drain, and returns the CPU time between the warm-up and the end of the traffic.
-CpuSeconds wait_for_drain(const RunPlan& plan, const Deployment& deployment, Generator& generator,
-                          TimePoint start_time) {
+CpuUse wait_for_drain(const RunPlan& plan, const Deployment& deployment, const CpuList& deployment_cpus,
+                      Generator& generator, TimePoint start_time) {
   ProgressLog progress(plan, deployment, generator, start_time);
   progress.wait_until(plan.scenario.warmup);
   const CpuSeconds before = deployment.get_cpu_seconds();
+  const double busy_before = read_busy_seconds(deployment_cpus);
   progress.wait_until(plan.scenario.duration);
   const CpuSeconds after = deployment.get_cpu_seconds();
+  const double busy_after = read_busy_seconds(deployment_cpus);
   progress.wait_until(plan.scenario.duration + drain_duration);
-  return {after.servers - before.servers, after.gateways - before.gateways, after.ledger - before.ledger};
+  return {{after.servers - before.servers, after.gateways - before.gateways, after.ledger - before.ledger},
+          busy_after - busy_before};
 }
 
 Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* history) {
-  RunSizing sizing = choose_sizing(plan, count_usable_cpus());
+  const CpuList cpus = list_usable_cpus();
+  RunSizing sizing = choose_sizing(plan, cpus.size());
   sizing.thread_count = std::min(options.thread_count.value_or(sizing.thread_count), plan.sites.size());
+  if (options.isolates_cpus) {
+    sizing.cpu_sets = split_cpus(cpus, sizing.thread_count);
+    set_thread_cpus(sizing.cpu_sets.deployment);
+  }
+  ServerSettings servers = plan.scenario.servers;
+  servers.worker_count = sizing.worker_count;
   Checker checker(plan);
   Timeline timeline(plan);
   const auto add_sink = [&]() -> EventSink& {
@@ -80,17 +90,17 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   };
 
   spdlog::info("starting {} servers for {} sites", plan.scenario.servers.count, plan.sites.size());
-  Deployment deployment({.servers = plan.scenario.servers,
-                         .default_gateway_count = sizing.gateway_count,
-                         .directory = options.state_directory});
+  Deployment deployment(
+      {.servers = servers, .default_gateway_count = sizing.gateway_count, .directory = options.state_directory});
   Generator generator(plan, deployment, sizing, add_sink);
-  spdlog::info("running with gateways={} and generator threads={}", deployment.get_gateway_count(),
-               sizing.thread_count);
+  spdlog::info("running with workers={}, gateways={} and generator threads={}", sizing.worker_count,
+               deployment.get_gateway_count(), sizing.thread_count);
   const TimePoint start_time = generator.start();
   deployment.schedule_faults(plan.scenario.faults, start_time);
   Observer observer(plan, deployment, start_time, add_sink());
 
-  const CpuSeconds cpu_seconds = wait_for_drain(plan, deployment, generator, start_time);
+  const auto [cpu_seconds, busy_seconds] =
+      wait_for_drain(plan, deployment, sizing.cpu_sets.deployment, generator, start_time);
   observer.read_gateways();
   std::this_thread::sleep_for(stop_delay);
   generator.stop();
@@ -98,10 +108,11 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   observer.record_observations();
 
   DeploymentMeasurements measurements = observer.get_measurements();
-  measurements.cpu_seconds = cpu_seconds.get_total();
+  measurements.cpu_seconds = std::max(cpu_seconds.get_total(), busy_seconds);
   Report report = make_report(plan, checker.finish(), measurements);
   report["cpu_seconds"] = {
       {"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
+  if (options.isolates_cpus) report["cpu_seconds"]["cpu_set"] = busy_seconds;
   observer.add_to_report(report);
   generator.add_to_report(observer.get_core_packet_counts(), report);
   if (options.records_timeline) report["timeline"] = timeline.finish();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/run/cpu_sets.h"
 #include "lab/scenario/plan.h"
 
 namespace stackbond::lab {
@@ -8,8 +9,11 @@ namespace stackbond::lab {
 struct RunSizing {
   size_t thread_count = 1;
   size_t gateway_count = 1;
+  // Per server.
+  size_t worker_count = 1;
   // The shortest time between two iterations of a generator thread. It trades precision for larger batches.
   Duration batch_interval{};
+  CpuSets cpu_sets;
 };
 
 RunSizing choose_sizing(const RunPlan& plan, size_t cpu_count);

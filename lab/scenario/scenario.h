@@ -146,6 +146,8 @@ struct ServerSettings {
   // The seed bids of the first servers; the others bid "default".
   std::vector<std::string> seed_bids;
   size_t worker_count = 1;
+  // If the file does not set `workers`, a run chooses the count from its packet rate.
+  bool is_worker_count_set = false;
   bool is_direct_return_enabled = true;
   Publication publication = Publication::ecmp;
   size_t fabric_mtu = 9000;
