@@ -4,25 +4,57 @@
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
   '/^MemAvailable:/ { jobs = int($$2 / 1572864); print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 JOBS := $(JOBS)
+# Tests that run real processes against real timeouts get 8 cores each, and never run beside a compiler.
+REAL_TIME_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 1 : $(JOBS) / 8)))
+# On a large machine the stages of `make test` overlap, so that one's last slow file leaves no core idle.
+STAGE_OPTIONS = $(shell [ $(JOBS) -lt 16 ] || echo --jobs=3 --output-sync=line JOBS=$$(($(JOBS) / 2)))
+PREFIX ?= /usr/local
 
 SCENARIO_DIRECTORY ?= ../shared/scenarios
 PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h')
 PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py) bench/scale_runs
+SHELL_SOURCES = .ci/run $(wildcard tools/*.sh model/*.sh packaging/*.sh packaging/debian/*.in tests/installation/*.sh)
 SUDO = $(shell [ "$$(id -u)" = 0 ] || command -v sudo)
-CONFIGURE = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=lld
+CONFIGURE = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=lld -DSTACKBOND_PRECOMPILE_HEADERS=ON
+CONFIGURE_AGENT = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=Release -DSTACKBOND_AGENT_ONLY=ON
 CTEST = ctest --output-on-failure --no-tests=error --timeout 900
 SANITIZER_FLAGS = -O1 -g1 -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
-# The CTest labels of the tests that run real processes against real timeouts. They run one at a time.
-SERIAL_LABELS = etcd|end_to_end
+# The CTest labels of the tests that run real processes against real timeouts.
+REAL_TIME_LABELS = etcd|end_to_end
 # The labels that the sanitizer build leaves out.
-UNSANITIZED_LABELS = end_to_end|model
+UNSANITIZED_LABELS = end_to_end|model|packaging
+# The test programs of `make test-threads`.
+THREADED_TESTS = net daemons deployment etcd monitoring end_to_end
 
-.PHONY: build demo bench test lint format test-release test-sanitized configure-release clean
-.NOTPARALLEL:
+# Usage: $(call create_packages,BUILD_DIRECTORY)
+create_packages = cpack --config $(1)/CPackConfig.cmake -B $(1)/packages && mkdir -p build/packages && \
+  cp $(1)/packages/*.deb build/packages/
+
+.PHONY: build install package agent agent-arm64 demo bench test lint format test-release test-sanitized test-threads \
+  test-arm64 check-release check-sanitized check-release-real-time check-sanitized-real-time configure-release \
+  configure-arm64 clean
 
 build: configure-release
 	cmake --build build/release --parallel $(JOBS) --target $(PROGRAMS)
+
+install: configure-release
+	cmake --build build/release --parallel $(JOBS) --target installed_files
+	$(SUDO) cmake --install build/release --prefix $(PREFIX)
+
+package: configure-release
+	tools/install_packages.sh package
+	cmake --build build/release --parallel $(JOBS) --target installed_files
+	$(call create_packages,build/release)
+
+agent:
+	tools/install_packages.sh agent
+	$(CONFIGURE_AGENT) -B build/agent -DBUILD_TESTING=OFF
+	cmake --build build/agent --parallel $(JOBS)
+
+agent-arm64: configure-arm64
+	cmake --build build/arm64 --parallel $(JOBS) --target installed_files
+	$(call create_packages,build/arm64)
 
 demo: build
 	tools/install_packages.sh demo
@@ -36,39 +68,72 @@ bench: build
 	$(SUDO) bench/bonding.py
 	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml
 
-test: lint test-sanitized test-release
+test:
+	tools/install_packages.sh agent build demo lint package test
+	$(MAKE) $(STAGE_OPTIONS) lint check-sanitized check-release
+	$(MAKE) check-sanitized-real-time
+	$(MAKE) check-release-real-time
 
-lint: configure-release
-	tools/install_packages.sh lint
+# clang-tidy needs compile commands without precompiled headers, so it has a build directory of its own.
+lint:
+	tools/install_packages.sh agent build lint
 	@echo clang-format --dry-run --Werror; clang-format --dry-run --Werror $(SOURCES)
 	tools/check_includes.sh
-	shellcheck .ci/run tools/*.sh model/*.sh
+	shellcheck $(SHELL_SOURCES)
 	/usr/bin/python3 -m flake8 --max-line-length 120 $(PYTHON_SOURCES)
 	/usr/bin/python3 -m mypy --strict --ignore-missing-imports --scripts-are-modules --cache-dir build/mypy $(PYTHON_SOURCES)
-	cmake --build build/release --parallel $(JOBS) --target generated_headers
+	$(CONFIGURE) -B build/lint -DCMAKE_BUILD_TYPE=Release -DSTACKBOND_PRECOMPILE_HEADERS=OFF
+	cmake --build build/lint --target generated_headers
 	@echo clang-tidy; printf '%s\n' $(filter %.cpp,$(SOURCES)) | xargs -P $(JOBS) -n 1 tools/run_clang_tidy.sh
 
 format:
 	tools/install_packages.sh lint
 	@clang-format -i $(SOURCES)
 
-test-release: configure-release
-	tools/install_packages.sh demo test
+test-release: check-release
+	$(MAKE) check-release-real-time
+
+test-sanitized: check-sanitized
+	$(MAKE) check-sanitized-real-time
+
+check-release: configure-release
+	tools/install_packages.sh demo package test
 	cmake --build build/release --parallel $(JOBS)
-	$(CTEST) --test-dir build/release --label-exclude '$(SERIAL_LABELS)' --parallel $(JOBS)
-	$(CTEST) --test-dir build/release --label-regex '$(SERIAL_LABELS)'
+	$(CTEST) --test-dir build/release --label-exclude '$(REAL_TIME_LABELS)' --parallel $(JOBS)
+
+# check-release has built the packages that the installation tests use.
+check-release-real-time:
+	$(CTEST) --test-dir build/release --label-regex '$(REAL_TIME_LABELS)' --parallel $(REAL_TIME_JOBS) --fixture-exclude-setup packages
 
 # Encrypts with OpenSSL, so that both AEAD implementations are tested.
-test-sanitized:
-	tools/install_packages.sh build demo test
-	$(CONFIGURE) -B build/sanitized -DCMAKE_CXX_FLAGS='$(SANITIZER_FLAGS)' -DSTACKBOND_USE_IPSEC_MB=OFF
+check-sanitized:
+	tools/install_packages.sh agent build demo test
+	$(CONFIGURE) -B build/sanitized -DCMAKE_CXX_FLAGS='$(SANITIZER_FLAGS)' -DSTACKBOND_USE_IPSEC_MB=OFF \
+	  -DSTACKBOND_EXCLUDED_TESTS='end_to_end|installation'
 	cmake --build build/sanitized --parallel $(JOBS)
-	$(CTEST) --test-dir build/sanitized --label-exclude '$(SERIAL_LABELS)|$(UNSANITIZED_LABELS)' --parallel $(JOBS)
-	$(CTEST) --test-dir build/sanitized --label-regex '$(SERIAL_LABELS)' --label-exclude '$(UNSANITIZED_LABELS)'
+	$(CTEST) --test-dir build/sanitized --label-exclude '$(REAL_TIME_LABELS)|$(UNSANITIZED_LABELS)' --parallel $(JOBS)
+
+check-sanitized-real-time:
+	$(CTEST) --test-dir build/sanitized --label-regex '$(REAL_TIME_LABELS)' --label-exclude '$(UNSANITIZED_LABELS)' --parallel $(REAL_TIME_JOBS)
+
+test-threads:
+	tools/install_packages.sh agent build demo test
+	$(CONFIGURE) -B build/threads -DCMAKE_CXX_FLAGS='-O1 -g1 -fsanitize=thread -Wno-tsan'
+	cmake --build build/threads --parallel $(JOBS) --target $(THREADED_TESTS:=_tests)
+	tools/run_thread_tests.sh build/threads $(REAL_TIME_JOBS) $(THREADED_TESTS)
+
+test-arm64: configure-arm64
+	cmake --build build/arm64 --parallel $(JOBS)
+	$(CTEST) --test-dir build/arm64 --parallel $(JOBS)
 
 configure-release:
-	tools/install_packages.sh build
+	tools/install_packages.sh agent build
 	$(CONFIGURE) -B build/release -DCMAKE_BUILD_TYPE=Release
+
+configure-arm64:
+	tools/install_packages.sh agent arm64 package
+	tools/create_arm64_sysroot.sh build/arm64-sysroot
+	$(CONFIGURE_AGENT) -B build/arm64 --toolchain cmake/arm64.cmake
 
 clean:
 	rm -rf build

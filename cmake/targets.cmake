@@ -7,6 +7,33 @@ target_compile_options(stackbond_options INTERFACE -Wall -Wextra -Wshadow -Werro
 target_compile_options(stackbond_options INTERFACE
   $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow>)
 
+# Saves compile time (journal/test_time.md). It is off by default, because clang-tidy, clangd and ccache cannot use g++'s
+# precompiled headers. The Makefile turns it on.
+option(STACKBOND_PRECOMPILE_HEADERS "Parse the common library headers once" OFF)
+if(STACKBOND_PRECOMPILE_HEADERS)
+  # A precompiled header is valid only under the same flags, and only some libraries add this one.
+  target_compile_options(stackbond_options INTERFACE -pthread)
+  file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/empty.cpp CONTENT "")
+  set(common_headers <algorithm> <chrono> <deque> <filesystem> <functional> <map> <memory> <optional> <set> <span>
+    <string> <thread> <variant> <vector> <absl/container/flat_hash_map.h> <boost/endian/conversion.hpp> <fmt/format.h>
+    <spdlog/spdlog.h>)
+  foreach(kind library test)
+    add_library(stackbond_${kind}_headers OBJECT ${PROJECT_BINARY_DIR}/empty.cpp)
+    target_link_libraries(stackbond_${kind}_headers PRIVATE stackbond_options spdlog::spdlog)
+    target_precompile_headers(stackbond_${kind}_headers PRIVATE ${common_headers})
+  endforeach()
+  find_package(GTest REQUIRED)
+  target_link_libraries(stackbond_test_headers PRIVATE GTest::gmock)
+  target_precompile_headers(stackbond_test_headers PRIVATE <gmock/gmock.h>)
+endif()
+
+# `kind` is library or test.
+function(stackbond_use_precompiled_headers target kind)
+  if(STACKBOND_PRECOMPILE_HEADERS)
+    target_precompile_headers(${target} REUSE_FROM stackbond_${kind}_headers)
+  endif()
+endfunction()
+
 # Adds the static library stackbond_<name> from the .cpp files of `directory`. ARGN lists its dependencies.
 function(stackbond_add_library name directory)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
@@ -14,6 +41,7 @@ function(stackbond_add_library name directory)
   if(sources)
     add_library(stackbond_${name} STATIC ${sources})
     target_link_libraries(stackbond_${name} PUBLIC stackbond_options ${ARGN})
+    stackbond_use_precompiled_headers(stackbond_${name} library)
   else()
     add_library(stackbond_${name} INTERFACE)
     target_link_libraries(stackbond_${name} INTERFACE stackbond_options ${ARGN})
@@ -41,7 +69,9 @@ function(stackbond_add_proto_library name)
   add_library(stackbond_${name} STATIC ${sources})
   target_include_directories(stackbond_${name} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(stackbond_${name} PUBLIC protobuf::libprotobuf)
-  add_dependencies(generated_headers stackbond_${name})
+  add_custom_target(stackbond_${name}_sources DEPENDS ${sources})
+  add_dependencies(stackbond_${name} stackbond_${name}_sources)
+  add_dependencies(generated_headers stackbond_${name}_sources)
 endfunction()
 
 # Links `target` with jemalloc on transparent huge pages. ARGN lists further jemalloc options. Per-bundle state is
