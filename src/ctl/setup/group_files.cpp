@@ -16,6 +16,8 @@ constexpr uint16_t ledger_port = 2379;
 constexpr uint16_t control_port = 4701;
 constexpr uint16_t tunnel_port = 4702;
 constexpr uint16_t trunk_port = 4703;
+constexpr uint16_t server_monitoring_port = 4704;
+constexpr uint16_t gateway_monitoring_port = 4705;
 constexpr const char* core_device = "sbcore0";
 constexpr const char* file_header = "# Written by `stackbondctl init`.\nversion = 1\n";
 
@@ -34,6 +36,7 @@ void create_secrets(const std::filesystem::path& directory) {
   const std::filesystem::path temporary_directory = directory.string() + ".partial";
   write_files(temporary_directory, {{"group.key", generate_key()},
                                     {"identity.key", generate_key()},
+                                    {"monitoring.token", generate_key()},
                                     {"ledger-ca.crt", authority.certificate},
                                     {"ledger-ca.key", authority.private_key}});
   std::filesystem::rename(temporary_directory, directory);
@@ -67,6 +70,10 @@ std::string format_announcement(const GroupPlan& plan, const char* device) {
   return plan.bgp ? fmt::format("announce_device = \"{}\"\n", device) : "";
 }
 
+std::string format_monitoring_table(const HostPlan& host, uint16_t port) {
+  return fmt::format("[monitoring]\naddress = \"{}\"\ntoken_file = \"monitoring.token\"\n", format_address(host, port));
+}
+
 std::string format_server_config(const GroupPlan& plan, const HostPlan& host) {
   return fmt::format(R"(id = {}
 name = "{}"
@@ -76,12 +83,11 @@ published_addresses = ["{}"]
 control_address = "{}"
 tunnel_address = "{}"
 {}{}
-[monitoring]
-address = "127.0.0.1:4704"
-)",
+{})",
                      host.id, host.name, get_published_address(plan, host).to_string(),
                      format_address(host, control_port), format_address(host, tunnel_port),
-                     format_announcement(plan, "sbserver0"), plan.server_settings);
+                     format_announcement(plan, "sbserver0"), plan.server_settings,
+                     format_monitoring_table(host, server_monitoring_port));
 }
 
 std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
@@ -94,11 +100,10 @@ trunk_address = "{}"
 kind = "tun"
 device = "{}"
 
-[monitoring]
-address = "127.0.0.1:4705"
-)",
+{})",
                      host.id, host.name, host.is_server ? "-gateway" : "", format_address(host, trunk_port),
-                     format_announcement(plan, "sbgateway0"), plan.gateway_settings, core_device);
+                     format_announcement(plan, "sbgateway0"), plan.gateway_settings, core_device,
+                     format_monitoring_table(host, gateway_monitoring_port));
 }
 
 // The device and its routes end with the gateway. The blackhole routes then keep packets from returning to the router.
@@ -150,7 +155,10 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
   add_config("ctl.toml", format_ctl_config(plan, read_key_file(secrets / "identity.key")));
   if (host.is_ledger_member)
     add_config("ledger.toml", fmt::format("endpoint = \"{}\"\n", format_address(host, ledger_port)));
-  if (plan.bgp && (host.is_server || host.is_gateway)) files["bird.conf"] = format_bird_config(*plan.bgp, host);
+  if (host.is_server || host.is_gateway) {
+    files["monitoring.token"] = read_whole_file(secrets / "monitoring.token");
+    if (plan.bgp) files["bird.conf"] = format_bird_config(*plan.bgp, host);
+  }
   if (host.is_gateway) {
     add_config("gateway.toml", format_gateway_config(plan, host));
     files["gateway.ip"] = format_gateway_routes(plan);

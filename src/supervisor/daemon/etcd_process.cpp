@@ -50,10 +50,22 @@ std::vector<std::string> make_arguments(const SupervisorConfig& config, const st
   return arguments;
 }
 
+// etcd would report to the supervisor's service manager, and would take further settings from ETCD_* variables.
+std::vector<char*> make_environment() {
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view text = *variable;
+    if (!text.starts_with("NOTIFY_SOCKET=") && !text.starts_with("ETCD_")) variables.push_back(*variable);
+  }
+  variables.push_back(nullptr);
+  return variables;
+}
+
 // The child calls only async-signal-safe functions, because gRPC has threads.
 pid_t spawn_process(std::vector<std::string> arguments) {
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  const std::vector<char*> environment = make_environment();
   const pid_t parent_id = getpid();
   const pid_t process_id = check_system_call(fork(), "cannot start etcd");
   if (process_id > 0) return process_id;
@@ -62,7 +74,7 @@ pid_t spawn_process(std::vector<std::string> arguments) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  if (getppid() == parent_id) execvp(pointers[0], pointers.data());
+  if (getppid() == parent_id) execvpe(pointers[0], pointers.data(), environment.data());
   _exit(exec_failure_status);
 }
 

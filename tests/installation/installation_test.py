@@ -1,0 +1,221 @@
+"""Installs the Debian packages by the commands of docs/deployment.md, and then damages the ledger."""
+
+import json
+import os
+import re
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from typing import Any
+
+from virtual_network import CORE_NAMES, ROUTER_ADDRESS, NumberedStream, VirtualNetwork, wait_until
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+LEDGER_DIRECTORY = "/var/lib/stackbond-ledger"
+ALTERNATIVE_MARKER = "in place of"
+
+
+def read_guide_blocks() -> list[str]:
+    return re.findall(r"```sh\n(# On .*?)```", (SOURCE_DIRECTORY / "docs/deployment.md").read_text(), re.DOTALL)
+
+
+@unittest.skipUnless(os.geteuid() == 0, "creating namespaces needs root")
+class DeploymentTest(unittest.TestCase):
+    def setUp(self) -> None:
+        directory = self.enterContext(tempfile.TemporaryDirectory(prefix="stackbond-hosts-"))
+        self.network = VirtualNetwork(Path(directory), Path(os.environ["STACKBOND_PACKAGE_DIRECTORY"]))
+        self.addCleanup(self.network.stop_hosts)
+        self.addCleanup(lambda: print(self.network.format_logs()))
+        router_config = (SOURCE_DIRECTORY / "packaging/bird/router.conf").read_text()
+        for name, value in ("router_address", ROUTER_ADDRESS), ("allowed_ipv4", "[ 192.0.2.0/24+, 100.64.0.0/16+ ]"):
+            router_config = re.sub(f"define {name} = .*", f"define {name} = {value};", router_config)
+        self.network.create_hosts(router_config)
+        self.hosts = self.network.hosts
+        self.core = self.hosts["core-1"]
+        self.site = self.network.add_site("site")
+        self.streams: list[NumberedStream] = []
+
+    def run_blocks(self, blocks: list[str]) -> None:
+        for block in blocks:
+            names = re.findall(r"core-\d|site[-\d]*", block.partition("\n")[0])
+            self.assertTrue(names, block)
+            self.network.run_on_hosts(names, block)
+
+    def follow_guide(self, uses_dns: bool = False) -> None:
+        *blocks, dns_block = read_guide_blocks()
+        self.assertIn(ALTERNATIVE_MARKER, dns_block)
+        if uses_dns:
+            blocks[1] = dns_block
+        start_time = time.monotonic()
+        self.run_blocks(blocks)
+        print(f"the guide took {time.monotonic() - start_time:.1f} s")
+        self.start_stream("site", "farm")
+
+    def start_stream(self, site_name: str, subscriber_name: str) -> None:
+        address = self.read_bundles()[subscriber_name]["address"]
+        self.streams.append(NumberedStream(self.hosts[site_name], address, self.hosts["router"]))
+        self.addCleanup(self.streams[-1].stop_stream)
+
+    def run_ctl(self, arguments: str) -> Any:
+        return json.loads(self.core.run_script(f"stackbondctl --json {arguments}"))
+
+    def read_bundles(self) -> dict[str, Any]:
+        return {bundle["name"]: bundle for bundle in self.run_ctl("show bundles")["bundles"]}
+
+    def add_subscriber(self, name: str) -> None:
+        self.run_ctl(f'subscriber add {name} --public-key "$(stackbondctl key generate {name}.key)"')
+
+    def read_agent_status(self) -> Any:
+        return json.loads(self.site.run_script("stackbond-agent status --json"))
+
+    def list_ledger_states(self) -> list[str]:
+        return [member["state"] for member in self.run_ctl("ledger status")["members"]]
+
+    def wait_for_voters(self) -> None:
+        wait_until("every ledger member votes", lambda: self.list_ledger_states() == ["voter"] * 3)
+
+    def check_service(self, earlier_bundles: dict[str, Any]) -> None:
+        """Expects ordered traffic, and each subscriber's address with an equal or higher epoch."""
+        for stream in self.streams:
+            stream.wait_for_delivery()
+            numbers = list(stream.received_numbers)
+            self.assertEqual(numbers, sorted(set(numbers)))
+            print(f"longest stall {stream.longest_stall_s:.2f} s, {numbers[-1] + 1 - len(numbers)} packets missing")
+            stream.longest_stall_s = 0
+        bundles = self.read_bundles()
+        for name, earlier in earlier_bundles.items():
+            self.assertEqual((bundles[name]["id"], bundles[name]["address"]), (earlier["id"], earlier["address"]))
+            self.assertGreaterEqual(bundles[name]["epoch"], earlier["epoch"])
+
+
+class AnycastGuideTest(DeploymentTest):
+    def test_site_survives_an_uplink_and_a_host(self) -> None:
+        routing_script = "ip rule; ip -4 route show table all"
+        original_routing = self.site.run_script(routing_script)
+        self.follow_guide()
+        wait_until("both channels are up", lambda: self.read_agent_status()["state"] == "connected")
+        self.assertEqual(self.read_agent_status()["addresses"], ["100.64.0.2/32"])
+        self.check_installed_files()
+
+        wait_until("the pool has a standby", lambda: "standby_id=2" in self.core.read_log("stackbond-gateway"))
+        bundles = self.read_bundles()
+        self.site.run_script("ip link set wan0 down")
+        self.core.run_script("systemctl kill stackbond-server stackbond-gateway stackbond-ledger")
+        self.core = self.hosts["core-3"]
+        self.check_service(bundles)
+        self.site.run_script(f"ping -c 1 -w 30 {ROUTER_ADDRESS}")
+        self.assertIn("interface wan0 is down", self.site.run_script("stackbond-agent status"))
+
+        self.site.run_script("ip link set wan0 up; ip route add default via 172.16.5.1 metric 100")
+        self.site.run_script("systemctl stop stackbond-agent")
+        self.assertEqual(self.site.run_script(routing_script), original_routing)
+
+    def check_installed_files(self) -> None:
+        for host, name in (self.core, "server"), (self.core, "gateway"), (self.core, "ledger"), (self.site, "agent"):
+            unit = f"/usr/lib/systemd/system/stackbond-{name}.service"
+            self.assertEqual(host.run_script(f"systemd-analyze verify --recursive-errors=no {unit} 2>&1"), "")
+            host.run_script(f"systemd-analyze security --offline=true --threshold=25 {unit}")
+            self.assertRegex(host.run_script(f"stackbond-{name} --version"), rf"^stackbond-{name} \d+\.\d+\.\d+")
+            host.run_script(f"""cp /usr/share/stackbond/examples/{name}.toml /etc/stackbond/example.toml
+                                stackbond-{name} --check --config /etc/stackbond/example.toml""")
+            wait_until(f"a keepalive of the {name}", lambda: "WATCHDOG=1" in host.read_log(f"stackbond-{name}"))
+        self.core.run_script("stackbondctl init /usr/share/stackbond/examples/group.toml --output-directory example")
+        self.core.run_script("systemctl start stackbond-backup; test -s /var/lib/stackbond-backup/day-*")
+        manual = self.core.run_script("dpkg-deb --extract stackbond-cli_*.deb cli; zcat cli/usr/share/man/man1/*")
+        self.assertIn(".SS stackbondctl ledger restore", manual)
+        self.assertEqual(self.core.run_script("""
+            set +o pipefail
+            . /usr/share/bash-completion/completions/stackbondctl
+            COMP_WORDS=(stackbondctl ledger b) COMP_CWORD=2
+            _stackbond_complete stackbondctl b
+            echo "${COMPREPLY[@]}" """), "backup bootstrap\n")
+
+
+class DnsGuideTest(DeploymentTest):
+    def test_site_survives_a_power_failure_of_everything(self) -> None:
+        self.site.run_script("""rm /etc/hosts; printf '192.0.2.%s bond.example.net\\n' 11 12 13 > /etc/hosts
+                                echo multi on > /etc/host.conf""")
+        self.follow_guide(uses_dns=True)
+        self.add_subscriber("offline")
+        self.streams[0].wait_for_delivery()
+        bundles = self.read_bundles()
+        for command in "kill", "start":
+            self.network.run_on_hosts([*CORE_NAMES, "site"], f"""
+                for name in ledger gateway server agent; do
+                  if [ -e /etc/stackbond/$name.toml ]; then systemctl {command} stackbond-$name & fi
+                done
+                wait""")
+        self.check_service(bundles)
+        self.assertGreater(self.read_bundles()["farm"]["epoch"], bundles["farm"]["epoch"])
+
+
+class LedgerMemberTest(DeploymentTest):
+    def test_members_with_empty_and_old_disks_catch_up_before_they_vote(self) -> None:
+        self.follow_guide()
+        first, second, third = (self.hosts[name] for name in CORE_NAMES)
+        bundles = self.read_bundles()
+        second.run_script(f"""systemctl kill stackbond-ledger; rm -r {LEDGER_DIRECTORY}
+                              systemctl start stackbond-ledger""")
+        self.wait_for_voters()
+        self.assertIn("state=learner", second.read_log("stackbond-ledger"))
+        self.check_service(bundles)
+
+        third.run_script(f"""systemctl kill stackbond-ledger; cp -a --sparse=always {LEDGER_DIRECTORY} /var/old-disk
+                             systemctl start stackbond-ledger""")
+        self.wait_for_voters()
+        self.assertNotIn("state=learner", third.read_log("stackbond-ledger"))
+        # The second member restarts with the third one's answer, so it has seen a later version of that disk.
+        second.run_script("systemctl restart stackbond-ledger")
+        self.wait_for_voters()
+
+        # Only the first and the third member store this subscriber, and the third one then forgets it.
+        second.run_script("systemctl kill stackbond-ledger")
+        self.add_subscriber("late")
+        bundles = self.read_bundles()
+        self.network.run_on_hosts(["core-1", "core-3"], "systemctl kill stackbond-ledger")
+        third.run_script(f"rm -r {LEDGER_DIRECTORY}; mv /var/old-disk {LEDGER_DIRECTORY}")
+        self.network.run_on_hosts(["core-2", "core-3"], "systemctl start stackbond-ledger")
+        wait_until("the old disk does not vote", lambda: self.list_ledger_states()[2] == "waiting_for_quorum")
+        self.streams[0].wait_for_delivery()
+        first.run_script("systemctl start stackbond-ledger")
+        self.wait_for_voters()
+        self.assertIn("state=learner", third.read_log("stackbond-ledger"))
+        self.check_service(bundles)
+
+
+class LedgerRestoreTest(DeploymentTest):
+    def test_old_backup_reuses_no_epoch_and_no_address(self) -> None:
+        self.follow_guide()
+        self.run_ctl("ledger backup old.backup")
+        self.assertIn("has a quorum", self.core.try_script("stackbondctl ledger restore old.backup").stderr)
+
+        self.network.add_site("site-2")
+        site_blocks = [block for block in read_guide_blocks() if "farm/" in block or block.startswith("# On site")]
+        self.run_blocks([re.sub(r"\bsite(?=:|\n)", "site-2", block).replace("farm", "mill") for block in site_blocks])
+        self.start_stream("site-2", "mill")
+        self.add_subscriber("offline")
+        self.site.run_script("systemctl restart stackbond-agent")
+        self.streams[0].wait_for_delivery()
+        bundles = self.read_bundles()
+
+        self.network.run_on_hosts(CORE_NAMES, f"systemctl kill stackbond-ledger; rm -r {LEDGER_DIRECTORY}")
+        self.network.run_on_hosts(CORE_NAMES, "systemctl start stackbond-ledger")
+        self.hosts["core-3"].run_script("systemctl kill stackbond-server")
+        self.assertIn("10.0.0.3:4701", self.core.try_script("stackbondctl ledger restore old.backup").stderr)
+        self.assertEqual(self.list_ledger_states(), ["empty"] * 3)
+
+        result = self.run_ctl("ledger restore old.backup --stopped 10.0.0.3")
+        self.assertEqual(result["recovered_count"], 2)
+        for name in "farm", "mill":
+            wait_until(f"{name} has an owner", lambda: self.read_bundles()[name]["state"] == "active")
+            self.assertGreater(self.read_bundles()[name]["epoch"], bundles[name]["epoch"])
+        self.check_service(bundles)
+        self.add_subscriber("new")
+        new_bundle = self.read_bundles()["new"]
+        for key in "id", "address":
+            self.assertNotIn(new_bundle[key], [bundle[key] for bundle in bundles.values()])
+
+
+if __name__ == "__main__":
+    unittest.main(buffer="STACKBOND_VERBOSE" not in os.environ)

@@ -1,0 +1,1 @@
+stackbond_add_tests(setup stackbond_ctl_setup stackbond_gateway_daemon stackbond_server_daemon stackbond_supervisor_daemon)

@@ -1,0 +1,149 @@
+#include <gmock/gmock.h>
+
+#include "ctl/ledger_client.h"
+#include "ctl/provisioning_keys.h"
+#include "ctl/setup/group_survey.h"
+#include "ledger/keys.h"
+#include "ledger/record_page.h"
+#include "net/files.h"
+#include "tests/setup/temporary_directory.h"
+
+namespace stackbond {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr uint32_t first_address = 0x64400002;
+// Before the origin of the epochs that derive from the clock.
+constexpr std::chrono::sys_seconds unset_clock{};
+
+ledger::BundleRecord make_record(const std::string& name, uint32_t address, uint32_t epoch) {
+  ledger::BundleRecord record;
+  record.set_name(name);
+  record.set_ipv4_address(address);
+  record.set_epoch(epoch);
+  return record;
+}
+
+class RestoreTest : public TemporaryDirectoryTest {
+ protected:
+  RestoreTest() {
+    ledger::BundleRecord record = make_record("farm", first_address, 5);
+    record.set_owner_id(1);
+    backup_ = {{make_bundle_key(BundleId{1}), record.SerializeAsString()},
+               {make_address_key(first_address), "1"},
+               {make_name_key("farm"), "1"},
+               {std::string(last_id_key), "1"}};
+  }
+
+  // A `revision` of 0 is a gateway's knowledge.
+  void add_knowledge(uint32_t id, const ledger::BundleRecord& record, Revision revision) {
+    management::CachedRecord& cached = knowledge_.records.emplace_back();
+    cached.set_bundle_id(id);
+    cached.set_record(record.SerializeAsString());
+    cached.set_revision(revision);
+  }
+
+  void reconcile(std::chrono::sys_seconds now = unset_clock) { result_ = reconcile_backup(backup_, knowledge_, now); }
+
+  ledger::BundleRecord get_record(uint32_t id) const {
+    return parse_ledger_record<ledger::BundleRecord>({.value = result_.contents.at(make_bundle_key(BundleId{id}))});
+  }
+
+  LedgerContents backup_;
+  GroupKnowledge knowledge_{.is_complete = true};
+  Reconciliation result_;
+};
+
+TEST_F(RestoreTest, OrphansEachBundleAboveEveryKnownEpoch) {
+  add_knowledge(1, make_record("", first_address, 90'000), 0);
+  reconcile();
+  EXPECT_GT(get_record(1).epoch(), 90'000);
+  EXPECT_EQ(get_record(1).name(), "farm");
+  EXPECT_EQ(get_record(1).owner_id(), 0);
+  EXPECT_TRUE(get_record(1).is_resigned());
+}
+
+TEST_F(RestoreTest, RaisesEpochsThatNoProcessRemembersAtEachRestore) {
+  const std::chrono::sys_days day = std::chrono::year(2030) / 1 / 1;
+  knowledge_.is_complete = false;
+  reconcile(day);
+  const uint32_t first_epoch = get_record(1).epoch();
+  reconcile(day + std::chrono::days(1));
+  EXPECT_EQ(get_record(1).epoch(), first_epoch + 86'400);
+  EXPECT_EQ(result_.contents.at(std::string(last_id_key)), "1000001");
+}
+
+TEST_F(RestoreTest, RecoversTheLatestRecordOfANewerSubscriber) {
+  ledger::BundleRecord record = make_record("mill", first_address + 1, 3);
+  record.add_routed_prefixes("203.0.113.0/28");
+  add_knowledge(7, record, 31);
+  add_knowledge(7, make_record("mill", first_address + 1, 3), 30);
+  reconcile();
+  EXPECT_EQ(result_.recovered_count, 1);
+  EXPECT_EQ(result_.contents.at(make_name_key("mill")), "7");
+  EXPECT_EQ(result_.contents.at(make_address_key(first_address + 1)), "7");
+  EXPECT_EQ(result_.contents.at(make_binding_key("203.0.113.0/28")), "7");
+  EXPECT_EQ(result_.contents.at(std::string(last_id_key)), "7");
+}
+
+TEST_F(RestoreTest, KeepsAnAddressThatOnlyAGatewayKnows) {
+  add_knowledge(2, make_record("", first_address + 1, 3), 0);
+  reconcile();
+  EXPECT_EQ(result_.contents.at(make_address_key(first_address + 1)), "2");
+  EXPECT_THAT(result_.warnings, ElementsAre(HasSubstr("only a gateway knew subscriber recovered-2")));
+}
+
+TEST_F(RestoreTest, LeavesAReassignedAddressAndNameWithTheirNewSubscriber) {
+  add_knowledge(2, make_record("farm", first_address, 1), 40);
+  reconcile();
+  EXPECT_EQ(get_record(2).ipv4_address(), first_address);
+  EXPECT_EQ(get_record(1).ipv4_address(), 0);
+  EXPECT_TRUE(get_record(1).is_removed());
+  EXPECT_EQ(result_.contents.at(make_address_key(first_address)), "2");
+  EXPECT_EQ(result_.contents.at(make_name_key("farm")), "2");
+}
+
+TEST_F(RestoreTest, SurveysEveryPageOfEveryProcessThatAServerKnows) {
+  ledger::MemberRecord member;
+  member.set_control_address("10.0.0.1:4701");
+  backup_[make_member_key(ServerId{1})] = member.SerializeAsString();
+  SurveyOptions options;
+  options.connect = [](const SocketAddress& address) {
+    if (address.to_string() == "10.0.0.3:4701") throw std::runtime_error("10.0.0.3:4701: cannot connect");
+    return [](const management::Request& request) {
+      management::Response response;
+      RecordPageWriter writer(request.record_request(), *response.mutable_record_page());
+      for (const uint32_t id : {UINT32_MAX, 1U, 249U, 250U, 2'000'000U}) {
+        if (writer.visit_bundle(BundleId{id})) writer.add_record(BundleId{id}, {}, 1);
+      }
+      for (const char* peer : {"10.0.0.2:4701", "10.0.0.3:4701"})
+        response.mutable_record_page()->add_peer_addresses(peer);
+      return response;
+    };
+  };
+  EXPECT_THAT([&] { survey_group(backup_, options); }, ThrowsMessage<std::runtime_error>(HasSubstr("10.0.0.3:4701")));
+  options.stopped_hosts = {IpAddress::from_ipv4(0x0a000003)};
+  const GroupKnowledge knowledge = survey_group(backup_, options);
+  EXPECT_EQ(knowledge.records.size(), 10);
+  EXPECT_FALSE(knowledge.is_complete);
+}
+
+TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {
+  const std::filesystem::path path = directory_ / "backup";
+  write_backup_file(path, {backup_, unset_clock});
+  EXPECT_EQ(read_backup_file(path).contents, backup_);
+  const std::string bytes = read_whole_file(path);
+  for (const size_t size : {size_t{0}, size_t{26}, size_t{58}, bytes.size() - 1}) {
+    for (const std::string& damaged :
+         {bytes.substr(0, size), std::string(bytes).replace(size, 1, 1, static_cast<char>(~bytes[size]))}) {
+      write_file_atomically(path, damaged);
+      EXPECT_THROW(read_backup_file(path), std::invalid_argument) << size;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace stackbond
