@@ -31,6 +31,15 @@ groups:
         annotations:
           summary: No gateway is ready
 
+      - alert: StackbondShardUnserved
+        expr: >
+          count by (shard) (count_over_time(stackbond_gateway_shard_protected[1d]))
+          unless count by (shard) (stackbond_gateway_shard_protected)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway serves the pools of gateway id {{ $labels.shard }}"
+
       - alert: StackbondLedgerUnavailable
         expr: max(stackbond_server_ledger_quorum) == 0
         for: 30s

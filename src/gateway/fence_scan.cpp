@@ -31,8 +31,6 @@ void Fence::scan_bundles(const management::ScanRequest& request, management::Bun
     const PacketCounts down = bundle.account.get_downstream_counts();
     add_packet_counts(up, total_up);
     add_packet_counts(down, total_down);
-    scan.set_up_bytes(scan.up_bytes() + up.delivered_bytes);
-    scan.set_down_bytes(scan.down_bytes() + down.delivered_bytes);
     if (!request.includes_rows() || bundle.trunk == nullptr) continue;
     management::BundleRows& rows = *scan.mutable_rows();
     rows.add_bundle_ids(to_underlying(bundle.id));

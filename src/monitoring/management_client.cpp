@@ -17,6 +17,7 @@ constexpr size_t max_ids_per_request = 500;
 
 void add_direction_counters(const management::DirectionCounters& page, management::DirectionCounters& total) {
   total.set_delivered_packets(total.delivered_packets() + page.delivered_packets());
+  total.set_delivered_bytes(total.delivered_bytes() + page.delivered_bytes());
   total.set_lost_packets(total.lost_packets() + page.lost_packets());
   total.set_queue_dropped_packets(total.queue_dropped_packets() + page.queue_dropped_packets());
   total.set_source_rejected_packets(total.source_rejected_packets() + page.source_rejected_packets());
@@ -112,23 +113,18 @@ management::Response query_management(const SocketAddress& address, const GroupK
 void add_scan_totals(const management::BundleScan& page, management::BundleScan& total) {
   add_direction_counters(page.up(), *total.mutable_up());
   add_direction_counters(page.down(), *total.mutable_down());
-  total.set_up_bytes(total.up_bytes() + page.up_bytes());
-  total.set_down_bytes(total.down_bytes() + page.down_bytes());
 }
 
-management::Response scan_gateway(ManagementConnection& connection, bool includes_rows) {
+management::Response scan_gateway(ManagementConnection& connection, bool includes_rows,
+                                  const std::function<void(const management::BundleScan&)>& handle_page) {
   management::Request request;
   request.mutable_scan()->set_includes_rows(includes_rows);
-  management::Response merged;
-  management::BundleScan& total = *merged.mutable_scan();
-  do {
-    const management::Response response = connection.send_request(request);
-    *merged.mutable_gateway() = response.gateway();
-    add_scan_totals(response.scan(), total);
-    total.mutable_rows()->MergeFrom(response.scan().rows());
+  while (true) {
+    management::Response response = connection.send_request(request);
+    handle_page(response.scan());
+    if (response.scan().next_index() == 0) return response;
     request.mutable_scan()->set_start_index(response.scan().next_index());
-  } while (request.scan().start_index() != 0);
-  return merged;
+  }
 }
 
 }  // namespace stackbond

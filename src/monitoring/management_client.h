@@ -38,7 +38,8 @@ management::Response query_management(const SocketAddress& address, const GroupK
 // Adds the counters of `page`, without its rows, to `total`.
 void add_scan_totals(const management::BundleScan& page, management::BundleScan& total);
 
-// Returns a gateway's status and all pages of its BundleScan, merged.
-management::Response scan_gateway(ManagementConnection& connection, bool includes_rows);
+// Passes each page of a gateway's bundles to `handle_page`, and returns the last response.
+management::Response scan_gateway(ManagementConnection& connection, bool includes_rows,
+                                  const std::function<void(const management::BundleScan&)>& handle_page);
 
 }  // namespace stackbond

@@ -114,11 +114,9 @@ void add_census_metrics(const management::BundleCensus& census, MetricList& metr
   }
 }
 
-void add_direction_metrics(const char* direction, const management::DirectionCounters& counters, uint64_t byte_count,
-                           MetricList& metrics) {
-  const Labels labels{{"direction", direction}};
-  metrics.add_counter("stackbond_gateway_forwarded_bytes_total",
-                      "Bytes of IP packets passed to the core or to an owner.", byte_count, labels);
+void add_direction_metrics(const management::DirectionCounters& counters, const Labels& labels, MetricList& metrics) {
+  metrics.add_counter("stackbond_gateway_delivered_bytes_total",
+                      "Bytes of IP packets written to the core or sent to a site.", counters.delivered_bytes(), labels);
   metrics.add_counter("stackbond_gateway_delivered_packets_total", "Packets that reached the core or a site.",
                       counters.delivered_packets(), labels);
   metrics.add_counter("stackbond_gateway_queue_dropped_packets_total",
@@ -127,16 +125,28 @@ void add_direction_metrics(const char* direction, const management::DirectionCou
                                  counters.lost_packets_by_reason(), labels);
 }
 
-void add_gateway_metrics(const management::Response& response, MetricList& metrics) {
-  const management::GatewayStatus& status = response.gateway();
-  metrics.add_gauge("stackbond_gateway_ready", "1 if the gateway has read the ledger.", status.is_ready());
-  metrics.add_gauge("stackbond_gateway_trunks", "Connections from the servers' workers.", status.trunk_count());
-  metrics.add_gauge("stackbond_gateway_bundles", "Bundles that an owner has claimed.", status.bundle_count());
-  add_direction_metrics("down", response.scan().down(), response.scan().down_bytes(), metrics);
-  add_direction_metrics("up", response.scan().up(), response.scan().up_bytes(), metrics);
+// A shard's counters move with it to another gateway. Without its label, the move would look like a burst of traffic.
+void add_shard_metrics(const management::ShardStatus& shard, const ShardTotals& totals, MetricList& metrics) {
+  const prometheus::ClientMetric::Label label{"shard", std::to_string(shard.shard_id())};
+  metrics.add_gauge("stackbond_gateway_shard_protected",
+                    "For each served shard: 1 if a standby takes over on a failure.",
+                    shard.standby_id() != 0 && shard.is_takeover_allowed(), {label});
+  const auto entry = totals.find(shard.shard_id());
+  if (entry == totals.end()) return;
+  add_direction_metrics(entry->second.down(), {label, {"direction", "down"}}, metrics);
+  add_direction_metrics(entry->second.up(), {label, {"direction", "up"}}, metrics);
   metrics.add_counter("stackbond_gateway_source_rejected_packets_total",
                       "Upstream packets whose source address was not the subscriber's.",
-                      response.scan().up().source_rejected_packets());
+                      entry->second.up().source_rejected_packets(), {label});
+}
+
+void add_gateway_metrics(const management::GatewayStatus& status, const ShardTotals& totals, MetricList& metrics) {
+  metrics.add_gauge("stackbond_gateway_ready", "1 if the gateway serves every shard that it holds.", status.is_ready());
+  metrics.add_gauge("stackbond_gateway_draining", "1 while the gateway is drained or shutting down.",
+                    status.is_draining());
+  metrics.add_gauge("stackbond_gateway_trunks", "Connections from the servers' workers.", status.trunk_count());
+  metrics.add_gauge("stackbond_gateway_bundles", "Bundles that an owner has claimed.", status.bundle_count());
+  for (const management::ShardStatus& shard : status.shards()) add_shard_metrics(shard, totals, metrics);
   metrics.add_named_counters("gateway", status.counters());
 }
 
@@ -153,11 +163,11 @@ void add_process_metrics(MetricList& metrics) {
 
 }  // namespace
 
-std::string format_metrics(const management::Response& response, bool is_reload_successful) {
+std::string format_metrics(const management::Response& response, const ShardTotals& totals, bool is_reload_successful) {
   MetricList metrics;
   if (response.has_server()) add_server_metrics(response.server(), metrics);
   add_census_metrics(response.census(), metrics);
-  if (response.has_gateway()) add_gateway_metrics(response, metrics);
+  if (response.has_gateway()) add_gateway_metrics(response.gateway(), totals, metrics);
   add_process_metrics(metrics);
   metrics.add_gauge("stackbond_config_last_reload_successful", "0 if the latest SIGHUP found an error.",
                     is_reload_successful);

@@ -1,14 +1,17 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "wire/management.pb.h"
 
 namespace stackbond {
 
-// Returns the Prometheus text format of a server's response with its census, or of a gateway's with its scan, and of
-// the calling process's resource use. Every label value is a name from the source code, so the number of series is
-// constant.
-std::string format_metrics(const management::Response& response, bool is_reload_successful);
+// The sums of a gateway's pages, by shard.
+using ShardTotals = std::map<uint32_t, management::BundleScan>;
+
+// Returns the Prometheus text format of a server's or a gateway's response, and of the calling process's resource use.
+// A label value is a shard or a name from the source code, so the number of series does not grow with the subscribers.
+std::string format_metrics(const management::Response& response, const ShardTotals& totals, bool is_reload_successful);
 
 }  // namespace stackbond

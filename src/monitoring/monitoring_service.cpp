@@ -26,7 +26,9 @@ const char* find_health_problem(const management::Response& response) {
 }
 
 const char* find_readiness_problem(const management::Response& response) {
-  if (response.has_gateway()) return response.gateway().is_ready() ? nullptr : "the gateway does not accept claims";
+  if (response.gateway().is_draining()) return "the gateway is draining";
+  if (response.has_gateway())
+    return response.gateway().is_ready() ? nullptr : "the gateway does not serve its shards yet";
   if (response.server().is_ready()) return nullptr;
   if (const char* problem = find_health_problem(response)) return problem;
   if (response.server().is_draining()) return "the server is draining";
@@ -90,10 +92,14 @@ HttpResponse MonitoringService::serve_metrics() {
   ManagementConnection connection(process_.management_address, process_.group_key, query_timeout);
   management::Request request;
   request.set_includes_census(true);
-  management::Response response = connection.send_request(request);
-  if (response.has_gateway()) response = scan_gateway(connection, /*includes_rows=*/false);
+  const management::Response response = connection.send_request(request);
+  ShardTotals totals;
+  if (response.has_gateway()) {
+    scan_gateway(connection, /*includes_rows=*/false,
+                 [&totals](const auto& page) { add_scan_totals(page, totals[page.shard_id()]); });
+  }
   return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
-          .body = format_metrics(response, reloader_.is_last_reload_successful())};
+          .body = format_metrics(response, totals, reloader_.is_last_reload_successful())};
 }
 
 HttpResponse MonitoringService::serve_health() const {

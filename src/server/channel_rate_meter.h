@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <utility>
+
 #include "multilink/link.h"
 
 namespace stackbond {
@@ -12,8 +15,8 @@ class ChannelRateMeter {
     uint64_t received_bits_per_second = 0;
   };
 
-  // Call it when the link is new.
-  void reset(TimePoint now) { previous_ = latest_ = {now}; }
+  // For a new link, whose counters are 0.
+  explicit ChannelRateMeter(TimePoint now) : previous_{now}, latest_{now} {}
 
   // Call it at least once a second while the link carries packets.
   void sample_counters(const Link& link, TimePoint now) {

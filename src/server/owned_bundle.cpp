@@ -46,6 +46,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                                   environment_.random.generate_array<sizeof(Announcement::salt)>()};
   link_.emplace(LinkRole::owner, environment_.options.link, environment_.pool, static_cast<LinkListener&>(*this), now);
   link_->set_rate_limit(down_rate_kbps_);
+  rate_meter_ = std::make_unique<ChannelRateMeter>(now);
   link_->start_term({.bundle_id = get_id(),
                      .owner = announcement.owner,
                      .term = term_,
@@ -115,6 +116,7 @@ TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
   }
   if (now < next_checkpoint_time_) return next_checkpoint_time_;
   next_checkpoint_time_ = now + checkpoint_interval;
+  rate_meter_->sample_counters(*link_, now);
   send_checkpoint();
   return no_deadline;
 }
@@ -176,7 +178,7 @@ void OwnedBundle::skip_packets(SequenceRange range, LossReason reason) {
   trunk_.send_record(trunk::Skip{get_id(), get_epoch(), range, reason});
 }
 
-management::OwnedBundle OwnedBundle::describe() const {
+management::OwnedBundle OwnedBundle::describe(TimePoint now) const {
   management::OwnedBundle description;
   description.set_bundle_id(to_underlying(get_id()));
   description.set_epoch(to_underlying(get_epoch()));
@@ -198,6 +200,9 @@ management::OwnedBundle OwnedBundle::describe() const {
     channel.set_sent_datagrams(status.sent_datagrams);
     channel.set_lost_datagrams(status.lost_datagrams);
     channel.set_policy(std::array{"normal", "metered", "backup"}.at(to_underlying(status.policy)));
+    const ChannelRateMeter::Rates rates = rate_meter_->compute_rates(index, status, now);
+    channel.set_sent_bits_per_second(rates.sent_bits_per_second);
+    channel.set_received_bits_per_second(rates.received_bits_per_second);
     channel.set_is_slow(status.is_slow);
     channel.set_loss_fraction(status.loss_fraction);
   }

@@ -2,10 +2,12 @@
 
 #include <array>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "multilink/link.h"
 #include "multilink/rate_limiter.h"
+#include "server/channel_rate_meter.h"
 #include "server/site_transport.h"
 #include "server/trunk_client.h"
 
@@ -71,7 +73,7 @@ class OwnedBundle final : private LinkListener {
   void prefetch_state(LinkAccess access, int level) const;
   static constexpr int prefetch_level_count = 1 + Link::prefetch_level_count;
   void release_slots();
-  [[nodiscard]] management::OwnedBundle describe() const;
+  [[nodiscard]] management::OwnedBundle describe(TimePoint now) const;
 
  private:
   // The steps that end a term without loss, for a planned move or for new traffic keys.
@@ -127,6 +129,8 @@ class OwnedBundle final : private LinkListener {
   TimePoint next_checkpoint_time_ = distant_past;
   TimePoint next_idle_event_time_ = distant_past;
   TimePoint flush_deadline_;
+  // Separate, because each poll prefetches this object.
+  std::unique_ptr<ChannelRateMeter> rate_meter_;
 };
 
 }  // namespace stackbond

@@ -91,10 +91,10 @@ class Worker::Impl {
     transport_.send_from_ingress(command.path, command.datagram);
   }
 
-  void handle_command(const QueryBundles& command, TimePoint /*now*/) {
+  void handle_command(const QueryBundles& command, TimePoint now) {
     BundlesQueried event{command.stream_id};
     for (const BundleId bundle_id : command.bundle_ids) {
-      if (const OwnedBundle* bundle = bundles_.find_bundle(bundle_id)) event.bundles.push_back(bundle->describe());
+      if (const OwnedBundle* bundle = bundles_.find_bundle(bundle_id)) event.bundles.push_back(bundle->describe(now));
     }
     environment_.post_event(std::move(event));
   }

@@ -20,7 +20,7 @@ class Page:
 
     def read_texts(self, selector: str) -> list[str]:
         script = "return [...document.querySelectorAll(arguments[0])].map(element => element.textContent)"
-        return list(self.driver.execute_script(script, selector))
+        return list(self.driver.execute_script(script, selector))  # type: ignore[no-untyped-call]
 
     def wait_for_texts(self, selector: str, is_expected: Callable[[list[str]], bool]) -> None:
         WebDriverWait(self.driver, TIMEOUT_S, 0.1).until(lambda _: is_expected(self.read_texts(selector)), selector)
@@ -46,17 +46,17 @@ def check_page(page: Page, markup_name: str) -> None:
     page.open_subscriber("<IMG", markup_name)
     assert not page.read_texts("#injected")
     # A script error and a request that the content security policy blocks both appear here.
-    assert page.driver.get_log("browser") == []
+    assert page.driver.get_log("browser") == []  # type: ignore[no-untyped-call]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("url")
-    parser.add_argument("markup_name", help="the name of a subscriber that contains an img element")
+    parser.add_argument("url")  # type: ignore[no-untyped-call]
+    parser.add_argument("markup_name", help="the name of a subscriber that contains an img element")  # type: ignore[no-untyped-call]
     arguments = parser.parse_args()
     options = webdriver.ChromeOptions()
     for flag in ["--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage", "--no-proxy-server"]:
-        options.add_argument(flag)
+        options.add_argument(flag)  # type: ignore[no-untyped-call]
     options.ignore_local_proxy_environment_variables()
     with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
         driver.get(arguments.url)

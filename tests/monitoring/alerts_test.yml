@@ -8,6 +8,8 @@ tests:
     input_series:
       - {series: 'up{job="stackbond-server", instance="a"}', values: 1x40}
       - {series: 'stackbond_gateway_ready{instance="g"}', values: 1x40}
+      - {series: 'stackbond_gateway_shard_protected{instance="f", shard="1"}', values: 1x10 stale}
+      - {series: 'stackbond_gateway_shard_protected{instance="g", shard="1"}', values: _x10 0x30}
       - {series: 'stackbond_server_ready{instance="a"}', values: 1x40}
       - {series: 'stackbond_server_ready{instance="b"}', values: 1x40}
       - {series: 'stackbond_server_ready{instance="c"}', values: 0x40}
@@ -29,6 +31,7 @@ tests:
     interval: 30s
     input_series:
       - {series: 'up{job="stackbond-gateway", instance="g"}', values: 0x40}
+      - {series: 'stackbond_gateway_shard_protected{instance="g", shard="1"}', values: 0x10 stale}
       - {series: 'stackbond_server_ready{instance="a"}', values: 1x40}
       - {series: 'stackbond_server_ready{instance="b"}', values: 0x40}
       - {series: 'stackbond_server_draining{instance="b"}', values: 0x40}
@@ -50,4 +53,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 14}]

@@ -2,9 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <future>
-#include <thread>
-
 #include "ctl/cli/diagnosis.h"
 
 namespace stackbond::ctl {
@@ -12,35 +9,7 @@ namespace {
 
 constexpr size_t max_epoch_count = 16;
 
-struct OwnerSample {
-  management::OwnedBundle first;
-  management::OwnedBundle second;
-  Duration duration{};
-  double utilization = 0;
-};
-
-management::Request make_bundle_request(BundleId bundle_id) {
-  management::Request request;
-  request.add_bundle_ids(to_underlying(bundle_id));
-  return request;
-}
-
-std::optional<OwnerSample> sample_owner(const Context& context, const QueryTarget& owner, BundleId bundle_id,
-                                        Duration duration) {
-  ManagementConnection connection(parse_target_address(owner), context.group_key, context.query_timeout);
-  const management::Response first = connection.send_request(make_bundle_request(bundle_id));
-  const TimePoint first_time = read_monotonic_clock();
-  std::this_thread::sleep_for(duration);
-  const management::Response second = connection.send_request(make_bundle_request(bundle_id));
-  if (second.owned_bundles().empty()) return std::nullopt;
-  const management::OwnedBundle& latest = second.owned_bundles(0);
-  return OwnerSample{first.owned_bundles().empty() ? latest : first.owned_bundles(0), latest,
-                     read_monotonic_clock() - first_time, second.server().utilization()};
-}
-
-Json describe_channel(const management::Channel& channel, const OwnerSample& sample, const GroupView& group) {
-  const auto match = std::ranges::find(sample.first.channels(), channel.index(), &management::Channel::index);
-  const management::Channel& first = match != sample.first.channels().end() ? *match : channel;
+Json describe_channel(const management::Channel& channel, const GroupView& group) {
   return {{"index", channel.index()},
           {"state", channel.state()},
           {"server", group.get_server_name(channel.server_id())},
@@ -50,8 +19,8 @@ Json describe_channel(const management::Channel& channel, const OwnerSample& sam
           {"policy", channel.policy()},
           {"is_slow", channel.is_slow()},
           {"rate_mbps", static_cast<double>(channel.rate_bits_per_second()) / 1e6},
-          {"down_mbps", compute_mbps(first.sent_bytes(), channel.sent_bytes(), sample.duration)},
-          {"up_mbps", compute_mbps(first.received_bytes(), channel.received_bytes(), sample.duration)},
+          {"down_mbps", static_cast<double>(channel.sent_bits_per_second()) / 1e6},
+          {"up_mbps", static_cast<double>(channel.received_bits_per_second()) / 1e6},
           {"loss_percent", 100 * channel.loss_fraction()},
           {"max_datagram_size", channel.max_datagram_size()},
           {"sent_bytes", channel.sent_bytes()},
@@ -60,19 +29,17 @@ Json describe_channel(const management::Channel& channel, const OwnerSample& sam
           {"lost_datagrams", channel.lost_datagrams()}};
 }
 
-void add_owner_sample(const OwnerSample& sample, const GroupView& group, Json& json) {
+void add_owner_state(const management::Response& response, const GroupView& group, Json& json) {
+  const management::OwnedBundle& bundle = response.owned_bundles(0);
   double down_mbps = 0;
   double up_mbps = 0;
-  for (const management::Channel& channel : sample.second.channels()) {
-    const Json& described = json["channels"].emplace_back(describe_channel(channel, sample, group));
+  for (const management::Channel& channel : bundle.channels()) {
+    const Json& described = json["channels"].emplace_back(describe_channel(channel, group));
     down_mbps += described["down_mbps"].get<double>();
     up_mbps += described["up_mbps"].get<double>();
   }
-  json["traffic"] = {{"down_mbps", down_mbps},
-                     {"up_mbps", up_mbps},
-                     {"queued_bytes", std::min(sample.first.queued_bytes(), sample.second.queued_bytes())},
-                     {"sample_s", to_seconds(sample.duration)}};
-  json["owner_utilization_percent"] = 100 * sample.utilization;
+  json["traffic"] = {{"down_mbps", down_mbps}, {"up_mbps", up_mbps}, {"queued_bytes", bundle.queued_bytes()}};
+  json["owner_utilization_percent"] = 100 * response.server().utilization();
 }
 
 void add_gateway_counters(const management::BundleCounters& counters, Json& json) {
@@ -81,6 +48,8 @@ void add_gateway_counters(const management::BundleCounters& counters, Json& json
   json["down"] = describe_direction(counters.down());
   json["down"]["pending_packets"] = counters.down().pending_packets();
   json["sequence_errors"] = counters.sequence_errors();
+  json["gateway_failovers"] = counters.gateway_failovers();
+  json["shard_unattributed_packets"] = counters.shard_unattributed_packets();
 }
 
 Json describe_epoch_change(const management::EpochChange& change, const GroupView& group) {
@@ -100,12 +69,9 @@ Json describe_epoch_change(const management::EpochChange& change, const GroupVie
 }
 
 // A bundle's coordinators change with the membership, so any server may know a part of its history.
-Json collect_epochs(const Context& context, const GroupView& group, BundleId bundle_id,
-                    std::vector<std::string>& warnings) {
-  management::Request request;
-  request.set_history_bundle_id(to_underlying(bundle_id));
+Json merge_epochs(const std::vector<OptionalResponse>& responses, const GroupView& group) {
   std::map<Revision, management::EpochChange, std::greater<>> changes;
-  for (const auto& response : run_exchanges(context, group.list_server_targets(), make_exchange(request), warnings)) {
+  for (const OptionalResponse& response : responses) {
     if (!response) continue;
     for (const management::EpochChange& change : response->epoch_changes()) {
       const auto [entry, is_new] = changes.try_emplace(change.revision(), change);
@@ -117,6 +83,20 @@ Json collect_epochs(const Context& context, const GroupView& group, BundleId bun
     if (epochs.size() < max_epoch_count) epochs.push_back(describe_epoch_change(change, group));
   }
   return epochs;
+}
+
+void query_servers(const Context& context, const GroupView& group, const Subscriber& subscriber, Report& report) {
+  management::Request request;
+  request.add_bundle_ids(to_underlying(subscriber.id));
+  request.set_history_bundle_id(to_underlying(subscriber.id));
+  const std::vector<QueryTarget> targets = group.list_server_targets();
+  const auto responses = run_exchanges(context, targets, make_exchange(request), report.warnings);
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (report.json["owner"] == targets[index].name && responses[index] && !responses[index]->owned_bundles().empty()) {
+      add_owner_state(*responses[index], group, report.json);
+    }
+  }
+  report.json["epochs"] = merge_epochs(responses, group);
 }
 
 void query_gateway(const Context& context, const GroupView& group, const Subscriber& subscriber, Report& report) {
@@ -138,32 +118,23 @@ Json describe_rate_limit(uint32_t rate_kbps) { return rate_kbps == 0 ? Json() : 
 
 Json describe_direction(const management::DirectionCounters& counters) {
   return {{"delivered_packets", counters.delivered_packets()},
+          {"delivered_bytes", counters.delivered_bytes()},
           {"lost_packets", counters.lost_packets()},
           {"lost_packets_by_reason", to_sorted_json(counters.lost_packets_by_reason())},
           {"queue_dropped_packets", counters.queue_dropped_packets()}};
 }
 
-Report inspect_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber,
-                      Duration sample_duration) {
-  std::future<std::optional<OwnerSample>> owner_sample;
-  if (const ledger::MemberRecord* owner = group.find_owner(subscriber.record)) {
-    owner_sample = std::async(std::launch::async, sample_owner, std::cref(context),
-                              QueryTarget{owner->name(), owner->control_address()}, subscriber.id, sample_duration);
-  }
+Report inspect_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber) {
   Report report{.json = group.describe_bundle(subscriber)};
   Json& json = report.json;
   json["rate_plan"] = {{"down_mbps", describe_rate_limit(subscriber.record.down_rate_kbps())},
                        {"up_mbps", describe_rate_limit(subscriber.record.up_rate_kbps())}};
-  for (const char* key : {"up", "down", "sequence_errors", "traffic", "owner_utilization_percent"}) json[key] = nullptr;
+  for (const char* key : {"up", "down", "sequence_errors", "gateway_failovers", "shard_unattributed_packets", "traffic",
+                          "owner_utilization_percent"})
+    json[key] = nullptr;
   json["channels"] = Json::array();
   query_gateway(context, group, subscriber, report);
-  json["epochs"] = collect_epochs(context, group, subscriber.id, report.warnings);
-  try {
-    if (const auto sample = owner_sample.valid() ? owner_sample.get() : std::nullopt)
-      add_owner_sample(*sample, group, json);
-  } catch (const std::runtime_error& error) {
-    report.warnings.push_back(fmt::format("cannot read the channels at the owner: {}", error.what()));
-  }
+  query_servers(context, group, subscriber, report);
   json["diagnosis"] = diagnose_bundle(json);
   return report;
 }

@@ -1,6 +1,7 @@
 #include "ctl/cli/group_activity.h"
 
-#include "ctl/cli/bundle_inspection.h"
+#include <mutex>
+
 #include "ctl/cli/process_list.h"
 #include "ledger/keys.h"
 
@@ -26,12 +27,11 @@ struct Rates {
 };
 
 Rates compute_rates(const BundleTotals& first, const BundleTotals& second, Duration duration) {
-  const auto compute_pps = [&](uint64_t BundleTotals::*counter) {
+  const auto compute_rate = [&](uint64_t BundleTotals::*counter) {
     return static_cast<double>(second.*counter - std::min(first.*counter, second.*counter)) / to_seconds(duration);
   };
-  return {{compute_mbps(first.down_bytes, second.down_bytes, duration),
-           compute_mbps(first.up_bytes, second.up_bytes, duration), compute_pps(&BundleTotals::lost_packets),
-           compute_pps(&BundleTotals::queue_dropped_packets)}};
+  return {{8e-6 * compute_rate(&BundleTotals::down_bytes), 8e-6 * compute_rate(&BundleTotals::up_bytes),
+           compute_rate(&BundleTotals::lost_packets), compute_rate(&BundleTotals::queue_dropped_packets)}};
 }
 
 void add_rows(const management::BundleRows& rows, GroupSample& sample) {
@@ -60,15 +60,17 @@ GroupSample take_group_sample(const Context& context, const GroupView& group) {
   GroupSample sample;
   sample.servers = describe_servers(group, query_targets(context, group.list_server_targets(), {}, sample.warnings));
   sample.time = read_monotonic_clock();
-  const auto responses = run_exchanges(
-      context, group.list_gateway_targets(),
-      [](auto& connection) { return scan_gateway(connection, /*includes_rows=*/true); }, sample.warnings);
-  sample.gateways = describe_gateways(group, responses);
-  for (const OptionalResponse& response : responses) {
-    if (!response) continue;
-    add_scan_totals(response->scan(), sample.totals);
-    add_rows(response->scan().rows(), sample);
-  }
+  std::mutex mutex;
+  const auto add_page = [&](const management::BundleScan& page) {
+    const std::lock_guard lock(mutex);
+    add_scan_totals(page, sample.totals);
+    add_rows(page.rows(), sample);
+  };
+  const auto scan = [&](ManagementConnection& connection) {
+    return scan_gateway(connection, /*includes_rows=*/true, add_page);
+  };
+  sample.gateways =
+      describe_gateways(group, run_exchanges(context, group.list_gateway_targets(), scan, sample.warnings));
   return sample;
 }
 

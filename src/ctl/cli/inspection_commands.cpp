@@ -13,7 +13,6 @@ namespace {
 
 struct Arguments {
   std::string name;
-  double sample_s = 0.1;
   size_t max_count = 20;
   double interval_s = 2;
   std::string sort_order = "down";
@@ -45,13 +44,9 @@ void add_show_commands(CLI::App& app, CLI::App& show, const CommandHost& host, c
   add_plain_command(show, "servers", "List the servers", run_show_servers);
   add_plain_command(show, "gateways", "List the gateways", run_show_gateways);
   add_plain_command(show, "bundles", "List each bundle's owner and epoch", run_show_bundles);
-  CLI::App* bundle = host.add_command(
-      show, "bundle", "Show what limits a bundle, its channels and its recent epochs",
-      [=] { return run_show_bundle(host.connect_to_group(), arguments->name, to_duration(arguments->sample_s)); });
+  CLI::App* bundle = host.add_command(show, "bundle", "Show what limits a bundle, its channels and its recent epochs",
+                                      [=] { return run_show_bundle(host.connect_to_group(), arguments->name); });
   bundle->add_option("NAME", arguments->name, "Subscriber name")->required();
-  bundle->add_option("--sample", arguments->sample_s, "Seconds over which the rates are measured")
-      ->check(CLI::Range(0.01, 8.0))
-      ->capture_default_str();
   add_limit_option(*host.add_command(show, "loss", "Show the loss by reason, and the bundles that lost most",
                                      [=] { return run_show_loss(host.connect_to_group(), arguments->max_count); }),
                    *arguments);
@@ -66,7 +61,7 @@ void add_top_command(CLI::App& app, const CommandHost& host, const SharedArgumen
                     !arguments->is_once && !host.prints_json && isatty(STDOUT_FILENO) != 0});
   });
   top->add_option("--interval", arguments->interval_s, "Seconds between samples")
-      ->check(CLI::Range(0.5, 3600.0))
+      ->check(CLI::Range(1.0, 3600.0))
       ->capture_default_str();
   top->add_option("--sort", arguments->sort_order, "The order of the bundles")
       ->check(CLI::IsMember(sort_keys))

@@ -11,16 +11,19 @@ Json mask_unknown_values(Json status, const OptionalResponse& response) {
   return status;
 }
 
+const char* get_server_state(const ledger::MemberRecord& member, const OptionalResponse& response) {
+  if (member.is_evicted()) return member.has_left() ? "stopped" : "evicted";
+  if (!response) return "unreachable";
+  const management::ServerStatus& status = response->server();
+  if (status.is_draining()) return status.bundle_count() > 0 ? "draining" : "drained";
+  return status.is_ready() ? "ready" : "not_ready";
+}
+
 Json describe_server(ServerId id, const ledger::MemberRecord& member, const OptionalResponse& response) {
   const management::ServerStatus status = response ? response->server() : management::ServerStatus();
-  const char* state = member.is_evicted()    ? (member.has_left() ? "stopped" : "evicted")
-                      : !response            ? "unreachable"
-                      : status.is_draining() ? (status.bundle_count() > 0 ? "draining" : "drained")
-                      : status.is_ready()    ? "ready"
-                                             : "not_ready";
   Json json{{"name", member.name()},
             {"id", to_underlying(id)},
-            {"state", state},
+            {"state", get_server_state(member, response)},
             {"control_address", member.control_address()},
             // A reload changes these two at the server only.
             {"seed_bid", response ? status.seed_bid() : member.seed_bid()},
@@ -41,15 +44,29 @@ Json describe_server(ServerId id, const ledger::MemberRecord& member, const Opti
   return json;
 }
 
-Json describe_gateway(GatewayId id, const ledger::GatewayRecord& gateway, const OptionalResponse& response) {
+const char* get_gateway_state(const OptionalResponse& response) {
+  if (!response) return "unreachable";
+  const management::GatewayStatus& status = response->gateway();
+  if (status.is_draining()) return status.is_drained() ? "drained" : "draining";
+  return status.is_ready() ? "ready" : "not_ready";
+}
+
+Json describe_gateway(GatewayId id, const GroupView& group, const OptionalResponse& response) {
   const management::GatewayStatus status = response ? response->gateway() : management::GatewayStatus();
+  Json shard_ids = Json::array();
+  for (const management::ShardStatus& shard : status.shards()) shard_ids.push_back(shard.shard_id());
+  Json standby_shard_ids = Json::array();
+  for (const auto& [shard_id, shard] : group.shards) {
+    if (shard.standby_id() == to_underlying(id)) standby_shard_ids.push_back(to_underlying(shard_id));
+  }
+  const ledger::GatewayRecord& gateway = group.gateways.at(id);
   Json json{{"name", gateway.name()},
             {"id", to_underlying(id)},
-            {"state", !response           ? "unreachable"
-                      : status.is_ready() ? "ready"
-                                          : "not_ready"},
+            {"state", get_gateway_state(response)},
             {"trunk_address", gateway.trunk_address()}};
-  json.update(mask_unknown_values({{"trunks", status.trunk_count()},
+  json.update(mask_unknown_values({{"shards", std::move(shard_ids)},
+                                   {"standby_for", std::move(standby_shard_ids)},
+                                   {"trunks", status.trunk_count()},
                                    {"bundles", status.bundle_count()},
                                    {"counters", to_sorted_json(status.counters())}},
                                   response));
@@ -69,8 +86,7 @@ Json describe_servers(const GroupView& group, const std::vector<OptionalResponse
 
 Json describe_gateways(const GroupView& group, const std::vector<OptionalResponse>& responses) {
   Json rows = Json::array();
-  for (const auto& [id, gateway] : group.gateways)
-    rows.push_back(describe_gateway(id, gateway, responses[rows.size()]));
+  for (const auto& [id, gateway] : group.gateways) rows.push_back(describe_gateway(id, group, responses[rows.size()]));
   return rows;
 }
 

@@ -100,9 +100,9 @@ Report run_show_bundles(Context& context) {
   return report;
 }
 
-Report run_show_bundle(Context& context, const std::string& name, Duration sample_duration) {
+Report run_show_bundle(Context& context, const std::string& name) {
   const Subscriber subscriber = get_subscriber(context.ledger, name);
-  Report report = inspect_bundle(context, GroupView(context.ledger), subscriber, sample_duration);
+  Report report = inspect_bundle(context, GroupView(context.ledger), subscriber);
   report.text = format_bundle(report.json);
   return report;
 }

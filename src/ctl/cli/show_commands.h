@@ -13,7 +13,7 @@ Report run_show_status(Context& context);
 Report run_show_servers(Context& context);
 Report run_show_gateways(Context& context);
 Report run_show_bundles(Context& context);
-Report run_show_bundle(Context& context, const std::string& name, Duration sample_duration);
+Report run_show_bundle(Context& context, const std::string& name);
 // Lists at most `max_count` bundles.
 Report run_show_loss(Context& context, size_t max_count);
 

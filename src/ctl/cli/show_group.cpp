@@ -28,6 +28,30 @@ Json summarize_processes(const Json& rows, Warnings& warnings) {
   return {{"total", rows.size()}, {"ready", ready_count}};
 }
 
+bool has_element(const Json& array, const Json& value) {
+  return std::find(array.begin(), array.end(), value) != array.end();
+}
+
+// A shard is protected if a ready standby would take it over.
+Json summarize_shards(const GroupView& group, const Json& gateways, Warnings& warnings) {
+  size_t served_count = 0;
+  size_t protected_count = 0;
+  for (const auto& [shard_id, shard] : group.shards) {
+    const Json id = to_underlying(shard_id);
+    const auto is_holder = [&id](const Json& gateway) { return has_element(gateway["shards"], id); };
+    const auto is_standby = [&id](const Json& gateway) {
+      return gateway["state"] == "ready" && has_element(gateway["standby_for"], id);
+    };
+    if (std::none_of(gateways.begin(), gateways.end(), is_holder)) {
+      warnings.push_back(fmt::format("no gateway serves the pools of gateway id {}", to_underlying(shard_id)));
+      continue;
+    }
+    ++served_count;
+    protected_count += shard.is_takeover_allowed() && std::any_of(gateways.begin(), gateways.end(), is_standby);
+  }
+  return {{"total", group.shards.size()}, {"served", served_count}, {"protected", protected_count}};
+}
+
 struct Census {
   std::map<std::string, uint64_t> bundle_counts;
   uint64_t bound_address_count = 0;
@@ -109,15 +133,15 @@ std::string format_status(const Json& status) {
   const auto get = [&status](const char* section, const char* key) { return get_count(status, section, key); };
   return fmt::format(
       "servers:   {} of {} ready; {} more may fail\n"
-      "gateways:  {} of {} ready\n"
+      "gateways:  {} of {} ready; {} of {} shards served, {} with a standby\n"
       "ledger:    {} of {} members ready; {} more may fail\n"
       "bundles:   {} active, {} orphaned, {} offline, {} suspended; room for {} more\n"
       "addresses: {} of {} bound\n",
       get("servers", "ready"), get("servers", "total"), get("capacity", "tolerated_server_failures"),
-      get("gateways", "ready"), get("gateways", "total"), get("ledger", "ready"), get("ledger", "total"),
-      get("ledger", "tolerated_failures"), get("bundles", "active"), get("bundles", "orphaned"),
-      get("bundles", "offline"), get("bundles", "suspended"), get("capacity", "spare_bundles"),
-      get("addresses", "bound"), get("addresses", "capacity"));
+      get("gateways", "ready"), get("gateways", "total"), get("shards", "served"), get("shards", "total"),
+      get("shards", "protected"), get("ledger", "ready"), get("ledger", "total"), get("ledger", "tolerated_failures"),
+      get("bundles", "active"), get("bundles", "orphaned"), get("bundles", "offline"), get("bundles", "suspended"),
+      get("capacity", "spare_bundles"), get("addresses", "bound"), get("addresses", "capacity"));
 }
 
 }  // namespace
@@ -133,7 +157,9 @@ Report run_show_status(Context& context) {
   const auto responses = run_exchanges(context, group.list_server_targets(), make_exchange(request), report.warnings);
   const Json servers = describe_servers(group, responses);
   json["servers"] = summarize_processes(servers, report.warnings);
-  json["gateways"] = summarize_processes(list_gateways(context, group, report.warnings), report.warnings);
+  const Json gateways = list_gateways(context, group, report.warnings);
+  json["gateways"] = summarize_processes(gateways, report.warnings);
+  json["shards"] = summarize_shards(group, gateways, report.warnings);
   json["ledger"] = ledger_members.get();
   std::ranges::move(ledger_warnings, std::back_inserter(report.warnings));
 
@@ -160,7 +186,8 @@ Report run_show_servers(Context& context) {
 Report run_show_gateways(Context& context) {
   Report report;
   report.json["gateways"] = list_gateways(context, GroupView(context.ledger), report.warnings);
-  report.text = format_table(report.json["gateways"], {"name", "id", "state", "trunks", "bundles", "trunk_address"});
+  report.text = format_table(report.json["gateways"],
+                             {"name", "id", "state", "shards", "standby_for", "trunks", "bundles", "trunk_address"});
   return report;
 }
 

@@ -20,7 +20,6 @@ namespace {
 // However many pages are open, the group is sampled at most this often.
 constexpr Duration min_overview_interval = 1500ms;
 constexpr Duration max_overview_interval = 30s;
-constexpr Duration bundle_sample_duration = 500ms;
 constexpr size_t max_listed_bundle_count = 12;
 constexpr size_t max_search_result_count = 50;
 constexpr int ledger_poll_interval_ms = 100;
@@ -88,7 +87,7 @@ class WebBackend {
 
   Json get_bundle(const std::string& id_text) {
     const GroupView group = get_group();
-    const Report report = inspect_bundle(context_, group, get_subscriber(id_text), bundle_sample_duration);
+    const Report report = inspect_bundle(context_, group, get_subscriber(id_text));
     Json json = report.json;
     json["warnings"] = report.warnings;
     return json;

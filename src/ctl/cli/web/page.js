@@ -3,7 +3,7 @@
 import {Plot} from "./plot.js";
 
 const OVERVIEW_INTERVAL_MS = 2000;
-const BUNDLE_INTERVAL_MS = 500;
+const BUNDLE_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 150;
 const CHANNEL_PLOT_KEYS = ["down_mbps", "up_mbps", "rtt_ms", "loss_percent"];
 
@@ -45,6 +45,7 @@ function createTile(label, value, detail) {
 }
 
 const textColumn = (title, key) => ({title, render: row => row[key] ?? "–"});
+const listColumn = (title, key) => ({title, render: row => row[key]?.join(", ") || "–"});
 const numberColumn = (title, key, digitCount) => ({title, className: "number", render: row => formatNumber(row[key], digitCount)});
 const STATE_COLUMN = {title: "State", render: row => createState(row.state)};
 const SUBSCRIBER_COLUMN = {
@@ -81,8 +82,8 @@ function renderOverview(overview, plot) {
                                    numberColumn("Channels", "channels"), numberColumn("Load %", "utilization_percent"),
                                    ...RATE_COLUMNS]);
   renderTable("busiest", overview.bundles, [SUBSCRIBER_COLUMN, textColumn("Owner", "owner"), ...RATE_COLUMNS]);
-  renderTable("gateways", overview.gateways, [textColumn("Name", "name"), STATE_COLUMN, numberColumn("Trunks", "trunks"),
-                                              numberColumn("Bundles", "bundles")]);
+  renderTable("gateways", overview.gateways, [textColumn("Name", "name"), STATE_COLUMN, listColumn("Shards", "shards"),
+                                              listColumn("Standby for", "standby_for"), numberColumn("Bundles", "bundles")]);
 }
 
 function createLossTile(label, counters) {
