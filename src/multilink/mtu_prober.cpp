@@ -56,6 +56,9 @@ void MtuProber::handle_delivery(size_t size) {
   if (size >= largest_lost_size_) loss_count_ = 0;
   delivered_size_ = std::max(delivered_size_, static_cast<uint16_t>(size));
   if (failed_size_ <= delivered_size_) failed_size_ = no_failed_size;
+  // After a burst of random losses, the datagrams that were in flight end the fallback to min_size.
+  max_size_ = std::max(max_size_, delivered_size_);
+  is_measured_ = is_measured_ || delivered_size_ == max_channel_datagram_size;
 }
 
 void MtuProber::handle_loss(size_t size) {
