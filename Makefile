@@ -32,7 +32,7 @@ create_packages = cpack --config $(1)/CPackConfig.cmake -B $(1)/packages && mkdi
   cp $(1)/packages/*.deb build/packages/
 
 .PHONY: build install package agent agent-arm64 demo bench test lint format test-release test-sanitized test-threads \
-  test-arm64 check-release check-sanitized check-release-real-time check-sanitized-real-time configure-release \
+  test-arm64 fuzz check-release check-sanitized check-release-real-time check-sanitized-real-time configure-release \
   configure-arm64 clean
 
 build: configure-release
@@ -121,6 +121,15 @@ test-threads:
 	$(CONFIGURE) -B build/threads -DCMAKE_CXX_FLAGS='-O1 -g1 -fsanitize=thread -Wno-tsan'
 	cmake --build build/threads --parallel $(JOBS) --target $(THREADED_TESTS:=_tests)
 	tools/run_thread_tests.sh build/threads $(REAL_TIME_JOBS) $(THREADED_TESTS)
+
+# Runs each fuzz target with coverage feedback for FUZZ_SECONDS; TARGETS selects some. The corpora stay in build/fuzz/runs.
+FUZZ_SECONDS ?= 600
+fuzz:
+	tools/install_packages.sh agent build test
+	CC=clang-14 CXX=clang++-14 $(CONFIGURE) -B build/fuzz -DSTACKBOND_USE_IPSEC_MB=OFF -DSTACKBOND_PRECOMPILE_HEADERS=OFF \
+	  -DCMAKE_CXX_FLAGS='$(SANITIZER_FLAGS) -fsanitize=fuzzer-no-link -w'
+	cmake --build build/fuzz --parallel $(JOBS) --target fuzzer
+	tools/fuzz.sh build/fuzz/tests/bin/fuzzer build/fuzz/runs $(JOBS) -max_total_time=$(FUZZ_SECONDS)
 
 test-arm64: configure-arm64
 	cmake --build build/arm64 --parallel $(JOBS)

@@ -54,7 +54,7 @@ bool RoutingTables::change_route(uint16_t type, const KernelRoute& route) {
   rtmsg header{.rtm_family = static_cast<uint8_t>(get_address_family(route.destination)),
                .rtm_dst_len = route.prefix_length,
                .rtm_protocol = static_cast<uint8_t>(type == RTM_NEWROUTE ? RTPROT_STATIC : RTPROT_UNSPEC),
-               .rtm_type = route.interface_index == 0 ? RTN_THROW : RTN_UNICAST};
+               .rtm_type = static_cast<uint8_t>(route.interface_index == 0 ? RTN_THROW : RTN_UNICAST)};
   // A cellular modem's gateway is often outside the prefix of its address.
   if (type == RTM_NEWROUTE && route.gateway && route.gateway->is_ipv4()) header.rtm_flags = RTNH_F_ONLINK;
   NetlinkRequest request(type, get_change_flags(type), header);
