@@ -16,6 +16,8 @@ constexpr Duration timeout_margin = 15ms;
 constexpr Duration max_return_skew = 70ms;
 constexpr Duration unknown_delay_timeout = 1200ms;
 constexpr Duration max_timeout = 3s;
+// The ordered stream waits for such a queue. A much longer one would cause retransmission timeouts in TCP.
+constexpr Duration max_replaceable_queue = 80ms;
 // How long an overdue datagram can still be confirmed.
 constexpr Duration record_lifetime = 5s;
 // The delay that a loss adds to a packet and to those behind it, as the scheduler values it.
@@ -192,8 +194,12 @@ Duration ChannelSender::get_data_timeout() const {
   const Duration return_delay = reverse_delay_.is_known()
                                     ? std::clamp(reverse_delay_.get_mean(), usual_delay, usual_delay + max_return_skew)
                                     : usual_delay;
-  return std::clamp(forward_delay_.get_mean() + return_delay + 3 * deviation + reorder_delay_ + timeout_margin,
-                    timeout_margin, max_timeout);
+  Duration delay = forward_delay_.get_mean() + 3 * deviation;
+  if (is_replaceable_ && is_confirmed()) {
+    delay = std::min(delay, base_delay_.get_minimum() + controller_.get_tolerated_delay() +
+                                3 * return_delay_.get_deviation() + max_replaceable_queue);
+  }
+  return std::clamp(delay + return_delay + reorder_delay_ + timeout_margin, timeout_margin, max_timeout);
 }
 
 void ChannelSender::handle_result(const SentDatagram& datagram, bool is_delivered, TimePoint now) {

@@ -36,6 +36,8 @@ class ChannelSender {
   // A timestamp of the peer took `delay` on this channel.
   void add_reverse_delay(Duration delay) { reverse_delay_.add_sample(delay); }
 
+  // Faster channels could easily carry what this one does, so a long queue on it counts as a stall.
+  void set_replaceable(bool is_replaceable) { is_replaceable_ = is_replaceable; }
   [[nodiscard]] TimePoint get_deadline() const;
   // Marks the channel as stalled and requests the repair of everything in flight on it.
   void handle_timeout(TimePoint now);
@@ -93,6 +95,7 @@ class ChannelSender {
   uint64_t lost_count_ = 0;
   bool is_stalled_ = false;
   bool is_waiting_ = false;
+  bool is_replaceable_ = false;
   bool is_burst_limited_ = false;
   bool carries_slow_start_ = false;
 };

@@ -30,7 +30,6 @@ constexpr double slow_start_rate = 5e6;
 constexpr Duration standing_queue_slope = 300ms;
 constexpr Duration max_standing_queue = 15ms;
 constexpr double constant_variation = 0.04;
-constexpr double min_variable_variation = 0.05;
 constexpr double variation_sample_count = 64;
 // Below the period of MinimumFilter, which needs a sample without a queue.
 constexpr Duration full_drain_interval = 4s;
@@ -77,7 +76,7 @@ double RateController::get_window_rate(TimePoint now) const {
   return capacity_ * (now < drain_.end_time ? 1 : gain_ + refill_gain_);
 }
 
-bool RateController::is_variable() const { return variation_ > min_variable_variation; }
+bool RateController::is_variable() const { return variation_ > constant_variation; }
 
 void RateController::update_delays(const DeliverySample& sample) {
   if (!empty_delay_) {

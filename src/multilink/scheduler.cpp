@@ -19,6 +19,8 @@ constexpr double min_head_share = 0.015;
 // Steady channels replace variable ones if they have this share of the capacity and this much more delay at most.
 constexpr double min_steady_share = 0.05;
 constexpr Duration max_steady_skew = 30ms;
+// A channel is replaceable if the faster ones have this many times its capacity.
+constexpr double replacement_ratio = 4;
 constexpr Duration lead_margin = 15ms;
 constexpr Duration min_queue_target = 25ms;
 // Added to the queue target while a channel's rate is still rising fast.
@@ -113,12 +115,14 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling, TimePoint now) {
       assignment.threshold_bytes = std::max(assignment.threshold_bytes + static_cast<size_t>(bytes), max_packet_size);
     }
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
-    const ChannelSender& sender = assignment.channel->sender;
+    ChannelSender& sender = assignment.channel->sender;
     const bool is_slow = assignment.channel->is_slow;
     if (!is_slow) head_feedback_delay = sender.get_feedback_delay(now);
     const Duration target = threshold_time * 3 / 2 + head_feedback_delay / 2;
 
     limits.target = std::max(limits.target, min_queue_target + target);
+    // A channel that its queue has made slow keeps this value, since the stream still waits for that queue.
+    if (!is_slow) sender.set_replaceable(capacity > replacement_ratio * get_capacity(assignment));
     capacity += get_capacity(assignment);
     is_ramping = is_ramping || sender.get_controller().is_accelerating();
   }

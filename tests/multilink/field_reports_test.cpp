@@ -57,6 +57,18 @@ TEST_P(FieldReportTest, OneLossDoesNotBlockUntilTheTimeout) {
   }
 }
 
+TEST_P(FieldReportTest, TheBufferOfANarrowChannelDoesNotBlockTheStream) {
+  // Its first use, at an unmeasured rate, fills a buffer of 2 s.
+  start({make_dsl_channel(30, 30), make_lte_channel(1.2, 1.2, 50ms)});
+  pair->run_for(1s);
+  add_tcp_flows(sender);
+  const UdpFlow& call = add_call(sender);
+  pair->run_for(12s);
+  EXPECT_GT(get_status(1).sent_bytes, 100'000);
+  EXPECT_LT(call.get_delay(100), 300ms);
+  EXPECT_EQ(pair->get_counters(sender).skipped.get_total(), 0);
+}
+
 TEST_P(FieldReportTest, TheReorderBufferNeedsNoConfiguration) {
   start({make_channel(25, 25, 10ms), make_channel(25, 25, 30ms), make_channel(25, 25, 60ms),
          make_channel(25, 25, 310ms)});
