@@ -48,7 +48,8 @@ struct EventTracer {
                   get_name(data.reason));
   }
   void operator()(const JoinDatagram& data) const {
-    spdlog::trace("site-{} channel {} join datagram {} is_dropped={}", site_index, data.channel, get_name(data.direction), data.is_dropped);
+    spdlog::trace("site-{} channel {} join datagram {} is_dropped={}", site_index, data.channel,
+                  get_name(data.direction), data.is_dropped);
   }
   void operator()(const JoinDatagramRouted& data) const {
     spdlog::trace("site-{} channel {} join datagram routed is_dropped={}", site_index, data.channel, data.is_dropped);
