@@ -35,6 +35,7 @@ void ChannelMonitor::start_probing(TimePoint now) {
 
 void ChannelMonitor::schedule_probe(Duration min_interval, Duration max_interval, TimePoint now) {
   if (get_probing_duration(now) > fastest_probing_time) min_interval *= 2;
+  if (!probe_budget_.try_acquire_token(now)) min_interval = sustained_probe_interval;
   probe_time_ = now + std::clamp((get_probing_duration(now) - fast_probing_time) / 4, min_interval, max_interval);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "base/token_bucket.h"
 
 namespace stackbond {
 
@@ -29,6 +30,11 @@ class ChannelMonitor {
   [[nodiscard]] bool requests_relay(TimePoint now) const { return now < relay_end_time_; }
 
  private:
+  // The burst covers a search up to the resume limit. The rate bounds the probes of a channel that keeps stalling, as
+  // all do when the servers are overloaded.
+  static constexpr Duration sustained_probe_interval = 500ms;
+  static constexpr int max_probe_burst_count = 50;
+
   void request_relay(TimePoint now);
 
   TimePoint start_time_ = no_deadline;
@@ -38,6 +44,7 @@ class ChannelMonitor {
   TimePoint relay_end_time_ = distant_past;
   Duration relay_duration_{};
   int port_change_count_ = 0;
+  TokenBucket probe_budget_{sustained_probe_interval, max_probe_burst_count};
 };
 
 }  // namespace stackbond

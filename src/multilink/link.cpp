@@ -287,6 +287,8 @@ void Link::open_channel(ChannelIndex channel, ChannelPolicy policy, TimePoint no
 
 void Link::close_channel(ChannelIndex channel, TimePoint now) { state_->close_channel(channel, now); }
 
+void Link::request_probe(ChannelIndex channel) { state_->request_probe(channel); }
+
 void Link::set_rate_limit(uint32_t kilobits_per_second) { state_->set_rate_limit(kilobits_per_second); }
 
 void Link::enqueue_packet(ByteView packet, TimePoint now) { state_->enqueue_packet(packet, now); }

@@ -103,6 +103,8 @@ class Link {
   // owner opens a channel once it has an address for it, and takes the policy from the agent.
   void open_channel(ChannelIndex channel, ChannelPolicy policy, TimePoint now);
   void close_channel(ChannelIndex channel, TimePoint now);
+  // Owner only: asks the agent to probe `channel`, whose failure it would otherwise notice only when it next uses it.
+  void request_probe(ChannelIndex channel);
 
   // Numbers packets at no more than this rate, so the excess waits in the flow queue. 0 removes the limit.
   void set_rate_limit(uint32_t kilobits_per_second);

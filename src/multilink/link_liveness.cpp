@@ -107,6 +107,12 @@ void Link::State::schedule_owner_probe(Channel& channel, TimePoint now) {
   }
 }
 
+void Link::State::request_probe(ChannelIndex index) {
+  if (!term_) return;
+  term_->probe_request |= get_channel_bit(index);
+  deadline_ = distant_past;
+}
+
 TimePoint Link::State::get_channel_deadline(const Channel& channel) const {
   const TimePoint timeout = channel.sender.get_deadline();
   if (!channel.is_active()) return timeout;

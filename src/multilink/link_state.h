@@ -54,6 +54,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   void start_term(const TermParameters& parameters, TimePoint now);
   void open_channel(ChannelIndex index, ChannelPolicy policy, TimePoint now);
   void close_channel(ChannelIndex index, TimePoint now);
+  void request_probe(ChannelIndex index);
   void set_rate_limit(uint32_t kilobits_per_second) {
     source_.set_rate_limit(kilobits_per_second);
     deadline_ = distant_past;
