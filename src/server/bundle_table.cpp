@@ -7,6 +7,9 @@
 namespace stackbond {
 namespace {
 
+// By then the orphans have resumed and the router has withdrawn the server, so one probe moves a channel.
+constexpr Duration ingress_check_delay = 900ms;
+
 template <typename Record>
 constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPacket> ? LinkAccess::enqueue
                                      : std::is_same_v<Record, trunk::Confirmation>   ? LinkAccess::acknowledge
@@ -20,6 +23,19 @@ void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateway
         .try_emplace(gateway_id, environment_.options.group_key, gateway_id, address, streams_, environment_.random,
                      make_trunk_callbacks(gateway_id))
         .first->second.set_address(address, now);
+  }
+}
+
+void BundleTable::schedule_ingress_check(TimePoint now) {
+  ingress_check_time_ = std::min(ingress_check_time_, now + ingress_check_delay);
+}
+
+void BundleTable::check_ingress_servers() {
+  ingress_check_time_ = no_deadline;
+  for (const auto& [gateway_id, trunk] : trunks_) {
+    for (OwnedBundle* bundle : list_bundles(gateway_id)) {
+      if (bundle->probe_channels_without_ingress()) request_poll(bundle->get_id());
+    }
   }
 }
 
@@ -55,6 +71,7 @@ void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint now) {
 }
 
 TimePoint BundleTable::poll(TimePoint now) {
+  if (now >= ingress_check_time_) check_ingress_servers();
   while (const auto timer = timers_.pop_expired(now)) {
     const auto entry = entries_.find(timer->second);
     if (entry != entries_.end() && entry->second.timer.handle_expiry(*timer, timers_, now)) {
@@ -71,7 +88,7 @@ TimePoint BundleTable::poll(TimePoint now) {
     entry->second.timer.set_deadline(bundle_id, entry->second.bundle->poll(now), timers_);
   }
   bundles_to_poll_.clear();
-  TimePoint deadline = timers_.get_next_deadline();
+  TimePoint deadline = std::min(timers_.get_next_deadline(), ingress_check_time_);
   for (auto& [gateway_id, trunk] : trunks_) deadline = std::min(deadline, trunk.poll(now));
   return deadline;
 }

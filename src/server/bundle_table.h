@@ -18,6 +18,8 @@ class BundleTable {
       : environment_(std::move(environment)), streams_(streams), counters_(counters) {}
 
   void set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now);
+  // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
+  void schedule_ingress_check(TimePoint now);
   void install_bundle(const InstallBundle& installation);
   void remove_bundle(BundleId bundle_id) { entries_.erase(bundle_id); }
   [[nodiscard]] OwnedBundle* find_bundle(BundleId bundle_id) const;
@@ -44,6 +46,7 @@ class BundleTable {
   // Returns the bundles of `gateway_id` in identifier order.
   std::vector<OwnedBundle*> list_bundles(GatewayId gateway_id);
   void request_poll(BundleId bundle_id, Entry& entry);
+  void check_ingress_servers();
   bool handle_message(ByteView message);
 
   template <typename Record>
@@ -63,6 +66,7 @@ class BundleTable {
   TimerWheel<BundleId> timers_;
   // The arrival time of the trunk data being handled.
   TimePoint receive_time_;
+  TimePoint ingress_check_time_ = no_deadline;
 };
 
 }  // namespace stackbond

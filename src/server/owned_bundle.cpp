@@ -148,6 +148,19 @@ void OwnedBundle::prefetch_state(LinkAccess access, int level) const {
   }
 }
 
+bool OwnedBundle::probe_channels_without_ingress() {
+  bool has_request = false;
+  for (ChannelIndex index = 0; link_ && index < max_channel_count; ++index) {
+    const std::optional<ChannelPath>& channel = channels_[index];
+    if (!channel || channel->ingress_id == environment_.options.server_id ||
+        environment_.transport.is_active_peer(channel->ingress_id))
+      continue;
+    link_->request_probe(index);
+    has_request = true;
+  }
+  return has_request;
+}
+
 void OwnedBundle::release_slots() {
   for (ChannelIndex channel = 0; channel < max_channel_count; ++channel) {
     if (channels_[channel]) release_slot(channel);

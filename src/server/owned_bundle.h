@@ -73,6 +73,8 @@ class OwnedBundle final : private LinkListener {
   void prefetch_state(LinkAccess access, int level) const;
   static constexpr int prefetch_level_count = 1 + Link::prefetch_level_count;
   void release_slots();
+  // Has the agent probe each channel whose ingress server is no longer active. Returns false if there is none.
+  bool probe_channels_without_ingress();
   [[nodiscard]] management::OwnedBundle describe(TimePoint now) const;
 
  private:

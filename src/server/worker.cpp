@@ -71,6 +71,7 @@ class Worker::Impl {
   void handle_command(const UpdateRoutes& command, TimePoint now) {
     transport_.set_routes(*command.table);
     bundles_.set_gateways(command.table->gateways, now);
+    bundles_.schedule_ingress_check(now);
   }
 
   void handle_command(const InstallBundle& command, TimePoint /*now*/) { bundles_.install_bundle(command); }

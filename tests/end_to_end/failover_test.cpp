@@ -34,15 +34,22 @@ class FailoverTest : public LabTest {
   }
 };
 
-TEST_F(FailoverTest, ConnectionSurvivesDeadChannelKilledForwarderKilledOwnerAndPausedOwner) {
-  start_lab({.server_count = 6, .channels = {"a", "b", "b", "c", "c", "d", "e", "f"}});
+// Without the load most channels are idle.
+class LoadFailoverTest : public FailoverTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Load, LoadFailoverTest, testing::Bool());
+
+TEST_P(LoadFailoverTest, ConnectionSurvivesDeadChannelKilledForwarderKilledOwnerAndPausedOwner) {
+  start_lab({.server_count = 6, .channels = {"a", "b", "b", "c", "c", "d", "e", "f"}, .rate_mbps = 10});
   NumberedStream upstream = start_stream(StreamKind::upstream_udp);
   NumberedStream connection = start_stream(StreamKind::echoed_tcp);
-  // The failure of an idle channel is noticed only at its next keepalive, so this load keeps every channel in use.
   const std::unique_ptr<Process> load_server = start_iperf_server();
-  const Process load({.arguments = {"ip", "netns", "exec", get_site_namespace(), "iperf3", "-c", core_ipv4_address,
-                                    "--bidir", "-t600", "-C", "cubic"},
-                      .output_path = directory / "iperf-client.log"});
+  std::optional<Process> load;
+  if (GetParam()) {
+    load.emplace(ProcessOptions{.arguments = {"ip", "netns", "exec", get_site_namespace(), "iperf3", "-c",
+                                              core_ipv4_address, "--bidir", "-t600", "-C", "cubic"},
+                                .output_path = directory / "iperf-client.log"});
+  }
   const uint32_t first_epoch = show_bundle().at("epoch");
 
   apply_faults({make_blackhole("a", 0)});
@@ -62,7 +69,7 @@ TEST_F(FailoverTest, ConnectionSurvivesDeadChannelKilledForwarderKilledOwnerAndP
 
   expect_complete_delivery(upstream);
   expect_complete_delivery(connection);
-  EXPECT_TRUE(load.is_running());
+  EXPECT_TRUE(!load || load->is_running());
   EXPECT_EQ(show_bundle().at("up").at("lost_packets"), 0);
 }
 

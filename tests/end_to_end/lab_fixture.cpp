@@ -11,16 +11,17 @@
 namespace stackbond::lab {
 namespace {
 
-std::string format_profile(const std::string& name, int delay_ms, int nat_rebind_period_s = 0) {
+std::string format_profile(const std::string& name, int rate_mbps, int delay_ms, int nat_rebind_period_s = 0) {
   return fmt::format(
-      "profiles.{} = {{down_mbps = 5, up_mbps = 5, delay_ms = {}, queue_ms = 100, mtu_bytes = 1428, "
+      "profiles.{} = {{down_mbps = {}, up_mbps = {}, delay_ms = {}, queue_ms = 100, mtu_bytes = 1428, "
       "nat_rebind_period_s = {}}}\n",
-      name, delay_ms, nat_rebind_period_s);
+      name, rate_mbps, rate_mbps, delay_ms, nat_rebind_period_s);
 }
 
 std::string format_scenario(const TestScenario& scenario) {
-  std::string profiles = format_profile("rebinding", 5, 2);
-  for (char index = 0; index < 6; ++index) profiles += format_profile({static_cast<char>('a' + index)}, 5 + 5 * index);
+  std::string profiles = format_profile("rebinding", scenario.rate_mbps, 5, 2);
+  for (char index = 0; index < 6; ++index)
+    profiles += format_profile({static_cast<char>('a' + index)}, scenario.rate_mbps, 5 + 5 * index);
   return fmt::format(R"(seed = 1
 duration_s = 60
 warmup_s = 0

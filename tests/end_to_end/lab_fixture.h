@@ -17,7 +17,7 @@ namespace stackbond::lab {
 
 inline constexpr const char* lab_program = STACKBOND_PROGRAM_DIRECTORY "/stackbond-lab";
 
-// Every profile carries 5 Mbit/s without loss. "a" to "f" have a delay of 5 to 30 ms, and "rebinding" changes its
+// Every profile carries rate_mbps without loss. "a" to "f" have a delay of 5 to 30 ms, and "rebinding" changes its
 // public address every 2 s.
 struct TestScenario {
   size_t server_count = 3;
@@ -26,6 +26,7 @@ struct TestScenario {
   std::string server_keys;
   size_t site_count = 1;
   std::vector<std::string> channels{"a", "b", "c", "d"};
+  int rate_mbps = 5;
 };
 
 // Returns false if `condition` is still false after `timeout`.

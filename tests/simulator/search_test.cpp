@@ -39,6 +39,28 @@ TEST(SearchTest, ConfirmationLeavesAFailedIngress) {
   EXPECT_LT(find_latest_event<TermStarted>(plan), 4300ms);
 }
 
+// The slower channel carries nothing, and its next keepalive is 25 s away.
+TEST(SearchTest, IdleChannelLeavesAnEvictedIngress) {
+  SimulationPlan plan = make_test_plan(3, 10, 6s);
+  prefer_first_server(plan);
+  plan.scenario.traffic.interactive_sites_percent = 0;
+  add_fault(plan, FaultKind::server_crash, 2s, std::nullopt, {1});
+  Simulation simulation(plan);
+  const auto count_channels_at_second_server = [&](Duration time) {
+    simulation.run_until(time);
+    const std::vector<size_t> site_indexes{0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+    const management::Response response = simulation.query_process(get_server_host(0), site_indexes).value();
+    size_t count = 0;
+    for (const management::OwnedBundle& bundle : response.owned_bundles()) {
+      count += std::ranges::count(bundle.channels(), 2U, &management::Channel::server_id);
+    }
+    return count;
+  };
+  EXPECT_GT(count_channels_at_second_server(1s), 3);
+  EXPECT_EQ(count_channels_at_second_server(4s), 0);
+  finish_and_expect_pass(simulation);
+}
+
 // Server 0 is at its limit for new bundles, and the second site is refused just before server 1 returns.
 TEST(SearchTest, RefusedSiteReturnsSoonAfterASlotDoes) {
   SimulationPlan plan = make_test_plan(2, 1, 9s);
