@@ -46,7 +46,7 @@ void EventQueue::schedule_at(TimePoint time, Callback callback, LaneIndex lane) 
 void EventQueue::run_until(TimePoint end) {
   Lane& main = lanes_[main_lane];
   if (lanes_.size() == 1) return main.run_events(end);
-  while (main.time < end) run_window(std::min(main.time + window_duration, end));
+  while (main.time < end) run_window(std::min(get_window_end(main.time + 1us), end));
 }
 
 void EventQueue::run_window(TimePoint end) {

@@ -25,8 +25,13 @@ class EventQueue {
  public:
   using Callback = absl::AnyInvocable<void()>;
 
-  // An event for another lane runs on time only if it is scheduled at least this far ahead.
-  static constexpr Duration window_duration = 100us;
+  // An event for another lane runs at the end of the current window at the earliest. A longer window forms larger
+  // batches, and delays each hop more.
+  static constexpr Duration window_duration = 500us;
+  // Rounds `time` up to the end of a window.
+  static TimePoint get_window_end(TimePoint time) {
+    return time + (window_duration - time.time_since_epoch() % window_duration) % window_duration;
+  }
 
   explicit EventQueue(size_t parallel_lane_count = 0, size_t thread_count = 1);
 

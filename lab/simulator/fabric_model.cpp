@@ -6,7 +6,6 @@ namespace stackbond::lab {
 namespace {
 
 constexpr Duration base_delay = 100us;
-static_assert(base_delay >= EventQueue::window_duration);
 constexpr Duration retransmission_delay = 200ms;
 
 }  // namespace

@@ -98,6 +98,8 @@ void VirtualThread::run_poll() {
         fmt::format("{} busy-loops: poll() returned {} expired deadlines in a row", name_, expired_deadline_count_));
   }
   deadline_ = deadline == no_deadline ? no_deadline : clock_.to_virtual_time(std::max(deadline, now + 1us));
+  // The timers of a window share one poll, as those of a busy daemon do.
+  if (lane_ != main_lane && deadline_ != no_deadline) deadline_ = EventQueue::get_window_end(deadline_);
   arm_timer();
 }
 
