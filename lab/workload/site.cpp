@@ -259,6 +259,8 @@ void Site::observe_owner(ByteView datagram) {
   const auto parsed = parse_channel_header(datagram);
   const auto* header = std::get_if<ChannelHeader>(&parsed);
   if (header == nullptr || header->type != DatagramType::data) return;
+  // A source port that another site has released can still receive the datagrams of that site's bundle.
+  if (header->bundle_id != get_bundle_id(index_)) return;
   if (header->epoch == latest_owner_.epoch && header->owner == latest_owner_.owner) return;
   latest_owner_ = {header->epoch, header->owner};
   record_event(latest_owner_);

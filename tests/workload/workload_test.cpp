@@ -7,6 +7,7 @@
 #include "lab/workload/burst_source.h"
 #include "lab/workload/packets.h"
 #include "tests/scenario/sample_scenario.h"
+#include "wire/channel_header.h"
 
 namespace stackbond::lab {
 namespace {
@@ -98,6 +99,8 @@ class UnansweredSite : public testing::Test, public WorkloadNetwork, public Even
                       {.group_public_key = KeyPair::from_private_key({1}).public_key, .published_addresses = {{}}},
                       *this, *this, random);
     while (now_.time_since_epoch() < end) now_ = workload.poll(now_);
+    for (const Bytes& datagram : final_datagrams_)
+      workload.handle_site_datagram({*sources_.begin(), {}}, datagram, now_);
   }
 
   void send_site_datagram(const DatagramPath& path, ByteView /*datagram*/) override {
@@ -113,6 +116,7 @@ class UnansweredSite : public testing::Test, public WorkloadNetwork, public Even
     if (join != nullptr && join->channel == 0) dial_times_.push_back(event.time);
     const auto* datagram = std::get_if<JoinDatagram>(&event.data);
     if (datagram != nullptr && datagram->is_dropped != 0) dropping_channels_.insert(datagram->channel);
+    if (const auto* observed = std::get_if<OwnerObserved>(&event.data)) owners_.push_back(observed->owner);
   }
 
   TimePoint now_;
@@ -120,6 +124,9 @@ class UnansweredSite : public testing::Test, public WorkloadNetwork, public Even
   std::vector<Duration> first_arrival_times_;
   std::vector<Duration> dial_times_;
   std::set<ChannelIndex> dropping_channels_;
+  // The site receives these at the end of run_site().
+  std::vector<Bytes> final_datagrams_;
+  std::vector<ServerId> owners_;
 };
 
 std::string format_power_loss(double start_seconds, double duration_seconds) {
@@ -138,6 +145,16 @@ TEST_F(UnansweredSite, RedialsFromNewAddressesWhenTheLastLossOfPowerEnds) {
   run_site(format_power_loss(1.5, 2) + format_power_loss(2, 0.5), 4s);
   EXPECT_THAT(dial_times_, ElementsAre(1s, 3500ms));
   EXPECT_EQ(sources_.size(), 6);
+}
+
+TEST_F(UnansweredSite, ObservesTheOwnersOfItsOwnBundleOnly) {
+  for (const auto& [site_index, owner] : {std::pair{0, 1}, {5, 2}, {0, 3}}) {
+    ByteWriter writer(final_datagrams_.emplace_back(channel_header_size));
+    write_channel_header(
+        {.owner = static_cast<ServerId>(owner), .bundle_id = get_bundle_id(site_index), .epoch = Epoch{1}}, writer);
+  }
+  run_site("", 1500ms);
+  EXPECT_THAT(owners_, ElementsAre(ServerId{1}, ServerId{3}));
 }
 
 TEST_F(UnansweredSite, CancelsAPendingDialWhenItLosesPower) {
