@@ -30,8 +30,9 @@ inline Interval get_fault_interval(const Scenario& scenario, const Fault& fault)
 struct DeploymentHistory {
   std::vector<ServerFaulted> server_faults;
   std::vector<Interval> service_outages;
-  std::vector<std::pair<GatewayId, Interval>> gateway_outages;
-  bool has_gateway_failed = false;
+  std::vector<std::pair<GatewayId, Interval>> gateway_faults;
+  // In the order of time.
+  std::vector<std::pair<Duration, ShardObserved>> shard_records;
 };
 
 // The site and the time that a check concerns, and where its result goes.

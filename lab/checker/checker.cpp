@@ -1,11 +1,13 @@
 #include "lab/checker/checker.h"
 
 #include <deque>
+#include <map>
 
 #include "lab/checker/continuity_check.h"
 #include "lab/checker/join_check.h"
 #include "lab/checker/ownership_check.h"
 #include "lab/checker/packet_check.h"
+#include "lab/checker/shard_history.h"
 
 namespace stackbond::lab {
 namespace {
@@ -53,15 +55,23 @@ class SiteChecks {
 
   void handle_event(const PacketsCounted& event, const CheckContext& /*context*/) { recorded_counts_.push_back(event); }
 
-  void finish(const DeploymentHistory& history, const CheckContext& context) {
+  // `unattributed_counts` has the packets per shard that its unattributed_packets have excused so far.
+  void finish(const DeploymentHistory& history, std::map<GatewayId, uint64_t>& unattributed_counts,
+              const CheckContext& context) {
     if (continuity_.has_session()) {
       ++context.findings.sites[SiteCounter::connected];
     } else if (joins_.is_refused()) {
       ++context.findings.sites[SiteCounter::refused];
     }
-    check_conservation(history,
-                       {context.plan, context.findings, context.site_index, counter_read_time_.value_or(context.time)});
-    upstream_.finish(history, context);
+    // A site host's record has no times of single packets.
+    if (!history.gateway_faults.empty() && (!counter_read_time_ || !recorded_counts_.empty())) {
+      ++context.findings.sites[SiteCounter::unchecked];
+      upstream_.finish(UINT64_MAX, context);
+    } else {
+      check_conservation(
+          history, unattributed_counts[continuity_.get_shard()],
+          {context.plan, context.findings, context.site_index, counter_read_time_.value_or(context.time)});
+    }
     joins_.finish(context);
     continuity_.finish(history, context);
   }
@@ -69,25 +79,41 @@ class SiteChecks {
   [[nodiscard]] std::span<const AddressLease> get_leases() const { return ownership_.get_leases(); }
 
  private:
-  void check_conservation(const DeploymentHistory& history, const CheckContext& context) {
-    if (history.has_gateway_failed) {
-      ++context.findings.sites[SiteCounter::unchecked];
-      return;
-    }
-    const bool is_settled = continuity_.is_settled(history, context);
+  void check_conservation(const DeploymentHistory& history, uint64_t& unattributed_count, const CheckContext& context) {
     const bool has_lost_power = continuity_.has_lost_power();
-    check_counters(counters_.down, get_loss_bounds(Direction::down, is_settled, context), is_settled, has_lost_power,
+    const bool has_gateway_fault = !history.gateway_faults.empty();
+    // Only a gateway that has declared a failover may have left packets uncounted.
+    const std::vector<Interval> intervals =
+        counters_.down.failover_count > 0
+            ? find_uncounted_intervals(history, continuity_.get_shard(), has_lost_power, context)
+            : std::vector<Interval>();
+    const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
+    const CounterAllowance allowance{continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
+                                     has_lost_power && !intervals.empty()};
+    LossBounds down = get_loss_bounds(Direction::down, allowance.is_settled, intervals, context);
+    if (has_gateway_fault) {
+      const uint64_t available_count =
+          counters_.down.unattributed_count - std::min(counters_.down.unattributed_count, unattributed_count);
+      const uint64_t count =
+          std::min(count_uncounted_packets(counters_.down, down, allowance.is_settled), available_count);
+      down.min_missing_count -= count;
+      unattributed_count += count;
+    }
+    check_counters(counters_.down, down, allowance, context);
+    check_counters(counters_.up, get_loss_bounds(Direction::up, allowance.is_settled, intervals, context), allowance,
                    context);
-    check_counters(counters_.up, get_loss_bounds(Direction::up, is_settled, context), is_settled, has_lost_power,
-                   context);
+    upstream_.finish(
+        has_gateway_failed ? (allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count) : 0,
+        context);
   }
 
-  LossBounds get_loss_bounds(Direction direction, bool is_settled, const CheckContext& context) {
+  LossBounds get_loss_bounds(Direction direction, bool is_settled, std::span<const Interval> uncounted_intervals,
+                             const CheckContext& context) {
     for (const PacketsCounted& counted : recorded_counts_) {
       if (counted.direction == direction && (counted.is_settled != 0) == is_settled) return counted.bounds;
     }
-    return direction == Direction::up ? upstream_.compute_loss_bounds(context.time, is_settled)
-                                      : downstream_.compute_loss_bounds();
+    return direction == Direction::up ? upstream_.compute_loss_bounds(context.time, is_settled, uncounted_intervals)
+                                      : downstream_.compute_loss_bounds(uncounted_intervals);
   }
 
   UpstreamCheck upstream_;
@@ -134,14 +160,16 @@ class Sink final : public EventSink {
   }
 
   void handle_event(const Event& /*event*/, const ServerFaulted& data) { history_.server_faults.push_back(data); }
-  void handle_event(const Event& /*event*/, const GatewayFailed& /*data*/) { history_.has_gateway_failed = true; }
+  void handle_event(const Event& event, const ShardObserved& data) {
+    history_.shard_records.emplace_back(event.time, data);
+  }
 
   void handle_event(const Event& event, const ServiceOutage& data) {
     history_.service_outages.push_back({event.time, data.end});
   }
 
-  void handle_event(const Event& event, const GatewayOutage& data) {
-    history_.gateway_outages.emplace_back(data.gateway, Interval{event.time, data.end});
+  void handle_event(const Event& event, const GatewayFaulted& data) {
+    history_.gateway_faults.emplace_back(data.gateway, Interval{event.time, data.end});
   }
 
   void handle_event(const Event& event, const LimitExceeded& data) {
@@ -177,9 +205,11 @@ Findings Checker::finish() {
   Findings findings;
   for (Sink& sink : state_->sinks) findings += sink.finish();
   std::vector<AddressLease> leases;
+  std::map<GatewayId, uint64_t> unattributed_counts;
   for (size_t index = 0; index < state_->sites.size(); ++index) {
     SiteChecks& site = state_->sites[index];
-    site.finish(state_->history, {state_->plan, findings, index, get_run_end(state_->plan.scenario)});
+    site.finish(state_->history, unattributed_counts,
+                {state_->plan, findings, index, get_run_end(state_->plan.scenario)});
     std::ranges::copy(site.get_leases(), std::back_inserter(leases));
   }
   check_address_reuse(std::move(leases), state_->plan, findings);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/checker/shard_history.h"
+
 namespace stackbond::lab {
 namespace {
 
@@ -111,10 +113,7 @@ std::vector<Interval> ContinuityCheck::find_outages(const DeploymentHistory& his
   const Scenario& scenario = context.plan.scenario;
   const std::vector<SiteFault>& site_faults = context.plan.site_faults[context.site_index];
   std::vector<Interval> outages = history.service_outages;
-  for (const auto& [gateway, interval] : history.gateway_outages) {
-    // The gateway is unknown if faults left the ledger unreadable.
-    if (gateway == gateway_ || gateway_ == GatewayId{}) outages.push_back(interval);
-  }
+  std::ranges::copy(find_shard_outages(history, gateway_), std::back_inserter(outages));
   for (const SiteFault& first : site_faults) {
     const Duration start = scenario.faults[first.fault_index].start;
     std::vector<Duration> ends(context.get_site().channels.size(), start);
@@ -165,15 +164,37 @@ std::optional<size_t> ContinuityCheck::find_faulted_term(size_t fault_index, con
   return std::nullopt;
 }
 
+// A stall that a server's fault overlaps is judged with that fault.
+void ContinuityCheck::judge_gateway_fault(const Fault& fault, const DeploymentHistory& history,
+                                          const CheckContext& context) const {
+  const Scenario& scenario = context.plan.scenario;
+  for (const Interval& gap : long_gaps_) {
+    const auto overlaps_gap = [&](const Fault& other) {
+      return other.is_server_fault() && get_fault_interval(scenario, other).overlaps(gap);
+    };
+    if (!gap.overlaps({fault.start, fault.start + stall_window}) || std::ranges::any_of(scenario.faults, overlaps_gap))
+      continue;
+    const Duration resume_time = get_unexcused_length({std::max(gap.begin, fault.start), gap.end}, history, context);
+    if (resume_time <= resume_limit) continue;
+    return CheckContext{context.plan, context.findings, context.site_index, fault.start}.report_violation(
+        ViolationKind::resume_time, 1, "no service for {:.0f} ms after {} of gateway-{}", to_milliseconds(resume_time),
+        get_name(fault.kind), fault.gateway_index);
+  }
+}
+
 void ContinuityCheck::judge_fault(size_t fault_index, const DeploymentHistory& history,
                                   const CheckContext& context) const {
   const Scenario& scenario = context.plan.scenario;
   const Fault& fault = scenario.faults[fault_index];
   const std::optional<size_t> term_index = find_faulted_term(fault_index, history, scenario);
+  const bool is_gateway_faulted = fault.is_gateway_fault() && find_shard_holder(history, gateway_, fault.start) ==
+                                                                  static_cast<GatewayId>(fault.gateway_index + 1);
+  if (is_gateway_faulted) judge_gateway_fault(fault, history, context);
   if (fault_index < longest_stalls_.size() && longest_stalls_[fault_index] > 0s) {
     const bool is_target =
         std::ranges::count(context.plan.site_faults[context.site_index], fault_index, &SiteFault::fault_index) > 0;
     StallClass stall_class = is_target ? StallClass::channel_affected : StallClass::unaffected;
+    if (is_gateway_faulted) stall_class = StallClass::gateway_faulted;
     if (term_index) stall_class = StallClass::owner_faulted;
     // A site without power has no flow that could stall.
     if (!is_target || fault.kind != FaultKind::site_power_loss) {

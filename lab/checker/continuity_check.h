@@ -30,6 +30,7 @@ class ContinuityCheck {
   }
   void finish(const DeploymentHistory& history, const CheckContext& context);
 
+  [[nodiscard]] GatewayId get_shard() const { return gateway_; }
   [[nodiscard]] bool has_session() const { return has_session_; }
   [[nodiscard]] bool has_lost_power() const { return has_lost_power_; }
   // True if the site had a session, one term and no outage for long enough to settle its counters by `context.time`.
@@ -50,6 +51,7 @@ class ContinuityCheck {
                                               const CheckContext& context) const;
   [[nodiscard]] std::optional<size_t> find_faulted_term(size_t fault_index, const DeploymentHistory& history,
                                                         const Scenario& scenario) const;
+  void judge_gateway_fault(const Fault& fault, const DeploymentHistory& history, const CheckContext& context) const;
   void judge_fault(size_t fault_index, const DeploymentHistory& history, const CheckContext& context) const;
   void record_tcp_goodput(const CheckContext& context) const;
 

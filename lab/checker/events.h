@@ -140,6 +140,9 @@ struct CountersRead {
   uint64_t pending_count = 0;
   uint64_t source_rejected_count = 0;
   uint64_t sequence_error_count = 0;
+  // Downstream: the bundle's gateway_failovers, and the unattributed_packets of its whole shard.
+  uint64_t failover_count = 0;
+  uint64_t unattributed_count = 0;
 };
 
 // What the checker knows about the packets of one site and direction that did not arrive.
@@ -193,14 +196,24 @@ struct ServiceOutage {
   Duration end{};
 };
 
-// Like ServiceOutage, but only for the bundles of one gateway.
-struct GatewayOutage {
+// From the event's time until `end`, a fault stopped this gateway or cut some of its links.
+struct GatewayFaulted {
   Duration end{};
   GatewayId gateway{};
 };
 
-// A gateway restarted, which resets its counters.
-struct GatewayFailed {};
+// The values of ledger::ShardRecord::Source.
+enum class StateSource : uint8_t { ledger, replica, handover };
+
+// From the event's time on, the core followed this version of a shard's record.
+struct ShardObserved {
+  GatewayId shard{};
+  GatewayId holder{};
+  // 0 unless the standby may take over.
+  GatewayId standby{};
+  StateSource source{};
+  uint64_t tenure = 0;
+};
 
 // A server reported more bundles or channels than its limit.
 struct LimitExceeded {
@@ -213,8 +226,8 @@ struct LimitExceeded {
 using EventData =
     std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped, PacketsAcknowledged,
                  SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
-                 JoinDatagram, TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, GatewayFailed,
-                 LimitExceeded, JoinDatagramRouted, GatewayObserved, GatewayOutage, FlowOffered, FlowDelivered,
+                 JoinDatagram, TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved,
+                 LimitExceeded, JoinDatagramRouted, GatewayObserved, GatewayFaulted, FlowOffered, FlowDelivered,
                  FlowContinued, PacketsCounted, ChannelBacklogged>;
 
 struct Event {

@@ -16,7 +16,7 @@ STACKBOND_NAMED_ENUM(ViolationKind, single_owner, epoch_order, sequence_order, d
                      silent_refusal);
 
 // How a fault affected a bundle.
-STACKBOND_NAMED_ENUM(StallClass, owner_faulted, channel_affected, unaffected);
+STACKBOND_NAMED_ENUM(StallClass, owner_faulted, channel_affected, unaffected, gateway_faulted);
 
 // offered_bytes, delivered_bytes Of the packets offered after the warm-up.
 // measured_bytes, measured_packets Delivered between the warm-up and the end of the traffic.
@@ -30,7 +30,8 @@ STACKBOND_NAMED_ENUM(TrafficCounter, offered_bytes, delivered_bytes, measured_by
 // sessions        Accepted sessions.
 // address_changes Sessions whose addresses differ from those of the site's previous session.
 // owner_changes   Terms whose owner differs from that of the session's previous term.
-// unchecked       Sites whose counters were not checked, because a gateway fault reset counters.
+// unchecked       Sites whose counters were not checked, because a gateway fault left them unreadable at the end, or
+//                 occurred in a run on many hosts.
 STACKBOND_NAMED_ENUM(SiteCounter, connected, refused, sessions, address_changes, owner_changes, unchecked);
 
 // excused        Joins that took over 1 s and whose time counts from the end of an outage.

@@ -66,6 +66,13 @@ void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record
                                    Incarnation{record.owner_incarnation()}}});
 }
 
+void record_shard_record(GatewayId shard_id, const ledger::ShardRecord& record, Duration time, EventSink& sink) {
+  sink.record_event({time, 0,
+                     ShardObserved{shard_id, static_cast<GatewayId>(record.holder_id()),
+                                   static_cast<GatewayId>(record.is_takeover_allowed() ? record.standby_id() : 0),
+                                   static_cast<StateSource>(record.source()), record.tenure()}});
+}
+
 void record_server_response(ServerId server_id, const management::Response& response, Duration time, EventSink& sink) {
   const management::ServerStatus& status = response.server();
   if (status.bundle_count() > status.max_bundles()) {
@@ -84,7 +91,10 @@ void record_gateway_response(const management::Response& response, Duration time
     CountersRead up = convert_counters(Direction::up, bundle.up());
     up.sequence_error_count = bundle.sequence_errors();
     sink.record_event({time, get_site_index(bundle.bundle_id()), up});
-    sink.record_event({time, get_site_index(bundle.bundle_id()), convert_counters(Direction::down, bundle.down())});
+    CountersRead down = convert_counters(Direction::down, bundle.down());
+    down.failover_count = bundle.gateway_failovers();
+    down.unattributed_count = bundle.shard_unattributed_packets();
+    sink.record_event({time, get_site_index(bundle.bundle_id()), down});
   }
 }
 
@@ -95,9 +105,9 @@ void record_deployment_faults(const Scenario& scenario, std::span<const FaultSel
     const Fault& fault = scenario.faults[fault_index];
     const Interval interval = get_fault_interval(scenario, fault);
     boundaries.insert({interval.begin, interval.end});
-    if (fault.kind == FaultKind::gateway_crash) {
-      sink.record_event({fault.start, 0, GatewayFailed{}});
-      sink.record_event({fault.start, 0, GatewayOutage{interval.end, static_cast<GatewayId>(fault.gateway_index + 1)}});
+    if (fault.is_gateway_fault()) {
+      sink.record_event(
+          {fault.start, 0, GatewayFaulted{interval.end, static_cast<GatewayId>(fault.gateway_index + 1)}});
     }
     for (const size_t index : servers) {
       sink.record_event(

@@ -13,6 +13,10 @@ constexpr Duration counter_delay = 2s;
 
 uint64_t compute_excess(uint64_t value, uint64_t limit) { return value > limit ? value - limit : 0; }
 
+bool contains_time(std::span<const Interval> intervals, Duration time) {
+  return std::ranges::any_of(intervals, [&](const Interval& interval) { return interval.contains(time); });
+}
+
 }  // namespace
 
 void PacketMatcher::add_offer(const PacketOffered& event, const CheckContext& context) {
@@ -134,7 +138,7 @@ void UpstreamCheck::handle_event(const SessionStarted& /*event*/, const CheckCon
   sessions_.push_back({.start_time = context.time});
 }
 
-void UpstreamCheck::finish(const DeploymentHistory& history, const CheckContext& context) {
+void UpstreamCheck::finish(uint64_t unconfirmed_count, const CheckContext& context) {
   uint64_t lost_count = 0;
   std::pair<uint32_t, SequenceNumber> first_lost{UINT32_MAX, 0};
   for (const auto& [id, packet] : matcher_.get_missing()) {
@@ -148,7 +152,7 @@ void UpstreamCheck::finish(const DeploymentHistory& history, const CheckContext&
   context.report_violation(ViolationKind::acknowledged_lost, lost_count,
                            "{} acknowledged packets never reached the core, first sequence {} of session {}",
                            lost_count, first_lost.second, first_lost.first);
-  if (history.has_gateway_failed) return;
+  if (early_skips_.size() <= unconfirmed_count) return;
   for (const auto& [time, packet] : early_skips_) {
     CheckContext{context.plan, context.findings, context.site_index, time}.report_violation(
         ViolationKind::early_skip, 1, "up sequence {} was skipped {:.0f} ms after it was numbered", packet.sequence,
@@ -156,13 +160,19 @@ void UpstreamCheck::finish(const DeploymentHistory& history, const CheckContext&
   }
 }
 
-LossBounds UpstreamCheck::compute_loss_bounds(Duration read_time, bool is_settled) {
+LossBounds UpstreamCheck::compute_loss_bounds(Duration read_time, bool is_settled,
+                                              std::span<const Interval> uncounted_intervals) {
   LossBounds bounds{.delivered_count = matcher_.get_delivered_count(),
                     .min_missing_count = is_settled ? sessions_.back().dropped_count : 0,
                     .max_missing_count = dropped_count_ + matcher_.get_missing().size()};
   for (const auto& [id, packet] : matcher_.get_missing()) {
     // Of an earlier session, a server can know only what it skipped. The rest ended with the agent.
-    const bool is_known = packet.skip_time <= read_time - counter_delay ||
+    const auto is_lost_with_gateway = [&, offer_time = packet.offer_time,
+                                       skip_time = packet.skip_time](const Interval& interval) {
+      return interval.overlaps({offer_time, skip_time});
+    };
+    const bool is_known = (packet.skip_time <= read_time - counter_delay &&
+                           std::ranges::none_of(uncounted_intervals, is_lost_with_gateway)) ||
                           (is_settled && packet.offer_time >= sessions_.back().start_time);
     const bool is_numbered = packet.session_index != MissingPacket::no_session;
     bounds.min_lost_count += is_known && is_numbered ? 1 : 0;
@@ -211,27 +221,39 @@ void DownstreamCheck::advance_sequence(SequenceRange range, const CheckContext& 
   next_sequence_ = std::max(next_sequence_, range.end);
 }
 
-LossBounds DownstreamCheck::compute_loss_bounds() {
+LossBounds DownstreamCheck::compute_loss_bounds(std::span<const Interval> uncounted_intervals) {
   const uint64_t missing_count = matcher_.get_missing().size();
-  return {matcher_.get_delivered_count(), skipped_count_, missing_count, missing_count, missing_count};
+  const auto excused_count =
+      static_cast<uint64_t>(std::ranges::count_if(matcher_.get_missing(), [&](const auto& entry) {
+        return contains_time(uncounted_intervals, entry.second.offer_time);
+      }));
+  return {matcher_.get_delivered_count(), compute_excess(skipped_count_, excused_count), missing_count,
+          missing_count - excused_count, missing_count};
 }
 
-void check_counters(const CountersRead& counters, const LossBounds& bounds, bool is_settled, bool has_lost_power,
+uint64_t count_uncounted_packets(const CountersRead& counters, const LossBounds& bounds, bool is_settled) {
+  return compute_excess(bounds.min_missing_count, counters.lost_count + counters.queue_dropped_count +
+                                                      counters.source_rejected_count +
+                                                      (is_settled ? 0 : counters.pending_count));
+}
+
+void check_counters(const CountersRead& counters, const LossBounds& bounds, CounterAllowance allowance,
                     const CheckContext& context) {
+  const bool is_settled = allowance.is_settled;
   const uint64_t allowed_pending = is_settled ? 0 : counters.pending_count;
   const uint64_t dropped_count = counters.queue_dropped_count + counters.source_rejected_count;
   const uint64_t exact_lost_count = compute_excess(counters.lost_count, counters.unconfirmed_count);
   const uint64_t uncounted = std::max({
       compute_excess(bounds.min_lost_count, counters.lost_count + allowed_pending),
-      compute_excess(bounds.min_missing_count, counters.lost_count + dropped_count + allowed_pending),
+      count_uncounted_packets(counters, bounds, is_settled),
       compute_excess(counters.delivered_count, bounds.delivered_count),
       counters.pending_count - allowed_pending,
   });
   const uint64_t overcounted = std::max({
       compute_excess(exact_lost_count, bounds.max_lost_count),
       compute_excess(exact_lost_count + dropped_count, bounds.max_missing_count),
-      has_lost_power ? 0 : counters.unconfirmed_count,
-      is_settled && uncounted == 0
+      allowance.allows_unconfirmed ? 0 : counters.unconfirmed_count,
+      is_settled && uncounted == 0 && !allowance.allows_uncounted_deliveries
           ? compute_excess(bounds.delivered_count, counters.delivered_count + counters.unconfirmed_count)
           : 0,
   });

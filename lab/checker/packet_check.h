@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 
 #include "lab/checker/check_context.h"
 
@@ -52,10 +53,12 @@ class UpstreamCheck {
   void handle_event(const PacketsAcknowledged& event, const CheckContext& context);
   void handle_event(const SessionStarted& event, const CheckContext& context);
 
-  // Reports what only the end of the run can show.
-  void finish(const DeploymentHistory& history, const CheckContext& context);
+  // Reports what only the end of the run can show. A gateway's failure has skipped up to `unconfirmed_count` packets.
+  void finish(uint64_t unconfirmed_count, const CheckContext& context);
   // `is_settled`: the latest session has had the time to deliver or report everything before `read_time`.
-  LossBounds compute_loss_bounds(Duration read_time, bool is_settled);
+  // What an earlier session lost in `uncounted_intervals` need not be counted.
+  LossBounds compute_loss_bounds(Duration read_time, bool is_settled,
+                                 std::span<const Interval> uncounted_intervals = {});
 
  private:
   struct NumberedPacket {
@@ -86,7 +89,7 @@ class UpstreamCheck {
   Epoch highest_epoch_{};
   // The session index and the sequence number of the latest packet at the core.
   std::optional<std::pair<uint32_t, SequenceNumber>> position_;
-  // Judged at the end, because a gateway fault excuses them.
+  // Judged at the end, because a gateway's failure excuses them.
   std::vector<EarlySkip> early_skips_;
 };
 
@@ -98,7 +101,8 @@ class DownstreamCheck {
   void handle_event(const PacketsSkipped& event, const CheckContext& context);
   void handle_event(const TermStarted& event, const CheckContext& context);
 
-  LossBounds compute_loss_bounds();
+  // The packets offered in `uncounted_intervals` need not be counted.
+  LossBounds compute_loss_bounds(std::span<const Interval> uncounted_intervals = {});
 
  private:
   void advance_sequence(SequenceRange range, const CheckContext& context);
@@ -111,8 +115,19 @@ class DownstreamCheck {
   Duration latest_offer_time_{};
 };
 
-// Holds a gateway's counters against the packets. A site that is not settled may have pending packets.
-void check_counters(const CountersRead& counters, const LossBounds& bounds, bool is_settled, bool has_lost_power,
+struct CounterAllowance {
+  // False allows pending packets.
+  bool is_settled = false;
+  // The site has lost power, or a gateway has failed.
+  bool allows_unconfirmed = false;
+  // A session has ended while a gateway failed, so its last deliveries may be in no counter.
+  bool allows_uncounted_deliveries = false;
+};
+
+// Returns how many of the missing packets are in no counter.
+uint64_t count_uncounted_packets(const CountersRead& counters, const LossBounds& bounds, bool is_settled);
+// Holds a gateway's counters against the packets.
+void check_counters(const CountersRead& counters, const LossBounds& bounds, CounterAllowance allowance,
                     const CheckContext& context);
 
 }  // namespace stackbond::lab

@@ -143,9 +143,11 @@ std::string format_gateway_config(const DeploymentOptions& options, size_t gatew
   const std::string core_port =
       options.core_port == CorePortKind::tun
           ? fmt::format("kind = \"tun\"\ndevice = \"{}\"\n", core_device_name)
-          : fmt::format("kind = \"geneve\"\nlocal_address = \"{}\"\nremote_address = \"{}\"\n",
+          : fmt::format("kind = \"geneve\"\nlocal_address = \"{}\"\nremote_address = \"{}\"\n{}",
                         get_geneve_path(options, gateway_index).local.to_string(),
-                        get_geneve_path(options, gateway_index).remote.to_string());
+                        get_geneve_path(options, gateway_index).remote.to_string(),
+                        // The core of listed hosts follows no takeover.
+                        options.listed_hosts ? "" : "device = \"eth0\"\n");
   return fmt::format(
       "{}trunk_address = \"{}\"\n{}\n[core_port]\n{}", format_common_keys(get_gateway_host(gateway_index)),
       get_management_address(options, get_gateway_host(gateway_index)).to_string(),

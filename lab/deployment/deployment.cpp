@@ -27,6 +27,7 @@ struct Deployment::State {
   explicit State(DeploymentOptions options) : group(std::move(options)) {}
 
   StackGroup group;
+  CoreRouter core_router{group};
   FaultInjector injector{group};
   MaintenanceRunner maintenance{group};
   RotationMonitor rotation{group, injector};
@@ -63,6 +64,12 @@ std::optional<size_t> Deployment::find_entry_server(const SocketAddress& source,
                                                     const SocketAddress& published_address) const {
   return state_->group.get_fabric().find_entry_server(source, published_address);
 }
+
+size_t Deployment::get_holder_index(size_t shard_index) const {
+  return state_->core_router.get_holder_index(shard_index);
+}
+
+std::vector<ShardChange> Deployment::get_shard_changes() const { return state_->core_router.get_changes(); }
 
 bool Deployment::is_server_unreachable(size_t server_index) const {
   return state_->rotation.is_server_unreachable(server_index);

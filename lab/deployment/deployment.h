@@ -16,6 +16,7 @@
 #include "crypto/keys.h"
 #include "ctl/provisioning.h"
 #include "lab/deployment/address_plan.h"
+#include "lab/deployment/core_router.h"
 #include "lab/deployment/deployment_options.h"
 #include "lab/deployment/fault_effects.h"
 #include "lab/deployment/network_namespace.h"
@@ -57,6 +58,9 @@ class Deployment {
   // server is in rotation. One netlink request. Requires has_local_channel_addresses.
   [[nodiscard]] std::optional<size_t> find_entry_server(const SocketAddress& source,
                                                         const SocketAddress& published_address) const;
+  // Returns the index of the gateway to which the core sends the shard of gateway `shard_index`. Lock-free.
+  [[nodiscard]] size_t get_holder_index(size_t shard_index) const;
+  [[nodiscard]] std::vector<ShardChange> get_shard_changes() const;
   // True while a fault drops or holds datagrams between the sites and that server in either direction. Lock-free.
   [[nodiscard]] bool is_server_unreachable(size_t server_index) const;
   // True while is_server_unreachable() holds for any server. Lock-free.

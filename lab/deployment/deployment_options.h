@@ -22,7 +22,7 @@ struct ListedHosts {
 struct DeploymentOptions {
   ServerSettings servers;
   // Applies where `servers` has no gateway count.
-  size_t default_gateway_count = 1;
+  size_t default_gateway_count = min_default_gateway_count;
   CorePortKind core_port = CorePortKind::geneve;
   // True: channel_prefix is local in the sites' namespace, so a socket there can send from any of its addresses with
   // IP_PKTINFO. False: that namespace forwards, and the caller routes channel_prefix to a device.

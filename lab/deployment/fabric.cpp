@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "lab/deployment/process.h"
+
 namespace stackbond::lab {
 namespace {
 
@@ -9,6 +11,9 @@ namespace {
 constexpr MacAddress discard_mac_address{2, 0xff, 0, 0, 0, 0};
 // The only next hop while no server is in rotation, because a group cannot be empty.
 constexpr FabricHost discard_host{FabricHost::Role::management, 1};
+
+constexpr const char* all_ipv4_pools = "100.64.0.0/10";
+constexpr const char* all_ipv6_pools = "2001:db8::/35";
 
 // Server I is next hop I + 1.
 constexpr uint32_t discard_next_hop_id = 1000;
@@ -104,27 +109,39 @@ void Fabric::configure_core() const {
                         fmt::format("address add {}/64 dev eth0", format_ipv6(core_host)),
                         fmt::format("route add {} via {} mtu 1500", channel_prefix, format_ipv4(sites_host))});
   if (options_.core_port != CorePortKind::tun) return;
+  core.set_sysctl("ipv4/ip_forward", "1");
+  core.set_sysctl("ipv6/conf/all/forwarding", "1");
   for (size_t index = 0; index < options_.get_gateway_count(); ++index) configure_tun_gateway(index);
 }
 
-// The TUN device is persistent, so its routes survive a restart of the gateway.
+// The TUN device is persistent, so its routes survive a restart of the gateway. They take the packets of every shard
+// that come from the core, and send all others there.
 void Fabric::configure_tun_gateway(size_t gateway_index) const {
   const FabricHost host = get_gateway_host(gateway_index);
-  const std::string ipv4_pool = get_ipv4_pool(gateway_index, options_.get_gateway_count()).to_string();
-  const std::string ipv6_pool = get_ipv6_pool(gateway_index).to_string();
   const NetworkNamespace& gateway = get_namespace(host);
   gateway.set_sysctl("ipv4/ip_forward", "1");
   gateway.set_sysctl("ipv6/conf/all/forwarding", "1");
   gateway.run_ip_commands({fmt::format("tuntap add dev {} mode tun", core_device_name),
                            fmt::format("link set {} txqueuelen 4096 up", core_device_name),
                            fmt::format("address add {}/64 dev eth0", format_ipv6(host)),
-                           fmt::format("route add {} dev {}", ipv4_pool, core_device_name),
-                           fmt::format("route add {} dev {}", ipv6_pool, core_device_name),
                            fmt::format("route add 0.0.0.0/0 via {}", format_ipv4(core_host)),
-                           fmt::format("route add ::/0 via {}", format_ipv6(core_host))});
+                           fmt::format("route add ::/0 via {}", format_ipv6(core_host)),
+                           fmt::format("route add {} dev {} table 100", all_ipv4_pools, core_device_name),
+                           fmt::format("route add {} dev {} table 100", all_ipv6_pools, core_device_name),
+                           fmt::format("rule add to {} iif eth0 table 100", all_ipv4_pools)});
+  run_checked_command({"ip", "-6", "rule", "add", "to", all_ipv6_pools, "iif", "eth0", "table", "100"}, &gateway);
+  route_shard(gateway_index, gateway_index);
+}
+
+void Fabric::route_shard(size_t shard_index, size_t gateway_index) const {
+  if (options_.core_port != CorePortKind::tun) return;
+  const FabricHost host = get_gateway_host(gateway_index);
   get_namespace(core_host).run_ip_commands(
-      {fmt::format("route add {} via {} src {} mtu 1500", ipv4_pool, format_ipv4(host), core_ipv4_address),
-       fmt::format("route add {} via {} src {} mtu 1500", ipv6_pool, format_ipv6(host), core_ipv6_address)});
+      {fmt::format("route replace {} via {} src {} mtu 1500",
+                   get_ipv4_pool(shard_index, options_.get_gateway_count()).to_string(), format_ipv4(host),
+                   core_ipv4_address),
+       fmt::format("route replace {} via {} src {} mtu 1500", get_ipv6_pool(shard_index).to_string(), format_ipv6(host),
+                   core_ipv6_address)});
 }
 
 void Fabric::set_blocked_pairs(const HostPairs& pairs) {

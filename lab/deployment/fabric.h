@@ -24,6 +24,8 @@ class Fabric {
 
   // Silently drops the packets of exactly these pairs.
   void set_blocked_pairs(const HostPairs& pairs);
+  // Sets the core's routes to the shard's pools. Does nothing with Geneve, where the generator is the core.
+  void route_shard(size_t shard_index, size_t gateway_index) const;
   // Sets the next hops of the published address. `is_in_rotation` has one element per server. Does nothing with DNS.
   void set_rotation(const std::vector<bool>& is_in_rotation) const;
   std::optional<size_t> find_entry_server(const SocketAddress& source, const SocketAddress& published_address);

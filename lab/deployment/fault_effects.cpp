@@ -33,6 +33,16 @@ void separate_hosts(FabricHost host, FabricHost peer, FaultDirection direction, 
   if (direction != FaultDirection::outbound) blocked_pairs.emplace(peer, host);
 }
 
+// The gateway keeps its link to the core, where it can do the most harm.
+void separate_gateway(const Fault& fault, std::span<const FabricHost> hosts, HostPairs& blocked_pairs) {
+  for (const FabricHost peer : hosts) {
+    if (peer.role == FabricHost::Role::server ||
+        (peer.role == FabricHost::Role::gateway && fault.peers == PartitionPeers::all)) {
+      separate_hosts(get_gateway_host(fault.gateway_index), peer, fault.direction, blocked_pairs);
+    }
+  }
+}
+
 }  // namespace
 
 FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t server_count, size_t gateway_count) {
@@ -48,8 +58,11 @@ FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t 
     if (applied.end_time) continue;
     const Fault& fault = applied.fault;
     if (fault.kind == FaultKind::ledger_stop) effects.is_ledger_stopped = true;
-    if (fault.kind == FaultKind::gateway_crash) {
-      crash_host(get_gateway_host(fault.gateway_index), effects.gateway_states.at(fault.gateway_index));
+    if (fault.is_gateway_fault()) {
+      RunState& state = effects.gateway_states.at(fault.gateway_index);
+      if (fault.kind == FaultKind::gateway_crash) crash_host(get_gateway_host(fault.gateway_index), state);
+      if (fault.kind == FaultKind::gateway_pause) state = std::max(state, RunState::paused);
+      if (fault.kind == FaultKind::gateway_partition) separate_gateway(fault, hosts, effects.blocked_pairs);
     }
     for (const size_t index : applied.server_indexes) {
       RunState& state = effects.server_states.at(index);
@@ -75,6 +88,10 @@ std::vector<FabricHost> list_restarted_hosts(const Fault& fault, size_t server_c
   for (size_t index = 0; fault.restarts_gateways && index < gateway_count; ++index)
     hosts.push_back(get_gateway_host(index));
   return hosts;
+}
+
+bool has_standby(const management::GatewayStatus& status) {
+  return !status.shards().empty() && std::ranges::count(status.shards(), 0, &management::ShardStatus::standby_id) == 0;
 }
 
 bool has_restarted(const management::Response& response) {

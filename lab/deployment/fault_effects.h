@@ -17,7 +17,7 @@ namespace stackbond::lab {
 // A deployment fault that has started.
 struct AppliedFault {
   Fault fault;
-  // The selected servers. Empty for ledger_stop and gateway_crash.
+  // The selected servers. Empty for ledger_stop and gateway faults.
   std::vector<size_t> server_indexes;
   // The fault took effect between these two times, which are a few milliseconds apart.
   TimePoint start_time;
@@ -54,5 +54,7 @@ std::vector<FabricHost> list_restarted_hosts(const Fault& fault, size_t server_c
 // Returns whether a rolling restart may continue after the restarted process that sent `response`. A drained server
 // never becomes ready.
 bool has_restarted(const management::Response& response);
+// Returns whether the gateway serves a shard, and each of its shards has a standby.
+bool has_standby(const management::GatewayStatus& status);
 
 }  // namespace stackbond::lab

@@ -27,8 +27,8 @@ FaultInjector::FaultInjector(StackGroup& group)
 void FaultInjector::schedule_faults(std::span<const Fault> faults, TimePoint origin) {
   const size_t gateway_count = group_.get_options().get_gateway_count();
   for (const Fault& fault : faults) {
-    if (fault.kind == FaultKind::gateway_crash && fault.gateway_index >= gateway_count) {
-      throw std::runtime_error(fmt::format("gateway_crash selects gateway {}, but the gateway count is {}",
+    if (fault.is_gateway_fault() && fault.gateway_index >= gateway_count) {
+      throw std::runtime_error(fmt::format("{} selects gateway {}, but the gateway count is {}", get_name(fault.kind),
                                            fault.gateway_index, gateway_count));
     }
   }

@@ -49,6 +49,10 @@ StackGroup::StackGroup(DeploymentOptions options)
   for (const auto& daemon : daemons_) {
     wait_until_ready(daemon.first.get_name(), [&] { return is_host_ready(daemon.first); });
   }
+  for (size_t index = 0; options_.get_gateway_count() > 1 && index < options_.get_gateway_count(); ++index) {
+    const FabricHost host = get_gateway_host(index);
+    wait_until_ready(host.get_name(), [&] { return has_standby(probe_host(host).gateway()); });
+  }
 }
 
 void StackGroup::write_shared_files() {

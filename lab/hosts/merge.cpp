@@ -128,7 +128,7 @@ class Merge {
       if (get_fault_interval(plan_.scenario, fault).end <= time) return false;
       if (id.role == HostRole::server) return std::ranges::count(selection.server_indexes, id.index) > 0;
       if (id.role == HostRole::ledger) return fault.kind == FaultKind::ledger_stop;
-      return fault.kind == FaultKind::gateway_crash && fault.gateway_index == id.index;
+      return fault.is_gateway_fault() && fault.gateway_index == id.index;
     });
   }
 

@@ -173,8 +173,8 @@ Json SiteRecorder::finish() {
       keep_event(end, site_index, PacketsCounted{Direction::up, is_settled, up});
       keep_event(end, site_index, PacketsCounted{Direction::down, is_settled, site.downstream.compute_loss_bounds()});
     }
-    site.upstream.finish({}, {plan_, findings_, site_index, end});
-    site.upstream.finish({.has_gateway_failed = true}, {plan_, findings_after_gateway_fault, site_index, end});
+    site.upstream.finish(0, {plan_, findings_, site_index, end});
+    site.upstream.finish(UINT64_MAX, {plan_, findings_after_gateway_fault, site_index, end});
     site_index += shard_count_;
   }
   return {{"events", events_.encode_events()},
@@ -187,7 +187,7 @@ Findings replay_site_record(const Json& content, const RunPlan& plan, std::span<
   FaultApplyingSink fault_applying_sink(plan.scenario, selections, sink);
   replay_encoded_events(content.at("events"), plan.sites.size(), fault_applying_sink);
   const bool has_gateway_failed = std::ranges::any_of(selections, [&](const FaultSelection& selection) {
-    return plan.scenario.faults[selection.fault_index].kind == FaultKind::gateway_crash;
+    return plan.scenario.faults[selection.fault_index].is_gateway_fault();
   });
   return content.at(has_gateway_failed ? "findings_after_gateway_fault" : "findings");
 }

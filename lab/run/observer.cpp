@@ -75,7 +75,7 @@ void Observer::read_gateways() {
     try {
       gateway_responses_.push_back({index, time, deployment_.query_gateway(index, bundle_ids_, final_query_timeout)});
     } catch (const std::runtime_error& error) {
-      if (!has_gateway_crashed(index))
+      if (!has_gateway_fault(index))
         failures_.push_back(fmt::format("cannot query gateway-{}: {}", index, error.what()));
     }
   }
@@ -96,9 +96,9 @@ void Observer::read_servers() {
   }
 }
 
-bool Observer::has_gateway_crashed(size_t index) const {
+bool Observer::has_gateway_fault(size_t index) const {
   return std::ranges::any_of(plan_.scenario.faults, [&](const Fault& fault) {
-    return fault.kind == FaultKind::gateway_crash && fault.gateway_index == index;
+    return fault.is_gateway_fault() && fault.gateway_index == index;
   });
 }
 
@@ -124,6 +124,9 @@ void Observer::record_observations() {
 }
 
 void Observer::record_faults() {
+  for (const auto& [time, shard_id, record] : deployment_.get_shard_changes()) {
+    record_shard_record(shard_id, record, time - start_time_, sink_);
+  }
   // The deployment applies its faults in the order of the scenario.
   const std::vector<AppliedFault> applied_faults = deployment_.get_applied_faults();
   std::vector<FaultSelection> selections;
@@ -147,7 +150,11 @@ DeploymentMeasurements Observer::get_measurements() const {
 std::vector<std::optional<uint64_t>> Observer::get_core_packet_counts() const {
   std::vector<std::optional<uint64_t>> counts(deployment_.get_gateway_count());
   for (const auto& [index, time, response] : gateway_responses_) {
-    if (!has_gateway_crashed(index)) counts[index] = find_core_packet_count(response.gateway());
+    // A restart resets the count.
+    const bool has_restarted = std::ranges::any_of(plan_.scenario.faults, [](const Fault& fault) {
+      return fault.kind == FaultKind::rolling_restart && fault.restarts_gateways;
+    });
+    if (!has_gateway_fault(index) && !has_restarted) counts[index] = find_core_packet_count(response.gateway());
   }
   return counts;
 }

@@ -42,7 +42,7 @@ class Observer {
   void poll_servers(const std::stop_token& stop_token);
   // Returns nothing if the server does not answer.
   const management::Response* query_server(size_t index, std::span<const BundleId> bundle_ids, Duration timeout);
-  [[nodiscard]] bool has_gateway_crashed(size_t index) const;
+  [[nodiscard]] bool has_gateway_fault(size_t index) const;
   void record_faults();
 
   const RunPlan& plan_;

@@ -90,8 +90,9 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   };
 
   spdlog::info("starting {} servers for {} sites", plan.scenario.servers.count, plan.sites.size());
-  Deployment deployment(
-      {.servers = servers, .default_gateway_count = sizing.gateway_count, .directory = options.state_directory});
+  Deployment deployment({.servers = servers,
+                         .default_gateway_count = std::max(sizing.gateway_count, min_default_gateway_count),
+                         .directory = options.state_directory});
   Generator generator(plan, deployment, sizing, add_sink);
   spdlog::info("running with workers={}, gateways={} and generator threads={}", sizing.worker_count,
                deployment.get_gateway_count(), sizing.thread_count);

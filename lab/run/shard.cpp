@@ -23,6 +23,12 @@ std::unique_ptr<FrameSocket> open_frame_socket(const NetworkNamespace& network_n
   return socket;
 }
 
+bool can_shards_move(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+    return fault.is_gateway_fault() || fault.kind == FaultKind::rolling_restart;
+  });
+}
+
 }  // namespace
 
 std::vector<UdpSocket> open_core_sockets(const Deployment& deployment) {
@@ -55,8 +61,10 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
   const size_t thread_count = environment.sizing.thread_count;
   get_loop().add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
   get_loop().add_descriptor(environment.inboxes[index].get_descriptor(), [this] { read_inbox(); });
+  if (can_shards_move(environment.plan.scenario)) previous_gateway_receiver_.emplace();
   for (const UdpSocket& socket : environment.core_sockets) {
-    if (core_senders_.size() % thread_count == index) {
+    holder_indexes_.push_back(core_senders_.size());
+    if ((previous_gateway_receiver_ ? 0 : core_senders_.size() % thread_count) == index) {
       get_loop().add_descriptor(socket.get_descriptor(),
                                 [this, gateway_index = core_senders_.size()] { read_core_socket(gateway_index); });
     }
@@ -64,6 +72,7 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
         socket, UdpSenderOptions{environment.plan.scenario.servers.fabric_mtu - ipv4_and_udp_header_size});
   }
   core_statistics_.resize(core_senders_.size());
+  source_indexes_ = holder_indexes_;
   for (const Subscriber& subscriber : environment.subscribers) {
     gateway_indexes_.push_back(static_cast<uint8_t>(subscriber.record.gateway_id() - 1));
   }
@@ -75,17 +84,11 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
 
 void Shard::flush_output() {
   for (UdpSender& sender : core_senders_) sender.flush();
+  // The routes change only between two flushes, so that a previous gateway receives its packets first.
+  for (size_t index = 0; index < holder_indexes_.size(); ++index) {
+    holder_indexes_[index] = environment_.deployment.get_holder_index(index);
+  }
   site_sender_.flush();
-}
-
-// Empties the socket, so that a backlog in it shows as lag of the timers.
-template <typename Handler>
-void Shard::read_socket(const UdpSocket& socket, Handler handle_datagram) {
-  do {
-    const std::span<const ReceivedDatagram> datagrams = receiver_.receive_batch(socket);
-    const TimePoint now = read_monotonic_clock();
-    for (const ReceivedDatagram& datagram : datagrams) handle_datagram(datagram, now);
-  } while (receiver_.is_batch_full());
 }
 
 void Shard::read_site_socket() {
@@ -101,17 +104,33 @@ void Shard::read_site_socket() {
   } while (receiver_.is_batch_full());
 }
 
-void Shard::read_core_socket(size_t gateway_index) {
-  read_socket(environment_.core_sockets[gateway_index], [&](const ReceivedDatagram& datagram, TimePoint now) {
-    const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram.payload);
-    const size_t site_index =
-        geneve && geneve->position ? size_t{to_underlying(geneve->position->bundle_id)} - 1 : SIZE_MAX;
-    if (site_index < environment_.plan.sites.size()) {
+// Empties the socket, so that a backlog in it shows as lag of the timers.
+void Shard::read_core_datagrams(size_t gateway_index, UdpReceiver& receiver) {
+  const bool follows_moves = previous_gateway_receiver_ && &receiver == &receiver_;
+  do {
+    const std::span<const ReceivedDatagram> datagrams =
+        receiver.receive_batch(environment_.core_sockets[gateway_index]);
+    const TimePoint now = read_monotonic_clock();
+    for (const ReceivedDatagram& datagram : datagrams) {
+      const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram.payload);
+      const size_t site_index =
+          geneve && geneve->position ? size_t{to_underlying(geneve->position->bundle_id)} - 1 : SIZE_MAX;
+      if (site_index >= environment_.plan.sites.size()) {
+        ++core_statistics_[gateway_index].malformed_datagram_count;
+        continue;
+      }
+      // What the shard's previous gateway sent has arrived earlier, but may still wait in its socket.
+      if (follows_moves && source_indexes_[gateway_indexes_[site_index]] != gateway_index) {
+        read_core_datagrams(std::exchange(source_indexes_[gateway_indexes_[site_index]], gateway_index),
+                            *previous_gateway_receiver_);
+      }
       CoreInbox::append_to_batch(datagram.payload, now, inbox_batches_[site_index % inbox_batches_.size()]);
-    } else {
-      ++core_statistics_[gateway_index].malformed_datagram_count;
     }
-  });
+  } while (receiver.is_batch_full());
+}
+
+void Shard::read_core_socket(size_t gateway_index) {
+  read_core_datagrams(gateway_index, receiver_);
   for (size_t index = 0; index < inbox_batches_.size(); ++index)
     environment_.inboxes[index].post_batch(inbox_batches_[index]);
 }
@@ -132,7 +151,7 @@ void Shard::send_site_datagram(const DatagramPath& path, ByteView datagram) {
 }
 
 void Shard::send_core_packet(size_t site_index, ByteView packet) {
-  const size_t gateway_index = gateway_indexes_[site_index];
+  const size_t gateway_index = holder_indexes_[gateway_indexes_[site_index]];
   ++core_statistics_.at(gateway_index).sent_packet_count;
   const GeneveDatagram datagram{.packet = packet};
   write_geneve_datagram(

@@ -40,8 +40,7 @@ class Shard final : public WorkloadLoop {
   [[nodiscard]] bool is_path_broken(const DatagramPath& path) const override;
   void flush_output() override;
 
-  template <typename Handler>
-  void read_socket(const UdpSocket& socket, Handler handle_datagram);
+  void read_core_datagrams(size_t gateway_index, UdpReceiver& receiver);
   void read_site_socket();
   void read_core_socket(size_t gateway_index);
   void read_inbox();
@@ -54,8 +53,14 @@ class Shard final : public WorkloadLoop {
   UdpSender site_sender_;
   // Indexed by gateway.
   std::deque<UdpSender> core_senders_;
-  // Indexed by site.
+  // Indexed by site: its home gateway.
   std::vector<uint8_t> gateway_indexes_;
+  // Indexed by home gateway: where its packets go, and where the latest one came from.
+  std::vector<size_t> holder_indexes_;
+  std::vector<size_t> source_indexes_;
+  // Exists if a fault can move a gateway's bundles. Thread 0 then reads every core socket, to keep the order of
+  // arrival.
+  std::optional<UdpReceiver> previous_gateway_receiver_;
   // Indexed by thread.
   std::vector<Bytes> inbox_batches_;
   ShardStatistics statistics_;

@@ -222,6 +222,14 @@ void parse_restarted_hosts(const ConfigValue& table, const Scenario& scenario, F
   fault.restarts_gateways = gateways ? gateways->to_bool() : fault.server_indexes.empty();
 }
 
+void parse_gateway_fault(const ConfigValue& table, const Scenario& scenario, Fault& fault) {
+  const size_t gateway_count = scenario.servers.gateway_count.value_or(min_default_gateway_count);
+  fault.gateway_index = parse_optional_count(table, "gateway", 0, gateway_count - 1).value_or(0);
+  if (fault.kind != FaultKind::gateway_partition) return;
+  const auto peers = table.find("peers");
+  if (peers && peers->to_choice({"all", "servers"}) == 1) fault.peers = PartitionPeers::servers;
+}
+
 Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max_start_seconds) {
   Fault fault{.kind = parse_enumerator<FaultKind>(table.get("kind")),
               .start = parse_duration(table.get("at_s"), 1s, 0, max_start_seconds)};
@@ -231,7 +239,7 @@ Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max
   }
   if (fault.kind == FaultKind::rolling_restart) parse_restarted_hosts(table, scenario, fault);
   if (fault.is_site_fault()) parse_site_selection(table, scenario, fault);
-  if (fault.kind == FaultKind::server_partition || fault.profile_index) {
+  if (fault.kind == FaultKind::server_partition || fault.kind == FaultKind::gateway_partition || fault.profile_index) {
     if (const auto value = table.find("direction")) fault.direction = parse_enumerator<FaultDirection>(*value);
   }
   if (fault.kind == FaultKind::server_partition) {
@@ -240,9 +248,8 @@ Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max
     fault.rate_percent = table.get("rate_percent").to_number(smallest_positive, 100);
   } else if (fault.kind == FaultKind::site_power_loss) {
     fault.redial_window = parse_duration(table.get("redial_window_s"), 1s);
-  } else if (fault.kind == FaultKind::gateway_crash) {
-    fault.gateway_index =
-        parse_optional_count(table, "gateway", 0, scenario.servers.gateway_count.value_or(1) - 1).value_or(0);
+  } else if (fault.is_gateway_fault()) {
+    parse_gateway_fault(table, scenario, fault);
   }
   return fault;
 }

@@ -81,7 +81,7 @@ struct TrafficModel {
 
 STACKBOND_NAMED_ENUM(FaultKind, server_crash, server_pause, server_partition, channel_stall, channel_blackhole,
                      channel_slowdown, site_power_loss, ledger_stop, gateway_crash, server_drain, rolling_restart,
-                     rebalance);
+                     rebalance, gateway_pause, gateway_partition);
 
 // As seen from the selected servers or sites. For a channel, outbound is up.
 STACKBOND_NAMED_ENUM(FaultDirection, both, outbound, inbound);
@@ -116,7 +116,7 @@ struct Fault {
   double rate_percent = 100;
   Duration redial_window{};
 
-  // gateway_crash.
+  // Gateway faults. A gateway_partition also has `direction` and `peers`, which is `servers` or `all`.
   size_t gateway_index = 0;
 
   // rolling_restart, which restarts every server if server_indexes is empty.
@@ -124,6 +124,9 @@ struct Fault {
 
   [[nodiscard]] bool is_server_fault() const {
     return kind <= FaultKind::server_partition || kind == FaultKind::server_drain;
+  }
+  [[nodiscard]] bool is_gateway_fault() const {
+    return kind == FaultKind::gateway_crash || kind == FaultKind::gateway_pause || kind == FaultKind::gateway_partition;
   }
   // True for the faults that the sites and their channels implement. The deployment implements the others.
   [[nodiscard]] bool is_site_fault() const {
@@ -134,6 +137,9 @@ struct Fault {
 // ecmp One published address on every server, behind a multipath route.
 // dns  One published address per server, so replies return through the server that a channel dialed.
 STACKBOND_NAMED_ENUM(Publication, ecmp, dns);
+
+// The fewest gateways that a command chooses, so that every shard has a standby.
+inline constexpr size_t min_default_gateway_count = 2;
 
 struct ServerSettings {
   size_t count = 0;

@@ -16,9 +16,9 @@ FaultScheduler::FaultScheduler(const SimulationPlan& plan, VirtualGroup& group, 
       handle_change_(std::move(handle_change)) {
   for (size_t index = 0; index < plan.scenario.faults.size(); ++index) {
     const Fault& fault = plan.scenario.faults[index];
-    if (fault.kind == FaultKind::gateway_crash && fault.gateway_index >= group.gateways.size()) {
-      throw std::invalid_argument(fmt::format("gateway_crash selects gateway {}, but the gateway count is {}",
-                                              fault.gateway_index, group.gateways.size()));
+    if (fault.is_gateway_fault() && fault.gateway_index >= group.gateways.size()) {
+      throw std::invalid_argument(fmt::format("{} selects gateway {}, but the gateway count is {}",
+                                              get_name(fault.kind), fault.gateway_index, group.gateways.size()));
     }
     if (!fault.is_site_fault()) events_.schedule_at(origin + fault.start, [this, index] { start_fault(index); });
   }
@@ -49,8 +49,13 @@ void FaultScheduler::record_faults(EventSink& sink) const {
     const Disturbance& disturbance = plan_.disturbances[index];
     if (disturbance.kind == DisturbanceKind::replay) continue;
     sink.record_event({disturbance.start, 0, ServiceOutage{disturbance.start + disturbance.duration}});
-    if (disturbance.kind == DisturbanceKind::process_kill && disturbance.host.role == FabricHost::Role::gateway) {
-      sink.record_event({disturbance.start, 0, GatewayFailed{}});
+    if (disturbance.kind == DisturbanceKind::ledger_degradation) continue;
+    const bool has_peer = disturbance.kind == DisturbanceKind::one_way_partition;
+    for (const FabricHost host : std::set{disturbance.host, has_peer ? disturbance.peer : disturbance.host}) {
+      if (host.role != FabricHost::Role::gateway) continue;
+      sink.record_event(
+          {disturbance.start, 0,
+           GatewayFaulted{disturbance.start + disturbance.duration, static_cast<GatewayId>(host.index + 1)}});
     }
   }
 }

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "gateway/gateway.h"
+
 namespace stackbond::lab {
 namespace {
 
@@ -111,7 +113,7 @@ class PlanGenerator {
     ServerSettings& servers = scenario_.servers;
     servers.count = draw_chance(0.9) ? draw_between(3, 7) : draw_between(2, 12);
     servers.worker_count = draw_between(1, 2);
-    servers.gateway_count = draw_between(1, 2);
+    servers.gateway_count = draw_between(1, 3);
     // The smaller limit admits every site, and makes servers refuse awards.
     servers.max_bundles = draw_chance(0.25) ? site_count_ + 1 : ample_max_bundles;
     servers.is_direct_return_enabled = draw_chance(0.75);
@@ -151,12 +153,17 @@ class PlanGenerator {
                                FaultKind::server_partition, FaultKind::server_partition, FaultKind::server_partition,
                                FaultKind::channel_stall,    FaultKind::channel_slowdown, FaultKind::channel_blackhole,
                                FaultKind::site_power_loss,  FaultKind::site_power_loss,  FaultKind::ledger_stop,
-                               FaultKind::gateway_crash};
+                               FaultKind::gateway_crash,    FaultKind::gateway_crash,    FaultKind::gateway_pause,
+                               FaultKind::gateway_partition};
     Fault fault{.kind = kinds[random_.draw_index(kinds.size())], .start = draw_start()};
     fault.duration = draw_fault_duration(fault.start);
     if (fault.is_server_fault()) draw_server_arguments(fault);
     if (fault.is_site_fault()) draw_site_arguments(fault);
-    if (fault.kind == FaultKind::gateway_crash) fault.gateway_index = draw_gateway().index;
+    if (fault.is_gateway_fault()) fault.gateway_index = draw_gateway().index;
+    if (fault.kind == FaultKind::gateway_partition) {
+      fault.direction = draw_enumerator<FaultDirection>();
+      if (draw_chance(0.5)) fault.peers = PartitionPeers::servers;
+    }
     scenario_.faults.push_back(fault);
   }
 
@@ -178,7 +185,10 @@ class PlanGenerator {
       scenario_.faults.push_back({.kind = FaultKind::rolling_restart,
                                   .start = draw_maintenance_start(),
                                   .server_indexes = {random_.draw_index(scenario_.servers.count)}});
-      last_fault_end_ = std::max(last_fault_end_, scenario_.faults.back().start + max_shutdown_duration);
+      scenario_.faults.back().restarts_gateways = *scenario_.servers.gateway_count > 1 && draw_chance(0.5);
+      const size_t gateway_count = scenario_.faults.back().restarts_gateways ? *scenario_.servers.gateway_count : 0;
+      last_fault_end_ = std::max(last_fault_end_, scenario_.faults.back().start + max_shutdown_duration +
+                                                      Gateway::shutdown_timeout * static_cast<int>(gateway_count));
     }
     if (draw_chance(0.25)) {
       plan_.configure_server = [configure_server = plan_.configure_server](ServerOptions& options) {

@@ -15,6 +15,8 @@ constexpr Duration monitor_interval = 500ms;
 constexpr Duration query_timeout = 50ms;
 constexpr Duration query_check_interval = 100us;
 constexpr size_t max_gateway_query_size = 2000;
+// From a shard's commit until the core routes it to the new holder.
+constexpr Duration route_delay = 20ms;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   provision_sites();
   wait_until_ready();
   origin_ = events_.get_time();
+  follow_shards();
   configure_trace(verbosity, [this] { return get_elapsed_time(); });
   faults_.emplace(plan_, group_, origin_, [this] { rotation_.handle_group_change(); });
   maintenance_.emplace(plan_.scenario, group_, origin_,
@@ -57,15 +60,38 @@ void Simulation::provision_sites() {
 }
 
 void Simulation::wait_until_ready() {
-  for (const VirtualServer& server : group_.servers) {
-    while (!query_process(server.get_host()).value_or(management::Response()).server().is_ready()) {
+  const auto wait_for_host = [this](FabricHost host, const auto& is_ready) {
+    while (!is_ready(query_process(host).value_or(management::Response()))) {
       if (get_elapsed_time() > startup_timeout) {
-        throw std::runtime_error(fmt::format("{} is not ready {} s after its start", get_host_name(server.get_host()),
-                                             to_seconds(startup_timeout)));
+        throw std::runtime_error(
+            fmt::format("{} is not ready {} s after its start", get_host_name(host), to_seconds(startup_timeout)));
       }
       events_.run_until(events_.get_time() + readiness_interval);
     }
+  };
+  for (const VirtualServer& server : group_.servers) {
+    wait_for_host(server.get_host(), [](const management::Response& response) { return response.server().is_ready(); });
   }
+  for (size_t index = 0; group_.gateways.size() > 1 && index < group_.gateways.size(); ++index) {
+    wait_for_host(get_gateway_host(index),
+                  [](const management::Response& response) { return has_standby(response.gateway()); });
+  }
+}
+
+void Simulation::follow_shards() {
+  const auto follow_record = [this](const KeyValue& entry) {
+    ledger::ShardRecord record;
+    STACKBOND_CHECK(record.ParseFromString(entry.value));
+    const uint32_t shard_id = parse_key_id(entry.key).value();
+    spdlog::debug("core: shard_id={} holder_id={} standby_id={}", shard_id, record.holder_id(), record.standby_id());
+    group_.holder_indexes.at(shard_id - 1) = record.holder_id() - 1;
+    record_shard_record(static_cast<GatewayId>(shard_id), record, get_elapsed_time(), *this);
+  };
+  LedgerModel& ledger = group_.infrastructure.ledger;
+  for (const KeyValue& entry : ledger.read_prefix(shard_prefix)) follow_record(entry);
+  ledger.add_observer(std::string(shard_prefix), [this, follow_record](const KeyValue& entry) {
+    events_.schedule_after(route_delay, [follow_record, entry] { follow_record(entry); });
+  });
 }
 
 void Simulation::run_until(Duration time) { events_.run_until(origin_ + time); }
@@ -141,9 +167,9 @@ void Simulation::record_server_status(size_t server_index, const management::Res
 void Simulation::read_gateway_counters(size_t gateway_index) {
   std::vector<size_t> site_indexes;
   const size_t site_count = run_plan_.sites.size();
-  for (size_t index = gateway_index; index < site_count; index += group_.gateways.size()) {
+  for (size_t index = 0; index < site_count; ++index) {
     site_indexes.push_back(index);
-    if (site_indexes.size() < max_gateway_query_size && index + group_.gateways.size() < site_count) continue;
+    if (site_indexes.size() < max_gateway_query_size && index + 1 < site_count) continue;
     if (const auto response = query_process(get_gateway_host(gateway_index), site_indexes)) {
       record_gateway_response(*response, get_elapsed_time(), *this);
     }

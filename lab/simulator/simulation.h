@@ -42,6 +42,7 @@ class Simulation final : private CorePort, private EventSink {
   [[nodiscard]] Duration get_elapsed_time() const { return events_.get_time() - origin_; }
   void provision_sites();
   void wait_until_ready();
+  void follow_shards();
   void monitor_servers();
   void record_server_status(size_t server_index, const management::Response& response);
   void read_gateway_counters(size_t gateway_index);

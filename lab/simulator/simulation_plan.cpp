@@ -12,10 +12,10 @@ std::string describe_fault(const Scenario& scenario, const Fault& fault) {
   if (fault.is_server_fault() || fault.kind == FaultKind::rolling_restart) {
     text += fmt::format(" servers={}[{}]", get_name(fault.server_selector), fmt::join(fault.server_indexes, ","));
   }
-  if (fault.kind == FaultKind::server_partition) {
+  if (fault.kind == FaultKind::server_partition || fault.kind == FaultKind::gateway_partition) {
     text += fmt::format(" peers={}[{}]", get_name(fault.peers), fmt::join(fault.peer_indexes, ","));
   }
-  if (fault.kind == FaultKind::gateway_crash) text += fmt::format(" gateway={}", fault.gateway_index);
+  if (fault.is_gateway_fault()) text += fmt::format(" gateway={}", fault.gateway_index);
   if (fault.is_site_fault()) text += fmt::format(" sites_percent={:.0f}", fault.sites_percent);
   if (fault.profile_index) text += fmt::format(" profile={}", scenario.profiles[*fault.profile_index].name);
   if (fault.kind == FaultKind::channel_slowdown) text += fmt::format(" rate_percent={:.0f}", fault.rate_percent);
@@ -68,8 +68,8 @@ std::string describe_plan(const SimulationPlan& plan) {
   std::string text = fmt::format(
       "servers={} workers={} gateways={} max_bundles={} max_channels={} publication={} direct_return={} "
       "announced_crashes={}\n",
-      servers.count, servers.worker_count, servers.gateway_count.value_or(1), servers.max_bundles,
-      servers.max_channels.value_or(ServerOptions().max_channels), get_name(servers.publication),
+      servers.count, servers.worker_count, servers.gateway_count.value_or(min_default_gateway_count),
+      servers.max_bundles, servers.max_channels.value_or(ServerOptions().max_channels), get_name(servers.publication),
       servers.is_direct_return_enabled, plan.is_crash_announced);
   for (const SiteGroup& group : scenario.groups) {
     text += fmt::format("  {} sites with", group.count);

@@ -24,13 +24,14 @@ VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
                         {[this](StreamId stream_id, ByteView data, TimePoint) { handle_query_data(stream_id, data); },
                          [this](StreamId stream_id, TimePoint) { finish_query(stream_id, std::nullopt); }}) {
   const ServerSettings& settings = plan.scenario.servers;
-  const size_t gateway_count = settings.gateway_count.value_or(1);
+  const size_t gateway_count = settings.gateway_count.value_or(min_default_gateway_count);
   if (settings.count > max_server_count || gateway_count > max_gateway_count) {
     throw std::invalid_argument(fmt::format("the scenario has {} servers and {} gateways; the limits are {} and {}",
                                             settings.count, gateway_count, max_server_count, max_gateway_count));
   }
   for (size_t index = 0; index < gateway_count; ++index) {
     gateways.emplace_back(infrastructure, index, group_key_, core_port, plan.max_clock_drift).set_running(true);
+    holder_indexes.push_back(index);
   }
   for (size_t index = 0; index < settings.count; ++index) {
     servers.emplace_back(infrastructure, index, make_server_options(plan, index), plan.max_clock_drift)

@@ -32,12 +32,17 @@ class VirtualGroup {
   void query_process(FabricHost host, const management::Request& request, ResponseHandler handle_response);
 
   [[nodiscard]] VirtualProcess& get_process(FabricHost host);
-  [[nodiscard]] VirtualGateway& get_site_gateway(size_t site_index) { return gateways[site_index % gateways.size()]; }
+  // Returns the gateway to which the core sends the site's packets.
+  [[nodiscard]] VirtualGateway& get_site_gateway(size_t site_index) {
+    return gateways[holder_indexes[site_index % gateways.size()]];
+  }
   [[nodiscard]] const Key& get_public_key() const { return identity_.public_key; }
 
   Infrastructure infrastructure;
   std::deque<VirtualServer> servers;
   std::deque<VirtualGateway> gateways;
+  // The core's route for the shard of each gateway.
+  std::vector<size_t> holder_indexes;
 
  private:
   struct Query {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration thread_message_delay = 10us;
 constexpr Duration core_link_delay = 100us;
+// Far below the daemon's, so that the light traffic of random plans overflows it.
+constexpr size_t core_queue_length = 64;
 
 // Half of the hosts have just booted.
 HostClock draw_clock(RandomStream& random, double max_drift) {
@@ -177,6 +179,7 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
     : VirtualProcess(infrastructure, get_gateway_host(index), 1, max_clock_drift),
       options_{static_cast<GatewayId>(index + 1), get_host_name(get_host()), group_key, get_trunk_address(index)},
       core_port_(core_port),
+      thread_(get_thread(0)),
       streams_(infrastructure.streams, get_host(), get_thread(0),
                {[this](StreamId stream_id, ByteView data, TimePoint now) {
                   gateway_->handle_stream_data(stream_id, data, now);
@@ -186,15 +189,34 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
 }
 
 void VirtualGateway::send_core_packet(ByteView packet) {
-  get_thread(0).post_step(
-      core_link_delay, StepKind::thread_message,
-      [this, copy = Bytes(packet.begin(), packet.end())](TimePoint) { gateway_->handle_core_packet(copy); });
+  if (thread_.is_paused() && queued_count_ >= core_queue_length) {
+    ++dropped_count_;
+    return;
+  }
+  ++queued_count_;
+  thread_.post_step(core_link_delay, StepKind::thread_message,
+                    [this, copy = Bytes(packet.begin(), packet.end())](TimePoint) {
+                      --queued_count_;
+                      gateway_->handle_core_packet(copy);
+                    });
+}
+
+void VirtualGateway::write_packets(std::span<CorePacket> packets) {
+  if (!has_expired()) core_port_.write_packets(packets);
+}
+
+void VirtualGateway::start_shutdown() {
+  thread_.post_step({}, StepKind::thread_message,
+                    [this](TimePoint now) { gateway_->start_shutdown(now + Gateway::shutdown_timeout); });
 }
 
 void VirtualGateway::start_components() {
-  gateway_ = std::make_unique<Gateway>(options_, get_store(), streams_, core_port_, get_random());
-  get_thread(0).start([this](TimePoint now) {
+  queued_count_ = dropped_count_ = 0;
+  gateway_ = std::make_unique<Gateway>(options_, get_store(), streams_, static_cast<CorePort&>(*this), get_random(),
+                                       static_cast<DeadlineFilter*>(this));
+  thread_.start([this](TimePoint now) {
     const TimePoint deadline = gateway_->poll(now);
+    if (dropped_count_ > 0) gateway_->add_core_port_drops(std::exchange(dropped_count_, 0));
     streams_.transmit_streams();
     return deadline;
   });

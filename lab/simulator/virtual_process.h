@@ -106,22 +106,33 @@ class VirtualServer final : public VirtualProcess {
   bool is_shutting_down_ = false;
 };
 
-class VirtualGateway final : public VirtualProcess {
+// Its host has the deadline filter.
+class VirtualGateway final : public VirtualProcess, private CorePort, private DeadlineFilter {
  public:
   VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
                  double max_clock_drift);
 
-  // Faults do not affect the link between the core and a gateway, and the queue of a paused gateway has no limit.
+  // Faults do not affect the link between the core and a gateway. The queue of a paused gateway overflows.
   void send_core_packet(ByteView packet);
+
+  void start_shutdown() override;
+  [[nodiscard]] bool is_finished() const override { return gateway_->is_finished(); }
 
  private:
   void start_components() override;
   void destroy_components() override;
+  void write_packets(std::span<CorePacket> packets) override;
+  void set_deadline(TimePoint deadline) override { deadline_ = deadline; }
+  [[nodiscard]] bool has_expired() const override { return thread_.get_local_time() >= deadline_; }
 
   GatewayOptions options_;
   CorePort& core_port_;
+  VirtualThread& thread_;
   StreamEndpoint streams_;
   std::unique_ptr<Gateway> gateway_;
+  TimePoint deadline_ = distant_past;
+  size_t queued_count_ = 0;
+  uint64_t dropped_count_ = 0;
 };
 
 }  // namespace stackbond::lab

@@ -64,6 +64,8 @@ class Gateway::Impl {
   TimePoint poll(TimePoint now) {
     set_time(now);
     context_.capture.stamp_packets(now);
+    (context_.store.has_quorum() ? context_.last_quorum_time : context_.last_no_quorum_time) = now;
+    if (!context_.is_draining) context_.drain_start_time = now;
     context_.is_draining = is_drained_by_operator_ || shutdown_deadline_ != no_deadline;
     if (shutdown_deadline_ != no_deadline && is_every_shard(&Shard::is_drained)) context_.is_stopping = true;
     TimePoint deadline = std::min(acceptor_.poll(now), now + max_poll_interval);

@@ -25,6 +25,9 @@ struct GatewayOptions {
 // steers downstream packets. It is also the standby of other shards.
 class Gateway {
  public:
+  // Several times the duration of a handover.
+  static constexpr Duration shutdown_timeout = 10s;
+
   // Without a `filter`, no other gateway takes this one's shards unless it hands them over.
   Gateway(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port, RandomSource& random,
           DeadlineFilter* filter = nullptr);

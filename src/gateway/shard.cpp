@@ -79,7 +79,9 @@ void Shard::follow_record() {
 
 bool Shard::divert_core_packet(ByteView packet) {
   const bool is_receiving = holder_link_ && holder_link_->is_handed_over();
-  if (is_held() && !is_receiving) return fence_->handle_core_packet(packet);
+  // The core can learn of a takeover before this gateway does.
+  const bool is_acquiring = role_ == Role::idle && (proposed_record_ || Incarnation{record_.tenure()} == tenure_);
+  if ((is_held() || is_acquiring) && !is_receiving) return fence_->handle_core_packet(packet);
   if (!fence_->has_destination(packet)) return false;
   if (is_receiving) {
     holder_link_->queue_core_packet(packet);
@@ -130,7 +132,8 @@ bool Shard::is_saved() const { return !is_serving() || accounts_.is_idle(*fence_
 bool Shard::is_drained() const {
   if (is_idle()) return true;
   const bool has_candidate = standby_link_ && !standby_link_->get_grant().is_draining;
-  const bool may_get_offer = context_.registered_ids.size() > 1 && context_.now - record_time_ < standby_search_timeout;
+  const bool may_get_offer = context_.registered_ids.size() > 1 &&
+                             context_.now - std::max(record_time_, context_.drain_start_time) < standby_search_timeout;
   return role_ == Role::serving && !holder_link_ && !has_candidate && !may_get_offer;
 }
 

@@ -98,7 +98,8 @@ class Shard {
   void update_standby();
   [[nodiscard]] bool has_working_standby() const;
   [[nodiscard]] bool is_isolated() const;
-  [[nodiscard]] bool should_hand_over() const;
+  // Returns whether a handover should start now.
+  bool prepare_handover();
   void hand_over();
   TimePoint poll_forwarding();
   void close_standby_link();
@@ -134,6 +135,7 @@ class Shard {
 
   std::optional<StandbyLink> standby_link_;
   TimePoint lease_start_ = distant_past;
+  TimePoint probe_time_ = distant_past;
 
   std::optional<HolderLink> holder_link_;
   TimePoint next_offer_time_ = distant_past;

@@ -98,12 +98,15 @@ void Shard::close_holder_link() {
 
 void Shard::acquire_shard() {
   if (Incarnation{record_.tenure()} != fence_tenure_) is_fence_complete_ = false;
+  if (!holder_link_) fence_->start_recovery();
   tenure_ = Incarnation{context_.random.generate_uint64() | 1};
   ledger::ShardRecord record;
   record.set_holder_id(to_underlying(get_self_id()));
   record.set_tenure(to_underlying(tenure_));
   record.set_trunk_address(context_.options.trunk_address.to_string());
   record.set_is_takeover_allowed(context_.filter != nullptr);
+  if (is_fence_complete_)
+    record.set_source(holder_link_ ? ledger::ShardRecord::HANDOVER : ledger::ShardRecord::REPLICA);
   commit_record(record);
 }
 
@@ -113,7 +116,7 @@ void Shard::start_tenure() {
   lease_start_ = distant_past;
   has_epochs_ = holder_link_ && holder_link_->is_handed_over();
   spdlog::info("acquired a shard: shard_id={} source={}", to_underlying(id_),
-               has_epochs_ ? "handover" : (is_fence_complete_ ? "replica" : "ledger"));
+               ledger::ShardRecord::Source_Name(record_.source()));
   if (is_fence_complete_) ++context_.counters[has_epochs_ ? GatewayCounter::handovers : GatewayCounter::takeovers];
   is_fence_complete_ ? watch_bundles() : load_accounts();
 }
@@ -122,6 +125,7 @@ void Shard::load_accounts() {
   reset_fence();
   watch_id_ = context_.store.start_watch(make_account_prefix(id_), [this](const WatchUpdate& snapshot) {
     accounts_.load_accounts(snapshot, *fence_);
+    fence_->start_recovery();
     is_fence_complete_ = true;
     watch_bundles();
   });
@@ -129,7 +133,6 @@ void Shard::load_accounts() {
 
 void Shard::watch_bundles() {
   cancel_watch();
-  if (!has_epochs_) fence_->start_recovery();
   watch_id_ = context_.store.start_watch(std::string(bundle_prefix),
                                          [this](const WatchUpdate& update) { apply_bundle_records(update); });
 }

@@ -25,6 +25,7 @@ struct ShardContext {
   bool is_group_loaded = false;
   std::set<GatewayId> registered_ids;
   bool is_draining = false;
+  TimePoint drain_start_time = distant_past;
   // The gateway carries no more packets, and saves its accounts before it ends.
   bool is_stopping = false;
   // The time of the current input or poll.
@@ -32,6 +33,9 @@ struct ShardContext {
   // The latest poll that came long after the one before it. Silence before it proves nothing about other processes.
   TimePoint stall_end_time = distant_past;
   TimePoint last_trunk_message_time = distant_past;
+  // The latest polls with and without a ledger quorum.
+  TimePoint last_quorum_time = distant_past;
+  TimePoint last_no_quorum_time = distant_past;
 
   // An owner sends a heartbeat every 75 ms on each trunk.
   [[nodiscard]] bool is_hearing_servers() const { return now - last_trunk_message_time < 200ms; }

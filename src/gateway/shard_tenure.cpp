@@ -15,9 +15,12 @@ constexpr Duration core_port_delay = 30ms;
 // The longest waits of a handover: for the owners to suspend their trunks, and to resume them.
 constexpr Duration suspension_timeout = 500ms;
 constexpr Duration resumption_timeout = 500ms;
-// How long the previous holder waits for its successor's commit.
-constexpr Duration handover_timeout = 1s;
-// A holder that hears no server for this long gives the shard to a standby that does.
+// How long the previous holder waits for its successor's commit while the ledger has a quorum.
+constexpr Duration handover_timeout = 1500ms;
+// A handover stalls the shard until the successor's commit, so it starts only this soon after a commit began that
+// applied.
+constexpr Duration max_probe_age = 250ms;
+// A holder that hears no server for this long gives the shard to a standby that does, or that alone reaches the ledger.
 constexpr Duration isolation_timeout = 400ms;
 // Gives the servers time to connect before a new holder counts as isolated.
 constexpr Duration min_isolated_tenure = 1500ms;
@@ -110,7 +113,7 @@ TimePoint Shard::poll_tenure() {
   if (role_ == Role::serving) {
     update_standby();
     deadline = std::min(deadline, accounts_.poll(*fence_, revision_, context_.is_stopping));
-    if (should_hand_over()) {
+    if (prepare_handover()) {
       set_role(Role::suspending);
       fence_->suspend_trunks(now);
     }
@@ -164,19 +167,27 @@ void Shard::update_standby() {
 }
 
 bool Shard::is_isolated() const {
-  const standby::Grant& grant = standby_link_->get_grant();
-  return context_.now - std::max(last_trunk_message_time_, context_.stall_end_time) > isolation_timeout &&
-         context_.now - role_time_ > min_isolated_tenure && (grant.is_hearing_servers || !context_.store.has_quorum());
+  const Duration silence = context_.now - std::max(last_trunk_message_time_, context_.stall_end_time);
+  // The standby's report of a quorum may be as old as the holder's loss of it.
+  const bool has_lost_ledger =
+      context_.now - std::max(context_.last_quorum_time, context_.stall_end_time) > isolation_timeout;
+  return silence > isolation_timeout && context_.now - role_time_ > min_isolated_tenure &&
+         (standby_link_->get_grant().is_hearing_servers || has_lost_ledger);
 }
 
-bool Shard::should_hand_over() const {
+bool Shard::prepare_handover() {
   if (proposed_record_ || holder_link_ || !has_working_standby() ||
       standby_link_->get_standby_id() != get_standby_id() || !standby_link_->get_grant().has_quorum ||
       !standby_link_->get_grant().has_complete_replica) {
     return false;
   }
-  const bool is_return_due = get_standby_id() == id_ && context_.now - record_time_ >= return_delay;
-  return is_isolated() || ((context_.is_draining || is_return_due) && context_.store.has_quorum());
+  if (is_isolated()) return true;
+  const bool is_return_due = get_standby_id() == id_ && context_.now - standby_link_->get_start_time() >= return_delay;
+  if ((!context_.is_draining && !is_return_due) || !context_.store.has_quorum()) return false;
+  if (context_.now - probe_time_ < max_probe_age) return true;
+  probe_time_ = context_.now;
+  commit_record(record_);
+  return false;
 }
 
 // Without a connection to the standby, the trunks close and this gateway acquires the shard again.
@@ -192,7 +203,8 @@ void Shard::hand_over() {
 
 TimePoint Shard::poll_forwarding() {
   const TimePoint deadline = standby_link_ ? standby_link_->poll() : no_deadline;
-  const bool is_abandoned = get_holder_id() == get_self_id() && context_.now >= role_time_ + handover_timeout;
+  const bool is_abandoned = get_holder_id() == get_self_id() &&
+                            context_.now >= std::max(role_time_, context_.last_no_quorum_time) + handover_timeout;
   // The standby closes the connection once it has read ForwardingFinished.
   if (standby_link_ && !is_abandoned) return deadline;
   close_standby_link();

@@ -151,9 +151,9 @@ TEST_F(ServiceCheck, CountsTheResumeTimeFromTheEndOfAServiceOutage) {
 TEST_F(ServiceCheck, ExcusesOnlyTheOutageOfTheBundlesOwnGateway) {
   run_owner_crash(14s);
   record_event(GatewayObserved{GatewayId{1}});
-  record_event(Event{9s, 0, GatewayOutage{12s, GatewayId{2}}});
+  record_event(Event{9s, 0, GatewayFaulted{12s, GatewayId{2}}});
   EXPECT_EQ(check_events({.delivered_count = packet_count_}), (Violations{{"resume_time", 1}}));
-  record_event(Event{9s, 0, GatewayOutage{12s, GatewayId{1}}});
+  record_event(Event{9s, 0, GatewayFaulted{12s, GatewayId{1}}});
   EXPECT_EQ(check_events({.delivered_count = packet_count_}), Violations{});
 }
 

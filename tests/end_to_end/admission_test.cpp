@@ -72,7 +72,7 @@ TEST_F(AdmissionTest, ChannelsBeyondTheLimitOfEveryServerAreRefused) {
 }
 
 TEST_F(AdmissionTest, SubscriberWithoutAnAddressIsRefused) {
-  start_lab({.server_keys = "pool_prefix_length = 30", .site_count = 2}, false);
+  start_lab({.server_keys = "gateways = 1\npool_prefix_length = 30", .site_count = 2}, false);
   expect_refusal("no_address", 1);
   EXPECT_TRUE(wait_until([&] { return can_ping_core(0); }));
 }
@@ -99,7 +99,7 @@ TEST_F(AdmissionTest, JoinWithoutALedgerQuorumIsRefused) {
 }
 
 TEST_F(AdmissionTest, JoinWithoutAGatewayIsRefused) {
-  start_lab({});
+  start_lab({.server_keys = "gateways = 1"});
   apply_faults(
       {"kind = 'gateway_crash'", "kind = 'site_power_loss', sites_percent = 100, duration_s = 1, redial_window_s = 0"});
   expect_refusal("no_gateway");

@@ -153,8 +153,9 @@ TEST(RegressionTest, SatelliteSiteRequestsARelayBeforeItsPortTimeout) {
 // A trunk's retransmissions come after 0.2, 0.6, 1.4 and 3 s.
 TEST(RegressionTest, TrunkReconnectsSoonAfterASilentGatewayReturns) {
   SimulationPlan plan = make_test_plan(3, 1, 6s);
+  plan.scenario.servers.gateway_count = 1;
   add_fault(plan, FaultKind::gateway_crash, 1s, 1600ms);
-  EXPECT_LT(run_and_expect_pass(plan)["stall_ms"]["unaffected"]["max"], 2500);
+  EXPECT_LT(run_and_expect_pass(plan)["stall_ms"]["gateway_faulted"]["max"], 2500);
 }
 
 // Only server 3 reaches the sites.

@@ -21,7 +21,6 @@ constexpr CoalescingOptions trunk_coalescing{.write_interval = 250us, .max_delay
 constexpr size_t max_connection_count = 16384;
 constexpr size_t max_core_packets_per_iteration = 2048;
 constexpr Duration drop_count_interval = 500ms;
-constexpr Duration shutdown_timeout = 10s;
 
 std::unique_ptr<CoreInterface> open_core_port(const CorePortConfig& config) {
   if (const auto* tun = std::get_if<TunPortConfig>(&config)) return std::make_unique<TunPort>(tun->device);
@@ -79,7 +78,7 @@ class GatewayDaemon {
     signalfd_siginfo signal_information{};
     if (read(descriptor, &signal_information, sizeof signal_information) <= 0) return;
     gateway_.start_shutdown(read_monotonic_clock() +
-                            (std::exchange(has_termination_signal_, true) ? 0s : shutdown_timeout));
+                            (std::exchange(has_termination_signal_, true) ? 0s : Gateway::shutdown_timeout));
   }
 
   TimePoint poll_and_flush() {

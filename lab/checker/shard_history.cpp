@@ -1,0 +1,134 @@
+#include "lab/checker/shard_history.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+namespace stackbond::lab {
+namespace {
+
+// The documented ages of the state that outlives a gateway: an owner's copy, the standby's, and the ledger's.
+constexpr Duration owner_copy_age = 100ms;
+constexpr Duration replica_age = 600ms;
+constexpr Duration min_checkpoint_age = 1200ms;
+constexpr Duration checkpoint_age_per_site = 2ms;
+// From the core's route change until the new holder counts, with a replica and without.
+constexpr Duration takeover_duration = 50ms;
+constexpr Duration load_duration = 1s;
+// A previous holder forwards packets for at most this long.
+constexpr Duration forwarding_duration = 3s;
+// A bundle may be without an owner for this long after another fault.
+constexpr Duration recovery_duration = 3s;
+
+struct Period {
+  ShardObserved record;
+  Interval interval;
+};
+
+// Returns each version of the shard's record, with the interval in which the core followed it.
+std::vector<Period> list_periods(const DeploymentHistory& history, GatewayId shard) {
+  std::vector<Period> periods;
+  for (const auto& [time, record] : history.shard_records) {
+    if (record.shard != shard) continue;
+    if (!periods.empty()) periods.back().interval.end = time;
+    periods.push_back({record, {periods.empty() ? Duration::min() : time, Duration::max()}});
+  }
+  if (periods.empty()) periods.push_back({{.shard = shard, .holder = shard}, {Duration::min(), Duration::max()}});
+  return periods;
+}
+
+// Returns the earliest start of a fault that overlaps `interval`, of `gateway` or of any gateway.
+std::optional<Duration> find_fault_start(const DeploymentHistory& history, std::optional<GatewayId> gateway,
+                                         Interval interval) {
+  std::optional<Duration> start;
+  for (const auto& [faulted_gateway, fault] : history.gateway_faults) {
+    if (faulted_gateway != gateway.value_or(faulted_gateway) || !fault.overlaps(interval)) continue;
+    start = std::min(start.value_or(fault.begin), fault.begin);
+  }
+  return start;
+}
+
+// Returns whether something but the fault at `fault_start` may have cost the bundle its owner's copy in `interval`.
+bool has_other_fault(const DeploymentHistory& history, Duration fault_start, Interval interval,
+                     const Scenario& scenario) {
+  const auto overlaps = [&](const Interval& other) { return other.overlaps(interval); };
+  return std::ranges::any_of(history.service_outages, overlaps) ||
+         std::ranges::any_of(
+             history.gateway_faults,
+             [&](const auto& fault) { return fault.second.begin != fault_start && overlaps(fault.second); }) ||
+         std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+           return !fault.is_gateway_fault() && overlaps(get_fault_interval(scenario, fault));
+         });
+}
+
+// A gateway neither writes nor reads a checkpoint during an outage or a fault of its own.
+Interval extend_over_outages(Interval interval, const DeploymentHistory& history, GatewayId holder, Duration age) {
+  std::vector<Interval> outages = history.service_outages;
+  for (const auto& [gateway, fault] : history.gateway_faults) {
+    if (gateway == holder && fault.end > interval.end - load_duration) outages.push_back(fault);
+  }
+  for (size_t count = 0; count < outages.size(); ++count) {
+    for (const Interval& outage : outages) {
+      if (!outage.overlaps(interval)) continue;
+      interval = {std::min(interval.begin, outage.begin - age), std::max(interval.end, outage.end + load_duration)};
+    }
+  }
+  return interval;
+}
+
+}  // namespace
+
+GatewayId find_shard_holder(const DeploymentHistory& history, GatewayId shard, Duration time) {
+  const std::vector<Period> periods = list_periods(history, shard);
+  return std::ranges::find_if(periods, [&](const Period& period) { return time < period.interval.end; })->record.holder;
+}
+
+std::vector<Interval> find_shard_outages(const DeploymentHistory& history, GatewayId shard) {
+  const std::vector<Period> periods = list_periods(history, shard);
+  std::vector<Interval> outages;
+  for (const auto& [gateway, fault] : history.gateway_faults) {
+    const auto is_unprotected = [&, faulted_gateway = gateway, interval = fault](const Period& period) {
+      const ShardObserved& record = period.record;
+      return record.holder == faulted_gateway && period.interval.overlaps(interval) &&
+             (record.standby == GatewayId{} || find_fault_start(history, record.standby, interval));
+    };
+    // The shard is unknown if faults left the ledger unreadable.
+    if (shard == GatewayId{} || std::ranges::any_of(periods, is_unprotected)) outages.push_back(fault);
+  }
+  return outages;
+}
+
+std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, GatewayId shard, bool has_lost_power,
+                                               const CheckContext& context) {
+  const std::vector<Period> periods = list_periods(history, shard);
+  std::vector<Interval> intervals;
+  Duration tenure_start = Duration::min();
+  for (size_t index = 1; index < periods.size(); ++index) {
+    const ShardObserved& previous = periods[index - 1].record;
+    const ShardObserved& record = periods[index].record;
+    if (record.tenure == previous.tenure) continue;
+    const Duration time = periods[index].interval.begin;
+    const Interval tenure{std::exchange(tenure_start, time), time};
+    if (record.source == StateSource::handover) {
+      const Interval forwarding{time - replica_age, time + forwarding_duration};
+      if (find_fault_start(history, previous.holder, forwarding)) intervals.push_back(forwarding);
+      continue;
+    }
+    std::optional<Duration> fault_start = find_fault_start(history, previous.holder, tenure);
+    if (!fault_start) fault_start = find_fault_start(history, std::nullopt, tenure);
+    // A gateway that ends without a standby is no fault.
+    const Duration start = fault_start.value_or(time - load_duration);
+    const bool has_replica = record.source == StateSource::replica;
+    const Duration age =
+        has_replica ? replica_age : min_checkpoint_age + checkpoint_age_per_site * std::ssize(context.plan.sites);
+    const Duration end = time + (has_replica ? takeover_duration : load_duration);
+    const bool has_owner_copy =
+        !has_lost_power && !has_other_fault(history, start, {start - age - recovery_duration, end + recovery_duration},
+                                            context.plan.scenario);
+    const Interval interval{start - (has_owner_copy ? owner_copy_age : age), end};
+    intervals.push_back(has_replica ? interval : extend_over_outages(interval, history, record.holder, age));
+  }
+  return intervals;
+}
+
+}  // namespace stackbond::lab

@@ -1,0 +1,21 @@
+#pragma once
+
+// What gateway faults meant for the bundles of one shard. Without an observed record, a shard stays with the gateway of
+// its identifier and has no standby.
+
+#include "lab/checker/check_context.h"
+
+namespace stackbond::lab {
+
+// Returns the gateway to which the core sent the shard's packets at `time`.
+GatewayId find_shard_holder(const DeploymentHistory& history, GatewayId shard, Duration time);
+
+// Returns the faults of the shard's holder during which no standby could replace it.
+std::vector<Interval> find_shard_outages(const DeploymentHistory& history, GatewayId shard);
+
+// Returns the intervals in which a downstream packet may reach no counter: from the last state that outlived a failed
+// holder until its successor counted. `has_lost_power` applies to the site of `context`.
+std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, GatewayId shard, bool has_lost_power,
+                                               const CheckContext& context);
+
+}  // namespace stackbond::lab

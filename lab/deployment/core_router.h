@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "lab/deployment/stack_group.h"
+
+namespace stackbond::lab {
+
+struct ShardChange {
+  // When the core began to follow the record.
+  TimePoint time;
+  GatewayId shard_id{};
+  ledger::ShardRecord record;
+};
+
+// Routes each shard to the gateway that the ledger names, as a core router does with the gateways' announcements.
+// Thread-safe.
+class CoreRouter {
+ public:
+  explicit CoreRouter(StackGroup& group);
+
+  // Lock-free.
+  [[nodiscard]] size_t get_holder_index(size_t shard_index) const { return holder_indexes_.at(shard_index); }
+  [[nodiscard]] std::vector<ShardChange> get_changes() const;
+
+ private:
+  void watch_shards(const std::stop_token& stop_token);
+  void apply_record(const KeyValue& entry);
+
+  StackGroup& group_;
+  std::array<std::atomic<size_t>, max_gateway_count> holder_indexes_;
+  mutable std::mutex mutex_;
+  std::vector<ShardChange> changes_;
+  std::jthread thread_;
+};
+
+}  // namespace stackbond::lab
