@@ -193,6 +193,7 @@ class Gateway::Impl {
 
   void fill_status(management::GatewayStatus& status) const {
     status.set_is_ready(context_.is_group_loaded && is_every_shard(&Shard::is_ready));
+    status.set_gateway_id(to_underlying(options_.gateway_id));
     status.set_is_draining(context_.is_draining);
     status.set_is_drained(context_.is_draining && is_every_shard(&Shard::is_idle));
     for (const auto& [shard_id, shard] : shards_) shard.add_status(status);
@@ -210,6 +211,7 @@ class Gateway::Impl {
       if (count > 0 && first_index > start_index) return scan.set_next_index(first_index);
       if (start_index >= first_index && start_index - first_index < count) {
         request.set_start_index(start_index - first_index);
+        scan.set_shard_id(to_underlying(shard_id));
         fence->scan_bundles(request, scan);
         if (scan.next_index() != 0) return scan.set_next_index(first_index + scan.next_index());
       }
