@@ -26,6 +26,8 @@ constexpr size_t min_interval_bytes = 4'000;
 // A sender in slow start takes any pacing delay for saturation, and then grows only slowly. Its own window limits what
 // this rate can put into the queue of a slower channel.
 constexpr double slow_start_rate = 5e6;
+constexpr Duration min_pulse_feedback_delay = 450ms;
+constexpr Duration pulse_duration = 100ms;
 // The standing queue grows by this much per unit of variation above that of a constant channel.
 constexpr Duration standing_queue_slope = 300ms;
 constexpr Duration max_standing_queue = 15ms;
@@ -69,6 +71,7 @@ void RateController::assume_capacity(double capacity) {
 
 double RateController::get_pacing_rate(bool carries_slow_start, TimePoint now) const {
   if (is_starting_ && carries_slow_start) return std::max(capacity_ * gain_, slow_start_rate);
+  if (now >= pulse_end_time_ && is_accelerating()) return capacity_;
   return capacity_ * (now < drain_.end_time ? drain_gain : gain_ + refill_gain_);
 }
 
@@ -158,6 +161,7 @@ void RateController::finish_interval(const DeliverySample& sample, TimePoint now
   }
   capacity_ = std::clamp(capacity_, min_capacity, max_capacity);
 
+  schedule_pulse(now);
   const Duration standing_queue = get_standing_queue();
   const Duration missing_queue = std::clamp(standing_queue - queue_delay_, Duration::zero(), standing_queue);
   refill_gain_ = is_lossy ? 0 : to_seconds(missing_queue) / to_seconds(refill_time + 2 * feedback_delay_);
@@ -167,6 +171,16 @@ void RateController::finish_interval(const DeliverySample& sample, TimePoint now
     reset_gain(now);
   } else if (is_limited && !has_queue && interval_->send_time >= gain_time_) {
     raise_gain(send_span, now);
+  }
+}
+
+// On a long path, a high gain would overflow the channel's buffer before the first sign of a queue returns, and the
+// repairs would miss the gap timeout. One pulse per round trip measures the same.
+void RateController::schedule_pulse(TimePoint now) {
+  if (feedback_delay_ < min_pulse_feedback_delay) {
+    pulse_end_time_ = no_deadline;
+  } else if (pulse_end_time_ == no_deadline || now - pulse_end_time_ > feedback_delay_) {
+    pulse_end_time_ = now + pulse_duration;
   }
 }
 

@@ -79,6 +79,7 @@ class RateController {
   void evaluate_drain(const DeliverySample& sample);
   void start_drain(Duration delay, TimePoint now);
   void finish_interval(const DeliverySample& sample, TimePoint now);
+  void schedule_pulse(TimePoint now);
   void raise_gain(Duration send_span, TimePoint now);
   void reset_gain(TimePoint now);
   [[nodiscard]] Duration get_queue_limit() const;
@@ -97,6 +98,8 @@ class RateController {
   // The mean relative difference between the capacity and its next sample.
   double variation_ = 0;
   TimePoint full_drain_time_ = distant_past;
+  // A high gain applies only until then.
+  TimePoint pulse_end_time_ = no_deadline;
   // The delay of the loaded channel without a queue, and its excess over the base delay.
   std::optional<Duration> empty_delay_;
   Duration noise_ = 4ms;

@@ -101,6 +101,17 @@ TEST_P(FieldReportTest, TwoGeostationaryLinksAddUp) {
   for (const ChannelIndex channel : {0, 1}) EXPECT_EQ(pair->get_port(channel), 1);
 }
 
+TEST_P(FieldReportTest, FindingTheRateOfGeostationaryLinksLosesNothing) {
+  ChannelModel channel = make_channel(12, 12, 312ms);
+  channel.down.queue_duration = 300ms;
+  start_in_direction({channel, channel});
+  pair->run_for(2s);
+  add_udp_flow(sender, 30);
+  pair->run_for(10s);
+  EXPECT_GT(measure_load(0, 2s), 11);
+  EXPECT_EQ(pair->get_counters(sender).skipped.get_total(), 0);
+}
+
 TEST_P(FieldReportTest, AGeostationaryJoinSurvivesALostDatagram) {
   start({make_channel(20, 20, 350ms)});
   pair->set_filter(
