@@ -7,6 +7,7 @@ commands, against the state directory of a running `stackbond-lab up` or `stackb
 
 import argparse
 import json
+import os
 import re
 import statistics
 import subprocess
@@ -73,6 +74,22 @@ def measure_ping(group: Group) -> str:
     return f"{len(times_ms)} of 500 answered, p50 {times_ms[250]:.1f} ms, p99 {times_ms[-6]:.1f} ms"
 
 
+def print_gateway_cost(group: Group) -> None:
+    process_id = json.loads((group.directory / "topology.json").read_text())["gateways"][0]["pid"]
+    path = Path(f"/proc/{process_id}/task/{process_id}/stat")
+
+    def read_cpu_seconds() -> float:
+        user_ticks, system_ticks = path.read_text().rpartition(")")[2].split()[11:13]
+        return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+
+    scrape_count = 100
+    cpu_seconds = read_cpu_seconds()
+    for _ in range(scrape_count):
+        group.time_scrape("gateway-0")
+    cost_ms = 1000 * (read_cpu_seconds() - cpu_seconds) / scrape_count
+    print(f"CPU time of the gateway's data-plane thread: {cost_ms:.1f} ms per scrape", flush=True)
+
+
 def print_data_plane_effect(group: Group) -> None:
     owner = json.loads(run_program(*group.ctl_command, "show", "bundle", "site-0", "--json"))["owner"]
 
@@ -111,6 +128,7 @@ def main() -> None:
             group = Group(arguments.program_directory, Path(directory))
             group.add_subscribers(arguments.subscribers)
             print_latencies(group)
+            print_gateway_cost(group)
             print_data_plane_effect(group)
         finally:
             run_program(lab_program, "down", "--state-directory", directory)

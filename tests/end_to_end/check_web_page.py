@@ -51,8 +51,8 @@ def check_page(page: Page, markup_name: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("url")  # type: ignore[no-untyped-call]
-    parser.add_argument("markup_name", help="the name of a subscriber that contains an img element")  # type: ignore[no-untyped-call]
+    parser.add_argument("url")
+    parser.add_argument("markup_name", help="the name of a subscriber that contains an img element")
     arguments = parser.parse_args()
     options = webdriver.ChromeOptions()
     for flag in ["--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage", "--no-proxy-server"]:
