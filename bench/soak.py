@@ -2,6 +2,7 @@
 """Runs real processes under random faults, and checks that their memory and descriptors do not grow. Needs root."""
 
 import argparse
+import csv
 import json
 import os
 import random
@@ -11,7 +12,7 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass, fields
 from pathlib import Path
 
 from live_lab import DEFAULT_LAB_PROGRAM
@@ -48,12 +49,13 @@ def draw_fault(generator: random.Random) -> Fault:
          "peers": generator.choice(["servers", "core", "sites", "all"])},
         {"kind": "server_drain", "servers": server},
         {"kind": "gateway_crash", "gateway": KILLED_GATEWAY},
+        {"kind": "gateway_pause", "gateway": generator.randrange(2)},
         {"kind": "ledger_stop"},
         {"kind": "channel_stall", "direction": direction, **channels},
         {"kind": "channel_blackhole", "direction": direction, **channels},
         {"kind": "site_power_loss", "sites_percent": 50, "redial_window_s": 2},
     ]
-    return generator.choices(faults, weights=[3, 3, 3, 1, 1, 1, 1, 1, 3])[0]
+    return generator.choices(faults, weights=[3, 3, 3, 1, 1, 1, 1, 1, 1, 3])[0]
 
 
 def format_scenario(duration_s: int, seed: int) -> str:
@@ -98,7 +100,7 @@ def check_growth(name: str, samples: list[Sample], duration_s: int) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--output-directory", type=Path, required=True, help="receives the scenario, logs and report")
+    parser.add_argument("--output-directory", type=Path, required=True, help="receives the scenario, samples and report")
     parser.add_argument("--duration", type=int, default=1800, help="seconds, at least 60")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the traffic")
     parser.add_argument("--lab", type=Path, default=DEFAULT_LAB_PROGRAM, help="the stackbond-lab program")
@@ -118,6 +120,10 @@ def main() -> int:
                 processes[key].append(sample)
             time.sleep(SAMPLE_INTERVAL_S)
 
+    with (directory / "samples.csv").open("w", newline="") as file:
+        writer = csv.writer(file)
+        writer.writerow(["name", "process_id", *(field.name for field in fields(Sample))])
+        writer.writerows((*key, *astuple(sample)) for key, samples in processes.items() for sample in samples)
     print("\nMedians of each quarter, for the processes that ran throughout:")
     results = [check_growth(name, samples, arguments.duration) for (name, _), samples in sorted(processes.items())
                if samples[0].time_s < arguments.duration / 4 and samples[-1].time_s > arguments.duration * 7 / 8]

@@ -1,22 +1,8 @@
 #include "lab/simulator/parallel_loop.h"
 
-#include <chrono>
 #include <utility>
 
 namespace stackbond::lab {
-namespace {
-
-constexpr std::chrono::microseconds spin_duration{300};
-
-void wait_for_change(const std::atomic<int>& counter, int value) {
-  const auto deadline = std::chrono::steady_clock::now() + spin_duration;
-  while (counter.load() == value) {
-    if (std::chrono::steady_clock::now() > deadline) return counter.wait(value);
-    std::this_thread::yield();
-  }
-}
-
-}  // namespace
 
 ParallelLoop::ParallelLoop(size_t thread_count) {
   for (size_t index = 1; index < thread_count; ++index) threads_.emplace_back([this] { run_thread(); });
@@ -33,14 +19,14 @@ void ParallelLoop::run_tasks(size_t task_count, absl::FunctionRef<void(size_t)> 
   unclaimed_count_ = static_cast<int>(task_count);
   unclaimed_count_.notify_all();
   run_unclaimed_tasks();
-  for (int count = unfinished_count_; count > 0; count = unfinished_count_) wait_for_change(unfinished_count_, count);
+  for (int count = unfinished_count_; count > 0; count = unfinished_count_) unfinished_count_.wait(count);
   if (exception_) std::rethrow_exception(std::exchange(exception_, nullptr));
 }
 
 void ParallelLoop::run_thread() {
   while (unclaimed_count_ >= 0) {
     run_unclaimed_tasks();
-    wait_for_change(unclaimed_count_, 0);
+    unclaimed_count_.wait(0);
   }
 }
 

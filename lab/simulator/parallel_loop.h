@@ -11,7 +11,7 @@
 
 namespace stackbond::lab {
 
-// Runs many short rounds of independent tasks. Idle threads spin briefly, because a round can be as short as a wakeup.
+// Runs many short rounds of independent tasks.
 class ParallelLoop {
  public:
   // `thread_count` includes the caller of run_tasks().

@@ -46,9 +46,11 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
 Simulation::~Simulation() { configure_trace(0); }
 
 void Simulation::provision_sites() {
-  for (size_t index = 0; index < run_plan_.sites.size(); ++index) {
-    group_.add_subscriber(index, derive_site_keys(run_plan_.sites[index]).public_key);
-  }
+  std::vector<Key> public_keys(run_plan_.sites.size());
+  ParallelLoop(plan_.thread_count).run_tasks(public_keys.size(), [&](size_t index) {
+    public_keys[index] = derive_site_keys(run_plan_.sites[index]).public_key;
+  });
+  for (size_t index = 0; index < public_keys.size(); ++index) group_.add_subscriber(index, public_keys[index]);
   group_.infrastructure.ledger.add_observer(std::string(bundle_prefix), [this](const KeyValue& entry) {
     ledger::BundleRecord record;
     STACKBOND_CHECK(record.ParseFromString(entry.value));
