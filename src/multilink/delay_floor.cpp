@@ -19,8 +19,10 @@ constexpr Duration raise_margin = 300ms;
 // BBR's window and rate estimate need this long to recover after the floor rose.
 constexpr Duration recovery_time = 8s;
 constexpr double rate_weight = 0.25;
-// Leaves room for BBR's pauses, which last two round trips.
-constexpr double min_rate_share = 0.9;
+// The load after that time as a share of the earlier one, which leaves room for BBR's pauses. Later it must be higher.
+constexpr double min_recovered_share = 0.9;
+constexpr Duration gain_time = 20s;
+constexpr double min_gained_share = 1.05;
 // The raised floor as a share of the lead time, and its fall per second. Above 1, the slow channels are used at once.
 // Later, BBR's window of two round trips still covers them, and each pause is shorter.
 constexpr double initial_lead_share = 1.3;
@@ -63,11 +65,13 @@ void DelayFloor::update(const Load& load, const DelayFloorLimits& limits, TimePo
   lead_time_ = is_needed ? limits.lead_time : Duration::zero();
 }
 
-// A flow whose socket buffer is too small for the longer round trip is faster without the slow channels.
+// A flow whose socket buffer is too small for the longer round trip is faster without the slow channels, and one with
+// a rate limit of its own has only the delay.
 void DelayFloor::check_gain(double total_rate, TimePoint now) {
   if (now - raise_time_ < recovery_time) return;
   rate_after_ += (total_rate - rate_after_) * rate_weight;
-  if (rate_after_ >= min_rate_share * rate_before_) return;
+  const double min_share = now - raise_time_ < gain_time ? min_recovered_share : min_gained_share;
+  if (rate_after_ >= min_share * rate_before_) return;
   has_failed_ = true;
   raise_time_ = no_deadline;
 }

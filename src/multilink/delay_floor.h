@@ -19,7 +19,7 @@ struct DelayFloorLimits {
 // The shortest queueing delay of one heavy flow (journal/bbr_delay_floor.md). BBR sizes its window by its lowest
 // round-trip time, so without a floor it would fill only the fastest channel. It measures that time anew every 10 s,
 // and sends only four packets per round trip meanwhile. Such a pause identifies BBR and predicts its next measurement,
-// just before which the floor rises to the lead time. The floor returns if the load is then lower than before.
+// just before which the floor rises to the lead time. The floor returns unless the load then rises.
 class DelayFloor {
  public:
   // What was queued since the previous call of update().
@@ -31,7 +31,7 @@ class DelayFloor {
   };
 
   // The flow has become heavy at `now`.
-  explicit DelayFloor(TimePoint now) : start_time_(now), previous_pause_end_time_(now) {}
+  explicit DelayFloor(TimePoint now) : start_time_(now), previous_pause_end_time_(now), pause_{now, now} {}
 
   // A packet of the flow arrives `gap` after the previous one.
   void add_arrival(Duration gap, TimePoint now);

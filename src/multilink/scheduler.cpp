@@ -27,7 +27,8 @@ constexpr Duration min_queue_target = 25ms;
 constexpr Duration ramp_allowance = 250ms;
 // A load above this share of the fastest channel's capacity will soon need a second channel.
 constexpr double heavy_load_share = 0.7;
-constexpr double saturation_share = 0.75;
+// BBR fills unequal channels only to about this share of their varying capacity.
+constexpr double saturation_share = 0.6;
 // Slow channels with less than this share of the others' capacity do not repay a longer round trip.
 constexpr double min_slow_gain = 0.15;
 

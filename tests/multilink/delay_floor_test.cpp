@@ -50,6 +50,7 @@ TEST_F(DelayFloorTest, RisesJustBeforeTheMeasurementThatFollowsAPause) {
   EXPECT_EQ(get_floor(), limits.skew_floor);
   send_for(300ms);
   EXPECT_GT(get_floor(), limits.lead_time);
+  load.total_rate = 1.3 * full_rate;
   send_for(60s);
   EXPECT_LT(get_floor(), limits.lead_time);
   EXPECT_GT(get_floor(), limits.lead_time / 2);
@@ -78,6 +79,14 @@ TEST_F(DelayFloorTest, StaysLowUnlessTheFastChannelsAreFull) {
 TEST_F(DelayFloorTest, StaysLowIfTheFlowAlreadyUsesASlowChannel) {
   load.uses_slow_channel = true;
   run_two_bbr_periods();
+  EXPECT_EQ(get_floor(), limits.skew_floor);
+}
+
+TEST_F(DelayFloorTest, ReturnsIfTheRateDoesNotRise) {
+  run_two_bbr_periods();
+  send_for(15s);
+  EXPECT_GT(get_floor(), limits.skew_floor);
+  send_for(10s);
   EXPECT_EQ(get_floor(), limits.skew_floor);
 }
 
