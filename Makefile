@@ -60,12 +60,14 @@ demo: build
 	tools/install_packages.sh demo
 	$(SUDO) build/release/bin/stackbond-lab demo
 
-# The figures of docs/bonding.md: first in virtual time, then with real processes. It takes about an hour.
+# The figures of docs/bonding.md: first in virtual time, then with real processes. It takes about two hours on 8 cores.
 bench: build
 	tools/install_packages.sh demo bench
 	cmake --build build/release --parallel $(JOBS) --target link_bench
 	for experiment in sites random open-loop black-hole calls; do build/release/bench/link_bench $$experiment || exit; done
 	$(SUDO) bench/bonding.py
+	build/release/bench/link_bench export --seed 12 --output-directory build/random_sets
+	$(SUDO) bench/compare_best_channel.py --jobs $$(( ($(JOBS) + 1) / 2 )) build/random_sets/*.toml
 	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml
 
 test:

@@ -24,5 +24,54 @@ finds the higher value.
 ## Choice
 
 Half the skew, the smallest value tried. It does not affect short transfers, other flows, or a CUBIC flow with a standing
-queue. The floor of 240 ms was worse than none within a 60 s run, so BBR leaves the satellite unused and 85 Mbit/s is not
-reached. The floor does not apply to BBR over QUIC.
+queue. The floor of 240 ms was worse than none within a 60 s run, for the reason below.
+
+## The satellite
+
+All figures from here on are from real processes on 8-core virtual machines, one run each: Mbit/s in seconds 30 to 60.
+
+Late binding uses the satellite only for packets that wait for its lead time, 360 ms. BBR's window covers that only if its
+minimum round trip is about 200 ms, and that minimum rises only when it expires, 10 s after the previous pause (PROBE_RTT).
+The wrong guess had been that a large floor is bad in itself. What matters is when it starts: until the expiry, the window is
+sized for 35 ms, and after ten round trips of that BBR has forgotten its rate.
+
+First, with a fixed onset and no detection, for one flow:
+
+| Onset after the flow's start | Floor, then the floor from 13 s, ms | Mbit/s | Dip |
+|---|---|---|---|
+| 8 s | 150, 150 | 64.2 | Back at 65 after 14 s; the satellite is never used |
+| 8 s | 200, 200 | 64.4 | The same |
+| 8 s | 400, 400 | 82.1 | 4 s at 10 Mbit/s |
+| 9.4 s | 400, 200 | 82.7 | About 2.5 s |
+| 9.4 s | 400, 280 | 83.2 | About 2.5 s |
+
+The plateau is 91. What remains is BBR's pause, which costs two round trips in every ten seconds.
+
+A fixed onset would also hit CUBIC, whose window needs some 15 s to cover the floor, and it misses a connection that is
+older than its transfer. So the first pause identifies BBR and gives the phase, and the floor rises 300 ms before the second.
+That worked in 48 of 48 runs, with a dip of 2 s, and delays the gain by 10 s.
+
+| Floor as a share of the lead time: start, fall per second, end | One flow, down and up | Four flows |
+|---|---|---|
+| 1.05, 0.003, 0.55 | 82.6, 82.8 | 83.4, 83.9 |
+| 1.4, 0.003, 0.55 | 80.4, 80.3 | 83.1, 81.4 |
+| 1.15, 0.02, 0.6 | 83.9, 83.9 | 85.8, 84.2 |
+| 1.3, 0.035, 0.6 | 84.4, 86.5 | 83.2, 85.1 |
+| 1.3, 0.02, 0.6 | 85.8, 86.2 | 86.1, 87.1 |
+| 1.3, 0.02, 0.62: the choice, on six new seeds | 85.2 to 87.7 | 85.2 to 88.3 |
+
+A falling floor gives BBR new minima, which postpone its pauses. The hope was to avoid all of them, but it skips only one:
+once the channels are full, BBR's own standing queue hides the floor.
+
+## Costs
+
+- The flow's round trip rises from 55 to about 400 ms, as CUBIC's does. A ping beside it stays at 69 ms.
+- The dip is repaid about 15 s later, so transfers that end in between are up to 2 s slower.
+- Linux's default send buffer of 4 MB cannot fill 400 ms. Such a flow, or one with its own rate limit, gains nothing, so the
+  floor returns unless the load rises. That rule has unit tests only.
+- On 100 random sets, BBR's median was 78% of the ceiling, and 10 runs were below 95% of their best channel, at worst 27%.
+  Those have most of their capacity on slow channels: 12 Mbit/s for 20 s, then a quarter more every 3 s. BBR's pacing gain
+  bounds that growth. Only a floor from the handshake on would let its startup find the rate, and that would give every TCP
+  connection the satellite's delay.
+- About half of those runs rose 10 s late. In the one that was traced, the load was below 75% of the fast channels' noisy
+  capacity. The threshold is now 60%; the sets were not measured again.

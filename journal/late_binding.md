@@ -57,7 +57,11 @@ On the unseen seed 4, the median is 94% of the ceiling and the worst set has 103
 
 ## Expectations that the tests change
 
-- A call's p99 below 100 ms beside saturating transfers is tested only at the 150 ms that applies with a geostationary channel.
-  A full packet takes 12 ms on a 1 Mbit/s uplink, and the stream waits for the slowest fast channel and for every repair.
-- The field reports run for seconds instead of minutes, and the largest at a tenth of their rates, to fit into CI. There is no
-  QUIC model. Byte counters per channel restart with each owner; the agent's last for its session.
+- A call's p99 below 100 ms beside saturating transfers is tested with the EF mark that the report specifies
+  ([variable_channels.md](variable_channels.md)).
+- The field reports run for seconds instead of minutes, and the largest at a tenth of their rates, to fit into CI. The power
+  failure has 300 sites instead of 30,000 (`fast_dial.toml` has those), and the unstable owner 20 bundles instead of 1,700.
+- QUIC is modelled as CUBIC with smaller packets on UDP port 443. No real QUIC stack was run.
+- A failing socket is tested with `EPERM`. `EAGAIN` would need a full socket buffer, and a link stops sending on a channel
+  long before that.
+- Metered channels have counters but no quotas.

@@ -20,7 +20,7 @@ states each limit, except the one that is in [bonding.md](../docs/bonding.md).
 | `118b414` | A slowdown leaves at least 100 kbit/s. | A join takes under 1 s. | A product limit: requests repeat every 50 ms, about 28 kbit/s, and fill a slower channel's queue. It is far below the 25 Mbit/s of a typical channel. Only the 0.25 Mbit/s profile is affected, but the safety checks lose those plans too. |
 | `8199332` | Each fault of an owner has its own 3 s. | An orphan resumes within 3 s. | Right for a fault of the next owner, which orphans the bundle again. It does make the limit one per failure, so a site can be without service for longer. It is too wide for the same owner: any later fault, even a pause of 2 ms, restarts the limit without evidence that service had resumed. |
 | `2b96ee7` | The resume time restarts after any time in which no server is in rotation. | The same | Mostly a wrong test: no datagram can reach the group. It adds an assumption about the router. The interval also ends only when a server reports that it is ready, so a slow start is bounded by the 5 s liveness check alone. It applies under DNS publication too, where the rotation has no effect. |
-| `79dd68d` | `AFastAndASlowLineAddUp` measures after 15 s instead of 5 s. | None; throughput | Loosened in the commit that changed the product, with no reason given. It may hide a slower start on unequal lines. Nothing now checks the first 15 s of that case. |
+| `79dd68d` | `AFastAndASlowLineAddUp` measures after 15 s instead of 5 s. | None; throughput | Loosened in the commit that changed the product, with no reason given. It may hide a slower start on unequal lines. The 5 s are restored, with the fix in [slow_start.md](slow_start.md). |
 
 ## Changes that are right
 
