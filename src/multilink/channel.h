@@ -46,6 +46,9 @@ struct Channel {
   ChannelSender sender;
   ChannelMonitor monitor;
   ArrivalLog arrivals;
+  // The parts of sent_bytes and received_bytes that a usage frame has added.
+  uint64_t reported_sent_bytes = 0;
+  uint64_t reported_received_bytes = 0;
 };
 
 // The channels that a link has seen, in ascending order of index.

@@ -170,7 +170,9 @@ ChannelStatus Link::State::get_channel_status(ChannelIndex index) const {
           .received_bytes = channel->received_bytes,
           .sent_datagrams = channel->sent_datagrams,
           .lost_datagrams = channel->sender.get_lost_count(),
-          .loss_fraction = channel->sender.get_loss_fraction()};
+          .loss_fraction = channel->sender.get_loss_fraction(),
+          .own_sent_bytes = channel->sent_bytes - channel->reported_sent_bytes,
+          .own_received_bytes = channel->received_bytes - channel->reported_received_bytes};
 }
 
 void Link::State::deliver_packet(SequenceNumber sequence, ByteView packet) {

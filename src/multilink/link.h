@@ -38,6 +38,9 @@ struct ChannelStatus {
   uint64_t lost_datagrams = 0;
   // Of about the last 128 datagrams sent.
   double loss_fraction = 0;
+  // Like sent_bytes and received_bytes, but only what this Link has counted itself.
+  uint64_t own_sent_bytes = 0;
+  uint64_t own_received_bytes = 0;
 };
 
 // The outputs of a Link. These functions must not call back into it.

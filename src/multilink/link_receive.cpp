@@ -135,8 +135,11 @@ void Link::State::apply_settings(const SettingsFrame& settings, TimePoint now) {
 
 void Link::State::apply_usage(const UsageFrame& usage) {
   for (const auto& channel : channels_) {
-    channel->received_bytes = std::max(channel->received_bytes, usage.channels[channel->index].up_bytes);
-    channel->sent_bytes = std::max(channel->sent_bytes, usage.channels[channel->index].down_bytes);
+    const auto raise_total = [](uint64_t& total, uint64_t reported) {
+      return reported > total ? reported - std::exchange(total, reported) : 0;
+    };
+    channel->reported_received_bytes += raise_total(channel->received_bytes, usage.channels[channel->index].up_bytes);
+    channel->reported_sent_bytes += raise_total(channel->sent_bytes, usage.channels[channel->index].down_bytes);
   }
 }
 

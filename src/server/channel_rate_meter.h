@@ -24,8 +24,8 @@ class ChannelRateMeter {
     previous_ = std::exchange(latest_, {now});
     for (ChannelIndex index = 0; index < max_channel_count; ++index) {
       const ChannelStatus status = link.get_channel_status(index);
-      latest_.sent_bytes[index] = static_cast<uint32_t>(status.sent_bytes);
-      latest_.received_bytes[index] = static_cast<uint32_t>(status.received_bytes);
+      latest_.sent_bytes[index] = static_cast<uint32_t>(status.own_sent_bytes);
+      latest_.received_bytes[index] = static_cast<uint32_t>(status.own_received_bytes);
     }
   }
 
@@ -37,8 +37,8 @@ class ChannelRateMeter {
       const uint32_t difference = static_cast<uint32_t>(bytes) - sampled_bytes;
       return static_cast<uint64_t>(8.0 * difference / to_seconds(std::max<Duration>(now - sample.time, 1ms)));
     };
-    return {compute_rate(status.sent_bytes, sample.sent_bytes[index]),
-            compute_rate(status.received_bytes, sample.received_bytes[index])};
+    return {compute_rate(status.own_sent_bytes, sample.sent_bytes[index]),
+            compute_rate(status.own_received_bytes, sample.received_bytes[index])};
   }
 
  private:

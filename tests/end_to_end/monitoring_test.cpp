@@ -142,13 +142,15 @@ TEST_F(MonitoringTest, ReloadAppliesValidFilesAndKeepsTheBundle) {
   const std::string original = read_text_file(directory / "server-0.toml");
   const auto get_max_bundles = [&] { return run_ctl({"show", "servers"}).at("servers").at(0).at("max_bundles"); };
 
-  reload_server(
-      absl::StrReplaceAll(
-          original, {{"max_bundles = 20", "max_bundles = 7"}, {"workers = 1", "workers = 2\nmax_channels = 9"}, {"offload", "60"}, {":4704", ":4714"}}),
-      "only after a restart: keys=workers\n");
+  reload_server(absl::StrReplaceAll(original, {{"max_bundles = 20", "max_bundles = 7"},
+                                               {"workers = 1", "workers = 2\nmax_channels = 9"},
+                                               {"offload", "60"},
+                                               {":4704", ":4714"}}),
+                "only after a restart: keys=workers\n");
   EXPECT_TRUE(wait_until([&] { return get_max_bundles() == 7; }));
   EXPECT_EQ(run_ctl({"show", "servers"}).at("servers").at(0).at("seed_bid"), "60");
-  EXPECT_THAT(fetch_metrics("10.0.0.1:4714"), testing::AllOf(HasSubstr("\nstackbond_config_last_reload_successful 1"), HasSubstr("\nstackbond_server_max_channels 9")));
+  EXPECT_THAT(fetch_metrics("10.0.0.1:4714"), testing::AllOf(HasSubstr("\nstackbond_config_last_reload_successful 1"),
+                                                             HasSubstr("\nstackbond_server_max_channels 9")));
 
   reload_server(absl::StrReplaceAll(original, {{"offload", "forward-only"}}), "'forward-only' requires a restart");
   reload_server("unknown = 1\n" + original,

@@ -1,0 +1,34 @@
+#include "tests/gateway/gateway_fixture.h"
+
+namespace stackbond {
+namespace {
+
+TEST_F(GatewayTest, PagesOfAScanCountEachBundleOnce) {
+  constexpr uint32_t bundle_count = 5000;
+  for (uint32_t id = 1; id <= bundle_count; ++id) {
+    ledger::BundleRecord record;
+    record.set_ipv4_address(site_addresses.ipv4_address + id);
+    record.set_gateway_id(1);
+    store_.write_key(make_bundle_key(BundleId{id}), record.SerializeAsString());
+  }
+  run_ledger();
+  for (uint32_t id = 1; id <= bundle_count; ++id)
+    send_core_packets(1, IpAddress::from_ipv4(site_addresses.ipv4_address + id));
+
+  StreamClient client(group_key, StreamPurpose::management, make_exchange(streams_.connect_stream({})));
+  management::Request request;
+  request.mutable_scan();
+  std::vector<uint64_t> lost_counts;
+  do {
+    client.get_stream().send_message(view_bytes(request.SerializeAsString()));
+    management::Response response;
+    ASSERT_TRUE(response.ParseFromString(to_byte_string(client.receive_messages().at(0))));
+    EXPECT_EQ(response.scan().shard_id(), 1);
+    lost_counts.push_back(response.scan().down().lost_packets_by_reason().at("no_owner"));
+    request.mutable_scan()->set_start_index(response.scan().next_index());
+  } while (request.scan().start_index() != 0);
+  EXPECT_THAT(lost_counts, testing::ElementsAre(2048, 2048, 904));
+}
+
+}  // namespace
+}  // namespace stackbond
