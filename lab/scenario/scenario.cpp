@@ -270,6 +270,13 @@ void check_override(std::string_view option, std::optional<double> value, double
     throw ConfigError(fmt::format("{}: expected a number from {} to {}, got {}", option, min, max, *value));
 }
 
+Flood parse_flood(const ConfigValue& table, const Scenario& scenario) {
+  const Duration start = parse_duration(table.get("at_s"), 1s, 0, to_seconds(scenario.duration));
+  return {table.get("server").to_integer<size_t>(0, scenario.servers.count - 1), start,
+          parse_duration(table.get("duration_s"), 1s, smallest_positive, to_seconds(scenario.duration - start)),
+          table.get("datagrams_per_second").to_integer<uint32_t>(100, 10'000'000)};
+}
+
 Scenario parse_file(const ConfigFile& file, const ScenarioOverrides& overrides) {
   check_override("--scale", overrides.scale, smallest_positive, 1);
   check_override("--traffic-scale", overrides.traffic_scale, 0, 1000);
@@ -294,6 +301,7 @@ Scenario parse_file(const ConfigFile& file, const ScenarioOverrides& overrides) 
   }
   scenario.traffic = parse_traffic(root.get("traffic"), scenario.scale * scenario.traffic_scale);
   scenario.faults = parse_faults(root, scenario, to_seconds(scenario.duration));
+  if (const auto table = root.find("flood")) scenario.flood = parse_flood(*table, scenario);
   file.reject_unknown_keys();
   for (const Direction direction : both_directions) check_offered_load(root, scenario, direction);
   return scenario;

@@ -163,6 +163,14 @@ struct ServerSettings {
   uint8_t min_pool_prefix_length = 0;
 };
 
+// Forged and replayed datagrams for one server. It is not a fault, so the checker excuses nothing for it.
+struct Flood {
+  size_t server_index = 0;
+  Duration start{};
+  Duration duration{};
+  uint32_t datagrams_per_second = 0;
+};
+
 struct Scenario {
   uint64_t seed = 0;
   Duration duration{};
@@ -178,6 +186,7 @@ struct Scenario {
   TrafficModel traffic;
   // Ordered by start time, then in file order.
   std::vector<Fault> faults;
+  std::optional<Flood> flood;
 };
 
 // The command-line options of `run` and `simulate`.

@@ -25,6 +25,7 @@ RequestLimiter::RequestLimiter(const ServerOptions& options)
     : secret_(derive_key(options.identity.private_key, "cookie", encode_to_bytes(options.server_id))),
       new_join_budget_(make_budget(max_new_join_rate, 500ms, options.worker_count)),
       handshake_budget_(make_budget(max_handshake_datagram_rate, 200ms, options.worker_count)),
+      challenge_budget_(make_budget(max_challenge_rate, 20ms, options.worker_count)),
       stale_data_budget_(make_budget(max_stale_data_rate, 200ms, options.worker_count)),
       version_refusal_budget_(make_budget(max_version_refusal_rate, 200ms, options.worker_count)),
       source_budgets_(source_budget_count, make_budget(max_rate_per_source, 200ms)) {}
@@ -35,7 +36,7 @@ RequestLimiter::Verdict RequestLimiter::check_handshake_datagram(const IpAddress
   if (now >= flood_end_time_) return Verdict::admit;
   const Cookie cookie = get_cookie(header);
   if (cookie != make_cookie(source, now) && cookie != make_cookie(source, now - cookie_period)) {
-    return Verdict::challenge;
+    return challenge_budget_.try_acquire_token(now) ? Verdict::challenge : Verdict::drop;
   }
   const ByteView party = source.is_ipv4() ? source.get_bytes() : source.get_bytes().first(ipv6_source_size);
   const bool has_token = source_budgets_[hash_bytes(party) % source_budget_count].try_acquire_token(now);

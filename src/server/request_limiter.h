@@ -20,6 +20,7 @@ class RequestLimiter {
   static constexpr int max_new_join_rate = 2000;
   static constexpr int max_handshake_datagram_rate = 20'000;
   static constexpr int max_rate_per_source = 100;
+  static constexpr int max_challenge_rate = 30'000;
   static constexpr int max_stale_data_rate = 20'000;
   static constexpr int max_version_refusal_rate = 1000;
 
@@ -41,6 +42,7 @@ class RequestLimiter {
   Key secret_;
   TokenBucket new_join_budget_;
   TokenBucket handshake_budget_;
+  TokenBucket challenge_budget_;
   TokenBucket stale_data_budget_;
   TokenBucket version_refusal_budget_;
   // The fingerprints of the join requests admitted in the current and in the previous period.

@@ -9,6 +9,8 @@ constexpr int unreachable_tick_count = 300ms / heartbeat_interval;
 constexpr int connect_timeout_tick_count = 600ms / heartbeat_interval;
 // Bounds how long TCP's retransmission backoff can hide that a gateway has returned.
 constexpr int disconnect_tick_count = 1500ms / heartbeat_interval;
+// Ticks do not run while the process is paused. The address quarantine relies on this bound by the clock.
+constexpr Duration max_silence = 10s;
 constexpr size_t max_backlog_size = size_t{8} << 20;
 
 }  // namespace
@@ -26,6 +28,7 @@ void TrunkClient::set_address(const SocketAddress& address, TimePoint now) {
 }
 
 void TrunkClient::handle_stream_data(ByteView data, TimePoint now) {
+  last_receive_time_ = now;
   const bool was_ready = stream_->is_ready();
   const State previous_state = state_;
   if (!stream_->handle_data(data, [this](ByteView message) { return handle_message(message); })) {
@@ -102,7 +105,8 @@ TimePoint TrunkClient::poll(TimePoint now) {
     stream_id_ = transport_.connect_stream(stream_address_ = address_);
     stream_.emplace(group_key_, StreamPurpose::trunk, transport_, stream_id_, random_);
     silent_tick_count_ = 0;
-  } else if (++silent_tick_count_ > (is_connected() ? disconnect_tick_count : connect_timeout_tick_count)) {
+  } else if (++silent_tick_count_ > (is_connected() ? disconnect_tick_count : connect_timeout_tick_count) ||
+             (is_connected() && now - last_receive_time_ > max_silence)) {
     close_connection(now);
   } else if (state_ == State::open || state_ == State::suspended) {
     stream_->send_message({});

@@ -86,6 +86,7 @@ class TrunkClient {
   TimePoint next_tick_time_ = distant_past;
   // Counted in ticks and not in time, so that a stall of this worker is not held against the gateway.
   int silent_tick_count_ = 0;
+  TimePoint last_receive_time_;
 };
 
 }  // namespace stackbond

@@ -73,9 +73,9 @@ class FuzzedGroup final : public WiredGroup {
       payloads.emplace_back(payload.begin(), payload.end());
     }
     // Most are heartbeats and keepalives.
-    std::ranges::stable_sort(payloads, {}, &Bytes::size);
-    const auto duplicates = std::ranges::unique(payloads, {}, &Bytes::size);
-    payloads.erase(duplicates.begin(), duplicates.end());
+    std::ranges::sort(payloads, {}, &Bytes::size);
+    const auto has_same_size = [](const Bytes& first, const Bytes& second) { return first.size() == second.size(); };
+    payloads.erase(std::unique(payloads.begin(), payloads.end(), has_same_size), payloads.end());
     return payloads;
   }
 

@@ -85,6 +85,7 @@ class RequestLimiterTest : public testing::Test {
 
   void start_flood_mode() {
     for (uint32_t number = 0; number < 2000; ++number) check_join(number, source_);
+    now_ += 1ms;
   }
 
   RequestLimiter limiter_{ServerOptions()};

@@ -63,6 +63,9 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     add_separator_option(import_command);
     add_separator_option(add_command("export", "Print the subscribers as CSV",
                                      [this] { return run_subscriber_export(get_ledger(), csv_options_.separator); }));
+    add_separator_option(add_command("usage", "Print each subscriber's byte and packet totals as CSV", [this] {
+      return run_subscriber_usage(connect_to_group_(), csv_options_.separator);
+    }));
     add_command("list", "List the subscribers", [this] {
       return run_subscriber_list(get_ledger(), includes_removed_);
     }).add_flag("--all", includes_removed_, "Include removed subscribers");

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "ctl/agent_config_text.h"
+#include "ctl/cli/context.h"
 #include "ctl/cli/report.h"
 #include "ctl/provisioning.h"
 
@@ -19,6 +20,8 @@ Report run_subscriber_import(LedgerClient& client, const std::vector<SubscriberC
 Report run_subscriber_remove(LedgerClient& client, const std::string& name);
 Report run_subscriber_list(LedgerClient& client, bool includes_removed);
 Report run_subscriber_export(LedgerClient& client, char separator);
+// Throws std::runtime_error unless every gateway answers.
+Report run_subscriber_usage(Context& context, char separator);
 // `values` needs no subscriber_id.
 Report run_subscriber_config(LedgerClient& client, const std::string& name, AgentConfigValues values);
 
