@@ -8,7 +8,9 @@ shift 3
 run_target() {
   local output=$directory/$1
   mkdir -p "$output/corpus"
-  if "$fuzzer" "$1" "$output/corpus" -artifact_prefix="$output/" -max_len=4096 -timeout=60 "${@:2}" 2>"$output/log"; then
+  # Leaks are found at exit. A check per input would run most inputs twice, because a group's history grows.
+  if "$fuzzer" "$1" "$output/corpus" -artifact_prefix="$output/" -max_len=4096 -timeout=60 -detect_leaks=0 "${@:2}" \
+    2>"$output/log"; then
     echo "$1: $(tail -n 1 "$output/log")"
   else
     echo "$1: FAILED"

@@ -84,6 +84,11 @@ class FuzzedGroup final : public WiredGroup {
     return {static_cast<ServerId>(server_index + 1), port == Port::control ? control_thread_index : uint16_t{0}};
   }
 
+  // A reply can go to a site address that an input made up.
+  void deliver_datagram(const RecordedDatagram& datagram, const SocketAddress& site_address) override {
+    if (datagram.index < server_count) WiredGroup::deliver_datagram(datagram, site_address);
+  }
+
   // A peer with the group key can end a session or lose packets.
   void skip_packets(SequenceRange /*range*/, LossReason /*reason*/) override {}
   void handle_session_ended() override {}
