@@ -1,5 +1,7 @@
 #include "wire/secure_stream.h"
 
+#include <spdlog/spdlog.h>
+
 #include "wire/channel_header.h"
 
 // The byte format is in docs/cluster-security.md.
@@ -98,7 +100,12 @@ struct SecureStream::State {
 
   bool handle_hello(ByteView peer_hello) {
     ByteReader reader(peer_hello);
-    if (reader.read<uint8_t>() != wire_version) return false;
+    if (const auto peer_version = reader.read<uint8_t>(); peer_version != wire_version) {
+      spdlog::warn("refusing a connection: peer_wire_version={} wire_version={}", peer_version, wire_version);
+      // The hello tells the peer the cause.
+      if (!is_connecting_side) send_hello();
+      return false;
+    }
     const auto peer_purpose = reader.read<StreamPurpose>();
     if (is_connecting_side ? peer_purpose != purpose : peer_purpose > StreamPurpose::standby) return false;
     purpose = peer_purpose;

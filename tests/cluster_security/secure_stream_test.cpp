@@ -88,7 +88,9 @@ TEST(SecureStream, RejectsUnknownVersionAndPurpose) {
     hello[index] = 9;
     Endpoint server(Key{1}, std::nullopt, 2);
     EXPECT_FALSE(server.receive_data(hello));
-    EXPECT_TRUE(server.output.empty());
+    // An unknown version is answered with a hello of the supported one, and nothing else.
+    ASSERT_EQ(server.output.size(), index == 0 ? hello.size() : 0);
+    EXPECT_TRUE(index != 0 || server.output[0] == Connection().client_hello[0]);
   }
 }
 
