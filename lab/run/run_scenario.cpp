@@ -6,6 +6,7 @@
 
 #include "lab/checker/checker.h"
 #include "lab/checker/history_file.h"
+#include "lab/run/datagram_flood.h"
 #include "lab/run/generator.h"
 #include "lab/run/observer.h"
 #include "lab/timeline/timeline.h"
@@ -98,6 +99,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
                deployment.get_gateway_count(), sizing.thread_count);
   const TimePoint start_time = generator.start();
   deployment.schedule_faults(plan.scenario.faults, start_time);
+  DatagramFlood flood(plan.scenario, deployment, start_time);
   Observer observer(plan, deployment, start_time, add_sink());
 
   const auto [cpu_seconds, busy_seconds] =
@@ -115,6 +117,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
       {"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
   if (options.isolates_cpus) report["cpu_seconds"]["cpu_set"] = busy_seconds;
   observer.add_to_report(report);
+  flood.add_to_report(report);
   generator.add_to_report(observer.get_core_packet_counts(), report);
   if (options.records_timeline) report["timeline"] = timeline.finish();
   return report;
