@@ -55,5 +55,5 @@ restart, and delivery collapsed to 75%. Simulated at 0.3 of its traffic, it lost
 
 Maintenance races with the faults in 40% of the seeds. The first 1,500 seeds broke no safety promise, and one missed the
 resume limit by 0.2 s. Its plan changed the traffic keys every 200 datagrams, which on a site at 0.3 Mbit/s was more often
-than once per geostationary round trip, so the satellite never contributed. The limit in the plans now grows with the
-traffic. The real limit takes hours to reach.
+than once per geostationary round trip, so the satellite never contributed. A term now lasts at least 3 s before its keys
+change. The real limit takes hours to reach.

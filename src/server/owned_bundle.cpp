@@ -41,6 +41,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   account_ = record.account;
   forwarded_below_ = account_->get_position();
   last_checkpoint_ = {};
+  term_start_time_ = now;
   sent_bytes_ = 0;
   const Announcement announcement{get_id(), environment_.options.server_id, term_,
                                   environment_.random.generate_array<sizeof(Announcement::salt)>()};

@@ -130,6 +130,7 @@ class OwnedBundle final : private LinkListener {
   trunk::Checkpoint last_checkpoint_;
   TimePoint next_checkpoint_time_ = distant_past;
   TimePoint next_idle_event_time_ = distant_past;
+  TimePoint term_start_time_;
   TimePoint flush_deadline_;
   // Separate, because each poll prefetches this object.
   std::unique_ptr<ChannelRateMeter> rate_meter_;

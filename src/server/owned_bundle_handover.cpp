@@ -7,6 +7,9 @@ namespace {
 
 // Covers one repair over a geostationary channel. The packets that a silent site has not received by then are lost.
 constexpr Duration flush_timeout = 2s;
+// A new term discards what is in flight on slow channels, so it must last for several of their round trips. No bundle
+// can use up the margin of max_term_datagram_count in this time.
+constexpr Duration min_term_duration = 3s;
 
 }  // namespace
 
@@ -41,7 +44,10 @@ void OwnedBundle::handle_record(const trunk::Hold& record, TimePoint /*now*/) {
 }
 
 TimePoint OwnedBundle::poll_handover(TimePoint now) {
-  if (handover_state_ == HandoverState::none) start_handover(now);
+  if (handover_state_ == HandoverState::none) {
+    if (now < term_start_time_ + min_term_duration) return term_start_time_ + min_term_duration;
+    start_handover(now);
+  }
   if (handover_state_ != HandoverState::flushing) return no_deadline;
   if (!link_->is_flushed() && now < flush_deadline_) return flush_deadline_;
   if (is_moving_) {

@@ -167,6 +167,7 @@ TEST_F(MaintenanceTest, ServerWithdrawsItsAddressWhileAWorkerIsStalledOrItIsIsol
 }
 
 TEST_F(MaintenanceTest, TrafficKeysChangeAtTheDatagramLimitWithoutLoss) {
+  plan.scenario.duration = 14s;
   plan.configure_server = [](ServerOptions& options) { options.max_term_datagram_count = 100; };
   Simulation simulation(plan);
   Term last_term;
@@ -176,7 +177,8 @@ TEST_F(MaintenanceTest, TrafficKeysChangeAtTheDatagramLimitWithoutLoss) {
   });
   expect_hitless(simulation);
   EXPECT_EQ(last_term.epoch, Epoch{1});
-  EXPECT_GE(last_term.claim_index, 4);
+  // The limit is reached within a second, but a term lasts at least 3 s.
+  EXPECT_THAT(last_term.claim_index, testing::AnyOf(4, 5));
 }
 
 }  // namespace
