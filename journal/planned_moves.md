@@ -57,3 +57,6 @@ Maintenance races with the faults in 40% of the seeds. The first 1,500 seeds bro
 resume limit by 0.2 s. Its plan changed the traffic keys every 200 datagrams, which on a site at 0.3 Mbit/s was more often
 than once per geostationary round trip, so the satellite never contributed. A term now lasts at least 3 s before its keys
 change. The real limit takes hours to reach.
+
+A later seed drained two of three servers, one of which could not reach the third. Its channels moved there, its bundles
+could not, and they were silent for 4.5 s. A draining server now resigns when no undrained member answers for 1 s.

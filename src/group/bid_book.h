@@ -51,6 +51,7 @@ class BidBook {
   std::variant<ServerId, RefusalReason> select_winner(const AuctionCriteria& criteria);
   // Returns the best bids of the latest select_winner().
   [[nodiscard]] const BidRanking& get_ranking() const { return ranking_; }
+  [[nodiscard]] bool has_bid(ServerId server_id) const { return bids_.contains(server_id); }
   // Requires a bid from `server_id`.
   [[nodiscard]] Incarnation get_incarnation(ServerId server_id) const;
 

@@ -17,6 +17,8 @@ constexpr Duration award_interval = 40ms;
 constexpr int max_award_count = 3;
 // A cancelled move has stalled its bundle in vain, so the next ones wait.
 constexpr Duration retry_delay = 1s;
+// Longer than the eviction of a server that has failed.
+constexpr Duration cut_off_timeout = 1s;
 
 }  // namespace
 
@@ -67,10 +69,12 @@ TimePoint BundleMover::poll(bool is_draining) {
 
 TimePoint BundleMover::start_moves(bool is_draining) {
   if (is_draining || ownership_.get_bundle_count() == 0) transfers_.clear();
+  if (!is_draining || ownership_.get_bundle_count() == 0) cut_off_time_ = no_deadline;
   if (ownership_.get_bundle_count() == 0 || (!is_draining && transfers_.empty())) return no_deadline;
   if (context_.now < next_start_time_) return next_start_time_;
   const ServerId required_id = is_draining ? no_server : transfers_.front().destination_id;
   if (!bid_book_.ensure_fresh_bids({&required_id, 1})) return bid_book_.get_round_deadline();
+  if (is_draining) resign_if_cut_off();
   for (size_t count = 0; count < max_start_count_per_tick && moves_.size() < max_move_count; ++count) {
     last_candidate_id_ = ownership_.get_next_bundle_id(last_candidate_id_);
     const size_t move_count = moves_.size();
@@ -83,6 +87,20 @@ TimePoint BundleMover::start_moves(bool is_draining) {
   // A destination that takes nothing must not block the others.
   if (moves_.empty() && !transfers_.empty()) std::rotate(transfers_.begin(), transfers_.begin() + 1, transfers_.end());
   return next_start_time_ = context_.now + tick_interval;
+}
+
+// The channels of a draining server's bundles enter at the other servers, so without those it carries no traffic.
+void BundleMover::resign_if_cut_off() {
+  bool has_silent_peer = false;
+  for (const ServerId server_id : directory_.get_active_ids()) {
+    if (server_id == context_.self_id || directory_.is_drained(server_id)) continue;
+    has_silent_peer = !bid_book_.has_bid(server_id);
+    if (!has_silent_peer) break;
+  }
+  cut_off_time_ = has_silent_peer ? std::min(cut_off_time_, context_.now) : no_deadline;
+  if (cut_off_time_ > context_.now - cut_off_timeout) return;
+  cut_off_time_ = no_deadline;
+  ownership_.resign_all_bundles();
 }
 
 void BundleMover::start_move(BundleId bundle_id, ServerId required_id) {

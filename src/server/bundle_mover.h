@@ -13,7 +13,7 @@ namespace stackbond {
 // orphan. The award only proposes, so a move that races with a failure is as safe as two auctions for one bundle.
 class BundleMover {
  public:
-  BundleMover(ControlContext& context, const Directory& directory, Messenger& messenger, const Ownership& ownership,
+  BundleMover(ControlContext& context, const Directory& directory, Messenger& messenger, Ownership& ownership,
               Ownership::CommandSink post_command)
       : context_(context),
         directory_(directory),
@@ -53,6 +53,7 @@ class BundleMover {
   };
 
   TimePoint start_moves(bool is_draining);
+  void resign_if_cut_off();
   void start_move(BundleId bundle_id, ServerId required_id);
   // Returns false if the move must be cancelled.
   bool advance_move(BundleId bundle_id, Move& move);
@@ -63,7 +64,7 @@ class BundleMover {
   ControlContext& context_;
   const Directory& directory_;
   Messenger& messenger_;
-  const Ownership& ownership_;
+  Ownership& ownership_;
   Ownership::CommandSink post_command_;
   BidBook bid_book_;
   std::map<BundleId, Move> moves_;
@@ -72,6 +73,8 @@ class BundleMover {
   // The bundles take turns in identifier order.
   BundleId last_candidate_id_{};
   TimePoint next_start_time_ = distant_past;
+  // Since when no server that takes channels has answered a bid request.
+  TimePoint cut_off_time_ = no_deadline;
 };
 
 }  // namespace stackbond

@@ -266,6 +266,10 @@ void Ownership::resign_bundles(GatewayId gateway_id) {
   }
 }
 
+void Ownership::resign_all_bundles() {
+  for (auto& [bundle_id, bundle] : bundles_) release_bundle(bundle, true);
+}
+
 // The causes of a release recur, so one that cannot start now is dropped.
 void Ownership::release_bundle(Bundle& bundle, bool is_resigned) {
   if (bundle.commit_id != 0 || !context_.has_quorum()) return;

@@ -53,6 +53,7 @@ class Ownership {
   void set_reachable_gateways(std::set<GatewayId> gateway_ids) { reachable_gateways_ = std::move(gateway_ids); }
   // Hands every bundle of `gateway_id` back to the coordinators.
   void resign_bundles(GatewayId gateway_id);
+  void resign_all_bundles();
   void drop_all_bundles();
 
  private:

@@ -116,6 +116,16 @@ TEST_F(MaintenanceTest, BundlesStayWhileNoServerHasASlot) {
   EXPECT_EQ(report["server_counters"]["moves_cancelled"], 0);
 }
 
+TEST_F(MaintenanceTest, DrainingServerThatReachesOnlyDrainedOnesResigns) {
+  plan.scenario.servers.count = 3;
+  add_partition(plan, 1s, std::nullopt, {0}, PartitionPeers::listed, FaultDirection::outbound).peer_indexes = {2};
+  add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0, 1});
+  // Service ends at 2 s, when the router moves the channels to server 2, and must resume within 3 s.
+  plan.recovery_deadline = 5s;
+  plan.scenario.duration = 7s;
+  EXPECT_EQ(run_and_expect_pass(plan)["server_counters"]["bundles_resigned"], 6);
+}
+
 TEST_F(MaintenanceTest, MoveSucceedsOnARecordThatTheOwnerHasNotSeen) {
   add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0});
   Simulation simulation(plan);
