@@ -75,6 +75,9 @@ class DeploymentTest(unittest.TestCase):
     def wait_for_voters(self) -> None:
         wait_until("every ledger member votes", lambda: self.list_ledger_states() == ["voter"] * 3)
 
+    def wait_for_standby(self) -> None:
+        wait_until("the pool has a standby", lambda: "standby_id=2" in self.core.read_log("stackbond-gateway"))
+
     def check_service(self, earlier_bundles: dict[str, Any]) -> None:
         """Expects ordered traffic, and each subscriber's address with an equal or higher epoch."""
         for stream in self.streams:
@@ -98,7 +101,7 @@ class AnycastGuideTest(DeploymentTest):
         self.assertEqual(self.read_agent_status()["addresses"], ["100.64.0.2/32"])
         self.check_installed_files()
 
-        wait_until("the pool has a standby", lambda: "standby_id=2" in self.core.read_log("stackbond-gateway"))
+        self.wait_for_standby()
         bundles = self.read_bundles()
         self.site.run_script("ip link set wan0 down")
         self.core.run_script("systemctl kill stackbond-server stackbond-gateway stackbond-ledger")
@@ -187,6 +190,7 @@ class LedgerMemberTest(DeploymentTest):
 class LedgerRestoreTest(DeploymentTest):
     def test_old_backup_reuses_no_epoch_and_no_address(self) -> None:
         self.follow_guide()
+        self.wait_for_standby()
         self.run_ctl("ledger backup old.backup")
         self.assertIn("has a quorum", self.core.try_script("stackbondctl ledger restore old.backup").stderr)
 
@@ -195,6 +199,8 @@ class LedgerRestoreTest(DeploymentTest):
         self.run_blocks([re.sub(r"\bsite(?=:|\n)", "site-2", block).replace("farm", "mill") for block in site_blocks])
         self.start_stream("site-2", "mill")
         self.add_subscriber("offline")
+        # The backup names gateway 1 as the holder of the pool.
+        self.core.run_script("systemctl stop stackbond-gateway")
         self.site.run_script("systemctl restart stackbond-agent")
         self.streams[0].wait_for_delivery()
         bundles = self.read_bundles()
@@ -205,7 +211,7 @@ class LedgerRestoreTest(DeploymentTest):
         self.assertIn("10.0.0.3:4701", self.core.try_script("stackbondctl ledger restore old.backup").stderr)
         self.assertEqual(self.list_ledger_states(), ["empty"] * 3)
 
-        result = self.run_ctl("ledger restore old.backup --stopped 10.0.0.3")
+        result = self.run_ctl("ledger restore old.backup --stopped 10.0.0.1,10.0.0.3")
         self.assertEqual(result["recovered_count"], 2)
         for name in "farm", "mill":
             wait_until(f"{name} has an owner", lambda: self.read_bundles()[name]["state"] == "active")

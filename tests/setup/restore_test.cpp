@@ -32,7 +32,11 @@ class RestoreTest : public TemporaryDirectoryTest {
   RestoreTest() {
     ledger::BundleRecord record = make_record("farm", first_address, 5);
     record.set_owner_id(1);
-    backup_ = {{make_bundle_key(BundleId{1}), record.SerializeAsString()},
+    ledger::PoolRecord pool;
+    pool.set_ipv4_prefix("100.64.0.0/24");
+    pool.set_gateway_id(4);
+    backup_ = {{std::string(pool_prefix) + "0", pool.SerializeAsString()},
+               {make_bundle_key(BundleId{1}), record.SerializeAsString()},
                {make_address_key(first_address), "1"},
                {make_name_key("farm"), "1"},
                {std::string(last_id_key), "1"}};
@@ -93,7 +97,35 @@ TEST_F(RestoreTest, KeepsAnAddressThatOnlyAGatewayKnows) {
   add_knowledge(2, make_record("", first_address + 1, 3), 0);
   reconcile();
   EXPECT_EQ(result_.contents.at(make_address_key(first_address + 1)), "2");
+  EXPECT_EQ(get_record(2).gateway_id(), 4);
   EXPECT_THAT(result_.warnings, ElementsAre(HasSubstr("only a gateway knew subscriber recovered-2")));
+}
+
+TEST_F(RestoreTest, WarnsOfAPoolThatTheBackupLacks) {
+  add_knowledge(2, make_record("mill", first_address + 256, 3), 9);
+  reconcile();
+  EXPECT_THAT(result_.warnings, ElementsAre(HasSubstr("1 addresses are in no pool")));
+}
+
+TEST_F(RestoreTest, LeavesEachShardWithTheGatewayThatServesIt) {
+  ledger::ShardRecord shard;
+  shard.set_holder_id(9);
+  backup_[make_shard_key(GatewayId{4})] = backup_[make_shard_key(GatewayId{5})] = shard.SerializeAsString();
+  SurveyOptions options{.extra_addresses = {*SocketAddress::parse("10.0.0.2:4703")}};
+  options.connect = [](const SocketAddress& /*address*/) {
+    return [](const management::Request& /*request*/) {
+      management::Response response;
+      response.mutable_gateway()->set_gateway_id(2);
+      response.mutable_gateway()->add_shards()->set_shard_id(4);
+      return response;
+    };
+  };
+  knowledge_ = survey_group(backup_, options);
+  reconcile();
+  ASSERT_TRUE(shard.ParseFromString(result_.contents.at(make_shard_key(GatewayId{4}))));
+  EXPECT_EQ(shard.holder_id(), 2);
+  EXPECT_EQ(shard.trunk_address(), "10.0.0.2:4703");
+  EXPECT_FALSE(result_.contents.contains(make_shard_key(GatewayId{5})));
 }
 
 TEST_F(RestoreTest, LeavesAReassignedAddressAndNameWithTheirNewSubscriber) {

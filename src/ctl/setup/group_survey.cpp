@@ -49,18 +49,31 @@ class Survey {
     request.mutable_record_request();
     do {
       const management::Response response = send_request(request);
-      if (!response.has_record_page())
+      if (!response.has_record_page() && (response.has_server() || response.gateway().bundle_count() > 0)) {
         throw std::runtime_error(address.to_string() + ": its version exports no records");
+      }
       const management::RecordPage& page = response.record_page();
+      has_empty_server_ |= response.has_server() && page.peer_addresses().empty();
+      record_shards(address, response.gateway());
       knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
       for (const std::string& peer_address : page.peer_addresses()) add_address(peer_address, true);
       request.mutable_record_request()->set_first_bundle_id(page.next_bundle_id());
     } while (request.record_request().first_bundle_id() != 0);
   }
 
+  void record_shards(const SocketAddress& address, const management::GatewayStatus& gateway) {
+    for (const management::ShardStatus& status : gateway.shards()) {
+      ledger::ShardRecord& shard = knowledge_.shards[static_cast<GatewayId>(status.shard_id())];
+      shard.set_holder_id(gateway.gateway_id());
+      shard.set_trunk_address(address.to_string());
+      shard.set_standby_id(status.standby_id());
+      shard.set_is_takeover_allowed(status.is_takeover_allowed());
+    }
+  }
+
   void check_silent_processes() {
     std::vector<std::string> errors;
-    knowledge_.is_complete = !knowledge_.records.empty();
+    knowledge_.is_complete = !knowledge_.records.empty() && !has_empty_server_;
     for (const auto& [address, process] : processes_) {
       if (process.error.empty() || !process.is_required) continue;
       knowledge_.is_complete = false;
@@ -77,6 +90,7 @@ class Survey {
   std::map<SocketAddress, Process> processes_;
   std::vector<SocketAddress> pending_addresses_;
   GroupKnowledge knowledge_;
+  bool has_empty_server_ = false;
 };
 
 }  // namespace

@@ -127,6 +127,40 @@ void evict_members(LedgerContents& contents) {
   }
 }
 
+// A shard stays with the gateway that serves it, so no other one starts to while that process still runs. Any other
+// shard goes to its home gateway.
+void restore_shards(const GroupKnowledge& knowledge, LedgerContents& contents) {
+  extract_prefix(contents, shard_prefix);
+  for (const auto& [shard_id, shard] : knowledge.shards) contents[make_shard_key(shard_id)] = shard.SerializeAsString();
+}
+
+// Returns the gateway identifier of the pool that has `address`, or 0.
+uint32_t find_pool_shard(const LedgerContents& pools, uint32_t address) {
+  for (const auto& [key, value] : pools) {
+    const auto pool = parse_ledger_record<ledger::PoolRecord>({key, value});
+    const auto prefix = IpPrefix::parse(pool.ipv4_prefix());
+    if (prefix && uint64_t{address ^ prefix->address.to_ipv4()} >> (32 - prefix->length) == 0) return pool.gateway_id();
+  }
+  return 0;
+}
+
+// The backup may lack a pool, and a gateway does not report a bundle's shard.
+void match_pools(std::vector<MergedRecord>& records, Reconciliation& result) {
+  LedgerContents pools = extract_prefix(result.contents, pool_prefix);
+  size_t unmatched_count = 0;
+  for (MergedRecord& merged : records) {
+    if (merged.record.ipv4_address() == 0) continue;
+    const uint32_t shard_id = find_pool_shard(pools, merged.record.ipv4_address());
+    if (shard_id != 0 && merged.source == Source::gateway) merged.record.set_gateway_id(shard_id);
+    unmatched_count += shard_id == 0;
+  }
+  result.contents.merge(pools);
+  if (unmatched_count > 0) {
+    result.warnings.push_back(
+        fmt::format("{} addresses are in no pool of the backup: add the missing pools again", unmatched_count));
+  }
+}
+
 }  // namespace
 
 Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge,
@@ -135,6 +169,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
   evict_members(contents);
+  restore_shards(knowledge, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
   const auto min_epoch = static_cast<uint32_t>(std::clamp<int64_t>((now - epoch_origin).count(), 0, INT32_MAX));
   for (MergedRecord& merged : records) {
@@ -149,6 +184,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     release_bundle(merged, min_epoch);
     restore_bindings(merged, result);
   }
+  match_pools(records, result);
   restore_names(records, result.contents);
   restore_last_identifier(records, knowledge.is_complete, result.contents);
   for (const MergedRecord& merged : records)

@@ -5,14 +5,18 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "ctl/setup/backup_file.h"
+#include "ledger/records.pb.h"
 #include "wire/management.pb.h"
 
 namespace stackbond {
 
 struct GroupKnowledge {
   std::vector<management::CachedRecord> records;
-  // Every server and gateway has answered.
+  // The shards that a gateway serves now.
+  std::map<GatewayId, ledger::ShardRecord> shards;
+  // Every server and gateway has answered, and no server has restarted since the ledger was lost.
   bool is_complete = false;
 };
 
