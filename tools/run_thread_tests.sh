@@ -13,8 +13,9 @@ mkdir "$report_directory"
 export TSAN_OPTIONS
 TSAN_OPTIONS="log_path=$report_directory/report suppressions=$(realpath "$(dirname "$0")")/thread_sanitizer.suppressions"
 exit_status=0
-# g++ 12's runtime cannot handle the address randomization of recent kernels.
+# g++ 12's runtime cannot handle the address randomization of recent kernels. It also turns vfork() into fork(), so a
+# child cannot report a missing program.
 setarch --addr-no-randomize ctest --test-dir "$build_directory" --label-regex "^($labels)\$" --parallel "$job_count" \
-  --output-on-failure --no-tests=error --timeout 900 || exit_status=$?
+  --exclude-regex ProcessTest.MissingProgramIsNamed --output-on-failure --no-tests=error --timeout 900 || exit_status=$?
 if grep --recursive --with-filename '^SUMMARY' "$report_directory"; then exit_status=1; fi
 exit "$exit_status"
