@@ -94,11 +94,9 @@ std::map<std::string, etcd_cluster::StatusResponse> MemberClient::query_etcd_sta
       connections_->get_endpoints(), Port::client, "/etcdserverpb.Maintenance/Status", etcd_cluster::Empty(), timeout);
 }
 
-bool MemberClient::has_quorum() { return find_quorum({}); }
+bool MemberClient::has_quorum() { return find_quorum(connections_->get_endpoints()); }
 
-bool MemberClient::find_quorum(const std::string& excluded_endpoint) {
-  std::vector<std::string> endpoints = connections_->get_endpoints();
-  std::erase(endpoints, excluded_endpoint);
+bool MemberClient::find_quorum(const std::vector<std::string>& endpoints) {
   etcdserverpb::RangeRequest probe;
   probe.set_key(std::string(ledger_prefix));
   const auto responses = connections_->call_members<etcdserverpb::RangeResponse>(
@@ -109,7 +107,9 @@ bool MemberClient::find_quorum(const std::string& excluded_endpoint) {
 
 // etcd 3.4 answers MemberList from local state. The linearizable read before it makes that state current.
 std::optional<etcd_cluster::Member> MemberClient::find_member(const std::string& endpoint) {
-  if (!find_quorum(endpoint))
+  std::vector<std::string> others = connections_->get_endpoints();
+  std::erase(others, endpoint);
+  if (!find_quorum(others))
     throw std::runtime_error("the other members have no quorum: " + connections_->get_last_error());
   const auto list = connections_->call_cluster_service<etcd_cluster::MemberListResponse>(quorum_endpoint_, "MemberList",
                                                                                          etcd_cluster::Empty());
@@ -145,13 +145,12 @@ std::string MemberClient::add_learner(const std::string& endpoint) {
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
-bool MemberClient::promote_member(const std::string& endpoint) {
+void MemberClient::promote_member(const std::string& endpoint) {
   const auto member = find_member(endpoint);
-  if (!member || !member->is_learner()) return member.has_value();
+  if (!member || !member->is_learner()) return;
   etcd_cluster::MemberRequest request;
   request.set_id(member->id());
   connections_->call_cluster_service<etcd_cluster::Empty>(quorum_endpoint_, "MemberPromote", request);
-  return true;
 }
 
 }  // namespace stackbond::supervisor

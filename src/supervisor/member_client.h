@@ -24,7 +24,9 @@ class MemberClient {
   std::map<std::string, Status> call_supervisors(const Request& request, Duration timeout);
   std::map<std::string, etcd_cluster::StatusResponse> query_etcd_statuses(Duration timeout);
 
+  // Whether any member, or that at `endpoint`, serves a linearizable read. A learner serves none.
   [[nodiscard]] bool has_quorum();
+  [[nodiscard]] bool has_quorum_at(const std::string& endpoint) { return find_quorum({endpoint}); }
 
   // These need a quorum, and throw std::runtime_error without one.
 
@@ -32,14 +34,14 @@ class MemberClient {
   bool remove_member(const std::string& endpoint);
   // Returns the value of etcd's --initial-cluster for the new member.
   std::string add_learner(const std::string& endpoint);
-  // Returns true if the member at `endpoint` is a voter afterwards. etcd refuses until a learner has caught up.
-  bool promote_member(const std::string& endpoint);
+  // Does nothing unless the member at `endpoint` is a learner. etcd refuses until it has caught up.
+  void promote_member(const std::string& endpoint);
 
  private:
   class Connections;
 
-  // Sets quorum_endpoint_ to a member other than `excluded_endpoint` that serves a linearizable read.
-  bool find_quorum(const std::string& excluded_endpoint);
+  // Sets quorum_endpoint_ to one of `endpoints` that serves a linearizable read.
+  bool find_quorum(const std::vector<std::string>& endpoints);
   std::optional<etcd_cluster::Member> find_member(const std::string& endpoint);
 
   std::unique_ptr<Connections> connections_;

@@ -186,6 +186,15 @@ class LedgerMemberTest(DeploymentTest):
         self.assertIn("state=learner", third.read_log("stackbond-ledger"))
         self.check_service(bundles)
 
+        # etcd fails on the disk of a removed member, as it does on a damaged one.
+        third.run_script("systemctl kill stackbond-ledger")
+        first.run_script("""sed 's/, "10.0.0.3:2379"//' /etc/stackbond/ctl.toml > /etc/stackbond/two.toml
+                            stackbondctl --config /etc/stackbond/two.toml ledger remove-member 10.0.0.3:2379""")
+        third.run_script("systemctl start stackbond-ledger")
+        wait_until("the member returns", lambda: third.read_log("stackbond-ledger").count("state=learner") == 2)
+        self.wait_for_voters()
+        self.check_service(bundles)
+
 
 class LedgerRestoreTest(DeploymentTest):
     def test_old_backup_reuses_no_epoch_and_no_address(self) -> None:

@@ -31,13 +31,14 @@ std::set<Address> parse_addresses(const std::vector<std::string>& texts, const c
 }
 
 SurveyOptions make_survey_options(const GroupAccess& access, const RestoreArguments& arguments) {
-  const auto connect = [&access](const SocketAddress& address) {
-    const auto connection =
-        std::make_shared<ManagementConnection>(address, access.config.group_key, access.query_timeout);
+  const auto stopped_hosts = parse_addresses<IpAddress>(arguments.stopped_hosts, "an IP address");
+  const auto connect = [&access, stopped_hosts](const SocketAddress& address) {
+    // A process that should run gets the longer timeout, because its silence ends the restore.
+    const Duration timeout = stopped_hosts.contains(address.address) ? access.query_timeout : access.ledger_timeout;
+    const auto connection = std::make_shared<ManagementConnection>(address, access.config.group_key, timeout);
     return [connection](const management::Request& request) { return connection->send_request(request); };
   };
-  return {parse_addresses<SocketAddress>(arguments.extra_addresses, "IP_ADDRESS:PORT"),
-          parse_addresses<IpAddress>(arguments.stopped_hosts, "an IP address"), connect};
+  return {parse_addresses<SocketAddress>(arguments.extra_addresses, "IP_ADDRESS:PORT"), stopped_hosts, connect};
 }
 
 Json describe_etcd_status(const etcd_cluster::StatusResponse& status) {
@@ -116,8 +117,8 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   if (supervisor::MemberClient(access.config.ledger).has_quorum()) {
     throw std::runtime_error("the ledger has a quorum, and is newer than any backup");
   }
-  // The first survey finds a silent process before anything is changed. Only the second follows the last commit.
-  survey_group(backup.contents, survey_options);
+  // A silent process is found before anything is changed, but the records are read only after the last commit.
+  check_group_reachable(backup.contents, survey_options);
   creation.stage_cluster(supervisor::RESTORING);
   const GroupKnowledge knowledge = survey_group(backup.contents, survey_options);
   Reconciliation result = reconcile_backup(std::move(backup.contents), knowledge, read_wall_clock());

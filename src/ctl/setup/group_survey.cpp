@@ -10,7 +10,8 @@ namespace {
 
 class Survey {
  public:
-  explicit Survey(const SurveyOptions& options) : options_(options) {
+  Survey(const SurveyOptions& options, uint32_t first_bundle_id)
+      : options_(options), first_bundle_id_(first_bundle_id) {
     for (const SocketAddress& address : options.extra_addresses) add_address(address.to_string(), true);
   }
 
@@ -46,7 +47,7 @@ class Survey {
   void read_records(const SocketAddress& address) {
     const auto send_request = options_.connect(address);
     management::Request request;
-    request.mutable_record_request();
+    request.mutable_record_request()->set_first_bundle_id(first_bundle_id_);
     do {
       const management::Response response = send_request(request);
       if (!response.has_record_page() && (response.has_server() || response.gateway().bundle_count() > 0)) {
@@ -87,16 +88,15 @@ class Survey {
   }
 
   const SurveyOptions& options_;
+  uint32_t first_bundle_id_;
   std::map<SocketAddress, Process> processes_;
   std::vector<SocketAddress> pending_addresses_;
   GroupKnowledge knowledge_;
   bool has_empty_server_ = false;
 };
 
-}  // namespace
-
-GroupKnowledge survey_group(const LedgerContents& backup, const SurveyOptions& options) {
-  Survey survey(options);
+GroupKnowledge run_survey(const LedgerContents& backup, const SurveyOptions& options, uint32_t first_bundle_id) {
+  Survey survey(options, first_bundle_id);
   for (const auto& [key, value] : backup) {
     if (key.starts_with(member_prefix)) {
       const auto member = parse_ledger_record<ledger::MemberRecord>({key, value});
@@ -106,6 +106,16 @@ GroupKnowledge survey_group(const LedgerContents& backup, const SurveyOptions& o
     }
   }
   return survey.query_processes();
+}
+
+}  // namespace
+
+GroupKnowledge survey_group(const LedgerContents& backup, const SurveyOptions& options) {
+  return run_survey(backup, options, 0);
+}
+
+void check_group_reachable(const LedgerContents& backup, const SurveyOptions& options) {
+  run_survey(backup, options, UINT32_MAX);
 }
 
 }  // namespace stackbond

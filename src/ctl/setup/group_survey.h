@@ -20,5 +20,7 @@ struct SurveyOptions {
 // Reads the records of every server and gateway that `backup` or one of those servers knows. Throws
 // std::runtime_error if one does not answer and is not among the stopped hosts.
 GroupKnowledge survey_group(const LedgerContents& backup, const SurveyOptions& options);
+// Throws as survey_group() does, but reads no records.
+void check_group_reachable(const LedgerContents& backup, const SurveyOptions& options);
 
 }  // namespace stackbond

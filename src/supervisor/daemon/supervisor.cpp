@@ -158,9 +158,8 @@ class Supervisor {
   // Runs after every start, because the previous process may have ended as a learner.
   void promote_member() {
     try {
-      if (config_.ledger.endpoints.size() == 1 || client_.promote_member(config_.endpoint)) {
-        set_activity("voter", "the ledger has a quorum");
-      }
+      if (client_.has_quorum_at(config_.endpoint)) return set_activity("voter", "the ledger has a quorum");
+      client_.promote_member(config_.endpoint);
     } catch (const std::runtime_error& error) {
       spdlog::debug("{}", error.what());
     }
