@@ -77,7 +77,13 @@ TimePoint MemberSelector::poll_all_members(TimePoint now) {
       handle_member_failure(index, fmt::format("no response within {} ms", to_milliseconds(probe_timeout)));
     }
     const bool has_answered = member.takeover_time != no_deadline;
-    if (!has_answered && !member.probe && now >= member.backoff.get_retry_time()) start_probe(index, true, now);
+    if (!has_answered && !member.probe && now >= member.backoff.get_retry_time()) {
+      // gRPC's own reconnection waits for a time of the wall clock, which may have been set back.
+      if (member.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+        member.channel = create_channel(member.endpoint, credentials_);
+      }
+      start_probe(index, true, now);
+    }
     deadline = std::min(deadline, has_answered   ? member.takeover_time
                                   : member.probe ? member.probe_start_time + probe_timeout
                                                  : member.backoff.get_retry_time());

@@ -1,0 +1,1 @@
+stackbond_add_tests(etcd_wall_clock stackbond_ctl stackbond_test_etcd_cluster)
