@@ -91,10 +91,30 @@ bool Rotation::is_isolated(size_t server_index) const {
   return has_peer && fabric.get_host_state(get_server_host(server_index)).has_power;
 }
 
+// True if the operator is draining or stopping every server that runs and is not cut off from the gateways or its
+// peers.
+bool Rotation::is_every_candidate_draining() const {
+  const FabricModel& fabric = group_.infrastructure.fabric;
+  bool has_candidate = false;
+  for (const VirtualServer& server : group_.servers) {
+    const auto is_connected = [&](const VirtualGateway& gateway) {
+      return fabric.is_connected(server.get_host(), gateway.get_host());
+    };
+    if (!server.is_running() || !fabric.is_running(server.get_host()) || is_isolated(server.get_host().index) ||
+        std::ranges::none_of(group_.gateways, is_connected))
+      continue;
+    if (!server.is_draining()) return false;
+    has_candidate = true;
+  }
+  return has_candidate;
+}
+
 void Rotation::update_outage() {
   const TimePoint now = group_.infrastructure.events.get_time();
-  const bool is_outage = publication_ != Publication::dns &&
-                         std::ranges::all_of(indexes_in_rotation_, [this](size_t index) { return is_isolated(index); });
+  const bool has_ingress =
+      publication_ == Publication::dns ||
+      !std::ranges::all_of(indexes_in_rotation_, [this](size_t index) { return is_isolated(index); });
+  const bool is_outage = !has_ingress || is_every_candidate_draining();
   const bool was_outage = !outages_.empty() && outages_.back().second == no_deadline;
   if (is_outage && !was_outage) outages_.emplace_back(now, no_deadline);
   if (was_outage && !is_outage) {
