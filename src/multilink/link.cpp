@@ -250,7 +250,10 @@ void Link::State::run_maintenance(TimePoint now) {
   if (!is_agent() && now - last_receive_time_ > maintenance_interval) {
     source_.get_queue().drop_older_than(now - owner_queue_timeout);
   }
-  if (outage_start_time_ == no_deadline && term_ && now - outage_end_time_ > max_queue_delay) {
+  if (now - last_receive_time_ > maintenance_interval) last_silence_time_ = now;
+  const bool has_recovered = outage_start_time_ == no_deadline && now - outage_end_time_ > max_queue_delay;
+  // Under overload, short outages follow each other although the peer is never silent for long.
+  if (term_ && (has_recovered || now - last_silence_time_ > max_queue_delay)) {
     source_.get_queue().drop_older_than(now - max_queue_delay);
   }
   if (!is_agent() && term_) update_hints(now);

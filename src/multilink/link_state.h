@@ -202,6 +202,8 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   // Since when no channel has been usable, and when the last long period of that ended.
   TimePoint outage_start_time_ = no_deadline;
   TimePoint outage_end_time_ = distant_past;
+  // The latest maintenance that found the peer silent.
+  TimePoint last_silence_time_ = distant_past;
   // Until then a long queue is the result of an outage, and no flow gets a congestion signal.
   TimePoint recovery_end_time_ = distant_past;
   QueueLimits queue_limits_;

@@ -186,6 +186,27 @@ TEST(RegressionTest, OverloadedQueueSettlesAfterAnOutage) {
   EXPECT_EQ(run_and_expect_pass(plan)["traffic"]["down"]["pending_packets"], 0);
 }
 
+// The channels fail for 400 ms of every second.
+TEST(RegressionTest, QueueDelayStaysBoundedWhileShortOutagesRepeat) {
+  SimulationPlan plan = make_test_plan(3, 1, 10s);
+  for (ChannelProfile& profile : plan.scenario.profiles) profile.rate_mbps = {0.5, 0.5};
+  plan.scenario.traffic.rate_mbps.up = 2;
+  plan.scenario.traffic.site_cap_percent = 300;
+  for (Duration start = 1s; start < 10s; start += 1s) add_blackhole(plan, start, 400ms);
+  Simulation simulation(plan);
+  std::map<uint32_t, Duration> offer_times;
+  Duration max_queue_delay{};
+  simulation.set_event_observer([&](const Event& event) {
+    const auto* offer = std::get_if<PacketOffered>(&event.data);
+    if (offer != nullptr && offer->direction == Direction::up) offer_times[offer->packet.id] = event.time;
+    if (const auto* packet = std::get_if<PacketNumbered>(&event.data)) {
+      max_queue_delay = std::max(max_queue_delay, event.time - offer_times.at(packet->packet_id));
+    }
+  });
+  finish_and_expect_pass(simulation);
+  EXPECT_LT(to_milliseconds(max_queue_delay), 4100);
+}
+
 TEST(RegressionTest, NewTermResendsOnADominantSatellite) {
   SimulationPlan plan = make_test_plan(3, 1, 12s);
   prefer_first_server(plan);
