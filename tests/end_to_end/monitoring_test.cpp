@@ -121,9 +121,9 @@ TEST_F(MonitoringTest, PrometheusScrapesTheLabAndAlertsOnAnOwnerCrash) {
   EXPECT_EQ(change.at("reason"), "owner_failure");
   EXPECT_EQ(change.at("previous_owner"), owner);
   EXPECT_EQ(change.at("bids").at(0).at("server"), bundle.at("owner"));
-  const json status = run_ctl({"status"});
-  EXPECT_EQ(status.at("bundles").at("active"), 3);
-  EXPECT_EQ(status.at("capacity"), json::parse(R"({"spare_bundles": 23, "tolerated_server_failures": 1})"));
+  EXPECT_TRUE(wait_until([&] { return run_ctl({"status"}).at("bundles").at("active") == 3; }));
+  EXPECT_EQ(run_ctl({"status"}).at("capacity"),
+            json::parse(R"({"spare_bundles": 23, "tolerated_server_failures": 1})"));
 
   apply_faults({"kind = 'ledger_stop'"});
   const std::string url = fmt::format("http://10.0.0.{}:4704", (owner_index + 1) % 3 + 1);
