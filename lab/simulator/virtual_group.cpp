@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "ledger/keys.h"
+#include "ledger/shard_notice.h"
 
 namespace stackbond::lab {
 namespace {
@@ -30,7 +31,8 @@ VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
                                             settings.count, gateway_count, max_server_count, max_gateway_count));
   }
   for (size_t index = 0; index < gateway_count; ++index) {
-    gateways.emplace_back(infrastructure, index, group_key_, core_port, plan.max_clock_drift).set_running(true);
+    gateways.emplace_back(infrastructure, index, group_key_, core_port, plan.max_clock_drift, plan.has_deadline_filter)
+        .set_running(true);
     holder_indexes.push_back(index);
   }
   for (size_t index = 0; index < settings.count; ++index) {
@@ -86,7 +88,8 @@ ledger::BundleRecord VirtualGroup::read_bundle_record(size_t site_index) const {
 
 void VirtualGroup::write_bundle_record(size_t site_index, const ledger::BundleRecord& record) {
   infrastructure.ledger.apply_transaction(
-      {.writes = {{make_bundle_key(get_bundle_id(site_index)), record.SerializeAsString()}}});
+      {.writes = {{make_bundle_key(get_bundle_id(site_index)), record.SerializeAsString()},
+                  make_notice(get_bundle_id(site_index), record)}});
 }
 
 std::vector<size_t> VirtualGroup::count_bundles() const {

@@ -175,7 +175,7 @@ void VirtualServer::receive_datagram(const DatagramPath& path, Bytes datagram) {
 }
 
 VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
-                               double max_clock_drift)
+                               double max_clock_drift, bool has_deadline_filter)
     : VirtualProcess(infrastructure, get_gateway_host(index), 1, max_clock_drift),
       options_{static_cast<GatewayId>(index + 1), get_host_name(get_host()), group_key, get_trunk_address(index)},
       core_port_(core_port),
@@ -184,7 +184,8 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
                {[this](StreamId stream_id, ByteView data, TimePoint now) {
                   gateway_->handle_stream_data(stream_id, data, now);
                 },
-                [this](StreamId stream_id, TimePoint) { gateway_->handle_stream_closed(stream_id); }}) {
+                [this](StreamId stream_id, TimePoint) { gateway_->handle_stream_closed(stream_id); }}),
+      filter_(has_deadline_filter ? static_cast<DeadlineFilter*>(this) : nullptr) {
   streams_.listen_at(options_.trunk_address);
 }
 
@@ -212,8 +213,8 @@ void VirtualGateway::start_shutdown() {
 
 void VirtualGateway::start_components() {
   queued_count_ = dropped_count_ = 0;
-  gateway_ = std::make_unique<Gateway>(options_, get_store(), streams_, static_cast<CorePort&>(*this), get_random(),
-                                       static_cast<DeadlineFilter*>(this));
+  gateway_ =
+      std::make_unique<Gateway>(options_, get_store(), streams_, static_cast<CorePort&>(*this), get_random(), filter_);
   thread_.start([this](TimePoint now) {
     const TimePoint deadline = gateway_->poll(now);
     if (dropped_count_ > 0) gateway_->add_core_port_drops(std::exchange(dropped_count_, 0));

@@ -106,11 +106,10 @@ class VirtualServer final : public VirtualProcess {
   bool is_shutting_down_ = false;
 };
 
-// Its host has the deadline filter.
 class VirtualGateway final : public VirtualProcess, private CorePort, private DeadlineFilter {
  public:
   VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
-                 double max_clock_drift);
+                 double max_clock_drift, bool has_deadline_filter);
 
   // Faults do not affect the link between the core and a gateway. The queue of a paused gateway overflows.
   void send_core_packet(ByteView packet);
@@ -130,7 +129,8 @@ class VirtualGateway final : public VirtualProcess, private CorePort, private De
   VirtualThread& thread_;
   StreamEndpoint streams_;
   std::unique_ptr<Gateway> gateway_;
-  TimePoint deadline_ = distant_past;
+  DeadlineFilter* filter_;
+  TimePoint deadline_ = no_deadline;
   size_t queued_count_ = 0;
   uint64_t dropped_count_ = 0;
 };

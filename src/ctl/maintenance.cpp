@@ -87,6 +87,10 @@ void set_server_drained(LedgerClient& client, ServerId server_id, bool is_draine
   write_key(client, make_drain_key(server_id), is_drained ? std::optional(std::string()) : std::nullopt);
 }
 
+void set_gateway_drained(LedgerClient& client, GatewayId gateway_id, bool is_drained) {
+  write_key(client, make_drain_key(gateway_id), is_drained ? std::optional(std::string()) : std::nullopt);
+}
+
 void set_rebalance(LedgerClient& client, const std::optional<ledger::RebalanceRecord>& record) {
   write_key(client, std::string(rebalance_key), record ? std::optional(record->SerializeAsString()) : std::nullopt);
 }

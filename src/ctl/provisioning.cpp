@@ -11,6 +11,7 @@
 #include "ctl/provisioning_keys.h"
 #include "ctl/record_editor.h"
 #include "ledger/keys.h"
+#include "ledger/shard_notice.h"
 
 // Each operation reads the current state and commits conditionally on it. After a conflict or an ambiguous result it
 // reads again, and then finds either its own write or the state to build on.
@@ -163,6 +164,7 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
   if (task.is_addition()) add_write(transaction, make_name_key(task.change->name), task.stored.name_revision, id_text);
   for (const std::string& binding : task.new_bindings) add_write(transaction, make_binding_key(binding), 0, id_text);
   add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
+  transaction.writes.push_back(make_notice(task.result->id, task.result->record));
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
   return transaction;
 }
@@ -224,6 +226,7 @@ Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {
   while (mark_removed(record)) {
     Transaction transaction;
     add_write(transaction, make_bundle_key(subscriber.id), revision, record.SerializeAsString());
+    transaction.writes.push_back(make_notice(subscriber.id, record));
     const TransactionResult result = client.commit_transactions({transaction}).front();
     if (result.is_applied) break;
     record = parse_ledger_record<ledger::BundleRecord>(result.current.front());

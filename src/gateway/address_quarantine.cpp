@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/keys.h"
+#include "ledger/shard_notice.h"
 #include "ledger/subscriber_record.h"
 
 namespace stackbond {
@@ -49,11 +50,19 @@ void AddressQuarantine::free_bindings(BundleId bundle_id, const Entry& entry) {
   ledger::BundleRecord record = entry.record;
   record.clear_quarantined_bindings();
   const std::string key = make_bundle_key(bundle_id);
-  Transaction transaction{{{key, entry.revision}}, {{key, record.SerializeAsString()}}};
+  Transaction transaction{{{key, entry.revision}}, {{key, record.SerializeAsString()}, make_notice(bundle_id, record)}};
   for (const std::string& binding : entry.record.quarantined_bindings()) {
     transaction.writes.push_back({make_binding_key(binding), std::nullopt});
   }
-  store_.commit_transaction(std::move(transaction), [](const TransactionResult& /*result*/) {});
+  store_.commit_transaction(std::move(transaction), [this, bundle_id](const TransactionResult& result) {
+    // A server's commit writes no notice.
+    ledger::BundleRecord current;
+    if (result.is_applied || !current.ParseFromString(result.current[0].value)) return;
+    const auto stored = entries_.find(bundle_id);
+    if (stored != entries_.end() && stored->second.revision < result.current[0].revision) {
+      handle_record(bundle_id, current, result.current[0].revision, /*is_snapshot=*/false);
+    }
+  });
 }
 
 }  // namespace stackbond

@@ -36,9 +36,10 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   last_grant_time_ = context_.now;
   has_complete_replica_ = heartbeat.is_replica_complete;
   replica_.set_unattributed_count(heartbeat.unattributed_count);
-  writer_.append_record(standby::Grant{heartbeat.send_time, has_complete_replica_, context_.store.has_quorum(),
-                                       context_.is_hearing_servers(), context_.is_draining},
-                        *stream_);
+  writer_.append_record(
+      standby::Grant{heartbeat.send_time, static_cast<uint64_t>(record_revision_), has_complete_replica_,
+                     context_.store.has_quorum(), context_.is_hearing_servers(), context_.is_draining},
+      *stream_);
 }
 
 void HolderLink::handle_record(const standby::Handover& handover) {

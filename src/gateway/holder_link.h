@@ -22,6 +22,7 @@ class HolderLink {
   // Closes a connection that has been silent for too long.
   TimePoint poll();
 
+  void set_record_revision(Revision revision) { record_revision_ = revision; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] bool is_closed() const { return !stream_; }
   [[nodiscard]] bool has_complete_replica() const { return has_complete_replica_; }
@@ -51,6 +52,7 @@ class HolderLink {
   trunk::MessageWriter<standby::StandbyRecords> writer_;
   TimePoint silence_deadline_;
   TimePoint last_grant_time_ = distant_past;
+  Revision record_revision_ = 0;
   bool is_refused_ = false;
   bool has_complete_replica_ = false;
 

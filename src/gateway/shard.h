@@ -85,9 +85,9 @@ class Shard {
   void acquire_shard();
   void start_tenure();
   void load_accounts();
-  void watch_bundles();
+  void load_epochs();
   void apply_bundle_records(const WatchUpdate& update);
-  void cancel_watch();
+  void cancel_watch(std::optional<WatchId>& watch_id);
 
   // shard_tenure.cpp
   TimePoint poll_tenure();
@@ -126,7 +126,11 @@ class Shard {
   bool is_fence_complete_ = false;
   AccountStore accounts_;
   AddressQuarantine quarantine_;
-  std::optional<WatchId> watch_id_;
+  // A watch that is cancelled after its snapshot.
+  std::optional<WatchId> read_watch_id_;
+  std::optional<WatchId> notice_watch_id_;
+  // They apply after the epochs, whose snapshot may be older.
+  std::vector<WatchUpdate> early_notices_;
   // The fence has the epochs of a linearizable read that began after the previous holder had stopped.
   bool has_epochs_ = false;
   std::vector<DeferredMessage> deferred_messages_;

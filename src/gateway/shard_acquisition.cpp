@@ -4,6 +4,7 @@
 
 #include "gateway/shard.h"
 #include "ledger/keys.h"
+#include "ledger/shard_notice.h"
 
 namespace stackbond {
 namespace {
@@ -41,6 +42,7 @@ TimePoint Shard::poll_standby() {
   }
   TimePoint deadline = no_deadline;
   if (holder_link_) {
+    holder_link_->set_record_revision(revision_);
     deadline = holder_link_->poll();
     last_grant_time_ = std::max(last_grant_time_, holder_link_->get_last_grant_time());
     is_fence_complete_ = is_fence_complete_ || holder_link_->has_complete_replica();
@@ -118,23 +120,31 @@ void Shard::start_tenure() {
   spdlog::info("acquired a shard: shard_id={} source={}", to_underlying(id_),
                ledger::ShardRecord::Source_Name(record_.source()));
   if (is_fence_complete_) ++context_.counters[has_epochs_ ? GatewayCounter::handovers : GatewayCounter::takeovers];
-  is_fence_complete_ ? watch_bundles() : load_accounts();
+  early_notices_.clear();
+  notice_watch_id_ = context_.store.start_watch(make_notice_prefix(id_), [this](WatchUpdate update) {
+    has_epochs_ ? apply_bundle_records(update) : early_notices_.push_back(std::move(update));
+  });
+  if (!has_epochs_) is_fence_complete_ ? load_epochs() : load_accounts();
 }
 
 void Shard::load_accounts() {
   reset_fence();
-  watch_id_ = context_.store.start_watch(make_account_prefix(id_), [this](const WatchUpdate& snapshot) {
+  read_watch_id_ = context_.store.start_watch(make_account_prefix(id_), [this](const WatchUpdate& snapshot) {
     accounts_.load_accounts(snapshot, *fence_);
     fence_->start_recovery();
     is_fence_complete_ = true;
-    watch_bundles();
+    load_epochs();
   });
 }
 
-void Shard::watch_bundles() {
-  cancel_watch();
-  watch_id_ = context_.store.start_watch(std::string(bundle_prefix),
-                                         [this](const WatchUpdate& update) { apply_bundle_records(update); });
+void Shard::load_epochs() {
+  cancel_watch(read_watch_id_);
+  read_watch_id_ = context_.store.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& snapshot) {
+    apply_bundle_records(snapshot);
+    has_epochs_ = true;
+    for (const WatchUpdate& update : std::exchange(early_notices_, {})) apply_bundle_records(update);
+    cancel_watch(read_watch_id_);
+  });
 }
 
 void Shard::apply_bundle_records(const WatchUpdate& update) {
@@ -146,11 +156,10 @@ void Shard::apply_bundle_records(const WatchUpdate& update) {
     fence_->apply_record(BundleId{*bundle_id}, record, !has_epochs_);
     quarantine_.handle_record(BundleId{*bundle_id}, record, entry.revision, update.is_snapshot);
   }
-  has_epochs_ = true;
 }
 
-void Shard::cancel_watch() {
-  if (const auto watch_id = std::exchange(watch_id_, std::nullopt)) context_.store.cancel_watch(*watch_id);
+void Shard::cancel_watch(std::optional<WatchId>& watch_id) {
+  if (const auto id = std::exchange(watch_id, std::nullopt)) context_.store.cancel_watch(*id);
 }
 
 }  // namespace stackbond

@@ -17,8 +17,8 @@ constexpr Duration suspension_timeout = 500ms;
 constexpr Duration resumption_timeout = 500ms;
 // How long the previous holder waits for its successor's commit while the ledger has a quorum.
 constexpr Duration handover_timeout = 1500ms;
-// A handover stalls the shard until the successor's commit, so it starts only this soon after a commit began that
-// applied.
+// A handover stalls the shard until the successor's commit. It therefore starts only this soon after a commit that has
+// applied and that the successor has read.
 constexpr Duration max_probe_age = 250ms;
 // A holder that hears no server for this long gives the shard to a standby that does, or that alone reaches the ledger.
 constexpr Duration isolation_timeout = 400ms;
@@ -176,15 +176,18 @@ bool Shard::is_isolated() const {
 }
 
 bool Shard::prepare_handover() {
-  if (proposed_record_ || holder_link_ || !has_working_standby() ||
-      standby_link_->get_standby_id() != get_standby_id() || !standby_link_->get_grant().has_quorum ||
-      !standby_link_->get_grant().has_complete_replica) {
+  if (holder_link_ || !has_working_standby() || standby_link_->get_standby_id() != get_standby_id() ||
+      !standby_link_->get_grant().has_quorum || !standby_link_->get_grant().has_complete_replica) {
     return false;
   }
+  // An isolated holder's commit may never finish. If it applies, the successor repeats its own.
   if (is_isolated()) return true;
+  if (proposed_record_) return false;
   const bool is_return_due = get_standby_id() == id_ && context_.now - standby_link_->get_start_time() >= return_delay;
   if ((!context_.is_draining && !is_return_due) || !context_.store.has_quorum()) return false;
-  if (context_.now - probe_time_ < max_probe_age) return true;
+  if (context_.now - probe_time_ < max_probe_age) {
+    return standby_link_->get_grant().record_revision >= static_cast<uint64_t>(revision_);
+  }
   probe_time_ = context_.now;
   commit_record(record_);
   return false;
@@ -218,7 +221,8 @@ void Shard::close_standby_link() {
 
 void Shard::end_tenure() {
   tenure_ = {};
-  cancel_watch();
+  cancel_watch(read_watch_id_);
+  cancel_watch(notice_watch_id_);
   for (const StreamId stream_id : fence_->list_trunks()) context_.acceptor.close_connection(stream_id);
 }
 

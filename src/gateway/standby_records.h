@@ -23,11 +23,13 @@ struct Offer {
 struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
+  // The latest revision of the shard's record that the standby has read.
+  uint64_t record_revision = 0;
   bool has_complete_replica = false;
   bool has_quorum = false;
   bool is_hearing_servers = false;
   bool is_draining = false;
-  STACKBOND_FIELDS(send_time, has_complete_replica, has_quorum, is_hearing_servers, is_draining);
+  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_hearing_servers, is_draining);
 };
 
 // After a Handover: the core has started to send the shard's packets to the standby.

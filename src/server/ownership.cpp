@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/keys.h"
+#include "ledger/shard_notice.h"
 #include "ledger/subscriber_record.h"
 
 namespace stackbond {
@@ -286,6 +287,7 @@ void Ownership::commit_record(Bundle& bundle, ledger::BundleRecord record,
   const std::string key = make_bundle_key(bundle.id);
   record.clear_has_unapplied_change();
   Transaction transaction{{{key, bundle.revision}, membership_.make_condition()}, {{key, record.SerializeAsString()}}};
+  if (record.owner_id() == 0) transaction.writes.push_back(make_notice(bundle.id, record));
   if (extra_condition) transaction.conditions.push_back(std::move(*extra_condition));
   bundle.commit_id = ++last_commit_id_;
   context_.commit_transaction(std::move(transaction), [this, bundle_id = bundle.id, commit_id = bundle.commit_id,

@@ -5,6 +5,7 @@
 
 #include "gateway/gateway.h"
 #include "ledger/keys.h"
+#include "ledger/shard_notice.h"
 #include "tests/support/memory_store.h"
 #include "tests/support/stream_client.h"
 #include "wire/trunk.h"
@@ -132,7 +133,8 @@ class GatewayTest : public testing::Test {
     record.set_owner_id(to_underlying(owner));
     record.set_owner_incarnation(to_underlying(owner));
     record.mutable_session()->set_id(to_underlying(session_id));
-    store_.write_key(make_bundle_key(bundle_id), record.SerializeAsString());
+    store_.apply_transaction(
+        {.writes = {{make_bundle_key(bundle_id), record.SerializeAsString()}, make_notice(bundle_id, record)}});
   }
 
   StreamClient::Exchange make_exchange(StreamId stream_id) {

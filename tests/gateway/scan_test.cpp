@@ -9,7 +9,7 @@ TEST_F(GatewayTest, PagesOfAScanCountEachBundleOnce) {
     ledger::BundleRecord record;
     record.set_ipv4_address(site_addresses.ipv4_address + id);
     record.set_gateway_id(1);
-    store_.write_key(make_bundle_key(BundleId{id}), record.SerializeAsString());
+    store_.apply_transaction({.writes = {make_notice(BundleId{id}, record)}});
   }
   run_ledger();
   for (uint32_t id = 1; id <= bundle_count; ++id)

@@ -1,5 +1,6 @@
 // The limits on unauthenticated work, in virtual time.
 
+#include "ledger/keys.h"
 #include "server/request_limiter.h"
 #include "tests/subscribers/provisioned_group.h"
 
@@ -38,14 +39,19 @@ TEST_F(Flood, SiteJoinsThroughServersThatForgedJoinsFlood) {
 TEST_F(Flood, CycleOfReplayedJoinsCostsOneCommitEach) {
   std::vector<Bytes> requests;
   while (requests.size() < 20) requests.push_back(make_request(site_keys_));
-  const Revision revision = store_.get_revision();
+  size_t commit_count = 0;
+  // The gateway's checkpoints follow a timer.
+  store_.before_transaction = [&](const Transaction& transaction) {
+    if (!transaction.writes.front().key.starts_with(make_account_prefix(GatewayId{1}))) ++commit_count;
+  };
   for (int round = 0; round < 10; ++round) {
     for (const Bytes& request : requests) {
       inject_datagram({Port::site, 0, request});
       run_for(20ms);
     }
   }
-  EXPECT_EQ(store_.get_revision() - revision, 20);
+  store_.before_transaction = nullptr;
+  EXPECT_EQ(commit_count, 20);
   EXPECT_EQ(count_deliveries("100.64.0.2"), 2);
   restart_agent();
 }

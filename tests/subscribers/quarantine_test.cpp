@@ -19,7 +19,7 @@ class GatewayQuarantine : public GatewayTest {
   }
 
   void write_record(BundleId id, const ledger::BundleRecord& record) {
-    store_.write_key(make_bundle_key(id), record.SerializeAsString());
+    store_.apply_transaction({.writes = {{make_bundle_key(id), record.SerializeAsString()}, make_notice(id, record)}});
     run_for(0s);
   }
 
@@ -56,6 +56,17 @@ TEST_F(GatewayQuarantine, StartsAgainWithAFurtherBindingButNotWithOtherChanges) 
   write_record(bundle_id, removed_);
   run_for(quarantine_duration - 100s);
   EXPECT_TRUE(is_address_free());
+}
+
+TEST_F(GatewayQuarantine, KeepsAChangeThatCameWithoutANotice) {
+  removed_.set_epoch(3);
+  store_.write_key(make_bundle_key(bundle_id), removed_.SerializeAsString());
+  run_for(quarantine_duration);
+  run_for(2s);
+  EXPECT_TRUE(is_address_free());
+  ledger::BundleRecord record;
+  ASSERT_TRUE(record.ParseFromString(store_.read_key(make_bundle_key(bundle_id)).value));
+  EXPECT_EQ(record.epoch(), 3);
 }
 
 TEST_F(GatewayQuarantine, LateClaimOfTheRemovedBundleDoesNotTakeTheAddressBack) {

@@ -93,7 +93,8 @@ class MemoryStore final : public Store {
     for (const auto& [key, entry] : entries_) {
       if (key.starts_with(watch.prefix)) update.entries.push_back(entry);
     }
-    watch.handle_update(std::move(update));
+    // The callback may cancel its own watch.
+    std::function(watch.handle_update)(std::move(update));
   }
 
   void notify_watches(const KeyValue& entry) {

@@ -145,14 +145,14 @@ class CommandLine {
   }
 
   void add_maintenance_commands() {
-    CLI::App* drain = add_command(app_, "drain", "Move all traffic off a server, until undrain",
+    CLI::App* drain = add_command(app_, "drain", "Move all traffic off a server or a gateway, until undrain",
                                   [this] { return run_drain(connect_to_group(), name_, drain_options_); });
-    drain->add_option("NAME", name_, "Server name")->required();
+    drain->add_option("NAME", name_, "Server or gateway name")->required();
     drain->add_flag("!--no-wait", drain_options_.should_wait, "Return before the bundles have moved");
-    drain->add_flag("--force", drain_options_.is_forced, "Drain although the other servers lack the slots");
-    add_command(app_, "undrain", "Let a drained server take traffic again",
+    drain->add_flag("--force", drain_options_.is_forced, "Drain although the others cannot take the load");
+    add_command(app_, "undrain", "Let a drained server or gateway take traffic again",
                 [this] { return run_undrain(connect_to_group(), name_); })
-        ->add_option("NAME", name_, "Server name")
+        ->add_option("NAME", name_, "Server or gateway name")
         ->required();
     add_command(app_, "rebalance", "Even out the servers' bundles", [this] {
       return run_rebalance(connect_to_group(), is_dry_run_);

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "ctl/cli/gateway_drain.h"
 #include "ctl/cli/group_view.h"
 #include "ctl/maintenance.h"
 
@@ -20,7 +21,8 @@ using Statuses = std::map<ServerId, management::ServerStatus>;
 
 ServerId find_server(const Members& members, const std::string& name) {
   const auto entry = std::ranges::find_if(members, [&](const auto& member) { return member.second.name() == name; });
-  if (entry == members.end()) throw std::runtime_error(fmt::format("no server is named {}", absl::CHexEscape(name)));
+  if (entry == members.end())
+    throw std::runtime_error(fmt::format("no server or gateway is named {}", absl::CHexEscape(name)));
   return entry->first;
 }
 
@@ -108,6 +110,7 @@ void apply_rebalance(Context& context, const ledger::RebalanceRecord& record, ui
 }  // namespace
 
 Report run_drain(Context& context, const std::string& name, DrainOptions options) {
+  if (auto report = drain_gateway(context, name, options)) return std::move(*report);
   const Members members = context.ledger.list_members();
   const ServerId server_id = find_server(members, name);
   Report report;
@@ -123,6 +126,7 @@ Report run_drain(Context& context, const std::string& name, DrainOptions options
 }
 
 Report run_undrain(Context& context, const std::string& name) {
+  if (auto report = undrain_gateway(context, name)) return std::move(*report);
   set_server_drained(context.ledger, find_server(context.ledger.list_members(), name), false);
   return {{{"name", name}, {"state", "undrained"}}, fmt::format("{} is no longer drained\n", name)};
 }

@@ -8,6 +8,7 @@
 #include "ctl/ledger_client.h"
 #include "ctl/provisioning_keys.h"
 #include "ledger/keys.h"
+#include "ledger/shard_notice.h"
 #include "ledger/subscriber_record.h"
 
 namespace stackbond {
@@ -187,8 +188,11 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   match_pools(records, result);
   restore_names(records, result.contents);
   restore_last_identifier(records, knowledge.is_complete, result.contents);
-  for (const MergedRecord& merged : records)
+  for (const MergedRecord& merged : records) {
     result.contents[make_bundle_key(merged.id)] = merged.record.SerializeAsString();
+    const Transaction::Write notice = make_notice(merged.id, merged.record);
+    result.contents[notice.key] = notice.value.value_or("");
+  }
   return result;
 }
 

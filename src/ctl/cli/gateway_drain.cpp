@@ -1,0 +1,73 @@
+#include "ctl/cli/gateway_drain.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "ctl/cli/group_view.h"
+#include "ctl/maintenance.h"
+
+namespace stackbond::ctl {
+namespace {
+
+constexpr Duration poll_interval = 100ms;
+constexpr Duration drain_timeout = 20s;
+
+using Gateways = std::map<GatewayId, ledger::GatewayRecord>;
+
+Gateways::const_iterator find_gateway(const Gateways& gateways, const std::string& name) {
+  return std::ranges::find_if(gateways, [&](const auto& entry) { return entry.second.name() == name; });
+}
+
+std::optional<management::GatewayStatus> query_gateway(const Context& context, const ledger::GatewayRecord& gateway,
+                                                       std::vector<std::string>& warnings) {
+  const auto response = query_targets(context, {{gateway.name(), gateway.trunk_address()}}, {}, warnings).front();
+  return response ? std::optional(response->gateway()) : std::nullopt;
+}
+
+void wait_until_drained(const Context& context, const ledger::GatewayRecord& gateway) {
+  for (const TimePoint deadline = read_monotonic_clock() + drain_timeout;; std::this_thread::sleep_for(poll_interval)) {
+    std::vector<std::string> warnings;
+    const auto status = query_gateway(context, gateway, warnings);
+    if (!status) throw std::runtime_error(warnings.front() + "; it stays drained");
+    if (status->is_drained()) return;
+    if (read_monotonic_clock() < deadline) continue;
+    throw std::runtime_error(fmt::format("{} still serves {} shards after {} s; it keeps trying", gateway.name(),
+                                         status->shards_size(), to_seconds(drain_timeout)));
+  }
+}
+
+}  // namespace
+
+std::optional<Report> drain_gateway(Context& context, const std::string& name, DrainOptions options) {
+  const Gateways gateways = context.ledger.list_gateways();
+  const auto gateway = find_gateway(gateways, name);
+  if (gateway == gateways.end()) return std::nullopt;
+  Report report;
+  const bool is_running = query_gateway(context, gateway->second, report.warnings).has_value();
+  const auto is_successor = [&](const auto& entry) {
+    const auto status =
+        entry.first == gateway->first ? std::nullopt : query_gateway(context, entry.second, report.warnings);
+    return status && status->is_ready() && !status->is_draining();
+  };
+  if (is_running && !options.is_forced && std::ranges::none_of(gateways, is_successor)) {
+    throw std::runtime_error(
+        fmt::format("no other gateway is ready to take the shards of {}; --force drains it once one is", name));
+  }
+  set_gateway_drained(context.ledger, gateway->first, true);
+  if (is_running && options.should_wait) wait_until_drained(context, gateway->second);
+  const char* state = is_running && !options.should_wait ? "draining" : "drained";
+  report.json = {{"name", name}, {"state", state}};
+  report.text = fmt::format("{} is {}\n", name, state);
+  return report;
+}
+
+std::optional<Report> undrain_gateway(Context& context, const std::string& name) {
+  const Gateways gateways = context.ledger.list_gateways();
+  const auto gateway = find_gateway(gateways, name);
+  if (gateway == gateways.end()) return std::nullopt;
+  set_gateway_drained(context.ledger, gateway->first, false);
+  return Report{{{"name", name}, {"state", "undrained"}}, fmt::format("{} is no longer drained\n", name)};
+}
+
+}  // namespace stackbond::ctl

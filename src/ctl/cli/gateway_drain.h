@@ -1,0 +1,14 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "ctl/cli/maintenance_commands.h"
+
+namespace stackbond::ctl {
+
+// These return nothing if no gateway has that name.
+std::optional<Report> drain_gateway(Context& context, const std::string& name, DrainOptions options);
+std::optional<Report> undrain_gateway(Context& context, const std::string& name);
+
+}  // namespace stackbond::ctl

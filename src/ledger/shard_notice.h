@@ -1,0 +1,32 @@
+#pragma once
+
+// A gateway learns of new owners from their claims, so it does not watch the bundles' records. Any other change of a
+// record also writes a notice, in the same transaction, under a prefix that only the shard's holder watches.
+
+#include <string>
+
+#include "ledger/keys.h"
+#include "ledger/store.h"
+
+namespace stackbond {
+
+inline std::string make_notice_prefix(GatewayId shard_id) {
+  return std::string(ledger_prefix) + "notices/" + std::to_string(to_underlying(shard_id)) + "/";
+}
+
+// The value is the BundleRecord. A gateway writes back one with quarantined bindings, and needs less of any other.
+inline Transaction::Write make_notice(BundleId bundle_id, const ledger::BundleRecord& record) {
+  ledger::BundleRecord notice;
+  notice.set_ipv4_address(record.ipv4_address());
+  notice.set_ipv6_prefix(record.ipv6_prefix());
+  *notice.mutable_routed_prefixes() = record.routed_prefixes();
+  notice.set_gateway_id(record.gateway_id());
+  notice.set_epoch(record.epoch());
+  notice.set_owner_id(record.owner_id());
+  notice.set_owner_incarnation(record.owner_incarnation());
+  notice.set_is_resigned(record.is_resigned());
+  return {make_notice_prefix(static_cast<GatewayId>(record.gateway_id())) + std::to_string(to_underlying(bundle_id)),
+          (record.quarantined_bindings().empty() ? notice : record).SerializeAsString()};
+}
+
+}  // namespace stackbond

@@ -1,0 +1,54 @@
+#include "tests/checker/history_fixture.h"
+
+namespace stackbond::lab {
+namespace {
+
+// Gateway 1 fails at 10 s. One downstream packet each is offered at 8 s, 10.2 s and 12 s, and none arrives.
+class GatewayCheck : public HistoryTest {
+ protected:
+  void SetUp() override {
+    HistoryTest::SetUp();
+    record_event(GatewayObserved{shard});
+    record_event(ShardObserved{shard, GatewayId{1}, GatewayId{2}, StateSource::ledger, 1});
+    uint32_t id = 0;
+    for (const Duration time : std::array<Duration, 3>{8s, 10200ms, 12s}) {
+      time_ = time;
+      offer_packet(Direction::down, id++);
+    }
+  }
+
+  void fail_gateway() { events_.push_back({10s, 0, GatewayFaulted{14s, GatewayId{1}}}); }
+  void move_shard(StateSource source) {
+    events_.push_back({10600ms, 0, ShardObserved{shard, GatewayId{2}, {}, source, 2}});
+  }
+
+  static constexpr GatewayId shard{1};
+  const Violations one_uncounted{{"uncounted_loss", 1}};
+};
+
+TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentToTheFailedGateway) {
+  fail_gateway();
+  move_shard(StateSource::replica);
+  EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), Violations{});
+  EXPECT_EQ(check_events({.lost_count = 1, .failover_count = 1}), one_uncounted);
+}
+
+TEST_F(GatewayCheck, ExcusesNothingUnlessTheCountersDeclareAFailover) {
+  fail_gateway();
+  move_shard(StateSource::replica);
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+}
+
+TEST_F(GatewayCheck, ExcusesNothingAroundAPlannedHandover) {
+  move_shard(StateSource::handover);
+  EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
+}
+
+TEST_F(GatewayCheck, HoldsTheKernelsDropsToTheShardsCounter) {
+  fail_gateway();
+  EXPECT_EQ(check_events({.lost_count = 1, .unattributed_count = 2}), Violations{});
+  EXPECT_EQ(check_events({.lost_count = 1, .unattributed_count = 1}), one_uncounted);
+}
+
+}  // namespace
+}  // namespace stackbond::lab

@@ -1,0 +1,56 @@
+#include <csignal>
+
+#include "tests/end_to_end/lab_fixture.h"
+
+namespace stackbond::lab {
+namespace {
+
+class GatewayLabTest : public LabTest {
+ protected:
+  [[nodiscard]] bool is_served_by(const std::string& name) const { return show_bundle().at("gateway") == name; }
+
+  void wait_for_standby() const {
+    ASSERT_TRUE(wait_until([&] {
+      return run_ctl({"show", "gateways"}).at("gateways").at(1).at("standby_for").size() == 1;
+    }));
+  }
+};
+
+TEST_F(GatewayLabTest, DrainLosesNothingAndAStandbyReplacesAPausedGateway) {
+  start_lab({});
+  NumberedStream connection = start_stream(StreamKind::echoed_tcp);
+  {
+    NumberedStream upstream = start_stream(StreamKind::upstream_udp);
+    ASSERT_TRUE(upstream.wait_for_delivery());
+    EXPECT_EQ(run_ctl({"drain", "gateway-0"}).at("state"), "drained");
+    EXPECT_TRUE(is_served_by("gateway-1"));
+    EXPECT_THAT(
+        [&] {
+          std::ignore = run_ctl({"drain", "gateway-1"});
+        },
+        testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("no other gateway is ready")));
+    std::ignore = run_ctl({"undrain", "gateway-0"});
+    ASSERT_TRUE(wait_until([&] { return is_served_by("gateway-0"); }));
+    expect_complete_delivery(upstream);
+    EXPECT_EQ(show_bundle().at("down").at("lost_packets"), 0);
+    EXPECT_EQ(show_bundle().at("gateway_failovers"), 0);
+  }
+
+  wait_for_standby();
+  NumberedStream upstream = start_stream(StreamKind::upstream_udp);
+  ASSERT_TRUE(upstream.wait_for_delivery());
+  const nlohmann::json before = show_bundle();
+  const pid_t process_id = read_topology().at("gateways").at(0).at("pid");
+  ASSERT_EQ(kill(process_id, SIGSTOP), 0);
+  EXPECT_TRUE(wait_until([&] { return has_logged("gateway-1", "source=REPLICA") && can_ping_core(); }));
+  ASSERT_EQ(kill(process_id, SIGCONT), 0);
+  ASSERT_TRUE(wait_until([&] { return has_logged("gateway-0", "lost a shard"); }));
+  EXPECT_EQ(upstream.stop().order_error_count, 0);
+  expect_complete_delivery(connection, 15s);
+  const nlohmann::json after = show_bundle();
+  EXPECT_EQ(after.at("gateway_failovers"), 1);
+  EXPECT_GT(after.at("up").at("delivered_bytes"), before.at("up").at("delivered_bytes"));
+}
+
+}  // namespace
+}  // namespace stackbond::lab

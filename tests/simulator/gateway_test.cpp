@@ -1,0 +1,134 @@
+#include "ledger/keys.h"
+#include "tests/simulator/test_plan.h"
+
+namespace stackbond::lab {
+namespace {
+
+// Sites 0 and 2 belong to the shard of gateway 0, and sites 1 and 3 to that of gateway 1.
+class ShardTest : public testing::Test {
+ protected:
+  static ledger::ShardRecord read_first_shard(Simulation& simulation) {
+    ledger::ShardRecord record;
+    EXPECT_TRUE(record.ParseFromString(
+        simulation.get_group().infrastructure.ledger.read_key(make_shard_key(GatewayId{1})).value));
+    return record;
+  }
+
+  static management::BundleCounters read_first_site(Simulation& simulation) {
+    const FabricHost host = get_gateway_host(read_first_shard(simulation).holder_id() - 1);
+    return simulation.query_process(host, std::array{size_t{0}})
+        .value_or(management::Response())
+        .bundle_counters()
+        .at(0);
+  }
+
+  static void expect_no_loss(const Report& report) {
+    EXPECT_EQ(report["delivery_ratio"]["down"], 1);
+    EXPECT_EQ(report["delivery_ratio"]["up"], 1);
+    EXPECT_EQ(report["unconfirmed_packets"], 0);
+  }
+
+  SimulationPlan plan = make_test_plan(3, 4, 12s);
+};
+
+class GatewayFaultTest : public ShardTest, public testing::WithParamInterface<std::pair<FaultKind, PartitionPeers>> {};
+
+TEST_P(GatewayFaultTest, StandbyTakesOverAndTheShardReturns) {
+  add_fault(plan, GetParam().first, 2s, 3s).peers = GetParam().second;
+  Simulation simulation(plan);
+  simulation.run_until(4s);
+  EXPECT_EQ(read_first_shard(simulation).holder_id(), 2);
+  const Report report = finish_and_expect_pass(simulation);
+  EXPECT_EQ(read_first_shard(simulation).holder_id(), 1);
+  EXPECT_EQ(report["stall_ms"]["gateway_faulted"]["count"], 2);
+  EXPECT_LT(report["stall_ms"]["gateway_faulted"]["max"], 1000);
+  EXPECT_LT(report["stall_ms"]["unaffected"]["max"], 100);
+  EXPECT_EQ(report["sites"]["owner_changes"], 0);
+  EXPECT_EQ(report["sites"]["unchecked"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, GatewayFaultTest,
+                         testing::Values(std::pair{FaultKind::gateway_crash, PartitionPeers::all},
+                                         std::pair{FaultKind::gateway_pause, PartitionPeers::all},
+                                         std::pair{FaultKind::gateway_partition, PartitionPeers::all},
+                                         std::pair{FaultKind::gateway_partition, PartitionPeers::servers}));
+
+TEST_F(ShardTest, CountersSurviveTheGatewayAndTheOwnerTogether) {
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::server_crash, 5s, std::nullopt, {0});
+  add_fault(plan, FaultKind::gateway_crash, 5s, std::nullopt);
+  Simulation simulation(plan);
+  const Report report = finish_and_expect_pass(simulation);
+  EXPECT_LT(report["orphan_stall_ms"]["max"], 1500);
+  const management::BundleCounters counters = read_first_site(simulation);
+  EXPECT_EQ(counters.gateway_failovers(), 1);
+  // 50 packets of 200 bytes a second, for 12 s less the stall and the replica's age.
+  EXPECT_GT(counters.up().delivered_bytes(), 100'000);
+  EXPECT_GT(counters.down().delivered_bytes(), 100'000);
+}
+
+TEST_F(ShardTest, CountersOfABundleWithoutOwnerSurviveTheOnlyGateway) {
+  plan.scenario.servers.gateway_count = 1;
+  plan.configure_server = [](ServerOptions& options) { options.idle_timeout = 2s; };
+  add_fault(plan, FaultKind::site_power_loss, 2s, std::nullopt);
+  add_fault(plan, FaultKind::gateway_crash, 10s, 500ms);
+  Simulation simulation(plan);
+  simulation.run_until(9900ms);
+  ASSERT_EQ(simulation.get_group().read_bundle_record(0).owner_id(), 0);
+  const management::BundleCounters before = read_first_site(simulation);
+  finish_and_expect_pass(simulation);
+  const management::BundleCounters after = read_first_site(simulation);
+  EXPECT_GT(before.up().delivered_bytes(), 0);
+  EXPECT_EQ(after.up().delivered_bytes(), before.up().delivered_bytes());
+  EXPECT_EQ(after.down().delivered_bytes(), before.down().delivered_bytes());
+  EXPECT_EQ(after.down().lost_packets(), before.down().lost_packets());
+}
+
+TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGateway) {
+  plan.scenario.servers.gateway_count = 1;
+  add_fault(plan, FaultKind::gateway_pause, 2s, 1s);
+  Simulation simulation(plan);
+  const Report report = finish_and_expect_pass(simulation);
+  const management::BundleCounters counters = read_first_site(simulation);
+  const Report& down = report["traffic"]["down"];
+  EXPECT_GT(counters.shard_unattributed_packets(), 100);
+  EXPECT_EQ(counters.shard_unattributed_packets(),
+            down["offered_packets"].get<uint64_t>() - down["delivered_packets"].get<uint64_t>());
+  EXPECT_EQ(counters.gateway_failovers(), 0);
+}
+
+TEST_F(ShardTest, RestartOfEveryGatewayLosesNothing) {
+  add_fault(plan, FaultKind::rolling_restart, 1s, std::nullopt, {0}).restarts_gateways = true;
+  plan.scenario.duration = 20s;
+  Simulation simulation(plan);
+  const Report report = finish_and_expect_pass(simulation);
+  expect_no_loss(report);
+  EXPECT_EQ(simulation.get_group().gateways[1].get_start_count(), 2);
+  const management::BundleCounters counters = read_first_site(simulation);
+  EXPECT_EQ(counters.up().delivered_bytes(), 200 * counters.up().delivered_packets());
+  EXPECT_EQ(counters.down().delivered_bytes(), 200 * counters.down().delivered_packets());
+  EXPECT_EQ(counters.gateway_failovers(), 0);
+}
+
+TEST_F(ShardTest, LeaseNeedsNoLedger) {
+  add_fault(plan, FaultKind::ledger_stop, 2s, 8s);
+  expect_no_loss(run_and_expect_pass(plan));
+}
+
+TEST_F(ShardTest, ShortPauseMovesNothingAndLosesNothing) {
+  add_fault(plan, FaultKind::gateway_pause, 2s, 300ms);
+  expect_no_loss(run_and_expect_pass(plan));
+}
+
+TEST_F(ShardTest, GatewayWithoutADeadlineFilterIsNotReplaced) {
+  plan.has_deadline_filter = false;
+  add_fault(plan, FaultKind::gateway_pause, 2s, 4s);
+  Simulation simulation(plan);
+  simulation.run_until(5900ms);
+  EXPECT_EQ(read_first_shard(simulation).standby_id(), 2);
+  EXPECT_EQ(read_first_shard(simulation).holder_id(), 1);
+  finish_and_expect_pass(simulation);
+}
+
+}  // namespace
+}  // namespace stackbond::lab
