@@ -82,7 +82,9 @@ TimePoint FailureDetector::poll() {
   last_heartbeat_time_ = now;
   for (auto& [target_id, target] : targets_) {
     if (lateness > heartbeat_interval) target.last_answered_time = std::min(now, target.last_answered_time + lateness);
-    messenger_.add_message(target_id).mutable_heartbeat_request()->set_send_time(now.time_since_epoch().count());
+    control::HeartbeatRequest& request = *messenger_.add_message(target_id).mutable_heartbeat_request();
+    request.set_send_time(now.time_since_epoch().count());
+    request.set_has_quorum(context_.has_quorum());
     if (!is_silent(target)) continue;
     for (const ServerId monitor_id : target.other_monitors) send_liveness_report(monitor_id, target_id, target);
     evict_if_agreed(target_id, target);

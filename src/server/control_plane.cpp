@@ -4,6 +4,7 @@
 
 #include "base/token_bucket.h"
 #include "group/failure_detector.h"
+#include "group/ledger_isolation.h"
 #include "server/bundle_mover.h"
 #include "server/change_notifier.h"
 #include "server/drain_controller.h"
@@ -165,6 +166,7 @@ class ControlPlane::Impl {
 
   void answer_heartbeat(ServerId sender, const control::HeartbeatRequest& request) {
     if (!health_.is_healthy(context_.now)) return;
+    if (ledger_isolation_.check_request(context_.has_quorum(), request.has_quorum(), context_.now)) return;
     control::HeartbeatResponse& response = *messenger_.add_message(sender).mutable_heartbeat_response();
     response.set_request_send_time(request.send_time());
     response.set_incarnation(to_underlying(membership_.get_incarnation()));
@@ -298,6 +300,7 @@ class ControlPlane::Impl {
   BundleMover mover_;
   DrainController drain_;
   HealthMonitor health_;
+  LedgerIsolation ledger_isolation_;
   QueryService queries_;
   TokenBucket log_budget_{100ms, 50};
 };

@@ -61,6 +61,16 @@ TEST(SearchTest, IdleChannelLeavesAnEvictedIngress) {
   finish_and_expect_pass(simulation);
 }
 
+// Servers 1, 2, 5 and 6 lose the ledger hosts and nothing else. They are both coordinators of some of the orphans.
+TEST(SearchTest, CoordinatorsWithoutTheLedgerAreEvicted) {
+  SimulationPlan plan = make_test_plan(20, 100, 13s);
+  plan.scenario.servers.seed_bids = {"default", "default", "default", "offload"};
+  plan.scenario.traffic.interactive_sites_percent = 0;
+  add_partition(plan, 1s, std::nullopt, {1, 2, 5, 6}, PartitionPeers::listed).peer_indexes = list_ledger_hosts(20);
+  add_fault(plan, FaultKind::server_crash, 9s, std::nullopt, {3});
+  EXPECT_EQ(run_and_expect_pass(plan)["eviction_count"], 5);
+}
+
 // Server 0 is at its limit for new bundles, and the second site is refused just before server 1 returns.
 TEST(SearchTest, RefusedSiteReturnsSoonAfterASlotDoes) {
   SimulationPlan plan = make_test_plan(2, 1, 9s);
