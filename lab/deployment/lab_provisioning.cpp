@@ -16,7 +16,7 @@ void add_lab_pools(LedgerClient& client, const DeploymentOptions& options) {
 }
 
 std::vector<Subscriber> add_lab_sites(LedgerClient& client, std::span<const Key> public_keys) {
-  std::vector<NewSubscriber> sites;
+  std::vector<SubscriberChange> sites;
   for (const Key& key : public_keys) sites.push_back({fmt::format("site-{}", sites.size()), key});
   return add_subscribers(client, sites);
 }

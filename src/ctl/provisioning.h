@@ -20,8 +20,6 @@
 
 namespace stackbond {
 
-using NewSubscriber = SubscriberChange;
-
 struct Subscriber {
   BundleId id{};
   ledger::BundleRecord record;

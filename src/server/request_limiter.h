@@ -21,6 +21,7 @@ class RequestLimiter {
   static constexpr int max_handshake_datagram_rate = 20'000;
   static constexpr int max_rate_per_source = 100;
   static constexpr int max_challenge_rate = 30'000;
+  static constexpr int max_new_stale_data_rate = 2000;
   static constexpr int max_stale_data_rate = 20'000;
   static constexpr int max_version_refusal_rate = 1000;
 
@@ -28,14 +29,22 @@ class RequestLimiter {
 
   explicit RequestLimiter(const ServerOptions& options);
 
+  // In flood mode, a join request or confirmation without a cookie is worth a MAC check only when its source repeats
+  // it, as every agent does. Returns false for any other.
+  bool screen_handshake_datagram(const SocketAddress& source, const ChannelHeader& header, ByteView datagram,
+                                 TimePoint now);
   // `datagram` is a join request with a valid MAC or a confirmation.
   Verdict check_handshake_datagram(const IpAddress& source, const ChannelHeader& header, ByteView datagram,
                                    TimePoint now);
   [[nodiscard]] Cookie make_cookie(const IpAddress& source, TimePoint now) const;
-  bool try_admit_stale_data(TimePoint now) { return stale_data_budget_.try_acquire_token(now); }
+  bool try_admit_stale_data(const SocketAddress& source, const ChannelHeader& header, TimePoint now);
   bool try_admit_version_refusal(TimePoint now) { return version_refusal_budget_.try_acquire_token(now); }
 
  private:
+  [[nodiscard]] bool has_valid_cookie(const IpAddress& source, const ChannelHeader& header, TimePoint now) const;
+  // Records that `source` has sent `value`, and returns whether it did so recently.
+  bool record_sighting(const SocketAddress& source, uint64_t value);
+  void charge_budgets(const ChannelHeader& header, ByteView datagram, TimePoint now);
   bool try_admit_without_cookie(const ChannelHeader& header, ByteView datagram, TimePoint now);
   [[nodiscard]] uint64_t hash_bytes(ByteView bytes) const;
 
@@ -43,6 +52,7 @@ class RequestLimiter {
   TokenBucket new_join_budget_;
   TokenBucket handshake_budget_;
   TokenBucket challenge_budget_;
+  TokenBucket new_stale_data_budget_;
   TokenBucket stale_data_budget_;
   TokenBucket version_refusal_budget_;
   // The fingerprints of the join requests admitted in the current and in the previous period.
@@ -50,6 +60,8 @@ class RequestLimiter {
   TimePoint rotation_time_ = distant_past;
   // Indexed by a keyed hash. Sources that collide share a budget.
   std::vector<TokenBucket> source_budgets_;
+  // A direct-mapped table of fingerprints. Empty until a limit is first exceeded.
+  std::vector<uint16_t> sightings_;
   TimePoint flood_end_time_ = distant_past;
 };
 

@@ -151,6 +151,8 @@ class Worker::Impl {
     const bool is_join = header.type == DatagramType::join_request && datagram.size() == join_request_size;
     const bool is_confirmation = header.type == DatagramType::confirmation && datagram.size() == announcement_size;
     if (!is_join && !is_confirmation) return count_drop(DropReason::malformed);
+    if (!request_limiter_.screen_handshake_datagram(path.remote, header, datagram, now))
+      return count_drop(DropReason::overload);
     if (is_join && !verify_join_request(datagram, options_.identity.public_key)) return count_drop(DropReason::forged);
     const auto verdict = request_limiter_.check_handshake_datagram(path.remote.address, header, datagram, now);
     if (verdict == RequestLimiter::Verdict::challenge) return send_cookie_challenge(path, header, datagram, now);
@@ -229,7 +231,7 @@ class Worker::Impl {
     StaleDataEntry& entry = stale_data_filter_[key % stale_data_filter_size];
     if ((entry.key == key && now < entry.next_time) || environment_.get_event_backlog() > max_backlog_for_stale_data)
       return;
-    if (!request_limiter_.try_admit_stale_data(now)) return;
+    if (!request_limiter_.try_admit_stale_data(record.path.remote, header, now)) return;
     entry = {key, now + stale_data_interval};
     const ByteView start = record.datagram.first(announcement_size);
     environment_.post_event(SiteRequestReceived{ingress_id, record.path, Bytes(start.begin(), start.end())});

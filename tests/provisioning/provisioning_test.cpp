@@ -21,7 +21,7 @@ class Provisioning : public testing::Test {
  protected:
   // Returns "ID ADDRESS GATEWAY" for each name.
   std::vector<std::string> add_names(const std::vector<std::string>& names) {
-    std::vector<NewSubscriber> subscribers;
+    std::vector<SubscriberChange> subscribers;
     subscribers.reserve(names.size());
     for (const std::string& name : names) subscribers.push_back({name, Key{1}});
     std::vector<std::string> descriptions;

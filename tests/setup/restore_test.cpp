@@ -128,7 +128,7 @@ TEST_F(RestoreTest, LeavesEachShardWithTheGatewayThatServesIt) {
   EXPECT_FALSE(result_.contents.contains(make_shard_key(GatewayId{5})));
 }
 
-TEST_F(RestoreTest, LeavesAReassignedAddressAndNameWithTheirNewSubscriber) {
+TEST_F(RestoreTest, LeavesAReassignedAddressAndNameWithTheirSubscriberChange) {
   add_knowledge(2, make_record("farm", first_address, 1), 40);
   reconcile();
   EXPECT_EQ(get_record(2).ipv4_address(), first_address);

@@ -30,7 +30,8 @@ TEST_F(Flood, SiteJoinsThroughServersThatForgedJoinsFlood) {
   run_flood(500ms);
   agent_.emplace(AgentOptions{bundle_id, site_keys_, identity_.public_key, {server_count, ChannelPolicy::normal}},
                  pool_, static_cast<AgentListener&>(*this), random_);
-  run_flood(100ms);
+  // The join and its confirmation each need a repeat before the server answers with a cookie.
+  run_flood(200ms);
   EXPECT_TRUE(agent_->get_term());
   EXPECT_THAT(refusals_, testing::IsEmpty());
   EXPECT_LT(reflected_size, injected_size / 5);
@@ -39,10 +40,10 @@ TEST_F(Flood, SiteJoinsThroughServersThatForgedJoinsFlood) {
 TEST_F(Flood, CycleOfReplayedJoinsCostsOneCommitEach) {
   std::vector<Bytes> requests;
   while (requests.size() < 20) requests.push_back(make_request(site_keys_));
-  size_t commit_count = 0;
-  // The gateway's checkpoints follow a timer.
+  int commit_count = 0;
   store_.before_transaction = [&](const Transaction& transaction) {
-    if (!transaction.writes.front().key.starts_with(make_account_prefix(GatewayId{1}))) ++commit_count;
+    commit_count +=
+        static_cast<int>(std::ranges::count(transaction.writes, make_bundle_key(bundle_id), &Transaction::Write::key));
   };
   for (int round = 0; round < 10; ++round) {
     for (const Bytes& request : requests) {
@@ -50,7 +51,7 @@ TEST_F(Flood, CycleOfReplayedJoinsCostsOneCommitEach) {
       run_for(20ms);
     }
   }
-  store_.before_transaction = nullptr;
+  store_.before_transaction = {};
   EXPECT_EQ(commit_count, 20);
   EXPECT_EQ(count_deliveries("100.64.0.2"), 2);
   restart_agent();
@@ -117,6 +118,16 @@ TEST_F(RequestLimiterTest, FloodModeNeedsAFreshCookieOfTheSourceAndEnds) {
   EXPECT_EQ(check_join(0, source_, limiter_.make_cookie(source_, now_ - 9s)), Verdict::admit);
   now_ += 2s;
   EXPECT_EQ(check_join(0, source_), Verdict::admit);
+}
+
+TEST_F(RequestLimiterTest, StaleDataAboveItsLimitNeedsARepeatFromTheSameSource) {
+  const auto try_admit = [&](uint32_t epoch, uint16_t port) {
+    return limiter_.try_admit_stale_data({source_, port}, {.epoch = Epoch{epoch}}, now_);
+  };
+  for (int index = 0; index < RequestLimiter::max_new_stale_data_rate; ++index) ASSERT_TRUE(try_admit(index, 1));
+  EXPECT_FALSE(try_admit(9999, 1));
+  EXPECT_FALSE(try_admit(9999, 2));
+  EXPECT_TRUE(try_admit(9999, 1));
 }
 
 TEST_F(RequestLimiterTest, SourceWithACookieUsesOnlyItsOwnBudget) {

@@ -52,7 +52,7 @@ class Benchmark {
   void measure_provisioning() {
     LedgerClient client(stores_.front(), 60s);
     add_pool(client, {.ipv4_prefix = *IpPrefix::parse("100.64.0.0/10"), .gateway_id = GatewayId{1}});
-    std::vector<NewSubscriber> subscribers;
+    std::vector<SubscriberChange> subscribers;
     for (size_t index = 0; index < options_.subscriber_count; ++index)
       subscribers.push_back({fmt::format("site-{}", index)});
     TimePoint start_time = read_monotonic_clock();
