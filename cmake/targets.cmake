@@ -5,7 +5,7 @@ target_compile_definitions(stackbond_options INTERFACE STACKBOND_VERSION="${PROJ
 target_compile_options(stackbond_options INTERFACE -Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 # g++ 12 reports false positives for these in std::string, std::vector and std::optional at -O2.
 target_compile_options(stackbond_options INTERFACE
-  $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow>)
+  $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread>)
 
 # Saves compile time (journal/test_time.md). It is off by default, because clang-tidy, clangd and ccache cannot use g++'s
 # precompiled headers. The Makefile turns it on.
