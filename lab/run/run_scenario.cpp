@@ -77,7 +77,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   const CpuList cpus = list_usable_cpus();
   RunSizing sizing = choose_sizing(plan, cpus.size());
   sizing.thread_count = std::min(options.thread_count.value_or(sizing.thread_count), plan.sites.size());
-  if (options.isolates_cpus) {
+  if (options.isolates_cpus || (sizing.thread_count >= 8 && sizing.thread_count < cpus.size())) {
     sizing.cpu_sets = split_cpus(cpus, sizing.thread_count);
     set_thread_cpus(sizing.cpu_sets.deployment);
   }
@@ -111,7 +111,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   observer.record_observations();
 
   DeploymentMeasurements measurements = observer.get_measurements();
-  measurements.cpu_seconds = std::max(cpu_seconds.get_total(), busy_seconds);
+  measurements.cpu_seconds = std::max(cpu_seconds.get_total(), options.isolates_cpus ? busy_seconds : 0);
   Report report = make_report(plan, checker.finish(), measurements);
   report["cpu_seconds"] = {
       {"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
