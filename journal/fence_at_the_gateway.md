@@ -26,7 +26,5 @@ and its send.
 - **A wrong assumption:** that a fenced owner can simply forget the bundle. If the gateway's epoch is ahead of the ledger's,
   the record names that owner for ever. It now commits a resignation, which normally fails and does no harm.
 
-## Open
-
-The gateway keeps the counters in memory and has no standby. Its restart keeps order and epochs, and loses some counts;
-`docs/guarantees.md` lists which.
+[gateway_takeover.md](gateway_takeover.md) and [counters_across_gateway_loss.md](counters_across_gateway_loss.md) cover the
+failure of the gateway itself.

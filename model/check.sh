@@ -1,16 +1,16 @@
 #!/bin/sh
-# Usage: check.sh [MACRO]
-# Without MACRO, verifies that no state of ownership.pml violates an assertion. With MACRO, which removes a mechanism,
-# verifies that one does.
+# Usage: [MODEL=NAME] check.sh [MACRO]
+# Without MACRO, verifies that no state of NAME.pml (default: ownership) violates an assertion. With MACRO, which
+# removes a mechanism, verifies that one does.
 set -eu
 
 model_directory=$(dirname "$(readlink -f "$0")")
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 cd "$build_directory"
-cp "$model_directory/ownership.pml" .
+cp "$model_directory/${MODEL:-ownership}.pml" model.pml
 
-spin ${1:+"-D$1"} -a ownership.pml
+spin ${1:+"-D$1"} -a model.pml
 cc -O1 -w -DSAFETY -DNOFAIR -DNOBOUNDCHECK -o pan pan.c
 # -b makes an exceeded depth limit an error.
 ./pan -b -n -m10000 -w24 >result.txt || true

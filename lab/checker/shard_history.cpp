@@ -61,6 +61,12 @@ bool has_other_fault(const DeploymentHistory& history, Duration fault_start, Int
          });
 }
 
+bool has_gateway_restart(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+    return fault.kind == FaultKind::rolling_restart && fault.restarts_gateways;
+  });
+}
+
 // A gateway neither writes nor reads a checkpoint during an outage or a fault of its own.
 Interval extend_over_outages(Interval interval, const DeploymentHistory& history, GatewayId holder, Duration age) {
   std::vector<Interval> outages = history.service_outages;
@@ -116,7 +122,13 @@ std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history,
     }
     std::optional<Duration> fault_start = find_fault_start(history, previous.holder, tenure);
     if (!fault_start) fault_start = find_fault_start(history, std::nullopt, tenure);
-    // A gateway that ends without a standby is no fault.
+    // The replica of a standby that failed first is as old as that fault.
+    if (fault_start && record.source == StateSource::replica) {
+      const Interval failure{*fault_start - replica_age, *fault_start + 1us};
+      fault_start = std::min(*fault_start, find_fault_start(history, record.holder, failure).value_or(*fault_start));
+    }
+    // A restart of the only gateway is no fault. Any other failover without one is the service's own doing.
+    if (!fault_start && (record.source != StateSource::ledger || !has_gateway_restart(context.plan.scenario))) continue;
     const Duration start = fault_start.value_or(time - load_duration);
     const bool has_replica = record.source == StateSource::replica;
     const Duration age =

@@ -9,8 +9,9 @@ namespace {
 
 // How long a draining holder without a standby waits for an offer.
 constexpr Duration standby_search_timeout = 1s;
-// After a handover both gateways announce the shard for this long, so that the core is never without a route.
-constexpr Duration announcement_overlap = 300ms;
+// After a handover both gateways announce the shard for this long, so that the core is never without a route. A router
+// may use both meanwhile, so it is well below the time for which this gateway forwards.
+constexpr Duration announcement_overlap = 40ms;
 
 }  // namespace
 

@@ -26,6 +26,8 @@ constexpr Duration isolation_timeout = 400ms;
 constexpr Duration min_isolated_tenure = 1500ms;
 // The shard returns to its home gateway after that has been the standby for this long.
 constexpr Duration return_delay = 3s;
+// Lets the announcement end on time.
+constexpr Duration forwarding_poll_interval = 10ms;
 constexpr size_t max_deferred_bytes = size_t{256} << 20;
 
 }  // namespace
@@ -209,7 +211,7 @@ TimePoint Shard::poll_forwarding() {
   const bool is_abandoned = get_holder_id() == get_self_id() &&
                             context_.now >= std::max(role_time_, context_.last_no_quorum_time) + handover_timeout;
   // The standby closes the connection once it has read ForwardingFinished.
-  if (standby_link_ && !is_abandoned) return deadline;
+  if (standby_link_ && !is_abandoned) return std::min(deadline, context_.now + forwarding_poll_interval);
   close_standby_link();
   set_role(Role::idle);
   return no_deadline;

@@ -39,6 +39,11 @@ TEST_F(GatewayCheck, ExcusesNothingUnlessTheCountersDeclareAFailover) {
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
 }
 
+TEST_F(GatewayCheck, ExcusesNothingInAFailoverWithoutAFault) {
+  move_shard(StateSource::replica);
+  EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
+}
+
 TEST_F(GatewayCheck, ExcusesNothingAroundAPlannedHandover) {
   move_shard(StateSource::handover);
   EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);

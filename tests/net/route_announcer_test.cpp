@@ -1,34 +1,7 @@
-#include "net/route_announcer.h"
-
-#include <libmnl/libmnl.h>
-#include <linux/rtnetlink.h>
-
-#include "tests/net/private_network.h"
+#include "tests/net/announced_routes.h"
 
 namespace stackbond {
 namespace {
-
-// Returns the number of routes in the announcer's table, of both address families.
-size_t count_routes() {
-  const NetlinkSocket socket(mnl_socket_open(NETLINK_ROUTE), mnl_socket_close);
-  std::vector<uint32_t> buffer(8192);
-  nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
-  request->nlmsg_type = RTM_GETROUTE;
-  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
-  mnl_nlmsg_put_extra_header(request, sizeof(rtmsg));
-  EXPECT_GT(mnl_socket_sendto(socket.get(), request, request->nlmsg_len), 0);
-  const auto count_route = [](const nlmsghdr* message, void* count) {
-    const auto* route = static_cast<const rtmsg*>(mnl_nlmsg_get_payload(message));
-    if (route->rtm_table == RouteAnnouncer::routing_table_id) ++*static_cast<size_t*>(count);
-    return MNL_CB_OK;
-  };
-  size_t count = 0;
-  for (int status = MNL_CB_OK; status == MNL_CB_OK;) {
-    const ssize_t size = check_system_call(mnl_socket_recvfrom(socket.get(), buffer.data(), 4 * buffer.size()), "recv");
-    status = mnl_cb_run(buffer.data(), size, 0, 0, count_route, &count);
-  }
-  return count;
-}
 
 using RouteAnnouncerTest = PrivateNetworkTest;
 

@@ -1,0 +1,39 @@
+# Counters across the loss of a gateway
+
+## Problem
+
+A loss counter must never undercount, and it did. A restart reset the counters of bundles without an owner. Packets in a
+broken trunk, and those that the kernel dropped at a paused gateway, reached no counter. The checker skipped all counters
+after a gateway crash, and the simulator's core queue was unlimited ([test_changes_review.md](test_changes_review.md)).
+
+## Where the counters survive
+
+| Option | Verdict |
+|---|---|
+| A file on the gateway's disk | Not built. It does not reach the standby. |
+| The ledger alone | At an affordable 30 kB/s, a round over 10,000 busy bundles takes 20 s (computed). Too old for a gateway and an owner that fail together. |
+| The standby alone | Nothing survives the only gateway, or a power loss. |
+| The owner's copy, the standby and the ledger, merged | Chosen. |
+
+A delayed copy cannot simply be continued. The site's report includes packets that the failed gateway handed out after the
+copy, and they would cancel an equal number of lost ones. The copy's pending packets therefore become `unconfirmed`, and
+`owner_failure` never decreases.
+
+Downstream bytes are those that the owner numbered. The agent's report would be exact, but the subscriber controls it, and
+the figure is for billing.
+
+## Packets that no gateway read
+
+| Option | Verdict |
+|---|---|
+| Add an upper bound to each bundle's `unconfirmed` | The only true bound is the line rate times the outage. It would hide every real figure. |
+| Let the core number its packets | Exact, but no router does it, so it would pass only in the lab. |
+| Count per destination in a BPF program | A map update per packet, and it dies with the host. |
+| Count the kernel's drops per shard, and declare each failover per bundle | Chosen. |
+
+The checker holds the counters to that. A missing packet is excused only if the bundle declares a failover and the core
+offered it between the last surviving copy and the route change, which is 0.7 s around a single fault. Every other missing
+packet must be in the bundle's counters or in the shard's drop count, which all of its bundles share.
+
+With the counters judged and a queue of 64 packets, random seeds found four defects in the new takeover
+([gateway_takeover.md](gateway_takeover.md)), two of them as uncounted loss.
