@@ -102,7 +102,6 @@ class Worker::Impl {
 
   BundleTable& get_bundles() { return bundles_; }
   void set_cpu_utilization(double utilization) { status_.cpu_utilization = utilization; }
-  void count_overload_drops(uint64_t count) { status_.drops[DropReason::overload] += count; }
 
   TimePoint poll(TimePoint now) {
     const TimePoint deadline = bundles_.poll(now);
@@ -286,8 +285,6 @@ void Worker::handle_command(WorkerCommand command, TimePoint now) {
 }
 
 void Worker::set_cpu_utilization(double utilization) { impl_->set_cpu_utilization(utilization); }
-
-void Worker::count_overload_drops(uint64_t count) { impl_->count_overload_drops(count); }
 
 TimePoint Worker::poll(TimePoint now) { return impl_->poll(now); }
 

@@ -43,8 +43,6 @@ class Worker {
   void handle_command(WorkerCommand command, TimePoint now);
   // Reports the thread's recent CPU use, from 0 to 1.
   void set_cpu_utilization(double utilization);
-  // The thread has discarded `count` datagrams that it had no time for.
-  void count_overload_drops(uint64_t count);
   TimePoint poll(TimePoint now);
 
  private:

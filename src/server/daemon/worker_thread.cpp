@@ -4,7 +4,6 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include "net/backlog_limiter.h"
 #include "wire/channel_header.h"
 
 namespace stackbond {
@@ -101,24 +100,19 @@ MutableByteView WorkerThread::append_datagram(const DatagramPath& path, size_t s
   return endpoint.get_sender().append_datagram({endpoint.get_socket().get_local_address(), path.remote}, size);
 }
 
-template <typename Handler>
-void WorkerThread::add_endpoint(const UdpEndpoint& endpoint, Handler handle_datagram) {
-  loop_.add_reader(
-      endpoint.get_socket().get_descriptor(), [this, &endpoint, handle_datagram, limiter = BacklogLimiter()]() mutable {
-        const bool has_backlog = endpoint.receive_datagrams(receiver_, max_datagrams_per_iteration, handle_datagram);
-        worker_.count_overload_drops(limiter.limit_backlog(endpoint, receiver_, has_backlog, read_monotonic_clock()));
-        return has_backlog;
-      });
-}
-
 void WorkerThread::add_descriptors() {
   for (const UdpEndpoint& endpoint : site_endpoints_) {
-    add_endpoint(endpoint, [this](const ReceivedDatagram& datagram, TimePoint now) {
-      worker_.handle_site_datagram(datagram.path, datagram.payload, now);
+    loop_.add_reader(endpoint.get_socket().get_descriptor(), [this, &endpoint] {
+      return endpoint.receive_datagrams(receiver_, max_datagrams_per_iteration,
+                                        [this](const auto& datagram, TimePoint now) {
+                                          worker_.handle_site_datagram(datagram.path, datagram.payload, now);
+                                        });
     });
   }
-  add_endpoint(tunnel_endpoint_, [this](const ReceivedDatagram& datagram, TimePoint now) {
-    worker_.handle_tunnel_datagram(datagram.payload, now);
+  loop_.add_reader(tunnel_endpoint_.get_socket().get_descriptor(), [this] {
+    return tunnel_endpoint_.receive_datagrams(
+        receiver_, max_datagrams_per_iteration,
+        [this](const auto& datagram, TimePoint now) { worker_.handle_tunnel_datagram(datagram.payload, now); });
   });
   loop_.add_reader(commands_.get_descriptor(), [this] {
     return commands_.consume_messages(max_commands_per_iteration, [this](WorkerCommand command) {

@@ -39,8 +39,6 @@ class WorkerThread final : private DatagramSender {
   // Sends to a site from the socket of `path.local`.
   MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
 
-  template <typename Handler>
-  void add_endpoint(const UdpEndpoint& endpoint, Handler handle_datagram);
   void add_descriptors();
   void run(uint16_t worker_index);
   TimePoint poll_and_flush();
