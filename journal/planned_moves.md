@@ -44,12 +44,20 @@ geostationary sites at 31 Mbit/s each. It stays, because the promise is no loss 
 
 ## Real processes
 
-`stackbond-lab run lab/scenarios/rolling_restart.toml --scale 0.02 --traffic-scale 0.3`, without the gateways' restart, on
-22 shared cores at a load average of 60: 24 servers and 800 sites at 0.37 Gbit/s. All 4.6 million packets arrived, the
-worst added delay was 83 ms, and each server took 2.3 s, of which 1.5 s is the wait for the router.
+All runs shared a 32-core machine with other work, at a load average of 60 to 95, so scheduling delays are in every figure.
+They use `lab/scenarios/rolling_restart.toml` with `--scale 0.02 --traffic-scale 0.3`: 800 sites at 0.37 Gbit/s.
 
-A run with 5,000 sites on four servers was invalid: on the same crowded machine the generator fell behind before the first
-restart, and delivery collapsed to 75%. Simulated at 0.3 of its traffic, it lost nothing and added at most 31 ms.
+| Restarted | Packets not delivered | Worst added delay |
+|---|---|---|
+| 24 servers, 2.3 s each, of which 1.5 s is the wait for the router | 0 of 4.6 million | 83 ms |
+| 24 servers and both gateways | 14 queue drops of 7.3 million | 468 ms |
+| 2 of 6 servers and both gateways, three seeds | 0, 0, 0 | 342, 111, 115 ms |
+
+Three runs with 5,000 sites on four servers prove nothing: the servers were starved of CPU, as they were in a run without
+any restart, and two of the three were invalid. Simulated, that case lost nothing and added at most 31 ms. The first two
+showed about 12 port changes per move, though. Each new term makes a site probe all of its channels, and in a rolling
+restart one server receives every bundle, so the rate went from 2,000 moves a second to 500 per worker. That gain is not
+measured.
 
 ## Random simulations
 

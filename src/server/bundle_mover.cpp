@@ -5,10 +5,11 @@
 namespace stackbond {
 namespace {
 
-// At most 2,000 moves start per second, which keeps the commit queues short.
-constexpr Duration tick_interval = 5ms;
-constexpr size_t max_start_count_per_tick = 10;
-constexpr size_t max_move_count = 256;
+// At most 500 moves start per second and worker. Each new term makes a site probe all of its channels, and one server
+// may receive all of the bundles.
+constexpr Duration tick_interval = 10ms;
+constexpr size_t max_start_count_per_tick = 5;
+constexpr size_t max_move_count = 512;
 // Longer than a worker waits for the site.
 constexpr Duration flush_timeout = 2500ms;
 // The time from the flush to the fence. It bounds the stall when the ledger loses its quorum during a move.
@@ -75,7 +76,7 @@ TimePoint BundleMover::start_moves(bool is_draining) {
   const ServerId required_id = is_draining ? no_server : transfers_.front().destination_id;
   if (!bid_book_.ensure_fresh_bids({&required_id, 1})) return bid_book_.get_round_deadline();
   if (is_draining) resign_if_cut_off();
-  for (size_t count = 0; count < max_start_count_per_tick && moves_.size() < max_move_count; ++count) {
+  for (size_t count = 0; count < max_start_count_per_tick * worker_count_ && moves_.size() < max_move_count; ++count) {
     last_candidate_id_ = ownership_.get_next_bundle_id(last_candidate_id_);
     const size_t move_count = moves_.size();
     start_move(last_candidate_id_, required_id);

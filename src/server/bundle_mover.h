@@ -14,11 +14,12 @@ namespace stackbond {
 class BundleMover {
  public:
   BundleMover(ControlContext& context, const Directory& directory, Messenger& messenger, Ownership& ownership,
-              Ownership::CommandSink post_command)
+              uint16_t worker_count, Ownership::CommandSink post_command)
       : context_(context),
         directory_(directory),
         messenger_(messenger),
         ownership_(ownership),
+        worker_count_(worker_count),
         post_command_(std::move(post_command)),
         bid_book_(context, directory, messenger) {}
 
@@ -65,6 +66,7 @@ class BundleMover {
   const Directory& directory_;
   Messenger& messenger_;
   Ownership& ownership_;
+  uint16_t worker_count_;
   Ownership::CommandSink post_command_;
   BidBook bid_book_;
   std::map<BundleId, Move> moves_;

@@ -59,7 +59,7 @@ class ControlPlane::Impl {
         join_tracker_(context_, handshaker_),
         change_notifier_(context_, directory_, cache_, messenger_),
         mover_(
-            context_, directory_, messenger_, ownership_,
+            context_, directory_, messenger_, ownership_, options.worker_count,
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
         drain_(context_, directory_, membership_),
         health_(options),
