@@ -6,9 +6,16 @@
 
 #include "ctl/cli/provisioning_commands.h"
 #include "ledger/bundle_state.h"
+#include "ledger/keys.h"
 
 namespace stackbond::ctl {
 namespace {
+
+template <typename Id, typename Record>
+void add_record(const KeyValue& entry, std::string_view prefix, std::map<Id, Record>& records) {
+  const auto id = parse_key_id(entry.key);
+  if (id && entry.key.starts_with(prefix)) records[static_cast<Id>(*id)] = parse_ledger_record<Record>(entry);
+}
 
 std::vector<OptionalResponse> query_concurrently(
     const std::vector<QueryTarget>& targets,
@@ -31,6 +38,14 @@ std::vector<OptionalResponse> query_concurrently(
 }
 
 }  // namespace
+
+GroupView::GroupView(LedgerClient& client) {
+  for (const KeyValue& entry : client.read_prefix(std::string(group_prefix))) {
+    add_record(entry, member_prefix, members);
+    add_record(entry, gateway_prefix, gateways);
+    add_record(entry, shard_prefix, shards);
+  }
+}
 
 const ledger::MemberRecord* GroupView::find_owner(const ledger::BundleRecord& record) const {
   const auto entry = members.find(static_cast<ServerId>(record.owner_id()));

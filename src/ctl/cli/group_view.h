@@ -19,8 +19,7 @@ struct QueryTarget {
 
 // The members and gateways of the ledger at one time.
 struct GroupView {
-  explicit GroupView(LedgerClient& client)
-      : members(client.list_members()), gateways(client.list_gateways()), shards(client.list_shards()) {}
+  explicit GroupView(LedgerClient& client);
 
   // Returns nothing if the bundle has no owner, or its owner has been evicted or has restarted since.
   [[nodiscard]] const ledger::MemberRecord* find_owner(const ledger::BundleRecord& record) const;

@@ -38,8 +38,11 @@ std::string format_traffic(const Json& bundle) {
   std::string text;
   const Json& plan = bundle["rate_plan"];
   if (!plan["down_mbps"].is_null() || !plan["up_mbps"].is_null()) {
-    text += fmt::format("  rate plan: {} Mbit/s down, {} up\n", format_value(plan["down_mbps"]),
-                        format_value(plan["up_mbps"]));
+    const auto format_limit = [](const Json& mbps) {
+      return mbps.is_null() ? "unlimited" : fmt::format("{:g} Mbit/s", mbps.get<double>());
+    };
+    text +=
+        fmt::format("  rate plan: {} down, {} up\n", format_limit(plan["down_mbps"]), format_limit(plan["up_mbps"]));
   }
   if (const Json& traffic = bundle["traffic"]; !traffic.is_null()) {
     text += fmt::format("  traffic: {} Mbit/s down, {} up; {} KiB queued\n", format_value(traffic["down_mbps"]),
