@@ -129,12 +129,16 @@ class SiteChecks {
 
 class Sink final : public EventSink {
  public:
-  Sink(const RunPlan& plan, std::vector<SiteChecks>& sites, DeploymentHistory& history)
-      : plan_(plan), sites_(sites), history_(history), buckets_(sites.size() / sites_per_bucket + 1) {}
+  Sink(const RunPlan& plan, std::vector<SiteChecks>& sites, DeploymentHistory& history, size_t site_stride)
+      : plan_(plan),
+        sites_(sites),
+        history_(history),
+        bucket_width_(sites_per_bucket * site_stride),
+        buckets_(sites.size() / bucket_width_ + 1) {}
 
   // Events wait in buckets of neighboring sites, so that a site's state is loaded into the cache once for many events.
   void record_event(const Event& event) override {
-    std::vector<Event>& bucket = buckets_.at(event.site_index / sites_per_bucket);
+    std::vector<Event>& bucket = buckets_.at(event.site_index / bucket_width_);
     bucket.push_back(event);
     __builtin_prefetch(bucket.data() + std::min(bucket.size() + 1, bucket.capacity()), 1);
     if (bucket.size() == bucket_size) check_bucket(bucket);
@@ -183,6 +187,7 @@ class Sink final : public EventSink {
   std::vector<SiteChecks>& sites_;
   DeploymentHistory& history_;
   Findings findings_;
+  size_t bucket_width_;
   std::vector<std::vector<Event>> buckets_;
 };
 
@@ -199,7 +204,9 @@ Checker::Checker(const RunPlan& plan) : state_(new State{plan, std::vector<SiteC
 
 Checker::~Checker() = default;
 
-EventSink& Checker::add_sink() { return state_->sinks.emplace_back(state_->plan, state_->sites, state_->history); }
+EventSink& Checker::add_sink(size_t site_stride) {
+  return state_->sinks.emplace_back(state_->plan, state_->sites, state_->history, site_stride);
+}
 
 Findings Checker::finish() {
   Findings findings;
