@@ -27,7 +27,7 @@ Figures are measured on real processes.
 - **Tunnels batch poorly in a large group.** With 24 servers, a worker forwards only a few datagrams per millisecond to 23
   peers, so most tunnel datagrams hold one record. The cost table assumed full batches.
 - **Under overload the fallback adds load.** Late answers look like a dead ingress, so agents change ports and ask for relayed
-  replies: one saturated run had 78,000 moves and 2.7 million relayed datagrams. This is open.
+  replies: one saturated run had 78,000 moves and 2.7 million relayed datagrams. See [overload.md](overload.md).
 
 ## Limit
 

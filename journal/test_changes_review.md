@@ -8,8 +8,8 @@ acknowledgements or addresses.
 
 ## Changes that hide a product limit
 
-These do not satisfy the rule: the test was right, or its replacement is less strict. [guarantees.md](../docs/guarantees.md)
-states each limit, except the one that is in [bonding.md](../docs/bonding.md).
+These do not satisfy the rule: the test was right, or its replacement is less strict. The last section says what became of
+them.
 
 | Commit | Change | Promise weakened | Verdict |
 |---|---|---|---|
@@ -44,3 +44,27 @@ states each limit, except the one that is in [bonding.md](../docs/bonding.md).
 
 `is_service_possible` in `lab/checker/observations.cpp` treats the crash of any one gateway as an outage for every site,
 including those of the other gateways. The documented assumption names only the bundle's own gateway.
+
+## Follow-up
+
+This part is model-labelled too. Its author wrote the fixes, but not the changes that were rejected.
+
+| Rejected change | Now |
+|---|---|
+| The satellite excuse | Removed. The agent searches from several ports ([port_search.md](port_search.md)). |
+| The slowdown floor | Removed. Requests and probes back off. |
+| A later fault of the same owner | No longer restarts the limit. |
+| The empty rotation | Not under DNS publication, and a start that takes over 1.5 s is not excused. |
+| The idle timeout with a tight `max_bundles` | Combined again, with the liveness check. `server_full` has a shorter retry delay. |
+| `early_skip` | A literal 800 ms. |
+| One gateway excusing all sites | Only that gateway's sites. |
+
+Five excuses are new, each for an interval in which no path exists: no server that reaches both the sites and its peers, a rotation
+of isolated servers only, a drain of every candidate, a site without a channel that works in both directions, and a slowed
+channel's backlog from before a site started. No independent review has checked them.
+
+`tests/end_to_end/failover_test.cpp` was changed after it failed and before its first commit: an iperf3 load was added, and the
+channels went from 10 to 5 Mbit/s. **The test was right, and the load hid a product limit.** An idle channel whose ingress server
+had died was reported as up for 25 s, and was no spare in that time. The owner now asks for a probe of each channel whose
+ingress was evicted. The test runs at 10 Mbit/s, idle and loaded, with its 15 s limits. A blackhole on an idle channel is still
+noticed only after up to 25 s; [bonding.md](../docs/bonding.md) says so.
