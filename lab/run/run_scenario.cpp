@@ -77,7 +77,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   const CpuList cpus = list_usable_cpus();
   RunSizing sizing = choose_sizing(plan, cpus.size());
   sizing.thread_count = std::min(options.thread_count.value_or(sizing.thread_count), plan.sites.size());
-  if (options.isolates_cpus || (sizing.thread_count >= 8 && sizing.thread_count < cpus.size())) {
+  if (options.isolates_cpus || (sizing.thread_count >= large_thread_count && sizing.thread_count < cpus.size())) {
     sizing.cpu_sets = split_cpus(cpus, sizing.thread_count);
     set_thread_cpus(sizing.cpu_sets.deployment);
   }

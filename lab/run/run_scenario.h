@@ -16,8 +16,8 @@ struct RunOptions {
   std::filesystem::path state_directory;
   // Empty: chosen from the offered packet rate.
   std::optional<size_t> thread_count;
-  // Gives each generator thread a CPU of its own and the deployment the rest, and counts all busy time of the rest. It
-  // is off because any other job on the machine would count too. Turn it on for benchmarks (journal/efficiency.md).
+  // Gives the deployment its own CPUs in a run of any size, and counts all busy time on them. It is off because any
+  // other job on the machine would count too. Turn it on for benchmarks (journal/efficiency.md).
   bool isolates_cpus = false;
   // Adds the key "timeline" to the report.
   bool records_timeline = false;

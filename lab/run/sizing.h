@@ -5,6 +5,9 @@
 
 namespace stackbond::lab {
 
+// From this many threads on, each generator thread gets a CPU of its own.
+inline constexpr size_t large_thread_count = 8;
+
 // How much of the lab a scenario needs.
 struct RunSizing {
   size_t thread_count = 1;

@@ -89,8 +89,13 @@ TimePoint BundleTable::poll(TimePoint now) {
   }
   bundles_to_poll_.clear();
   TimePoint deadline = std::min(timers_.get_next_deadline(), ingress_check_time_);
-  for (auto& [gateway_id, trunk] : trunks_) deadline = std::min(deadline, trunk.poll(now));
-  return deadline;
+  for (auto& [gateway_id, trunk] : trunks_) {
+    deadline = std::min(deadline, trunk.poll(now));
+    if (trunk.take_flush_request()) pending_trunks_.add_peer(&trunk);
+  }
+  return std::min(deadline, pending_trunks_.write_due(
+                                now, [](const TrunkClient* /*trunk*/) { return false; },
+                                [](TrunkClient* trunk) { trunk->flush_records(); }));
 }
 
 std::vector<GatewayId> BundleTable::get_reachable_gateways() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/timer_wheel.h"
+#include "base/write_coalescer.h"
 #include "server/owned_bundle.h"
 
 namespace stackbond {
@@ -59,6 +60,8 @@ class BundleTable {
   Counters<WorkerCounter>& counters_;
   // A trunk is never removed, so bundles may refer to it.
   std::map<GatewayId, TrunkClient> trunks_;
+  // A gateway writes each message to the core by itself, so fewer messages save system calls at both ends.
+  WriteCoalescer<TrunkClient*> pending_trunks_{{.write_interval = 1ms, .max_delay = 3500us}};
   absl::flat_hash_map<BundleId, Entry> entries_;
   std::vector<BundleId> bundles_to_poll_;
   // The bundles of the trunk message being handled.

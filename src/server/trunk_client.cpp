@@ -92,9 +92,13 @@ void TrunkClient::end_terms() {
   if (std::exchange(state_, State::closed) != State::closed) callbacks_.handle_disconnected();
 }
 
+void TrunkClient::flush_records() {
+  has_requested_flush_ = false;
+  writer_.flush(output_);
+}
+
 TimePoint TrunkClient::poll(TimePoint now) {
   if (is_connected()) {
-    writer_.flush(output_);
     is_congested_ =
         (state_ == State::open ? transport_.get_backlog_size(stream_id_) : output_.held_bytes) > max_backlog_size;
   }

@@ -33,7 +33,10 @@ class TrunkClient {
   void set_address(const SocketAddress& address, TimePoint now);
   void handle_stream_data(ByteView data, TimePoint now);
   void handle_stream_closed(TimePoint now);
-  // Sends the queued records and heartbeats.
+  // Returns true once after each flush_records(), as soon as a record is queued.
+  bool take_flush_request() { return !writer_.empty() && !std::exchange(has_requested_flush_, true); }
+  void flush_records();
+  // Sends heartbeats.
   TimePoint poll(TimePoint now);
 
   // Requires is_connected().
@@ -82,6 +85,7 @@ class TrunkClient {
   State state_ = State::closed;
   trunk::Token token_{};
   bool is_congested_ = false;
+  bool has_requested_flush_ = false;
   // The next heartbeat, or the next attempt to connect.
   TimePoint next_tick_time_ = distant_past;
   // Counted in ticks and not in time, so that a stall of this worker is not held against the gateway.

@@ -169,6 +169,8 @@ class MessageWriter {
     size_ += record_size;
   }
 
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+
   template <typename Stream>
   void flush(Stream& stream) {
     if (size_ > 0) stream.send_message(ByteView(buffer_).first(std::exchange(size_, 0)));

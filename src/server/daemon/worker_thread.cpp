@@ -16,8 +16,6 @@ constexpr size_t queue_capacity = 8192;
 constexpr size_t max_datagrams_per_iteration = 256;
 constexpr size_t max_commands_per_iteration = 128;
 
-constexpr CoalescingOptions trunk_coalescing{.write_interval = 1ms, .max_delay = 3500us};
-
 UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSocket* frame_socket) {
   return {.max_segment_size = get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu),
           .selector_offset = worker_selector_offset,
@@ -66,8 +64,7 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
       tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get())),
       trunks_(loop_,
               {[this](StreamId id, ByteView data) { worker_.handle_stream_data(id, data, read_monotonic_clock()); },
-               [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }},
-              trunk_coalescing),
+               [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }}),
       commands_(queue_capacity),
       events_(queue_capacity),
       worker_(options, worker_index,
@@ -131,10 +128,10 @@ TimePoint WorkerThread::poll_and_flush() {
   const TimePoint now = read_monotonic_clock();
   measure_cpu_utilization(now);
   const TimePoint deadline = worker_.poll(now);
-  const TimePoint trunk_deadline = trunks_.flush_coalesced(now);
+  trunks_.flush();
   tunnel_endpoint_.flush(now);
   for (UdpEndpoint& endpoint : site_endpoints_) endpoint.flush(now);
-  return std::min({deadline, trunk_deadline, events_.flush(now)});
+  return std::min(deadline, events_.flush(now));
 }
 
 void WorkerThread::measure_cpu_utilization(TimePoint now) {
