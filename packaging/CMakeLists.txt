@@ -22,7 +22,8 @@ function(stackbond_add_package component program section summary)
   install(FILES ${page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man${section} COMPONENT ${component})
   install(FILES completion.bash RENAME ${program} DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
     COMPONENT ${component})
-  install(FILES debian/copyright DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/stackbond-${component} COMPONENT ${component})
+  install(FILES debian/copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md
+    DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/stackbond-${component} COMPONENT ${component})
 
   string(TOUPPER ${component} name)
   list(JOIN package_DEPENDS ", " depends)

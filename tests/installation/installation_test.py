@@ -123,6 +123,7 @@ class AnycastGuideTest(DeploymentTest):
             host.run_script(f"""cp /usr/share/stackbond/examples/{name}.toml /etc/stackbond/example.toml
                                 stackbond-{name} --check --config /etc/stackbond/example.toml""")
             wait_until(f"a keepalive of the {name}", lambda: "WATCHDOG=1" in host.read_log(f"stackbond-{name}"))
+        self.assertNotIn("CAP_", self.core.read_log("stackbond-server") + self.core.read_log("stackbond-gateway"))
         self.core.run_script("stackbondctl init /usr/share/stackbond/examples/group.toml --output-directory example")
         self.core.run_script("systemctl start stackbond-backup; test -s /var/lib/stackbond-backup/day-*")
         manual = self.core.run_script("dpkg-deb --extract stackbond-cli_*.deb cli; zcat cli/usr/share/man/man1/*")

@@ -169,6 +169,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   std::vector<MergedRecord> records = merge_records(extract_prefix(contents, bundle_prefix), knowledge);
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
+  contents.erase(std::string(rebalance_key));
   evict_members(contents);
   restore_shards(knowledge, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
