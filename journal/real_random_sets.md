@@ -20,7 +20,7 @@ Neither had appeared in the simulated sets. Sampling `ss` and `show bundle` each
 
 - **A channel kept datagrams of 548 bytes**, in 1 of 38 runs of one set, for 102 instead of 176 Mbit/s. A burst of random losses
   looked like an MTU black hole. A full-size datagram that was still in flight then arrived, which left no size to probe, and
-  only a probe's result raised the limit. Now any delivery does. The 80% above, 1 in 49 runs of its set, may be the same fault.
+  only a probe's result raised the limit. Now any delivery does. The 80% above, 1 in 50 runs of its set, may be the same fault.
 - **A 1.2 Mbit/s channel with a 2 s buffer blocked the stream for a second** at its first use. The timeout follows the measured
   delay, so it never expired. TCP retransmitted and stayed at a small window for 15 s. Now a queue on a channel with under a
   quarter of the faster ones' capacity counts as a stall.

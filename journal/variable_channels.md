@@ -23,7 +23,7 @@ Simulated, one CUBIC flow and a call, mean of four offsets into the traces:
 | 40 ms | 96.9% | 98.5% | 83% | 73 / 393 |
 
 With 25 ms, a full drain every second gave 94.5% and one every 8 s gave 96.9%. The choice is 15 ms and 4 s. On real processes
-it gained 1.7 to 3.6 Mbit/s in 25 of 26 pairs of runs (13 seeds, both directions). The other lost 5.5, which 26 repetitions
+it gained 1.7 to 3.8 Mbit/s in 25 of 26 pairs of runs (13 seeds, both directions). The other lost 5.5, which 26 repetitions
 did not reproduce; the MTU fault in [real_random_sets.md](real_random_sets.md) is the likely cause.
 
 Tried and dropped: draining also when the sender is not held back but the arrival rate is near the capacity. It lowered four
