@@ -26,6 +26,8 @@ With 25 ms, a full drain every second gave 94.5% and one every 8 s gave 96.9%. T
 it gained 1.7 to 3.8 Mbit/s in 25 of 26 pairs of runs (13 seeds, both directions). The other lost 5.5, which 26 repetitions
 did not reproduce; the MTU fault in [real_random_sets.md](real_random_sets.md) is the likely cause.
 
+Against MPTCP on the same six seeds and both directions, stackbond was ahead in all 12 pairs, by 0.2 to 3.8 Mbit/s.
+
 Tried and dropped: draining also when the sender is not held back but the arrival rate is near the capacity. It lowered four
 channels with 30 ms of jitter from 99.5 to 90.5%.
 
@@ -40,6 +42,9 @@ variable channel now counts as slow while a call needs it.
 | None, with the standing queue | 164 / 201 | 171 / 187 before the standing queue | 92% |
 | Packets are marked EF | 74 / 62 | 89 / 62 | 93% |
 | Unmarked, while the backlog reaches a slow channel | 94 / 157 | 80 / 61 | 92% |
+
+The unmarked rule has a cost on DSL with a low-orbit satellite, whose stalls start it: 92% of the ceiling instead of 96%, for a
+p99 of 95 instead of 112 ms.
 
 Applying the rule to every sparse flow was not built. BBR and short transfers keep no backlog, so any ping would confine them
 to the steady channels, such as 25 Mbit/s of DSL beside 100 of Starlink.

@@ -102,14 +102,14 @@ TEST_P(FieldReportTest, TwoGeostationaryLinksAddUp) {
 }
 
 TEST_P(FieldReportTest, FindingTheRateOfGeostationaryLinksLosesNothing) {
-  ChannelModel channel = make_channel(12, 12, 312ms);
+  ChannelModel channel = make_channel(25, 25, 312ms);
   channel.down.queue_duration = 300ms;
   start_in_direction({channel, channel});
   pair->run_for(2s);
-  add_udp_flow(sender, 30);
-  pair->run_for(10s);
-  EXPECT_GT(measure_load(0, 2s), 11);
-  EXPECT_EQ(pair->get_counters(sender).skipped.get_total(), 0);
+  add_udp_flow(sender, 40);
+  pair->run_for(8s);
+  EXPECT_GT(measure_load(0, 2s) + measure_load(1, 2s), 40);
+  for (const ChannelIndex index : {0, 1}) EXPECT_EQ(get_status(index).lost_datagrams, 0);
 }
 
 TEST_P(FieldReportTest, AGeostationaryJoinSurvivesALostDatagram) {

@@ -1,8 +1,13 @@
+#include <malloc.h>
+
 #include "agent/daemon/agent_daemon.h"
 #include "agent/daemon/status_socket.h"
 #include "net/daemon_main.h"
 
 int main(int argument_count, char** arguments) {
+  // Each source port has large buffers. With a fixed threshold, glibc maps them separately and returns them when the
+  // port closes. Its default would move them to the heap, which then fragments.
+  mallopt(M_MMAP_THRESHOLD, 32 << 10);
   const auto load_config = [](const stackbond::ConfigFile& file) {
     return std::bind_front(stackbond::run_agent, stackbond::read_agent_config(file));
   };
