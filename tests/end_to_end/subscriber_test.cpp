@@ -4,6 +4,7 @@
 
 #include "gateway/address_quarantine.h"
 #include "lab/deployment/address_plan.h"
+#include "lab/deployment/fabric.h"
 #include "lab/deployment/files.h"
 #include "tests/end_to_end/lab_fixture.h"
 
@@ -50,16 +51,13 @@ class SubscriberTest : public LabTest {
 
   // Routes `prefix` in the core and at the gateways as the site's own address is routed.
   void route_like_site(const std::string& prefix) const {
-    json hosts = read_topology().at("gateways");
-    hosts.push_back(read_topology().at("core"));
-    for (const json& host : hosts) {
-      const std::string name = host.at("namespace");
-      const json route = json::parse(run_in_namespace(name, {"ip", "-j", "route", "get", get_site_address()})).at(0);
-      std::vector<std::string> command{"ip", "route", "add", prefix, "dev", route.at("dev")};
-      if (route.contains("gateway"))
-        command.insert(command.end(), {"via", route.at("gateway"), "src", core_ipv4_address});
-      run_in_namespace(name, command);
+    const json gateways = read_topology().at("gateways");
+    for (const json& gateway : gateways) {
+      run_in_namespace(gateway.at("namespace"), {"ip", "route", "add", prefix, "dev", core_device_name});
     }
+    const std::string core = get_core_namespace();
+    const json route = json::parse(run_in_namespace(core, {"ip", "-j", "route", "get", get_site_address()})).at(0);
+    run_in_namespace(core, {"ip", "route", "add", prefix, "via", route.at("gateway"), "src", core_ipv4_address});
   }
 
   [[nodiscard]] std::unique_ptr<Process> start_in_namespace(const std::string& name, std::vector<std::string> arguments,
