@@ -56,8 +56,10 @@ They use `lab/scenarios/rolling_restart.toml` with `--scale 0.02 --traffic-scale
 Three runs with 5,000 sites on four servers prove nothing: the servers were starved of CPU, as they were in a run without
 any restart, and two of the three were invalid. Simulated, that case lost nothing and added at most 31 ms. The first two
 showed about 12 port changes per move, though. Each new term makes a site probe all of its channels, and in a rolling
-restart one server receives every bundle, so the rate went from 2,000 moves a second to 500 per worker. That gain is not
-measured.
+restart one server receives every bundle, so the rate went from 2,000 moves a second to 500 per worker. A fourth run, at that rate
+and with less contention, was valid: 5,000 sites on four single-worker servers at 65 Mbit/s, up to 1,667 moves and 4.8 s per
+restart, no packet lost, and at most 89 ms added. It does not separate the gain of the lower rate from that of the quieter
+machine.
 
 ## Random simulations
 
