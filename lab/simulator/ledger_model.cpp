@@ -101,7 +101,6 @@ std::vector<KeyValue> LedgerModel::read_prefix(std::string_view prefix) const {
 }
 
 LedgerModel::ObserverId LedgerModel::add_observer(const std::string& prefix, Observer observer) {
-  STACKBOND_CHECK(prefix.ends_with('/'));
   observers_[prefix][++observer_count_] = std::move(observer);
   return observer_count_;
 }
@@ -110,10 +109,13 @@ void LedgerModel::remove_observer(const std::string& prefix, ObserverId id) { ob
 
 void LedgerModel::notify_observers(const KeyValue& entry) {
   const std::string_view key = entry.key;
-  for (size_t slash = key.find('/'); slash != std::string_view::npos; slash = key.find('/', slash + 1)) {
-    const auto observers = observers_.find(key.substr(0, slash + 1));
-    if (observers == observers_.end()) continue;
-    for (const auto& [id, observer] : observers->second) observer(entry);
+  for (size_t index = key.find_first_of("/_"); index != std::string_view::npos;
+       index = key.find_first_of("/_", index + 1)) {
+    for (const size_t size : {index, index + 1}) {
+      const auto observers = observers_.find(key.substr(0, size));
+      if (observers == observers_.end()) continue;
+      for (const auto& [id, observer] : observers->second) observer(entry);
+    }
   }
 }
 

@@ -46,7 +46,7 @@ class LedgerModel {
   [[nodiscard]] KeyValue read_key(const std::string& key) const;
   [[nodiscard]] std::vector<KeyValue> read_prefix(std::string_view prefix) const;
 
-  // `prefix` ends with a slash. The observer must not add or remove observers.
+  // `prefix` ends at a slash or an underscore of the keys. The observer must not add or remove observers.
   ObserverId add_observer(const std::string& prefix, Observer observer);
   void remove_observer(const std::string& prefix, ObserverId id);
 

@@ -35,16 +35,17 @@ void Shard::set_record(const KeyValue& entry) {
   record_.Clear();
 }
 
-void Shard::commit_record(const ledger::ShardRecord& record) {
+void Shard::commit_record(const ledger::ShardRecord& record, std::vector<Transaction::Write> writes) {
   proposed_record_ = record;
   const std::string key = make_shard_key(id_);
   const std::string value = record.SerializeAsString();
-  context_.store.commit_transaction(
-      {{{key, revision_}}, {{key, value}}}, [this, key, value, revision = revision_](const TransactionResult& result) {
-        proposed_record_.reset();
-        const KeyValue entry = result.is_applied ? KeyValue{key, value, result.revision} : result.current[0];
-        if (entry.revision > revision_ || revision == revision_) set_record(entry);
-      });
+  writes.push_back({key, value});
+  context_.store.commit_transaction({{{key, revision_}}, std::move(writes)}, [this, key, value, revision = revision_](
+                                                                                 const TransactionResult& result) {
+    proposed_record_.reset();
+    const KeyValue entry = result.is_applied ? KeyValue{key, value, result.revision} : result.current[0];
+    if (entry.revision > revision_ || revision == revision_) set_record(entry);
+  });
 }
 
 void Shard::set_role(Role role) {

@@ -4,6 +4,7 @@
 
 #include "gateway/account_store.h"
 #include "gateway/address_quarantine.h"
+#include "gateway/epoch_reader.h"
 #include "gateway/holder_link.h"
 #include "gateway/standby_link.h"
 
@@ -71,7 +72,7 @@ class Shard {
   [[nodiscard]] GatewayId get_standby_id() const { return static_cast<GatewayId>(record_.standby_id()); }
   void set_role(Role role);
   void set_record(const KeyValue& entry);
-  void commit_record(const ledger::ShardRecord& record);
+  void commit_record(const ledger::ShardRecord& record, std::vector<Transaction::Write> writes = {});
   void follow_record();
   bool divert_core_packet(ByteView packet);
   void reset_fence();
@@ -85,6 +86,7 @@ class Shard {
   void acquire_shard();
   void start_tenure();
   void load_accounts();
+  void prepare_takeover();
   void load_epochs();
   void apply_bundle_records(const WatchUpdate& update);
   void cancel_watch(std::optional<WatchId>& watch_id);
@@ -127,11 +129,12 @@ class Shard {
   AccountStore accounts_;
   AddressQuarantine quarantine_;
   // A watch that is cancelled after its snapshot.
-  std::optional<WatchId> read_watch_id_;
+  std::optional<WatchId> account_watch_id_;
+  std::optional<EpochReader> epoch_reader_;
   std::optional<WatchId> notice_watch_id_;
   // They apply after the epochs, whose snapshot may be older.
   std::vector<WatchUpdate> early_notices_;
-  // The fence has the epochs of a linearizable read that began after the previous holder had stopped.
+  // The fence has the epochs of a revision at which the previous holder had stopped.
   bool has_epochs_ = false;
   std::vector<DeferredMessage> deferred_messages_;
   size_t deferred_bytes_ = 0;

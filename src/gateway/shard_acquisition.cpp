@@ -16,6 +16,8 @@ constexpr Duration restart_delay = standby::lease_duration + 200ms;
 constexpr Duration takeover_delay_without_replica = 1s;
 // Lets a standby that was itself stalled read the heartbeats that wait for it.
 constexpr Duration stall_recovery_time = 150ms;
+// After this much silence the standby starts to read the epochs, which takes a large group about as long as the lease.
+constexpr Duration preparation_delay = 200ms;
 constexpr Duration offer_interval = 100ms;
 
 }  // namespace
@@ -55,6 +57,7 @@ TimePoint Shard::poll_standby() {
   // No lease is granted while a takeover may still apply.
   if (proposed_record_) return deadline;
 
+  prepare_takeover();
   const TimePoint takeover_time = get_takeover_time();
   if (context_.now >= takeover_time) {
     close_holder_link();
@@ -80,6 +83,12 @@ TimePoint Shard::get_offer_time() const {
     return id != get_holder_id() && get_distance(id) < get_distance(get_self_id());
   });
   return std::max(next_offer_time_, record_time_ + rank * offer_interval);
+}
+
+void Shard::prepare_takeover() {
+  const Duration silence = context_.now - std::max(last_grant_time_, context_.stall_end_time);
+  if (get_takeover_time() == no_deadline || silence < preparation_delay) return epoch_reader_.reset();
+  if (!epoch_reader_) epoch_reader_.emplace(context_.store, id_);
 }
 
 TimePoint Shard::get_takeover_time() const {
@@ -109,7 +118,7 @@ void Shard::acquire_shard() {
   record.set_is_takeover_allowed(context_.filter != nullptr);
   if (is_fence_complete_)
     record.set_source(holder_link_ ? ledger::ShardRecord::HANDOVER : ledger::ShardRecord::REPLICA);
-  commit_record(record);
+  commit_record(record, {EpochReader::make_barrier(id_, tenure_)});
 }
 
 void Shard::start_tenure() {
@@ -124,27 +133,28 @@ void Shard::start_tenure() {
   notice_watch_id_ = context_.store.start_watch(make_notice_prefix(id_), [this](WatchUpdate update) {
     has_epochs_ ? apply_bundle_records(update) : early_notices_.push_back(std::move(update));
   });
-  if (!has_epochs_) is_fence_complete_ ? load_epochs() : load_accounts();
+  if (has_epochs_) return epoch_reader_.reset();
+  if (!epoch_reader_) epoch_reader_.emplace(context_.store, id_);
+  if (!is_fence_complete_) load_accounts();
 }
 
 void Shard::load_accounts() {
   reset_fence();
-  read_watch_id_ = context_.store.start_watch(make_account_prefix(id_), [this](const WatchUpdate& snapshot) {
+  account_watch_id_ = context_.store.start_watch(make_account_prefix(id_), [this](const WatchUpdate& snapshot) {
     accounts_.load_accounts(snapshot, *fence_);
     fence_->start_recovery();
     is_fence_complete_ = true;
-    load_epochs();
+    cancel_watch(account_watch_id_);
   });
 }
 
 void Shard::load_epochs() {
-  cancel_watch(read_watch_id_);
-  read_watch_id_ = context_.store.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& snapshot) {
-    apply_bundle_records(snapshot);
-    has_epochs_ = true;
-    for (const WatchUpdate& update : std::exchange(early_notices_, {})) apply_bundle_records(update);
-    cancel_watch(read_watch_id_);
-  });
+  const auto records = epoch_reader_ && is_fence_complete_ ? epoch_reader_->take_records(tenure_) : std::nullopt;
+  if (!records) return;
+  epoch_reader_.reset();
+  apply_bundle_records(*records);
+  has_epochs_ = true;
+  for (const WatchUpdate& update : std::exchange(early_notices_, {})) apply_bundle_records(update);
 }
 
 void Shard::apply_bundle_records(const WatchUpdate& update) {

@@ -105,6 +105,7 @@ bool Shard::handle_standby_message(StreamId stream_id, ByteView message) {
 TimePoint Shard::poll_tenure() {
   const TimePoint now = context_.now;
   if (role_ == Role::loading) {
+    load_epochs();
     if (!has_epochs_) return no_deadline;
     if (holder_link_ && now < role_time_ + core_port_delay) return role_time_ + core_port_delay;
     spdlog::info("serving a shard: shard_id={} load_ms={:.0f}", to_underlying(id_), to_milliseconds(now - role_time_));
@@ -223,7 +224,8 @@ void Shard::close_standby_link() {
 
 void Shard::end_tenure() {
   tenure_ = {};
-  cancel_watch(read_watch_id_);
+  epoch_reader_.reset();
+  cancel_watch(account_watch_id_);
   cancel_watch(notice_watch_id_);
   for (const StreamId stream_id : fence_->list_trunks()) context_.acceptor.close_connection(stream_id);
 }

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "ledger/store.h"
+
+namespace stackbond {
+
+// Reads every bundle record as of the start of a tenure or later. A standby starts the read while it still waits for
+// the lease to end. The commit of the tenure also writes a barrier key under the watched prefix, and a watch reports
+// changes in order, so the records are current once the barrier has arrived.
+class EpochReader {
+ public:
+  EpochReader(Store& store, GatewayId shard_id);
+  EpochReader(const EpochReader&) = delete;
+  EpochReader& operator=(const EpochReader&) = delete;
+  ~EpochReader() { store_.cancel_watch(watch_id_); }
+
+  static Transaction::Write make_barrier(GatewayId shard_id, Incarnation tenure);
+
+  // Returns the latest version of each record, once, after the barrier of `tenure` has arrived.
+  std::optional<WatchUpdate> take_records(Incarnation tenure);
+
+ private:
+  void apply_update(WatchUpdate update);
+
+  Store& store_;
+  GatewayId shard_id_;
+  std::vector<KeyValue> snapshot_;
+  // The changes after `snapshot_`, by key.
+  std::map<std::string, KeyValue> changes_;
+  std::string barrier_value_;
+  WatchId watch_id_;
+};
+
+}  // namespace stackbond
