@@ -168,6 +168,8 @@ std::optional<size_t> ContinuityCheck::find_faulted_term(size_t fault_index, con
 void ContinuityCheck::judge_gateway_fault(const Fault& fault, const DeploymentHistory& history,
                                           const CheckContext& context) const {
   const Scenario& scenario = context.plan.scenario;
+  // A site that first joins after the fault has lost no service to it.
+  if (owner_changes_.empty() || owner_changes_.front().time >= get_fault_interval(scenario, fault).end) return;
   for (const Interval& gap : long_gaps_) {
     const auto overlaps_gap = [&](const Fault& other) {
       return other.is_server_fault() && get_fault_interval(scenario, other).overlaps(gap);

@@ -117,7 +117,9 @@ std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history,
     const Interval tenure{std::exchange(tenure_start, time), time};
     if (record.source == StateSource::handover) {
       const Interval forwarding{time - replica_age, time + forwarding_duration};
-      if (find_fault_start(history, previous.holder, forwarding)) intervals.push_back(forwarding);
+      // The successor's commit can take long, and the previous holder forwards from its start.
+      const std::optional<Duration> start = find_fault_start(history, previous.holder, forwarding);
+      if (start) intervals.push_back({std::min(*start - owner_copy_age, forwarding.begin), forwarding.end});
       continue;
     }
     std::optional<Duration> fault_start = find_fault_start(history, previous.holder, tenure);
