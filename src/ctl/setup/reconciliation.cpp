@@ -170,6 +170,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
   contents.erase(std::string(rebalance_key));
+  extract_prefix(contents, std::string(ledger_prefix) + "notices/");
   evict_members(contents);
   restore_shards(knowledge, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
