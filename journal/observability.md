@@ -7,7 +7,7 @@ every bundle record and every address binding, and a gateway's status walked all
 The targets with 40,000 subscribers were 200 ms for `status` and `show bundle` and 100 ms for a scrape, with at most a few
 bytes more per ledger commit and no further message per auction.
 
-All figures are measured on real processes, on a 32-core AMD EPYC VM that other builds kept at a load average of 70 to 115.
+All figures are measured on real processes, on a 32-core AMD EPYC VM that other builds kept at a load average of 55 to 115.
 docs/monitoring.md has the current ones.
 
 ## Where the epoch history lives
@@ -34,10 +34,12 @@ bundle; a screenshot showed it. The meter now uses only the link's own bytes.
 
 ## Counting bundles
 
-Reading and listing 40,000 records (`show bundles`) takes 0.93 s. `status` instead asks each server to count the partitions
-for which it ranks first, and reads the ledger only if the answers do not cover each partition exactly once: 88 and 114 ms
-(medians of two runs). Most of the rest is the start of the process (34 ms) and of gRPC. One read of the group's prefix
+Reading and listing 40,000 records (`show bundles`) takes 0.7 to 0.9 s. `status` instead asks each server to count the partitions
+for which it ranks first, and reads the ledger only if the answers do not cover each partition exactly once: 77 to 114 ms
+(medians of three runs). Most of the rest is the start of the process (34 ms) and of gRPC. One read of the group's prefix
 instead of three took `status` from 104 to 93 ms and `show bundle` from 127 to 116 ms (30 alternating calls, 5 servers).
+
+Beside an 800-site lab, Chromium and other builds (load average over 100), the medians were 298 and 223 ms.
 
 ## Metrics
 
@@ -46,7 +48,7 @@ path, and `/healthz` then proves that the event loop runs.
 
 Totals by loss reason are sums over all bundles. Keeping them incrementally would have touched every operation of
 `BundleAccount`, including restores. A scrape instead reads pages of 2,048 bundles: 3.5 ms of the gateway's thread per
-scrape, in 10 pages, with 40,000 subscribers on two gateways. The sums carry a `shard` label, because a takeover moves a shard's lifetime
+scrape with 40,000 subscribers on two gateways. The sums carry a `shard` label, because a takeover moves a shard's lifetime
 totals to another process, which Prometheus would take for a burst.
 
 ## Capture
