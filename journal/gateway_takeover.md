@@ -41,4 +41,20 @@ moves instead, with a token, and the owner's links never notice.
 
 ## Results
 
-Pending.
+The machine was shared, with a load average of 55 to 85 on 32 cores, and all figures are from a development build. Stalls are the
+longest gap of a flow that sends every 100 ms. Every run passed the checker.
+
+| Run, on real processes | Sites | Result |
+|---|---|---|
+| `gateway_faults.toml --scale 0.02 --traffic-scale 0.2` | 800 | Stall 713 ms at the median, 792 ms at most |
+| The same, `--scale 0.025 --traffic-scale 0.1 --seed 7104` | 1,000 | 729 ms, 799 ms |
+| The same, `--scale 0.05 --traffic-scale 0.1 --seed 7103` | 2,000 | 807 ms, 2,103 ms. The machine was starved: unaffected sites stalled for up to 1,022 ms. |
+| `gateway_and_owner_crash.toml --scale 0.025 --traffic-scale 0.15 --seed 7101` | 1,000 | 948 ms at most |
+| `rolling_restart.toml`, the same options | 1,000 | 0 of 5.7 million packets lost. The longest delay above the channel's was 241 ms, at any restart. |
+
+With 40,000 subscribers in the ledger and 16 or fewer connected, a new holder needed 421 to 492 ms after its commit to read
+the epochs (3 takeovers). Starting that read during the lease, behind a barrier key, left 27 and 36 ms (the first 2 of 3).
+Replicating each claim before it is accepted would remove the read, but puts the standby into every join; it was not built.
+
+A gateway used to watch every bundle record. It now watches notices, which no join writes. The saving in a dial storm was not
+measured.

@@ -22,6 +22,8 @@ them.
 | `2b96ee7` | The resume time restarts after any time in which no server is in rotation. | The same | Mostly a wrong test: no datagram can reach the group. It adds an assumption about the router. The interval also ends only when a server reports that it is ready, so a slow start is bounded by the 5 s liveness check alone. It applies under DNS publication too, where the rotation has no effect. |
 | `79dd68d` | `AFastAndASlowLineAddUp` measures after 15 s instead of 5 s. | None; throughput | Loosened in the commit that changed the product, with no reason given. It may hide a slower start on unequal lines. The 5 s are restored, with the fix in [slow_start.md](slow_start.md). |
 
+The unlimited core queue has since been undone ([counters_across_gateway_loss.md](counters_across_gateway_loss.md)).
+
 ## Changes that are right
 
 | Commit | Change | Verdict |

@@ -117,8 +117,10 @@ std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history,
     const Interval tenure{std::exchange(tenure_start, time), time};
     if (record.source == StateSource::handover) {
       const Interval forwarding{time - replica_age, time + forwarding_duration};
-      // The successor's commit can take long, and the previous holder forwards from its start.
-      const std::optional<Duration> start = find_fault_start(history, previous.holder, forwarding);
+      // An outage delays the successor's commit, and the previous holder forwards from its start.
+      const Duration handover_start = extend_over_outages(forwarding, history, record.holder, {}).begin;
+      const std::optional<Duration> start =
+          find_fault_start(history, previous.holder, {handover_start, forwarding.end});
       if (start) intervals.push_back({std::min(*start - owner_copy_age, forwarding.begin), forwarding.end});
       continue;
     }
