@@ -118,7 +118,7 @@ std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history,
     if (record.source == StateSource::handover) {
       const Interval forwarding{time - replica_age, time + forwarding_duration};
       // An outage delays the successor's commit, and the previous holder forwards from its start.
-      const Duration handover_start = extend_over_outages(forwarding, history, record.holder, {}).begin;
+      const Duration handover_start = extend_over_outages(forwarding, history, record.holder, owner_copy_age).begin;
       const std::optional<Duration> start =
           find_fault_start(history, previous.holder, {handover_start, forwarding.end});
       if (start) intervals.push_back({std::min(*start - owner_copy_age, forwarding.begin), forwarding.end});
