@@ -52,6 +52,9 @@ longest gap of a flow that sends every 100 ms. Every run passed the checker.
 | `gateway_and_owner_crash.toml --scale 0.025 --traffic-scale 0.15 --seed 7101` | 1,000 | 948 ms at most |
 | `rolling_restart.toml`, the same options | 1,000 | 0 of 5.7 million packets lost. The longest delay above the channel's was 241 ms, at any restart. |
 
+Simulated, without CPU limits: `gateway_and_owner_crash.toml --scale 0.25 --traffic-scale 0.01 --seed 7105`, with 10,000 sites,
+stalls for 904 ms at most. Random seeds 7,400,000 to 7,402,999 all pass.
+
 With 40,000 subscribers in the ledger, 16 of them connected, a new holder needed 421 to 492 ms after its commit to read
 the epochs (3 takeovers). Starting that read during the lease, behind a barrier key, left 27 and 36 ms (the first 2 of 3).
 Replicating each claim before it is accepted would remove the read, but puts the standby into every join; it was not built.
