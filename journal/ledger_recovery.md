@@ -37,7 +37,7 @@ server's compare-and-swap on a cached revision could then apply by coincidence a
 |---|---|
 | Raise the revision, so that processes can keep running | Not built. etcd 3.4.23 has no `--bump-revision`, and seeding its database file depends on internals. Every component would also have to handle records that go back in time. |
 | A generation condition in every transaction | Not built. Every join would pay for an event that may never happen. |
-| A process ends when the cluster identifier changes | Chosen. A restore becomes a restart of the group, which has to work anyway. The price is a stall of 1 to 2 s. |
+| A process ends when the cluster identifier changes | Chosen. A restore becomes a restart of the group, which has to work anyway. The price is a stall of 1 to 3 s. |
 
 The first plan was to reconcile with the gateways, which know each bundle's epoch and address but not its name or key.
 The coordinators turned out to be the better source: two of them watch each whole record. With the servers up, a backup
