@@ -28,3 +28,6 @@ Discarding alone made it worse: without the long delay to slow them, the agents 
 the size with mostly upstream load it had helped (0.82 against 1.11 Gbit/s, one run each). A fourth run with both is omitted,
 because the generator stalled for 17 s. Three of the five runs with discarding evicted servers, and none of the six without it; the
 likely cause is that emptying a socket delays the worker's progress report. That decided against it.
+
+With the queue limit and the probe budget, three runs had no uncounted packet and no eviction, at 3.57, 2.30 and 1.60 Gbit/s. The
+build also had other speed gains, so the rates do not measure these changes. The slowest run missed the join limit 1,990 times.

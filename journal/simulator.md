@@ -47,35 +47,51 @@ One more seed showed a small flow starving for 3.7 s. The first guess, a collisi
 packets cost their flow no deficit even when they were unconfirmed and had to be sent again. The link's own tests led to the
 same fix at the same time.
 
-## Where the limits were narrowed
+## Limits that were narrowed and restored
 
-These failures were not fixed in the product.
+The baseline excused satellite-only sites, repeated faults of one owner, slowdowns below 100 kbit/s and more
+([test_changes_review.md](test_changes_review.md)), and 7 of 50,000 fresh seeds still missed a time limit. Without those excuses
+and before any fix, 1 of seeds 1 to 20,000 failed. [port_search.md](port_search.md) has the fixes.
 
-- A fault of the next owner, or of the same owner after it has recovered, now has its own 3 s. Before, the checker added up a
-  chain of failovers and charged it to the first fault.
-- A site with only geostationary channels missed 3 s under several server faults in about 1 of 6,000 seeds, even after its
-  port timeout went from 1.35 s to 0.9 s. Each try of another ingress server costs a round trip, and ECMP picks at random.
-  Probing from several ports at once would help, and was not built. Such plans count the limit from the last fault.
-- The resume time does not count while no server is in rotation, as after a restart of the whole group.
-- A gateway that was paused for 42 s overflowed its socket buffer, and the packets that the kernel dropped were in no
-  bundle's counter. That is a limit of the product. The model's queue from the core is now unlimited.
-- An idle timeout of 3 s is not combined with a group that has no spare slots, which rightly refuses a released bundle.
-- A slowdown leaves a channel at least 100 kbit/s. Far below that, a join's own repeats fill the queue.
+Gateway takeovers, drains and key changes then entered the plans. Each range below was new when it ran, and ran once.
 
-## Result
+| Seeds | Commit | Failed | Causes |
+|---|---|---|---|
+| 7,000,001 to 7,010,000 | `9e03785` | 3 | Two of downstream counters after gateway faults, which pass now. In 7004328 a group without slots refused a bundle that the 3 s idle timeout had released. |
+| 8,000,001 to 8,010,000 | `c87d106` | 3 | Two more of counters, which pass now. In 8000979, overlapping pairwise partitions stalled a site with only a satellite left for 3.4 s. |
+| 9,000,001 to 9,010,000 | `ad138f6` | 5 | Downstream counters in 9000518, 9005964 and 9007169, and the resume time in 9005374 and 9009704. Not analysed. |
 
-At commit d344abe, seeds 1 to 10,000 pass. They were used to find the defects above, so seeds 1,000,001 to 1,030,000 were run
-once as a check, and 6 of them fail. They are open; the causes are read from their logs and not confirmed by a fix.
+So 10,000 new seeds have not passed together. Earlier ranges left two more kinds of failure open. A partition between an owner
+and the only reachable ingress evicts neither (2023935). On channels that are slowed to 20 to 30 kbit/s, below the offered load,
+repairs stall a flow for up to 5 s (2008906, 2034113, 6008836). These numbers refer to the plans of their time.
 
-| Seed | Miss | Cause |
-|---|---|---|
-| 1002199 | Resumed after 3.11 s | A new session's confirmations stayed on an isolated ingress, because a refused channel changes its port only at its next join. |
-| 1010186, 1014184, 1027969 | Resumed after 3.10 to 3.65 s | Most of 3 or 4 servers were cut off from the sites or from each other, and the search for a working ingress took several tries. |
-| 1015562 | Recovered 0.14 s late | One of two servers was in its hold-down, and `server_full` delays a retry by 3 to 4.5 s. |
-| 1018005 | A satellite join of 1.07 s | Without a quorum, and with one server cut off from the sites and another crashing twice. |
+## Soak
 
-Of seeds 100,001 to 110,000 and 500,001 to 510,000, two more found the `server_full` defect above. Seed 503979 is open: no channel
-of its site works in both directions ([stateless_forwarding.md](stateless_forwarding.md)). Seeds 1 to 10,000 pass at the baseline.
+Measured on real processes with `bench/soak.py`, on a machine that other work kept at a load of 60 to 90.
+
+| Seed | Memory, second to last quarter, MiB | Descriptors | Checker |
+|---|---|---|---|
+| 11 | Servers 44 to 49, 45 to 49 and 46 to 53; gateway 10 to 16. The last two exceed the limit. | Flat | Invalid: the machine stalled for up to 6 s, and time limits were missed. |
+| 12, a later build | Servers 38 to 39, 42 to 43 and 41 to 45; gateway 7 to 9. Within the limit, and at most 0.2 in the last quarter. | Flat | 188 faults and no safety violation. 10 joins took up to 1.5 s; the cause was not found. |
+
+The stalls of the first run filled a packet pool to 7.5 MB, against 1 MB in the second, and a pool keeps its blocks. That probably
+explains its growth.
+
+## 400,000 sites
+
+`growth.toml` did not finish in 63 minutes. At a tenth of the sites it took 324 s, with a flat profile: no function had over 4%,
+and nothing grew with the server count per join. Each event touches another site or server, so the time goes to cache misses.
+
+| Option | Result |
+|---|---|
+| Optimize one thread | Not pursued: the profile offers no factor of four. |
+| Parallel product logic under one event queue | Not built: the queue and the fabric, a fifth of the time, would stay serial. |
+| Lanes with windows of 100 µs, the fabric's delay | The first 5 s at full size take 95 CPU seconds in lanes. Scheduled on 16 threads their critical path is 17.9 s, because a window holds few events and a handshake takes 300 µs. 6.8 s are serial. |
+| Windows of 500 µs, with timers rounded to them | 74 CPU seconds, a critical path of 9.5 s and 5.2 s serial. Chosen. |
+| Idle threads spin with `sched_yield` | On a busy machine they got 15% of a CPU. They now sleep on a futex. |
+
+At a quarter of the sites the scenario keeps every promise in 727 CPU seconds. The full size ran only for its first 10 s, because
+no idle cores were available; [simulator.md](../docs/simulator.md#large-scenarios) extrapolates from the critical path above.
 
 ## Does the generator find subtle defects?
 
