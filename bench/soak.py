@@ -100,7 +100,7 @@ def check_growth(name: str, samples: list[Sample], duration_s: int) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--output-directory", type=Path, required=True, help="receives the scenario, samples and report")
+    parser.add_argument("--output-directory", type=Path, required=True, help="receives the samples and the report")
     parser.add_argument("--duration", type=int, default=1800, help="seconds, at least 60")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults and the traffic")
     parser.add_argument("--lab", type=Path, default=DEFAULT_LAB_PROGRAM, help="the stackbond-lab program")
