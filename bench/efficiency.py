@@ -62,7 +62,8 @@ def measure_openvpn() -> float:
         start_bytes, start_cpu_seconds = read_received_bytes(client), read_cpu_seconds(daemon)
         time.sleep(WINDOW_S)
         gigabits = (read_received_bytes(client) - start_bytes) * 8e-9
-        return gigabits / (read_cpu_seconds(daemon) - start_cpu_seconds)
+        cpu_seconds = read_cpu_seconds(daemon) - start_cpu_seconds
+    return gigabits / cpu_seconds
 
 
 def measure_stackbond(seed: int, options: argparse.Namespace) -> tuple[float, str]:
