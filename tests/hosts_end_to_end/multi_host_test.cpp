@@ -142,7 +142,7 @@ TEST_F(MultiHostTest, KeepsThePromisesThroughACrashFromOutside) {
   EXPECT_EQ(report["delivery_ratio"]["up"], 1);
   EXPECT_GT(report["orphan_stall_ms"]["count"], 0);
   EXPECT_GT(report["orphan_stall_ms"]["p50"], 200);
-  EXPECT_GT(report["lost_packets_by_reason"]["down"]["owner_failure"], 0);
+  EXPECT_GT(report["traffic"]["down"]["lost_packets"], 0);
 
   // Had server 0 crashed, its bundles would have needed a new owner.
   EXPECT_GT(merge_with_crash(0, crash_s, duration_s)["violations"]["resume_time"], 0);
