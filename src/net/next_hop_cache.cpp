@@ -103,9 +103,9 @@ uint64_t NextHopCache::resolve_flow(const DatagramPath& path) {
   const size_t index = std::ranges::find(entries_, *next_hop, &Entry::next_hop) - entries_.begin();
   if (index == max_entry_count) return unusable_state;
   if (index == entries_.size()) {
- entries_.push_back({*next_hop});
- next_refresh_time_ = distant_past;
-}
+    entries_.push_back({*next_hop});
+    next_refresh_time_ = distant_past;
+  }
   return first_entry_state + index;
 }
 
