@@ -38,4 +38,5 @@ packet must be in the bundle's counters or in the shard's drop count, which all 
 With the counters judged and a queue of 64 packets, random seeds found four defects in the new takeover
 ([gateway_takeover.md](gateway_takeover.md)), two of them as uncounted loss. Three more seeds (6002040, 7202455,
 7301134) showed that the checker began that interval too late, if the standby had failed first or a ledger outage had delayed
-a handover's commit. Each had declared its failover, so the checker was corrected and not the product.
+a handover's commit. Each had declared its failover, so the checker was changed and not the product. The
+[review](test_changes_review.md#second-review) finds that this hid two limits.

@@ -63,10 +63,62 @@ This part is model-labelled too. Its author wrote the fixes, but not the changes
 
 Five excuses are new, each for an interval in which no path exists: no server that reaches both the sites and its peers, a rotation
 of isolated servers only, a drain of every candidate, a site without a channel that works in both directions, and a slowed
-channel's backlog from before a site started. No independent review has checked them.
+channel's backlog from before a site started. The [second review](#second-review) checks them.
 
 `tests/end_to_end/failover_test.cpp` was changed after it failed and before its first commit: an iperf3 load was added, and the
 channels went from 10 to 5 Mbit/s. **The test was right, and the load hid a product limit.** An idle channel whose ingress server
 had died was reported as up for 25 s, and was no spare in that time. The owner now asks for a probe of each channel whose
 ingress was evicted. The test runs at 10 Mbit/s, idle and loaded, with its 15 s limits. A blackhole on an idle channel is still
 noticed only after up to 25 s; [bonding.md](../docs/bonding.md) says so.
+
+## Second review
+
+This model-labelled review covers `lab/checker`, `lab/simulator`, `lab/scenarios` and `tests` from the tag `baseline` to `66831f0`.
+Its author wrote none of the changes, read the diffs and the code, and ran nothing. No change weakens the checks of one owner,
+epoch order, sequence order, duplicates, acknowledgements or addresses. The random plans only gain faults and lose exclusions.
+
+### Changes that hide a product limit
+
+[guarantees.md](../docs/guarantees.md) now states each of these limits. The excuses are unchanged.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `06a8baf` | After seed 6002040, a replica counts as old as a fault of the standby. | **The test was right.** A standby that had been cut off for 1.4 s took over, and the counts of that time were lost, where the checker allowed 0.6 s. The bundle declares a failover, but the interval has no bound. It was wrong to call this a correction of the checker. |
+| `f276d21`, `ad138f6`, `69357c7` | After seeds 7202455 and 7301134, the uncounted interval of a holder that fails in a handover starts at its fault, and not 0.6 s before the successor's commit. | The start was wrong: nobody can count what the core sends to a dead gateway. But the promise said 0.6 s, and the interval lasts as long as the ledger's outage. The rule was widened three times in three minutes, and has no directed test. It is too wide in two ways: it follows any `ServiceOutage`, which includes every disturbance but a replay, and it ends 3 s after the route change instead of 50 ms. |
+| `399b4fb` | The resume time restarts after a drain of every candidate. | A path exists, and a running server has slots. That a drained server takes no orphan is a policy, and the assumption named only a free slot. The excuse fits that policy, and its end is bounded. |
+| `cd1e2da` | The same while no channel of a site works in both directions. | A path exists if one channel works upstream and another downstream. A new owner cannot use it, because it learns a channel's address only from that channel. The excuse is per site and covers exactly that interval. |
+
+### Changes that are right
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `cd1e2da` | An outage while no server reaches both the sites and its peers | The test was wrong: no datagram can reach a possible owner. Slightly wide under DNS, where a drained server still forwards but counts as no ingress. |
+| `79d003a` | An outage while the rotation has only isolated servers | The test was wrong, for the same reason. Slightly wide in a group of two, where one partition isolates both servers and excuses every site. |
+| `739cbf1` | A first join counts from the end of a slowed channel's older backlog. | The test was wrong: the request waits in the emulated queue. It applies once, only under a slowdown, and has a directed test. |
+| `f276d21` | A gateway's fault is not blamed for the stall of a site that first joined after it. | The test was wrong, and the join limit still applies. This is presumably the change for seed 7200218, which no commit names. |
+| `7d04f0b` | `DrainingServerThatReachesOnlyDrainedOnesResigns` got a recovery deadline of 5 s instead of 4 s, before its first commit. | Accepted. The modelled router moves the channels at 2 s, so 4 s demanded a stall of 2 s, which nothing promises. The checker still limits the stall to 3 s. The failure at 4 s shows little margin, and a real router follows in 0.1 s, which no test combines with this fault. The promise of a lossless stop lacked the assumption that the server reaches the others, and now has it. |
+| `f582610` | The owner check ignores another bundle's datagrams. | The test was wrong: a reused source port receives them. |
+| `87516e1` | The multi-host test expects downstream loss of any reason, not `owner_failure`. | The test was wrong: the reason depends on when the trunk resets. The checker still requires the exact total. |
+| `e44af65` | The alert test waits for three active bundles. | The test was wrong: the alert fires at the first move. It now allows 15 s, and other tests cover the 3 s. |
+| `d78f546` | A join under a flood gets 200 ms instead of 100 ms. | It follows an intended and documented repeat before each cookie. |
+| `e3c5b3a`, `3a104bb`, `d78f546` | Tests that count ledger writes leave out the gateway's checkpoints. | The test was wrong once checkpoints followed a timer. |
+| `1d8c742` | The test of key changes runs for 14 s. | It follows a product fix, and gains an upper bound. |
+| `1374ceb` | `rolling_restart` runs for 160 s instead of 130 s. | It follows the lower rate of moves. Its expectations are unchanged. |
+| `7ff940e` | Two admission tests ask for one gateway. | They keep their meaning now that the default is two. |
+| `8c05aa8`, `5fefd34`, `bc590ed`, `1b02d52` | The geostationary start, the restore, an unknown version, and the fuzz harness | As strict or stricter. |
+
+`f582610` also cuts the traffic of `many_hosts_faults` and `many_hosts_storm` from 1,200 to 120 Mbit/s, and their interactive sites
+from 10 to 2%, citing the capacity of the hosts' network. The commit records no result at the old load, so the review cannot tell
+whether a run failed. These scenarios say nothing about faults under load.
+
+### Gaps in the new gateway checks
+
+`7ff940e` is much stricter than the baseline, which skipped every counter after a gateway crash. These gaps remain, and
+[checker.md](../docs/checker.md#what-is-excused) lists them.
+
+- `judge_gateway_fault` leaves a stall that overlaps any server's fault to that fault, and `judge_fault` judges only faults of the
+  owner. A stall beside a fault of another server is thus judged by neither.
+- The checker applies 3 s to a gateway fault. Only directed tests check the promised 1.5 s.
+- A fault of any gateway allows `unconfirmed` packets for every shard.
+- A fault of any server or site, however unrelated, counts as the loss of the owner's copy.
+- After a gateway fault, a bundle for which no gateway answers is `unchecked`, and the run passes.
