@@ -63,14 +63,21 @@ IpAddress get_host_address(const DeploymentOptions& options, FabricHost host) {
   return (host.role == FabricHost::Role::server ? hosts.servers : hosts.gateways).at(host.index);
 }
 
+SocketAddress get_server_address(const DeploymentOptions& options, size_t server_index, uint16_t base_port) {
+  const IpAddress address = get_host_address(options, get_server_host(server_index));
+  if (!options.listed_hosts) return {address, base_port};
+  const auto earlier_count = std::ranges::count(std::span(options.listed_hosts->servers).first(server_index), address);
+  return {address, static_cast<uint16_t>(base_port + 100 * earlier_count)};
+}
+
 SocketAddress get_management_address(const DeploymentOptions& options, FabricHost host) {
-  const bool is_server = host.role == FabricHost::Role::server;
-  return {get_host_address(options, host),
-          (is_server ? get_control_address(host.index) : get_trunk_address(host.index)).port};
+  if (host.role != FabricHost::Role::server)
+    return {get_host_address(options, host), get_trunk_address(host.index).port};
+  return get_server_address(options, host.index, get_control_address(host.index).port);
 }
 
 SocketAddress get_dialed_address(const DeploymentOptions& options, size_t server_index) {
-  if (options.listed_hosts) return {options.listed_hosts->servers.at(server_index), published_port};
+  if (options.listed_hosts) return get_server_address(options, server_index, published_port);
   return get_published_address(options.servers.publication == Publication::dns ? server_index : 0);
 }
 
@@ -132,7 +139,7 @@ fabric_mtu = {}
 )",
                      identity_key_file_name, get_dialed_address(options, server_index).to_string(),
                      get_management_address(options, host).to_string(),
-                     SocketAddress{get_host_address(options, host), tunnel_port}.to_string(), settings.worker_count,
+                     get_server_address(options, server_index, tunnel_port).to_string(), settings.worker_count,
                      settings.max_bundles, settings.is_direct_return_enabled, settings.fabric_mtu) +
          (options.namespace_prefix.empty() ? "" : "announce_device = \"sbannounce0\"\n") +
          format_optional_server_keys(settings, server_index) + format_monitoring_table(options, host) +

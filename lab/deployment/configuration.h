@@ -16,6 +16,8 @@ inline constexpr const char* monitoring_token_file_name = "monitoring.token";
 
 // Returns the address of a server or a gateway.
 IpAddress get_host_address(const DeploymentOptions& options, FabricHost host);
+// Moves a port of a server by 100 for each earlier server that ListedHosts has on the same address.
+SocketAddress get_server_address(const DeploymentOptions& options, size_t server_index, uint16_t base_port);
 // Returns the address at which a server or a gateway answers management queries.
 SocketAddress get_management_address(const DeploymentOptions& options, FabricHost host);
 // Returns the address that sites dial to reach a server.

@@ -13,6 +13,8 @@ namespace stackbond::lab {
 namespace {
 
 constexpr size_t max_host_count = 10'000;
+// Keeps the ports of the servers below those of Geneve.
+constexpr size_t max_servers_per_host = 12;
 // Each gateway has one byte of the IPv6 pools.
 constexpr size_t max_listed_gateway_count = 256;
 
@@ -28,14 +30,14 @@ IpAddress resolve_host(const ConfigValue& value) {
   return address;
 }
 
-// Only the role `sites` listens on no fixed port, so only it may have several processes on one address.
 std::vector<IpAddress> resolve_hosts(const ConfigValue& list, size_t min_count, size_t max_count,
-                                     bool allows_repeats = false) {
+                                     size_t max_repeat_count = 1) {
   std::vector<IpAddress> addresses;
   for (const ConfigValue& value : list.to_array(min_count, max_count)) {
     const IpAddress address = resolve_host(value);
-    if (!allows_repeats && std::ranges::count(addresses, address) > 0) {
-      value.throw_error(fmt::format("{} is listed twice", address.to_string()));
+    if (std::cmp_greater_equal(std::ranges::count(addresses, address), max_repeat_count)) {
+      value.throw_error(
+          fmt::format("{} can run at most {} of this role's processes", address.to_string(), max_repeat_count));
     }
     addresses.push_back(address);
   }
@@ -52,7 +54,7 @@ void read_host_list(HostRun& run) {
   settings.fabric_mtu = mtu ? mtu->to_integer<size_t>(1500, 65535) : 1500;
 
   ListedHosts hosts{.ledger_members = resolve_hosts(root.get("ledger"), 1, 7),
-                    .servers = resolve_hosts(root.get("servers"), 1, max_host_count),
+                    .servers = resolve_hosts(root.get("servers"), 1, max_host_count, max_servers_per_host),
                     .gateways = resolve_hosts(root.get("gateways"), 1, max_listed_gateway_count)};
   if (hosts.servers.size() != settings.count) {
     root.get("servers").throw_error(
@@ -70,7 +72,7 @@ void read_host_list(HostRun& run) {
                    hosts.gateways,
                    hosts.cores,
                    hosts.servers,
-                   resolve_hosts(root.get("sites"), 1, max_site_host_count, /*allows_repeats=*/true)};
+                   resolve_hosts(root.get("sites"), 1, max_site_host_count, max_host_count)};
   run.deployment = {.servers = settings, .listed_hosts = std::move(hosts)};
   file.reject_unknown_keys();
 }

@@ -2,14 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include "lab/deployment/configuration.h"
+
 namespace stackbond::lab {
 namespace {
 
 constexpr uint16_t first_probe_port = 4710;
 
 SocketAddress get_probe_address(const HostRun& run, HostId id) {
-  return {run.get_address(id),
-          static_cast<uint16_t>(id.role == HostRole::sites ? 0 : first_probe_port + to_underlying(id.role))};
+  const auto port = static_cast<uint16_t>(first_probe_port + to_underlying(id.role));
+  if (id.role == HostRole::server) return get_server_address(run.deployment, id.index, port);
+  return {run.get_address(id), id.role == HostRole::sites ? uint16_t{0} : port};
 }
 
 }  // namespace

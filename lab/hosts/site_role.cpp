@@ -155,8 +155,8 @@ class SiteHost final : public EventSink, public WorkloadLoop {
 
   // Only the merge knows the faults. The JoinDatagramRouted that follows this call gets the server instead.
   [[nodiscard]] bool is_path_broken(const DatagramPath& path) const override {
-    const std::vector<IpAddress>& servers = run_.get_addresses(HostRole::server);
-    routed_server_ = static_cast<ServerId>(std::ranges::find(servers, path.remote.address) - servers.begin() + 1);
+    routed_server_ =
+        static_cast<ServerId>(std::ranges::find(dialed_addresses_, path.remote) - dialed_addresses_.begin() + 1);
     return false;
   }
 
@@ -169,6 +169,7 @@ class SiteHost final : public EventSink, public WorkloadLoop {
   const HostRun& run_;
   HostRecord record_{run_.options.id};
   IpPrefix first_pool_ = get_ipv4_pool(0, run_.deployment.get_gateway_count());
+  std::vector<SocketAddress> dialed_addresses_ = make_workload_options(run_).published_addresses;
   SiteRecorder recorder_;
   ChannelSockets sockets_;
   TcpTransport transport_;

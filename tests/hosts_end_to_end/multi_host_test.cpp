@@ -45,7 +45,7 @@ identity_key_file = "identity.key"
 observer = "{0}.1"
 ledger = ["{0}.2"]
 gateways = ["{0}.3", "{0}.4"]
-servers = ["{0}.5", "{0}.6", "{0}.7"]
+servers = ["{0}.5", "{0}.5", "{0}.6"]
 sites = ["{0}.8", "{0}.8", "{0}.9"]
 )";
 
