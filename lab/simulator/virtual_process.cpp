@@ -208,7 +208,7 @@ void VirtualGateway::write_packets(std::span<CorePacket> packets) {
 
 void VirtualGateway::start_shutdown() {
   thread_.post_step({}, StepKind::thread_message,
-                    [this](TimePoint now) { gateway_->start_shutdown(now + Gateway::shutdown_timeout); });
+                    [this](TimePoint now) { gateway_->start_shutdown(now, Gateway::shutdown_timeout); });
 }
 
 void VirtualGateway::start_components() {

@@ -67,7 +67,7 @@ class Gateway::Impl {
     (context_.store.has_quorum() ? context_.last_quorum_time : context_.last_no_quorum_time) = now;
     if (!context_.is_draining) context_.drain_start_time = now;
     context_.is_draining = is_drained_by_operator_ || shutdown_deadline_ != no_deadline;
-    if (shutdown_deadline_ != no_deadline && is_every_shard(&Shard::is_drained)) context_.is_stopping = true;
+    if (shutdown_deadline_ != no_deadline) poll_shutdown();
     TimePoint deadline = std::min(acceptor_.poll(now), now + max_poll_interval);
     lookup_order_.clear();
     for (auto& [shard_id, shard] : shards_) {
@@ -78,7 +78,10 @@ class Gateway::Impl {
     return deadline;
   }
 
-  void start_shutdown(TimePoint deadline) { shutdown_deadline_ = std::min(shutdown_deadline_, deadline); }
+  void start_shutdown(TimePoint now, Duration timeout) {
+    shutdown_timeout_ = timeout;
+    shutdown_deadline_ = now + timeout;
+  }
 
   [[nodiscard]] bool is_finished() const {
     return context_.now >= shutdown_deadline_ || (context_.is_stopping && is_every_shard(&Shard::is_saved));
@@ -95,6 +98,15 @@ class Gateway::Impl {
  private:
   void set_time(TimePoint now) {
     if (now - std::exchange(context_.now, now) > min_stall_duration) context_.stall_end_time = now;
+  }
+
+  void poll_shutdown() {
+    if (is_every_shard(&Shard::is_drained)) context_.is_stopping = true;
+    if (std::ranges::none_of(shards_, [](const auto& entry) { return entry.second.is_blocked_by_ledger(); })) return;
+    shutdown_deadline_ = context_.now + shutdown_timeout_;
+    if (!std::exchange(has_logged_shutdown_delay_, true)) {
+      spdlog::warn("delaying the shutdown until the ledger has a quorum; a second signal ends the process");
+    }
   }
 
   [[nodiscard]] bool is_every_shard(bool (Shard::*predicate)() const) const {
@@ -229,7 +241,9 @@ class Gateway::Impl {
   // The accepted trunks and standby connections.
   absl::flat_hash_map<StreamId, Shard*> stream_shards_;
   bool is_drained_by_operator_ = false;
+  Duration shutdown_timeout_{};
   TimePoint shutdown_deadline_ = no_deadline;
+  bool has_logged_shutdown_delay_ = false;
 };
 
 Gateway::Gateway(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port,
@@ -250,7 +264,7 @@ void Gateway::handle_stream_closed(StreamId stream_id) { impl_->handle_stream_cl
 
 TimePoint Gateway::poll(TimePoint now) { return impl_->poll(now); }
 
-void Gateway::start_shutdown(TimePoint deadline) { impl_->start_shutdown(deadline); }
+void Gateway::start_shutdown(TimePoint now, Duration timeout) { impl_->start_shutdown(now, timeout); }
 
 bool Gateway::is_finished() const { return impl_->is_finished(); }
 

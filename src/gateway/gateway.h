@@ -45,8 +45,9 @@ class Gateway {
   TimePoint poll(TimePoint now);
 
   // Hands over every shard that has a standby, and saves the accounts of the others. is_finished() becomes true after
-  // that, or at `deadline`.
-  void start_shutdown(TimePoint deadline);
+  // that, or after `timeout`. The timeout restarts while only a missing ledger quorum keeps a shard dependent on this
+  // process, because no other process could replace it then. A later call replaces the timeout.
+  void start_shutdown(TimePoint now, Duration timeout);
   [[nodiscard]] bool is_finished() const;
   // Returns the shards whose packets the core should send to this gateway.
   [[nodiscard]] std::vector<GatewayId> list_routed_shards() const;

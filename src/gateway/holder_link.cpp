@@ -35,6 +35,7 @@ void HolderLink::handle_stream_data(ByteView data) {
 void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   last_grant_time_ = context_.now;
   has_complete_replica_ = heartbeat.is_replica_complete;
+  is_standby_required_ = heartbeat.is_standby_required;
   replica_.set_unattributed_count(heartbeat.unattributed_count);
   writer_.append_record(
       standby::Grant{heartbeat.send_time, static_cast<uint64_t>(record_revision_), has_complete_replica_,

@@ -27,6 +27,7 @@ class HolderLink {
   [[nodiscard]] bool is_closed() const { return !stream_; }
   [[nodiscard]] bool has_complete_replica() const { return has_complete_replica_; }
   [[nodiscard]] TimePoint get_last_grant_time() const { return last_grant_time_; }
+  [[nodiscard]] bool is_standby_required() const { return is_standby_required_; }
   [[nodiscard]] bool is_handed_over() const { return is_handed_over_; }
 
   // These two require is_handed_over(). release_packets() returns true once no packet is or will be queued.
@@ -55,6 +56,7 @@ class HolderLink {
   Revision record_revision_ = 0;
   bool is_refused_ = false;
   bool has_complete_replica_ = false;
+  bool is_standby_required_ = false;
 
   bool is_handed_over_ = false;
   bool has_route_changed_ = false;

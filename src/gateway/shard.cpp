@@ -139,6 +139,12 @@ bool Shard::is_drained() const {
   return role_ == Role::serving && !holder_link_ && !has_candidate && !may_get_offer;
 }
 
+bool Shard::is_blocked_by_ledger() const {
+  if (role_ == Role::serving) return has_working_standby() && !standby_link_->get_grant().has_quorum;
+  if (role_ == Role::forwarding) return standby_link_ && !context_.store.has_quorum();
+  return holder_link_ && get_standby_id() == get_self_id() && holder_link_->is_standby_required();
+}
+
 void Shard::add_status(management::GatewayStatus& status) const {
   if (!is_serving()) return;
   management::ShardStatus& shard = *status.add_shards();

@@ -51,6 +51,8 @@ class Shard {
   [[nodiscard]] bool is_idle() const;
   // Returns whether the shard is idle, or has no other gateway to go to.
   [[nodiscard]] bool is_drained() const;
+  // Returns whether the shard's traffic depends on this process until the other gateway has a ledger quorum.
+  [[nodiscard]] bool is_blocked_by_ledger() const;
   // Returns whether the ledger has the accounts, or cannot take them.
   [[nodiscard]] bool is_saved() const;
   void add_status(management::GatewayStatus& status) const;

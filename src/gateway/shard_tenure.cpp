@@ -137,8 +137,9 @@ TimePoint Shard::release_queued_packets() {
   return no_deadline;
 }
 
+// A stopping gateway has left packets uncounted, so it must not hand over its accounts as exact.
 bool Shard::has_working_standby() const {
-  return standby_link_ && context_.now - lease_start_ < standby_timeout && !standby_link_->get_grant().is_draining;
+  return standby_link_ && !context_.is_stopping && context_.now - lease_start_ < standby_timeout && !standby_link_->get_grant().is_draining;
 }
 
 void Shard::update_standby() {

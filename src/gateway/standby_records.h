@@ -47,7 +47,9 @@ struct Heartbeat {
   // Every bundle has been sent on this connection.
   bool is_replica_complete = false;
   uint64_t unattributed_count = 0;
-  STACKBOND_FIELDS(send_time, is_replica_complete, unattributed_count);
+  // The holder is not draining and has no ledger quorum, so it cannot remove a standby that ends.
+  bool is_standby_required = false;
+  STACKBOND_FIELDS(send_time, is_replica_complete, unattributed_count, is_standby_required);
 };
 
 struct BundleState {

@@ -110,6 +110,76 @@ TEST_F(ShardTest, RestartOfEveryGatewayLosesNothing) {
   EXPECT_EQ(counters.gateway_failovers(), 0);
 }
 
+// The outage outlasts Gateway::shutdown_timeout.
+TEST_F(ShardTest, ShutdownOfAHolderWaitsForALedgerQuorum) {
+  add_fault(plan, FaultKind::ledger_stop, 1s, 14s);
+  plan.scenario.duration = 20s;
+  Simulation simulation(plan);
+  simulation.run_until(3s);
+  VirtualGateway& gateway = simulation.get_group().gateways[0];
+  gateway.start_shutdown();
+  simulation.run_until(14900ms);
+  EXPECT_FALSE(gateway.is_finished());
+  simulation.run_until(17s);
+  EXPECT_TRUE(gateway.is_finished());
+  EXPECT_EQ(read_first_shard(simulation).source(), ledger::ShardRecord::HANDOVER);
+  expect_no_loss(finish_and_expect_pass(simulation));
+}
+
+// Gateway 1 takes both shards during the crash, and gateway 0 has not received its own back when the outage starts.
+TEST_F(ShardTest, ShutdownOfAStandbyWaitsForALedgerQuorum) {
+  add_fault(plan, FaultKind::gateway_crash, 1s, 1s);
+  add_fault(plan, FaultKind::ledger_stop, 3s, 14s);
+  plan.scenario.duration = 20s;
+  Simulation simulation(plan);
+  simulation.run_until(4s);
+  ASSERT_EQ(read_first_shard(simulation).standby_id(), 1);
+  VirtualGateway& gateway = simulation.get_group().gateways[0];
+  gateway.start_shutdown();
+  simulation.run_until(16900ms);
+  EXPECT_FALSE(gateway.is_finished());
+  simulation.run_until(19s);
+  EXPECT_TRUE(gateway.is_finished());
+  finish_and_expect_pass(simulation);
+}
+
+TEST_F(ShardTest, ShutdownOfAllGatewaysNeedsNoLedgerQuorum) {
+  add_fault(plan, FaultKind::ledger_stop, 1s, std::nullopt);
+  plan.scenario.duration = 20s;
+  Simulation simulation(plan);
+  simulation.run_until(3s);
+  for (VirtualGateway& gateway : simulation.get_group().gateways) gateway.start_shutdown();
+  simulation.run_until(4s + Gateway::shutdown_timeout);
+  for (const VirtualGateway& gateway : simulation.get_group().gateways) EXPECT_TRUE(gateway.is_finished());
+}
+
+// Gateway 0 finds no standby and stops reading packets. Gateway 1 returns before that process has ended.
+TEST_F(ShardTest, StoppingGatewayDoesNotHandOverIncompleteCounters) {
+  add_fault(plan, FaultKind::gateway_crash, 1s, 4s).gateway_index = 1;
+  Simulation simulation(plan);
+  simulation.run_until(3s);
+  VirtualGateway& gateway = simulation.get_group().gateways[0];
+  gateway.start_shutdown();
+  simulation.run_until(6s);
+  EXPECT_EQ(read_first_shard(simulation).holder_id(), 1);
+  gateway.set_running(false);
+  gateway.set_running(true);
+  simulation.run_until(9s);
+  EXPECT_EQ(read_first_site(simulation).gateway_failovers(), 1);
+}
+
+// Gateway 0 hands over its shard just after the quorum is lost, and forwards to gateway 1 until that crashes. The
+// successor's commit applies only when the ledger returns.
+TEST_F(ShardTest, CrashOfASuccessorBeforeItsCommitIsDeclaredAsAFailover) {
+  add_fault(plan, FaultKind::gateway_partition, 2s, 500ms).peers = PartitionPeers::servers;
+  add_fault(plan, FaultKind::ledger_stop, 2300ms, 5s);
+  add_fault(plan, FaultKind::gateway_crash, 3500ms, 2s).gateway_index = 1;
+  plan.scenario.duration = 16s;
+  Simulation simulation(plan);
+  finish_and_expect_pass(simulation);
+  EXPECT_GT(read_first_site(simulation).gateway_failovers(), 0);
+}
+
 TEST_F(ShardTest, LeaseNeedsNoLedger) {
   add_fault(plan, FaultKind::ledger_stop, 2s, 8s);
   expect_no_loss(run_and_expect_pass(plan));

@@ -77,8 +77,8 @@ class GatewayDaemon {
   void handle_termination_signal(int descriptor) {
     signalfd_siginfo signal_information{};
     if (read(descriptor, &signal_information, sizeof signal_information) <= 0) return;
-    gateway_.start_shutdown(read_monotonic_clock() +
-                            (std::exchange(has_termination_signal_, true) ? 0s : Gateway::shutdown_timeout));
+    gateway_.start_shutdown(read_monotonic_clock(),
+                            std::exchange(has_termination_signal_, true) ? 0s : Gateway::shutdown_timeout);
   }
 
   TimePoint poll_and_flush() {
