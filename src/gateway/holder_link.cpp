@@ -4,7 +4,7 @@ namespace stackbond {
 namespace {
 
 constexpr Duration silence_timeout = 600ms;
-// Longer than a holder forwards without a packet.
+// Three keepalives of a forwarding holder.
 constexpr Duration forwarding_silence_timeout = 3s;
 constexpr size_t max_queued_bytes = size_t{256} << 20;
 // Lets the trunks drain between two releases.
@@ -24,6 +24,7 @@ HolderLink::HolderLink(ShardContext& context, const SocketAddress& address, cons
 void HolderLink::handle_stream_data(ByteView data) {
   const bool was_ready = stream_->is_ready();
   const auto handle_message = [this](ByteView message) {
+    if (message.empty()) stream_->send_message({});
     return standby::HolderRecords::parse_message(message, [this](const auto& record) { handle_record(record); });
   };
   if (!stream_->handle_data(data, handle_message) || is_refused_ || is_forwarding_finished_) return close_connection();

@@ -209,6 +209,7 @@ void Shard::hand_over() {
 }
 
 TimePoint Shard::poll_forwarding() {
+  if (standby_link_ && get_holder_id() == get_self_id()) standby_link_->restart_idle_timeout();
   const TimePoint deadline = standby_link_ ? standby_link_->poll() : no_deadline;
   const bool is_abandoned = get_holder_id() == get_self_id() &&
                             context_.now >= std::max(role_time_, context_.last_no_quorum_time) + handover_timeout;

@@ -12,6 +12,8 @@ constexpr Duration idle_forwarding_timeout = 2s;
 constexpr Duration route_convergence_timeout = 50ms;
 // The standby holds its own packets meanwhile, so forwarding ends this long after the route change at the latest.
 constexpr Duration max_route_convergence_time = 120ms;
+// Forwarding lasts as long as a ledger outage. The standby answers each keepalive, so neither side times out.
+constexpr Duration forwarding_keepalive_interval = 1s;
 
 }  // namespace
 
@@ -67,6 +69,7 @@ void StandbyLink::hand_over() {
   writer_.append_record(fence_.describe_handover(), stream_);
   fence_.take_held_packets([this](ByteView packet) { forward_packet(packet); });
   is_handed_over_ = true;
+  next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
   last_activity_time_ = context_.now;
 }
 
@@ -81,14 +84,22 @@ void StandbyLink::forward_packet(ByteView packet) {
   writer_.append_record(standby::ForwardedPacket{packet}, stream_);
 }
 
+void StandbyLink::restart_idle_timeout() {
+  if (route_change_time_ == no_deadline) last_activity_time_ = context_.now;
+}
+
 TimePoint StandbyLink::poll_forwarding() {
   if (is_forwarding_finished_) return no_deadline;
+  if (context_.now >= next_heartbeat_time_) {
+    stream_.send_message({});
+    next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
+  }
   if (std::exchange(has_forwarded_packet_, false)) last_activity_time_ = context_.now;
   const TimePoint deadline =
       route_change_time_ == no_deadline
           ? last_activity_time_ + idle_forwarding_timeout
           : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time);
-  if (context_.now < deadline) return deadline;
+  if (context_.now < deadline) return std::min(deadline, next_heartbeat_time_);
   writer_.append_record(standby::ForwardingFinished{}, stream_);
   is_forwarding_finished_ = true;
   return no_deadline;

@@ -19,6 +19,8 @@ class StandbyLink {
   // Requires fence.is_suspended().
   void hand_over();
   void forward_packet(ByteView packet);
+  // Call this until the standby's commit is known, because the core's route cannot change earlier.
+  void restart_idle_timeout();
   [[nodiscard]] bool is_forwarding_finished() const { return is_forwarding_finished_; }
 
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }

@@ -180,6 +180,25 @@ TEST_F(ShardTest, CrashOfASuccessorBeforeItsCommitIsDeclaredAsAFailover) {
   EXPECT_GT(read_first_site(simulation).gateway_failovers(), 0);
 }
 
+// The parameter is the interval between two downstream packets of a site.
+class DelayedHandoverTest : public ShardTest, public testing::WithParamInterface<Duration> {};
+
+// The ledger stops just before gateway 0 hands over its shard, and for longer than an accepted stream may be silent.
+TEST_P(DelayedHandoverTest, ForwardingLastsUntilTheSuccessorHasCommitted) {
+  plan.scenario.traffic.interactive_interval = GetParam();
+  plan.scenario.groups[0].count = 1;
+  plan.scenario.duration = 30s;
+  add_fault(plan, FaultKind::gateway_partition, 2s, 600ms).peers = PartitionPeers::servers;
+  add_fault(plan, FaultKind::ledger_stop, 2300ms, 20s);
+  Simulation simulation(plan);
+  simulation.run_until(24s);
+  ASSERT_EQ(read_first_shard(simulation).source(), ledger::ShardRecord::HANDOVER);
+  finish_and_expect_pass(simulation);
+  EXPECT_EQ(read_first_site(simulation).gateway_failovers(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Intervals, DelayedHandoverTest, testing::Values(100ms, 4s));
+
 TEST_F(ShardTest, LeaseNeedsNoLedger) {
   add_fault(plan, FaultKind::ledger_stop, 2s, 8s);
   expect_no_loss(run_and_expect_pass(plan));
