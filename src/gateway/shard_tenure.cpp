@@ -139,7 +139,8 @@ TimePoint Shard::release_queued_packets() {
 
 // A stopping gateway has left packets uncounted, so it must not hand over its accounts as exact.
 bool Shard::has_working_standby() const {
-  return standby_link_ && !context_.is_stopping && context_.now - lease_start_ < standby_timeout && !standby_link_->get_grant().is_draining;
+  return standby_link_ && !context_.is_stopping && context_.now - lease_start_ < standby_timeout &&
+         !standby_link_->get_grant().is_draining;
 }
 
 void Shard::update_standby() {

@@ -52,10 +52,10 @@ TimePoint StandbyLink::poll_replication() {
   if (context_.streams.get_backlog_size(stream_id_) < max_replication_backlog_size) {
     send_bundles(std::max(min_replication_batch_size, fence_.get_bundle_count() / 8));
   }
-  writer_.append_record(standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
-                                           fence_.is_replica_complete(), fence_.get_unattributed_count(),
- !context_.is_draining && !context_.store.has_quorum()},
-                        stream_);
+  writer_.append_record(
+      standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), fence_.is_replica_complete(),
+                         fence_.get_unattributed_count(), !context_.is_draining && !context_.store.has_quorum()},
+      stream_);
   return next_heartbeat_time_ = context_.now + standby::heartbeat_interval;
 }
 

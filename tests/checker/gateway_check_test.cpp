@@ -49,6 +49,16 @@ TEST_F(GatewayCheck, ExcusesNothingAroundAPlannedHandover) {
   EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
 }
 
+// The outage is recorded as two adjacent intervals, and only the first overlaps the previous holder's fault.
+TEST_F(GatewayCheck, DatesADelayedHandoverFromTheFirstOfAdjacentOutages) {
+  events_.push_back({7s, 0, GatewayFaulted{7500ms, GatewayId{1}}});
+  events_.push_back({7s, 0, ServiceOutage{9s}});
+  events_.push_back({9s, 0, ServiceOutage{10500ms}});
+  move_shard(StateSource::handover);
+  EXPECT_EQ(check_events({.failover_count = 1}), Violations{});
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+}
+
 TEST_F(GatewayCheck, HoldsTheKernelsDropsToTheShardsCounter) {
   fail_gateway();
   EXPECT_EQ(check_events({.lost_count = 1, .unattributed_count = 2}), Violations{});
