@@ -113,6 +113,11 @@ def build_cases(lab: Lab, bundle: Json, generator: random.Random) -> dict[str, C
                                                               4), is_planned=True),
         "owner_crash_without_ledger": Case(inject(build_fault("ledger_stop", duration_s=2.5),
                                                   build_fault("server_crash", 0.5, 6)), 2 + 3, duration_s=10),
+        "owner_cut_from_core_without_ledger": Case(inject(build_fault("ledger_stop", duration_s=2.5),
+                                                          build_fault("server_partition", 0.5, 6, peers="core")),
+                                                   2 + 3, duration_s=10),
+        "both_gateways_pause": build_gateway_case(inject(*(build_fault("gateway_pause", duration_s=2, gateway=index)
+                                                           for index in range(2))), 2 + 3),
         "gateway_cut_one_way": build_gateway_case(inject(build_fault("gateway_partition", direction=direction)), 3),
         "gateway_cut_from_servers": build_gateway_case(inject(build_fault("gateway_partition", peers="servers")), 1.5),
         "owner_crash_in_channel_stall": Case(inject(build_fault("channel_stall", sites_percent=100,

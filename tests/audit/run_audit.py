@@ -47,9 +47,9 @@ def capture_epochs(lab: Lab, site_name: str, end_time: float) -> list[int]:
     return [epoch for epoch, _ in groupby(epochs)]
 
 
-def record_case(lab: Lab, name: str, before: dict[str, Json], load: float, generator: random.Random) -> Json:
+def record_case(lab: Lab, name: str, target: str, before: dict[str, Json], load: float,
+                generator: random.Random) -> Json:
     topology = lab.read_topology()
-    target = generator.choice(sorted(before))
     case = build_cases(lab, before[target], generator)[name]
     start_time = time.time() + 0.5
     plans = {site["name"]: TrafficPlan(site["namespace"], site["address"], topology["core"]["namespace"],
@@ -84,6 +84,7 @@ def main() -> int:
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--load", type=float, default=1, help="multiplies the packet rates")
+    parser.add_argument("--target", help="the site whose owner or gateway fails; the default is random per case")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
     lab = Lab(arguments.program_directory, arguments.output_directory / "lab")
@@ -94,7 +95,8 @@ def main() -> int:
         time.sleep(2)
         bundles = lab.read_bundles()
         for index, name in enumerate(arguments.cases or build_cases(lab, bundles["site-0"], generator)):
-            record = record_case(lab, name, bundles, arguments.load, generator)
+            target = arguments.target or generator.choice(sorted(bundles))
+            record = record_case(lab, name, target, bundles, arguments.load, generator)
             (arguments.output_directory / f"{index:02}-{name}.json").write_text(json.dumps(record))
             bundles = {site_name: site["after"] for site_name, site in record["sites"].items()}
             print(f"{index:02} {name}: {json.dumps(summarize_record(record))}", flush=True)
