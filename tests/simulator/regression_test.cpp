@@ -186,14 +186,18 @@ TEST(RegressionTest, OverloadedQueueSettlesAfterAnOutage) {
   EXPECT_EQ(run_and_expect_pass(plan)["traffic"]["down"]["pending_packets"], 0);
 }
 
-// The channels fail for 400 ms of every second.
-TEST(RegressionTest, QueueDelayStaysBoundedWhileShortOutagesRepeat) {
-  SimulationPlan plan = make_test_plan(3, 1, 10s);
+// The site is offered twice the upstream rate of its channels.
+SimulationPlan make_overloaded_plan(Duration duration) {
+  SimulationPlan plan = make_test_plan(3, 1, duration);
   for (ChannelProfile& profile : plan.scenario.profiles) profile.rate_mbps = {0.5, 0.5};
   plan.scenario.traffic.rate_mbps.up = 2;
   plan.scenario.traffic.site_cap_percent = 300;
-  for (Duration start = 1s; start < 10s; start += 1s) add_blackhole(plan, start, 400ms);
-  Simulation simulation(plan);
+  return plan;
+}
+
+// Returns the longest time from an upstream packet's offer until its numbering.
+Duration measure_max_queue_delay(SimulationPlan plan) {
+  Simulation simulation(std::move(plan));
   std::map<uint32_t, Duration> offer_times;
   Duration max_queue_delay{};
   simulation.set_event_observer([&](const Event& event) {
@@ -204,7 +208,21 @@ TEST(RegressionTest, QueueDelayStaysBoundedWhileShortOutagesRepeat) {
     }
   });
   finish_and_expect_pass(simulation);
-  EXPECT_LT(to_milliseconds(max_queue_delay), 4100);
+  return max_queue_delay;
+}
+
+// The channels fail for 400 ms of every second.
+TEST(RegressionTest, QueueDelayStaysBoundedWhileShortOutagesRepeat) {
+  SimulationPlan plan = make_overloaded_plan(10s);
+  for (Duration start = 1s; start < 10s; start += 1s) add_blackhole(plan, start, 400ms);
+  EXPECT_LT(to_milliseconds(measure_max_queue_delay(plan)), 4100);
+}
+
+// A new term starts every 3 s, and each counts as the end of an outage.
+TEST(RegressionTest, QueueDelayStaysBoundedWhileKeyChangesRepeat) {
+  SimulationPlan plan = make_overloaded_plan(15s);
+  plan.configure_server = [](ServerOptions& options) { options.max_term_datagram_count = 100; };
+  EXPECT_LT(to_milliseconds(measure_max_queue_delay(plan)), 4100);
 }
 
 TEST(RegressionTest, NewTermResendsOnADominantSatellite) {
