@@ -41,9 +41,7 @@ class Gateway::Impl {
 
   void add_core_port_drops(uint64_t count) {
     context_.counters[GatewayCounter::core_port_dropped_packets] += count;
-    for (const auto& [shard_id, shard] : shards_) {
-      if (Fence* fence = shard.find_fence()) fence->add_unattributed_count(count);
-    }
+    for (auto& [shard_id, shard] : shards_) shard.add_core_port_drops(count);
   }
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {

@@ -49,6 +49,11 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   replica_.import_handover(handover);
 }
 
+void HolderLink::handle_record(const standby::ForwardingFinished& record) {
+  is_forwarding_finished_ = true;
+  if (record.unattributed_count > 0) replica_.add_unattributed_count(record.unattributed_count);
+}
+
 TimePoint HolderLink::poll() {
   if (context_.now >= std::max(silence_deadline_, context_.stall_end_time + standby::heartbeat_interval)) {
     close_connection();

@@ -41,7 +41,7 @@ class HolderLink {
   void handle_record(const standby::BundleState& state) { replica_.import_bundle(state); }
   void handle_record(const standby::Handover& handover);
   void handle_record(const standby::ForwardedPacket& record) { queue_packet(record.packet, forwarded_packets_); }
-  void handle_record(const standby::ForwardingFinished& /*record*/) { is_forwarding_finished_ = true; }
+  void handle_record(const standby::ForwardingFinished& record);
   void queue_packet(ByteView packet, std::deque<Bytes>& queue);
   void close_connection();
 

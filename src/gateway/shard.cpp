@@ -81,9 +81,7 @@ void Shard::follow_record() {
 
 bool Shard::divert_core_packet(ByteView packet) {
   const bool is_receiving = holder_link_ && holder_link_->is_handed_over();
-  // The core can learn of a takeover before this gateway does.
-  const bool is_acquiring = role_ == Role::idle && (proposed_record_ || Incarnation{record_.tenure()} == tenure_);
-  if ((is_held() || is_acquiring) && !is_receiving) return fence_->handle_core_packet(packet);
+  if ((is_held() || is_acquiring()) && !is_receiving) return fence_->handle_core_packet(packet);
   if (!fence_->has_destination(packet)) return false;
   if (is_receiving) {
     holder_link_->queue_core_packet(packet);
@@ -93,6 +91,16 @@ bool Shard::divert_core_packet(ByteView packet) {
     ++context_.counters[GatewayCounter::misrouted_packets];
   }
   return true;
+}
+
+void Shard::add_core_port_drops(uint64_t count) {
+  if (is_serving()) {
+    fence_->add_unattributed_count(count);
+  } else if (role_ == Role::loading || is_acquiring()) {
+    early_drop_count_ += count;
+  } else if (role_ == Role::forwarding && standby_link_) {
+    standby_link_->add_core_port_drops(count);
+  }
 }
 
 bool Shard::handle_holder_data(StreamId stream_id, ByteView data) {

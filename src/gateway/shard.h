@@ -38,6 +38,8 @@ class Shard {
   bool handle_core_packet(ByteView packet) {
     return role_ == Role::serving && !holder_link_ ? fence_->handle_core_packet(packet) : divert_core_packet(packet);
   }
+  // The kernel has dropped up to `count` packets, which may have been this shard's.
+  void add_core_port_drops(uint64_t count);
   TimePoint poll();
 
   // Returns the fence while this gateway serves the shard, or null.
@@ -69,6 +71,10 @@ class Shard {
   };
 
   [[nodiscard]] bool is_serving() const { return role_ == Role::serving || role_ == Role::suspending; }
+  // The core can learn of a takeover before this gateway does.
+  [[nodiscard]] bool is_acquiring() const {
+    return role_ == Role::idle && (proposed_record_ || Incarnation{record_.tenure()} == tenure_);
+  }
   [[nodiscard]] GatewayId get_self_id() const { return context_.options.gateway_id; }
   [[nodiscard]] GatewayId get_holder_id() const { return static_cast<GatewayId>(record_.holder_id()); }
   [[nodiscard]] GatewayId get_standby_id() const { return static_cast<GatewayId>(record_.standby_id()); }
@@ -128,6 +134,8 @@ class Shard {
   std::unique_ptr<Fence> fence_;
   Incarnation fence_tenure_{};
   bool is_fence_complete_ = false;
+  // The kernel's drops before the shard is served. Loading the accounts replaces the fence.
+  uint64_t early_drop_count_ = 0;
   AccountStore accounts_;
   AddressQuarantine quarantine_;
   // A watch that is cancelled after its snapshot.

@@ -110,6 +110,7 @@ TimePoint Shard::poll_tenure() {
     if (holder_link_ && now < role_time_ + core_port_delay) return role_time_ + core_port_delay;
     spdlog::info("serving a shard: shard_id={} load_ms={:.0f}", to_underlying(id_), to_milliseconds(now - role_time_));
     set_role(Role::serving);
+    if (early_drop_count_ > 0) fence_->add_unattributed_count(std::exchange(early_drop_count_, 0));
   }
   handle_deferred_messages();
   TimePoint deadline = std::min({release_queued_packets(), fence_->release_held_packets(now), quarantine_.poll(now)});

@@ -100,7 +100,7 @@ TimePoint StandbyLink::poll_forwarding() {
           ? last_activity_time_ + idle_forwarding_timeout
           : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time);
   if (context_.now < deadline) return std::min(deadline, next_heartbeat_time_);
-  writer_.append_record(standby::ForwardingFinished{}, stream_);
+  writer_.append_record(standby::ForwardingFinished{drop_count_}, stream_);
   is_forwarding_finished_ = true;
   return no_deadline;
 }

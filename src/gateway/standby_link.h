@@ -19,6 +19,7 @@ class StandbyLink {
   // Requires fence.is_suspended().
   void hand_over();
   void forward_packet(ByteView packet);
+  void add_core_port_drops(uint64_t count) { drop_count_ += count; }
   // Call this until the standby's commit is known, because the core's route cannot change earlier.
   void restart_idle_timeout();
   [[nodiscard]] bool is_forwarding_finished() const { return is_forwarding_finished_; }
@@ -53,6 +54,7 @@ class StandbyLink {
   bool is_handed_over_ = false;
   bool has_forwarded_packet_ = false;
   bool is_forwarding_finished_ = false;
+  uint64_t drop_count_ = 0;
   TimePoint last_activity_time_;
   TimePoint route_change_time_ = no_deadline;
 };

@@ -87,7 +87,9 @@ struct ForwardedPacket {
 };
 
 struct ForwardingFinished {
-  STACKBOND_FIELDS();
+  // What the previous holder's kernel has dropped since the Handover.
+  uint64_t unattributed_count = 0;
+  STACKBOND_FIELDS(unattributed_count);
 };
 
 using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged>;

@@ -97,6 +97,34 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGateway) {
   EXPECT_EQ(counters.gateway_failovers(), 0);
 }
 
+// Gateway 1 is paused after its takeover has applied and before it has read the result.
+TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedSuccessor) {
+  add_fault(plan, FaultKind::gateway_crash, 2s, 6s);
+  Duration commit_time = 2s;
+  {
+    Simulation simulation(plan);
+    simulation.run_until(commit_time);
+    while (read_first_shard(simulation).holder_id() == 1 && commit_time < 3s) simulation.run_until(commit_time += 50us);
+  }
+  add_fault(plan, FaultKind::gateway_pause, commit_time, 3s).gateway_index = 1;
+  Simulation simulation(plan);
+  finish_and_expect_pass(simulation);
+  EXPECT_GT(read_first_site(simulation).shard_unattributed_packets(), 100);
+}
+
+// Gateway 0 has handed over its shard, and the ledger delays the successor's commit.
+TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGatewayThatForwards) {
+  add_fault(plan, FaultKind::gateway_partition, 2s, 600ms).peers = PartitionPeers::servers;
+  add_fault(plan, FaultKind::ledger_stop, 2300ms, 4s);
+  add_fault(plan, FaultKind::gateway_pause, 3s, 2s);
+  plan.scenario.duration = 15s;
+  Simulation simulation(plan);
+  finish_and_expect_pass(simulation);
+  const management::BundleCounters counters = read_first_site(simulation);
+  EXPECT_GT(counters.shard_unattributed_packets(), 100);
+  EXPECT_EQ(counters.gateway_failovers(), 0);
+}
+
 TEST_F(ShardTest, RestartOfEveryGatewayLosesNothing) {
   add_fault(plan, FaultKind::rolling_restart, 1s, std::nullopt, {0}).restarts_gateways = true;
   plan.scenario.duration = 20s;
