@@ -31,6 +31,13 @@ Precompiled headers for the standard library, fmt, spdlog, Abseil and GoogleMock
 They are kept, for 5 to 20%. g++ still instantiates the templates in every file. A unity build would share that work, but
 files reuse the names in their anonymous namespaces, and it was not tried.
 
+Two more options, each run once on the whole tree while other work loaded the machine:
+
+| Option | Without | With | Verdict |
+|---|---|---|---|
+| clang-tidy with `-fdelayed-template-parsing` | 48 CPU-minutes | 40 | Kept. It does not check a template that no file instantiates. |
+| ASan checks as calls (`--param=asan-instrumentation-with-call-threshold=0`) | 655 and 834 s, summed over the tests | 1,662 s | Not taken. Four random files compiled 23% faster, but the tests lose most of that. |
+
 ## Wall time
 
 - From 16 cores on, lint and the two builds run at once, each with half of the jobs.
@@ -38,7 +45,9 @@ files reuse the names in their anonymous namespaces, and it was not tried.
 - The sanitizer build no longer compiles the end-to-end tests, which it never ran.
 - clang-tidy no longer waits for the generated Protocol Buffers code to be compiled.
 
-The gain of each of these by itself was not measured, because the machine was shared.
+The gain of each of these by itself was not measured, because the machine was shared. At a load average of about 60,
+the overlapped stages took 9.4 minutes, the sanitized real-process tests 14 s and the release ones 138 and 161 s. In all
+that is about 150 CPU-minutes. Extrapolated to 2 cores, it is up to 75 minutes, plus 10 for the real-process tests in series.
 
 ## ThreadSanitizer and arm64
 
