@@ -59,11 +59,26 @@ Gateway takeovers, drains and key changes then entered the plans. Each range bel
 |---|---|---|---|
 | 7,000,001 to 7,010,000 | `9e03785` | 3 | Two of downstream counters after gateway faults, which pass now. In 7004328 a group without slots refused a bundle that the 3 s idle timeout had released. |
 | 8,000,001 to 8,010,000 | `c87d106` | 3 | Two more of counters, which pass now. In 8000979, overlapping pairwise partitions stalled a site with only a satellite left for 3.4 s. |
-| 9,000,001 to 9,010,000 | `ad138f6` | 5 | Downstream counters in 9000518, 9005964 and 9007169, and the resume time in 9005374 and 9009704. Not analysed. |
+| 9,000,001 to 9,010,000 | `ad138f6` | 5 | Downstream counters in 9000518, 9005964 and 9007169, and the resume time in 9005374 and 9009704, which still fail. |
+| 11,000,001 to 11,020,000 | `db8c7a2` | 3 | Counters in 11013457, and two resume times |
+| About 40,000 from 11,100,001, ended by a timeout | The shutdown fixes below | 8 | Counters in 11128343 and 11140315. Still open: a backlog that stays pending under key changes (11125796), a late recovery on slow channels (11110194), a join that is 30 ms late (11103605), and three resume times. |
+| 11,300,001 to 11,312,000 | `b647763` | 4 | Resume times |
+| 12,000,001 to 12,010,000 | `b647763` | 1 | The resume time in 12007078. This range also ran before the last fix below, with the same result. |
 
 So 10,000 new seeds have not passed together. Earlier ranges left two more kinds of failure open. A partition between an owner
 and the only reachable ingress evicts neither (2023935). On channels that are slowed to 20 to 30 kbit/s, below the offered load,
 repairs stall a flow for up to 5 s (2008906, 2034113, 6008836). These numbers refer to the plans of their time.
+
+The wrong counters had these causes:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 9007169 | A gateway ended 10 s after SIGTERM although no quorum existed to replace it. | It waits for the quorum. |
+| 9005964 | A gateway that had stopped reading packets to save its counters then handed them over as exact. | It no longer hands over. |
+| 11013457 | The ledger stopped during a handover, and the forwarding stream timed out after 10 s. | Keepalives, and no idle timeout before the commit |
+| 11128343, 11140315 | The kernel's drops were added only to served shards, not to one being acquired or forwarded. | All three receive them. |
+| 9000518 | The checker dated a delayed handover from the last of several adjacent outages. The gateway had declared the failover. | `69357c7` |
+| 7102987 | Each key change suspended the 3 s queue limit, so the missing packets were still queued at the site. | `578ffc3` |
 
 ## Soak
 
