@@ -54,7 +54,7 @@ class Benchmark {
     add_pool(client, {.ipv4_prefix = *IpPrefix::parse("100.64.0.0/10"), .gateway_id = GatewayId{1}});
     std::vector<SubscriberChange> subscribers;
     for (size_t index = 0; index < options_.subscriber_count; ++index)
-      subscribers.push_back({fmt::format("site-{}", index)});
+      subscribers.push_back({fmt::format("site-{}", index), SystemRandom().generate_array<sizeof(Key)>()});
     TimePoint start_time = read_monotonic_clock();
     add_subscribers(client, subscribers);
     fmt::print("adding {} subscribers: {:.0f} ms\n", subscribers.size(), get_elapsed_ms(start_time));
