@@ -32,5 +32,4 @@ once all sites are up, and 7 to 8 more while 1,500 sites dial per second. All si
 generator kept its schedule up to about 25,000 sites. Other jobs took 1 to 9 CPUs during these runs, and raising the generator's
 priority only moved the delay to the servers. `owner_crash.toml` without a cap would need about 40 CPUs (extrapolated).
 
-The next steps are the kernel's cost per datagram on both sides, which AF_XDP should halve, and
-[the cost of a join](coordinator_per_partition.md).
+[efficiency.md](efficiency.md) continues from here.

@@ -1,0 +1,70 @@
+# CPU efficiency
+
+## Problem
+
+The goal is 2.6 times OpenVPN's Gbit per CPU-second on `efficiency.toml`. The baseline could not carry that scenario at all.
+
+## Budget
+
+The probes on this machine, per 1,400-byte packet: AES-GCM 124 ns; a UDP send 4,308 ns alone and 1,241 ns in a batch of four; a
+receive 596 ns; TCP send and receive 307 ns; an AF_XDP send 1,718 ns. A dependent load from memory takes 220 ns on huge pages and
+460 ns otherwise.
+
+Per downstream packet, with its third of an upstream packet. "Measured" is from `perf record` of 2 servers at 2.65 Gbit/s, on a
+machine whose other CPUs were busy, before the last two changes below.
+
+| Step | Probes, us | Measured, us |
+|---|---|---|
+| Gateway: read from the core, look up, encrypt, write to the trunk | 0.7 | 1.7 |
+| Gateway: write upstream to the core | 0.2 | 0.7 |
+| Worker: trunk system calls | 0.3 | 0.7 |
+| Worker: two AES-GCM passes and two copies | 0.5 | 1.2 |
+| Worker: queue, scheduler, receipts, timers | 0.5 (a guess) | 3.3 |
+| Worker: send to sites and tunnels, receive from both | 1.9 | 2.3 |
+| Sum | 4.1 | 9.9 |
+
+The probes run with a warm cache. A worker's L2 cache is cold after each sleep, a link spreads over about 130 lines in 20
+allocations, and the machine's 32 vCPUs share 32 MiB of L3 with the generator.
+
+## Changes
+
+Pairs of real runs on 2 servers, on a machine that ran other jobs. Two labs ran side by side, and the second's CPUs turned out to
+be about 10% faster, so only the rows marked "crossed" or "same CPUs" show a gain alone.
+
+| Change | Gbit per CPU-second, before and after | Kept |
+|---|---|---|
+| [Frames](frame_socket.md) and [coalescing](write_coalescing.md) | 0.779, 0.830 (same CPUs; both saturated) | Yes |
+| Prefetch pipelined over a batch; a moved deadline does not load its bundle | 0.848, 0.888 | Yes; the ratio of user to kernel time fell by a quarter |
+| Batching across the flows of a bundle | 0.954, 1.249; 13% fewer datagrams down and 27% fewer up | Yes |
+| A 16 ms batch instead of 8 ms | 1.095, 1.096 | No. It also broke a light flow's 20 ms delay test. |
+| Buffers that fit L2, and first-fit Geneve runs | 1.035, 1.092 and 1.130, 1.127 (crossed) | Yes |
+| `-O3` with link-time optimization | Whichever had the faster CPUs won | No |
+| SHA-256 from OpenSSL | 0.3 us instead of 0.9 us, beside 57 us per X25519 | No |
+| A timer wheel; 2 ms for a gateway; no Abseil lock graph; `GOGC=400` in the lab | Not measured alone | Yes |
+
+The batching change came from a histogram: 83% of the sends had one packet. Each site's load has four flows, and each flow alone
+was too slow to wait. A flow with large packets now waits whenever the bundle as a whole is dense.
+
+## Separate CPUs
+
+Three alternating pairs on an idle 32-vCPU machine, with `bid_flood.toml` shortened to 37 s and `efficiency.toml` to 27 s:
+
+| Generator threads | `bid_flood`: generator CPU-s | Valid | `efficiency`: Gbit per CPU-second | Valid |
+|---|---|---|---|---|
+| Anywhere | 235, 217, 260 | 2 of 3 | 1.129, 1.114, 1.134 | 2 of 3 |
+| One CPU each | 193, 194, 195 | 3 of 3 | 1.153, 1.096, 1.148 | 2 of 3 |
+
+Large runs therefore separate the CPUs. Counting all busy time of the deployment's CPUs added under 1% to the processes' time. It
+stays behind `--isolate-cpus`, because any other job would count too.
+
+## Overload feeds itself
+
+A server that answers 250 ms late makes all its sites probe on every channel, change ports and ask for relayed replies, which
+doubled the cost of their traffic for 10 s. A relay request now ends when a datagram arrives directly. The probes remain, and on
+one machine they take CPU time from the servers that should answer them.
+
+## What remains
+
+- The link's state in one allocation, with the fields that a poll reads in a few lines per channel.
+- One write to the core per gateway iteration, and a gateway with several threads. One carries about 3.7 Gbit/s.
+- At a low load per server the gain over the baseline is within the noise, because wake-ups dominate both.
