@@ -53,7 +53,7 @@ void Link::State::start_term(const TermParameters& parameters, TimePoint now) {
   STACKBOND_CHECK(is_agent() || !term_);
   reassembler_.restart(parameters.first_receive_sequence.value_or(0), LossReason::owner_failure);
   report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
-  source_.restart(now);
+  source_.restart();
   if (term_) expect_backlog(now);
   const bool has_earlier_term = term_.has_value();
   term_.emplace(parameters);

@@ -54,8 +54,8 @@ void PacketSource::set_options(const LinkOptions& options) {
   duplicates_sparse_flows_ = options.duplicates_sparse_flows;
 }
 
-void PacketSource::restart(TimePoint now) {
-  buffer_.restart(now);
+void PacketSource::restart() {
+  buffer_.restart();
   head_partial_.reset();
   duplicates_.clear();
   window_ = initial_window;
@@ -125,22 +125,22 @@ std::optional<SequenceNumber> PacketSource::number_packet(const Context& context
   // The extra wait lets several packets share a timer and a system call.
   if (rate_limiter_.get_release_time() > context.now) rate_release_time_ = rate_limiter_.get_release_time() + 2ms;
   listener_.handle_packet_numbered(buffer_.get_range().end, packet->get_bytes());
-  const SequenceNumber sequence = buffer_.add_packet(std::move(packet), context.now);
+  const SequenceNumber sequence = buffer_.add_packet(std::move(packet));
   if (is_sparse && duplicates_sparse_flows_) duplicates_.push_back({.number = sequence, .attempt = 1});
   return sequence;
 }
 
 std::optional<Transmission> PacketSource::start_head_transmission(const Context& context) {
-  if (auto transmission = buffer_.start_lowest_pending(context.abandon_before)) return transmission;
+  if (auto transmission = buffer_.start_lowest_pending(context.abandon_before, context.now)) return transmission;
   const auto sequence = number_packet(context);
-  return sequence ? std::optional(buffer_.start_transmission(*sequence)) : std::nullopt;
+  return sequence ? std::optional(buffer_.start_transmission(*sequence, context.now)) : std::nullopt;
 }
 
 std::optional<Transmission> PacketSource::start_deep_transmission(const Context& context, size_t lead_bytes) {
   if (!has_deep_data(lead_bytes)) return std::nullopt;
   if (scheduling_ == Scheduling::late_binding) {
     // A new term resends what the slow channels had carried, which can be more than the others send in seconds.
-    if (buffer_.has_pending_behind(lead_bytes)) return buffer_.start_pending_behind(lead_bytes);
+    if (buffer_.has_pending_behind(lead_bytes)) return buffer_.start_pending_behind(lead_bytes, context.now);
     if (has_excess_loss(lead_bytes)) return payloads_.restart_lost_payload();
     return payloads_.add_packet(*queue_.preload_packet(lead_bytes));
   }
@@ -149,7 +149,7 @@ std::optional<Transmission> PacketSource::start_deep_transmission(const Context&
     const bool is_deep_enough = buffer_.get_pending_bytes() >= lead_bytes;
     const auto sequence = number_packet(context);
     if (!sequence) return std::nullopt;
-    if (is_deep_enough) return buffer_.start_transmission(*sequence);
+    if (is_deep_enough) return buffer_.start_transmission(*sequence, context.now);
   }
 }
 

@@ -23,7 +23,7 @@ class PacketSource final : private FlowQueueListener {
   struct Context {
     TimePoint now;
     QueueLimits queue_limits;
-    // A packet that was numbered before this time is not repaired again.
+    // A packet that was first sent before this time is not repaired again.
     TimePoint abandon_before;
   };
 
@@ -40,7 +40,7 @@ class PacketSource final : private FlowQueueListener {
   }
   [[nodiscard]] TimePoint get_release_time() const { return std::min(queue_.get_release_time(), rate_release_time_); }
   // Makes every retained packet pending and forgets what the previous peer has received.
-  void restart(TimePoint now);
+  void restart();
   void trim();
 
   [[nodiscard]] bool has_head_data() const { return head_partial_ || buffer_.has_pending() || can_number_packet(); }

@@ -69,41 +69,42 @@ void PayloadTable::set_lost(Entry& entry, bool is_lost) {
   if (is_lost) lost_bytes_ += entry.packet->size;
 }
 
-SequenceNumber SendBuffer::add_packet(PacketPtr packet, TimePoint now) {
+SequenceNumber SendBuffer::add_packet(PacketPtr packet) {
   const SequenceNumber sequence = get_range().end;
   const bool is_bound = packet->is_preloaded && payloads_.get_status(*packet) == PayloadStatus::confirmed;
   if (packet->is_preloaded && !is_bound) payloads_.remove_packet(*packet);
   const uint16_t size = packet->size;
   outstanding_bytes_ += PacketPool::get_block_size(size);
-  entries_.push_back({.packet = std::move(packet), .numbered_time = now, .size = size, .is_bound = is_bound});
+  entries_.push_back({.packet = std::move(packet), .size = size, .is_bound = is_bound});
   set_status(sequence, Status::pending);
   return sequence;
 }
 
-std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_before) {
+std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_before, TimePoint now) {
   for (pending_cursor_ = std::max(pending_cursor_, begin_); pending_count_ > 0; ++pending_cursor_) {
     const Entry& entry = entries_[pending_cursor_ - begin_];
     if (entry.status != Status::pending) continue;
-    if (entry.attempt == 0 || entry.numbered_time >= abandon_before) return start_transmission(pending_cursor_);
+    if (entry.attempt == 0 || entry.first_send_time >= abandon_before) return start_transmission(pending_cursor_, now);
     set_status(pending_cursor_, Status::abandoned);
   }
   return std::nullopt;
 }
 
-Transmission SendBuffer::start_pending_behind(size_t lead_bytes) {
+Transmission SendBuffer::start_pending_behind(size_t lead_bytes, TimePoint now) {
   size_t preceding_bytes = 0;
   for (SequenceNumber sequence = std::max(pending_cursor_, begin_);; ++sequence) {
     const Entry& entry = entries_[sequence - begin_];
     if (entry.status != Status::pending || entry.is_bound) continue;
-    if (preceding_bytes >= lead_bytes) return start_transmission(sequence);
+    if (preceding_bytes >= lead_bytes) return start_transmission(sequence, now);
     preceding_bytes += entry.size;
   }
 }
 
-Transmission SendBuffer::start_transmission(SequenceNumber sequence) {
+Transmission SendBuffer::start_transmission(SequenceNumber sequence, TimePoint now) {
   set_status(sequence, Status::in_flight);
   Entry& entry = entries_[sequence - begin_];
   entry.confirmed_size = 0;
+  if (entry.attempt == 0) entry.first_send_time = now;
   return {.number = sequence,
           .attempt = ++entry.attempt,
           .kind = entry.is_bound ? Piece::Kind::binding : Piece::Kind::fragment};
@@ -153,13 +154,13 @@ void SendBuffer::release_below(SequenceNumber sequence) {
   for (; begin_ < sequence; ++begin_) entries_.pop_front();
 }
 
-void SendBuffer::restart(TimePoint now) {
+void SendBuffer::restart() {
   payloads_.clear();
   peer_sequence_ = pending_cursor_ = floor_ = begin_;
   pending_count_ = pending_bytes_ = outstanding_bytes_ = 0;
   for (size_t index = 0; index < entries_.size(); ++index) {
     Entry& entry = entries_[index];
-    entry = {.packet = std::move(entry.packet), .numbered_time = now, .size = entry.size};
+    entry = {.packet = std::move(entry.packet), .size = entry.size};
     outstanding_bytes_ += PacketPool::get_block_size(entry.size);
     set_status(begin_ + index, Status::pending);
   }

@@ -84,16 +84,16 @@ class SendBuffer {
   SendBuffer(PayloadTable& payloads, bool retains_packets) : payloads_(payloads), retains_packets_(retains_packets) {}
 
   // Numbers `packet` and makes it pending.
-  SequenceNumber add_packet(PacketPtr packet, TimePoint now);
-  // Starts to send the lowest pending packet. Abandons the repairs of packets numbered before `abandon_before`.
-  std::optional<Transmission> start_lowest_pending(TimePoint abandon_before);
+  SequenceNumber add_packet(PacketPtr packet);
+  // Starts to send the lowest pending packet. Abandons the repairs of packets first sent before `abandon_before`.
+  std::optional<Transmission> start_lowest_pending(TimePoint abandon_before, TimePoint now);
   // Starts the lowest pending packet that follows `lead_bytes` of pending ones. Requires has_pending_behind().
-  Transmission start_pending_behind(size_t lead_bytes);
+  Transmission start_pending_behind(size_t lead_bytes, TimePoint now);
   [[nodiscard]] bool has_pending_behind(size_t lead_bytes) const {
     return pending_bytes_ > lead_bytes + max_packet_size;
   }
   // Requires that `sequence` is pending.
-  Transmission start_transmission(SequenceNumber sequence);
+  Transmission start_transmission(SequenceNumber sequence, TimePoint now);
   // Returns null if `transmission` is no longer needed.
   [[nodiscard]] Packet* find_packet(const Transmission& transmission);
 
@@ -105,7 +105,7 @@ class SendBuffer {
   // Requires sequence <= get_range().end.
   void release_below(SequenceNumber sequence);
   // Makes every retained packet pending, for a new term.
-  void restart(TimePoint now);
+  void restart();
   void trim() { entries_.trim(); }
   void prefetch_entries() const;
   // Starts to load the headers of the oldest packets, which the next receipt or acknowledgement frees.
@@ -128,7 +128,8 @@ class SendBuffer {
 
   struct Entry {
     PacketPtr packet;
-    TimePoint numbered_time;
+    // In the current term. The backlog that a new term resends can take longer than the repair deadline to leave.
+    TimePoint first_send_time;
     uint16_t size = 0;
     uint16_t confirmed_size = 0;
     uint16_t attempt = 0;

@@ -1,0 +1,32 @@
+#include "multilink/send_buffer.h"
+
+#include <gtest/gtest.h>
+
+#include "multilink/link_options.h"
+#include "multilink/packet_pool.h"
+
+namespace stackbond {
+namespace {
+
+TEST(SendBufferTest, TheRepairDeadlineOfAResentPacketStartsAtItsFirstTransmission) {
+  PacketPool pool(1 << 20);
+  PoolAccount account(pool);
+  PayloadTable payloads;
+  SendBuffer buffer(payloads, /*retains_packets=*/true);
+  PacketPtr packet = account.allocate(100);
+  packet->size = 100;
+  buffer.add_packet(std::move(packet));
+  const auto send_and_lose = [&](TimePoint now) {
+    const std::optional<Transmission> transmission = buffer.start_lowest_pending(now - repair_deadline, now);
+    if (transmission) buffer.repair_piece({.number = transmission->number, .attempt = transmission->attempt});
+    return transmission.has_value();
+  };
+  EXPECT_TRUE(send_and_lose(TimePoint(1s)));
+  buffer.restart();
+  EXPECT_TRUE(send_and_lose(TimePoint(5s)));
+  EXPECT_TRUE(send_and_lose(TimePoint(5s + repair_deadline)));
+  EXPECT_FALSE(send_and_lose(TimePoint(5001ms + repair_deadline)));
+}
+
+}  // namespace
+}  // namespace stackbond
