@@ -10,11 +10,11 @@ product and could share its mistakes, so `tests/audit/` has its own traffic sour
 | Order, no duplicates and unchanged payloads, in both directions | Each stream's numbers rise strictly, and each payload is compared in full. | Held |
 | A stable address | The source address of every packet, sends from a socket bound to the address, and the ledger every 0.2 s | Held |
 | One owner per epoch, and epochs that never decrease | The ledger every 0.2 s, and each upstream packet's epoch in `stackbondctl capture` for one site per case | Held |
-| Every missing packet is counted, and no other | Per bundle and direction, missing = `lost_packets` + `queue_dropped_packets`, and received = `delivered_packets` | Exact in every case without a gateway fault |
+| Every missing packet is counted, and no other | Per bundle and direction, missing = `lost_packets` + `queue_dropped_packets`, and received = `delivered_packets` | Exact without a gateway fault, unless starved; see findings 5 and 7 |
 | A gateway fault leaves only the documented uncertainty | `unconfirmed`, `shard_unattributed_packets`, and the uncounted downstream interval | Held; see finding 2 |
-| An owner failure loses nothing upstream | Upstream `lost_packets` does not rise. | **Violated**; see finding 1 |
-| An orphan resumes within 3 s, and a gateway's bundles within 1.5 s | The longest interval between arrivals, from kernel timestamps | Held |
-| Drains and rolling restarts lose nothing, and traffic continues without a ledger quorum | `lost_packets` does not rise. | Held |
+| An owner failure loses nothing upstream | Upstream `lost_packets` does not rise. | **Violated**, then fixed; see finding 1 |
+| An orphan resumes within 3 s, and a gateway's bundles within 1.5 s | The longest interval between arrivals, from kernel timestamps | Held, but for one starved case; see finding 7 |
+| Drains and rolling restarts lose nothing, and traffic continues without a ledger quorum | `lost_packets` does not rise. | Held, unless starved; see finding 5 |
 
 Not checked: the 1 s of a join, explicit refusals, address reuse after a removal, `early_skip`, acknowledgements as such, the
 200 ms of a planned move, key changes, rate plans, hostile input, lost ledger disks, IPv6 and site power loss. Six sites say
@@ -40,7 +40,32 @@ nftables in the core's namespace dropped 3 packets and changed 4, and it reporte
 
 ## Runs
 
-RUNS
+Other work loaded the machine throughout. The first four runs shared all 32 cores at a load average of 50 to 200. The others
+shared 4 cores with another lab. *Starved* means that queues of unsaturated sites dropped a large share of the traffic; in seed
+9107 the gateways also removed each other as standby about once a second.
+
+| Seed | Commit | Load | Cases | Packets | Sender's longest lag | Cases with a violation |
+|---|---|---|---|---|---|---|
+| 9102 | `db8c7a2` | 1 | 25 | 6.9 M | 0.25 s | None |
+| 9103 | `db8c7a2` | 1.5 | 11 | 5.8 M | 0.82 s | 3 of finding 1, 2 of finding 2 |
+| 9104 | `c644fcc` | 1.3 | 15 | 5.0 M | 0.61 s | 3 of finding 1 |
+| 9106 | `c644fcc` | 1.6 | 12 | 4.1 M | 1.4 s | None |
+| 9107, starved, stopped to test the fix | `f46bf55` | 1.2 | 28 | 8.4 M | 6.8 s | 10 of finding 5, 4 of finding 1, 3 of finding 7 |
+| 9104, first two cases, starved | `0c3b9e0` | 1.3 | 2 | 0.8 M | 0.79 s | 1 of finding 6 |
+| 9108, starved | `0c3b9e0` | 1 | 9 | 2.6 M | 3.6 s | 3 of finding 5, 1 of finding 6 |
+| 9109 | `0c3b9e0` | 0.5 | 4 | 0.6 M | 0.10 s | None |
+
+The 106 cases had 138 new epochs, and the capture saw an epoch change in 61 cases. The longest stalls of the first four runs:
+
+| Fault | Stall | Limit |
+|---|---|---|
+| An owner crashes, pauses or is cut off | 0.83 s | 3 s |
+| An owner pauses repeatedly, or crashes during its drain | 1.36 s | 3 s |
+| A gateway crashes, pauses or is cut off | 0.94 s | 1.5 s |
+| An owner fails 2 s before the ledger returns | 2.70 s | 5 s |
+| Six random overlapping faults | 3.94 s | None |
+
+No run of all cases has used a commit with the fix of finding 1, or idle CPUs.
 
 ## Findings
 
@@ -51,6 +76,8 @@ RUNS
    The sender was at most 33 ms late in case 0, so starvation does not explain it. The probable cause comes from reading, not from an experiment:
    `SendBuffer::restart` starts the 800 ms repair deadline of the whole retained backlog at once. If sending the backlog takes
    longer, a packet is abandoned at its first loss on a channel. All 158 were offered in the last second of the stall.
+   `0c3b9e0` starts the deadline at the first transmission. On it, 6 such partitions and 5 pauses of both gateways lost no packet
+   as `passed`. That is weak evidence: before the fix, 2 of 15 partitions showed the loss in the first four runs.
 2. **A gateway's failure is not free of loss, as the documents say.** Each takeover lost about 0.55 s of upstream packets as
    `unconfirmed`, and up to 0.56 s of downstream packets that are in no counter. While both gateways were down, that interval
    reached 3.3 s. The audit reported this in two random cases of seed 9103, because `guarantees.md` then said "about 0.6 s"
@@ -60,3 +87,12 @@ RUNS
    and the other two counted 1. It was never 0 where packets were uncounted.
 4. **`stackbond-lab up` failed once at a load average of 210** (seed 9101): `ip` refused the core's IPv6 route with "Invalid source
    address". The address was probably still tentative.
+5. **A starved gateway loses upstream packets as `unconfirmed` without any injected gateway fault,** up to 222 in a case, also
+   during a drain or a ledger stop. Its lease probably expires during a write. The loss is counted.
+6. **Open: `gap_timeout` when both gateways pause for 2 s.** In both starved runs on `0c3b9e0`, the busiest site lost 1,137 and
+   1,293 upstream packets, exactly counted. In seed 9108 they had been offered within 0.3 s before the pause. Three such pauses at
+   load 0.5 lost none that way. Starvation and a regression were not told apart.
+7. **Three further reports of seed 9107 are due to starvation.** In case 6 a paused gateway stalled its bundles for 4.3 s, because
+   it had lost its standby 2 s earlier. In case 8, a drain, a gateway failed over by itself, so 3,010 downstream packets were in no
+   counter and `gateway_failovers` rose. In case 13 the counters had 23 more deliveries than the record, whose stream was still
+   arriving when it ended.
