@@ -68,3 +68,5 @@ one machine they take CPU time from the servers that should answer them.
 - The link's state in one allocation, with the fields that a poll reads in a few lines per channel.
 - One write to the core per gateway iteration, and a gateway with several threads. One carries about 3.7 Gbit/s.
 - At a low load per server the gain over the baseline is within the noise, because wake-ups dominate both.
+- The full 60 s scenario was valid once, at 1.21. Three runs on a machine whose vCPUs waited 10 to 76 s for their host were invalid,
+  at 0.48, 0.53 and 0.97, and OpenVPN reached 1.14 to 1.34 there. The ratio is about 1, not 2.6.
