@@ -17,7 +17,7 @@ if(STACKBOND_UNITY_BUILD STREQUAL all)
 endif()
 # g++ mistakes the .cpp files of a unity build for headers.
 target_compile_options(stackbond_options INTERFACE
-  $<$<AND:$<CXX_COMPILER_ID:GNU>,$<BOOL:$<TARGET_PROPERTY:UNITY_BUILD>>>:-Wno-subobject-linkage>)
+  $<$<AND:$<COMPILE_LANG_AND_ID:CXX,GNU>,$<BOOL:$<TARGET_PROPERTY:UNITY_BUILD>>>:-Wno-subobject-linkage>)
 
 # Saves compile time (journal/test_time.md). It is off by default, because clang-tidy, clangd and ccache cannot use g++'s
 # precompiled headers. The Makefile turns it on.
