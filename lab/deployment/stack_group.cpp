@@ -10,6 +10,7 @@
 #include "lab/deployment/lab_provisioning.h"
 #include "ledger/etcd/etcd_store.h"
 #include "monitoring/management_client.h"
+#include "wire/readiness.h"
 
 namespace stackbond::lab {
 namespace {
@@ -155,7 +156,7 @@ management::Response StackGroup::probe_host(FabricHost host) const {
 
 bool StackGroup::is_host_ready(FabricHost host) const {
   const management::Response response = probe_host(host);
-  return response.server().is_ready() || response.gateway().is_ready();
+  return is_fully_connected(response.server()) || response.gateway().is_ready();
 }
 
 const Service& StackGroup::get_service(FabricHost host) const { return daemons_.at(host); }

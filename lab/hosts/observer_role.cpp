@@ -12,6 +12,7 @@
 #include "lab/hosts/run_leader.h"
 #include "lab/workload/workload.h"
 #include "monitoring/management_client.h"
+#include "wire/readiness.h"
 
 namespace stackbond::lab {
 namespace {
@@ -104,7 +105,7 @@ class HostObserver {
       const std::vector<Answer> answers = query_hosts(role, {}, poll_interval);
       for (size_t index = 0; index < answers.size(); ++index) {
         const auto& response = answers[index].response;
-        if (response && (response->server().is_ready() || response->gateway().is_ready())) continue;
+        if (response && (is_fully_connected(response->server()) || response->gateway().is_ready())) continue;
         names.push_back(fmt::format("the daemon of {}", HostId{role, index}.get_name()));
       }
     }

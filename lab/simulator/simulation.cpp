@@ -5,6 +5,7 @@
 
 #include "lab/simulator/trace.h"
 #include "ledger/keys.h"
+#include "wire/readiness.h"
 
 namespace stackbond::lab {
 namespace {
@@ -72,7 +73,8 @@ void Simulation::wait_until_ready() {
     }
   };
   for (const VirtualServer& server : group_.servers) {
-    wait_for_host(server.get_host(), [](const management::Response& response) { return response.server().is_ready(); });
+    wait_for_host(server.get_host(),
+                  [](const management::Response& response) { return is_fully_connected(response.server()); });
   }
   for (size_t index = 0; group_.gateways.size() > 1 && index < group_.gateways.size(); ++index) {
     wait_for_host(get_gateway_host(index),

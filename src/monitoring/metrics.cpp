@@ -84,7 +84,7 @@ void add_server_metrics(const management::ServerStatus& status, MetricList& metr
   const auto add_gauge = [&](const char* name, const char* help, auto value) {
     metrics.add_gauge(std::string("stackbond_server_") + name, help, value);
   };
-  add_gauge("ready", "1 if the server is a member and reaches the ledger and every gateway.", status.is_ready());
+  add_gauge("ready", "1 if the server is a member and reaches the ledger and a gateway.", status.is_ready());
   add_gauge("draining", "1 while the server is drained or shutting down.", status.is_draining());
   add_gauge("ledger_quorum", "1 if the server reaches a ledger that has a quorum.", status.has_quorum());
   add_gauge("bundles", "Bundles that the server owns.", status.bundle_count());

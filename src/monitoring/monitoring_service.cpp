@@ -5,6 +5,7 @@
 #include "monitoring/management_client.h"
 #include "monitoring/metrics.h"
 #include "net/logging.h"
+#include "wire/readiness.h"
 
 namespace stackbond {
 namespace {
@@ -16,24 +17,9 @@ std::set<std::string> add_monitoring_keys(std::set<std::string> keys) {
   return keys;
 }
 
-HttpResponse make_check_response(const char* problem) {
-  if (problem == nullptr) return {.body = "ok\n"};
-  return {.status = 503, .body = std::string(problem) + '\n'};
-}
-
-const char* find_health_problem(const management::Response& response) {
-  return response.has_server() && !response.server().is_healthy() ? "a worker makes no progress" : nullptr;
-}
-
-const char* find_readiness_problem(const management::Response& response) {
-  if (response.gateway().is_draining()) return "the gateway is draining";
-  if (response.has_gateway())
-    return response.gateway().is_ready() ? nullptr : "the gateway does not serve its shards yet";
-  if (response.server().is_ready()) return nullptr;
-  if (const char* problem = find_health_problem(response)) return problem;
-  if (response.server().is_draining()) return "the server is draining";
-  if (!response.server().has_quorum()) return "the ledger is unreachable or has no quorum";
-  return "the server is not a member or does not reach every gateway";
+HttpResponse make_check_response(std::string_view subject, std::optional<std::string_view> cause) {
+  if (!cause) return {.body = "ok\n"};
+  return {.status = 503, .body = fmt::format("the {} {}\n", subject, *cause)};
 }
 
 }  // namespace
@@ -103,11 +89,15 @@ HttpResponse MonitoringService::serve_metrics() {
 }
 
 HttpResponse MonitoringService::serve_health() const {
-  return make_check_response(find_health_problem(query_status()));
+  const management::Response response = query_status();
+  const bool is_stuck = response.has_server() && !response.server().is_healthy();
+  return make_check_response("server", is_stuck ? find_unreadiness_cause(response.server()) : std::nullopt);
 }
 
 HttpResponse MonitoringService::serve_readiness() const {
-  return make_check_response(find_readiness_problem(query_status()));
+  const management::Response response = query_status();
+  return response.has_server() ? make_check_response("server", find_unreadiness_cause(response.server()))
+                               : make_check_response("gateway", find_unreadiness_cause(response.gateway()));
 }
 
 }  // namespace stackbond

@@ -68,6 +68,9 @@ class ControlPlane::Impl {
             [this](management::ServerStatus& status) { fill_status(status); }, post_command_) {
     queries_.set_record_source(
         std::bind_front(export_records, std::cref(directory_), std::cref(cache_), std::cref(ownership_)));
+    queries_.set_bundle_source([this](management::Response& response) {
+      ownership_.visit_records([&](BundleId id, const auto&...) { response.add_owned_bundle_ids(to_underlying(id)); });
+    });
   }
 
   void handle_control_datagram(ByteView datagram, TimePoint now) {
@@ -268,9 +271,12 @@ class ControlPlane::Impl {
   }
 
   void fill_status(management::ServerStatus& status) const {
-    const size_t gateway_count = directory_.get_gateways().size();
-    status.set_is_ready(can_own_bundles() && !drain_.is_draining() && gateway_count > 0 &&
-                        health_.get_reachable_gateways().size() == gateway_count);
+    status.set_is_member(membership_.is_established());
+    for (const auto& [shard_id, address] : directory_.get_gateways()) {
+      if (!health_.get_reachable_gateways().contains(shard_id))
+        status.add_unreachable_shard_ids(to_underlying(shard_id));
+    }
+    status.set_reachable_shard_count(directory_.get_gateways().size() - status.unreachable_shard_ids_size());
     status.set_is_draining(drain_.is_draining());
     status.set_has_quorum(context_.has_quorum());
     status.set_bundle_count(ownership_.get_bundle_count());

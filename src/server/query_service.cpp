@@ -1,5 +1,7 @@
 #include "server/query_service.h"
 
+#include "wire/readiness.h"
+
 namespace stackbond {
 namespace {
 
@@ -39,6 +41,7 @@ bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream
   Query& query = queries_[stream_id];
   query.pending_worker_count = ids_by_worker.size();
   if (request.includes_census()) cache_.fill_census(*query.response.mutable_census());
+  if (request.includes_owned_bundle_ids()) fill_owned_ids_(query.response);
   if (request.history_bundle_id() != 0) {
     context_.epoch_log.describe_changes(BundleId{request.history_bundle_id()}, context_.now, query.response);
   }
@@ -58,9 +61,11 @@ void QueryService::handle_event(BundlesQueried event) {
 void QueryService::respond_if_complete(StreamId stream_id) {
   Query& query = queries_.at(stream_id);
   if (query.pending_worker_count > 0) return;
-  fill_status_(*query.response.mutable_server());
-  (*query.response.mutable_server()->mutable_counters())["streams_rejected"] = acceptor_.get_rejected_count();
-  context_.epoch_log.get_counters().add_to_map(*query.response.mutable_server()->mutable_epoch_changes());
+  management::ServerStatus& status = *query.response.mutable_server();
+  fill_status_(status);
+  status.set_is_ready(!find_unreadiness_cause(status));
+  (*status.mutable_counters())["streams_rejected"] = acceptor_.get_rejected_count();
+  context_.epoch_log.get_counters().add_to_map(*status.mutable_epoch_changes());
   acceptor_.find_stream(stream_id)->send_message(view_bytes(query.response.SerializeAsString()));
   queries_.erase(stream_id);
 }

@@ -14,12 +14,15 @@ namespace stackbond {
 class QueryService {
  public:
   using RecordSource = std::function<void(const management::RecordRequest&, management::RecordPage&)>;
+  // Fills owned_bundle_ids.
+  using BundleSource = std::function<void(management::Response&)>;
 
   QueryService(const ServerOptions& options, StreamTransport& streams, const ControlContext& context,
                const PartitionCache& cache, std::function<void(management::ServerStatus&)> fill_status,
                std::function<void(uint16_t worker_index, WorkerCommand)> post_command);
 
   void set_record_source(RecordSource fill_record_page) { fill_record_page_ = std::move(fill_record_page); }
+  void set_bundle_source(BundleSource fill_owned_ids) { fill_owned_ids_ = std::move(fill_owned_ids); }
   void handle_event(BundlesQueried event);
   StreamAcceptor& get_acceptor() { return acceptor_; }
 
@@ -38,6 +41,7 @@ class QueryService {
   std::function<void(management::ServerStatus&)> fill_status_;
   std::function<void(uint16_t, WorkerCommand)> post_command_;
   RecordSource fill_record_page_;
+  BundleSource fill_owned_ids_;
   StreamAcceptor acceptor_;
   // A connection has one query at a time.
   std::map<StreamId, Query> queries_;

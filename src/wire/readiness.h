@@ -1,0 +1,34 @@
+#pragma once
+
+// Whether one process should get traffic. /readyz, the `ready` metrics and stackbondctl all take it from here.
+
+#include <optional>
+#include <string_view>
+
+#include "wire/management.pb.h"
+
+namespace stackbond {
+
+// These two return a predicate for the subject "the server" or "the gateway", or nothing if the process is ready. One
+// unreachable shard leaves a server ready, because it still forwards every channel and owns the other shards' bundles.
+inline std::optional<std::string_view> find_unreadiness_cause(const management::ServerStatus& status) {
+  if (!status.is_healthy()) return "has a worker that makes no progress";
+  if (status.is_draining()) return "is draining";
+  if (!status.has_quorum()) return "does not reach the ledger, or the ledger has no quorum";
+  if (!status.is_member()) return "is not a member of the group yet";
+  if (status.reachable_shard_count() == 0) return "reaches no gateway";
+  return std::nullopt;
+}
+
+inline std::optional<std::string_view> find_unreadiness_cause(const management::GatewayStatus& status) {
+  if (status.is_draining()) return "is draining";
+  if (!status.is_ready()) return "does not serve its shards yet";
+  return std::nullopt;
+}
+
+// For those that wait for the start of a whole group.
+inline bool is_fully_connected(const management::ServerStatus& status) {
+  return status.is_ready() && status.unreachable_shard_ids().empty();
+}
+
+}  // namespace stackbond
