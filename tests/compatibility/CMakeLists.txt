@@ -1,0 +1,13 @@
+# Each directory holds the files of one release. The packages come from tests/installation.
+file(GLOB fixture_files CONFIGURE_DEPENDS */expected.json)
+foreach(fixture_file ${fixture_files})
+  get_filename_component(directory ${fixture_file} DIRECTORY)
+  get_filename_component(release ${directory} NAME)
+  foreach(source ledger_disks backup)
+    set(name Compatibility.${release}.${source})
+    add_test(NAME ${name}
+      COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/compatibility_test.py ReleaseTest.test_${source})
+    set_tests_properties(${name} PROPERTIES LABELS compatibility_end_to_end FIXTURES_REQUIRED packages ENVIRONMENT
+      "STACKBOND_PACKAGE_DIRECTORY=${PROJECT_BINARY_DIR}/tests/installation/packages;STACKBOND_FIXTURE_DIRECTORY=${directory}")
+  endforeach()
+endforeach()
