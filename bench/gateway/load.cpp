@@ -207,6 +207,12 @@ void GatewayLoad::run_core(const std::stop_token& stop_token, uint32_t index) {
       size_t packet_count = 0;
       size_t byte_count = 0;
       endpoint.receive_datagrams(receiver, SIZE_MAX, [&](const ReceivedDatagram& datagram, TimePoint /*now*/) {
+        const auto geneve = is_geneve ? parse_geneve_datagram(datagram.payload) : std::nullopt;
+        if (geneve && !geneve->position) {
+          const size_t gateway_index = find_pool_index(geneve->packet, 2).value_or(0);
+          return endpoint.get_sender().send_datagram({.remote = get_gateway_geneve_address(gateway_index)},
+                                                     datagram.payload);
+        }
         ++packet_count;
         byte_count += is_geneve ? datagram.payload.size() - geneve_position_header_size
                                 : datagram.payload.size() + ipv4_and_udp_header_size;

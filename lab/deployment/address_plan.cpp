@@ -5,6 +5,8 @@
 #include <array>
 #include <bit>
 
+#include "wire/ip_packet.h"
+
 namespace stackbond::lab {
 
 std::string FabricHost::get_name() const {
@@ -33,6 +35,16 @@ IpPrefix get_ipv4_pool(size_t gateway_index, size_t gateway_count) {
 
 IpPrefix get_ipv6_pool(size_t gateway_index) {
   return {{{0x20, 0x01, 0x0d, 0xb8, static_cast<uint8_t>(gateway_index)}}, 40};
+}
+
+std::optional<size_t> find_pool_index(ByteView packet, size_t gateway_count) {
+  const std::optional<IpAddress> address = read_ip_destination(packet);
+  if (!address) return std::nullopt;
+  const IpPrefix first_pool = address->is_ipv4() ? get_ipv4_pool(0, gateway_count) : get_ipv6_pool(0);
+  const size_t index = address->is_ipv4()
+                           ? (address->to_ipv4() - first_pool.address.to_ipv4()) >> (32 - first_pool.length)
+                           : (address->get_word(0) - first_pool.address.get_word(0)) >> (64 - first_pool.length);
+  return index < gateway_count ? std::optional(index) : std::nullopt;
 }
 
 }  // namespace stackbond::lab

@@ -60,6 +60,8 @@ std::vector<size_t> list_ledger_hosts(size_t server_count);
 // The gateways divide 100.64.0.0/10 evenly.
 IpPrefix get_ipv4_pool(size_t gateway_index, size_t gateway_count);
 IpPrefix get_ipv6_pool(size_t gateway_index);
+// Returns the index of the pool that has the destination of `packet`.
+std::optional<size_t> find_pool_index(ByteView packet, size_t gateway_count);
 
 // With ECMP, every server has the address of `index` 0. With DNS, each server has its own.
 inline SocketAddress get_published_address(size_t index = 0) {

@@ -7,6 +7,7 @@
 #include "lab/hosts/roles.h"
 #include "lab/hosts/run_follower.h"
 #include "net/tcp_transport.h"
+#include "wire/path_probe.h"
 
 namespace stackbond::lab {
 namespace {
@@ -59,6 +60,8 @@ class Core {
           datagram && datagram->position ? size_t{to_underlying(datagram->position->bundle_id)} - 1 : SIZE_MAX;
       if (site_index < run_.plan.sites.size()) {
         write_core_datagram(*datagram, transport_, site_streams_[site_index % site_streams_.size()]);
+      } else if (datagram && parse_path_probe(datagram->packet)) {
+        send_packet(*datagram);
       } else {
         ++statistics_[run_.options.id.index].malformed_datagram_count;
       }

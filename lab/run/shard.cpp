@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "wire/geneve.h"
+#include "wire/path_probe.h"
 
 namespace stackbond::lab {
 namespace {
@@ -108,6 +109,12 @@ void Shard::read_core_datagrams(size_t gateway_index, UdpReceiver& receiver) {
   receiver.receive_batches(environment_.core_sockets[gateway_index], SIZE_MAX, [&](auto datagrams, TimePoint now) {
     for (const ReceivedDatagram& datagram : datagrams) {
       const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram.payload);
+      if (geneve && !geneve->position && parse_path_probe(geneve->packet)) {
+        if (const auto index = find_pool_index(geneve->packet, holder_indexes_.size())) {
+          send_to_gateway(holder_indexes_[*index], geneve->packet);
+        }
+        continue;
+      }
       const size_t site_index =
           geneve && geneve->position ? size_t{to_underlying(geneve->position->bundle_id)} - 1 : SIZE_MAX;
       if (site_index >= environment_.plan.sites.size()) {
@@ -146,7 +153,10 @@ void Shard::send_site_datagram(const DatagramPath& path, ByteView datagram) {
 }
 
 void Shard::send_core_packet(size_t site_index, ByteView packet) {
-  const size_t gateway_index = holder_indexes_[gateway_indexes_[site_index]];
+  send_to_gateway(holder_indexes_[gateway_indexes_[site_index]], packet);
+}
+
+void Shard::send_to_gateway(size_t gateway_index, ByteView packet) {
   ++core_statistics_.at(gateway_index).sent_packet_count;
   const GeneveDatagram datagram{.packet = packet};
   write_geneve_datagram(

@@ -41,6 +41,7 @@ class Shard final : public WorkloadLoop {
   void flush_output() override;
 
   void read_core_datagrams(size_t gateway_index, UdpReceiver& receiver);
+  void send_to_gateway(size_t gateway_index, ByteView packet);
   void read_site_socket();
   void read_core_socket(size_t gateway_index);
   void read_inbox();

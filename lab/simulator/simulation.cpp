@@ -136,10 +136,14 @@ std::optional<management::Response> Simulation::query_process(FabricHost host, s
   return std::move(*result);
 }
 
-void Simulation::write_packets(std::span<CorePacket> packets) {
+void Simulation::write_packets(std::span<CorePacket> packets, const WriteOptions& /*options*/) {
   for (CorePacket& packet : packets) {
-    packet.is_written = true;
-    access_->receive_core_packet(packet);
+    packet.result = WriteResult::written;
+    if (packet.bundle_id == BundleId{}) {
+      group_.route_core_packet(packet.packet);
+    } else {
+      access_->receive_core_packet(packet);
+    }
   }
 }
 

@@ -36,7 +36,7 @@ class Simulation final : private CorePort, private EventSink {
   [[nodiscard]] VirtualGroup& get_group() { return group_; }
 
  private:
-  void write_packets(std::span<CorePacket> packets) override;
+  void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override;
   void record_event(const Event& event) override;
 
   [[nodiscard]] Duration get_elapsed_time() const { return events_.get_time() - origin_; }

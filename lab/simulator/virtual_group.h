@@ -36,6 +36,11 @@ class VirtualGroup {
   [[nodiscard]] VirtualGateway& get_site_gateway(size_t site_index) {
     return gateways[holder_indexes[site_index % gateways.size()]];
   }
+  // The core sends `packet` to the gateway that its destination is routed to.
+  void route_core_packet(ByteView packet) {
+    if (const auto index = find_pool_index(packet, gateways.size()))
+      gateways[holder_indexes[*index]].send_core_packet(packet);
+  }
   [[nodiscard]] const Key& get_public_key() const { return identity_.public_key; }
 
   Infrastructure infrastructure;

@@ -201,8 +201,9 @@ void VirtualGateway::send_core_packet(ByteView packet) {
                     });
 }
 
-void VirtualGateway::write_packets(std::span<CorePacket> packets) {
-  if (!has_expired()) core_port_.write_packets(packets);
+void VirtualGateway::write_packets(std::span<CorePacket> packets, const WriteOptions& options) {
+  if (thread_.get_local_time() < options.deadline) return core_port_.write_packets(packets, options);
+  for (CorePacket& packet : packets) packet.result = WriteResult::unconfirmed;
 }
 
 void VirtualGateway::start_shutdown() {

@@ -121,7 +121,7 @@ class VirtualGateway final : public VirtualProcess, private CorePort, private De
  private:
   void start_components() override;
   void destroy_components() override;
-  void write_packets(std::span<CorePacket> packets) override;
+  void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override;
   void set_deadline(TimePoint deadline) override { deadline_ = deadline; }
   [[nodiscard]] bool has_expired() const override { return thread_.get_local_time() >= deadline_; }
 

@@ -2,29 +2,71 @@
 
 #include <span>
 
+#include "base/address.h"
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/time.h"
+#include "wire/path_probe.h"
 
 namespace stackbond {
 
+enum class WriteResult : uint8_t {
+  // The kernel has refused the packet, or no router is reachable.
+  failed,
+  written,
+  // The deadline passed during the write, so the kernel may have dropped the packet.
+  unconfirmed,
+  // Dropped, because its destination is one of the group's private addresses.
+  private_destination,
+};
+
 struct CorePacket {
+  // 0 for a path probe.
   BundleId bundle_id{};
   Epoch epoch{};
   SequenceNumber sequence = 0;
   // An IPv4 or IPv6 packet.
   ByteView packet;
   // Set by the core port.
-  bool is_written = false;
-  // The deadline filter may have dropped the packet.
-  bool is_unconfirmed = false;
+  WriteResult result = WriteResult::failed;
 };
 
-// Where the gateway writes upstream packets.
+struct WriteOptions {
+  // The kernel drops what leaves at or after this time, even if the process is paused between its check and the write.
+  TimePoint deadline = no_deadline;
+  // Selects the router and Geneve's source port, each modulo their number. Writes with one index take one path.
+  uint32_t path_index = 0;
+};
+
+// One thread's side of the connection to the core.
 class CorePort {
  public:
+  // The limit of a bundle without set_packet_rate_limit(), in packets per second: 3 Gbit/s of full-size packets.
+  static constexpr uint32_t max_bundle_packet_rate = 250'000;
+
   virtual ~CorePort() = default;
-  // Hands the packets to the kernel before it returns, keeping the order within each bundle, and sets each is_written.
-  virtual void write_packets(std::span<CorePacket> packets) = 0;
+
+  // Hands the packets to the kernel before it returns, keeping the order within each bundle, and sets each result.
+  virtual void write_packets(std::span<CorePacket> packets, const WriteOptions& options) = 0;
+
+  // Sets the token of `probe` and writes it. It returns among the downstream packets of this port if the core routes
+  // its address to this gateway, whether or not a bundle has that address.
+  WriteResult write_probe(PathProbe probe, const WriteOptions& options) {
+    probe.token = get_probe_token();
+    const auto bytes = encode_path_probe(probe);
+    CorePacket packet{.packet = bytes};
+    write_packets({&packet, 1}, options);
+    return packet.result;
+  }
+  // A secret that identifies the probes of this port.
+  [[nodiscard]] virtual uint64_t get_probe_token() const { return 0; }
+
+  // Makes the downstream packets for `prefix` arrive at this port. The kernel drops those for any other address of the
+  // pools. An addition replaces another bundle's or another port's entry for `prefix`, and a removal leaves it.
+  virtual void add_destination(const IpPrefix& /*prefix*/, BundleId /*bundle_id*/) {}
+  virtual void remove_destination(const IpPrefix& /*prefix*/, BundleId /*bundle_id*/) {}
+  // The kernel drops the bundle's downstream packets above `packet_rate` per second.
+  virtual void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t /*packet_rate*/) {}
 };
 
 }  // namespace stackbond

@@ -30,15 +30,17 @@ class LeasedCorePort final : public CorePort {
     return deadline_ != no_deadline && filter_->has_expired();
   }
 
-  void write_packets(std::span<CorePacket> packets) override {
+  void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
     if (filter_ != nullptr) filter_->set_deadline(deadline_);
-    core_port_.write_packets(packets);
+    core_port_.write_packets(packets, {deadline_, options.path_index});
     if (!has_expired()) return;
-    for (CorePacket& packet : packets) {
-      packet.is_written = false;
-      packet.is_unconfirmed = true;
-    }
+    for (CorePacket& packet : packets) packet.result = WriteResult::unconfirmed;
   }
+
+  [[nodiscard]] uint64_t get_probe_token() const override { return core_port_.get_probe_token(); }
+  void add_destination(const IpPrefix& prefix, BundleId id) override { core_port_.add_destination(prefix, id); }
+  void remove_destination(const IpPrefix& prefix, BundleId id) override { core_port_.remove_destination(prefix, id); }
+  void set_packet_rate_limit(BundleId id, uint32_t rate) override { core_port_.set_packet_rate_limit(id, rate); }
 
  private:
   CorePort& core_port_;

@@ -255,17 +255,17 @@ void Fence::settle_undelivered(Bundle& bundle, SequenceRange range, LossReason r
 // Writes before it confirms: the agent frees a packet once it is confirmed.
 void Fence::write_to_core() {
   const std::span<CorePacket> packets = write_batch_.get_packets();
-  if (!packets.empty()) core_port_.write_packets(packets);
+  if (!packets.empty()) core_port_.write_packets(packets, {});
   for (size_t index = 0; index < packets.size(); ++index) {
     const CorePacket& packet = packets[index];
     Bundle& bundle = *write_batch_.get_bundles()[index];
-    if (packet.is_written) {
+    if (packet.result == WriteResult::written) {
       ++counters_[GatewayCounter::upstream_packets];
       bundle.account.record_delivered(packet.sequence + 1, bundle.account.get_upstream_bytes() + packet.packet.size());
       bundle.needs_confirmation = true;
     } else {
       settle_undelivered(bundle, {packet.sequence, packet.sequence + 1},
-                         packet.is_unconfirmed ? LossReason::unconfirmed : LossReason::core_port);
+                         packet.result == WriteResult::unconfirmed ? LossReason::unconfirmed : LossReason::core_port);
     }
   }
   for (Bundle* bundle : write_batch_.get_bundles()) {

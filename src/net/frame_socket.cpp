@@ -1,56 +1,20 @@
 #include "net/frame_socket.h"
 
 #include <net/ethernet.h>
-#include <netinet/ip.h>
+#include <netinet/in.h>
 #include <netinet/udp.h>
 
 #include <random>
 
-#include "base/internet_checksum.h"
 #include "net/offload_header.h"
 #include "net/socket_calls.h"
 #include "net/udp_socket.h"
+#include "wire/ip_packet.h"
 
 namespace stackbond {
 namespace {
 
 constexpr size_t max_linear_size = 2048;
-constexpr uint8_t hop_limit = 64;
-
-// Without `identification`, routers may not fragment the datagram.
-void write_ipv4_header(const DatagramPath& path, size_t udp_size, std::optional<uint16_t> identification,
-                       ByteWriter& writer) {
-  const MutableByteView header = writer.reserve(sizeof(iphdr));
-  ByteWriter fields(header);
-  fields.write<uint16_t>(0x4500);
-  fields.write(static_cast<uint16_t>(sizeof(iphdr) + udp_size));
-  // RFC 6864 allows any identification in a datagram that cannot be fragmented.
-  fields.write<uint32_t>(identification ? uint32_t{*identification} << 16 : IP_DF);
-  fields.write(hop_limit);
-  fields.write<uint8_t>(IPPROTO_UDP);
-  fields.write<uint16_t>(0);
-  fields.write(path.local.address.to_ipv4());
-  fields.write(path.remote.address.to_ipv4());
-  boost::endian::store_big_u16(&header[offsetof(iphdr, check)], complement_sum(sum_words(header)));
-}
-
-void write_ipv6_header(const DatagramPath& path, size_t udp_size, ByteWriter& writer) {
-  writer.write<uint32_t>(6U << 28);
-  writer.write(static_cast<uint16_t>(udp_size));
-  writer.write<uint8_t>(IPPROTO_UDP);
-  writer.write(hop_limit);
-  writer.write_bytes(path.local.address.bytes);
-  writer.write_bytes(path.remote.address.bytes);
-}
-
-// The device or the kernel completes the checksum, starting from the sum of the pseudo-header.
-void write_udp_header(const DatagramPath& path, size_t udp_size, ByteWriter& writer) {
-  writer.write(path.local.port);
-  writer.write(path.remote.port);
-  writer.write(static_cast<uint16_t>(udp_size));
-  writer.write(fold_sum(sum_words(path.local.address.get_bytes()) + sum_words(path.remote.address.get_bytes()) +
-                        IPPROTO_UDP + static_cast<uint32_t>(udp_size)));
-}
 
 }  // namespace
 
@@ -87,17 +51,12 @@ bool FrameSocket::write_header(const DatagramPath& path, size_t payload_size, si
   writer.write_bytes(entry->link->source);
   writer.write(ether_type);
   const size_t udp_size = sizeof(udphdr) + payload_size;
-  if (!is_ipv4) {
-    write_ipv6_header(path, udp_size, writer);
-  } else if (is_fragmentation_allowed) {
-    write_ipv4_header(path, udp_size, next_identification_, writer);
-    // Segmentation gives each datagram the next value.
+  write_udp_headers(path, udp_size, is_fragmentation_allowed ? std::optional(next_identification_) : std::nullopt,
+                    writer);
+  // Segmentation gives each datagram the next value.
+  if (is_fragmentation_allowed)
     next_identification_ += is_segmented ? (payload_size + segment_size - 1) / segment_size : 1;
-  } else {
-    write_ipv4_header(path, udp_size, std::nullopt, writer);
-  }
-  const auto udp_offset = static_cast<uint16_t>(writer.size());
-  write_udp_header(path, udp_size, writer);
+  const auto udp_offset = static_cast<uint16_t>(writer.size() - sizeof(udphdr));
 
   const size_t frame_size = writer.size() + payload_size;
   const OffloadHeader offload{

@@ -30,9 +30,8 @@ class DeadlineFilterTest : public PrivateNetworkTest {
     for (size_t index = 0; index < packets.size(); ++index) {
       packets[index] = {BundleId{1}, Epoch{1}, index, payloads[index]};
       leased_port.set_deadline(deadlines[index]);
-      leased_port.write_packets({&packets[index], 1});
-      EXPECT_EQ(packets[index].is_written, index != 1);
-      EXPECT_EQ(packets[index].is_unconfirmed, index == 1);
+      leased_port.write_packets({&packets[index], 1}, {});
+      EXPECT_EQ(packets[index].result, index == 1 ? WriteResult::unconfirmed : WriteResult::written);
     }
   }
 
@@ -50,7 +49,7 @@ TEST_P(GeneveFilterTest, DropsOnlyThePortsDatagramsAfterTheDeadline) {
   if (!install_filter("lo", port.get_local_address().port)) GTEST_SKIP() << "the kernel refuses a tc-BPF filter";
   const Bytes payload(size, 0x45);
   std::array other_packets{CorePacket{BundleId{2}, Epoch{1}, 9, payload}};
-  other_port.write_packets(other_packets);
+  other_port.write_packets(other_packets, {});
   write_under_deadlines(port, {payload, payload, payload});
   std::vector<SequenceNumber> sequences;
   for (const StoredDatagram& stored : receive_datagrams(core, 3)) {

@@ -19,12 +19,13 @@ TEST(GenevePortTest, KeepsTheOrderOfEachBundle) {
   std::vector<CorePacket> packets;
   std::map<BundleId, std::vector<SequenceNumber>> expected;
   for (SequenceNumber sequence = 0; sequence < 200; ++sequence) {
-    const BundleId bundle_id{static_cast<uint32_t>(random.generate_uint64() % 20 * 256)};
+    const BundleId bundle_id{static_cast<uint32_t>(random.generate_uint64() % 20 * 256 + 1)};
     packets.push_back({bundle_id, Epoch{1}, sequence, payloads[random.generate_uint64() % payloads.size()]});
     expected[bundle_id].push_back(sequence);
   }
-  port.write_packets(packets);
-  EXPECT_TRUE(std::ranges::all_of(packets, &CorePacket::is_written));
+  port.write_packets(packets, {});
+  EXPECT_TRUE(
+      std::ranges::all_of(packets, [](const CorePacket& packet) { return packet.result == WriteResult::written; }));
   std::map<BundleId, std::vector<SequenceNumber>> received;
   for (const StoredDatagram& stored : receive_datagrams(core, packets.size())) {
     const GeneveDatagram datagram = parse_geneve_datagram(stored.payload).value_or(GeneveDatagram{});
@@ -38,9 +39,10 @@ TEST(GenevePortTest, KeepsTheOrderOfEachBundle) {
 TEST_F(PrivateNetworkTest, GenevePortReportsRejectedPacketsAsNotWritten) {
   GenevePort port(parse_address("127.0.0.1:0"), parse_address("192.0.2.1:6081"));
   const Bytes payload(1400, 0x45);
-  std::vector packets(3000, CorePacket{.packet = payload, .is_written = true});
-  port.write_packets(packets);
-  EXPECT_TRUE(std::ranges::none_of(packets, &CorePacket::is_written));
+  std::vector packets(3000, CorePacket{.packet = payload, .result = WriteResult::written});
+  port.write_packets(packets, {});
+  EXPECT_TRUE(
+      std::ranges::none_of(packets, [](const CorePacket& packet) { return packet.result == WriteResult::written; }));
 }
 
 TEST(GenevePortTest, ReadsOnlyFromTheRemoteAddress) {

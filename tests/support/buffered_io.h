@@ -42,10 +42,10 @@ struct BufferedDatagrams final : DatagramSender {
 };
 
 struct BufferedCorePort final : CorePort {
-  void write_packets(std::span<CorePacket> packets) override {
+  void write_packets(std::span<CorePacket> packets, const WriteOptions& /*options*/) override {
     for (CorePacket& packet : packets) {
-      packet.is_written = !rejected_sequences.contains(packet.sequence);
-      if (packet.is_written) written.emplace_back(to_underlying(packet.epoch), packet.sequence);
+      packet.result = rejected_sequences.contains(packet.sequence) ? WriteResult::failed : WriteResult::written;
+      if (packet.result == WriteResult::written) written.emplace_back(to_underlying(packet.epoch), packet.sequence);
     }
   }
 

@@ -44,23 +44,25 @@ void GenevePort::sort_into_runs(std::span<const CorePacket> packets) {
   std::ranges::sort(send_order_);
 }
 
-void GenevePort::write_packets(std::span<CorePacket> packets) {
+void GenevePort::write_packets(std::span<CorePacket> packets, const WriteOptions& /*options*/) {
   sort_into_runs(packets);
   UdpSender& sender = endpoint_.get_sender();
   for (const auto& [run_index, packet_index] : send_order_) {
     CorePacket& packet = packets[packet_index];
-    const GeneveDatagram datagram{GenevePosition{packet.bundle_id, packet.epoch, packet.sequence}, packet.packet};
+    GeneveDatagram datagram{.packet = packet.packet};
+    if (packet.bundle_id != BundleId{}) datagram.position = {packet.bundle_id, packet.epoch, packet.sequence};
     const size_t size = get_geneve_size(datagram);
     if (!sender.has_capacity(size)) flush_queued_packets();
     write_geneve_datagram(datagram, sender.append_datagram(path_, size));
-    packet.is_written = true;
+    packet.result = WriteResult::written;
     queued_packets_.push_back(&packet);
   }
   flush_queued_packets();
 }
 
 void GenevePort::flush_queued_packets() {
-  for (const uint32_t index : endpoint_.flush(read_monotonic_clock())) queued_packets_[index]->is_written = false;
+  for (const uint32_t index : endpoint_.flush(read_monotonic_clock()))
+    queued_packets_[index]->result = WriteResult::failed;
   queued_packets_.clear();
 }
 

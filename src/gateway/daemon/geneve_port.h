@@ -19,7 +19,7 @@ class GenevePort final : public CoreInterface {
   // port then keeps reading its socket.
   void open_receive_ring(uint32_t ring_size);
 
-  void write_packets(std::span<CorePacket> packets) override;
+  void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override;
   [[nodiscard]] int get_descriptor() const override {
     return ring_ ? ring_->get_descriptor() : endpoint_.get_socket().get_descriptor();
   }

@@ -39,8 +39,10 @@ TunPort::TunPort(const std::string& device_name)
   }
 }
 
-void TunPort::write_packets(std::span<CorePacket> packets) {
-  for (CorePacket& packet : packets) packet.is_written = device_.write_packet(packet.packet);
+void TunPort::write_packets(std::span<CorePacket> packets, const WriteOptions& /*options*/) {
+  for (CorePacket& packet : packets) {
+    packet.result = device_.write_packet(packet.packet) ? WriteResult::written : WriteResult::failed;
+  }
 }
 
 uint64_t TunPort::take_drop_count() {

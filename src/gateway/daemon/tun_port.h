@@ -11,7 +11,7 @@ class TunPort final : public CoreInterface {
   // Throws std::system_error.
   explicit TunPort(const std::string& device_name);
 
-  void write_packets(std::span<CorePacket> packets) override;
+  void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override;
   [[nodiscard]] int get_descriptor() const override { return device_.get_descriptor(); }
   bool read_packets(size_t max_count, const BatchHandler& handle_batch) override;
   uint64_t take_drop_count() override;

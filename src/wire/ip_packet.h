@@ -1,0 +1,34 @@
+#pragma once
+
+// The headers of IPv4, IPv6 and UDP.
+
+#include <optional>
+
+#include "base/address.h"
+
+namespace stackbond {
+
+inline constexpr size_t ipv4_header_size = 20;
+inline constexpr size_t ipv6_header_size = 40;
+inline constexpr size_t ipv4_checksum_offset = 10;
+inline constexpr size_t udp_checksum_offset = 6;
+inline constexpr uint8_t ip_protocol_udp = 17;
+
+// Returns nothing if `packet` does not start with an IP header.
+inline std::optional<IpAddress> read_ip_destination(ByteView packet) {
+  if (packet.size() >= ipv4_header_size && packet[0] >> 4 == 4) {
+    return IpAddress::from_ipv4(boost::endian::load_big_u32(&packet[16]));
+  }
+  if (packet.size() >= ipv6_header_size && packet[0] >> 4 == 6) return IpAddress::from_bytes(packet.subspan(24, 16));
+  return std::nullopt;
+}
+
+// Writes the IP and the UDP header. `udp_size` includes the latter, whose checksum field gets the sum of the
+// pseudo-header. Without `identification`, routers may not fragment an IPv4 datagram.
+void write_udp_headers(const DatagramPath& path, size_t udp_size, std::optional<uint16_t> identification,
+                       ByteWriter& writer);
+
+// Completes the checksum of a TCP or UDP `segment` whose checksum field has the sum of the pseudo-header.
+void complete_checksum(MutableByteView segment, size_t checksum_offset);
+
+}  // namespace stackbond
