@@ -1,7 +1,7 @@
 #pragma once
 
-// A gateway learns of new owners from their claims, so it does not watch the bundles' records. Any other change of a
-// record also writes a notice, in the same transaction, under a prefix that only the shard's holder watches.
+// Every change of a bundle's record also writes a notice, in the same transaction, under a prefix of its shard. So a
+// gateway follows the bundles of its own shards and reads no other record.
 
 #include <string>
 
@@ -10,7 +10,7 @@
 
 namespace stackbond {
 
-inline std::string make_notice_prefix(GatewayId shard_id) {
+inline std::string make_notice_prefix(ShardId shard_id) {
   return std::string(ledger_prefix) + "notices/" + std::to_string(to_underlying(shard_id)) + "/";
 }
 
@@ -25,7 +25,8 @@ inline Transaction::Write make_notice(BundleId bundle_id, const ledger::BundleRe
   notice.set_owner_id(record.owner_id());
   notice.set_owner_incarnation(record.owner_incarnation());
   notice.set_is_resigned(record.is_resigned());
-  return {make_notice_prefix(static_cast<GatewayId>(record.gateway_id())) + std::to_string(to_underlying(bundle_id)),
+  if (record.has_session()) notice.mutable_session()->set_id(record.session().id());
+  return {make_notice_prefix(static_cast<ShardId>(record.gateway_id())) + std::to_string(to_underlying(bundle_id)),
           (record.quarantined_bindings().empty() ? notice : record).SerializeAsString()};
 }
 

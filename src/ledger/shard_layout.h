@@ -1,0 +1,38 @@
+#pragma once
+
+// How the pools are divided among the shards.
+
+#include <optional>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "ledger/records.pb.h"
+
+namespace stackbond {
+
+inline constexpr uint32_t max_shard_count = 256;
+
+// The part of one pool that belongs to one shard. The subscriber with the IPv4 address at offset N gets the /64 at
+// offset N. No subscriber gets the first or the last IPv4 address.
+struct PoolBlock {
+  ShardId shard_id{};
+  IpPrefix ipv4_prefix;
+  std::optional<IpPrefix> ipv6_prefix;
+
+  // The core routes it like the rest of the block.
+  [[nodiscard]] IpAddress get_holder_probe_address() const { return ipv4_prefix.address; }
+  // Only the shard's standby announces a host route for it.
+  [[nodiscard]] IpAddress get_standby_probe_address() const;
+  [[nodiscard]] bool contains(uint32_t ipv4_address) const;
+
+  friend bool operator==(const PoolBlock&, const PoolBlock&) = default;
+};
+
+// Returns the number of IPv4 addresses that have a /64, or of all IPv4 addresses without an `ipv6_prefix`.
+uint64_t count_pool_addresses(const IpPrefix& ipv4_prefix, const std::optional<IpPrefix>& ipv6_prefix);
+
+// Returns the blocks in the order of their addresses, or none if `pool` is malformed.
+std::vector<PoolBlock> list_pool_blocks(const ledger::PoolRecord& pool);
+
+}  // namespace stackbond
