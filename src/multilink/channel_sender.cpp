@@ -104,9 +104,9 @@ uint64_t ChannelSender::add_datagram(SentDatagram datagram, std::span<const Piec
   return number;
 }
 
-void ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer_time, TimePoint now) {
+bool ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer_time, TimePoint now) {
   const uint64_t largest = expand_number(receipt.largest, log_.get_next_number());
-  if (largest >= log_.get_next_number()) return;
+  if (largest >= log_.get_next_number()) return false;
   reorder_delay_ = receipt.reorder_delay;
   std::optional<SentDatagram> newest;
   if (const SentDatagram* const datagram = log_.find_datagram(largest)) newest = *datagram;
@@ -124,6 +124,7 @@ void ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer
   mtu_prober_.detect_black_hole();
   // While the channel is stalled it carries only probes, so the receipt of a recent one proves that its queue is gone.
   if (has_progress && (!log_.has_overdue() || (newest && newest->is_probe))) is_stalled_ = false;
+  return has_progress;
 }
 
 TimePoint ChannelSender::get_deadline() const {

@@ -31,8 +31,8 @@ class ChannelSender {
 
   // Completes `datagram`, records it and returns its number.
   uint64_t add_datagram(SentDatagram datagram, std::span<const Piece> pieces);
-  // `peer_time` is the time of the receipt according to PeerClock.
-  void handle_receipt(const ChannelReceipt& receipt, TimePoint peer_time, TimePoint now);
+  // `peer_time` is the time of the receipt according to PeerClock. Returns whether the receipt settles a datagram.
+  bool handle_receipt(const ChannelReceipt& receipt, TimePoint peer_time, TimePoint now);
   // A timestamp of the peer took `delay` on this channel.
   void add_reverse_delay(Duration delay) { reverse_delay_.add_sample(delay); }
 

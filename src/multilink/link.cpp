@@ -76,6 +76,7 @@ void Link::State::start_term(const TermParameters& parameters, TimePoint now) {
   assume_return_delay();
   last_receive_time_ = outage_end_time_ = now;
   is_searching_ = has_open_keepalive_ = false;
+  stall_start_time_ = no_deadline;
   if (is_agent()) {
     term_->retained = source_.get_buffer().get_range();
     change_settings(now);
@@ -348,6 +349,8 @@ uint64_t Link::get_queue_dropped_count() const { return state_->get_queue_droppe
 size_t Link::get_queued_bytes() const { return state_->get_queued_bytes(); }
 
 TimePoint Link::get_last_receive_time() const { return state_->get_last_receive_time(); }
+
+TimePoint Link::get_stall_start_time() const { return state_->get_stall_start_time(); }
 
 ChannelStatus Link::get_channel_status(ChannelIndex channel) const { return state_->get_channel_status(channel); }
 

@@ -108,7 +108,8 @@ class Link {
   // owner opens a channel once it has an address for it, and takes the policy from the agent.
   void open_channel(ChannelIndex channel, ChannelPolicy policy, TimePoint now);
   void close_channel(ChannelIndex channel, TimePoint now);
-  // Owner only: asks the agent to probe `channel`, whose failure it would otherwise notice only when it next uses it.
+  // An agent probes `channel` in its next poll(). An owner asks the agent to do so, which would otherwise notice the
+  // channel's failure only when it next uses it.
   void request_probe(ChannelIndex channel);
 
   // Numbers packets at no more than this rate, so the excess waits in the flow queue. 0 removes the limit.
@@ -151,6 +152,9 @@ class Link {
   [[nodiscard]] size_t get_queued_bytes() const;
   // The arrival of the latest authentic datagram, or the latest start of a term or construction if that is later.
   [[nodiscard]] TimePoint get_last_receive_time() const;
+  // Agent only: when a channel first timed out after the owner's latest receipt of a new datagram on any channel, in
+  // this term. It is no_deadline if none has.
+  [[nodiscard]] TimePoint get_stall_start_time() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;
 
  private:

@@ -91,6 +91,7 @@ void Link::State::expire_datagrams(TimePoint now) {
     channel->sender.handle_timeout(now);
     if (channel->is_active()) channel->monitor.start_probing(now);
     if (is_agent() && !was_stalled && now - last_receive_time_ >= search_silence) is_searching_ = true;
+    if (is_agent() && (!was_stalled || is_cut_off(channels_))) stall_start_time_ = std::min(stall_start_time_, now);
   }
 }
 
@@ -172,7 +173,12 @@ void Link::State::schedule_owner_probe(Channel& channel, TimePoint now) {
 
 void Link::State::request_probe(ChannelIndex index) {
   if (!term_) return;
-  term_->probe_request |= get_channel_bit(index);
+  if (!is_agent()) {
+    term_->probe_request |= get_channel_bit(index);
+  } else if (Channel* const channel = channels_.find_channel(index); channel != nullptr && channel->is_active()) {
+    channel->needs_probe = true;
+    channels_.wake_channel(index);
+  }
   deadline_ = distant_past;
 }
 

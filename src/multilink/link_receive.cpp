@@ -166,7 +166,7 @@ void Link::State::apply_receipt(Channel& channel, const ReceiptFrame& receipt, D
   for (const ChannelReceipt& channel_receipt : receipt.channels) {
     if (Channel* const described = channels_.find_channel(channel_receipt.channel)) {
       channels_.wake_channel(channel_receipt.channel);
-      described->sender.handle_receipt(channel_receipt, peer_time, now);
+      if (described->sender.handle_receipt(channel_receipt, peer_time, now)) stall_start_time_ = no_deadline;
     }
   }
 }

@@ -77,6 +77,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   [[nodiscard]] uint64_t get_queue_dropped_count() const { return report_.queue_dropped_count; }
   [[nodiscard]] size_t get_queued_bytes() const { return source_.get_queued_bytes(); }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  [[nodiscard]] TimePoint get_stall_start_time() const { return stall_start_time_; }
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex index) const;
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   void prefetch_state(LinkAccess access, int level) const;
@@ -215,6 +216,7 @@ class Link::State final : private ReassemblerListener, private PacketSourceListe
   // At an owner what it has announced, and at an agent what it has received.
   HintsFrame hints_;
   TimePoint last_receive_time_;
+  TimePoint stall_start_time_ = no_deadline;
   TimePoint last_data_receive_time_ = distant_past;
   // Since when data has arrived without a pause.
   TimePoint dense_receive_start_time_ = distant_past;
