@@ -22,10 +22,6 @@ constexpr uint32_t next_hop_group_id = 1001;
 // new flows and no established flow moves.
 constexpr std::chrono::seconds bucket_idle_timeout{600};
 
-MacAddress get_mac_address(FabricHost host) {
-  return {2, 0, 0, 0, static_cast<uint8_t>(host.role), static_cast<uint8_t>(host.index)};
-}
-
 std::string format_ipv4(FabricHost host) { return host.get_address().to_string(); }
 std::string format_ipv6(FabricHost host) { return fmt::format("fd00::{}:{}", static_cast<int>(host.role), host.index); }
 

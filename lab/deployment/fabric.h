@@ -14,6 +14,10 @@ namespace stackbond::lab {
 
 inline constexpr const char* core_device_name = "sbcore0";
 
+inline MacAddress get_mac_address(FabricHost host) {
+  return {2, 0, 0, 0, static_cast<uint8_t>(host.role), static_cast<uint8_t>(host.index)};
+}
+
 // The namespaces of a deployment and the network between them. Each has a macvlan interface on one parent device, so a
 // packet crosses the fabric in one hop. Thread-safe.
 class Fabric {

@@ -9,18 +9,29 @@ bool contains_index(const std::vector<size_t>& indexes, size_t index) {
   return std::ranges::find(indexes, index) != indexes.end();
 }
 
-bool is_partition_peer(const AppliedFault& partition, FabricHost host) {
-  const PartitionPeers peers = partition.fault.peers;
+bool is_selected_host(const AppliedFault& applied, FabricHost host) {
+  const Fault& fault = applied.fault;
+  if (fault.is_gateway_fault()) return host == get_gateway_host(fault.gateway_index);
+  if (!fault.is_server_fault()) return host.role <= FabricHost::Role::gateway;
+  return host.role == FabricHost::Role::server && contains_index(applied.server_indexes, host.index);
+}
+
+// For a server, `core` is the gateways. For a gateway it is the link to the core, which `all` leaves intact, because a
+// gateway can do the most harm there.
+bool is_peer_host(const AppliedFault& applied, FabricHost host) {
+  const Fault& fault = applied.fault;
+  const PartitionPeers peers = fault.peers;
   switch (host.role) {
     case FabricHost::Role::server:
-      if (peers == PartitionPeers::listed) return contains_index(partition.fault.peer_indexes, host.index);
+      if (peers == PartitionPeers::listed) return contains_index(fault.peer_indexes, host.index);
       return (peers == PartitionPeers::servers || peers == PartitionPeers::all) &&
-             !contains_index(partition.server_indexes, host.index);
+             !contains_index(applied.server_indexes, host.index);
     case FabricHost::Role::gateway:
+      return peers == PartitionPeers::all || (peers == PartitionPeers::core && !fault.is_gateway_fault());
     case FabricHost::Role::core:
-      return peers == PartitionPeers::core || peers == PartitionPeers::all;
+      return peers == PartitionPeers::core && fault.is_gateway_fault();
     case FabricHost::Role::sites:
-      return peers == PartitionPeers::sites || peers == PartitionPeers::all;
+      return (peers == PartitionPeers::sites || peers == PartitionPeers::all) && !fault.is_gateway_fault();
     case FabricHost::Role::management:
       break;
   }
@@ -33,17 +44,52 @@ void separate_hosts(FabricHost host, FabricHost peer, FaultDirection direction, 
   if (direction != FaultDirection::outbound) blocked_pairs.emplace(peer, host);
 }
 
-// The gateway keeps its link to the core, where it can do the most harm.
-void separate_gateway(const Fault& fault, std::span<const FabricHost> hosts, HostPairs& blocked_pairs) {
-  for (const FabricHost peer : hosts) {
-    if (peer.role == FabricHost::Role::server ||
-        (peer.role == FabricHost::Role::gateway && fault.peers == PartitionPeers::all)) {
-      separate_hosts(get_gateway_host(fault.gateway_index), peer, fault.direction, blocked_pairs);
-    }
+// Adds a partition or a filter fault.
+void add_link_fault(const AppliedFault& applied, std::span<const FabricHost> hosts, FaultEffects& effects) {
+  const Fault& fault = applied.fault;
+  std::set<FabricHost> selected;
+  std::set<FabricHost> peers;
+  for (const FabricHost host : hosts) {
+    if (is_selected_host(applied, host)) selected.insert(host);
+    if (is_peer_host(applied, host)) peers.insert(host);
   }
+  if (!fault.is_filter_fault()) {
+    for (const FabricHost host : selected) {
+      for (const FabricHost peer : peers) separate_hosts(host, peer, fault.direction, effects.blocked_pairs);
+    }
+    return;
+  }
+  if (fault.direction != FaultDirection::inbound) effects.filters.push_back({selected, peers, fault.drop_rule});
+  if (fault.direction == FaultDirection::outbound) return;
+  if (fault.direction == FaultDirection::both) {
+    // A packet between two hosts that are both selected and peers meets the rule only once.
+    std::set<FabricHost> selected_peers;
+    for (const FabricHost host : selected) selected_peers.insert(peers.extract(host));
+    for (const FabricHost host : selected_peers) selected.erase(host);
+    effects.filters.push_back({peers, selected_peers, fault.drop_rule});
+    peers.merge(selected_peers);
+  }
+  effects.filters.push_back({peers, selected, fault.drop_rule});
 }
 
 }  // namespace
+
+double compute_loss_probability(std::span<const PacketFilter> filters, FabricHost sender, FabricHost receiver,
+                                const PacketTraits& packet) {
+  const auto is_packet_port = [&](uint16_t port) {
+    return port == packet.source_port || port == packet.destination_port;
+  };
+  double pass_probability = 1;
+  for (const PacketFilter& filter : filters) {
+    const DropRule& rule = filter.rule;
+    if (packet.size > rule.mtu_bytes && rule.protocol.value_or(packet.protocol) == packet.protocol &&
+        (rule.ports.empty() || std::ranges::any_of(rule.ports, is_packet_port)) &&
+        filter.covers_pair(sender, receiver)) {
+      pass_probability *= 1 - rule.loss_percent / 100;
+    }
+  }
+  return 1 - pass_probability;
+}
 
 FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t server_count, size_t gateway_count) {
   FaultEffects effects{std::vector<RunState>(server_count), std::vector<RunState>(gateway_count)};
@@ -62,18 +108,17 @@ FaultEffects combine_fault_effects(std::span<const AppliedFault> faults, size_t 
       RunState& state = effects.gateway_states.at(fault.gateway_index);
       if (fault.kind == FaultKind::gateway_crash) crash_host(get_gateway_host(fault.gateway_index), state);
       if (fault.kind == FaultKind::gateway_pause) state = std::max(state, RunState::paused);
-      if (fault.kind == FaultKind::gateway_partition) separate_gateway(fault, hosts, effects.blocked_pairs);
+      if (fault.kind == FaultKind::gateway_route_loss) {
+        effects.unannounced_gateway_indexes.insert(fault.gateway_index);
+        effects.blocked_pairs.emplace(core_host, get_gateway_host(fault.gateway_index));
+      }
     }
+    if (fault.has_peers()) add_link_fault(applied, hosts, effects);
     for (const size_t index : applied.server_indexes) {
       RunState& state = effects.server_states.at(index);
       if (fault.kind == FaultKind::server_crash) crash_host(get_server_host(index), state);
       if (fault.kind == FaultKind::server_drain) effects.drained_server_indexes.insert(index);
       if (fault.kind == FaultKind::server_pause) state = std::max(state, RunState::paused);
-      if (fault.kind != FaultKind::server_partition) continue;
-      for (const FabricHost peer : hosts) {
-        if (!is_partition_peer(applied, peer)) continue;
-        separate_hosts(get_server_host(index), peer, fault.direction, effects.blocked_pairs);
-      }
     }
   }
   return effects;

@@ -17,6 +17,9 @@ namespace stackbond::lab {
 // The router spreads sites over the servers that were healthy and not draining this long ago.
 inline constexpr Duration rotation_delay = 1s;
 
+inline constexpr uint16_t ledger_client_port = 2379;
+inline constexpr uint16_t ledger_peer_port = 2380;
+
 // A deployment fault that has started.
 struct AppliedFault {
   Fault fault;
@@ -35,6 +38,30 @@ enum class RunState { running, paused, killed };
 // Ordered pairs of sender and receiver.
 using HostPairs = std::set<std::pair<FabricHost, FabricHost>>;
 
+// Applies `rule` to the packets from each of `senders` to each other host among `receivers`.
+struct PacketFilter {
+  std::set<FabricHost> senders;
+  std::set<FabricHost> receivers;
+  DropRule rule;
+
+  [[nodiscard]] bool covers_pair(FabricHost sender, FabricHost receiver) const {
+    return sender != receiver && senders.contains(sender) && receivers.contains(receiver);
+  }
+  friend bool operator==(const PacketFilter&, const PacketFilter&) = default;
+};
+
+// What a DropRule reads from an IP packet.
+struct PacketTraits {
+  TransportProtocol protocol{};
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  size_t size = 0;
+};
+
+// Returns the probability that one of `filters` drops the packet.
+double compute_loss_probability(std::span<const PacketFilter> filters, FabricHost sender, FabricHost receiver,
+                                const PacketTraits& packet);
+
 struct FaultEffects {
   // By server index and by gateway index.
   std::vector<RunState> server_states;
@@ -42,6 +69,9 @@ struct FaultEffects {
   bool is_ledger_stopped = false;
   HostPairs blocked_pairs;
   std::set<size_t> drained_server_indexes;
+  std::vector<PacketFilter> filters;
+  // The core has none of these gateways' routes.
+  std::set<size_t> unannounced_gateway_indexes;
 
   [[nodiscard]] bool is_separated_from_sites(size_t server_index) const {
     const FabricHost server = get_server_host(server_index);

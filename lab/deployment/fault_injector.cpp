@@ -120,6 +120,7 @@ void FaultInjector::apply_events(const std::vector<Event>& events) {
 
   const DeploymentOptions& options = group_.get_options();
   FaultEffects effects = combine_fault_effects(faults, options.servers.count, options.get_gateway_count());
+  filter_.set_filters(group_.get_fabric(), effects.filters);
   group_.apply_fault_effects(effects);
   for (AppliedFault& fault : std::span(faults).subspan(first_started_index)) {
     fault.effective_time = read_monotonic_clock();

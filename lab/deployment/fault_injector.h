@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "lab/deployment/fault_filter.h"
 #include "lab/deployment/stack_group.h"
 #include "lab/scenario/plan.h"
 
@@ -42,6 +43,7 @@ class FaultInjector {
                                                                 const std::vector<AppliedFault>& faults) const;
 
   StackGroup& group_;
+  FaultFilter filter_;
   mutable std::mutex mutex_;
   std::condition_variable_any schedule_condition_;
   std::multimap<TimePoint, Event> schedule_;

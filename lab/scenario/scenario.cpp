@@ -220,34 +220,54 @@ void parse_restarted_hosts(const ConfigValue& table, const Scenario& scenario, F
   fault.restarts_gateways = gateways ? gateways->to_bool() : fault.server_indexes.empty();
 }
 
-void parse_gateway_fault(const ConfigValue& table, const Scenario& scenario, Fault& fault) {
-  const size_t gateway_count = scenario.servers.gateway_count.value_or(min_default_gateway_count);
-  fault.gateway_index = parse_optional_count(table, "gateway", 0, gateway_count - 1).value_or(0);
-  if (fault.kind != FaultKind::gateway_partition) return;
-  const auto peers = table.find("peers");
-  if (peers && peers->to_choice({"all", "servers"}) == 1) fault.peers = PartitionPeers::servers;
+void parse_filter_fault(const ConfigValue& table, const Scenario& scenario, Fault& fault) {
+  if (table.find("servers") && table.find("gateway")) table.throw_error("expected servers or gateway, but not both");
+  if (!table.find("servers")) fault.filter_scope = table.find("gateway") ? FilterScope::gateway : FilterScope::fabric;
+  DropRule& rule = fault.drop_rule;
+  if (fault.kind == FaultKind::fabric_loss) {
+    rule.loss_percent = table.get("loss_percent").to_number(0.01, 100);
+  } else if (fault.kind == FaultKind::fabric_mtu_mismatch) {
+    rule.mtu_bytes = parse_optional_count(table, "mtu_bytes", 576, 9000).value_or(1500);
+    if (rule.mtu_bytes >= scenario.servers.fabric_mtu) {
+      table.throw_error(
+          fmt::format("mtu_bytes={} must be below fabric_mtu={}", rule.mtu_bytes, scenario.servers.fabric_mtu));
+    }
+  } else {
+    for (const ConfigValue& port : table.get("ports").to_array(1)) rule.ports.push_back(port.to_integer<uint16_t>(1));
+    if (const auto value = table.find("protocol")) rule.protocol = parse_enumerator<TransportProtocol>(*value);
+  }
+}
+
+void parse_peers(const ConfigValue& table, const Scenario& scenario, Fault& fault) {
+  const auto peers = fault.kind == FaultKind::server_partition ? table.get("peers") : table.find("peers");
+  if (!peers) return;
+  fault.peers = parse_server_set<PartitionPeers>(*peers, scenario, fault.peer_indexes);
+  if (fault.is_gateway_fault() && fault.peers == PartitionPeers::sites) {
+    peers->throw_error("a gateway exchanges no packets with the sites");
+  }
 }
 
 Fault parse_fault(const ConfigValue& table, const Scenario& scenario, double max_start_seconds) {
   Fault fault{.kind = parse_enumerator<FaultKind>(table.get("kind")),
               .start = parse_duration(table.get("at_s"), 1s, 0, max_start_seconds)};
   if (const auto value = table.find("duration_s")) fault.duration = parse_duration(*value, 1s, smallest_positive);
+  if (fault.is_filter_fault()) parse_filter_fault(table, scenario, fault);
   if (fault.is_server_fault()) {
     fault.server_selector = parse_server_set<ServerSelector>(table.get("servers"), scenario, fault.server_indexes);
   }
   if (fault.kind == FaultKind::rolling_restart) parse_restarted_hosts(table, scenario, fault);
   if (fault.is_site_fault()) parse_site_selection(table, scenario, fault);
-  if (fault.kind == FaultKind::server_partition || fault.kind == FaultKind::gateway_partition || fault.profile_index) {
+  if (fault.has_peers() || fault.profile_index) {
     if (const auto value = table.find("direction")) fault.direction = parse_enumerator<FaultDirection>(*value);
   }
-  if (fault.kind == FaultKind::server_partition) {
-    fault.peers = parse_server_set<PartitionPeers>(table.get("peers"), scenario, fault.peer_indexes);
-  } else if (fault.kind == FaultKind::channel_slowdown) {
+  if (fault.has_peers()) parse_peers(table, scenario, fault);
+  if (fault.kind == FaultKind::channel_slowdown) {
     fault.rate_percent = table.get("rate_percent").to_number(smallest_positive, 100);
   } else if (fault.kind == FaultKind::site_power_loss) {
     fault.redial_window = parse_duration(table.get("redial_window_s"), 1s);
   } else if (fault.is_gateway_fault()) {
-    parse_gateway_fault(table, scenario, fault);
+    const size_t gateway_count = scenario.servers.gateway_count.value_or(min_default_gateway_count);
+    fault.gateway_index = parse_optional_count(table, "gateway", 0, gateway_count - 1).value_or(0);
   }
   return fault;
 }
@@ -289,6 +309,9 @@ Scenario parse_file(const ConfigFile& file, const ScenarioOverrides& overrides) 
                     .max_interactive_pps = overrides.max_interactive_pps};
   if (scenario.warmup >= scenario.duration) {
     root.get("warmup_s").throw_error(fmt::format("must be less than duration_s={}", to_seconds(scenario.duration)));
+  }
+  if (const auto value = root.find("stall_limit_ms")) {
+    scenario.stall_limit = parse_duration(*value, 1ms, 500, to_milliseconds(max_stall_limit));
   }
   scenario.servers = parse_servers(root.get("servers"), scenario.scale);
   for (const auto& [name, table] : get_named_tables(root.get("profiles"))) {

@@ -30,6 +30,9 @@ struct PerDirection {
 // Traffic stops at the end of a scenario's duration, and the run continues for this long.
 inline constexpr Duration drain_duration = 5s;
 
+// The promised bound of a stall. A scenario may only lower it.
+inline constexpr Duration max_stall_limit = 3s;
+
 struct ChannelProfile {
   std::string name;
   PerDirection<double> rate_mbps;
@@ -81,7 +84,26 @@ struct TrafficModel {
 
 STACKBOND_NAMED_ENUM(FaultKind, server_crash, server_pause, server_partition, channel_stall, channel_blackhole,
                      channel_slowdown, site_power_loss, ledger_stop, gateway_crash, server_drain, rolling_restart,
-                     rebalance, gateway_pause, gateway_partition);
+                     rebalance, gateway_pause, gateway_partition, gateway_route_loss, fabric_loss, fabric_mtu_mismatch,
+                     port_block);
+
+// The hosts that a fabric_loss, fabric_mtu_mismatch or port_block selects. `fabric` is every server and gateway.
+STACKBOND_NAMED_ENUM(FilterScope, servers, gateway, fabric);
+
+STACKBOND_NAMED_ENUM(TransportProtocol, udp, tcp);
+
+// Drops `loss_percent` of the IP packets that meet every condition.
+struct DropRule {
+  double loss_percent = 100;
+  // Only larger packets are dropped.
+  size_t mtu_bytes = 0;
+  // Source or destination ports. Empty: any.
+  std::vector<uint16_t> ports;
+  // Empty: any.
+  std::optional<TransportProtocol> protocol;
+
+  friend bool operator==(const DropRule&, const DropRule&) = default;
+};
 
 // As seen from the selected servers or sites. For a channel, outbound is up.
 STACKBOND_NAMED_ENUM(FaultDirection, both, outbound, inbound);
@@ -116,17 +138,27 @@ struct Fault {
   double rate_percent = 100;
   Duration redial_window{};
 
-  // Gateway faults. A gateway_partition also has `direction` and `peers`, which is `servers` or `all`.
+  // Gateway faults. A gateway_partition also has `direction` and `peers`, which is not `sites`.
   size_t gateway_index = 0;
+
+  // Filter faults, which also have `direction` and `peers`.
+  FilterScope filter_scope = FilterScope::servers;
+  DropRule drop_rule;
 
   // rolling_restart, which restarts every server if server_indexes is empty.
   bool restarts_gateways = false;
 
+  [[nodiscard]] bool is_filter_fault() const { return kind >= FaultKind::fabric_loss; }
+  [[nodiscard]] bool has_peers() const {
+    return kind == FaultKind::server_partition || kind == FaultKind::gateway_partition || is_filter_fault();
+  }
   [[nodiscard]] bool is_server_fault() const {
+    if (is_filter_fault()) return filter_scope == FilterScope::servers;
     return kind <= FaultKind::server_partition || kind == FaultKind::server_drain;
   }
   [[nodiscard]] bool is_gateway_fault() const {
-    return kind == FaultKind::gateway_crash || kind == FaultKind::gateway_pause || kind == FaultKind::gateway_partition;
+    if (is_filter_fault()) return filter_scope == FilterScope::gateway;
+    return kind == FaultKind::gateway_crash || kind >= FaultKind::gateway_pause;
   }
   // True for the faults that the sites and their channels implement. The deployment implements the others.
   [[nodiscard]] bool is_site_fault() const {
@@ -176,6 +208,7 @@ struct Scenario {
   uint64_t seed = 0;
   Duration duration{};
   Duration warmup{};
+  Duration stall_limit = max_stall_limit;
   // The group counts, servers.max_bundles and the traffic rates already include both factors.
   double scale = 1;
   double traffic_scale = 1;

@@ -6,7 +6,7 @@ namespace stackbond::lab {
 namespace {
 
 constexpr Duration base_delay = 100us;
-constexpr Duration retransmission_delay = 200ms;
+constexpr size_t udp_header_size = 28;
 
 }  // namespace
 
@@ -42,10 +42,20 @@ bool FabricModel::is_reachable(FabricHost source, FabricHost destination) const 
          !is_blocked_[get_pair_index(source, destination)];
 }
 
-Duration FabricModel::draw_segment_delay(FabricHost source, FabricHost destination) {
-  const Degradation degradation = get_degradation(source, destination);
-  const bool is_lost = lanes_.get_current().random.draw_uniform() < degradation.loss_probability;
-  return draw_delay(degradation) + (is_lost ? retransmission_delay : Duration{});
+double FabricModel::get_loss_probability(FabricHost source, FabricHost destination, const PacketTraits& packet) const {
+  if (!is_reachable(source, destination)) return 1;
+  return 1 - (1 - compute_loss_probability(filters_, source, destination, packet)) *
+                 (1 - get_degradation(source, destination).loss_probability);
+}
+
+bool FabricModel::draw_loss(FabricHost source, FabricHost destination, const PacketTraits& packet) {
+  const double probability = get_loss_probability(source, destination, packet);
+  return probability > 0 && lanes_.get_current().random.draw_uniform() < probability;
+}
+
+bool FabricModel::is_port_connected(FabricHost client, FabricHost server, uint16_t port) const {
+  const PacketTraits segment{TransportProtocol::tcp, port, port, tcp_header_size};
+  return get_loss_probability(client, server, segment) < 1 && get_loss_probability(server, client, segment) < 1;
 }
 
 void FabricModel::send_datagram(FabricHost source, FabricHost destination, const DatagramPath& path, Bytes datagram) {
@@ -54,9 +64,10 @@ void FabricModel::send_datagram(FabricHost source, FabricHost destination, const
   LaneState& lane = lanes_.get_current();
   lane.traffic_digest = mix_bits(lane.traffic_digest + digest);
 
-  if (!is_reachable(source, destination)) return;
+  const PacketTraits packet{TransportProtocol::udp, path.local.port, path.remote.port,
+                            udp_header_size + datagram.size()};
+  if (draw_loss(source, destination, packet)) return;
   const Degradation degradation = get_degradation(source, destination);
-  if (lane.random.draw_uniform() < degradation.loss_probability) return;
   if (lane.random.draw_uniform() < degradation.duplication_probability) {
     schedule_arrival(draw_delay(degradation), destination, path, datagram);
   }
@@ -64,7 +75,7 @@ void FabricModel::send_datagram(FabricHost source, FabricHost destination, const
 }
 
 Degradation FabricModel::get_degradation(FabricHost source, FabricHost destination) const {
-  if (source == destination) return {};
+  if (source == destination || source == core_host || destination == core_host) return {};
   return get_host_state(source).degradation.value_or(get_host_state(destination).degradation.value_or(Degradation{}));
 }
 

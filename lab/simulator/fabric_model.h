@@ -15,7 +15,10 @@ namespace stackbond::lab {
 // One way, between a gateway and the core.
 inline constexpr Duration core_link_delay = 100us;
 
-// Applies to everything that a host sends or receives.
+// With the IPv4 header and the timestamp option.
+inline constexpr size_t tcp_header_size = 52;
+
+// Applies to everything that a host sends or receives, except on a gateway's link to the core.
 struct Degradation {
   // Each packet is delayed by a uniform share of this, which reorders datagrams.
   Duration max_delay{};
@@ -44,6 +47,7 @@ class FabricModel {
   [[nodiscard]] HostState& get_host_state(FabricHost host) { return hosts_[get_host_index(host)]; }
   [[nodiscard]] const HostState& get_host_state(FabricHost host) const { return hosts_[get_host_index(host)]; }
   void set_blocked_pairs(const HostPairs& pairs);
+  void set_filters(std::vector<PacketFilter> filters) { filters_ = std::move(filters); }
 
   // True if both hosts have power and no partition drops the packets.
   [[nodiscard]] bool is_reachable(FabricHost source, FabricHost destination) const;
@@ -54,8 +58,15 @@ class FabricModel {
     return get_host_state(host).has_power && !get_host_state(host).is_paused;
   }
 
-  // Returns the delay of a TCP segment, including its retransmissions.
-  Duration draw_segment_delay(FabricHost source, FabricHost destination);
+  // Counts partitions, filters and degradations.
+  [[nodiscard]] double get_loss_probability(FabricHost source, FabricHost destination,
+                                            const PacketTraits& packet) const;
+  bool draw_loss(FabricHost source, FabricHost destination, const PacketTraits& packet);
+  // True if small TCP segments to and from `port` can pass.
+  [[nodiscard]] bool is_port_connected(FabricHost client, FabricHost server, uint16_t port) const;
+  Duration draw_segment_delay(FabricHost source, FabricHost destination) {
+    return draw_delay(get_degradation(source, destination));
+  }
 
   // Without `select_lane` the receiver runs on the main queue.
   void set_receiver(FabricHost host, Receiver receiver, LaneSelector select_lane = {}) {
@@ -93,6 +104,7 @@ class FabricModel {
   PerLane<LaneState> lanes_;
   std::vector<HostState> hosts_{host_count};
   std::vector<Endpoint> endpoints_{host_count};
+  std::vector<PacketFilter> filters_;
   // Indexed by get_pair_index().
   std::vector<bool> is_blocked_ = std::vector<bool>(host_count * host_count);
 };

@@ -130,6 +130,7 @@ void FaultScheduler::apply_effects() {
     apply_host_effects(gateway, effects.gateway_states[gateway.get_host().index]);
   }
   group_.infrastructure.fabric.set_blocked_pairs(effects.blocked_pairs);
+  group_.infrastructure.fabric.set_filters(effects.filters);
 
   LedgerModel& ledger = group_.infrastructure.ledger;
   const auto* slow = find_disturbance(DisturbanceKind::ledger_degradation, [](const Disturbance&) { return true; });

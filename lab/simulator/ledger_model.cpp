@@ -42,8 +42,11 @@ std::optional<size_t> LedgerModel::get_leader_host_index() const {
 }
 
 bool LedgerModel::can_commit(size_t member) const {
-  return is_running(member) && fabric_.is_connected(get_member_host(member), get_member_host(leader_)) &&
-         has_majority(leader_);
+  return is_running(member) && are_peers_connected(member, leader_) && has_majority(leader_);
+}
+
+bool LedgerModel::are_peers_connected(size_t first, size_t second) const {
+  return fabric_.is_port_connected(get_member_host(first), get_member_host(second), ledger_peer_port);
 }
 
 bool LedgerModel::is_running(size_t member) const { return !is_stopped && fabric_.is_running(get_member_host(member)); }
@@ -51,7 +54,7 @@ bool LedgerModel::is_running(size_t member) const { return !is_stopped && fabric
 bool LedgerModel::has_majority(size_t member) const {
   size_t vote_count = 0;
   for (size_t voter = 0; voter < host_indexes_.size(); ++voter) {
-    if (is_running(voter) && fabric_.is_connected(get_member_host(member), get_member_host(voter))) ++vote_count;
+    if (is_running(voter) && are_peers_connected(member, voter)) ++vote_count;
   }
   return is_running(member) && 2 * vote_count > host_indexes_.size();
 }

@@ -58,6 +58,7 @@ class LedgerModel {
 
  private:
   [[nodiscard]] bool is_running(size_t member) const;
+  [[nodiscard]] bool are_peers_connected(size_t first, size_t second) const;
   [[nodiscard]] bool has_majority(size_t member) const;
   void elect_leader();
   void notify_observers(const KeyValue& entry);

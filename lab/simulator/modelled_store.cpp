@@ -8,6 +8,8 @@ constexpr Duration min_delay = 500us;
 constexpr Duration request_timeout = 150ms;
 constexpr Duration probe_interval = 150ms;
 constexpr Duration quorum_timeout = 1s;
+// A request or a response.
+constexpr PacketTraits ledger_segment{TransportProtocol::tcp, ledger_client_port, ledger_client_port, 500};
 
 }  // namespace
 
@@ -66,7 +68,8 @@ Duration ModelledStore::draw_delay() {
 }
 
 bool ModelledStore::is_served() const {
-  return fabric_.is_running(host_) && fabric_.is_connected(host_, ledger_.get_member_host(member_)) &&
+  return fabric_.is_running(host_) &&
+         fabric_.is_port_connected(host_, ledger_.get_member_host(member_), ledger_client_port) &&
          ledger_.can_commit(member_);
 }
 
@@ -75,7 +78,7 @@ void ModelledStore::leave_member(size_t member) {
 }
 
 void ModelledStore::send_request(Request request) {
-  if (!fabric_.is_running(host_) || !fabric_.is_reachable(host_, ledger_.get_member_host(member_))) {
+  if (!fabric_.is_running(host_) || fabric_.draw_loss(host_, ledger_.get_member_host(member_), ledger_segment)) {
     return retry_request(std::move(request), member_);
   }
   events_.schedule_after(draw_delay(), [this, member = member_, request = std::move(request)]() mutable {
@@ -91,7 +94,7 @@ void ModelledStore::serve_request(Request request, size_t member) {
   }
   TransactionResult result = ledger_.apply_transaction(request.transaction);
   if (request.reset_count != reset_count_) return;
-  if (!fabric_.is_reachable(member_host, host_) ||
+  if (fabric_.draw_loss(member_host, host_, ledger_segment) ||
       random_.draw_uniform() < ledger_.degradation.lost_response_probability) {
     return retry_request(std::move(request), member);
   }
@@ -118,7 +121,8 @@ void ModelledStore::queue_update(WatchId watch_id) {
 void ModelledStore::send_update(WatchId watch_id) {
   const auto entry = watches_.find(watch_id);
   if (entry == watches_.end()) return;
-  if (!is_served()) return blocked_watches_.push_back(watch_id);
+  if (!is_served() || fabric_.draw_loss(ledger_.get_member_host(member_), host_, ledger_segment))
+    return blocked_watches_.push_back(watch_id);
   Watch& watch = entry->second;
   watch.is_update_queued = false;
   WatchUpdate update{.entries = std::exchange(watch.changes, {})};

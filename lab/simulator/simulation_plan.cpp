@@ -12,8 +12,12 @@ std::string describe_fault(const Scenario& scenario, const Fault& fault) {
   if (fault.is_server_fault() || fault.kind == FaultKind::rolling_restart) {
     text += fmt::format(" servers={}[{}]", get_name(fault.server_selector), fmt::join(fault.server_indexes, ","));
   }
-  if (fault.kind == FaultKind::server_partition || fault.kind == FaultKind::gateway_partition) {
+  if (fault.has_peers()) {
     text += fmt::format(" peers={}[{}]", get_name(fault.peers), fmt::join(fault.peer_indexes, ","));
+  }
+  if (const DropRule& rule = fault.drop_rule; fault.is_filter_fault()) {
+    text += fmt::format(" loss_percent={:.0f} mtu_bytes={} ports=[{}]", rule.loss_percent, rule.mtu_bytes,
+                        fmt::join(rule.ports, ","));
   }
   if (fault.is_gateway_fault()) text += fmt::format(" gateway={}", fault.gateway_index);
   if (fault.is_site_fault()) text += fmt::format(" sites_percent={:.0f}", fault.sites_percent);

@@ -4,8 +4,9 @@ namespace stackbond::lab {
 namespace {
 
 constexpr size_t socket_buffer_size = size_t{1} << 20;
-// What a sender transmits without an acknowledgement, until its retransmission timeout.
-constexpr size_t max_unacknowledged_segment_count = 10;
+// The congestion window, in segments. It limits only what is sent without an acknowledgement.
+constexpr size_t max_window = 10;
+constexpr size_t min_recovery_window = 2;
 constexpr Duration initial_connect_timeout = 1s;
 constexpr Duration initial_retransmission_timeout = 200ms;
 // One write in this many arrives in two reads.
@@ -29,7 +30,12 @@ struct StreamEndpoint::Socket {
   size_t unacknowledged_segment_count = 0;
   TimePoint first_unacknowledged_time;
   Duration timeout = initial_retransmission_timeout;
+  size_t window = max_window;
+  // The first segment was lost. A timer's callback carries retransmission_count, and a stale one does nothing.
   bool is_waiting_for_timeout = false;
+  uint64_t retransmission_count = 0;
+  // The segments that were sent behind the lost one, or SIZE_MAX if no more may be sent.
+  size_t later_segment_count = 0;
   TimePoint last_arrival;
 };
 
@@ -52,6 +58,15 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
       socket.segments.emplace_back(data.begin(), split);
       data.erase(data.begin(), split);
     }
+    // Where packets are lost, each has its own fate.
+    const size_t max_size = network_.mtu - tcp_header_size;
+    size_t offset = 0;
+    if (network_.fabric.get_loss_probability(socket.host, sockets[1 - side].host, describe_segment(max_size)) > 0) {
+      for (; data.size() - offset > max_size; offset += max_size) {
+        socket.segments.emplace_back(&data[offset], &data[offset + max_size]);
+      }
+    }
+    data.erase(data.begin(), data.begin() + static_cast<ptrdiff_t>(offset));
     socket.segments.push_back(std::move(data));
     transmit_segments(side);
   }
@@ -71,23 +86,45 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
   std::array<Socket, 2> sockets;
 
  private:
+  [[nodiscard]] PacketTraits describe_segment(size_t size) const {
+    return {TransportProtocol::tcp, server_address_.port, server_address_.port,
+            std::min(tcp_header_size + size, network_.mtu)};
+  }
+
+  bool draw_loss(size_t side, size_t size) {
+    return network_.fabric.draw_loss(sockets[side].host, sockets[1 - side].host, describe_segment(size));
+  }
+
   void transmit_segments(size_t side) {
     Socket& socket = sockets[side];
     const Socket& peer = sockets[1 - side];
     while (!socket.is_waiting_for_timeout && !socket.segments.empty()) {
       if (socket.unread_size >= socket_buffer_size && !peer.is_closed) return;
-      const bool is_acknowledged = network_.fabric.is_reachable(peer.host, socket.host);
+      const bool is_acknowledged = !draw_loss(1 - side, 0);
       const TimePoint now = network_.events.get_time();
       if (socket.unacknowledged_segment_count == 0) socket.first_unacknowledged_time = now;
-      const bool has_window = is_established_ &&
-                              socket.unacknowledged_segment_count < max_unacknowledged_segment_count &&
+      const bool has_window = is_established_ && socket.unacknowledged_segment_count < socket.window &&
                               now - socket.first_unacknowledged_time < initial_retransmission_timeout;
-      if (!network_.fabric.is_reachable(socket.host, peer.host) || !(is_acknowledged || has_window)) {
-        return wait_for_timeout(side);
+      if (draw_loss(side, socket.segments.front().size()) || !(is_acknowledged || has_window)) {
+        wait_for_timeout(side, has_window);
+        break;
       }
       socket.unacknowledged_segment_count = is_acknowledged ? 0 : socket.unacknowledged_segment_count + 1;
       socket.timeout = initial_retransmission_timeout;
+      if (is_acknowledged) socket.window = std::min(socket.window + 1, max_window);
       transmit_first_segment(side);
+    }
+    if (socket.is_waiting_for_timeout) transmit_later_segments(side);
+  }
+
+  // The acknowledgement of a later segment reveals the loss after one round trip, as with RACK (RFC 8985).
+  void transmit_later_segments(size_t side) {
+    Socket& socket = sockets[side];
+    while (socket.later_segment_count < std::min(socket.window, std::max<size_t>(socket.segments.size(), 1)) - 1) {
+      if (draw_loss(side, socket.segments[++socket.later_segment_count].size()) || draw_loss(1 - side, 0)) continue;
+      socket.later_segment_count = SIZE_MAX;
+      retransmit_after(side, 2 * network_.fabric.draw_segment_delay(socket.host, sockets[1 - side].host),
+                       std::max(socket.window / 2, min_recovery_window));
     }
   }
 
@@ -106,14 +143,25 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
                                 });
   }
 
-  void wait_for_timeout(size_t side) {
+  void wait_for_timeout(size_t side, bool has_window) {
     Socket& socket = sockets[side];
     socket.is_waiting_for_timeout = true;
-    network_.events.schedule_after(socket.timeout, [self = shared_from_this(), side] {
-      self->sockets[side].is_waiting_for_timeout = false;
-      self->transmit_segments(side);
-    });
-    socket.timeout *= 2;
+    socket.later_segment_count = has_window ? 0 : SIZE_MAX;
+    retransmit_after(side, socket.timeout, 1);
+  }
+
+  // A `window` of 1 stands for a timeout, which doubles the next one.
+  void retransmit_after(size_t side, Duration delay, size_t window) {
+    network_.events.schedule_after(
+        delay, [self = shared_from_this(), side, window, count = sockets[side].retransmission_count] {
+          Socket& socket = self->sockets[side];
+          if (socket.retransmission_count != count) return;
+          ++socket.retransmission_count;
+          socket.is_waiting_for_timeout = false;
+          socket.window = window;
+          if (window == 1) socket.timeout *= 2;
+          self->transmit_segments(side);
+        });
   }
 
   void accept_connection() {
@@ -150,7 +198,7 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
   // A reset is not retransmitted, and the peer handles it like a FIN.
   void send_reset(size_t side) {
     const Socket& peer = sockets[1 - side];
-    if (peer.is_closed || !network_.fabric.is_reachable(sockets[side].host, peer.host)) return;
+    if (peer.is_closed || draw_loss(side, 0)) return;
     network_.events.schedule_after(network_.fabric.draw_segment_delay(sockets[side].host, peer.host),
                                    [self = shared_from_this(), side] { self->receive_segment(1 - side, {}); });
   }

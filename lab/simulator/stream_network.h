@@ -1,7 +1,7 @@
 #pragma once
 
-// TCP on the fabric: ordered delivery, retransmission with backoff, flow control, and resets from a host that has lost
-// a connection.
+// TCP on the fabric: ordered delivery, fast retransmission, timeouts with backoff, flow control, and resets from a host
+// that has lost a connection. Like Linux by default, it does not probe for a smaller MTU.
 
 #include <deque>
 #include <functional>
@@ -21,6 +21,7 @@ struct StreamNetwork {
   FabricModel& fabric;
   RandomStream random;
   std::map<SocketAddress, StreamEndpoint*> listeners;
+  size_t mtu = 9000;
 };
 
 // The TCP connections of one thread.

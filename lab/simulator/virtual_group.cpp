@@ -29,6 +29,7 @@ VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
     throw std::invalid_argument(fmt::format("the scenario has {} servers and {} gateways; the limits are {} and {}",
                                             settings.count, gateway_count, max_server_count, max_gateway_count));
   }
+  infrastructure.streams.mtu = settings.fabric_mtu;
   for (size_t index = 0; index < gateway_count; ++index) {
     gateways.emplace_back(infrastructure, index, group_key_, core_port, plan.max_clock_drift, plan.has_deadline_filter)
         .set_running(true);

@@ -177,6 +177,7 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
                                double max_clock_drift, bool has_deadline_filter)
     : VirtualProcess(infrastructure, get_gateway_host(index), 1, max_clock_drift),
       options_{static_cast<GatewayId>(index + 1), get_host_name(get_host()), group_key, get_trunk_address(index)},
+      fabric_(infrastructure.fabric),
       core_port_(core_port),
       thread_(get_thread(0)),
       streams_(infrastructure.streams, get_host(), get_thread(0),
@@ -189,6 +190,7 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
 }
 
 void VirtualGateway::send_core_packet(ByteView packet) {
+  if (fabric_.draw_loss(core_host, get_host(), {.size = packet.size()})) return;
   if (thread_.is_paused() && queued_count_ >= core_queue_length) {
     ++dropped_count_;
     return;
@@ -202,8 +204,15 @@ void VirtualGateway::send_core_packet(ByteView packet) {
 }
 
 void VirtualGateway::write_packets(std::span<CorePacket> packets, const WriteOptions& options) {
-  if (thread_.get_local_time() < options.deadline) return core_port_.write_packets(packets, options);
-  for (CorePacket& packet : packets) packet.result = WriteResult::unconfirmed;
+  for (CorePacket& packet : packets) {
+    if (thread_.get_local_time() >= options.deadline) {
+      packet.result = WriteResult::unconfirmed;
+    } else if (fabric_.draw_loss(get_host(), core_host, {.size = packet.packet.size()})) {
+      packet.result = WriteResult::written;
+    } else {
+      core_port_.write_packets({&packet, 1}, options);
+    }
+  }
 }
 
 void VirtualGateway::start_shutdown() {

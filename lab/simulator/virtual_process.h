@@ -112,7 +112,7 @@ class VirtualGateway final : public VirtualProcess, private CorePort, private De
   VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
                  double max_clock_drift, bool has_deadline_filter);
 
-  // Faults do not affect the link between the core and a gateway. The queue of a paused gateway overflows.
+  // The queue of a paused gateway overflows.
   void send_core_packet(ByteView packet);
 
   void start_shutdown() override;
@@ -126,6 +126,7 @@ class VirtualGateway final : public VirtualProcess, private CorePort, private De
   [[nodiscard]] bool has_expired() const override { return thread_.get_local_time() >= deadline_; }
 
   GatewayOptions options_;
+  FabricModel& fabric_;
   CorePort& core_port_;
   VirtualThread& thread_;
   StreamEndpoint streams_;

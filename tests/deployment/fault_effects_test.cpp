@@ -26,8 +26,7 @@ TEST(FaultEffectsTest, CorePartitionSeparatesTheGateways) {
   const Fault fault{
       .kind = FaultKind::server_partition, .direction = FaultDirection::inbound, .peers = PartitionPeers::core};
   const FaultEffects effects = combine_faults({{fault, {1}}});
-  EXPECT_THAT(effects.blocked_pairs,
-              UnorderedElementsAre(Pair(get_gateway_host(0), server_1), Pair(core_host, server_1)));
+  EXPECT_THAT(effects.blocked_pairs, UnorderedElementsAre(Pair(get_gateway_host(0), server_1)));
   EXPECT_FALSE(effects.is_separated_from_sites(1));
 }
 
@@ -35,6 +34,41 @@ TEST(FaultEffectsTest, ListedPeersAreSeparatedBothWays) {
   const Fault fault{.kind = FaultKind::server_partition, .peers = PartitionPeers::listed, .peer_indexes = {2}};
   EXPECT_THAT(combine_faults({{fault, {0}}}).blocked_pairs,
               UnorderedElementsAre(Pair(server_0, server_2), Pair(server_2, server_0)));
+}
+
+TEST(FaultEffectsTest, GatewayLosesOnlyItsCoreLink) {
+  const Fault fault{.kind = FaultKind::gateway_partition, .peers = PartitionPeers::core};
+  EXPECT_THAT(combine_faults({{fault}}).blocked_pairs,
+              UnorderedElementsAre(Pair(get_gateway_host(0), core_host), Pair(core_host, get_gateway_host(0))));
+}
+
+TEST(FaultEffectsTest, LossOfTheWholeFabricAppliesOnceToEachLink) {
+  const Fault fault{.kind = FaultKind::fabric_loss, .filter_scope = FilterScope::fabric, .drop_rule = {50}};
+  const FaultEffects effects = combine_faults({{fault}});
+  const auto compute_loss = [&](FabricHost sender, FabricHost receiver) {
+    return compute_loss_probability(effects.filters, sender, receiver, {.size = 100});
+  };
+  for (const FabricHost peer : {server_1, get_gateway_host(0), sites_host}) {
+    EXPECT_EQ(compute_loss(server_0, peer), 0.5) << peer.get_name();
+    EXPECT_EQ(compute_loss(peer, server_0), 0.5) << peer.get_name();
+  }
+  EXPECT_EQ(compute_loss(core_host, get_gateway_host(0)), 0);
+  EXPECT_EQ(compute_loss(management_host, server_0), 0);
+}
+
+TEST(FaultEffectsTest, PortBlockMatchesOnlyItsPortProtocolDirectionAndPeer) {
+  const Fault fault{.kind = FaultKind::port_block,
+                    .direction = FaultDirection::inbound,
+                    .peers = PartitionPeers::listed,
+                    .peer_indexes = {2},
+                    .drop_rule = {.ports = {4702}, .protocol = TransportProtocol::udp}};
+  const std::vector<PacketFilter> filters = combine_faults({{fault, {0}}}).filters;
+  const PacketTraits packet{TransportProtocol::udp, 4702, 1, 100};
+  EXPECT_EQ(compute_loss_probability(filters, server_2, server_0, packet), 1);
+  EXPECT_EQ(compute_loss_probability(filters, server_0, server_2, packet), 0);
+  EXPECT_EQ(compute_loss_probability(filters, server_1, server_0, packet), 0);
+  EXPECT_EQ(compute_loss_probability(filters, server_2, server_0, {TransportProtocol::tcp, 4702, 1, 100}), 0);
+  EXPECT_EQ(compute_loss_probability(filters, server_2, server_0, {TransportProtocol::udp, 4701, 1, 100}), 0);
 }
 
 TEST(FaultEffectsTest, OverlappingFaultsEndIndependently) {

@@ -78,6 +78,41 @@ TEST_F(ModelTest, CommitsWaitForAnElectionAndStopWithoutAMajority) {
   EXPECT_FALSE(store.has_quorum());
 }
 
+TEST_F(ModelTest, StreamStallsAtItsFirstSegmentAboveAMismatchedMtu) {
+  world.fabric.set_filters({{{host}, {get_gateway_host(0)}, {.mtu_bytes = 1500}}});
+  const StreamId stream_id = client.connect_stream(get_trunk_address(0));
+  send_bytes(stream_id, 1000);
+  send_bytes(stream_id, 8000);
+  send_bytes(stream_id, 1000);
+  run_for(10s);
+  EXPECT_LT(received_size, 1000 + 1500);
+  EXPECT_GE(received_size, 1000);
+
+  world.fabric.set_filters({});
+  run_for(10s);
+  EXPECT_EQ(received_size, 10000);
+}
+
+TEST_F(ModelTest, StreamRepairsATailLossByTimeoutAndAnyOtherInARoundTrip) {
+  const StreamId stream_id = client.connect_stream(get_trunk_address(0));
+  const auto lose_segment = [&] {
+    world.fabric.set_filters({{{host}, {get_gateway_host(0)}}});
+    send_bytes(stream_id, 1);
+    world.fabric.set_filters({});
+  };
+  send_bytes(stream_id, 1);
+  lose_segment();
+  send_bytes(stream_id, 1);
+  run_for(1ms);
+  EXPECT_EQ(received_size, 3);
+
+  lose_segment();
+  run_for(199ms);
+  EXPECT_EQ(received_size, 3);
+  run_for(2ms);
+  EXPECT_EQ(received_size, 4);
+}
+
 TEST_F(ModelTest, StreamDeliversItsDataAfterAPartition) {
   const StreamId stream_id = client.connect_stream(get_trunk_address(0));
   send_bytes(stream_id, 10);
