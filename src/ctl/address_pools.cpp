@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <thread>
 
 #include "crypto/keys.h"
@@ -14,6 +15,11 @@ namespace {
 
 // The network address and the one after it, which is left to the operator's router.
 constexpr uint32_t first_offset = 2;
+// Six gateways with four threads each get an even load from so many shards, also after one has failed.
+constexpr uint32_t default_shard_count = 32;
+// Three addresses of each block are not used. The default keeps that below 5%.
+constexpr uint64_t min_block_size = 4;
+constexpr uint64_t min_default_block_size = 64;
 
 void validate_prefix(const IpPrefix& prefix, bool is_ipv4, int max_length) {
   if (prefix.address.is_ipv4() != is_ipv4 || prefix.length < 8 || prefix.length > max_length) {
@@ -32,23 +38,25 @@ bool has_overlap(const Pool& pool, const PrefixRange& range) {
          (pool.ipv6_prefix && PrefixRange(*pool.ipv6_prefix).overlaps(range));
 }
 
-AddressBinding make_binding(const Pool& pool, uint32_t offset) {
-  const uint64_t ipv6_prefix = pool.ipv6_prefix ? PrefixRange(*pool.ipv6_prefix).first + offset : 0;
-  return {{pool.ipv4_prefix.address.to_ipv4() + offset, ipv6_prefix}, pool.gateway_id};
-}
-
-uint32_t get_capacity(const Pool& pool) {
-  uint64_t end_offset = PrefixRange(pool.ipv4_prefix).size - 1;
-  if (pool.ipv6_prefix) end_offset = std::min(end_offset, PrefixRange(*pool.ipv6_prefix).size);
+uint32_t get_capacity(const PoolBlock& block) {
+  const uint64_t end_offset =
+      std::min(PrefixRange(block.ipv4_prefix).size - 1, count_pool_addresses(block.ipv4_prefix, block.ipv6_prefix));
   return static_cast<uint32_t>(end_offset - first_offset);
 }
 
-std::string serialize_pool(const Pool& pool) {
+ledger::PoolRecord make_pool_record(const Pool& pool) {
   ledger::PoolRecord record;
   record.set_ipv4_prefix(pool.ipv4_prefix.to_string());
   if (pool.ipv6_prefix) record.set_ipv6_prefix(pool.ipv6_prefix->to_string());
   record.set_gateway_id(to_underlying(pool.gateway_id));
-  return record.SerializeAsString();
+  record.set_shard_count(pool.shard_count);
+  return record;
+}
+
+uint32_t get_capacity(const Pool& pool) {
+  uint32_t capacity = 0;
+  for (const PoolBlock& block : list_pool_blocks(make_pool_record(pool))) capacity += get_capacity(block);
+  return capacity;
 }
 
 // Returns the number of pools, or nothing if `pool` exists.
@@ -64,10 +72,24 @@ std::string describe_holder(const KeyValue& entry) { return "the subscriber with
 
 }  // namespace
 
+uint32_t choose_shard_count(const Pool& pool) {
+  const uint64_t block_count = count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix) / min_default_block_size;
+  return static_cast<uint32_t>(std::clamp<uint64_t>(block_count, 1, default_shard_count));
+}
+
 void validate_pool(const Pool& pool) {
   validate_prefix(pool.ipv4_prefix, true, 30);
   if (pool.ipv6_prefix) validate_prefix(*pool.ipv6_prefix, false, 62);
-  if (pool.gateway_id == GatewayId{}) throw std::invalid_argument("a pool's gateway identifier must be 1 to 65535");
+  if (pool.gateway_id != GatewayId{}) {
+    if (pool.shard_count != 0) throw std::invalid_argument("a pool of one gateway cannot be divided among shards");
+    return;
+  }
+  const uint64_t limit =
+      std::min<uint64_t>(max_shard_count, count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix) / min_block_size);
+  if (!std::has_single_bit(pool.shard_count) || pool.shard_count > limit) {
+    throw std::invalid_argument(fmt::format("the shard count of {} must be a power of two from 1 to {}, not {}",
+                                            pool.ipv4_prefix.to_string(), limit, pool.shard_count));
+  }
 }
 
 // Pool keys are consecutive, so creating the next one proves that no pool was added since the overlap check.
@@ -78,7 +100,8 @@ void add_pool(LedgerClient& client, const Pool& pool) {
     const std::optional<size_t> pool_count = check_new_pool(client, pool);
     if (!pool_count) return;
     const std::string key = fmt::format("{}{}", pool_prefix, *pool_count);
-    const Transaction transaction{.conditions = {{key, 0}, lock}, .writes = {{key, serialize_pool(pool)}}};
+    const Transaction transaction{.conditions = {{key, 0}, lock},
+                                  .writes = {{key, make_pool_record(pool).SerializeAsString()}}};
     if (client.commit_transactions({transaction}).front().is_applied) return;
   }
 }
@@ -89,9 +112,9 @@ std::vector<Pool> read_pools(LedgerClient& client) {
   std::vector<Pool> pools;
   for (const KeyValue& entry : client.read_prefix(std::string(pool_prefix))) {
     const auto record = parse_ledger_record<ledger::PoolRecord>(entry);
-    validate_pool(
-        pools.emplace_back(Pool{IpPrefix::parse(record.ipv4_prefix()).value_or(IpPrefix{}),
-                                IpPrefix::parse(record.ipv6_prefix()), static_cast<GatewayId>(record.gateway_id())}));
+    validate_pool(pools.emplace_back(Pool{IpPrefix::parse(record.ipv4_prefix()).value_or(IpPrefix{}),
+                                          IpPrefix::parse(record.ipv6_prefix()),
+                                          static_cast<GatewayId>(record.gateway_id()), record.shard_count()}));
   }
   std::ranges::sort(pools, {}, [](const Pool& pool) { return pool.ipv4_prefix.address; });
   return pools;
@@ -122,8 +145,12 @@ Transaction::Condition take_route_lock(LedgerClient& client, int attempt_count) 
 }
 
 AddressAllocator::AddressAllocator(LedgerClient& client) {
-  for (const Pool& pool : read_pools(client)) pools_.push_back({.pool = pool, .capacity = get_capacity(pool)});
-  next_offsets_.assign(pools_.size(), first_offset);
+  for (const Pool& pool : read_pools(client)) {
+    for (const PoolBlock& block : list_pool_blocks(make_pool_record(pool))) {
+      blocks_.push_back({block, pools_.size(), get_capacity(block), 0, first_offset});
+    }
+    pools_.push_back({.pool = pool, .capacity = get_capacity(pool)});
+  }
   for (const KeyValue& entry : client.read_prefix(std::string(address_prefix))) {
     const auto address = IpAddress::parse(std::string_view(entry.key).substr(address_prefix.size()));
     if (!address) throw std::runtime_error(fmt::format("ledger key {} does not end in an address", entry.key));
@@ -138,19 +165,26 @@ AddressAllocator::AddressAllocator(LedgerClient& client) {
 }
 
 std::optional<AddressBinding> AddressAllocator::allocate_address() {
-  const auto usage = std::ranges::min_element(pools_, {}, [](const PoolUsage& candidate) {
-    return std::pair(candidate.bound_count >= candidate.capacity, candidate.bound_count);
+  const auto block = std::ranges::min_element(blocks_, {}, [this](const Block& candidate) {
+    return std::tuple(candidate.bound_count >= candidate.capacity, shard_bound_counts_[candidate.layout.shard_id],
+                      candidate.bound_count);
   });
-  if (usage == pools_.end() || usage->bound_count >= usage->capacity) return std::nullopt;
-  uint32_t& offset = next_offsets_[usage - pools_.begin()];
-  while (!insert_address(usage->pool.ipv4_prefix.address.to_ipv4() + offset, {})) ++offset;
-  return make_binding(usage->pool, offset);
+  if (block == blocks_.end() || block->bound_count >= block->capacity) return std::nullopt;
+  while (!insert_address(block->layout.ipv4_prefix.address.to_ipv4() + block->next_offset, {})) ++block->next_offset;
+  return make_binding(*block, block->next_offset);
+}
+
+AddressBinding AddressAllocator::make_binding(const Block& block, uint32_t offset) const {
+  const auto& [shard_id, ipv4_prefix, ipv6_prefix] = block.layout;
+  return {{ipv4_prefix.address.to_ipv4() + offset, ipv6_prefix ? PrefixRange(*ipv6_prefix).first + offset : 0},
+          shard_id,
+          pools_[block.pool_index].pool.shard_count != 0};
 }
 
 AddressBinding AddressAllocator::describe_address(uint32_t ipv4_address) const {
-  for (const PoolUsage& usage : pools_) {
-    const uint32_t offset = ipv4_address - usage.pool.ipv4_prefix.address.to_ipv4();
-    if (offset - first_offset < usage.capacity) return make_binding(usage.pool, offset);
+  for (const Block& block : blocks_) {
+    const uint32_t offset = ipv4_address - block.layout.ipv4_prefix.address.to_ipv4();
+    if (offset - first_offset < block.capacity) return make_binding(block, offset);
   }
   throw std::runtime_error(fmt::format("the address {} is not a usable address of any pool",
                                        IpAddress::from_ipv4(ipv4_address).to_string()));
@@ -173,9 +207,8 @@ void AddressAllocator::check_overlap(const IpPrefix& prefix, BundleId id) const 
   for (const PoolUsage& usage : pools_) {
     const Pool& pool = usage.pool;
     if (!has_overlap(pool, range)) continue;
-    throw std::runtime_error(
-        fmt::format("{} overlaps the pool {}{} of gateway {}", prefix.to_string(), pool.ipv4_prefix.to_string(),
-                    pool.ipv6_prefix ? " and " + pool.ipv6_prefix->to_string() : "", to_underlying(pool.gateway_id)));
+    throw std::runtime_error(fmt::format("{} overlaps the pool {}{}", prefix.to_string(), pool.ipv4_prefix.to_string(),
+                                         pool.ipv6_prefix ? " and " + pool.ipv6_prefix->to_string() : ""));
   }
   const auto check_route = [&](const Route& route) {
     if (id != BundleId{} && route.id == id) return;
@@ -199,7 +232,12 @@ void AddressAllocator::check_overlap(const IpPrefix& prefix, BundleId id) const 
 
 bool AddressAllocator::insert_address(uint32_t ipv4_address, const std::string& holder) {
   if (!bound_addresses_.try_emplace(ipv4_address, holder).second) return false;
-  for (PoolUsage& usage : pools_) usage.bound_count += PrefixRange(usage.pool.ipv4_prefix).contains(ipv4_address);
+  for (Block& block : blocks_) {
+    if (!block.layout.contains(ipv4_address)) continue;
+    ++block.bound_count;
+    ++pools_[block.pool_index].bound_count;
+    ++shard_bound_counts_[block.layout.shard_id];
+  }
   return true;
 }
 

@@ -11,16 +11,19 @@
 #include "base/ids.h"
 #include "ctl/ledger_client.h"
 #include "ctl/prefix_range.h"
+#include "ledger/shard_layout.h"
 
 namespace stackbond {
 
 struct Pool {
-  // /8 to /30. Addresses are bound in ascending order from the third one; the last one is not used.
+  // /8 to /30. Each block's addresses are bound in ascending order from the third one; the last one is not used.
   IpPrefix ipv4_prefix;
   // /8 to /62. The subscriber with the IPv4 address at offset N gets the /64 at offset N, so a prefix with fewer /64s
   // than that limits the capacity.
   std::optional<IpPrefix> ipv6_prefix;
+  // Exactly one of these two is not 0; see ledger::PoolRecord.
   GatewayId gateway_id{};
+  uint32_t shard_count = 0;
 
   friend bool operator==(const Pool&, const Pool&) = default;
 };
@@ -32,6 +35,8 @@ struct PoolUsage {
   uint32_t capacity = 0;
 };
 
+// Returns the default shard_count for the prefixes of `pool`.
+uint32_t choose_shard_count(const Pool& pool);
 // Throws std::invalid_argument unless `pool` keeps the limits above.
 void validate_pool(const Pool& pool);
 // Does nothing if the same pool exists. Rejects any other overlap with a pool or a routed prefix.
@@ -51,7 +56,9 @@ Transaction::Condition take_route_lock(LedgerClient& client, int attempt_count);
 
 struct AddressBinding {
   SubscriberAddresses addresses;
-  GatewayId gateway_id{};
+  ShardId shard_id{};
+  // A subscriber of another shard may have the address. That shard then announces a host route.
+  bool is_portable = false;
 };
 
 // The pools and bindings at the time of construction, plus what it has proposed since. The caller makes a proposal a
@@ -60,7 +67,7 @@ class AddressAllocator {
  public:
   explicit AddressAllocator(LedgerClient& client);
 
-  // Returns the lowest free address of the non-full pool with the fewest bindings, or nothing if all pools are full.
+  // Returns a free address of the shard with the fewest bindings, or nothing if all pools are full.
   std::optional<AddressBinding> allocate_address();
   // Returns what comes with `ipv4_address`, whether it is free or not.
   [[nodiscard]] AddressBinding describe_address(uint32_t ipv4_address) const;
@@ -79,12 +86,22 @@ class AddressAllocator {
     std::string holder;
   };
 
+  struct Block {
+    PoolBlock layout;
+    size_t pool_index = 0;
+    uint32_t capacity = 0;
+    uint32_t bound_count = 0;
+    // Every lower offset is bound or was proposed.
+    uint32_t next_offset = 0;
+  };
+
+  [[nodiscard]] AddressBinding make_binding(const Block& block, uint32_t offset) const;
   // Returns false if the address was bound already.
   bool insert_address(uint32_t ipv4_address, const std::string& holder);
 
   std::vector<PoolUsage> pools_;
-  // Per pool: every lower offset is bound or was proposed.
-  std::vector<uint32_t> next_offsets_;
+  std::vector<Block> blocks_;
+  absl::flat_hash_map<ShardId, uint32_t> shard_bound_counts_;
   // The holder of each address.
   absl::flat_hash_map<uint32_t, std::string> bound_addresses_;
   std::map<PrefixRange, Route> routes_;

@@ -91,6 +91,11 @@ void set_gateway_drained(LedgerClient& client, GatewayId gateway_id, bool is_dra
   write_key(client, make_drain_key(gateway_id), is_drained ? std::optional(std::string()) : std::nullopt);
 }
 
+void remove_gateway(LedgerClient& client, GatewayId gateway_id) {
+  set_gateway_drained(client, gateway_id, false);
+  write_key(client, make_gateway_key(gateway_id), std::nullopt);
+}
+
 void set_rebalance(LedgerClient& client, const std::optional<ledger::RebalanceRecord>& record) {
   write_key(client, std::string(rebalance_key), record ? std::optional(record->SerializeAsString()) : std::nullopt);
 }

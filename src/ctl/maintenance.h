@@ -23,6 +23,7 @@ ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers);
 // These throw like LedgerClient.
 void set_server_drained(LedgerClient& client, ServerId server_id, bool is_drained);
 void set_gateway_drained(LedgerClient& client, GatewayId gateway_id, bool is_drained);
+void remove_gateway(LedgerClient& client, GatewayId gateway_id);
 // Replaces the running rebalance, if any. Nothing stops it.
 void set_rebalance(LedgerClient& client, const std::optional<ledger::RebalanceRecord>& record);
 

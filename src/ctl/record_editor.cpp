@@ -71,11 +71,11 @@ void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
   if (!change_.ipv4_address || *change_.ipv4_address == record_.ipv4_address()) return;
   const AddressBinding binding = allocator.describe_address(*change_.ipv4_address);
   const std::string text = format_address(*change_.ipv4_address);
-  // The bundle's fence and counters are at its gateway.
-  if (record_.ipv4_address() != 0 && to_underlying(binding.gateway_id) != record_.gateway_id()) {
+  // The bundle's fence and counters stay in its shard.
+  if (record_.ipv4_address() != 0 && to_underlying(binding.shard_id) != record_.gateway_id() && !binding.is_portable) {
     throw std::runtime_error(fmt::format(
-        "the address {} belongs to gateway {}, and subscriber {} to gateway {}; remove it and add it again to move it",
-        text, to_underlying(binding.gateway_id), change_.name, record_.gateway_id()));
+        "the address {} belongs to gateway {}, and subscriber {} to shard {}; remove it and add it again to move it",
+        text, to_underlying(binding.shard_id), change_.name, record_.gateway_id()));
   }
   if (!take_from_quarantine(text)) {
     allocator.reserve_address(*change_.ipv4_address, change_.name);
@@ -117,9 +117,9 @@ void RecordEditor::apply_routed_prefixes(AddressAllocator& allocator) {
 }
 
 void RecordEditor::set_address(const AddressBinding& binding) {
+  if (record_.ipv4_address() == 0) record_.set_gateway_id(to_underlying(binding.shard_id));
   record_.set_ipv4_address(binding.addresses.ipv4_address);
   record_.set_ipv6_prefix(binding.addresses.ipv6_prefix);
-  record_.set_gateway_id(to_underlying(binding.gateway_id));
 }
 
 bool RecordEditor::take_from_quarantine(const std::string& binding) {

@@ -123,10 +123,15 @@ TEST_F(Stackbondctl, WarnsOfAPoolWhoseGatewayHasNeverStarted) {
   ledger::GatewayRecord gateway;
   gateway.set_trunk_address(cluster_.get_options().endpoints[0]);
   LedgerClient(store, 10s).commit_transactions({{{{key, 0}}, {{key, gateway.SerializeAsString()}}}});
-  const auto has_warning = HasSubstr("100.65.0.0/16 cannot join until a gateway with the id 7 has started");
+  const auto has_warning = HasSubstr("no gateway has the id 7, so another gateway serves the pool 100.65.0.0/16");
   EXPECT_THAT(run_command("pool add 100.64.0.0/16 --gateway 1"), FieldsAre(0, testing::Not(HasSubstr("warning"))));
   EXPECT_THAT(run_command("pool add 100.65.0.0/16 --gateway 7"), FieldsAre(0, has_warning));
   EXPECT_THAT(run_command("status"), FieldsAre(0, has_warning));
+}
+
+TEST_F(Stackbondctl, DividesAPoolByDefault) {
+  EXPECT_EQ(run_json("pool add 100.64.0.0/16")["pools"][0]["shards"], 32);
+  EXPECT_EQ(run_json("pool add 100.65.0.0/24")["pools"][1]["shards"], 4);
 }
 
 TEST_F(Stackbondctl, SplitsAListOfInterfaces) {
@@ -155,7 +160,8 @@ TEST_F(Stackbondctl, NamesCauseOfEachFailure) {
   EXPECT_THAT(run_command("show bundle a/b"), FieldsAre(2, HasSubstr("invalid subscriber name")));
   EXPECT_THAT(run_command("pool add 10.0.0.0 --gateway 1"), FieldsAre(2, HasSubstr("ADDRESS/LENGTH")));
   EXPECT_THAT(run_command("pool add 127.0.0.0/8 --gateway 1"), FieldsAre(2, HasSubstr("the group's own address")));
-  EXPECT_THAT(run_command("pool add 10.0.0.0/8"), FieldsAre(2, HasSubstr("--gateway")));
+  EXPECT_THAT(run_command("pool add 10.0.0.0/8 --shards 6"), FieldsAre(2, HasSubstr("a power of two")));
+  EXPECT_THAT(run_command("pool add 10.0.0.0/8 --shards 2 --gateway 1"), FieldsAre(2, HasSubstr("excludes")));
   EXPECT_THAT(run_command("subscriber add a --public-key " + encode_key({})),
               FieldsAre(2, HasSubstr("invalid public key")));
   EXPECT_THAT(run_command("subscriber add --file absent"), FieldsAre(2, HasSubstr("cannot read absent")));

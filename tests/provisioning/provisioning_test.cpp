@@ -50,6 +50,21 @@ TEST_F(Provisioning, SpreadsSubscribersOverPoolsAndBindsLaterWhenExhausted) {
   EXPECT_THAT(add_names({"a", "d"}), ElementsAre("1 10.0.0.2 1", "4 10.2.0.2 3"));
 }
 
+TEST_F(Provisioning, SpreadsSubscribersOverTheBlocksOfADividedPool) {
+  add_pool(client_, {*IpPrefix::parse("10.0.0.0/24"), IpPrefix::parse("2001:db8::/60"), {}, 4});
+  EXPECT_THAT(add_names({"a", "b", "c", "d", "e"}),
+              ElementsAre("1 10.0.0.2 1", "2 10.0.0.6 2", "3 10.0.0.10 3", "4 10.0.0.14 4", "5 0.0.0.0 0"));
+  EXPECT_EQ(find_subscriber(client_, "c")->record.ipv6_prefix(), 0x20010db80000000a);
+  EXPECT_THAT(list_pools(client_), ElementsAre(testing::Field(&PoolUsage::capacity, 4)));
+}
+
+TEST_F(Provisioning, SubscriberKeepsItsShardWhenItMovesToAnotherBlock) {
+  add_pool(client_, {*IpPrefix::parse("10.0.0.0/24"), {}, {}, 2});
+  add_names({"a"});
+  apply_changes(client_, {{.name = "a", .ipv4_address = 0x0a0000c8}});
+  EXPECT_THAT(add_names({"a"}), ElementsAre("1 10.0.0.200 1"));
+}
+
 TEST_F(Provisioning, RepeatsChangeNothing) {
   add_pool(client_, make_pool("10.0.0.0/24"));
   add_names({"a", "b"});

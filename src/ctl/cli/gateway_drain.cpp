@@ -1,5 +1,6 @@
 #include "ctl/cli/gateway_drain.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include <thread>
@@ -69,6 +70,20 @@ std::optional<Report> undrain_gateway(Context& context, const std::string& name)
   if (gateway == gateways.end()) return std::nullopt;
   set_gateway_drained(context.ledger, gateway->first, false);
   return Report{{{"name", name}, {"state", "undrained"}}, fmt::format("{} is no longer drained\n", name)};
+}
+
+// The other gateways acquire a removed holder's shards without a lease, so its process must have ended.
+Report run_gateway_remove(Context& context, const std::string& name) {
+  const Gateways gateways = context.ledger.list_gateways();
+  const auto gateway = find_gateway(gateways, name);
+  if (gateway == gateways.end())
+    throw std::runtime_error(fmt::format("no gateway is named {}", absl::CHexEscape(name)));
+  std::vector<std::string> query_errors;
+  if (query_gateway(context, gateway->second, query_errors)) {
+    throw std::runtime_error(fmt::format("gateway {} is running: stop it first", name));
+  }
+  remove_gateway(context.ledger, gateway->first);
+  return {{{"removed", name}}, fmt::format("removed {}\n", name)};
 }
 
 }  // namespace stackbond::ctl

@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "base/config_file.h"
+#include "ctl/cli/gateway_drain.h"
 #include "ctl/cli/group_key_commands.h"
 #include "ctl/cli/inspection_commands.h"
 #include "ctl/cli/maintenance_commands.h"
@@ -45,6 +46,7 @@ class CommandLine {
     add_subscriber_commands(add_group("subscriber", "Manage subscribers"), command_,
                             std::bind_front(&CommandLine::connect_to_group, this));
     add_server_commands(add_group("server", "Manage the list of servers"));
+    add_gateway_commands(add_group("gateway", "Manage gateways"));
     add_inspection_commands(app_, add_group("show", "Inspect the running group"),
                             {std::bind_front(&CommandLine::add_command, this),
                              std::bind_front(&CommandLine::connect_to_group, this), config_path_, prints_json_});
@@ -126,14 +128,17 @@ class CommandLine {
 
   void add_pool_commands(CLI::App& group) {
     CLI::App* add = add_command(group, "add", "Add an address pool", [this] {
-      const Pool pool = parse_pool(ipv4_prefix_, ipv6_prefix_, GatewayId{gateway_id_});
+      const Pool pool = parse_pool(ipv4_prefix_, ipv6_prefix_, GatewayId{gateway_id_}, shard_count_);
       return run_pool_add(connect_to_group(), pool);
     });
     add->add_option("PREFIX", ipv4_prefix_, "IPv4 prefix, such as 100.64.0.0/16")->required();
     add->add_option("--ipv6", ipv6_prefix_, "IPv6 prefix from which each subscriber gets a /64");
-    add->add_option("--gateway", gateway_id_, "The id of the gateway that serves the pool")
+    add->add_option("--shards", shard_count_,
+                    "Divide the pool among so many shards: a power of two, by default up to 32")
+        ->check(CLI::Range(1U, max_shard_count));
+    add->add_option("--gateway", gateway_id_, "Keep the pool whole, at the gateway with this id while it runs")
         ->check(CLI::Range(1, 65535))
-        ->required();
+        ->excludes("--shards");
     add_command(group, "list", "List the pools", [this] { return run_pool_list(connect_to_group().ledger); });
   }
 
@@ -141,6 +146,13 @@ class CommandLine {
     const auto command = [this] { return run_server_remove(connect_to_group().ledger, name_); };
     add_command(group, "remove", "Delete the record of a decommissioned server", command)
         ->add_option("NAME", name_, "Server name")
+        ->required();
+  }
+
+  void add_gateway_commands(CLI::App& group) {
+    const auto command = [this] { return run_gateway_remove(connect_to_group(), name_); };
+    add_command(group, "remove", "Delete the record of a gateway that has stopped for good", command)
+        ->add_option("NAME", name_, "Gateway name")
         ->required();
   }
 
@@ -187,6 +199,7 @@ class CommandLine {
   std::string ipv4_prefix_;
   std::string ipv6_prefix_;
   uint16_t gateway_id_ = 0;
+  uint32_t shard_count_ = 0;
   DrainOptions drain_options_;
   bool is_dry_run_ = false;
 };

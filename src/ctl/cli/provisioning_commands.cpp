@@ -27,9 +27,12 @@ void reject_group_addresses(const Context& context, const Pool& pool) {
 
 }  // namespace
 
-Pool parse_pool(const std::string& ipv4_prefix, const std::string& ipv6_prefix, GatewayId gateway_id) {
-  return {parse_prefix(ipv4_prefix), ipv6_prefix.empty() ? std::nullopt : std::optional(parse_prefix(ipv6_prefix)),
-          gateway_id};
+Pool parse_pool(const std::string& ipv4_prefix, const std::string& ipv6_prefix, GatewayId gateway_id,
+                uint32_t shard_count) {
+  Pool pool{parse_prefix(ipv4_prefix), ipv6_prefix.empty() ? std::nullopt : std::optional(parse_prefix(ipv6_prefix)),
+            gateway_id, shard_count};
+  if (gateway_id == GatewayId{} && shard_count == 0) pool.shard_count = choose_shard_count(pool);
+  return pool;
 }
 
 Json describe_subscriber(const Subscriber& subscriber) {
@@ -57,10 +60,9 @@ void warn_of_unknown_gateways(LedgerClient& client, const std::map<GatewayId, le
   // A new group gets its pools before its gateways start.
   if (gateways.empty()) return;
   for (const Pool& pool : read_pools(client)) {
-    if (gateways.contains(pool.gateway_id)) continue;
-    warnings.push_back(
-        fmt::format("the subscribers of the pool {} cannot join until a gateway with the id {} has started",
-                    pool.ipv4_prefix.to_string(), to_underlying(pool.gateway_id)));
+    if (pool.gateway_id == GatewayId{} || gateways.contains(pool.gateway_id)) continue;
+    warnings.push_back(fmt::format("no gateway has the id {}, so another gateway serves the pool {}",
+                                   to_underlying(pool.gateway_id), pool.ipv4_prefix.to_string()));
   }
 }
 
@@ -78,11 +80,13 @@ Report run_pool_list(LedgerClient& client) {
   for (const auto& [pool, bound_count, capacity] : list_pools(client)) {
     rows.push_back({{"ipv4_prefix", pool.ipv4_prefix.to_string()},
                     {"ipv6_prefix", pool.ipv6_prefix ? Json(pool.ipv6_prefix->to_string()) : Json()},
-                    {"gateway_id", to_underlying(pool.gateway_id)},
+                    {"shards", std::max<uint32_t>(pool.shard_count, 1)},
+                    {"gateway_id", pool.gateway_id != GatewayId{} ? Json(to_underlying(pool.gateway_id)) : Json()},
                     {"bound", bound_count},
                     {"capacity", capacity}});
   }
-  return {{{"pools", rows}}, format_table(rows, {"ipv4_prefix", "ipv6_prefix", "gateway_id", "bound", "capacity"})};
+  return {{{"pools", rows}},
+          format_table(rows, {"ipv4_prefix", "ipv6_prefix", "shards", "gateway_id", "bound", "capacity"})};
 }
 
 Report run_server_remove(LedgerClient& client, const std::string& name) {

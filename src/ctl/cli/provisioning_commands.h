@@ -12,7 +12,9 @@
 namespace stackbond::ctl {
 
 // An empty `ipv6_prefix` gives a pool without IPv6.
-Pool parse_pool(const std::string& ipv4_prefix, const std::string& ipv6_prefix, GatewayId gateway_id);
+// If `gateway_id` and `shard_count` are both 0, the pool gets the default number of shards.
+Pool parse_pool(const std::string& ipv4_prefix, const std::string& ipv6_prefix, GatewayId gateway_id,
+                uint32_t shard_count);
 
 // Returns the keys "name", "id", "address", "ipv6_prefix" and "gateway_id".
 Json describe_subscriber(const Subscriber& subscriber);

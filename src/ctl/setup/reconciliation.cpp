@@ -8,6 +8,7 @@
 #include "ctl/ledger_client.h"
 #include "ctl/provisioning_keys.h"
 #include "ledger/keys.h"
+#include "ledger/shard_layout.h"
 #include "ledger/shard_notice.h"
 #include "ledger/subscriber_record.h"
 
@@ -129,18 +130,18 @@ void evict_members(LedgerContents& contents) {
 }
 
 // A shard stays with the gateway that serves it, so no other one starts to while that process still runs. Any other
-// shard goes to its home gateway.
+// shard is placed anew.
 void restore_shards(const GroupKnowledge& knowledge, LedgerContents& contents) {
   extract_prefix(contents, shard_prefix);
   for (const auto& [shard_id, shard] : knowledge.shards) contents[make_shard_key(shard_id)] = shard.SerializeAsString();
 }
 
-// Returns the gateway identifier of the pool that has `address`, or 0.
+// Returns the shard of the block that has `address`, or 0.
 uint32_t find_pool_shard(const LedgerContents& pools, uint32_t address) {
   for (const auto& [key, value] : pools) {
-    const auto pool = parse_ledger_record<ledger::PoolRecord>({key, value});
-    const auto prefix = IpPrefix::parse(pool.ipv4_prefix());
-    if (prefix && uint64_t{address ^ prefix->address.to_ipv4()} >> (32 - prefix->length) == 0) return pool.gateway_id();
+    for (const PoolBlock& block : list_pool_blocks(parse_ledger_record<ledger::PoolRecord>({key, value}))) {
+      if (block.contains(address)) return to_underlying(block.shard_id);
+    }
   }
   return 0;
 }

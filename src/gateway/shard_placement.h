@@ -1,0 +1,34 @@
+#pragma once
+
+// Which gateways should hold each shard and stand by for it. Every gateway computes the same result from the ledger.
+// The result only guides offers and handovers, so safety does not depend on it.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace stackbond {
+
+struct GatewayDescription {
+  // Gateways with the same value fail together.
+  std::string host;
+  uint32_t thread_count = 1;
+
+  friend bool operator==(const GatewayDescription&, const GatewayDescription&) = default;
+};
+
+// All gateways, in the order of preference for one shard.
+using GatewayRanking = std::vector<GatewayId>;
+
+constexpr uint32_t get_thread_index(ShardId shard_id, uint32_t thread_count) {
+  return to_underlying(shard_id) % thread_count;
+}
+
+// `home_ids` maps each shard to the gateway that must rank first, or to 0. The first ranks spread the shards evenly
+// over the threads. The second ranks spread each gateway's shards evenly over the gateways of other hosts.
+std::map<ShardId, GatewayRanking> rank_gateways(const std::map<ShardId, GatewayId>& home_ids,
+                                                const std::map<GatewayId, GatewayDescription>& gateways);
+
+}  // namespace stackbond
