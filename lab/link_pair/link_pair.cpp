@@ -18,7 +18,7 @@ size_t hash_packet(ByteView packet) {
 
 }  // namespace
 
-// One Link, and the record of the packets that it sends.
+// One link, and the record of the packets that it sends.
 class LinkPair::End final : public LinkListener {
  public:
   struct SentPacket {
@@ -121,15 +121,16 @@ class LinkPair::End final : public LinkListener {
   void acknowledge_packets() {
     is_acknowledgement_scheduled_ = false;
     if (!link) return;
-    const SequenceNumber seen_below = link->get_site_report().value_or(SiteReport()).acknowledged_below;
+    const SequenceNumber seen_below =
+        pair_.get_owner_link().get_site_report().value_or(SiteReport()).acknowledged_below;
     std::erase_if(undelivered_, [&](SequenceRange range) { return range.end <= seen_below; });
-    link->acknowledge_packets(next_sequence, undelivered_, get_local_time());
+    pair_.get_owner_link().acknowledge_packets(next_sequence, undelivered_, get_local_time());
     deadline = pair_.now_;
   }
 
   PacketPool own_pool;
   PacketPool& pool;
-  std::unique_ptr<Link> link;
+  std::unique_ptr<Connection> link;
   TimePoint deadline = no_deadline;
   SideCounters counters;
   // Downstream by epoch, and upstream under 0.
@@ -158,7 +159,7 @@ LinkPair::LinkPair(LinkPairOptions options)
     : options_(std::move(options)),
       ends_{std::make_unique<End>(*this, Side::owner), std::make_unique<End>(*this, Side::agent)} {
   End& agent = get_end(Side::agent);
-  agent.link = std::make_unique<Link>(LinkRole::agent, options_.link, agent.pool, agent, agent.get_local_time());
+  agent.link = std::make_unique<AgentLink>(options_.link, agent.pool, agent, agent.get_local_time());
   for (const ChannelModel& model : options_.channels) {
     const uint64_t seed = (options_.seed * max_channel_count + channels_.size()) << 32;
     channels_.push_back({{Path(model.down, seed), Path(model.up, seed + (1U << 31))}});
@@ -205,9 +206,9 @@ uint16_t LinkPair::add_flow(PacketHandler handler) {
 void LinkPair::set_channel_open(ChannelIndex channel, bool is_open) {
   End& agent = get_end(Side::agent);
   if (is_open) {
-    agent.link->open_channel(channel, options_.channels[channel].policy, agent.get_local_time());
+    get_agent_link().open_channel(channel, options_.channels[channel].policy, agent.get_local_time());
   } else {
-    agent.link->close_channel(channel, agent.get_local_time());
+    get_agent_link().close_channel(channel, agent.get_local_time());
     rebind_port(channel);
   }
   agent.deadline = now_;
@@ -219,14 +220,17 @@ void LinkPair::start_owner(bool knows_position) {
   End& owner = get_end(Side::owner);
   ++owner_epoch_;
   const LinkOptions owner_options{.gap_timeout = options_.link.gap_timeout, .batch_delay = options_.link.batch_delay};
-  owner.link = std::make_unique<Link>(LinkRole::owner, owner_options, owner.pool, owner, now_);
   TermParameters parameters = make_term_parameters(Side::owner);
   parameters.first_receive_sequence = knows_position ? std::optional(owner.next_sequence) : std::nullopt;
-  owner.link->start_term(parameters, now_);
+  owner.link = std::make_unique<OwnerLink>(owner_options, parameters, owner.pool, owner, now_);
   if (knows_position) owner.acknowledge_packets();
 }
 
-Link& LinkPair::get_link(Side side) { return *get_end(side).link; }
+Connection& LinkPair::get_link(Side side) { return *get_end(side).link; }
+
+OwnerLink& LinkPair::get_owner_link() const { return dynamic_cast<OwnerLink&>(*get_end(Side::owner).link); }
+
+AgentLink& LinkPair::get_agent_link() const { return dynamic_cast<AgentLink&>(*get_end(Side::agent).link); }
 
 const PacketPool& LinkPair::get_pool(Side side) const { return get_end(side).pool; }
 
@@ -270,7 +274,7 @@ void LinkPair::receive_upstream(ChannelIndex channel, uint32_t port, ByteView da
   check(result.drop_reason.value_or(DropReason::replayed) == DropReason::replayed, "the owner rejected a datagram");
   if (result.drop_reason) return;
   if (result.is_newest) channels_[channel].known_port = port;
-  owner.link->open_channel(channel, ChannelPolicy::normal, now_);
+  get_owner_link().open_channel(channel, now_);
   owner.deadline = now_;
 }
 
@@ -293,7 +297,7 @@ void LinkPair::announce_term(ChannelIndex channel) {
 
 void LinkPair::start_agent_term() {
   End& agent = get_end(Side::agent);
-  agent.link->start_term(make_term_parameters(Side::agent), agent.get_local_time());
+  get_agent_link().start_term(make_term_parameters(Side::agent), agent.get_local_time());
   agent_epoch_ = owner_epoch_;
   agent.next_sequence = 0;
   agent.deadline = now_;

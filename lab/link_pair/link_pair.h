@@ -1,6 +1,6 @@
 #pragma once
 
-// An agent's and an owner's Link, joined by modelled channels, in virtual time. A modelled gateway acknowledges what
+// An agent's and an owner's link, joined by modelled channels, in virtual time. A modelled gateway acknowledges what
 // the owner delivers. Tests and bench/link_bench.cpp use it.
 
 #include <array>
@@ -11,7 +11,8 @@
 
 #include "lab/link_pair/flow_network.h"
 #include "lab/link_pair/path.h"
-#include "multilink/link.h"
+#include "multilink/agent_link.h"
+#include "multilink/owner_link.h"
 
 namespace stackbond::lab {
 
@@ -74,7 +75,8 @@ class LinkPair final : public FlowNetwork {
   void start_owner(bool knows_position = true);
 
   [[nodiscard]] TimePoint get_time() const override { return now_; }
-  [[nodiscard]] Link& get_link(Side side);
+  [[nodiscard]] Connection& get_link(Side side);
+  [[nodiscard]] OwnerLink& get_owner_link() const;
   [[nodiscard]] const PacketPool& get_pool(Side side) const;
   [[nodiscard]] Path& get_path(Side sender, ChannelIndex channel);
   [[nodiscard]] const SideCounters& get_counters(Side sender) const;
@@ -100,6 +102,7 @@ class LinkPair final : public FlowNetwork {
   void receive_upstream(ChannelIndex channel, uint32_t port, ByteView datagram);
   void receive_downstream(ByteView datagram);
   void announce_term(ChannelIndex channel);
+  [[nodiscard]] AgentLink& get_agent_link() const;
   void start_agent_term();
   void dispatch_packet(ByteView packet);
   void check(bool condition, std::string_view description);

@@ -47,7 +47,7 @@ class AgentListener : public LinkListener {
   virtual void handle_join_refused(ChannelIndex /*channel*/, RefusalReason /*reason*/, Duration /*retry_delay*/) {}
 };
 
-// The protocol logic of a site: it joins, follows the bundle from owner to owner, and carries packets through a Link.
+// The protocol logic of a site: it joins, follows the bundle from owner to owner, and carries packets through a link.
 // It dials in its first poll().
 class Agent {
  public:
@@ -67,7 +67,7 @@ class Agent {
   TimePoint poll(TimePoint now);
   // For a thread that runs many agents: starts to load one level of the state of this one into the cache.
   void prefetch_state(LinkAccess access, int level) const;
-  static constexpr int prefetch_level_count = 2 + Link::prefetch_level_count;
+  static constexpr int prefetch_level_count = 2 + link_prefetch_level_count;
 
   [[nodiscard]] std::optional<Term> get_term() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;

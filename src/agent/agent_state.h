@@ -4,6 +4,7 @@
 // join requests, confirmations and retries.
 
 #include "agent/agent.h"
+#include "multilink/agent_link.h"
 #include "wire/handshake.h"
 
 namespace stackbond {
@@ -55,8 +56,7 @@ class Agent::Impl {
 
   struct Session {
     Session(Impl& agent, const NoiseInitiator& accepted_handshake, TimePoint now)
-        : handshake(accepted_handshake),
-          link(LinkRole::agent, agent.options_.link, agent.pool_, agent.listener_, now) {}
+        : handshake(accepted_handshake), link(agent.options_.link, agent.pool_, agent.listener_, now) {}
 
     // Channels that have not joined repeat this request, and each receives `response`.
     NoiseInitiator handshake;
@@ -72,7 +72,7 @@ class Agent::Impl {
     // Of the pending session that this one replaced. The answers to its request may be on their way on a slow channel.
     std::unique_ptr<NoiseInitiator> replaced_handshake;
     std::optional<Term> term;
-    Link link;
+    AgentLink link;
   };
 
   // agent.cpp

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "multilink/arrival_log.h"
-#include "multilink/channel_monitor.h"
 #include "multilink/channel_sender.h"
 #include "multilink/link_options.h"
+#include "multilink/path_state.h"
 
 namespace stackbond {
 
@@ -21,8 +21,26 @@ struct Channel {
   [[nodiscard]] bool is_usable() const { return is_active() && sender.has_delay() && !sender.is_stalled(); }
   // The channel works, and has nothing in flight, to send or to report.
   [[nodiscard]] bool is_quiescent(TimePoint now) const {
-    return is_joined && sender.is_idle() && !monitor.is_probing() && answer_deadline == no_deadline && !partial &&
+    return is_joined && sender.is_idle() && !path.is_probing() && answer_deadline == no_deadline && !partial &&
            !needs_answer && !needs_probe && !needs_null_datagram && !arrivals.needs_receipt(/*is_answer=*/true, now);
+  }
+
+  // Forgets the datagrams of the previous term, and keeps the measurements as assumptions.
+  void start_term(TimePoint now) {
+    sender.start_term();
+    path.start_term();
+    arrivals = {};
+    partial.reset();
+    is_joined = needs_answer = needs_null_datagram = false;
+    answer_deadline = no_deadline;
+    last_receive_time = now;
+  }
+
+  // The agent has closed the channel. If it opens it again, it stays stalled until a probe gets through.
+  void remove_from_settings(TimePoint now) {
+    is_configured = false;
+    path.reset();
+    sender.handle_timeout(now);
   }
 
   ChannelIndex index;
@@ -49,7 +67,7 @@ struct Channel {
   uint64_t received_bytes = 0;
   uint64_t sent_datagrams = 0;
   ChannelSender sender;
-  ChannelMonitor monitor;
+  PathState path;
   ArrivalLog arrivals;
   // The parts of sent_bytes and received_bytes that a usage frame has added.
   uint64_t reported_sent_bytes = 0;

@@ -13,7 +13,6 @@ class ChannelSet {
  public:
   using Selection = boost::container::static_vector<Channel*, max_channel_count>;
 
-  [[nodiscard]] const ChannelList& get_list() const { return channels_; }
   [[nodiscard]] auto begin() const { return channels_.begin(); }
   [[nodiscard]] auto end() const { return channels_.end(); }
 
@@ -21,6 +20,11 @@ class ChannelSet {
   [[nodiscard]] Channel* find_channel(ChannelIndex index) const {
     const bool is_known = index < max_channel_count && (known_mask_ & get_channel_bit(index)) != 0;
     return is_known ? channels_[positions_[index]].get() : nullptr;
+  }
+
+  [[nodiscard]] bool has_working_channel() const {
+    return std::ranges::any_of(channels_,
+                               [](const auto& channel) { return channel->is_joined && channel->is_usable(); });
   }
 
   Channel& add_channel(std::unique_ptr<Channel> channel) {

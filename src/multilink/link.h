@@ -1,7 +1,7 @@
 #pragma once
 
-#include <functional>
-#include <memory>
+// The types that the users of AgentLink and OwnerLink see.
+
 #include <optional>
 #include <span>
 
@@ -16,10 +16,9 @@
 
 namespace stackbond {
 
-enum class LinkRole { agent, owner };
-
-// The kinds of calls of a Link, by the state that they touch.
+// The kinds of calls of a link, by the state that they touch.
 enum class LinkAccess : uint8_t { enqueue, acknowledge, poll, receive };
+inline constexpr int link_prefetch_level_count = 4;
 
 STACKBOND_NAMED_ENUM(ChannelState, joining, up, stalled, down);
 
@@ -38,14 +37,18 @@ struct ChannelStatus {
   uint64_t lost_datagrams = 0;
   // Of about the last 128 datagrams sent.
   double loss_fraction = 0;
-  // Like sent_bytes and received_bytes, but only what this Link has counted itself.
+  // Like sent_bytes and received_bytes, but only what this link has counted itself.
   uint64_t own_sent_bytes = 0;
   uint64_t own_received_bytes = 0;
   // A receipt on any channel shows that the peer takes this channel's datagrams in this term.
   bool is_confirmed = false;
+  // The agent has the channel open, as far as this end knows.
+  bool is_configured = false;
+  // The latest arrival on the channel, or the start of the term if that is later.
+  TimePoint last_receive_time = distant_past;
 };
 
-// The outputs of a Link. These functions must not call back into it.
+// The outputs of a link. These functions must not call back into it.
 class LinkListener {
  public:
   virtual ~LinkListener() = default;
@@ -88,78 +91,6 @@ struct ReceiveResult {
   bool is_newest = false;
   // The datagram answers a probe.
   bool is_answer = false;
-};
-
-// One end of a bundle: queueing, scheduling, congestion control, repair, encryption and reassembly. An owner creates
-// one per term. An agent creates one per session and calls start_term() for each term.
-class Link {
- public:
-  Link(LinkRole role, const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now);
-  Link(const Link&) = delete;
-  Link& operator=(const Link&) = delete;
-  ~Link();
-
-  // Until the first call, packets are only queued. At an agent, a later call delivers the complete packets of the
-  // previous term, reports its gaps as skip_packets(owner_failure) without counting them in the SiteReport, and resends
-  // every unacknowledged packet.
-  void start_term(const TermParameters& parameters, TimePoint now);
-
-  // Allows sending on `channel`. An agent opens each configured channel, and the link then joins it by probing. An
-  // owner opens a channel once it has an address for it, and takes the policy from the agent.
-  void open_channel(ChannelIndex channel, ChannelPolicy policy, TimePoint now);
-  void close_channel(ChannelIndex channel, TimePoint now);
-  // An agent probes `channel` in its next poll(). An owner asks the agent to do so, which would otherwise notice the
-  // channel's failure only when it next uses it.
-  void request_probe(ChannelIndex channel);
-
-  // Numbers packets at no more than this rate, so the excess waits in the flow queue. 0 removes the limit.
-  void set_rate_limit(uint32_t kilobits_per_second);
-
-  // Queues an IP packet of 1 to max_packet_size bytes.
-  void enqueue_packet(ByteView packet, TimePoint now);
-
-  // `datagram` is a whole data datagram, and `header` is its parsed header, which matches the current term.
-  ReceiveResult handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now);
-  // Returns why handle_datagram() would reject the datagram as forged or replayed. Changes nothing.
-  [[nodiscard]] std::optional<DropReason> verify_datagram(const ChannelHeader& header, ByteView datagram) const;
-
-  // Owner only: the gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all
-  // ranges that did not reach the core and that the agent may not have seen. The link acknowledges nothing beyond this.
-  void acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered, TimePoint now);
-
-  // Owner only, for a handover. start_flush() takes the packets that have no sequence number out of the link, in the
-  // order of each flow and with their enqueue times, and asks for the receipts of the others. is_flushed() tells when
-  // the agent has them all.
-  void start_flush(const std::function<void(ByteView, TimePoint)>& handle_queued_packet);
-  [[nodiscard]] bool is_flushed() const;
-  // Returns the agent's settings and the measurements of the channels. With them, the link of the next term sends
-  // before it has heard from the agent. import_settings() follows start_term(), and ignores malformed settings.
-  [[nodiscard]] Bytes export_settings() const;
-  void import_settings(ByteView settings, TimePoint now);
-
-  // Runs expired timers, sends what may be sent and returns the next deadline, which is after `now`.
-  TimePoint poll(TimePoint now);
-  // Returns the time before which poll() has nothing to do.
-  [[nodiscard]] TimePoint get_deadline() const;
-  // Starts to load one level of the state that `access` needs into the cache (see PrefetchPipeline).
-  void prefetch_state(LinkAccess access, int level) const;
-  static constexpr int prefetch_level_count = 4;
-
-  // Owner only: the agent's latest report in this term. It becomes exact within a second after traffic stops.
-  [[nodiscard]] std::optional<SiteReport> get_site_report() const;
-  [[nodiscard]] uint64_t get_queue_dropped_count() const;
-  // The size of the packets that wait for a sequence number.
-  [[nodiscard]] size_t get_queued_bytes() const;
-  // The arrival of the latest authentic datagram, or the latest start of a term or construction if that is later.
-  [[nodiscard]] TimePoint get_last_receive_time() const;
-  // Agent only: when a channel first timed out after the owner's latest receipt of a new datagram on any channel, in
-  // this term. It is no_deadline if none has.
-  [[nodiscard]] TimePoint get_stall_start_time() const;
-  [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;
-
- private:
-  class State;
-  std::unique_ptr<State> state_;
 };
 
 }  // namespace stackbond

@@ -1,39 +1,75 @@
 #pragma once
 
-#include "multilink/channel.h"
+#include <span>
+
 #include "multilink/delay_floor.h"
+#include "multilink/link_options.h"
 #include "multilink/queue_manager.h"
+#include "wire/frames.h"
 
 namespace stackbond {
 
-// How one channel may be used now.
-struct Assignment {
-  Channel* channel = nullptr;
+// What the scheduler knows about a channel that works, or that has just stopped working.
+struct ChannelSnapshot {
+  ChannelIndex index = 0;
+  ChannelPolicy policy = ChannelPolicy::normal;
+  // Unset if the channel has just failed. It then carries nothing, and still keeps the head of the queue off slow and
+  // more expensive channels.
+  bool is_usable = true;
+  bool has_delay = true;
+  // The channel has sent within the last few milliseconds.
+  bool is_in_use = false;
+  // These three are the values of RateController.
+  bool is_variable = false;
+  bool is_accelerating = false;
+  bool is_starting = false;
+  // The one-way delay plus `failure_cost`. Only differences between channels are meaningful.
   Duration delay{};
-  // The channel carries data only while more than this many bytes wait for the faster ones. A slow channel takes the
-  // packets behind those bytes.
-  size_t threshold_bytes = 0;
-  // Channel::is_slow in the previous schedule.
-  bool was_slow = false;
+  // The expected cost of losses and stalls.
+  Duration failure_cost{};
+  // The time from sending a datagram to its receipt, with and without queueing.
+  Duration feedback_delay{};
+  Duration base_feedback_delay{};
+  // In bytes per second.
+  double capacity = 0;
 };
 
-// The channels that may carry data: the ones that are not slow in order of preference, and then the slow ones.
-struct Schedule {
-  boost::container::static_vector<Assignment, max_channel_count> assignments;
-  QueueLimits queue_limits;
+// The decisions that one schedule passes to the next.
+struct ChannelClasses {
+  // The channels that do not carry the head of the queue.
+  ChannelMask slow = 0;
+  // The channels whose load the faster ones could easily carry.
+  ChannelMask replaceable = 0;
 };
 
 // What the queue knows about calls and other sparse flows.
-struct CallState {
+struct QueueSummary {
+  Scheduling scheduling = Scheduling::late_binding;
   bool prefers_steady_channels = false;
   // The size of the queue, or 0 without a call.
-  size_t backlog_bytes = 0;
+  size_t bytes_beside_call = 0;
 };
 
-// Orders the usable channels by predicted arrival time and policy, and updates Channel::is_slow.
-Schedule make_schedule(const ChannelList& channels, Scheduling scheduling, const CallState& call, TimePoint now);
+// How one channel may be used now.
+struct Assignment {
+  ChannelSnapshot channel;
+  bool is_slow = false;
+  // The channel carries data only while more than this many bytes wait for the faster ones. A slow channel takes the
+  // packets behind those bytes.
+  size_t threshold_bytes = 0;
+};
+
+struct Schedule {
+  // The channels that may carry data: the ones that are not slow in order of preference, and then the slow ones.
+  boost::container::static_vector<Assignment, max_channel_count> assignments;
+  QueueLimits queue_limits;
+  ChannelClasses classes;
+};
+
+// Orders the usable channels by predicted arrival time and policy. `previous` gives the classes their hysteresis.
+Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSummary& queue, ChannelClasses previous);
 
 // Requires a schedule with at least one assignment.
-DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling, TimePoint now);
+DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling);
 
 }  // namespace stackbond

@@ -12,6 +12,7 @@ namespace stackbond {
 enum class StateItem : uint8_t { settings, report, acknowledgement, hints, payload_floor };
 
 constexpr uint8_t get_item_bit(StateItem item) { return static_cast<uint8_t>(1U << static_cast<unsigned>(item)); }
+constexpr bool contains_item(uint8_t items, StateItem item) { return (items & get_item_bit(item)) != 0; }
 
 // Decides when changed state joins a datagram that is sent anyway, and when it needs a datagram of its own.
 class StateTimers {

@@ -3,7 +3,7 @@
 #include <array>
 #include <utility>
 
-#include "multilink/link.h"
+#include "multilink/connection.h"
 
 namespace stackbond {
 
@@ -19,7 +19,7 @@ class ChannelRateMeter {
   explicit ChannelRateMeter(TimePoint now) : previous_{now}, latest_{now} {}
 
   // Call it at least once a second while the link carries packets.
-  void sample_counters(const Link& link, TimePoint now) {
+  void sample_counters(const Connection& link, TimePoint now) {
     if (now - latest_.time < sample_interval) return;
     previous_ = std::exchange(latest_, {now});
     for (ChannelIndex index = 0; index < max_channel_count; ++index) {

@@ -49,16 +49,15 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   sent_bytes_ = 0;
   const Announcement announcement{get_id(), environment_.options.server_id, term_,
                                   environment_.random.generate_array<sizeof(Announcement::salt)>()};
-  link_.emplace(LinkRole::owner, environment_.options.link, environment_.pool, static_cast<LinkListener&>(*this), now);
+  const TermParameters parameters{.bundle_id = get_id(),
+                                  .owner = announcement.owner,
+                                  .term = term_,
+                                  .send_key = announcement.derive_downstream_key(get_session_secret()),
+                                  .receive_key = announcement.derive_upstream_key(get_session_secret()),
+                                  .first_receive_sequence = account_->get_position()};
+  link_.emplace(environment_.options.link, parameters, environment_.pool, static_cast<LinkListener&>(*this), now);
   link_->set_rate_limit(down_rate_kbps_);
   rate_meter_.emplace(now);
-  link_->start_term({.bundle_id = get_id(),
-                     .owner = announcement.owner,
-                     .term = term_,
-                     .send_key = announcement.derive_downstream_key(get_session_secret()),
-                     .receive_key = announcement.derive_upstream_key(get_session_secret()),
-                     .first_receive_sequence = account_->get_position()},
-                    now);
   acknowledge_packets(now);
   Bytes sealed_announcement = seal_announcement(announcement, get_session_secret());
   import_handover(std::exchange(installation_.handover, {}), sealed_announcement, now);
@@ -101,7 +100,7 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
     environment_.post_event(ChannelMoved{get_id(), header.channel, ingress_id, path.remote});
   }
   channel = environment_.transport.select_path(ingress_id, path, header.requests_relay);
-  link_->open_channel(header.channel, ChannelPolicy::normal, now);
+  link_->open_channel(header.channel, now);
   return std::nullopt;
 }
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "multilink/link.h"
+#include "multilink/owner_link.h"
 #include "multilink/rate_limiter.h"
 #include "server/channel_rate_meter.h"
 #include "server/site_transport.h"
@@ -28,12 +28,12 @@ struct BundleEnvironment {
 // What the next term of a bundle needs to send to the site before it has heard from it.
 struct Handover {
   std::array<std::optional<ChannelPath>, max_channel_count> channels;
-  // From Link::export_settings().
+  // From OwnerLink::export_settings().
   ByteView link_settings;
   STACKBOND_FIELDS(channels, link_settings);
 };
 
-// The data plane of one bundle in one epoch. It connects the bundle's Link to its channels' paths and to its trunk.
+// The data plane of one bundle in one epoch. It connects the bundle's link to its channels' paths and to its trunk.
 class OwnedBundle final : private LinkListener {
  public:
   OwnedBundle(const InstallBundle& installation, BundleEnvironment& environment, TrunkClient& trunk)
@@ -76,7 +76,7 @@ class OwnedBundle final : private LinkListener {
     return link_ && handover_state_ == HandoverState::none ? link_->get_deadline() : distant_past;
   }
   void prefetch_state(LinkAccess access, int level) const;
-  static constexpr int prefetch_level_count = 1 + Link::prefetch_level_count;
+  static constexpr int prefetch_level_count = 1 + link_prefetch_level_count;
   void release_slots();
   // Has the agent probe each channel whose ingress server is no longer active. Returns false if there is none.
   bool probe_channels_without_ingress();
@@ -115,7 +115,7 @@ class OwnedBundle final : private LinkListener {
   BundleEnvironment& environment_;
   TrunkClient& trunk_;
   // Exists from the gateway's acceptance of a claim until the trunk disconnects.
-  std::optional<Link> link_;
+  std::optional<OwnerLink> link_;
   BundleId id_;
   Term term_;
   HandoverState handover_state_ = HandoverState::none;

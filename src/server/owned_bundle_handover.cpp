@@ -87,7 +87,7 @@ void OwnedBundle::import_handover(ByteView encoded_handover, ByteView announceme
     channels_[index] = environment_.transport.select_path(channel->ingress_id, channel->path, channel->is_relayed);
     // On every channel, so that no datagram of the term precedes it.
     copy_bytes(announcement, append_datagram(index, announcement.size()));
-    link_->open_channel(index, ChannelPolicy::normal, now);
+    link_->open_channel(index, now);
   }
 }
 

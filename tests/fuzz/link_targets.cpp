@@ -1,9 +1,9 @@
 // A subscriber holds its own traffic keys, so any plaintext can reach an owner's frame parser and the logic behind it.
 
 #include "crypto/aead.h"
-#include "multilink/link.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/buffered_io.h"
+#include "tests/support/link_of_role.h"
 #include "wire/codec.h"
 
 namespace stackbond {
@@ -27,22 +27,22 @@ struct Step {
 // A link that checks the order of its output, and keeps the plaintext of what it sends.
 class FuzzedLink final : private LinkListener {
  public:
-  explicit FuzzedLink(LinkRole role) : role_(role), link_(role, {}, pool_, *this, now_) {
-    link_.start_term({.send_key = traffic_key, .receive_key = traffic_key}, now_);
-    for (ChannelIndex channel = 0; channel < 3; ++channel) link_.open_channel(channel, ChannelPolicy::normal, now_);
+  explicit FuzzedLink(LinkRole role)
+      : link_(role, {.send_key = traffic_key, .receive_key = traffic_key}, pool_, *this, now_) {
+    for (ChannelIndex channel = 0; channel < 3; ++channel) link_.open_channel(channel, now_);
   }
 
   void run_step(const Step& step) {
-    link_.poll(now_ += step.delay * step.delay * 100us);
+    link_->poll(now_ += step.delay * step.delay * 100us);
     const Bytes packet = make_ip_packet(IpAddress::from_ipv4(step.gap), IpAddress::from_ipv4(1), 100 + step.gap * 5);
-    for (int index = 0; index < step.packet_count % 32; ++index) link_.enqueue_packet(packet, now_);
+    for (int index = 0; index < step.packet_count % 32; ++index) link_->enqueue_packet(packet, now_);
     const ChannelIndex channel = step.channel % max_channel_count;
     if (!step.plaintext.empty() && step.plaintext.size() <= max_plaintext_size) {
       receive_datagram(channel, next_numbers_[channel] += step.gap, step.plaintext);
       ++next_numbers_[channel];
     }
-    if (role_ == LinkRole::owner) link_.acknowledge_packets(next_sequence_, {}, now_);
-    STACKBOND_CHECK(link_.poll(now_) > now_);
+    if (link_.owner) link_.owner->acknowledge_packets(next_sequence_, {}, now_);
+    STACKBOND_CHECK(link_->poll(now_) > now_);
   }
 
   // Returns the steps with which the peer receives what this link has sent.
@@ -68,8 +68,8 @@ class FuzzedLink final : private LinkListener {
     write_channel_header(header, writer);
     aead_.seal({channel, number}, writer.get_written(), plaintext,
                MutableByteView(datagram).subspan(channel_header_size));
-    const bool is_accepted = !link_.handle_datagram(header, datagram, now_).drop_reason;
-    if (is_accepted && role_ == LinkRole::owner) link_.open_channel(channel, ChannelPolicy::normal, now_);
+    const bool is_accepted = !link_->handle_datagram(header, datagram, now_).drop_reason;
+    if (is_accepted && link_.owner) link_.open_channel(channel, now_);
   }
 
   MutableByteView append_datagram(ChannelIndex /*channel*/, size_t size) override {
@@ -86,11 +86,10 @@ class FuzzedLink final : private LinkListener {
     next_sequence_ = range.end;
   }
 
-  LinkRole role_;
   TimePoint now_{1s};
   PacketPool pool_{size_t{1} << 20};
   Aead aead_{traffic_key};
-  Link link_;
+  LinkOfRole link_;
   std::array<uint32_t, max_channel_count> next_numbers_{};
   SequenceNumber next_sequence_ = 0;
   std::vector<Bytes> sent_;

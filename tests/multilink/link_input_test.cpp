@@ -1,4 +1,4 @@
-// Tests one Link with datagrams that the test builds itself.
+// Tests one link with datagrams that the test builds itself.
 
 #include <gmock/gmock.h>
 
@@ -7,6 +7,7 @@
 
 #include "crypto/aead.h"
 #include "tests/multilink/recording_listener.h"
+#include "tests/support/link_of_role.h"
 
 namespace stackbond {
 namespace {
@@ -23,9 +24,8 @@ constexpr size_t pool_size = 256 << 10;
 class ScriptedLink {
  public:
   explicit ScriptedLink(LinkRole role, std::optional<SequenceNumber> first_sequence = 0)
-      : link(role, {}, pool, listener, now) {
-    link.start_term({.receive_key = peer_key, .first_receive_sequence = first_sequence}, now);
-    for (const ChannelIndex channel : {x, y}) link.open_channel(channel, ChannelPolicy::normal, now);
+      : link(role, {.receive_key = peer_key, .first_receive_sequence = first_sequence}, pool, listener, now) {
+    for (const ChannelIndex channel : {x, y}) link.open_channel(channel, now);
   }
 
   Bytes seal_datagram(ChannelIndex channel, const std::function<void(ByteWriter&)>& write_frames) {
@@ -44,8 +44,8 @@ class ScriptedLink {
 
   ReceiveResult receive(ByteView datagram) {
     const ReceiveResult result =
-        link.handle_datagram(std::get<ChannelHeader>(parse_channel_header(datagram)), datagram, now);
-    EXPECT_GT(link.poll(now), now);
+        link->handle_datagram(std::get<ChannelHeader>(parse_channel_header(datagram)), datagram, now);
+    EXPECT_GT(link->poll(now), now);
     return result;
   }
 
@@ -68,14 +68,14 @@ class ScriptedLink {
   }
 
   std::vector<std::string> wait_for(Duration duration) {
-    link.poll(now += duration);
+    link->poll(now += duration);
     return listener.take_events();
   }
 
   TimePoint now{1s};
   PacketPool pool{pool_size};
   RecordingListener listener;
-  Link link;
+  LinkOfRole link;
   std::array<uint64_t, max_channel_count> next_numbers{};
 };
 
@@ -183,8 +183,9 @@ TEST(LinkInputTest, RejectsForgedReplayedAndMalformedDatagramsWithoutEffect) {
     writer.write(uint8_t{0xff});
   });
   EXPECT_EQ(peer.receive(malformed).drop_reason, DropReason::malformed);
-  EXPECT_EQ(peer.link.verify_datagram(std::get<ChannelHeader>(parse_channel_header(datagram)), datagram), std::nullopt);
-  EXPECT_EQ(peer.link.get_last_receive_time(), start_time);
+  EXPECT_EQ(peer.link->verify_datagram(std::get<ChannelHeader>(parse_channel_header(datagram)), datagram),
+            std::nullopt);
+  EXPECT_EQ(peer.link->get_last_receive_time(), start_time);
 
   EXPECT_TRUE(peer.receive(datagram).is_newest);
   EXPECT_EQ(peer.receive(datagram).drop_reason, DropReason::replayed);
@@ -266,15 +267,15 @@ TEST_P(ArbitraryFramesTest, NeverCrashOrExceedThePool) {
   int accepted_count = 0;
   for (int step = 0; step < 4000; ++step) {
     peer.now += Duration(random.draw_below(random.draw_below(100) == 0 ? 1'000'000 : 2'000));
-    peer.link.enqueue_packet(Bytes(1 + random.draw_below(max_packet_size)), peer.now);
+    peer.link->enqueue_packet(Bytes(1 + random.draw_below(max_packet_size)), peer.now);
     const auto channel =
         static_cast<ChannelIndex>(random.draw_below(random.draw_below(10) == 0 ? max_channel_count : 2));
     peer.next_numbers[channel] += random.draw_below(2);
     const Bytes datagram = peer.seal_datagram(channel, [&](ByteWriter& writer) { random.write_frames(writer); });
     accepted_count += peer.receive(datagram).drop_reason ? 0 : 1;
     peer.listener.take_events();
-    if (!is_agent) peer.link.open_channel(channel, ChannelPolicy::normal, peer.now);
-    if (is_agent && step % 500 == 499) peer.link.start_term({.receive_key = peer_key}, peer.now);
+    if (!is_agent) peer.link.open_channel(channel, peer.now);
+    if (is_agent && step % 500 == 499) peer.link.agent->start_term({.receive_key = peer_key}, peer.now);
   }
   EXPECT_GT(accepted_count, 2000);
   EXPECT_LE(peer.pool.get_peak_bytes(), pool_size);

@@ -82,7 +82,7 @@ class LinkPairTest : public testing::TestWithParam<Side> {
       EXPECT_EQ(up.numbered_count, up.delivered_count + up.skipped.get_total());
       EXPECT_EQ(down.numbered_count, down.delivered_count + down.skipped.get_total());
     }
-    EXPECT_THAT(pair->get_link(Side::owner).get_site_report(),
+    EXPECT_THAT(pair->get_owner_link().get_site_report(),
                 testing::Optional(testing::FieldsAre(down.delivered_count, down.skipped[LossReason::passed],
                                                      down.skipped[LossReason::gap_timeout], testing::_,
                                                      up.dropped_count, up.numbered_count)));

@@ -6,7 +6,7 @@
 namespace stackbond {
 
 // Times the probes, port changes and relay requests of one channel while it does not work.
-class ChannelMonitor {
+class PathState {
  public:
   // The channel works, or starts afresh.
   void reset();
@@ -53,7 +53,7 @@ class ChannelMonitor {
   TimePoint relay_end_time_ = distant_past;
   Duration relay_duration_{};
   int port_change_count_ = 0;
-  // This episode has started a relay period, and not as a relapse.
+  // This episode has started a relay period, and no relay period had just ended.
   bool has_started_relay_ = false;
   TokenBucket probe_budget_{sustained_probe_interval, max_probe_burst_count};
 };

@@ -2,7 +2,7 @@
 // their rings; and the packets (journal/memory_latency.md).
 
 #include "base/prefetch.h"
-#include "multilink/link_state.h"
+#include "multilink/connection.h"
 
 namespace stackbond {
 namespace {
@@ -47,36 +47,30 @@ void FlowQueue::prefetch_flows(int level) const {
   }
 }
 
-void Link::State::prefetch_state(LinkAccess access, int level) const {
-  if (access == LinkAccess::acknowledge) {
-    if (level > 0) return;
-    prefetch_object(deadline_);
-    return prefetch_object(term_);
-  }
+void Connection::prefetch_state(LinkAccess access, int level) const {
+  const PacketSource& source = sender_.get_source();
+  if (access == LinkAccess::acknowledge) return level == 0 ? prefetch_range(this, &state_timers_ + 1) : void();
   if (level == 0) {
-    return access == LinkAccess::enqueue ? prefetch_range(this, &source_.get_buffer() + 1) : prefetch_object(*this);
+    return access == LinkAccess::enqueue ? prefetch_range(this, &source.get_buffer() + 1) : prefetch_object(*this);
   }
-  if (access != LinkAccess::receive) source_.get_queue().prefetch_flows(level - 1);
-  if (access == LinkAccess::enqueue || !term_) return;
+  if (access != LinkAccess::receive) source.get_queue().prefetch_flows(level - 1);
+  if (access == LinkAccess::enqueue || !cipher_) return;
   const bool is_receive = access == LinkAccess::receive;
   const size_t settled_count = is_receive ? confirmed_count : 0;
   const size_t added_count =
-      is_receive ? 0 : std::min(source_.get_queued_bytes() / typical_packet_size + 1, confirmed_count);
+      is_receive ? 0 : std::min(source.get_queued_bytes() / typical_packet_size + 1, confirmed_count);
   if (level == 1) {
     for (const Channel* const channel : channels_.list_awake()) prefetch_object(*channel);
     if (is_receive) {
-      term_->receive_aead.prefetch_key(
-          is_agent() && last_data_receive_time_ > dense_receive_start_time_ ? max_packet_size : 0);
+      cipher_->prefetch_receive_key(receiver_.is_in_burst() ? max_packet_size : 0);
     } else {
-      term_->send_aead.prefetch_key(source_.get_queued_bytes());
+      cipher_->prefetch_send_key(source.get_queued_bytes());
     }
-    source_.get_buffer().prefetch_entries(settled_count, added_count);
+    source.get_buffer().prefetch_entries(settled_count, added_count);
   } else if (level == 2) {
     for (const Channel* const channel : channels_.list_awake())
       channel->sender.prefetch_log(settled_count, added_count);
   }
 }
-
-void Link::prefetch_state(LinkAccess access, int level) const { state_->prefetch_state(access, level); }
 
 }  // namespace stackbond

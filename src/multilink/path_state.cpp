@@ -1,4 +1,4 @@
-#include "multilink/channel_monitor.h"
+#include "multilink/path_state.h"
 
 #include <algorithm>
 
@@ -22,7 +22,7 @@ constexpr Duration fast_search_time = 10s;
 constexpr Duration min_relay_duration = 10s;
 constexpr Duration max_relay_duration = 640s;
 // A failure this soon after a relay period means that direct return is still broken.
-constexpr Duration relay_relapse_time = 3s;
+constexpr Duration relay_recurrence_time = 3s;
 
 // Around the resume limit a search tries twice as many servers. It then sends about one probe per port anyway.
 Duration get_search_port_timeout(Duration elapsed) {
@@ -32,22 +32,22 @@ Duration get_search_port_timeout(Duration elapsed) {
 
 }  // namespace
 
-void ChannelMonitor::reset() {
+void PathState::reset() {
   start_time_ = probe_time_ = no_deadline;
   port_change_count_ = 0;
   has_started_relay_ = false;
 }
 
-void ChannelMonitor::start_term() {
+void PathState::start_term() {
   if (has_started_relay_) cancel_relay();
   reset();
 }
 
-void ChannelMonitor::start_probing(TimePoint now) {
+void PathState::start_probing(TimePoint now) {
   if (!is_probing()) start_time_ = probe_time_ = port_time_ = now;
 }
 
-void ChannelMonitor::schedule_probe(Duration min_interval, Duration max_interval, TimePoint now) {
+void PathState::schedule_probe(Duration min_interval, Duration max_interval, TimePoint now) {
   last_probe_time_ = now;
   if (get_probing_duration(now) > fastest_probing_time) min_interval *= 2;
   if (!probe_budget_.try_acquire_token(now)) min_interval = sustained_probe_interval;
@@ -55,7 +55,7 @@ void ChannelMonitor::schedule_probe(Duration min_interval, Duration max_interval
       now + std::max(min_interval, std::min((get_probing_duration(now) - fast_probing_time) / 4, max_interval));
 }
 
-TimePoint ChannelMonitor::get_port_change_time(Duration rtt, bool is_searching) const {
+TimePoint PathState::get_port_change_time(Duration rtt, bool is_searching) const {
   if (!is_probing()) return no_deadline;
   // A search does not wait for the answer, which can still select the earlier port.
   if (is_searching && port_change_count_ > 0) return port_time_ + get_search_port_timeout(port_time_ - start_time_);
@@ -67,18 +67,19 @@ TimePoint ChannelMonitor::get_port_change_time(Duration rtt, bool is_searching) 
   return port_time_ + std::max(timeout, min_port_timeout * (1 << exponent));
 }
 
-void ChannelMonitor::request_relay(TimePoint now) {
+void PathState::request_relay(TimePoint now) {
   if (now >= relay_end_time_) {
-    const bool is_relapse = now - relay_end_time_ < relay_relapse_time;
-    relay_duration_ = is_relapse ? std::min(2 * relay_duration_, max_relay_duration) : min_relay_duration;
-    has_started_relay_ = !is_relapse;
+    const bool is_recurrence = now - relay_end_time_ < relay_recurrence_time;
+    relay_duration_ = is_recurrence ? std::min(2 * relay_duration_, max_relay_duration) : min_relay_duration;
+    has_started_relay_ = !is_recurrence;
   }
   relay_end_time_ = now + relay_duration_;
 }
 
-void ChannelMonitor::handle_port_change(Duration rtt, TimePoint now) {
+void PathState::handle_port_change(Duration rtt, TimePoint now) {
   // A channel that has worked with direct return first tries a new port alone, because relaying worsens an overload.
-  if (rtt == Duration::zero() || has_changed_port() || now < relay_end_time_ + relay_relapse_time) request_relay(now);
+  if (rtt == Duration::zero() || has_changed_port() || now < relay_end_time_ + relay_recurrence_time)
+    request_relay(now);
   port_time_ = probe_time_ = now;
   port_change_count_ = std::min(port_change_count_ + 1, max_port_backoff_exponent + 1);
 }

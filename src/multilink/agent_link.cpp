@@ -1,0 +1,138 @@
+#include "multilink/agent_link.h"
+
+namespace stackbond {
+
+// A server that is not the owner answers only datagrams that are as long as its answer.
+AgentLink::AgentLink(const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now)
+    : Connection({.retains_packets = true, .min_datagram_size = announcement_size}, options, pool, listener,
+                 path_manager_, now),
+      path_manager_(get_channels(), get_sender(), get_receiver(), listener) {}
+
+void AgentLink::start_term(const TermParameters& parameters, TimePoint now) {
+  settings_state_ = has_term() ? SettingsState::resumed : SettingsState::unknown;
+  if (has_term()) get_sender().expect_backlog(now);
+  Connection::start_term(parameters, now);
+  path_manager_.start_term();
+  report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
+  retained_ = get_sender().get_source().get_buffer().get_range();
+  settings_version_ = 0;
+  change_settings(now);
+}
+
+void AgentLink::open_channel(ChannelIndex index, ChannelPolicy policy, TimePoint now) {
+  Channel& channel = get_channel(index, now);
+  if (!set_channel_open(channel)) return;
+  channel.policy = policy;
+  channel.is_configured = true;
+  channel.last_receive_time = now;
+  change_settings(now);
+}
+
+void AgentLink::close_channel(ChannelIndex index, TimePoint now) {
+  Channel* const channel = get_channels().find_channel(index);
+  if (channel == nullptr || !channel->is_open) return;
+  channel->is_open = channel->is_joined = false;
+  channel->answer_deadline = no_deadline;
+  channel->remove_from_settings(now);
+  get_channels().wake_channel(index);
+  request_poll();
+  change_settings(now);
+}
+
+void AgentLink::request_probe(ChannelIndex index) {
+  Channel* const channel = get_channels().find_channel(index);
+  if (!has_term() || channel == nullptr || !channel->is_active()) return;
+  channel->needs_probe = true;
+  get_channels().wake_channel(index);
+  request_poll();
+}
+
+void AgentLink::change_settings(TimePoint now) {
+  if (!has_term()) return;
+  ++settings_version_;
+  settings_change_time_ = now;
+  if (settings_state_ == SettingsState::confirmed) settings_state_ = SettingsState::unknown;
+  mark_state_changed(StateItem::settings, now);
+}
+
+void AgentLink::apply_role_frames(const Frames& frames, TimePoint /*now*/) {
+  if (frames.acknowledgement) apply_acknowledgement(*frames.acknowledgement);
+  if (frames.hints) hints_ = *frames.hints;
+  if (frames.probe_request != 0) path_manager_.handle_probe_request(frames.probe_request);
+}
+
+void AgentLink::apply_acknowledgement(const AcknowledgementFrame& acknowledgement) {
+  SendBuffer& buffer = get_sender().get_source().get_buffer();
+  const SequenceNumber limit = std::min(acknowledgement.settled_below, buffer.get_range().end);
+  const auto settle_below = [&](SequenceNumber sequence, bool is_delivered) {
+    const SequenceRange range{report_.acknowledged_below, std::min(sequence, limit)};
+    if (range.end <= range.begin) return;
+    report_.acknowledged_below = range.end;
+    buffer.release_below(range.end);
+    get_listener().handle_packets_acknowledged(range, is_delivered);
+  };
+  for (const SequenceRange& range : acknowledgement.undelivered) {
+    settle_below(range.begin, true);
+    settle_below(range.end, false);
+  }
+  settle_below(limit, true);
+  // The owner may have further ranges, which it can send only when it knows that these have arrived.
+  if (acknowledgement.undelivered.size() == max_undelivered_range_count)
+    get_state_timers().mark_lost(get_item_bit(StateItem::report));
+}
+
+void AgentLink::write_repeated_frames(OutgoingDatagram& datagram) {
+  if (settings_state_ == SettingsState::confirmed) return;
+  SettingsFrame settings = make_settings(hints_);
+  settings.version = settings_version_;
+  settings.retained = retained_;
+  write_frame(settings, datagram.writer);
+  write_frame(make_report(), datagram.writer);
+  datagram.state_items |= get_item_bit(StateItem::settings);
+  if (settings_state_ != SettingsState::resumed) return;
+  UsageFrame usage;
+  for (const auto& channel : get_channels())
+    usage.channels[channel->index] = {channel->sent_bytes, channel->received_bytes};
+  write_frame(usage, datagram.writer);
+}
+
+void AgentLink::write_state_items(uint8_t items, ByteWriter& writer) {
+  if (!contains_item(items, StateItem::report)) return;
+  announced_report_ = make_report();
+  // Until then the report is among the repeated frames.
+  if (settings_state_ == SettingsState::confirmed) write_frame(announced_report_, writer);
+}
+
+void AgentLink::mark_changed_state(TimePoint now) {
+  if (make_report() != announced_report_) get_state_timers().mark_changed(StateItem::report, now);
+  Connection::mark_changed_state(now);
+}
+
+SiteReport AgentLink::make_report() const {
+  SiteReport report = report_;
+  report.queue_dropped_count = get_queue_dropped_count();
+  return report;
+}
+
+void AgentLink::deliver_packet(SequenceNumber sequence, ByteView packet) {
+  ++report_.delivered_count;
+  Connection::deliver_packet(sequence, packet);
+}
+
+void AgentLink::skip_packets(SequenceRange range, LossReason reason) {
+  if (reason == LossReason::passed) report_.passed_count += range.size();
+  if (reason == LossReason::gap_timeout) report_.gap_timeout_count += range.size();
+  Connection::skip_packets(range, reason);
+}
+
+void AgentLink::confirm_state(uint8_t state_items, TimePoint send_time) {
+  if (contains_item(state_items, StateItem::settings) && send_time > settings_change_time_)
+    settings_state_ = SettingsState::confirmed;
+}
+
+void AgentLink::repair_state(uint8_t state_items) {
+  if (settings_state_ == SettingsState::confirmed) state_items &= ~get_item_bit(StateItem::settings);
+  Connection::repair_state(state_items);
+}
+
+}  // namespace stackbond

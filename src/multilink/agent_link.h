@@ -1,0 +1,60 @@
+#pragma once
+
+#include "multilink/agent_path_manager.h"
+#include "multilink/connection.h"
+
+namespace stackbond {
+
+// The site's end of a bundle, for one session. It keeps each upstream packet until the owner has acknowledged it, and
+// tells each owner its settings and counters.
+class AgentLink final : public Connection {
+ public:
+  AgentLink(const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now);
+
+  // A later call delivers the complete packets of the previous term, reports its gaps as skip_packets(owner_failure)
+  // without counting them in the SiteReport, and resends every unacknowledged packet.
+  void start_term(const TermParameters& parameters, TimePoint now);
+  // The link joins an open channel by probing.
+  void open_channel(ChannelIndex index, ChannelPolicy policy, TimePoint now);
+  void close_channel(ChannelIndex index, TimePoint now);
+  // Probes the channel in the next poll().
+  void request_probe(ChannelIndex index);
+  // When a channel first timed out after the owner's latest receipt of a new datagram on any channel, in this term. It
+  // is no_deadline if none has.
+  [[nodiscard]] TimePoint get_stall_start_time() const { return path_manager_.get_stall_start_time(); }
+
+ private:
+  // What the owner of the current term knows about the settings.
+  //   unknown     They are repeated in every datagram.
+  //   resumed     The same, together with the channels' byte counters from earlier terms.
+  //   confirmed   A datagram with their latest version has arrived.
+  enum class SettingsState : uint8_t { unknown, resumed, confirmed };
+
+  void apply_role_frames(const Frames& frames, TimePoint now) override;
+  void write_repeated_frames(OutgoingDatagram& datagram) override;
+  void write_state_items(uint8_t items, ByteWriter& writer) override;
+  void mark_changed_state(TimePoint now) override;
+  [[nodiscard]] bool is_new_channel_configured() const override { return false; }
+  void deliver_packet(SequenceNumber sequence, ByteView packet) override;
+  void skip_packets(SequenceRange range, LossReason reason) override;
+  void confirm_state(uint8_t state_items, TimePoint send_time) override;
+  void repair_state(uint8_t state_items) override;
+
+  void change_settings(TimePoint now);
+  void apply_acknowledgement(const AcknowledgementFrame& acknowledgement);
+  [[nodiscard]] SiteReport make_report() const;
+
+  AgentPathManager path_manager_;
+  SettingsState settings_state_ = SettingsState::unknown;
+  // All counters but queue_dropped_count.
+  SiteReport report_;
+  SiteReport announced_report_;
+  uint64_t settings_version_ = 0;
+  TimePoint settings_change_time_;
+  // The packets that were unacknowledged when the term began.
+  SequenceRange retained_;
+  // What the latest owner has measured.
+  HintsFrame hints_;
+};
+
+}  // namespace stackbond

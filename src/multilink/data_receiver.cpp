@@ -1,0 +1,104 @@
+#include "multilink/data_receiver.h"
+
+#include "multilink/peer_clock.h"
+
+namespace stackbond {
+namespace {
+
+// A receipt leaves without delay after this many datagrams.
+constexpr uint32_t max_pending_receipt_count = 128;
+constexpr Duration min_piggyback_interval = 10ms;
+// A peer that sends data at least this often needs no separate datagram for a receipt in normal mode.
+constexpr Duration max_dense_gap = 12ms;
+constexpr Duration min_dense_duration = 100ms;
+
+static_assert(min_piggyback_interval + max_dense_gap < get_receipt_delay(ReceiptMode::normal));
+
+}  // namespace
+
+void DataReceiver::start_term(SequenceNumber first_sequence, TimePoint now) {
+  reassembler_.restart(first_sequence, LossReason::owner_failure);
+  receipts_ = {};
+  highest_floor_ = 0;
+  last_receive_time_ = now;
+}
+
+void DataReceiver::record_arrival(Channel& channel, size_t size, TimePoint now) {
+  channel.received_bytes += size;
+  channel.last_receive_time = last_receive_time_ = now;
+  last_channel_ = channel.index;
+}
+
+void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames& frames, TimePoint now) {
+  const bool has_data = !frames.fragments.empty() || !frames.bindings.empty();
+  if (has_data && now - std::exchange(last_data_time_, now) > max_dense_gap) burst_start_time_ = now;
+  bool is_stored = true;
+  // Bindings go first, because they let the fragments behind them be delivered without a copy.
+  for (const BindingFrame& binding : frames.bindings) is_stored = reassembler_.add_binding(binding, now) && is_stored;
+  for (const FragmentFrame& fragment : frames.fragments)
+    is_stored = reassembler_.add_fragment(fragment, now) && is_stored;
+  const bool has_new_gap = channel.arrivals.add_datagram(number, is_stored, has_data, now);
+  if (frames.payload_floor) reassembler_.discard_payloads_below(*frames.payload_floor);
+  if (frames.floor) {
+    const SequenceNumber floor = expand_number(*frames.floor, reassembler_.get_next_sequence());
+    highest_floor_ = std::max(highest_floor_, floor);
+    channel.arrivals.add_floor(floor, now);
+    reassembler_.add_floor(floor, now);
+  }
+  schedule_receipt(channel, frames.flags.receipt_mode, has_new_gap, now);
+}
+
+void DataReceiver::schedule_receipt(const Channel& channel, ReceiptMode mode, bool has_new_gap, TimePoint now) {
+  TimePoint& deadline = receipts_.deadline;
+  if (has_new_gap) deadline = std::min(deadline, now + channel.arrivals.get_reorder_delay());
+  if (mode == ReceiptMode::none) return;
+  const bool may_wait = ++receipts_.pending_count < max_pending_receipt_count;
+  deadline = std::min(deadline, may_wait ? now + get_receipt_delay(mode) : now);
+}
+
+TimePoint DataReceiver::skip_gaps(TimePoint now) {
+  TimePoint deadline = no_deadline;
+  if (highest_floor_ > reassembler_.get_next_sequence()) {
+    SequenceNumber minimum = highest_floor_;
+    for (const auto& channel : channels_) {
+      if (!channel->is_configured || now - channel->last_receive_time > channel_live_timeout) continue;
+      minimum = std::min(minimum, channel->arrivals.get_passed_sequence(now));
+      deadline = std::min(deadline, channel->arrivals.get_pass_time());
+    }
+    reassembler_.skip_passed_gaps(minimum);
+  }
+  if (reassembler_.get_deadline() <= now) {
+    reassembler_.skip_expired_gaps(now);
+    // The sender may be waiting for its window to move.
+    request_receipt(now);
+  }
+  return std::min(deadline, reassembler_.get_deadline());
+}
+
+bool DataReceiver::is_piggyback_due(TimePoint now) const {
+  return receipts_.deadline != no_deadline &&
+         now >= std::min(receipts_.deadline, receipts_.last_send_time + min_piggyback_interval);
+}
+
+void DataReceiver::write_receipt(OutgoingDatagram& datagram, TimePoint now) {
+  ReceiptFrame receipt;
+  receipt.timestamp = PeerClock::encode_time(now);
+  receipt.next_sequence = truncate_number(reassembler_.get_next_sequence());
+  receipt.window = reassembler_.get_window();
+  for (Channel* const channel : channels_.list_awake()) {
+    if (!channel->arrivals.needs_receipt(datagram.flags.is_answer, now)) continue;
+    receipt.channels.emplace_back().channel = channel->index;
+    channel->arrivals.fill_receipt(receipt.channels.back(), now);
+  }
+  write_frame(receipt, datagram.writer);
+  // Probes and answers take any channel, and the peer's data needs its receipt on a fast one.
+  const bool keeps_deadline = (datagram.flags.is_probe || datagram.flags.is_answer) &&
+                              now - last_data_time_ <= get_receipt_delay(ReceiptMode::lazy);
+  receipts_ = {.deadline = keeps_deadline ? receipts_.deadline : no_deadline, .last_send_time = now};
+}
+
+bool DataReceiver::is_peer_dense(TimePoint now) const {
+  return now - last_data_time_ < max_dense_gap && now - burst_start_time_ > min_dense_duration;
+}
+
+}  // namespace stackbond

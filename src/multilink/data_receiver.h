@@ -1,0 +1,62 @@
+#pragma once
+
+#include "multilink/channel_set.h"
+#include "multilink/outgoing_datagram.h"
+#include "multilink/reassembler.h"
+
+namespace stackbond {
+
+// The receiving direction of a link: it reassembles packets, applies the loss rules, and times and writes the receipts.
+class DataReceiver {
+ public:
+  DataReceiver(PacketPool& pool, Duration gap_timeout, ChannelSet& channels, ReassemblerListener& listener,
+               TimePoint now)
+      : channels_(channels), last_receive_time_(now), reassembler_(pool, gap_timeout, listener) {}
+
+  // Delivers the complete packets of the previous term, and skips its gaps as LossReason::owner_failure.
+  void start_term(SequenceNumber first_sequence, TimePoint now);
+  // Records the arrival of an authentic datagram, before its frames are applied.
+  void record_arrival(Channel& channel, size_t size, TimePoint now);
+  // Applies the data frames and the floors of the datagram `number`, and schedules its receipt.
+  void apply_frames(Channel& channel, uint64_t number, const Frames& frames, TimePoint now);
+  // Returns the next time at which a gap may be skipped.
+  TimePoint skip_gaps(TimePoint now);
+
+  [[nodiscard]] TimePoint get_receipt_deadline() const { return receipts_.deadline; }
+  void request_receipt(TimePoint now) { receipts_.deadline = now; }
+  // Returns whether a data datagram should carry a receipt.
+  [[nodiscard]] bool is_piggyback_due(TimePoint now) const;
+  void write_receipt(OutgoingDatagram& datagram, TimePoint now);
+
+  // The arrival of the latest authentic datagram, or the latest start of a term or construction if that is later.
+  [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  [[nodiscard]] ChannelIndex get_last_channel() const { return last_channel_; }
+  [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
+  // Returns whether the latest datagram with data followed another one closely.
+  [[nodiscard]] bool is_in_burst() const { return last_data_time_ > burst_start_time_; }
+  // Returns whether the peer sends data so often that its receipts need no datagrams of their own.
+  [[nodiscard]] bool is_peer_dense(TimePoint now) const;
+  [[nodiscard]] Reassembler& get_reassembler() { return reassembler_; }
+
+ private:
+  struct Receipts {
+    TimePoint deadline = no_deadline;
+    TimePoint last_send_time = distant_past;
+    // The datagrams that have requested a receipt since then.
+    uint32_t pending_count = 0;
+  };
+
+  void schedule_receipt(const Channel& channel, ReceiptMode mode, bool has_new_gap, TimePoint now);
+
+  ChannelSet& channels_;
+  Receipts receipts_;
+  SequenceNumber highest_floor_ = 0;
+  TimePoint last_receive_time_;
+  TimePoint last_data_time_ = distant_past;
+  // Since when data has arrived without a pause.
+  TimePoint burst_start_time_ = distant_past;
+  ChannelIndex last_channel_ = 0;
+  Reassembler reassembler_;
+};
+
+}  // namespace stackbond

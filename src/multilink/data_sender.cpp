@@ -1,0 +1,256 @@
+#include "multilink/data_sender.h"
+
+namespace stackbond {
+namespace {
+
+// A packet after a pause of this length may wait longer for its receipt, which can then join a packet that returns.
+constexpr Duration lazy_receipt_pause = get_receipt_delay(ReceiptMode::relaxed);
+// All channels must fail for this long to count as an outage.
+constexpr Duration min_outage_duration = 100ms;
+constexpr Duration max_recovery_time = 15s;
+// While channels work, no packet stays queued for longer than this, even if its flow is shrinking.
+// It keeps the backlog of an outage up to the resume limit.
+constexpr Duration max_queue_delay = 3s;
+// A light load stays on its channel until another is faster by the first value, or its delay rises by the second.
+constexpr Duration light_route_hysteresis = 3ms;
+constexpr Duration max_light_route_delay_rise = 27500us;
+constexpr size_t max_burst_datagram_count = 40;
+// For this long a failed channel stays in the scheduler's view.
+constexpr Duration grace_time = 200ms;
+constexpr Duration max_use_gap = 10ms;
+
+bool is_usable_or_in_grace(const Channel& channel, TimePoint now) {
+  return channel.is_usable() ||
+         (channel.is_active() && channel.path.is_probing() && channel.path.get_probing_duration(now) < grace_time);
+}
+
+ChannelSnapshot make_snapshot(const Channel& channel, TimePoint now) {
+  const ChannelSender& sender = channel.sender;
+  const RateController& controller = sender.get_controller();
+  return {.index = channel.index,
+          .policy = channel.policy,
+          .is_usable = channel.is_usable(),
+          .has_delay = sender.has_delay(),
+          .is_in_use = now - channel.last_send_time < max_use_gap,
+          .is_variable = controller.is_variable(),
+          .is_accelerating = controller.is_accelerating(),
+          .is_starting = controller.is_starting(),
+          .delay = sender.get_expected_delay(now),
+          .failure_cost = sender.get_failure_cost(now),
+          .feedback_delay = sender.get_feedback_delay(now),
+          .base_feedback_delay = sender.get_base_feedback_delay(),
+          .capacity = controller.get_capacity()};
+}
+
+}  // namespace
+
+void DataSender::set_options(const LinkOptions& options) {
+  source_.set_options(options);
+  scheduling_ = options.scheduling;
+  duplicates_sparse_flows_ = options.duplicates_sparse_flows;
+}
+
+void DataSender::start_term(TimePoint now) {
+  source_.restart();
+  light_route_.reset();
+  outage_end_time_ = now;
+}
+
+void DataSender::expect_backlog(TimePoint now) {
+  recovery_end_time_ = std::max(recovery_end_time_, now + max_queue_delay);
+}
+
+void DataSender::run_maintenance(bool is_peer_silent, TimePoint now) {
+  light_route_.reset();
+  FlowQueue& queue = source_.get_queue();
+  if (is_peer_silent) last_silence_time_ = now;
+  const bool has_recovered = outage_start_time_ == no_deadline && now - outage_end_time_ > max_queue_delay;
+  // Under overload, short outages follow each other although the peer is never silent for long.
+  if (outage_end_time_ != distant_past && (has_recovered || now - last_silence_time_ > max_queue_delay))
+    queue.drop_older_than(now - max_queue_delay);
+  if (queue.has_responsive_load()) {
+    const Schedule schedule = update_schedule(now);
+    if (!schedule.assignments.empty()) queue.set_delay_floor_limits(get_delay_floor_limits(schedule, scheduling_));
+  }
+  queue.run_maintenance(now);
+}
+
+Schedule DataSender::update_schedule(TimePoint now) {
+  boost::container::static_vector<ChannelSnapshot, max_channel_count> snapshots;
+  for (const auto& channel : channels_) {
+    if (is_usable_or_in_grace(*channel, now)) snapshots.push_back(make_snapshot(*channel, now));
+  }
+  const FlowQueue& queue = source_.get_queue();
+  Schedule schedule =
+      make_schedule({snapshots.data(), snapshots.size()},
+                    {scheduling_, queue.prefers_steady_channels(), queue.get_bytes_beside_call()}, classes_);
+  classes_ = schedule.classes;
+  for (const auto& channel : channels_) {
+    channel->is_slow = (classes_.slow & get_channel_bit(channel->index)) != 0;
+    channel->sender.set_replaceable((classes_.replaceable & get_channel_bit(channel->index)) != 0);
+  }
+  return schedule;
+}
+
+TimePoint DataSender::send_data(TimePoint now) {
+  source_.release_held_packets(now);
+  const bool has_work = collect_work();
+  const TimePoint batch_time = source_.get_batch_time();
+  const bool is_due = has_work && now >= batch_time;
+  if (is_due) {
+    if (send_on_light_route(now)) return source_.get_release_time();
+    if (const Schedule schedule = update_schedule(now); !schedule.assignments.empty())
+      return send_by_schedule(schedule, now);
+  }
+  outage_start_time_ = is_due ? std::min(outage_start_time_, now) : no_deadline;
+  for (Channel* const channel : channels_.list_awake()) channel->sender.set_waiting(false, now);
+  return has_work && !is_due ? batch_time : no_deadline;
+}
+
+bool DataSender::collect_work() {
+  bool has_work = !is_queue_drained();
+  for (Channel* const channel : channels_.list_awake()) {
+    if (!channel->partial) continue;
+    has_work = true;
+    if (!channel->is_usable() || !channel->is_slow)
+      source_.cancel_transmission(*std::exchange(channel->partial, std::nullopt));
+  }
+  return has_work;
+}
+
+TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) {
+  const PacketSource::Context context =
+      prepare_queue(get_channel(schedule.assignments.front()).sender, schedule.queue_limits, now);
+  for (const Assignment& assignment : schedule.assignments) {
+    Channel& channel = get_channel(assignment);
+    if (!channel.sender.is_ready(now) || !has_data(channel, assignment.threshold_bytes)) continue;
+    send_burst(channel, assignment.threshold_bytes, context);
+    if (source_.has_duplicates()) send_duplicates(schedule, channel, now);
+  }
+  TimePoint deadline = source_.get_release_time();
+  for (const Assignment& assignment : schedule.assignments) {
+    Channel& channel = get_channel(assignment);
+    const bool is_waiting = has_data(channel, assignment.threshold_bytes);
+    if (is_waiting) channels_.wake_channel(channel.index);
+    deadline = std::min(deadline, channel.sender.set_waiting(is_waiting, now));
+  }
+  if (is_queue_drained()) set_light_route(schedule);
+  return deadline;
+}
+
+bool DataSender::send_on_light_route(TimePoint now) {
+  if (!light_route_) return false;
+  Channel& channel = *light_route_->channel;
+  if (channel.is_usable() && !channel.is_slow && channel.sender.is_ready(now) && source_.has_head_data() &&
+      channel.sender.get_expected_delay(now) <= light_route_->max_delay &&
+      source_.get_queue().prefers_steady_channels() == light_route_->prefers_steady_channels) {
+    send_burst(channel, 0, prepare_queue(channel.sender, light_route_->queue_limits, now));
+    if (is_queue_drained()) return true;
+  }
+  light_route_.reset();
+  return false;
+}
+
+void DataSender::set_light_route(const Schedule& schedule) {
+  // The recovery of a channel changes the schedule, and a duplicate or a partial packet needs another channel.
+  const bool has_other_work = std::ranges::any_of(channels_, [](const auto& channel) {
+    return channel->partial || (channel->is_active() && !channel->is_usable());
+  });
+  if (has_other_work || duplicates_sparse_flows_) return;
+  const Assignment& first = schedule.assignments.front();
+  Duration max_delay = first.channel.delay + max_light_route_delay_rise;
+  if (schedule.assignments.size() > 1)
+    max_delay = std::clamp(schedule.assignments[1].channel.delay, first.channel.delay, max_delay);
+  light_route_ = {&get_channel(first), max_delay + light_route_hysteresis, schedule.queue_limits,
+                  source_.get_queue().prefers_steady_channels()};
+}
+
+PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, const QueueLimits& limits,
+                                                TimePoint now) {
+  if (outage_start_time_ < now - min_outage_duration) {
+    outage_end_time_ = now;
+    // A load of 80% needs four times the outage to drain its backlog.
+    recovery_end_time_ = std::max(
+        recovery_end_time_, now + std::min(4 * (now - outage_start_time_ + min_outage_duration), max_recovery_time));
+  }
+  outage_start_time_ = no_deadline;
+
+  queue_limits_.follow(limits, now - std::exchange(queue_limits_time_, now));
+  const TimePoint abandon_before = now - std::max(repair_deadline, 3 * fastest.get_feedback_delay(now));
+  return {.now = now,
+          .queue_limits = now < recovery_end_time_ ? QueueLimits{.target = 1000s} : queue_limits_,
+          .abandon_before = abandon_before > outage_end_time_ ? abandon_before : distant_past};
+}
+
+bool DataSender::has_data(const Channel& channel, size_t threshold_bytes) {
+  if (channel.is_slow) return channel.partial || source_.has_deep_data(threshold_bytes);
+  return source_.has_head_data() && source_.get_backlog_bytes() >= threshold_bytes;
+}
+
+void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context) {
+  channel.sender.start_burst(source_.get_queue().is_in_slow_start(), context.now);
+  bool has_full_datagram = false;
+  for (size_t count = 0; count < max_burst_datagram_count; ++count) {
+    has_full_datagram = send_data_datagram(channel, threshold_bytes, context) || has_full_datagram;
+    if (!channel.sender.can_continue_burst(context.now) || !has_data(channel, threshold_bytes)) break;
+  }
+  if (has_full_datagram) send_mtu_probes(channel, context.now);
+}
+
+bool DataSender::send_data_datagram(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context) {
+  const TimePoint now = context.now;
+  const size_t max_size = channel.sender.get_max_datagram_size();
+  OutgoingDatagram datagram(max_size);
+  output_.write_common_frames(datagram);
+  if (channel.is_slow) {
+    source_.write_deep_data(context, threshold_bytes, channel.partial, datagram.writer, datagram.pieces);
+  } else {
+    output_.write_piggybacked_frames(datagram, now);
+    source_.write_head_data(context, datagram.writer, datagram.pieces);
+  }
+  if (datagram.empty()) return false;
+
+  datagram.request_receipt(select_receipt_mode(channel, now));
+  last_data_time_ = now;
+  // Segmentation offload needs datagrams of equal size.
+  const bool is_full = datagram.writer.get_remaining_size() < 2 * max_fragment_header_size;
+  if (is_full) datagram.pad_to(max_size);
+  output_.send_datagram(channel, datagram, now);
+  return is_full;
+}
+
+ReceiptMode DataSender::select_receipt_mode(Channel& channel, TimePoint now) {
+  if (now - last_data_time_ >= lazy_receipt_pause) return ReceiptMode::lazy;
+  const ReceiptMode mode = channel.sender.select_receipt_mode(now);
+  // The receipt then joins the peer's data, and the shorter mode lets a failed channel time out sooner.
+  return output_.is_peer_dense(now) ? std::max(mode, ReceiptMode::normal) : mode;
+}
+
+void DataSender::send_duplicates(const Schedule& schedule, const Channel& first_channel, TimePoint now) {
+  for (const Assignment& assignment : schedule.assignments) {
+    Channel& channel = get_channel(assignment);
+    if (&channel == &first_channel || channel.is_slow || channel.policy != first_channel.policy) continue;
+    OutgoingDatagram datagram(channel.sender.get_max_datagram_size());
+    output_.write_common_frames(datagram);
+    source_.write_duplicates(datagram.writer);
+    datagram.request_receipt(ReceiptMode::lazy);
+    if (!datagram.empty()) output_.send_datagram(channel, datagram, now);
+    return;
+  }
+  source_.discard_duplicates();
+}
+
+void DataSender::send_mtu_probes(Channel& channel, TimePoint now) {
+  for (const size_t size : channel.sender.get_mtu_prober().start_probes(now)) {
+    OutgoingDatagram datagram(size);
+    output_.write_common_frames(datagram);
+    datagram.state_items = 0;
+    datagram.is_mtu_probe = true;
+    datagram.pad_to(size);
+    output_.send_datagram(channel, datagram, now);
+    // The receipt of a small datagram behind the probes shows which of them are missing.
+    channel.needs_null_datagram = true;
+  }
+}
+
+}  // namespace stackbond

@@ -1,0 +1,98 @@
+#pragma once
+
+#include "multilink/channel_set.h"
+#include "multilink/outgoing_datagram.h"
+#include "multilink/packet_source.h"
+#include "multilink/scheduler.h"
+
+namespace stackbond {
+
+// What a DataSender needs from its connection.
+class DatagramOutput {
+ public:
+  virtual ~DatagramOutput() = default;
+  // Writes the frames that every datagram starts with.
+  virtual void write_common_frames(OutgoingDatagram& datagram) = 0;
+  // Writes the state and the receipt that may join a datagram on a channel that is not slow.
+  virtual void write_piggybacked_frames(OutgoingDatagram& datagram, TimePoint now) = 0;
+  virtual void send_datagram(Channel& channel, OutgoingDatagram& datagram, TimePoint now) = 0;
+  // Returns whether the peer sends data so often that its receipts need no datagrams of their own.
+  [[nodiscard]] virtual bool is_peer_dense(TimePoint now) const = 0;
+};
+
+// The sending direction of a link: it gives the packets of its PacketSource to the channels, by the schedule.
+class DataSender {
+ public:
+  DataSender(PacketPool& pool, bool retains_packets, ChannelSet& channels, PacketSourceListener& listener,
+             DatagramOutput& output)
+      : channels_(channels), output_(output), source_(pool, retains_packets, listener) {}
+
+  void set_options(const LinkOptions& options);
+  // Makes every retained packet pending.
+  void start_term(TimePoint now);
+  // Call it when a channel is opened or changes its policy.
+  void invalidate_schedule() { light_route_.reset(); }
+  // A handover has paused the link, so a long queue is no sign of congestion for a while.
+  void expect_backlog(TimePoint now);
+  // Sends what the channels take now, and returns the next deadline.
+  TimePoint send_data(TimePoint now);
+  // Call it about once per second. `is_peer_silent` means that nothing has arrived since the last call.
+  void run_maintenance(bool is_peer_silent, TimePoint now);
+
+  // Makes a schedule from the channels' current state, and gives them their classes.
+  Schedule update_schedule(TimePoint now);
+  [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
+  [[nodiscard]] PacketSource& get_source() { return source_; }
+  [[nodiscard]] const PacketSource& get_source() const { return source_; }
+
+ private:
+  // The outcome of a schedule whose first channel carried everything at once. While that continues, the link sends
+  // without a new schedule, which would load the state of every channel.
+  struct LightRoute {
+    Channel* channel = nullptr;
+    // Above this expected delay another channel may be faster.
+    Duration max_delay{};
+    QueueLimits queue_limits;
+    bool prefers_steady_channels = false;
+  };
+
+  [[nodiscard]] Channel& get_channel(const Assignment& assignment) const {
+    return *channels_.find_channel(assignment.channel.index);
+  }
+  [[nodiscard]] bool is_queue_drained() const { return !source_.has_head_data() && source_.get_queue().empty(); }
+  // Returns whether a channel has begun a packet or may begin one.
+  bool collect_work();
+  TimePoint send_by_schedule(const Schedule& schedule, TimePoint now);
+  // Returns whether that has drained the queue.
+  bool send_on_light_route(TimePoint now);
+  void set_light_route(const Schedule& schedule);
+  PacketSource::Context prepare_queue(const ChannelSender& fastest, const QueueLimits& limits, TimePoint now);
+  bool has_data(const Channel& channel, size_t threshold_bytes);
+  void send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context);
+  // Returns whether the datagram was full.
+  bool send_data_datagram(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context);
+  ReceiptMode select_receipt_mode(Channel& channel, TimePoint now);
+  void send_duplicates(const Schedule& schedule, const Channel& first_channel, TimePoint now);
+  void send_mtu_probes(Channel& channel, TimePoint now);
+
+  ChannelSet& channels_;
+  DatagramOutput& output_;
+  PacketSource source_;
+  // Ends with each maintenance, and with each change of the channels.
+  std::optional<LightRoute> light_route_;
+  ChannelClasses classes_;
+  Scheduling scheduling_ = Scheduling::late_binding;
+  bool duplicates_sparse_flows_ = false;
+  TimePoint last_data_time_ = distant_past;
+  // Since when no channel has been usable, and when the last long period of that ended.
+  TimePoint outage_start_time_ = no_deadline;
+  TimePoint outage_end_time_ = distant_past;
+  // The latest maintenance that found the peer silent.
+  TimePoint last_silence_time_ = distant_past;
+  // Until then a long queue is the result of an outage, and no flow gets a congestion signal.
+  TimePoint recovery_end_time_ = distant_past;
+  QueueLimits queue_limits_;
+  TimePoint queue_limits_time_ = distant_past;
+};
+
+}  // namespace stackbond

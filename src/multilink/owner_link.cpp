@@ -1,0 +1,209 @@
+#include "multilink/owner_link.h"
+
+namespace stackbond {
+namespace {
+
+// What has waited this long for a site that does not answer is dropped.
+constexpr Duration owner_queue_timeout = 4s;
+
+bool differs_significantly(PathHint first, PathHint second) {
+  const auto [low, high] = std::minmax(first.kilobits_per_second, second.kilobits_per_second);
+  return first.max_datagram_size != second.max_datagram_size || high - low > high / 4;
+}
+
+// Raises `total` to `reported`, and returns the difference.
+uint64_t raise_total(uint64_t& total, uint64_t reported) {
+  return reported > total ? reported - std::exchange(total, reported) : 0;
+}
+
+}  // namespace
+
+OwnerLink::OwnerLink(const LinkOptions& options, const TermParameters& parameters, PacketPool& pool,
+                     LinkListener& listener, TimePoint now)
+    : Connection({}, options, pool, listener, path_manager_, now),
+      path_manager_(get_receiver(), listener),
+      has_receive_position_(parameters.first_receive_sequence.has_value()) {
+  start_term(parameters, now);
+}
+
+void OwnerLink::request_probe(ChannelIndex index) {
+  path_manager_.add_probe_request(index);
+  request_poll();
+}
+
+void OwnerLink::acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered,
+                                    TimePoint now) {
+  if (settled_below < settled_below_) return;
+  settled_below_ = settled_below;
+  undelivered_.assign(undelivered.begin(), undelivered.end());
+  if (settled_below > get_acknowledged_below()) mark_state_changed(StateItem::acknowledgement, now);
+}
+
+void OwnerLink::apply_role_frames(const Frames& frames, TimePoint now) {
+  if (frames.settings) apply_settings(*frames.settings, now);
+  if (frames.usage) apply_usage(*frames.usage);
+  if (frames.report) apply_report(*frames.report, now);
+}
+
+void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
+  Reassembler& reassembler = get_receiver().get_reassembler();
+  if (!std::exchange(has_receive_position_, true)) {
+    get_listener().skip_packets(settings.retained, LossReason::unconfirmed);
+    reassembler.restart(settings.retained.end, LossReason::unconfirmed);
+  }
+  if (settings.version <= settings_version_) return;
+  settings_version_ = settings.version;
+  reassembler.add_floor(settings.retained.begin, now);
+  LinkOptions options = get_options();
+  options.queue_discipline = settings.is_fifo ? QueueDiscipline::fifo : QueueDiscipline::fair;
+  options.scheduling = settings.uses_late_binding ? Scheduling::late_binding : Scheduling::earliest_arrival;
+  options.duplicates_sparse_flows = settings.duplicates_sparse_flows;
+  set_options(options);
+
+  get_channels().wake_all();
+  get_sender().invalidate_schedule();
+  for (const auto& channel : get_channels()) {
+    if (!settings.channels[channel->index] && channel->is_configured) channel->remove_from_settings(now);
+  }
+  for (ChannelIndex index = 0; index < max_channel_count; ++index) {
+    const std::optional<ChannelSettings>& channel_settings = settings.channels[index];
+    if (!channel_settings) continue;
+    Channel& channel = get_channel(index, now);
+    channel.is_configured = true;
+    channel.policy = static_cast<ChannelPolicy>(channel_settings->policy);
+    // Assumed delays are comparable with measured ones only if they also set the peer's clock.
+    channel.sender.assume_path(std::chrono::milliseconds(is_peer_clock_set() ? 0 : channel_settings->rtt_ms),
+                               channel_settings->hint);
+  }
+  assume_return_delay();
+}
+
+void OwnerLink::apply_usage(const UsageFrame& usage) {
+  for (const auto& channel : get_channels()) {
+    channel->reported_received_bytes += raise_total(channel->received_bytes, usage.channels[channel->index].up_bytes);
+    channel->reported_sent_bytes += raise_total(channel->sent_bytes, usage.channels[channel->index].down_bytes);
+  }
+}
+
+void OwnerLink::apply_report(const SiteReport& report, TimePoint now) {
+  const SiteReport previous = site_report_.value_or(SiteReport());
+  // Every field is cumulative, so the maximum of each discards a reordered report.
+  site_report_ = {std::max(previous.delivered_count, report.delivered_count),
+                  std::max(previous.passed_count, report.passed_count),
+                  std::max(previous.gap_timeout_count, report.gap_timeout_count),
+                  std::max(previous.settled_before_term, report.settled_before_term),
+                  std::max(previous.queue_dropped_count, report.queue_dropped_count),
+                  std::max(previous.acknowledged_below, report.acknowledged_below)};
+  // One frame has room for only a few undelivered ranges, so progress of the agent can release the next ones.
+  if (report.acknowledged_below > previous.acknowledged_below && report.acknowledged_below < settled_below_ &&
+      undelivered_.size() > max_undelivered_range_count) {
+    mark_state_changed(StateItem::acknowledgement, now);
+  }
+}
+
+void OwnerLink::write_state_items(uint8_t items, ByteWriter& writer) {
+  if (contains_item(items, StateItem::acknowledgement)) write_frame(make_acknowledgement(), writer);
+  if (contains_item(items, StateItem::hints)) write_frame(hints_, writer);
+}
+
+AcknowledgementFrame OwnerLink::make_acknowledgement() const {
+  AcknowledgementFrame frame{.settled_below = settled_below_};
+  SequenceNumber position = get_acknowledged_below();
+  for (const SequenceRange& range : undelivered_) {
+    const SequenceRange unseen{std::max(range.begin, position), std::min(range.end, frame.settled_below)};
+    if (unseen.end <= unseen.begin) continue;
+    if (!frame.undelivered.empty() && frame.undelivered.back().end == unseen.begin) {
+      frame.undelivered.back().end = unseen.end;
+    } else if (frame.undelivered.size() < max_undelivered_range_count) {
+      frame.undelivered.push_back(unseen);
+    } else {
+      frame.settled_below = unseen.begin;
+      break;
+    }
+    position = unseen.end;
+  }
+  return frame;
+}
+
+void OwnerLink::send_channel_control(Channel& channel, TimePoint now) {
+  if (channel.needs_answer && !channel.sender.has_delay() && now - channel.last_send_time > slow_answer_skew &&
+      get_channels().has_working_channel()) {
+    // The first probe of a slow channel also gets a receipt on a fast one, which completes its join.
+    channel.arrivals.repeat_receipt();
+    send_link_control(now);
+  }
+  Connection::send_channel_control(channel, now);
+}
+
+void OwnerLink::run_maintenance(TimePoint now) {
+  if (now - get_last_receive_time() > maintenance_interval)
+    get_sender().get_source().get_queue().drop_older_than(now - owner_queue_timeout);
+  update_hints(now);
+  if (get_sender().get_last_data_time() != distant_past) repeat_first_measurements(now);
+  Connection::run_maintenance(now);
+}
+
+void OwnerLink::update_hints(TimePoint now) {
+  for (Channel* const channel : get_channels().list_awake()) {
+    const PathHint hint = channel->sender.get_hint();
+    if (!differs_significantly(hint, hints_.channels[channel->index])) continue;
+    hints_.channels[channel->index] = hint;
+    mark_state_changed(StateItem::hints, now);
+  }
+}
+
+// An unused channel has only the delay sample of its join. A late one would keep a light load off the fastest channel.
+void OwnerLink::repeat_first_measurements(TimePoint now) {
+  if (std::exchange(has_repeated_measurements_, true)) return;
+  for (const auto& channel : get_channels()) {
+    if (!channel->is_usable() || channel->is_slow || now - channel->last_send_time < maintenance_interval / 2) continue;
+    channel->needs_null_datagram = true;
+    get_channels().wake_channel(channel->index);
+  }
+}
+
+void OwnerLink::start_flush(const std::function<void(ByteView, TimePoint)>& handle_queued_packet) {
+  get_sender().get_source().get_queue().extract_packets(handle_queued_packet);
+  request_poll();
+  // The site then repeats fewer upstream packets in the next term.
+  if (settled_below_ > get_acknowledged_below()) get_state_timers().mark_lost(get_item_bit(StateItem::acknowledgement));
+  if (is_flushed()) return;
+  // A null datagram gets its receipt without delay.
+  get_channels().wake_all();
+  for (const auto& channel : get_channels()) channel->needs_null_datagram = channel->is_usable();
+}
+
+bool OwnerLink::is_flushed() const {
+  const PacketSource& source = get_sender().get_source();
+  return source.get_buffer().get_range().size() == 0 && source.get_queue().empty();
+}
+
+Bytes OwnerLink::export_settings() const {
+  if (settings_version_ == 0) return {};
+  SettingsFrame settings = make_settings(hints_);
+  settings.version = settings_version_;
+  for (const auto& channel : get_channels()) {
+    std::optional<ChannelSettings>& channel_settings = settings.channels[channel->index];
+    if (!channel_settings) continue;
+    channel_settings->hint = channel->sender.get_hint();
+    // Without a round-trip time the next owner does not send on the channel before it has heard from it.
+    if (!channel->is_usable()) channel_settings->rtt_ms = 0;
+  }
+  OutgoingDatagram datagram(max_channel_datagram_size);
+  write_frame(settings, datagram.writer);
+  return {datagram.writer.get_written().begin(), datagram.writer.get_written().end()};
+}
+
+void OwnerLink::import_settings(ByteView settings, TimePoint now) {
+  Frames frames;
+  if (!has_receive_position_ || !parse_frames(settings, frames) || !frames.settings) return;
+  apply_settings(*frames.settings, now);
+  // The agent's own settings of this term replace these.
+  settings_version_ = 0;
+  get_sender().expect_backlog(now);
+  // The receipt tells the agent which upstream packets it need not repeat.
+  get_receiver().request_receipt(now);
+  request_poll();
+}
+
+}  // namespace stackbond

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "multilink/connection.h"
+#include "multilink/owner_path_manager.h"
+
+namespace stackbond {
+
+// The owner's end of a bundle, for one term. It takes its settings from the agent, and acknowledges upstream packets
+// once the gateway has settled them.
+class OwnerLink final : public Connection {
+ public:
+  OwnerLink(const LinkOptions& options, const TermParameters& parameters, PacketPool& pool, LinkListener& listener,
+            TimePoint now);
+
+  // Allows sending on a channel whose address is known.
+  void open_channel(ChannelIndex index, TimePoint now) { set_channel_open(get_channel(index, now)); }
+  // Asks the agent to probe a channel whose failure it would otherwise notice only when it next uses it.
+  void request_probe(ChannelIndex index);
+
+  // The gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all ranges that
+  // did not reach the core and that the agent may not have seen. The link acknowledges nothing beyond this.
+  void acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered, TimePoint now);
+  // The agent's latest report. It becomes exact within a second after traffic stops.
+  [[nodiscard]] const std::optional<SiteReport>& get_site_report() const { return site_report_; }
+
+  // For a handover. start_flush() takes the packets that have no sequence number out of the link, in the order of each
+  // flow and with their enqueue times, and asks for the receipts of the others. is_flushed() tells when the agent has
+  // them all.
+  void start_flush(const std::function<void(ByteView, TimePoint)>& handle_queued_packet);
+  [[nodiscard]] bool is_flushed() const;
+  // Returns the agent's settings and the measurements of the channels. With them, the link of the next term sends
+  // before it has heard from the agent. import_settings() ignores malformed settings.
+  [[nodiscard]] Bytes export_settings() const;
+  void import_settings(ByteView settings, TimePoint now);
+
+ private:
+  // An agent repeats its settings in every datagram until the owner has confirmed them.
+  [[nodiscard]] bool accepts_frames(const Frames& frames) const override {
+    return has_receive_position_ || frames.settings;
+  }
+  void apply_role_frames(const Frames& frames, TimePoint now) override;
+  void write_state_items(uint8_t items, ByteWriter& writer) override;
+  void run_maintenance(TimePoint now) override;
+  [[nodiscard]] bool is_new_channel_configured() const override { return settings_version_ == 0; }
+  void send_channel_control(Channel& channel, TimePoint now) override;
+
+  void apply_settings(const SettingsFrame& settings, TimePoint now);
+  void apply_usage(const UsageFrame& usage);
+  void apply_report(const SiteReport& report, TimePoint now);
+  void update_hints(TimePoint now);
+  void repeat_first_measurements(TimePoint now);
+  [[nodiscard]] SequenceNumber get_acknowledged_below() const {
+    return site_report_ ? site_report_->acknowledged_below : 0;
+  }
+  [[nodiscard]] AcknowledgementFrame make_acknowledgement() const;
+
+  OwnerPathManager path_manager_;
+  std::optional<SiteReport> site_report_;
+  SequenceNumber settled_below_ = 0;
+  std::vector<SequenceRange> undelivered_;
+  // The version of the agent's settings that is in effect, or 0.
+  uint64_t settings_version_ = 0;
+  bool has_receive_position_;
+  bool has_repeated_measurements_ = false;
+  // What the agent has been told.
+  HintsFrame hints_;
+};
+
+}  // namespace stackbond
