@@ -22,8 +22,30 @@ The case that matters is in `Installation.LedgerMemberTest`: two members store a
 rolled back, and it starts together with the third. They would form a majority without the subscriber. The rolled-back
 member waits in `waiting_for_quorum` instead, until the member with the data returns.
 
-Waiting for every peer's evidence would be safer than a majority after 3 s, but then one dead host would keep the ledger
-down after a power failure. A rolled-back disk together with a dead witness is two faults.
+### A dead witness
+
+The first rule let a member vote after 3 s with a majority, on the guess that a rolled-back disk together with a dead
+witness is two independent faults. It is not: one outage of a storage system causes both. With member 3 down, members 1
+and 2 stored a subscriber; member 2 returned with an older disk together with member 3, and the address was bound twice.
+From the two disks alone this cannot be told from a power failure after which member 1 stays down.
+
+| Option | Verdict |
+|---|---|
+| Always wait for every peer | Not built. With one dead host, each restart of another member would need an operator. |
+| Wait until the silent members and this one are no majority | Built. It needs no clock, and lets five members start with one dead. |
+| Compare the highest revision that a server has seen | Not built. etcd shows no revision without a quorum, and one that the supervisor records lags behind the servers' after every crash under load. |
+| The supervisor queries the servers | Not built. It has neither their addresses nor the group key. |
+| Compare wall-clock times | Not built. A rolled-back virtual machine has a rolled-back clock. |
+| The supervisors store the disk versions in the ledger, and every client reports them back while it has no quorum | Built. It costs five small commits per second, and needs no configuration. It also detects that all disks are old. |
+| `ledger force-start` | Built, for a power failure of everything. |
+
+### A failing etcd
+
+Three quick exits of etcd counted as a damaged disk, so an unknown flag removed a healthy voter, and an upgrade of etcd
+would have removed all of them in turn. etcd's exit status does not name the cause, and its messages change between
+releases. The supervisor now runs a control experiment: the same command line on an empty directory, in a cluster of
+two whose second member does not exist. A cluster of one would have answered clients with another cluster identifier,
+which ends every server. One success is not enough, because a port can become free between the failure and the trial.
 
 Members never form a cluster from empty disks. If they did, the loss of all disks would give running servers an empty
 ledger, whose first new subscriber would get an address in use.

@@ -35,6 +35,8 @@ std::optional<IpAddress> IpAddress::parse(std::string_view text) {
   return std::nullopt;
 }
 
+bool IpAddress::is_loopback() const { return is_ipv4() ? to_ipv4() >> 24 == 127 : *this == parse("::1"); }
+
 std::string IpAddress::to_string() const {
   std::array<char, INET6_ADDRSTRLEN> text{};
   return inet_ntop(is_ipv4() ? AF_INET : AF_INET6, get_bytes().data(), text.data(), text.size());

@@ -26,6 +26,7 @@ struct IpAddress {
   static IpAddress from_bytes(ByteView bytes);
   static std::optional<IpAddress> parse(std::string_view text);
 
+  [[nodiscard]] bool is_loopback() const;
   [[nodiscard]] bool is_ipv4() const { return get_word(0) == 0 && get_word(1) >> 32 == 0xffff; }
   [[nodiscard]] uint32_t to_ipv4() const { return boost::endian::load_big_u32(&bytes[12]); }
   // Returns 4 bytes for IPv4 and 16 for IPv6.

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "ledger/etcd/channel_factory.h"
+#include "ledger/etcd/disk_witness.h"
 #include "ledger/etcd/etcd_api.pb.h"
 #include "ledger/keys.h"
 
@@ -91,8 +92,8 @@ MemberClient::MemberClient(const EtcdOptions& options) : connections_(std::make_
 MemberClient::~MemberClient() = default;
 
 std::map<std::string, Status> MemberClient::call_supervisors(const Request& request, Duration timeout) {
-  return connections_->call_members<Status>(connections_->get_endpoints(), Port::supervisor, supervisor_method, request,
-                                            timeout);
+  return connections_->call_members<Status>(connections_->get_endpoints(), Port::supervisor, etcd::supervisor_method,
+                                            request, timeout);
 }
 
 std::map<std::string, etcd_cluster::StatusResponse> MemberClient::query_etcd_statuses(Duration timeout) {
@@ -104,6 +105,13 @@ std::map<std::string, etcd_cluster::StatusResponse> MemberClient::query_etcd_sta
 std::string MemberClient::describe_failure(const std::string& endpoint, Port port) {
   const std::string address = get_member_address(endpoint, port);
   return fmt::format("{} does not answer ({})", address, connections_->get_error(address));
+}
+
+void MemberClient::store_disk_state(const std::string& endpoint, const DiskState& state, Duration timeout) {
+  etcdserverpb::PutRequest request;
+  request.set_key(std::string(etcd::disk_state_key));
+  request.set_value(state.SerializeAsString());
+  connections_->call_members<etcd_cluster::Empty>({endpoint}, Port::client, "/etcdserverpb.KV/Put", request, timeout);
 }
 
 bool MemberClient::has_quorum() { return find_quorum(connections_->get_endpoints()); }

@@ -7,13 +7,11 @@
 
 #include "base/time.h"
 #include "ledger/etcd/etcd_options.h"
+#include "ledger/etcd/member_ports.h"
+#include "ledger/etcd/supervisor.pb.h"
 #include "supervisor/etcd_cluster.pb.h"
-#include "supervisor/member_ports.h"
-#include "supervisor/supervisor.pb.h"
 
 namespace stackbond::supervisor {
-
-inline constexpr const char* supervisor_method = "/stackbond.supervisor.Supervisor/Exchange";
 
 // Blocking calls to the supervisors and the etcd processes of the members in `options.endpoints`.
 class MemberClient {
@@ -30,6 +28,9 @@ class MemberClient {
   // Whether any member, or that at `endpoint`, serves a linearizable read. A learner serves none.
   [[nodiscard]] bool has_quorum();
   [[nodiscard]] bool has_quorum_at(const std::string& endpoint) { return find_quorum({endpoint}); }
+
+  // Stores `state` through the member at `endpoint`, for the clients' DiskWitness. A failure is ignored.
+  void store_disk_state(const std::string& endpoint, const DiskState& state, Duration timeout);
 
   // These need a quorum, and throw std::runtime_error without one.
 

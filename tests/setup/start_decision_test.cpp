@@ -16,36 +16,70 @@ DiskState make_disk(const std::map<std::string, uint64_t>& versions, uint64_t ge
 const DiskState own_disk = make_disk({{"a", 100}});
 const DiskState agreeing_disk = make_disk({{"a", 100}});
 
-TEST(StartDecision, VotesOnceEveryPeerOrLaterAMajorityAgrees) {
-  EXPECT_EQ(decide_start("a", own_disk, {{"b", agreeing_disk}, {"c", agreeing_disk}}, 3, 0s),
-            StartDecision::start_as_voter);
-  EXPECT_EQ(decide_start("a", own_disk, {{"b", agreeing_disk}}, 3, 0s), StartDecision::wait_for_peers);
-  EXPECT_EQ(decide_start("a", own_disk, {{"b", agreeing_disk}}, 3, peer_timeout), StartDecision::start_as_voter);
-  EXPECT_EQ(decide_start("a", own_disk, {{"b", agreeing_disk}}, 5, 100s), StartDecision::wait_for_peers);
-  EXPECT_EQ(decide_start("a", own_disk, {}, 1, 0s), StartDecision::start_as_voter);
+constexpr StartDecision waits = StartDecision::wait_for_peers;
+constexpr StartDecision votes = StartDecision::start_as_voter;
+constexpr StartDecision rejoins = StartDecision::rejoin_as_learner;
+
+// Returns the evidence of `count` peers that have seen own_disk.
+Evidence make_evidence(int count, const DiskState& witnessed_state = {}) {
+  Evidence evidence{.witnessed_state = witnessed_state};
+  for (int index = 0; index < count; ++index) evidence.peers[std::to_string(index)] = agreeing_disk;
+  return evidence;
+}
+
+TEST(StartDecision, VotesOnceEveryPeerAgreesAndClientsHadTimeToReport) {
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(2), 3, 0s), waits);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(2), 3, witness_timeout), votes);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(2, agreeing_disk), 3, 0s), votes);
+  EXPECT_EQ(decide_start("a", own_disk, {}, 1, witness_timeout), votes);
+}
+
+TEST(StartDecision, WaitsWhileTheSilentPeersAndItselfAreAQuorum) {
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(1), 3, 100s), waits);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(2), 5, 100s), waits);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(3), 5, witness_timeout), waits);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(3), 5, peer_timeout), votes);
+}
+
+TEST(StartDecision, AcceptsAClientOfTheSameClusterInPlaceOfSilentPeers) {
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(1, agreeing_disk), 3, 0s), waits);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(1, agreeing_disk), 3, peer_timeout), votes);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(1, make_disk({{"a", 100}}, 6)), 3, 100s), waits);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(1, make_disk({{"b", 100}})), 3, 100s), waits);
+}
+
+TEST(StartDecision, OperatorOverridesMissingButNotContraryEvidence) {
+  Evidence evidence = make_evidence(1);
+  evidence.is_start_forced = true;
+  EXPECT_EQ(decide_start("a", own_disk, evidence, 3, 0s), votes);
+  evidence.witnessed_state = make_disk({{"a", 101}});
+  EXPECT_EQ(decide_start("a", own_disk, evidence, 3, 0s), rejoins);
 }
 
 TEST(StartDecision, TakesNoEmptyDiskAsAWitness) {
-  EXPECT_EQ(decide_start("a", own_disk, {{"b", DiskState()}}, 3, 100s), StartDecision::wait_for_peers);
+  Evidence evidence = make_evidence(2);
+  evidence.peers["empty"] = {};
+  EXPECT_EQ(decide_start("a", own_disk, evidence, 5, 100s), waits);
 }
 
-TEST(StartDecision, RejoinsIfOnePeerHasSeenALaterVersionOrCluster) {
+TEST(StartDecision, RejoinsIfOnePeerOrClientHasSeenALaterVersionOrCluster) {
   for (const DiskState& witness : {make_disk({{"a", 101}}), make_disk({}, 8)}) {
-    EXPECT_EQ(decide_start("a", own_disk, {{"b", agreeing_disk}, {"c", witness}}, 3, 100s),
-              StartDecision::rejoin_as_learner);
+    EXPECT_EQ(decide_start("a", own_disk, {{{"b", agreeing_disk}, {"c", witness}}}, 3, 100s), rejoins);
+    EXPECT_EQ(decide_start("a", own_disk, make_evidence(2, witness), 3, 100s), rejoins);
   }
 }
 
 TEST(StartDecision, IgnoresVersionsOfAnEarlierCluster) {
-  EXPECT_FALSE(is_disk_stale("a", own_disk, {{"b", make_disk({{"a", 500}}, 6)}}));
+  const DiskState earlier_disk = make_disk({{"a", 500}}, 6);
+  EXPECT_FALSE(is_disk_stale("a", own_disk, {{{"b", earlier_disk}}, earlier_disk}));
 }
 
 TEST(StartDecision, NeverFormsAClusterFromEmptyDisks) {
-  EXPECT_EQ(decide_start("a", {}, {{"b", DiskState()}, {"c", DiskState()}}, 3, 100s),
+  EXPECT_EQ(decide_start("a", {}, {{{"b", DiskState()}, {"c", DiskState()}}}, 3, 100s),
             StartDecision::wait_for_bootstrap);
-  EXPECT_EQ(decide_start("a", {}, {{"b", make_disk({}, 8, RESTORING)}, {"c", agreeing_disk}}, 3, 100s),
+  EXPECT_EQ(decide_start("a", {}, {{{"b", make_disk({}, 8, RESTORING)}, {"c", agreeing_disk}}}, 3, 100s),
             StartDecision::wait_for_bootstrap);
-  EXPECT_EQ(decide_start("a", {}, {{"b", agreeing_disk}}, 3, 0s), StartDecision::rejoin_as_learner);
+  EXPECT_EQ(decide_start("a", {}, make_evidence(1), 3, 0s), rejoins);
 }
 
 TEST(StartDecision, KeepsTheEvidenceWhenAPeerShowsAnOldDisk) {

@@ -8,6 +8,7 @@
 #include "ctl/cli/gateway_drain.h"
 #include "ctl/cli/group_key_commands.h"
 #include "ctl/cli/inspection_commands.h"
+#include "ctl/cli/ledger_commands.h"
 #include "ctl/cli/maintenance_commands.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ctl/cli/setup_commands.h"
@@ -106,6 +107,8 @@ class CommandLine {
                      "ADDRESS:PORT of servers and gateways that the backup lacks")
         ->delimiter(',')
         ->allow_extra_args(false);
+    add_command(group, "force-start", "State that the disks of the waiting members are current, so that they vote",
+                [this] { return run_ledger_force_start(read_group_access()); });
     add_command(group, "remove-member", "Remove a decommissioned member",
                 [this] { return run_ledger_remove_member(read_group_access(), name_); })
         ->add_option("ENDPOINT", name_, "Its former element of ledger.endpoints")

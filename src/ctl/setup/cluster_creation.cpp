@@ -6,8 +6,8 @@
 
 #include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
+#include "ledger/etcd/member_ports.h"
 #include "ledger/keys.h"
-#include "supervisor/member_ports.h"
 
 namespace stackbond {
 namespace {

@@ -34,4 +34,13 @@ EtcdOptions read_etcd_options(const ConfigValue& table) {
   return options;
 }
 
+std::optional<std::string> find_ledger_security_warning(const EtcdOptions& options) {
+  const auto is_loopback = [](const std::string& endpoint) {
+    const std::optional<SocketAddress> address = SocketAddress::parse(endpoint);
+    return address ? address->address.is_loopback() : endpoint.starts_with("localhost:");
+  };
+  if (!options.certificate_file.empty() || std::ranges::all_of(options.endpoints, is_loopback)) return std::nullopt;
+  return "[ledger] has no certificate_file, so whoever reaches the ledger's endpoints can read and change it";
+}
+
 }  // namespace stackbond

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,5 +20,9 @@ struct EtcdOptions {
 
 // Reads the [ledger] table of a configuration file: read_etcd_options(root.get("ledger")). Throws ConfigError.
 EtcdOptions read_etcd_options(const ConfigValue& table);
+
+// Returns a warning for the operator if the ledger is reached over a network without a client certificate. Whoever
+// reaches such a ledger can read and change it.
+std::optional<std::string> find_ledger_security_warning(const EtcdOptions& options);
 
 }  // namespace stackbond

@@ -13,12 +13,15 @@
 
 #include "base/check.h"
 #include "ledger/etcd/commit_queue.h"
+#include "ledger/etcd/disk_witness.h"
 #include "ledger/etcd/watch_set.h"
 
 namespace stackbond {
 namespace {
 
 constexpr Duration error_log_interval = 5s;
+// start_watch() returns identifiers from 1.
+constexpr WatchId disk_state_watch_id{0};
 
 // Passes callbacks from the I/O thread to the owning thread.
 class CallbackQueue {
@@ -56,7 +59,12 @@ struct EtcdStore::State {
       : selector(loop, options, std::bind_front(&State::record_error, this)),
         commits(loop, selector, std::bind_front(&State::post_results, this)),
         watches(loop, selector, std::bind_front(&State::post_update, this)),
-        thread(&State::run_io_thread, this) {}
+        witness(loop, options),
+        thread(&State::run_io_thread, this) {
+    // stackbond-ledger always requires a client certificate.
+    if (options.key_file.empty()) return;
+    loop.post_task([this] { watches.start_watch(disk_state_watch_id, std::string(etcd::disk_state_key)); });
+  }
 
   ~State() {
     loop.post_task([this] { is_stopping = true; });
@@ -67,7 +75,8 @@ struct EtcdStore::State {
     pthread_setname_np(pthread_self(), "ledger");
     while (!is_stopping) {
       const TimePoint now = read_monotonic_clock();
-      const TimePoint deadline = std::min({selector.poll(now), commits.poll(now), watches.poll(now)});
+      const TimePoint deadline = std::min(
+          {selector.poll(now), commits.poll(now), watches.poll(now), witness.poll(now, selector.has_quorum(now))});
       publish_quorum(selector.has_quorum(now));
       if (selector.is_cluster_replaced() && !has_quorum) publish_replacement();
       loop.run_once(deadline);
@@ -102,6 +111,7 @@ struct EtcdStore::State {
   }
 
   void post_update(WatchId watch_id, WatchUpdate new_update) {
+    if (watch_id == disk_state_watch_id) return witness.handle_update(new_update);
     callbacks.push_callback([this, watch_id, update = std::move(new_update)]() mutable {
       const auto entry = watch_handlers.find(watch_id);
       if (entry == watch_handlers.end()) return;
@@ -126,6 +136,7 @@ struct EtcdStore::State {
   etcd::MemberSelector selector;
   etcd::CommitQueue commits;
   etcd::WatchSet watches;
+  etcd::DiskWitness witness;
   TimePoint last_error_log_time = distant_past;
   bool is_replacement_published = false;
   bool is_stopping = false;
@@ -136,6 +147,7 @@ struct EtcdStore::State {
 EtcdStore::EtcdStore(const EtcdOptions& options) : state_(std::make_unique<State>(options)) {
   // Debian builds Abseil with its debug checks, which record a lock graph for every mutex of gRPC.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  if (const auto warning = find_ledger_security_warning(options)) spdlog::warn("{}", *warning);
 }
 
 EtcdStore::~EtcdStore() = default;

@@ -4,36 +4,53 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
+#include "ledger/etcd/supervisor.pb.h"
 #include "supervisor/daemon/supervisor_config.h"
-#include "supervisor/supervisor.pb.h"
 
 namespace stackbond::supervisor {
+
+// Returns 100 times the major version of `etcd_program` plus its minor version, or 0 if it prints none. Throws
+// std::runtime_error if the program cannot be executed.
+uint32_t query_etcd_release(const SupervisorConfig& config);
+
+// Returns whether etcd keeps running with this configuration in the empty `scratch_directory`. It cannot get a quorum
+// there, so it answers no client and no peer. Blocks for a few seconds, and removes the directory.
+bool can_etcd_run(const SupervisorConfig& config, const std::filesystem::path& scratch_directory,
+                  const Cluster& cluster);
+
+struct EtcdMembership {
+  // The value of --initial-cluster. Without it, an empty directory starts a new cluster of all configured members.
+  std::optional<std::string> members;
+  bool is_cluster_running = false;
+};
 
 // A child process that runs etcd with the ledger's settings. The kernel kills it when the constructing thread ends.
 class EtcdProcess {
  public:
-  // `existing_members` is the --initial-cluster of a new learner. Otherwise an empty `etcd_directory` starts a new
-  // cluster of all configured members. Throws std::system_error.
+  // Throws std::runtime_error.
   EtcdProcess(const SupervisorConfig& config, const std::filesystem::path& etcd_directory, const Cluster& cluster,
-              const std::optional<std::string>& existing_members);
+              const EtcdMembership& membership);
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   // Lets etcd hand over its leadership, and waits for its end.
   ~EtcdProcess();
 
-  // Returns the exit status, or 128 plus the number of the fatal signal, once etcd has ended.
+  // Returns the exit status, or signal_status_base plus the number of the fatal signal, once etcd has ended.
   std::optional<int> poll_exit_status();
   [[nodiscard]] Phase get_phase() const { return phase_; }
+  // See query_etcd_release().
+  [[nodiscard]] uint32_t get_release() const { return release_; }
 
  private:
   Phase phase_;
+  uint32_t release_;
   pid_t process_id_;
   std::optional<int> exit_status_;
 };
 
-// The exit status of a child that could not execute `etcd_program`.
-inline constexpr int exec_failure_status = 127;
+inline constexpr int signal_status_base = 128;
 
 }  // namespace stackbond::supervisor

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "ledger/etcd/supervisor.pb.h"
 #include "net/file_descriptor.h"
-#include "supervisor/supervisor.pb.h"
 
 namespace stackbond::supervisor {
 
@@ -14,6 +14,8 @@ class MemberDisk {
 
   // etcd's --data-dir. The state file is inside it, so that no copy of one lacks the other.
   [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / "current"; }
+  // On the same file system, for a trial run of etcd.
+  [[nodiscard]] std::filesystem::path get_scratch_directory() const { return directory_ / "trial"; }
   // Returns an empty state unless the state file and etcd's log both exist.
   [[nodiscard]] DiskState read_state() const;
   void write_state(const DiskState& state) const;

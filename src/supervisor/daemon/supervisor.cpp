@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "ledger/etcd/disk_witness.h"
 #include "net/service_notifier.h"
 #include "supervisor/daemon/etcd_process.h"
 #include "supervisor/daemon/member_disk.h"
@@ -16,9 +17,12 @@ namespace {
 
 constexpr Duration poll_interval = 200ms;
 constexpr Duration peer_query_timeout = 500ms;
-// etcd's data counts as damaged after this many consecutive runs that each ended sooner than stable_run_time.
+// The cause is examined after this many consecutive runs that etcd itself ended sooner than stable_run_time.
 constexpr int max_failure_count = 3;
 constexpr Duration stable_run_time = 10s;
+// The pause between attempts while etcd fails for another cause than its data.
+constexpr Duration failure_retry_interval = 2s;
+static_assert(witness_timeout >= 1s + 2 * etcd::witness_report_interval, "a client notices a lost quorum after 1 s");
 // A new disk starts this far above the witnessed version, which a peer that is down may know slightly higher.
 constexpr uint64_t new_disk_version_gap = 1'000'000;
 
@@ -47,30 +51,47 @@ class Supervisor {
   Status handle_request(const Request& request) {
     const std::lock_guard lock(mutex_);
     if (request.has_cluster()) requested_cluster_ = request.cluster();
+    etcd::merge_disk_versions(received_evidence_.witnessed_state, request.witnessed_state());
+    received_evidence_.is_start_forced |= request.forces_start() && status_.state() == "waiting_for_peers";
     return status_;
   }
 
   void poll_member() {
-    const PeerDisks peers = query_peers();
+    const Evidence evidence = collect_evidence();
     apply_requested_cluster();
-    if (etcd_) check_etcd(peers);
-    if (!etcd_) try_start_etcd(peers);
+    if (etcd_) check_etcd(evidence);
+    if (!etcd_) try_start_etcd(evidence);
     if (etcd_) {
-      record_peer_disks(state_, peers);
+      record_peer_disks(state_, evidence.peers);
       ++(*state_.mutable_disk_versions())[config_.endpoint];
       disk_.write_state(state_);
       if (etcd_->get_phase() != state_.cluster().phase()) start_etcd();
     }
     publish_status();
-    if (etcd_ && etcd_->get_phase() == OPEN && activity_ != "voter") promote_member();
+    if (!etcd_ || etcd_->get_phase() != OPEN) return;
+    if (activity_ == "etcd_failing" && read_monotonic_clock() >= state_change_time_ + failure_retry_interval)
+      set_activity("starting", "etcd runs");
+    if (activity_ != "voter") promote_member();
+    if (activity_ == "voter") store_disk_state();
   }
 
-  PeerDisks query_peers() {
-    PeerDisks peers;
-    for (const auto& [endpoint, status] : client_.call_supervisors({}, peer_query_timeout)) {
-      if (endpoint != config_.endpoint) peers[endpoint] = status.disk();
+  Evidence collect_evidence() {
+    const auto statuses = client_.call_supervisors({}, peer_query_timeout);
+    const std::lock_guard lock(mutex_);
+    Evidence evidence = received_evidence_;
+    received_evidence_.is_start_forced = false;
+    for (const auto& [endpoint, status] : statuses) {
+      if (endpoint != config_.endpoint) evidence.peers[endpoint] = status.disk();
     }
-    return peers;
+    return evidence;
+  }
+
+  // The members together write once per poll_interval, and each write has the versions of all disks.
+  void store_disk_state() {
+    const TimePoint now = read_monotonic_clock();
+    if (now < next_store_time_) return;
+    next_store_time_ = now + poll_interval * std::ssize(config_.ledger.endpoints);
+    client_.store_disk_state(config_.endpoint, state_, peer_query_timeout);
   }
 
   void apply_requested_cluster() {
@@ -81,52 +102,78 @@ class Supervisor {
       if (cluster.generation() == state_.cluster().generation()) *state_.mutable_cluster() = cluster;
     } else if (cluster.generation() > state_.cluster().generation()) {
       spdlog::info("creating a new cluster: generation={}", cluster.generation());
-      start_with_empty_disk(cluster, 0, std::nullopt);
+      start_with_empty_disk(cluster, 0, {});
     }
   }
 
-  void check_etcd(const PeerDisks& peers) {
+  void check_etcd(const Evidence& evidence) {
     const std::optional<int> exit_status = etcd_->poll_exit_status();
-    if (exit_status == exec_failure_status) throw std::runtime_error("cannot execute " + config_.etcd_program);
-    if (!exit_status && !is_disk_stale(config_.endpoint, state_, peers)) return;
+    if (!exit_status && !is_disk_stale(config_.endpoint, state_, evidence)) return;
     if (exit_status) spdlog::error("etcd has ended: exit_status={}", *exit_status);
     const TimePoint now = read_monotonic_clock();
-    failure_count_ = now - state_change_time_ < stable_run_time ? failure_count_ + 1 : 0;
+    // A signal, such as the kernel's when memory runs out, says nothing about the data.
+    const bool is_failure = exit_status && *exit_status < signal_status_base;
+    failure_count_ = is_failure && now - state_change_time_ < stable_run_time ? failure_count_ + 1 : 0;
+    retry_time_ = now + (1 + std::min(failure_count_, max_failure_count)) * poll_interval;
     etcd_.reset();
+    {
+      const std::lock_guard lock(mutex_);
+      etcd::merge_disk_versions(received_evidence_.witnessed_state, state_);
+    }
     state_ = disk_.read_state();
     state_change_time_ = now;
   }
 
-  void try_start_etcd(const PeerDisks& peers) {
-    const Duration elapsed_time = read_monotonic_clock() - state_change_time_;
-    if (elapsed_time < std::min(failure_count_, max_failure_count) * poll_interval) return;
-    switch (decide_start(config_.endpoint, state_, peers, config_.ledger.endpoints.size(), elapsed_time)) {
+  void try_start_etcd(const Evidence& evidence) {
+    const TimePoint now = read_monotonic_clock();
+    if (now < retry_time_) return;
+    // The only evidence that the disk is old may be with a process that is about to fail.
+    if (is_disk_stale(config_.endpoint, state_, evidence)) discard_disk();
+    switch (
+        decide_start(config_.endpoint, state_, evidence, config_.ledger.endpoints.size(), now - state_change_time_)) {
       case StartDecision::wait_for_bootstrap:
         return set_activity("empty", "waiting for `stackbondctl ledger bootstrap`, a restore or the peers");
       case StartDecision::wait_for_peers:
-        return set_activity("waiting_for_peers", "too few peers answer to show that this disk is current");
+        return set_activity("waiting_for_peers", "no peer or running server has shown yet that this disk is current");
       case StartDecision::start_as_voter:
-        if (failure_count_ >= max_failure_count && try_rejoin(peers)) return;
+        if (detect_host_failure()) return;
+        // The last of these failures lies between two successful trial runs, so only the data explains it.
+        if (failure_count_ > max_failure_count && try_rejoin(evidence)) return;
         return start_etcd();
       case StartDecision::rejoin_as_learner:
-        // The only evidence that the disk is old may be on a peer that is about to fail.
-        discard_disk();
-        try_rejoin(peers);
+        if (!detect_host_failure()) try_rejoin(evidence);
     }
   }
 
-  bool try_rejoin(const PeerDisks& peers) {
+  // Returns true if etcd's repeated failures have another cause than its data, such as a flag, a certificate, a port in
+  // use or a full file system. The member then keeps its data and its vote.
+  bool detect_host_failure() {
+    if (failure_count_ < max_failure_count) return false;
+    if (query_etcd_release(config_) < state_.etcd_release()) {
+      set_activity("etcd_failing", "etcd_program is older than the etcd that wrote the data, which is kept");
+    } else if (!can_etcd_run(config_, disk_.get_scratch_directory(), state_.cluster())) {
+      set_activity("etcd_failing", "etcd also fails without the data, which is kept; its own message has the cause");
+    } else {
+      return false;
+    }
+    retry_time_ = read_monotonic_clock() + failure_retry_interval;
+    failure_count_ = 0;
+    return true;
+  }
+
+  bool try_rejoin(const Evidence& evidence) {
     std::string members;
     try {
       if (client_.remove_member(config_.endpoint)) discard_disk();
       members = client_.add_learner(config_.endpoint);
     } catch (const std::runtime_error& error) {
       set_activity("waiting_for_quorum", error.what());
+      failure_count_ = 0;
       return state_.cluster().generation() == 0;
     }
-    const Cluster cluster = get_newest_cluster(peers);
-    const uint64_t version = get_witnessed_version(config_.endpoint, cluster.generation(), peers);
-    start_with_empty_disk(cluster, version + new_disk_version_gap, members);
+    const Cluster cluster = get_newest_cluster(evidence.peers);
+    const uint64_t version = get_witnessed_version(config_.endpoint, cluster.generation(), evidence);
+    start_with_empty_disk(cluster, version + new_disk_version_gap, {members, /*is_cluster_running=*/true});
     set_activity("learner", "catching up without a vote");
     return true;
   }
@@ -138,7 +185,7 @@ class Supervisor {
     state_.Clear();
   }
 
-  void start_with_empty_disk(const Cluster& cluster, uint64_t version, const std::optional<std::string>& members) {
+  void start_with_empty_disk(const Cluster& cluster, uint64_t version, const EtcdMembership& membership) {
     etcd_.reset();
     disk_.archive_data();
     state_.Clear();
@@ -146,20 +193,21 @@ class Supervisor {
     (*state_.mutable_disk_versions())[config_.endpoint] = version;
     disk_.write_state(state_);
     failure_count_ = std::min(failure_count_, 1);
-    start_etcd(members);
+    start_etcd(membership);
   }
 
-  void start_etcd(const std::optional<std::string>& existing_members = std::nullopt) {
-    etcd_.emplace(config_, disk_.get_etcd_directory(), state_.cluster(), existing_members);
+  void start_etcd(const EtcdMembership& membership = {}) {
+    etcd_.emplace(config_, disk_.get_etcd_directory(), state_.cluster(), membership);
     state_change_time_ = read_monotonic_clock();
-    set_activity("starting", "etcd runs");
+    if (activity_ != "etcd_failing") set_activity("starting", "etcd runs");
   }
 
   // Runs after every start, because the previous process may have ended as a learner.
   void promote_member() {
     try {
-      if (client_.has_quorum_at(config_.endpoint)) return set_activity("voter", "the ledger has a quorum");
-      client_.promote_member(config_.endpoint);
+      if (!client_.has_quorum_at(config_.endpoint)) return client_.promote_member(config_.endpoint);
+      state_.set_etcd_release(std::max(state_.etcd_release(), etcd_->get_release()));
+      set_activity("voter", "the ledger has a quorum");
     } catch (const std::runtime_error& error) {
       spdlog::debug("{}", error.what());
     }
@@ -190,12 +238,16 @@ class Supervisor {
   // When etcd last started or ended.
   TimePoint state_change_time_ = read_monotonic_clock();
   int failure_count_ = 0;
+  TimePoint retry_time_ = distant_past;
+  TimePoint next_store_time_ = distant_past;
   std::string activity_;
 
   // Shared with gRPC's threads.
   std::mutex mutex_;
   Status status_;
   Cluster requested_cluster_;
+  // Without the peers.
+  Evidence received_evidence_;
   SupervisorService service_;
 };
 

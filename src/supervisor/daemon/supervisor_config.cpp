@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "ledger/etcd/member_ports.h"
 #include "net/config_values.h"
-#include "supervisor/member_ports.h"
 
 namespace stackbond::supervisor {
 

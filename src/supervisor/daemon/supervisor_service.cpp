@@ -4,8 +4,8 @@
 #include <grpcpp/grpcpp.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 
+#include "ledger/etcd/member_ports.h"
 #include "net/files.h"
-#include "supervisor/member_ports.h"
 
 namespace stackbond::supervisor {
 namespace {

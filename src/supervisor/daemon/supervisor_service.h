@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include "ledger/etcd/supervisor.pb.h"
 #include "supervisor/daemon/supervisor_config.h"
-#include "supervisor/supervisor.pb.h"
 
 namespace stackbond::supervisor {
 

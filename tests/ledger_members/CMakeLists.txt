@@ -1,0 +1,13 @@
+# Adds the tests in ARGN from <script>.py. Each runs in a network namespace of its own.
+function(stackbond_add_local_group_tests script)
+  foreach(name ${ARGN})
+    add_test(NAME ${name} COMMAND unshare --net /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${script}.py ${name})
+    set_tests_properties(${name} PROPERTIES LABELS ledger_members_end_to_end
+      ENVIRONMENT STACKBOND_PROGRAM_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  endforeach()
+endfunction()
+
+stackbond_add_local_group_tests(member_test
+  OldDiskTest.test_no_witness OldDiskTest.test_running_server OldDiskTest.test_every_disk
+  FailingEtcdTest.test_unknown_flag FailingEtcdTest.test_port_in_use FailingEtcdTest.test_other_releases
+  FailingEtcdTest.test_damaged_data)

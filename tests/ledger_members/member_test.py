@@ -1,0 +1,133 @@
+"""Members that return with old disks, and an etcd that fails with and without its data."""
+
+import shutil
+import socket
+import subprocess
+import time
+import unittest
+
+from local_group import MEMBER_IDS, LocalGroupTest, wait_until
+
+# Above the 3 s after which a member no longer waits for every peer.
+OBSERVATION_TIME_S = 5
+# A disk's version reaches the ledger within this time.
+WITNESS_DELAY_S = 1.5
+
+
+class OldDiskTest(LocalGroupTest):
+    def start_server(self) -> None:
+        self.start_process("server", 1)
+        wait_until("the server has registered", lambda: self.run_ctl("show servers")["servers"])
+
+    def copy_disks(self, *member_ids: int) -> None:
+        self.kill_members(*MEMBER_IDS)
+        for member_id in member_ids:
+            subprocess.run(["cp", "-a", self.get_disk(member_id), self.directory / f"old-{member_id}"], check=True)
+
+    def roll_back_disks(self, *member_ids: int) -> None:
+        for member_id in member_ids:
+            shutil.rmtree(self.get_disk(member_id))
+            (self.directory / f"old-{member_id}").rename(self.get_disk(member_id))
+
+    def lose_commit_on_second_disk(self) -> None:
+        """Only members 1 and 2 store a subscriber. Member 2 then returns without it, together with member 3."""
+        self.run_ctl("pool add 100.64.0.0/24 --gateway 1")
+        self.copy_disks(2)
+        self.start_members(1, 2)
+        if "server-1" not in self.processes:
+            self.wait_for_states("waiting_for_peers", "waiting_for_peers", "unreachable")
+            self.assertEqual(len(self.run_ctl("ledger force-start")["started"]), 2)
+        self.wait_for_states("voter", "voter", "unreachable")
+        time.sleep(WITNESS_DELAY_S)
+        self.subscriber = self.add_subscriber("first")
+        self.kill_members(1, 2)
+        self.roll_back_disks(2)
+        self.start_members(2, 3)
+        time.sleep(OBSERVATION_TIME_S)
+
+    def check_recovery(self) -> None:
+        self.start_members(1)
+        self.wait_for_states("voter", "voter", "voter")
+        self.assertEqual(self.run_ctl("subscriber list")["subscribers"], [self.subscriber])
+        self.assertNotEqual(self.add_subscriber("second")["address"], self.subscriber["address"])
+        self.assertIn("waiting_for_peers", self.try_ctl("ledger force-start").stderr)
+
+    def test_no_witness(self) -> None:
+        self.lose_commit_on_second_disk()
+        self.assertEqual(self.list_states(), ["unreachable", "waiting_for_peers", "waiting_for_peers"])
+        self.check_recovery()
+
+    def test_running_server(self) -> None:
+        self.start_server()
+        time.sleep(WITNESS_DELAY_S)
+        self.lose_commit_on_second_disk()
+        self.wait_for_states("unreachable", "waiting_for_quorum", "starting")
+        self.check_recovery()
+
+    def test_every_disk(self) -> None:
+        self.start_server()
+        self.run_ctl("pool add 100.64.0.0/24 --gateway 1")
+        self.run_ctl("ledger backup backup")
+        self.copy_disks(*MEMBER_IDS)
+        self.start_members(*MEMBER_IDS)
+        self.wait_for_states("voter", "voter", "voter")
+        time.sleep(WITNESS_DELAY_S)
+        subscriber = self.add_subscriber("first")
+        self.kill_members(*MEMBER_IDS)
+        self.roll_back_disks(*MEMBER_IDS)
+        self.start_members(*MEMBER_IDS)
+        self.wait_for_states("empty", "empty", "empty")
+        self.run_ctl("ledger restore backup")
+        self.assertEqual(self.run_ctl("subscriber list")["subscribers"], [subscriber])
+
+
+class FailingEtcdTest(LocalGroupTest):
+    def restart_third_member(self, etcd_commands: str) -> None:
+        self.kill_members(3)
+        self.set_etcd_script(3, etcd_commands)
+        self.start_members(3)
+
+    def check_disk_is_kept(self) -> None:
+        self.wait_for_states("voter", "voter", "voter")
+        self.assertEqual(list(self.get_disk(3).glob("replaced-*")), [])
+        self.assertNotIn("state=learner", self.read_log("ledger-3"))
+
+    def test_unknown_flag(self) -> None:
+        self.restart_third_member('set -- "$@" --unknown-flag; [ "$1" != --version ] || set -- --version')
+        self.wait_for_states("voter", "voter", "etcd_failing")
+        self.set_etcd_script(3, "")
+        self.check_disk_is_kept()
+
+    def test_port_in_use(self) -> None:
+        self.kill_members(3)
+        wait_until("etcd has ended", lambda: self.list_states()[2] == "unreachable")
+        with socket.create_server(("10.0.0.3", 2379)):
+            self.start_members(3)
+            self.wait_for_states("voter", "voter", "etcd_failing")
+        self.check_disk_is_kept()
+
+    def test_other_releases(self) -> None:
+        # This stands in for etcd 3.7, which refuses the flags with the prefix "experimental-".
+        self.restart_third_member("""
+            [ "$1" != --version ] || exec echo etcd Version: 3.7.0
+            [[ "$*" != *--experimental-* ]] || exit 2
+            set -- "${@/--peer-skip/--experimental-peer-skip}" """)
+        self.check_disk_is_kept()
+        time.sleep(WITNESS_DELAY_S)
+        # The earlier etcd cannot read what the later one has written.
+        self.restart_third_member('[[ "$*" != */current* ]] || exit 1')
+        self.wait_for_states("voter", "voter", "etcd_failing")
+        self.set_etcd_script(3, "")
+        self.check_disk_is_kept()
+
+    def test_damaged_data(self) -> None:
+        self.kill_members(3)
+        for path in self.get_disk(3).glob("current/member/wal/*.wal"):
+            path.write_bytes(b"\x01" * 4096)
+        self.start_members(3)
+        self.wait_for_states("voter", "voter", "voter")
+        self.assertIn("state=learner", self.read_log("ledger-3"))
+
+
+if __name__ == "__main__":
+    unittest.main(buffer=True)
