@@ -6,7 +6,6 @@ what stackbondctl reported. The keys in the output protect nothing.
 """
 
 import json
-import re
 import sys
 import tempfile
 import time
@@ -63,14 +62,6 @@ stackbondctl subscriber set renumbered --address 100.64.16.3 --routed-prefixes n
 """
 
 
-def read_router_config() -> str:
-    config = (Path(__file__).resolve().parents[2] / "packaging/bird/router.conf").read_text()
-    allowed_prefixes = "[ 192.0.2.0/24+, 100.64.0.0/16+, 203.0.113.0/24+ ]"
-    for name, value in ("router_address", ROUTER_ADDRESS), ("allowed_ipv4", allowed_prefixes):
-        config = re.sub(f"define {name} = .*", f"define {name} = {value};", config)
-    return config
-
-
 def run_group(group: StoredGroup) -> None:
     run_on_hosts = group.network.run_on_hosts
     group.core.run_script(INIT_SCRIPT)
@@ -111,7 +102,7 @@ def store_group(group: StoredGroup, output_directory: Path) -> None:
 def main() -> None:
     package_directory, output_directory = map(Path, sys.argv[1:])
     output_directory.mkdir(exist_ok=True)
-    router_config = read_router_config()
+    router_config = (Path(__file__).parent / "0.2.0/router.conf").read_text()
     (output_directory / "router.conf").write_text(router_config)
     with tempfile.TemporaryDirectory(prefix="stackbond-hosts-") as directory:
         group = StoredGroup(Path(directory), package_directory)

@@ -12,7 +12,7 @@ CORE_NAMES = ("core-1", "core-2", "core-3")
 GATEWAY_NAMES = CORE_NAMES[:2]
 # Each site's host has the name of its subscriber.
 SITE_NAMES = ("farm", "mill")
-ROUTER_ADDRESS = virtual_network.ROUTER_ADDRESS
+ROUTER_ADDRESS = virtual_network.ROUTER_ADDRESSES["router-2"]
 # By the key of the rows in the command's JSON.
 REPORT_COMMANDS = {"subscribers": "subscriber list --all", "pools": "pool list", "usage": "subscriber usage"}
 wait_until = virtual_network.wait_until
@@ -26,7 +26,9 @@ class StoredGroup:
         self.hosts = self.network.hosts
 
     def create_hosts(self, router_config: str) -> None:
-        self.network.create_hosts(router_config)
+        self.network.create_hosts(["router-2"])
+        (self.hosts["router-2"].home / "bird.conf").write_text(router_config)
+        self.hosts["router-2"].run_script("install -g bird -m 640 bird.conf /etc/bird/; systemctl start bird")
         self.core = self.hosts[CORE_NAMES[0]]
         for name in SITE_NAMES:
             self.network.add_site(name)

@@ -4,15 +4,15 @@
 #include <csignal>
 #include <map>
 
+#include "ctl/setup/routing_files.h"
 #include "lab/deployment/address_plan.h"
 #include "lab/deployment/files.h"
-#include "net/files.h"
 #include "tests/end_to_end/lab_fixture.h"
 
 namespace stackbond::lab {
 namespace {
 
-// Runs BIRD with the files of packaging/bird on every server and on the router in front of the published address.
+// Runs BIRD with the files of `stackbondctl init` on every server and on the router of the published address.
 class RoutingTest : public LabTest {
  protected:
   static constexpr size_t server_count = 5;
@@ -21,10 +21,20 @@ class RoutingTest : public LabTest {
     start_lab({.server_count = server_count});
     const nlohmann::json topology = read_topology();
     router_namespace_ = topology.at("router").at("namespace");
-    start_bird(sites_host, router_namespace_, "router.conf");
+    const IpAddress router_address = sites_host.get_address();
+    const BgpPlan bgp{{router_address}, 64601, 64600};
+    GroupPlan plan{.bgp = bgp};
     for (size_t index = 0; index < server_count; ++index) {
-      start_bird(get_server_host(index), topology.at("servers").at(index).at("namespace"), "server.conf");
+      const FabricHost host = get_server_host(index);
+      plan.hosts.push_back({.name = host.get_name(),
+                            .address = host.get_address(),
+                            .published_addresses = {get_published_address().address},
+                            .links = {{host.get_address(), router_address}},
+                            .is_server = true});
+      start_bird(host, topology.at("servers").at(index).at("namespace"),
+                 format_host_bird_config(bgp, plan.hosts.back()));
     }
+    start_bird(sites_host, router_namespace_, make_router_files(plan).at(router_address.to_string()).at("bird.conf"));
     ASSERT_TRUE(wait_until([&] { return list_next_hops().size() == server_count; }));
     // From now on only BIRD's route leads to the servers.
     run_in_namespace(router_namespace_, {"ip", "route", "delete", published_address_, "proto", "boot"});
@@ -49,13 +59,9 @@ class RoutingTest : public LabTest {
   }
 
  private:
-  void start_bird(FabricHost host, const std::string& namespace_name, const std::string& file_name) {
+  void start_bird(FabricHost host, const std::string& namespace_name, const std::string& config) {
     const std::string stem = directory / ("bird-" + host.get_name());
-    const std::string text = read_whole_file(STACKBOND_SOURCE_DIRECTORY "/packaging/bird/" + file_name);
-    write_text_file(
-        stem + ".conf",
-        absl::StrReplaceAll(text, {{"host_address = 10.0.0.1", "host_address = " + host.get_address().to_string()},
-                                   {"log syslog", "log stderr"}}));
+    write_text_file(stem + ".conf", absl::StrReplaceAll(config, {{"log syslog", "log stderr"}}));
     birds_.try_emplace(host, ProcessOptions{.arguments = {"ip", "netns", "exec", namespace_name, "/usr/sbin/bird", "-d",
                                                           "-c", stem + ".conf", "-s", stem + ".ctl"},
                                             .output_path = stem + ".log"});

@@ -5,5 +5,5 @@ set_tests_properties(Installation.BuildsPackages PROPERTIES LABELS packaging FIX
 foreach(name QuickStartTest AnycastGuideTest DnsGuideTest LedgerMemberTest LedgerRestoreTest)
   add_test(NAME Installation.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/installation_test.py ${name})
   set_tests_properties(Installation.${name} PROPERTIES LABELS installation_end_to_end FIXTURES_REQUIRED packages
-    ENVIRONMENT STACKBOND_PACKAGE_DIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/packages SKIP_REGULAR_EXPRESSION "skipped=")
+    ENVIRONMENT STACKBOND_PACKAGE_DIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/packages)
 endforeach()

@@ -90,7 +90,8 @@ class Service:
 
     def start_service(self) -> None:
         self.create_state_directories()
-        if self.settings["Type"] == ["oneshot"]:
+        if self.settings["Type"] in (["oneshot"], ["forking"]):
+            self.run_commands("ExecStartPre")
             return self.run_commands("ExecStart")
         read_descriptor, write_descriptor = os.pipe()
         process_id = os.fork()

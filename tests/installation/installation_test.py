@@ -1,95 +1,9 @@
 """Installs the Debian packages by the commands of the two guides, and then damages the ledger."""
 
-import json
-import os
-import re
-import tempfile
-import time
-import unittest
-from pathlib import Path
-from typing import Any
+from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
+from virtual_network import CORE_NAMES, INTERNET_ADDRESS, wait_until
 
-from virtual_network import CORE_NAMES, ROUTER_ADDRESS, NumberedStream, VirtualNetwork, wait_until
-
-SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 LEDGER_DIRECTORY = "/var/lib/stackbond-ledger"
-ALTERNATIVE_MARKER = "in place of"
-
-
-def read_guide_blocks(file_name: str = "deployment.md") -> list[str]:
-    return re.findall(r"```sh\n(# On .*?)```", (SOURCE_DIRECTORY / "docs" / file_name).read_text(), re.DOTALL)
-
-
-@unittest.skipUnless(os.geteuid() == 0, "creating namespaces needs root")
-class DeploymentTest(unittest.TestCase):
-    def setUp(self) -> None:
-        directory = self.enterContext(tempfile.TemporaryDirectory(prefix="stackbond-hosts-"))
-        self.network = VirtualNetwork(Path(directory), Path(os.environ["STACKBOND_PACKAGE_DIRECTORY"]))
-        self.addCleanup(self.network.stop_hosts)
-        self.addCleanup(lambda: print(self.network.format_logs()))
-        router_config = (SOURCE_DIRECTORY / "packaging/bird/router.conf").read_text()
-        for name, value in ("router_address", ROUTER_ADDRESS), ("allowed_ipv4", "[ 192.0.2.0/24+, 100.64.0.0/16+ ]"):
-            router_config = re.sub(f"define {name} = .*", f"define {name} = {value};", router_config)
-        self.network.create_hosts(router_config)
-        self.hosts = self.network.hosts
-        self.core = self.hosts["core-1"]
-        self.site = self.network.add_site("site")
-        self.streams: list[NumberedStream] = []
-
-    def run_blocks(self, blocks: list[str]) -> None:
-        for block in blocks:
-            names = re.findall(r"core-\d|site[-\d]*", block.partition("\n")[0])
-            self.assertTrue(names, block)
-            self.network.run_on_hosts(names, block)
-
-    def follow_guide(self, uses_dns: bool = False) -> None:
-        *blocks, dns_block = read_guide_blocks()
-        self.assertIn(ALTERNATIVE_MARKER, dns_block)
-        if uses_dns:
-            blocks[1] = dns_block
-        start_time = time.monotonic()
-        self.run_blocks(blocks)
-        print(f"the guide took {time.monotonic() - start_time:.1f} s")
-        self.start_stream("site", "farm")
-
-    def start_stream(self, site_name: str, subscriber_name: str) -> None:
-        address = self.read_bundles()[subscriber_name]["address"]
-        self.streams.append(NumberedStream(self.hosts[site_name], address, self.hosts["router"]))
-        self.addCleanup(self.streams[-1].stop_stream)
-
-    def run_ctl(self, arguments: str) -> Any:
-        return json.loads(self.core.run_script(f"stackbondctl --json {arguments}"))
-
-    def read_bundles(self) -> dict[str, Any]:
-        return {bundle["name"]: bundle for bundle in self.run_ctl("show bundles")["bundles"]}
-
-    def add_subscriber(self, name: str) -> None:
-        self.run_ctl(f'subscriber add {name} --public-key "$(stackbondctl key generate {name}.key)"')
-
-    def read_agent_status(self) -> Any:
-        return json.loads(self.site.run_script("stackbond-agent status --json"))
-
-    def list_ledger_states(self) -> list[str]:
-        return [member["state"] for member in self.run_ctl("ledger status")["members"]]
-
-    def wait_for_voters(self) -> None:
-        wait_until("every ledger member votes", lambda: self.list_ledger_states() == ["voter"] * 3)
-
-    def wait_for_standby(self) -> None:
-        wait_until("the pool has a standby", lambda: "standby_id=2" in self.core.read_log("stackbond-gateway"))
-
-    def check_service(self, earlier_bundles: dict[str, Any]) -> None:
-        """Expects ordered traffic, and each subscriber's address with an equal or higher epoch."""
-        for stream in self.streams:
-            stream.wait_for_delivery()
-            numbers = list(stream.received_numbers)
-            self.assertEqual(numbers, sorted(set(numbers)))
-            print(f"longest stall {stream.longest_stall_s:.2f} s, {numbers[-1] + 1 - len(numbers)} packets missing")
-            stream.longest_stall_s = 0
-        bundles = self.read_bundles()
-        for name, earlier in earlier_bundles.items():
-            self.assertEqual((bundles[name]["id"], bundles[name]["address"]), (earlier["id"], earlier["address"]))
-            self.assertGreaterEqual(bundles[name]["epoch"], earlier["epoch"])
 
 
 class QuickStartTest(DeploymentTest):
@@ -99,6 +13,7 @@ class QuickStartTest(DeploymentTest):
         self.site.run_script(site_block)
         self.assertEqual(self.read_bundles()["farm"]["state"], "active")
         self.assertNotIn("ip_forward", self.core.read_log("stackbond-gateway"))
+        self.assertEqual(self.list_open_ports(self.site, ["10.0.0.1"]), [])
         self.check_mistakes()
 
     def check_mistakes(self) -> None:
@@ -109,7 +24,7 @@ class QuickStartTest(DeploymentTest):
                                          stackbondctl init group.toml --output-directory other
                                          stackbondctl --config other/hosts/core-1/ctl.toml ledger status""")
         self.assertRegex(result.stderr, r"^warning: .*server.toml:\d+: worker: unknown key\n"
-                                        r"warning: etcd at 10.0.0.1:2379 does not answer .*handshake failed.*\n$")
+                                        r"warning: etcd at 127.0.0.1:2379 does not answer .*handshake failed.*\n$")
 
         self.site.run_script("sed -i s/:4700/:4799/ /etc/stackbond/agent.toml; systemctl restart stackbond-agent")
         self.assertIn("no server answers", self.site.run_script("stackbond-agent status"))
@@ -122,19 +37,21 @@ class AnycastGuideTest(DeploymentTest):
         original_routing = self.site.run_script(routing_script)
         self.follow_guide()
         wait_until("both channels are up", lambda: self.read_agent_status()["state"] == "connected")
-        self.assertEqual(self.read_agent_status()["addresses"], ["100.64.0.2/32"])
+        bundle = self.read_bundles()["farm"]
+        self.assertEqual(self.read_agent_status()["addresses"],
+                         [f"{bundle['address']}/32", bundle["ipv6_prefix"].replace("/64", "1/128")])
         self.check_installed_files()
 
-        self.wait_for_standby()
+        self.wait_for_standbys()
         bundles = self.read_bundles()
         self.site.run_script("ip link set wan0 down")
         self.core.run_script("systemctl kill stackbond-server stackbond-gateway stackbond-ledger")
         self.core = self.hosts["core-3"]
         self.check_service(bundles)
-        self.site.run_script(f"ping -c 1 -w 30 {ROUTER_ADDRESS}")
+        self.site.run_script(f"ping -c 1 -w 30 {INTERNET_ADDRESS}")
         self.assertIn("interface wan0 is down", self.site.run_script("stackbond-agent status"))
 
-        self.site.run_script("ip link set wan0 up; ip route add default via 172.16.5.1 metric 100")
+        self.site.run_script("ip link set wan0 up; ip route add default via 172.16.2.1 metric 100")
         self.site.run_script("systemctl stop stackbond-agent")
         self.assertEqual(self.site.run_script(routing_script), original_routing)
 
@@ -228,16 +145,14 @@ class LedgerMemberTest(DeploymentTest):
 class LedgerRestoreTest(DeploymentTest):
     def test_old_backup_reuses_no_epoch_and_no_address(self) -> None:
         self.follow_guide()
-        self.wait_for_standby()
+        self.wait_for_standbys()
         self.run_ctl("ledger backup old.backup")
         self.assertIn("has a quorum", self.core.try_script("stackbondctl ledger restore old.backup").stderr)
 
-        self.network.add_site("site-2")
-        site_blocks = [block for block in read_guide_blocks() if "farm/" in block or block.startswith("# On site")]
-        self.run_blocks([re.sub(r"\bsite(?=:|\n)", "site-2", block).replace("farm", "mill") for block in site_blocks])
+        self.connect_site("site-2", "mill")
         self.start_stream("site-2", "mill")
         self.add_subscriber("offline")
-        # The backup names gateway 1 as the holder of the pool.
+        # The backup names this gateway as the holder of some shards.
         self.core.run_script("systemctl stop stackbond-gateway")
         self.site.run_script("systemctl restart stackbond-agent")
         self.streams[0].wait_for_delivery()
@@ -262,4 +177,4 @@ class LedgerRestoreTest(DeploymentTest):
 
 
 if __name__ == "__main__":
-    unittest.main(buffer="STACKBOND_VERBOSE" not in os.environ)
+    run_tests()

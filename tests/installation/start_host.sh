@@ -25,6 +25,8 @@ chmod +x /usr/local/bin/scp
 mount --bind "$directory/$name" /root
 hostname "$name"
 ip link set lo up
+# A new network namespace inherits the machine's forwarding, and a new IPv6 address would be unusable for a second.
+sysctl --quiet net.ipv4.ip_forward=0 net.ipv6.conf.default.accept_dad=0
 
 echo ready
 read -r _ || true

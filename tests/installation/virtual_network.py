@@ -2,17 +2,22 @@
 
 import ctypes
 import os
+import re
 import socket
 import subprocess
-import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-ROUTER_ADDRESS = "10.0.0.254"
+ROUTER_ADDRESSES = {"router-1": "10.0.0.253", "router-2": "10.0.0.254"}
+INTERNET_ADDRESS = "198.51.100.1"
+INTERNET_IPV6_ADDRESS = "2001:db8:ffff::1"
+# What the Internet routes to the routers: the published addresses, the subscribers' prefixes and the private network.
+PROVIDER_PREFIXES = ("192.0.2.0/24", "100.64.0.0/16", "203.0.113.0/24", "10.0.0.0/24", "2001:db8::/33", "fd00::/64")
 CORE_NAMES = ("core-1", "core-2", "core-3")
 COMMAND_TIMEOUT_S = 120
+LOG_LINE_COUNT = int(os.environ.get("STACKBOND_LOG_LINE_COUNT", 25))
 
 
 def wait_until(description: str, condition: Callable[[], object], timeout_s: float = 60) -> None:
@@ -52,36 +57,47 @@ class Host:
     def read_log(self, service: str) -> str:
         return (self.home / f"{service}.log").read_text()
 
-    def open_udp_socket(self) -> socket.socket:
+    def open_udp_socket(self, address: str) -> socket.socket:
         def open_in_namespace() -> socket.socket:
             with open(self.namespace_directory / "net") as namespace:
                 assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
-            return socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+            udp_socket = socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_DGRAM)
+            udp_socket.bind((address, 0))
+            return udp_socket
 
         with ThreadPoolExecutor(1) as thread:
             return thread.submit(open_in_namespace).result()
 
 
+def connect_hosts(first: Host, first_interface: str, second: Host, second_interface: str) -> None:
+    subprocess.run(["nsenter", f"--target={first.process.pid}", "--net", "ip", "link", "add", first_interface, "up",
+                    "type", "veth", "peer", "name", second_interface, "netns", str(second.process.pid)], check=True)
+    second.run_script(f"ip link set {second_interface} up")
+
+
 class VirtualNetwork:
-    """Three core hosts and the sites around a router that runs BIRD. Each has the packages in its home directory."""
+    """The core hosts and the routers on one switch, and the sites on the Internet. Every link has an MTU of 1,500.
+
+    Each host has the packages in its home directory. A switch port has the name of its host.
+    """
 
     def __init__(self, directory: Path, package_directory: Path) -> None:
         self.directory = directory
         self.package_directory = package_directory
         self.hosts: dict[str, Host] = {}
+        self.site_count = 0
 
-    def create_hosts(self, router_config: str) -> None:
-        router = self.add_host("router")
-        (router.home / "bird.conf").write_text(router_config)
-        router.run_script(f"""
-            ip link add private up type bridge
-            ip address add {ROUTER_ADDRESS}/24 dev private
-            sysctl net.ipv4.ip_forward=1 net.ipv4.fib_multipath_hash_policy=1
-            install -g bird -m 640 bird.conf /etc/bird/
-            systemctl start bird""")
-        for number, name in enumerate(CORE_NAMES, 1):
-            self.connect_host(self.add_host(name), "eth0", f"10.0.0.{number}", ROUTER_ADDRESS, 0)
-            router.run_script(f"ip link set {name}-eth0 master private")
+    def create_hosts(self, router_names: Iterable[str] = tuple(ROUTER_ADDRESSES)) -> None:
+        self.add_host("switch").run_script("ip link add private up type bridge mcast_snooping 0")
+        self.add_host("internet").run_script(f"""
+            ip address add {INTERNET_ADDRESS} dev lo
+            ip address add {INTERNET_IPV6_ADDRESS} dev lo
+            sysctl net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv{{4,6}}.fib_multipath_hash_policy=1""")
+        for name in router_names:
+            self.add_router(name)
+        self.route_through(router_names)
+        for name in CORE_NAMES:
+            self.add_core_host(name)
 
     def add_host(self, name: str) -> Host:
         host = self.hosts[name] = Host(self.directory, name)
@@ -89,24 +105,51 @@ class VirtualNetwork:
             (host.home / package.name).write_bytes(package.read_bytes())
         return host
 
+    def attach_to_switch(self, host: Host, number: str) -> None:
+        connect_hosts(self.hosts["switch"], host.name, host, "eth0")
+        self.hosts["switch"].run_script(f"ip link set {host.name} master private")
+        host.run_script(f"ip address add 10.0.0.{number}/24 dev eth0; ip address add fd00::{number}/64 dev eth0")
+
+    def attach_to_internet(self, host: Host, interface: str, network_index: int, metric: int) -> None:
+        internet_interface = f"{host.name}-{interface}"
+        ipv4_network, ipv6_network = f"172.16.{network_index}.", f"2001:db8:8000:{network_index}::"
+        connect_hosts(self.hosts["internet"], internet_interface, host, interface)
+        self.hosts["internet"].run_script(f"""ip address add {ipv4_network}1/24 dev {internet_interface}
+                                              ip address add {ipv6_network}1/64 dev {internet_interface}""")
+        host.run_script(f"""ip address add {ipv4_network}2/24 dev {interface}
+                            ip address add {ipv6_network}2/64 dev {interface}
+                            ip route add default via {ipv4_network}1 metric {metric}
+                            ip route add default via {ipv6_network}1 metric {2000 + metric}""")
+
+    def add_router(self, name: str) -> None:
+        router = self.add_host(name)
+        number = ROUTER_ADDRESSES[name].rpartition(".")[2]
+        self.attach_to_switch(router, number)
+        self.attach_to_internet(router, "eth1", int(number), 0)
+        router.run_script("sysctl net.ipv4.ip_forward=1")
+
+    def route_through(self, router_names: Iterable[str]) -> None:
+        """Makes the Internet spread the provider's prefixes over these routers."""
+        numbers = [ROUTER_ADDRESSES[name].rpartition(".")[2] for name in router_names]
+        self.hosts["internet"].run_script("\n".join(
+            f"ip route replace {prefix} " + " ".join(
+                f"nexthop via 2001:db8:8000:{number}::2" if ":" in prefix else f"nexthop via 172.16.{number}.2"
+                for number in numbers) for prefix in PROVIDER_PREFIXES))
+
+    def add_core_host(self, name: str) -> Host:
+        host = self.add_host(name)
+        self.attach_to_switch(host, name.removeprefix("core-"))
+        host.run_script(f"ip route add default via {ROUTER_ADDRESSES['router-2']} metric 100")
+        return host
+
     def add_site(self, name: str) -> Host:
+        """The uplink wanI of the Nth site is on 172.16.(2N + I).0/24."""
         site = self.add_host(name)
+        self.site_count += 1
         site.run_script("sysctl net.ipv4.conf.all.rp_filter=1")
         for index in range(2):
-            network = f"172.{16 + index}.{len(self.hosts)}"
-            self.connect_host(site, f"wan{index}", f"{network}.2", f"{network}.1", 100 + index)
-            self.hosts["router"].run_script(f"ip address add {network}.1/24 dev {name}-wan{index}")
+            self.attach_to_internet(site, f"wan{index}", 2 * self.site_count + index, 100 + index)
         return site
-
-    def connect_host(self, host: Host, interface: str, address: str, gateway: str, metric: int) -> None:
-        router = self.hosts["router"]
-        subprocess.run(["nsenter", f"--target={router.process.pid}", "--net", "ip", "link", "add",
-                        f"{host.name}-{interface}", "up", "type", "veth", "peer", "name", interface, "netns",
-                        str(host.process.pid)], check=True)
-        host.run_script(f"""
-            ip link set {interface} up
-            ip address add {address}/24 dev {interface}
-            ip route add default via {gateway} metric {metric}""")
 
     def run_on_hosts(self, names: Iterable[str], script: str) -> None:
         with ThreadPoolExecutor(len(self.hosts)) as threads:
@@ -117,46 +160,9 @@ class VirtualNetwork:
             host.stop_host()
 
     def format_logs(self) -> str:
-        return "".join(f"\n== {path}\n{os.linesep.join(path.read_text().splitlines()[-25:])}"
-                       for path in sorted(self.directory.glob("*/*.log")))
-
-
-class NumberedStream:
-    """Sends a number every 5 ms from a subscriber's address to the router, and records what arrives."""
-
-    def __init__(self, site: Host, address: str, router: Host) -> None:
-        self.receiver = router.open_udp_socket()
-        self.receiver.bind((ROUTER_ADDRESS, 0))
-        self.receiver.setblocking(False)
-        self.sender = site.open_udp_socket()
-        self.sender.bind((address, 0))
-        self.sent_count = 0
-        self.received_numbers: list[int] = []
-        self.longest_stall_s = 0.0
-        self.stop_event = threading.Event()
-        self.thread = threading.Thread(target=self.exchange_numbers)
-        self.thread.start()
-
-    def exchange_numbers(self) -> None:
-        last_arrival_time = time.monotonic()
-        while not self.stop_event.wait(0.005):
-            try:
-                self.sender.sendto(b"%d" % self.sent_count, self.receiver.getsockname())
-                self.sent_count += 1
-                while True:
-                    self.received_numbers.append(int(self.receiver.recv(100)))
-                    self.longest_stall_s = max(self.longest_stall_s, time.monotonic() - last_arrival_time)
-                    last_arrival_time = time.monotonic()
-            except OSError:
-                # Nothing more has arrived, or the site does not have its address at the moment.
-                continue
-
-    def wait_for_delivery(self) -> None:
-        number = self.sent_count
-        wait_until("a new packet arrives", lambda: self.received_numbers and self.received_numbers[-1] >= number)
-
-    def stop_stream(self) -> None:
-        self.stop_event.set()
-        self.thread.join()
-        self.sender.close()
-        self.receiver.close()
+        """Returns the end of each service's log, without the keepalives and etcd's lines."""
+        text = ""
+        for path in sorted(self.directory.glob("*/*.log")):
+            lines = [line for line in path.read_text().splitlines() if not re.search(r'WATCHDOG=1|^{"level', line)]
+            text += "\n".join(["", f"== {path.relative_to(self.directory)}", *lines[-LOG_LINE_COUNT:]])
+        return text

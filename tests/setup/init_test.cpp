@@ -37,7 +37,10 @@ TEST_F(InitTest, WritesPrivateFilesThatEveryProgramAccepts) {
   EXPECT_EQ(read_gateway_config(ConfigFile(directory_ / "hosts/core-2/gateway.toml")).options.gateway_id, GatewayId{2});
   EXPECT_EQ(supervisor::read_supervisor_config(ConfigFile(directory_ / "hosts/core-2/ledger.toml")).endpoint,
             "10.0.0.2:2379");
-  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-2/bird.conf"), HasSubstr("define host_address = 10.0.0.2;"));
+  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-2/bird.conf"),
+              HasSubstr("local 10.0.0.2 as 64600; neighbor 10.0.0.253 as 64601;"));
+  EXPECT_EQ(read_whole_file(directory_ / "hosts/core-2/server.ip"),
+            "address replace 192.0.2.1 dev lo\naddress replace 2001:db8::1 dev lo\n");
   EXPECT_FALSE(exists(directory_ / "hosts/core-1/ledger-ca.key"));
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_.get_path())) {
     EXPECT_EQ(entry.status().permissions() & ~std::filesystem::perms::owner_all, std::filesystem::perms::none) << entry;
@@ -57,13 +60,31 @@ TEST_F(InitTest, KeepsTheKeysWhenAHostIsAdded) {
   EXPECT_THAT([&] { run_init(); }, ThrowsMessage<std::runtime_error>(HasSubstr("new keys would lock out every site")));
 }
 
+TEST_F(InitTest, UsesAHostsOwnLinksAtBothEnds) {
+  run_init(R"("10.0.0.2", )", R"("10.0.0.2", links = [{ address = "10.0.0.130", router_address = "10.0.0.131" },)"
+                              R"({ address = "10.0.0.132", router_address = "10.0.0.133" }], )");
+  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-2/bird.conf"),
+              HasSubstr("local 10.0.0.132 as 64600; neighbor 10.0.0.133 as 64601;"));
+  EXPECT_THAT(read_whole_file(directory_ / "routers/10.0.0.254/bird.conf"),
+              HasSubstr("local 10.0.0.133 as 64601;\n  neighbor 10.0.0.132 as 64600;"));
+}
+
 TEST_F(InitTest, NamesTheCauseOfAWrongPlan) {
   const std::vector<std::array<std::string, 3>> cases{
       {"id = 2", "id = 1", "same id, name or address as core-1"},
       {"\"core-2\"", "\"../core-2\"", "expected 1 to 56 letters"},
-      {"[\"ledger\", \"server\"]", "[\"server\"]", "expected 1, 3 or 5 hosts with the role ledger, got 2"},
+      {R"(3", roles = ["ledger", )", R"(3", roles = [)", "expected 1, 3 or 5 hosts with the role ledger, got 2"},
       {", \"gateway\"", "", "no host has the role gateway"},
-      {"192.0.2.1", "bond.example.net", "public_address"},
+      {"192.0.2.1:4700\"\nanycast_addresses", "bond.example.net:4700\"\n#", "public_address"},
+      {"10.0.0.3", "10.0.1.3", "10.0.1.3 is outside private_prefixes"},
+      {"10.0.0.0/24", "100.64.9.0/24", "overlaps the subscriber prefix 100.64.0.0/16"},
+      {"fd00::/64", "fd00::/96", "expected a prefix length of 1 to 64"},
+      {"10.0.0.253", "10.0.0.254", "10.0.0.254 is listed twice"},
+      {"10.0.0.253", "fd00::253", "bgp needs IPv4 addresses"},
+      {"64601", "64600", "external BGP"},
+      {"bgp =", "#", "several gateways need bgp"},
+      {"id = 2,", "id = 2, links = [{ address = '10.0.0.2', router_address = '10.0.0.253' }],", "links"},
+      {"version = 1", "version = 1\ngeneve_device = 'eth0'", "Geneve needs bgp with one router_address"},
       {"100.64.0.0/16", "100.64.0.1/16", "beyond its prefix length"},
       {"version = 1", "version = 1\nserver_settings = 'id = 5'", "core-1/server.toml"}};
   for (const auto& entry : cases) {

@@ -78,7 +78,20 @@ Report run_init(const std::filesystem::path& plan_path, const std::filesystem::p
                     {"directory", directory.string()},
                     {"services", fmt::format("{}", fmt::join(list_host_services(host), " "))}});
   }
-  return {{{"hosts", rows}}, format_table(rows, {"host", "directory", "services"}), std::move(warnings)};
+  Report report{{{"hosts", rows}}, format_table(rows, {"host", "directory", "services"}), std::move(warnings)};
+  if (!plan.bgp) return report;
+  Json& routers = report.json["routers"];
+  for (const IpAddress& address : plan.bgp->router_addresses) {
+    routers.push_back({{"router", address.to_string()},
+                       {"directory", (output_directory / "routers" / address.to_string()).string()}});
+  }
+  report.text += '\n' + format_table(routers, {"router", "directory"});
+  if (plan.private_prefixes.empty()) {
+    report.warnings.emplace_back(
+        "the plan has no private_prefixes, so subscribers can reach every address of the private network that is not "
+        "a server's, a gateway's, a ledger member's or a router's");
+  }
+  return report;
 }
 
 Report run_ledger_bootstrap(const GroupAccess& access) {

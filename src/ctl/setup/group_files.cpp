@@ -2,31 +2,34 @@
 
 #include <fmt/ranges.h>
 
-#include <map>
-
 #include "crypto/keys.h"
-#include "ctl/setup/bird_template.h"
 #include "ctl/setup/certificates.h"
+#include "ctl/setup/group_ports.h"
+#include "ctl/setup/routing_files.h"
 #include "net/files.h"
 
 namespace stackbond {
 namespace {
 
-constexpr uint16_t ledger_port = 2379;
-constexpr uint16_t control_port = 4701;
-constexpr uint16_t tunnel_port = 4702;
-constexpr uint16_t trunk_port = 4703;
-constexpr uint16_t server_monitoring_port = 4704;
-constexpr uint16_t gateway_monitoring_port = 4705;
 constexpr const char* core_device = "sbcore0";
 constexpr const char* file_header = "# Written by `stackbondctl init`.\nversion = 1\n";
-
-// Contents by file name.
-using Files = std::map<std::string, std::string>;
 
 void write_files(const std::filesystem::path& directory, const Files& files) {
   create_private_directory(directory);
   for (const auto& [name, text] : files) write_file_atomically(directory / name, text);
+}
+
+void write_directories(const std::filesystem::path& parent, const std::map<std::string, Files>& files_by_directory) {
+  if (!files_by_directory.empty()) create_private_directory(parent);
+  for (const auto& [name, files] : files_by_directory) write_files(parent / name, files);
+}
+
+// Returns a TOML array of the strings that `format_element` returns.
+template <typename Element, typename Formatter>
+std::string format_string_array(const std::vector<Element>& elements, Formatter format_element) {
+  std::vector<std::string> texts;
+  for (const Element& element : elements) texts.push_back('"' + std::invoke(format_element, element) + '"');
+  return fmt::format("[{}]", fmt::join(texts, ", "));
 }
 
 // The directory appears complete or not at all, so a missing file later is an error and never means a new key.
@@ -61,11 +64,6 @@ key_file = "host.key"
                      fmt::join(endpoints, "\", \""));
 }
 
-SocketAddress get_published_address(const GroupPlan& plan, const HostPlan& host) {
-  return {host.public_address ? *host.public_address : IpAddress::parse(plan.published_address.host).value(),
-          plan.published_address.port};
-}
-
 std::string format_announcement(const GroupPlan& plan, const char* device) {
   return plan.bgp ? fmt::format("announce_device = \"{}\"\n", device) : "";
 }
@@ -75,56 +73,60 @@ std::string format_monitoring_table(const HostPlan& host, uint16_t port) {
 }
 
 std::string format_server_config(const GroupPlan& plan, const HostPlan& host) {
+  const auto add_port = [&](const IpAddress& address) {
+    return SocketAddress{address, plan.published_address.port}.to_string();
+  };
   return fmt::format(R"(id = {}
 name = "{}"
 group_key_file = "group.key"
 identity_key_file = "identity.key"
-published_addresses = ["{}"]
+published_addresses = {}
 control_address = "{}"
 tunnel_address = "{}"
 {}{}
 {})",
-                     host.id, host.name, get_published_address(plan, host).to_string(),
+                     host.id, host.name, format_string_array(host.published_addresses, add_port),
                      format_address(host, control_port), format_address(host, tunnel_port),
                      format_announcement(plan, "sbserver0"), plan.server_settings,
                      format_monitoring_table(host, server_monitoring_port));
 }
 
+std::string format_core_port(const GroupPlan& plan, const HostPlan& host) {
+  if (!plan.geneve_device) return fmt::format("kind = \"tun\"\ndevice = \"{}\"\n", core_device);
+  if (plan.geneve_device) {
+    return fmt::format("kind = \"geneve\"\ndevice = \"{}\"\nlocal_address = \"{}\"\nremote_address = \"{}\"\n",
+                       *plan.geneve_device, SocketAddress{host.links.front().host_address, geneve_port}.to_string(),
+                       SocketAddress{host.links.front().router_address, geneve_port}.to_string());
+  }
+  const auto format_router = [](const RouterLink& link) { return link.router_address.to_string(); };
+  return fmt::format("kind = \"ip\"\nrouters = {}\n", format_string_array(host.links, format_router));
+}
+
 std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
+  const std::string private_prefixes =
+      plan.private_prefixes.empty()
+          ? ""
+          : fmt::format("# private_prefixes = {}\n", format_string_array(plan.private_prefixes, &IpPrefix::to_string));
   return fmt::format(R"(id = {}
 name = "{}{}"
 group_key_file = "group.key"
 trunk_address = "{}"
-{}{}
+{}{}{}
 [core_port]
-kind = "tun"
-device = "{}"
-
+{}
 {})",
                      host.id, host.name, host.is_server ? "-gateway" : "", format_address(host, trunk_port),
-                     format_announcement(plan, "sbgateway0"), plan.gateway_settings, core_device,
-                     format_monitoring_table(host, gateway_monitoring_port));
+                     private_prefixes, format_announcement(plan, "sbgateway0"), plan.gateway_settings,
+                     format_core_port(plan, host), format_monitoring_table(host, gateway_monitoring_port));
 }
 
 // The device and its routes end with the gateway. The blackhole routes then keep packets from returning to the router.
 std::string format_gateway_routes(const GroupPlan& plan) {
+  if (plan.geneve_device) return "# Only a TUN core port needs routes on the gateway's host.\n";
   std::string text;
   for (const IpPrefix& prefix : plan.subscriber_prefixes) {
     text += fmt::format("route replace {0} dev {1}\nroute replace blackhole {0} metric 4096\n", prefix.to_string(),
                         core_device);
-  }
-  return text;
-}
-
-std::string format_bird_config(const BgpPlan& bgp, const HostPlan& host) {
-  const std::map<std::string, std::string> definitions{{"host_address", host.address.to_string()},
-                                                       {"host_as", std::to_string(bgp.host_as)},
-                                                       {"router_address", bgp.router_address.to_string()},
-                                                       {"router_as", std::to_string(bgp.router_as)}};
-  std::string text = bird_template;
-  for (const auto& [name, value] : definitions) {
-    const size_t start = text.find("\ndefine " + name + " = ");
-    text.replace(start, text.find(';', start) - start, fmt::format("\ndefine {} = {}", name, value));
   }
   return text;
 }
@@ -157,7 +159,7 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
     add_config("ledger.toml", fmt::format("endpoint = \"{}\"\n", format_address(host, ledger_port)));
   if (host.is_server || host.is_gateway) {
     files["monitoring.token"] = read_whole_file(secrets / "monitoring.token");
-    if (plan.bgp) files["bird.conf"] = format_bird_config(*plan.bgp, host);
+    if (plan.bgp) files["bird.conf"] = format_host_bird_config(*plan.bgp, host);
   }
   if (host.is_gateway) {
     add_config("gateway.toml", format_gateway_config(plan, host));
@@ -165,8 +167,8 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
   }
   if (host.is_server) {
     add_config("server.toml", format_server_config(plan, host));
-    files["server.ip"] =
-        fmt::format("address replace {} dev lo\n", get_published_address(plan, host).address.to_string());
+    for (const IpAddress& address : host.published_addresses)
+      files["server.ip"] += fmt::format("address replace {} dev lo\n", address.to_string());
     files["identity.key"] = read_whole_file(secrets / "identity.key");
   }
   return files;
@@ -186,8 +188,8 @@ void write_group_files(const GroupPlan& plan, const std::filesystem::path& outpu
   }
   std::map<std::string, Files> files_by_host;
   for (const HostPlan& host : plan.hosts) files_by_host[host.name] = make_host_files(plan, host, secrets);
-  create_private_directory(hosts);
-  for (const auto& [name, files] : files_by_host) write_files(hosts / name, files);
+  write_directories(hosts, files_by_host);
+  write_directories(output_directory / "routers", make_router_files(plan));
 }
 
 std::vector<std::string> list_host_services(const HostPlan& host) {

@@ -8,20 +8,29 @@
 
 namespace stackbond {
 
+// Both ends of the BGP session between a host and a router, which are on one Ethernet network.
+struct RouterLink {
+  IpAddress host_address;
+  IpAddress router_address;
+};
+
 struct HostPlan {
   uint16_t id = 0;
   std::string name;
   // On the private network.
   IpAddress address;
-  // Set on servers of a group that is published under a DNS name.
-  std::optional<IpAddress> public_address;
+  // The addresses at which sites reach this host. Empty unless it is a server.
+  std::vector<IpAddress> published_addresses;
+  // One for each element of BgpPlan::router_addresses. Empty unless the host is a server or a gateway.
+  std::vector<RouterLink> links;
   bool is_ledger_member = false;
   bool is_server = false;
   bool is_gateway = false;
 };
 
 struct BgpPlan {
-  IpAddress router_address;
+  // One for each router. It is also the router's identifier.
+  std::vector<IpAddress> router_addresses;
   uint32_t router_as = 0;
   uint32_t host_as = 0;
 };
@@ -30,9 +39,15 @@ struct BgpPlan {
 struct GroupPlan {
   // What sites dial: an IP address that every server has, or a DNS name.
   HostAndPort published_address;
+  // The addresses that every server has.
+  std::vector<IpAddress> anycast_addresses;
   // They cover every pool and every routed prefix.
   std::vector<IpPrefix> subscriber_prefixes;
+  // No subscriber may reach them. Unless empty, they cover every host and every router.
+  std::vector<IpPrefix> private_prefixes;
   std::optional<BgpPlan> bgp;
+  // The gateways' interface toward the router, if the core port is Geneve.
+  std::optional<std::string> geneve_device;
   std::vector<HostPlan> hosts;
   // TOML text that is copied into each server's or gateway's file.
   std::string server_settings;

@@ -1,0 +1,240 @@
+#include "ctl/setup/routing_files.h"
+
+#include <fmt/ranges.h>
+
+#include <array>
+#include <set>
+
+#include "ctl/setup/group_ports.h"
+
+namespace stackbond {
+namespace {
+
+struct AddressFamily {
+  bool is_ipv4;
+  // BIRD's and nftables' keywords are "ipv" and "ip" followed by these.
+  const char* bird_suffix;
+  const char* nftables_suffix;
+  const char* default_prefix;
+};
+
+constexpr std::array address_families{AddressFamily{true, "4", "", "0.0.0.0/0"},
+                                      AddressFamily{false, "6", "6", "::/0"}};
+
+std::vector<std::string> select_prefixes(const std::vector<IpPrefix>& prefixes, const AddressFamily& family) {
+  std::vector<std::string> texts;
+  for (const IpPrefix& prefix : prefixes) {
+    if (prefix.address.is_ipv4() == family.is_ipv4) texts.push_back(prefix.to_string());
+  }
+  return texts;
+}
+
+IpPrefix make_host_prefix(const IpAddress& address) {
+  return {address, static_cast<uint8_t>(address.is_ipv4() ? 32 : 128)};
+}
+
+// `channels` completes the template from which every BGP session of the file inherits.
+std::string format_bird_preamble(const IpAddress& router_id, const std::string& channels) {
+  return fmt::format(R"(# Written by `stackbondctl init`. routing.md explains it.
+router id {};
+log syslog all;
+
+protocol device {{}}
+
+# A silent peer is down after 200 ms.
+protocol bfd {{
+  accept ipv4 direct;
+  strict bind;
+  interface "*" {{ interval 50 ms; multiplier 4; }};
+}}
+
+template bgp session {{
+  # Listen on the private address only, even before the host has it.
+  free bind;
+  strict bind;
+  bfd;
+  # Graceful restart would keep the routes of a host that has failed.
+  graceful restart off;
+  connect delay time 1;
+  connect retry time 2;
+  error wait time 1, 5;
+{}}}
+)",
+                     router_id.to_string(), channels);
+}
+
+std::string format_host_tables(const AddressFamily& family) {
+  return fmt::format(R"(
+# Kernel table 147 has the routes that this host serves, and table 148 those for which it is the standby.
+ipv{0} table active{0};
+ipv{0} table standby{0};
+protocol kernel {{ kernel table 147; learn; ipv{0} {{ table active{0}; import all; export none; }}; }}
+protocol kernel {{ kernel table 148; learn; ipv{0} {{ table standby{0}; import all; export none; }}; }}
+protocol pipe {{ table active{0}; peer table master{0}; import none; export filter {{ preference = 20; accept; }}; }}
+protocol pipe {{
+  table standby{0};
+  peer table master{0};
+  import none;
+  export filter {{ preference = 10; accept; }};
+}}
+# The default route of the routers that announce one.
+protocol kernel {{ merge paths; ipv{0} {{ import none; export where source = RTS_BGP; }}; }}
+)",
+                     family.bird_suffix);
+}
+
+std::string get_geneve_device_name(const HostPlan& host) { return fmt::format("sbgeneve{}", host.id); }
+
+// The router accepts from a host only the addresses of its roles.
+std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, const AddressFamily& family) {
+  std::string rules;
+  for (const IpAddress& address : host.published_addresses) {
+    if (address.is_ipv4() == family.is_ipv4)
+      rules += fmt::format("if net = {} then accept; ", make_host_prefix(address).to_string());
+  }
+  if (host.is_gateway && !select_prefixes(plan.subscriber_prefixes, family).empty()) {
+    rules += fmt::format("if net ~ subscribers{} then {{ {}accept; }} ", family.bird_suffix,
+                         plan.geneve_device ? fmt::format("ifname = \"{}\"; ", get_geneve_device_name(host)) : "");
+  }
+  return fmt::format("  ipv{} {{ import filter {{ {}reject; }}; }};\n", family.bird_suffix, rules);
+}
+
+std::string format_router_bird_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
+  std::string channels;
+  std::string protocols;
+  for (const AddressFamily& family : address_families) {
+    channels += fmt::format("  ipv{} {{ export where net = {}; next hop self; }};\n", family.bird_suffix,
+                            family.default_prefix);
+    const std::vector<std::string> prefixes = select_prefixes(plan.subscriber_prefixes, family);
+    protocols += fmt::format(R"(
+protocol kernel {{
+  merge paths on limit 255;
+  # Learns the router's default route, which the hosts get.
+  learn;
+  ipv{} {{ import where net = {}; export all; }};
+}}
+)",
+                             family.bird_suffix, family.default_prefix);
+    if (prefixes.empty()) continue;
+    protocols += fmt::format(R"(define subscribers{0} = [ {1}+ ];
+# A packet for an address that no gateway announces must not follow the default route and return.
+protocol static {{ ipv{0} {{ preference 1; }}; route {2} blackhole; }}
+)",
+                             family.bird_suffix, fmt::join(prefixes, "+, "), fmt::join(prefixes, " blackhole; route "));
+  }
+  for (const HostPlan& host : plan.hosts) {
+    if (host.links.empty()) continue;
+    const RouterLink& link = host.links.at(router_index);
+    protocols +=
+        fmt::format("\nprotocol bgp '{}' from session {{\n  local {} as {};\n  neighbor {} as {};\n", host.name,
+                    link.router_address.to_string(), bgp.router_as, link.host_address.to_string(), bgp.host_as);
+    for (const AddressFamily& family : address_families) protocols += format_import_filter(plan, host, family);
+    protocols += "}\n";
+  }
+  return format_bird_preamble(bgp.router_addresses[router_index], channels) + protocols;
+}
+
+std::vector<IpPrefix> list_private_prefixes(const GroupPlan& plan) {
+  if (!plan.private_prefixes.empty()) return plan.private_prefixes;
+  std::set<IpAddress> addresses;
+  for (const HostPlan& host : plan.hosts) {
+    addresses.insert(host.address);
+    for (const RouterLink& link : host.links) addresses.insert({link.host_address, link.router_address});
+  }
+  std::vector<IpPrefix> prefixes;
+  for (const IpAddress& address : addresses) prefixes.push_back(make_host_prefix(address));
+  return prefixes;
+}
+
+// The gateways drop what subscribers send to the private network through their bundles. This drops what arrives from
+// anywhere else, such as a site's uplink. It keeps no connection state, so either router can carry either direction.
+std::string format_router_filter(const GroupPlan& plan) {
+  std::string rules;
+  for (const AddressFamily& family : address_families) {
+    const std::vector<std::string> prefixes = select_prefixes(list_private_prefixes(plan), family);
+    if (prefixes.empty()) continue;
+    rules += fmt::format(R"(    ip{0} daddr {{ {1} }} ip{0} saddr {{ {1} }} fib saddr . iif oif exists accept
+    ip{0} daddr {{ {1} }} meta l4proto {{ tcp, udp }} th dport $private_ports counter drop
+)",
+                         family.nftables_suffix, fmt::join(prefixes, ", "));
+  }
+  return fmt::format(R"(# Written by `stackbondctl init`. Only the private network reaches the group's private ports.
+# BGP, the ledger, BFD, the servers and gateways, and Geneve.
+define private_ports = {{ 179, {}-{}, 3784, {}-4899, {} }}
+
+table inet stackbond
+delete table inet stackbond
+table inet stackbond {{
+  chain private_network {{
+    type filter hook prerouting priority raw;
+{}  }}
+}}
+)",
+                     ledger_port, ledger_port + 3, control_port, geneve_port, rules);
+}
+
+std::string format_geneve_devices(const GroupPlan& plan) {
+  std::string text;
+  for (const HostPlan& host : plan.hosts) {
+    if (!host.is_gateway) continue;
+    text += fmt::format("link add {} up mtu 1500 type geneve id 0 innerprotoinherit remote {} dstport {}\n",
+                        get_geneve_device_name(host), host.links.front().host_address.to_string(), geneve_port);
+  }
+  return text;
+}
+
+constexpr const char* router_kernel_settings = R"(# Written by `stackbondctl init`.
+net.ipv4.ip_forward = 1
+net.ipv6.conf.all.forwarding = 1
+# Spread the channels of one site over the servers by their ports.
+net.ipv4.fib_multipath_hash_policy = 1
+net.ipv6.fib_multipath_hash_policy = 1
+# A packet between two subscribers leaves through the interface on which it arrived.
+net.ipv4.conf.*.send_redirects = 0
+# During a handover, a subscriber's packets come from another gateway than the one that its route names.
+net.ipv4.conf.all.rp_filter = 2
+)";
+
+}  // namespace
+
+std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
+  std::string channels;
+  std::string protocols;
+  for (const AddressFamily& family : address_families) {
+    // A longer AS path makes the routers prefer the holder of a shard to its standby.
+    channels += fmt::format(R"(  ipv{0} {{
+    import where net = {1};
+    export filter {{
+      if source != RTS_INHERIT then reject;
+      if preference = 10 then {{ bgp_path.prepend({2}); bgp_path.prepend({2}); bgp_path.prepend({2}); }}
+      accept;
+    }};
+    next hop self;
+  }};
+)",
+                            family.bird_suffix, family.default_prefix, bgp.host_as);
+    protocols += format_host_tables(family);
+  }
+  protocols += '\n';
+  for (const RouterLink& link : host.links) {
+    protocols +=
+        fmt::format("protocol bgp '{0}' from session {{ local {1} as {2}; neighbor {0} as {3}; }}\n",
+                    link.router_address.to_string(), link.host_address.to_string(), bgp.host_as, bgp.router_as);
+  }
+  return format_bird_preamble(host.address, channels) + protocols;
+}
+
+std::map<std::string, Files> make_router_files(const GroupPlan& plan) {
+  std::map<std::string, Files> files_by_router;
+  if (!plan.bgp) return files_by_router;
+  for (size_t index = 0; index < plan.bgp->router_addresses.size(); ++index) {
+    Files& files = files_by_router[plan.bgp->router_addresses[index].to_string()];
+    files = {{"bird.conf", format_router_bird_config(plan, *plan.bgp, index)},
+             {"filter.nft", format_router_filter(plan)},
+             {"sysctl.conf", router_kernel_settings}};
+    if (plan.geneve_device) files["geneve.ip"] = format_geneve_devices(plan);
+  }
+  return files_by_router;
+}
+
+}  // namespace stackbond
