@@ -1,59 +1,105 @@
 # Prometheus alert rules for one stackbond group. `critical` means that subscribers are without service.
 groups:
-  - name: stackbond
+  # The problems of `stackbondctl status`, as `stackbondctl web` exports them. Each has its severity as a label.
+  - name: stackbond-health
     rules:
+      - alert: StackbondHealthUnknown
+        expr: absent(stackbond_group_spare_bundles)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "`stackbondctl web` does not answer, so no other problem of the group raises an alert"
+
+      - alert: StackbondLedgerUnavailable
+        expr: max without (message) (stackbond_problem{code="ledger_unavailable"})
+        for: 30s
+        annotations: &problem
+          # The message is no label of the alert, because a change of its text must not restart the `for` period.
+          summary: >-
+            {{ with printf "stackbond_problem{code=%q, subject=%q}" $labels.code $labels.subject | query }}
+            {{- . | first | label "message" }}{{ else }}{{ $labels.code }} {{ $labels.subject }}{{ end }}
+
+      - alert: StackbondNoServer
+        expr: max without (message) (stackbond_problem{code="no_server"})
+        for: 30s
+        annotations: *problem
+
+      - alert: StackbondShardUnserved
+        expr: max without (message) (stackbond_problem{code="shard_unserved"})
+        for: 30s
+        annotations: *problem
+
+      - alert: StackbondBundlesOrphaned
+        expr: max without (message) (stackbond_problem{code="bundles_orphaned"})
+        for: 30s
+        annotations: *problem
+
+      - alert: StackbondProcessDown
+        expr: max without (message) (stackbond_problem{code="process_down"})
+        for: 1m
+        annotations: *problem
+
+      - alert: StackbondProcessNotReady
+        expr: max without (message) (stackbond_problem{code="process_not_ready"})
+        for: 1m
+        annotations: *problem
+
+      - alert: StackbondShardUnreachable
+        expr: max without (message) (stackbond_problem{code="shard_unreachable"})
+        for: 1m
+        annotations: *problem
+
+      - alert: StackbondShardUnprotected
+        expr: max without (message) (stackbond_problem{code="shard_unprotected"})
+        for: 5m
+        annotations: *problem
+
+      - alert: StackbondLedgerMemberDown
+        expr: max without (message) (stackbond_problem{code="ledger_member_down"})
+        for: 1m
+        annotations: *problem
+
+      - alert: StackbondPoolWithoutGateway
+        expr: max without (message) (stackbond_problem{code="pool_without_gateway"})
+        for: 5m
+        annotations: *problem
+
+      - alert: StackbondNoFreeAddress
+        expr: max without (message) (stackbond_problem{code="no_free_address"})
+        for: 5m
+        annotations: *problem
+
+      - alert: StackbondNoRoom
+        expr: max without (message) (stackbond_problem{code="no_room"})
+        for: 5m
+        annotations: *problem
+
+      - alert: StackbondNoFailoverCapacity
+        expr: max without (message) (stackbond_problem{code="no_failover_capacity"})
+        for: 5m
+        annotations: *problem
+
+      - alert: StackbondServerOverloaded
+        expr: max without (message) (max_over_time(stackbond_problem{code="server_overloaded"}[1m]))
+        for: 5m
+        annotations: *problem
+
+  # Events and rates, from the counters of the servers and gateways.
+  - name: stackbond-counters
+    rules:
+      - alert: StackbondScrapeFailed
+        expr: up{job=~"stackbond-.*"} == 0 unless on () stackbond_problem{code="process_down"}
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.job }} at {{ $labels.instance }}"
+
       - alert: StackbondOwnerFailed
         expr: sum(increase(stackbond_server_epoch_changes_total{reason="owner_failure"}[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: Bundles have moved because their owner failed
           description: "`stackbondctl show servers` names an evicted server. A server that restarted is listed as ready."
-
-      - alert: StackbondProcessDown
-        expr: up{job=~"stackbond-(server|gateway)"} == 0
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer"
-
-      - alert: StackbondServerNotReady
-        expr: stackbond_server_ready == 0 and stackbond_server_draining == 0
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "The server at {{ $labels.instance }} cannot take bundles"
-          description: Its /readyz states the cause.
-
-      - alert: StackbondNoGateway
-        expr: absent(stackbond_gateway_ready == 1)
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: No gateway is ready
-
-      - alert: StackbondShardUnserved
-        expr: >
-          count by (shard) (count_over_time(stackbond_gateway_shard_protected[1d]))
-          unless count by (shard) (stackbond_gateway_shard_protected)
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: "No gateway serves the pools of gateway id {{ $labels.shard }}"
-
-      - alert: StackbondLedgerUnavailable
-        expr: max(stackbond_server_ledger_quorum) == 0
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: No server reaches a ledger with a quorum
-          description: Established bundles carry traffic, but no site can join and no bundle can move.
-
-      - alert: StackbondBundlesOrphaned
-        expr: sum(stackbond_server_coordinated_bundles{state="orphaned"}) > 0
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} bundles have lost their owner and found no other"
 
       - alert: StackbondJoinsRefused
         expr: >
@@ -62,22 +108,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The group refuses joins with {{ $labels.reason }}"
-
-      - alert: StackbondNoFailoverCapacity
-        expr: >
-          sum(stackbond_server_max_bundles * stackbond_server_ready) - max(stackbond_server_max_bundles * stackbond_server_ready)
-          < sum(stackbond_server_bundles)
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: A server failure would leave bundles without an owner
-
-      - alert: StackbondServerOverloaded
-        expr: avg_over_time(stackbond_server_utilization_ratio[5m]) > 0.85
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "A worker at {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its CPU or buffers"
 
       - alert: StackbondPacketLoss
         expr: >

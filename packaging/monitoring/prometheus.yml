@@ -1,4 +1,4 @@
-# An example configuration of Prometheus. The alert rules and the dashboard rely on the two job names.
+# An example configuration of Prometheus. The alert rules and the dashboard rely on the job names.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -18,3 +18,8 @@ scrape_configs:
       credentials_file: monitoring.token
     static_configs:
       - targets: ["10.0.1.1:4705"]
+
+  # `stackbondctl web` on the host of Prometheus. Most alerts come from it.
+  - job_name: stackbond-health
+    static_configs:
+      - targets: ["127.0.0.1:4706"]

@@ -1,8 +1,6 @@
 #include "monitoring/metrics.h"
 
 #include <fmt/core.h>
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -14,7 +12,7 @@ namespace stackbond {
 namespace {
 
 using prometheus::MetricType;
-using Labels = std::vector<prometheus::ClientMetric::Label>;
+using Labels = MetricList::Labels;
 using CounterMap = google::protobuf::Map<std::string, uint64_t>;
 
 constexpr std::array join_bucket_limits_ms{2, 5, 10, 25, 50, 100, 250, 500};
@@ -22,46 +20,21 @@ const std::time_t process_start_time = std::time(nullptr);
 
 std::map<std::string, uint64_t> sort_counters(const CounterMap& counters) { return {counters.begin(), counters.end()}; }
 
-class MetricList {
- public:
-  void add_gauge(const std::string& name, const std::string& help, auto value, Labels labels = {}) {
-    add_metric(name, help, MetricType::Gauge, std::move(labels)).gauge.value = static_cast<double>(value);
+void add_counters_by_reason(const std::string& name, const std::string& help, const CounterMap& counters, Labels labels,
+                            MetricList& metrics) {
+  labels.push_back({"reason"});
+  for (const auto& [reason, count] : sort_counters(counters)) {
+    labels.back().value = reason;
+    metrics.add_counter(name, help, count, labels);
   }
+}
 
-  void add_counter(const std::string& name, const std::string& help, auto value, Labels labels = {}) {
-    add_metric(name, help, MetricType::Counter, std::move(labels)).counter.value = static_cast<double>(value);
+void add_named_counters(const std::string& kind, const CounterMap& counters, MetricList& metrics) {
+  for (const auto& [name, count] : sort_counters(counters)) {
+    metrics.add_counter(fmt::format("stackbond_{}_{}_total", kind, name),
+                        fmt::format("The counter {} of stackbondctl show {}s --json.", name, kind), count);
   }
-
-  void add_counters_by_reason(const std::string& name, const std::string& help, const CounterMap& counters,
-                              Labels labels = {}) {
-    labels.push_back({"reason"});
-    for (const auto& [reason, count] : sort_counters(counters)) {
-      labels.back().value = reason;
-      add_counter(name, help, count, labels);
-    }
-  }
-
-  void add_named_counters(const std::string& kind, const CounterMap& counters) {
-    for (const auto& [name, count] : sort_counters(counters)) {
-      add_counter(fmt::format("stackbond_{}_{}_total", kind, name),
-                  fmt::format("The counter {} of stackbondctl show {}s --json.", name, kind), count);
-    }
-  }
-
-  prometheus::ClientMetric& add_metric(const std::string& name, const std::string& help, MetricType type,
-                                       Labels labels = {}) {
-    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) family = families_.insert(family, {name, help, type});
-    prometheus::ClientMetric& metric = family->metric.emplace_back();
-    metric.label = std::move(labels);
-    return metric;
-  }
-
-  [[nodiscard]] std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  std::vector<prometheus::MetricFamily> families_;
-};
+}
 
 void add_join_histogram(const management::ServerStatus& status, MetricList& metrics) {
   auto& histogram =
@@ -96,13 +69,13 @@ void add_server_metrics(const management::ServerStatus& status, MetricList& metr
   add_gauge("buffer_bytes", "Packet buffers in use.", status.buffer_bytes());
   add_gauge("max_buffer_bytes", "The limit of the packet buffers.", status.max_buffer_bytes());
   add_gauge("utilization_ratio", "The highest CPU or buffer utilization of any worker.", status.utilization());
-  metrics.add_counters_by_reason("stackbond_server_dropped_datagrams_total", "Datagrams that the server dropped.",
-                                 status.dropped_datagrams());
-  metrics.add_counters_by_reason("stackbond_server_refusals_total", "Refusals of joins.", status.refusals());
-  metrics.add_counters_by_reason("stackbond_server_epoch_changes_total",
-                                 "Changes of owner or epoch among the bundles that the server coordinates.",
-                                 status.epoch_changes());
-  metrics.add_named_counters("server", status.counters());
+  add_counters_by_reason("stackbond_server_dropped_datagrams_total", "Datagrams that the server dropped.",
+                         status.dropped_datagrams(), {}, metrics);
+  add_counters_by_reason("stackbond_server_refusals_total", "Refusals of joins.", status.refusals(), {}, metrics);
+  add_counters_by_reason("stackbond_server_epoch_changes_total",
+                         "Changes of owner or epoch among the bundles that the server coordinates.",
+                         status.epoch_changes(), {}, metrics);
+  add_named_counters("server", status.counters(), metrics);
   add_join_histogram(status, metrics);
 }
 
@@ -121,8 +94,8 @@ void add_direction_metrics(const management::DirectionCounters& counters, const 
                       counters.delivered_packets(), labels);
   metrics.add_counter("stackbond_gateway_queue_dropped_packets_total",
                       "Packets dropped before they had a sequence number.", counters.queue_dropped_packets(), labels);
-  metrics.add_counters_by_reason("stackbond_gateway_lost_packets_total", "The sum of the bundles' loss counters.",
-                                 counters.lost_packets_by_reason(), labels);
+  add_counters_by_reason("stackbond_gateway_lost_packets_total", "The sum of the bundles' loss counters.",
+                         counters.lost_packets_by_reason(), labels, metrics);
 }
 
 // A shard's counters move with it to another gateway. Without its label, the move would look like a burst of traffic.
@@ -147,7 +120,7 @@ void add_gateway_metrics(const management::GatewayStatus& status, const ShardTot
   metrics.add_gauge("stackbond_gateway_trunks", "Connections from the servers' workers.", status.trunk_count());
   metrics.add_gauge("stackbond_gateway_bundles", "Bundles that an owner has claimed.", status.bundle_count());
   for (const management::ShardStatus& shard : status.shards()) add_shard_metrics(shard, totals, metrics);
-  metrics.add_named_counters("gateway", status.counters());
+  add_named_counters("gateway", status.counters(), metrics);
 }
 
 void add_process_metrics(MetricList& metrics) {
@@ -163,7 +136,8 @@ void add_process_metrics(MetricList& metrics) {
 
 }  // namespace
 
-std::string format_metrics(const management::Response& response, const ShardTotals& totals, bool is_reload_successful) {
+std::string format_metrics(const management::Response& response, const ShardTotals& totals, bool is_reload_successful,
+                           CounterMaxima& maxima) {
   MetricList metrics;
   if (response.has_server()) add_server_metrics(response.server(), metrics);
   add_census_metrics(response.census(), metrics);
@@ -171,6 +145,7 @@ std::string format_metrics(const management::Response& response, const ShardTota
   add_process_metrics(metrics);
   metrics.add_gauge("stackbond_config_last_reload_successful", "0 if the latest SIGHUP found an error.",
                     is_reload_successful);
+  metrics.prevent_counter_decrease(maxima);
   return metrics.format_text();
 }
 

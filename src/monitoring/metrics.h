@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "monitoring/metric_list.h"
 #include "wire/management.pb.h"
 
 namespace stackbond {
@@ -12,6 +13,8 @@ using ShardTotals = std::map<uint32_t, management::BundleScan>;
 
 // Returns the Prometheus text format of a server's or a gateway's response, and of the calling process's resource use.
 // A label value is a shard or a name from the source code, so the number of series does not grow with the subscribers.
-std::string format_metrics(const management::Response& response, const ShardTotals& totals, bool is_reload_successful);
+// `maxima` carries the counters from one call to the next.
+std::string format_metrics(const management::Response& response, const ShardTotals& totals, bool is_reload_successful,
+                           CounterMaxima& maxima);
 
 }  // namespace stackbond

@@ -84,8 +84,8 @@ HttpResponse MonitoringService::serve_metrics() {
     scan_gateway(connection, /*includes_rows=*/false,
                  [&totals](const auto& page) { add_scan_totals(page, totals[page.shard_id()]); });
   }
-  return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
-          .body = format_metrics(response, totals, reloader_.is_last_reload_successful())};
+  return {.content_type = metrics_content_type,
+          .body = format_metrics(response, totals, reloader_.is_last_reload_successful(), counter_maxima_)};
 }
 
 HttpResponse MonitoringService::serve_health() const {

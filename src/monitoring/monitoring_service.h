@@ -6,6 +6,7 @@
 
 #include "crypto/group_keyring.h"
 #include "monitoring/http_server.h"
+#include "monitoring/metric_list.h"
 #include "net/config_reloader.h"
 #include "wire/management.pb.h"
 
@@ -57,6 +58,7 @@ class MonitoringService {
   ConfigReloader reloader_;
   // Concurrent scrapes take turns, so that the process answers one at a time.
   std::mutex scrape_mutex_;
+  CounterMaxima counter_maxima_;
   std::unique_ptr<HttpServer> http_server_;
 };
 

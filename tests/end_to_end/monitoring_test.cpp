@@ -83,6 +83,23 @@ class MonitoringTest : public LabTest {
     ASSERT_TRUE(wait_until([&] { return has_logged("server-0", expected_message); }));
   }
 
+  [[nodiscard]] std::unique_ptr<Process> start_web() const {
+    auto web = std::make_unique<Process>(
+        ProcessOptions{.arguments = make_command({ctl_program, "--config", directory / "ctl.toml", "web"}),
+                       .output_path = directory / "web.log"});
+    EXPECT_TRUE(wait_until([&] { return has_logged("web", "serving http://127.0.0.1:4706/"); }));
+    return web;
+  }
+
+  // `check_name` is a key of CHECKS in check_web_page.py.
+  void check_web_page(const std::string& check_name) const {
+    const std::unique_ptr<Process> web = start_web();
+    const CommandResult result =
+        run_command(make_command({"/usr/bin/python3", STACKBOND_SOURCE_DIRECTORY "/tests/end_to_end/check_web_page.py",
+                                  check_name, STACKBOND_PROGRAM_DIRECTORY, directory, std::to_string(web->get_id())}));
+    EXPECT_EQ(result.exit_status, 0) << result.output;
+  }
+
   [[nodiscard]] std::string list_diagnosis_codes() const {
     const json bundle = show_bundle();
     std::string codes;
@@ -93,21 +110,26 @@ class MonitoringTest : public LabTest {
 
 TEST_F(MonitoringTest, PrometheusScrapesTheLabAndAlertsOnAnOwnerCrash) {
   start_lab({.site_count = 3});
+  const std::unique_ptr<Process> web = start_web();
   const std::unique_ptr<Process> prometheus = start_prometheus();
+  const std::string health_metrics = fetch_metrics("127.0.0.1:4706");
   const std::string server_metrics = fetch_metrics("10.0.0.1:4704");
   const std::string gateway_metrics = fetch_metrics("10.0.1.1:4705");
-  for (const std::string& text : {server_metrics, gateway_metrics}) {
+  for (const std::string& text : {server_metrics, gateway_metrics, health_metrics}) {
     EXPECT_THAT(run_command({"promtool", "check", "metrics"}, nullptr, text), FieldsAre(0, ""));
   }
   const std::string rules = read_whole_file(monitoring_directory / "alerts.yml");
   const std::regex metric_name(R"(stackbond_\w+)");
   for (std::sregex_iterator match(rules.begin(), rules.end(), metric_name); match != std::sregex_iterator(); ++match) {
-    EXPECT_THAT(server_metrics + gateway_metrics, testing::ContainsRegex("\n" + match->str() + "[ {]"));
+    // A healthy group has no series of this name. The crash below makes one.
+    if (match->str() == "stackbond_problem") continue;
+    EXPECT_THAT(server_metrics + gateway_metrics + health_metrics,
+                testing::ContainsRegex("\n" + match->str() + "[ {]"));
   }
   EXPECT_THAT(fetch_url("http://10.0.0.1:4704/metrics", /*has_token=*/false), testing::EndsWith(" 401"));
   EXPECT_EQ(fetch_url("http://10.0.0.1:4704/readyz"), "ok\n 200");
   EXPECT_EQ(fetch_url("http://10.0.1.1:4705/readyz"), "ok\n 200");
-  ASSERT_TRUE(wait_until([&] { return query_prometheus("up == 1").size() == 4; }, 30s));
+  ASSERT_TRUE(wait_until([&] { return query_prometheus("up == 1").size() == 5; }, 30s));
   expect_dashboard_data();
   const std::string alert = R"(ALERTS{alertname="StackbondOwnerFailed", alertstate="firing"})";
   EXPECT_THAT(query_prometheus(alert), testing::IsEmpty());
@@ -116,6 +138,8 @@ TEST_F(MonitoringTest, PrometheusScrapesTheLabAndAlertsOnAnOwnerCrash) {
   const size_t owner_index = get_owner_index();
   signal_server(owner_index, SIGKILL);
   EXPECT_TRUE(wait_until([&] { return !query_prometheus(alert).empty(); }));
+  const std::string down_alert = fmt::format(R"(ALERTS{{alertname="StackbondProcessDown", subject={}}})", owner.dump());
+  EXPECT_TRUE(wait_until([&] { return !query_prometheus(down_alert).empty(); }));
   ASSERT_TRUE(wait_until([&] { return can_ping_core(); }));
   const json bundle = show_bundle();
   const json& change = bundle.at("epochs").at(0);
@@ -202,13 +226,43 @@ TEST_F(MonitoringTest, WebPageShowsTheGroupAndKeepsNamesAsText) {
                       nullptr, record.SerializeAsString());
   const std::unique_ptr<Process> server = start_iperf_server();
   const std::unique_ptr<Process> download = start_download();
-  const Process web({.arguments = make_command({ctl_program, "--config", directory / "ctl.toml", "web"}),
-                     .output_path = directory / "web.log"});
-  ASSERT_TRUE(wait_until([&] { return has_logged("web", "serving http://127.0.0.1:4706/"); }));
-  const CommandResult result =
-      run_command(make_command({"/usr/bin/python3", STACKBOND_SOURCE_DIRECTORY "/tests/end_to_end/check_web_page.py",
-                                "http://127.0.0.1:4706/", record.name()}));
-  EXPECT_EQ(result.exit_status, 0) << result.output;
+  check_web_page("navigation");
+}
+
+TEST_F(MonitoringTest, WebPageFindsAddressesAndKeepsFocusWhileItRefreshes) {
+  start_lab({.site_count = 2, .channels = {"a", "b"}});
+  const std::string public_key = run_ctl({"key", "generate", directory / "other.key"}).at("public_key");
+  std::string lines;
+  // The longer a name, the lower its address.
+  for (int index = 3000; index > 0; --index) lines += fmt::format("farm-{} {}\n", index, public_key);
+  write_text_file(directory / "subscribers.txt", lines);
+  std::ignore = run_ctl({"subscriber", "add", "--file", directory / "subscribers.txt"});
+  check_web_page("search_and_refresh");
+}
+
+TEST_F(MonitoringTest, WebPageShowsProblemsAndMarksOldData) {
+  start_lab({.server_count = 5, .max_bundles = 3, .site_count = 8, .channels = {"a", "b"}});
+  check_web_page("outages");
+}
+
+TEST_F(MonitoringTest, ServersStayReadyWhileAShardIsUnserved) {
+  start_lab({.server_keys = "gateways = 3"});
+  ASSERT_TRUE(wait_until([&] { return run_ctl({"status"}).at("problems").empty(); }));
+  // One of the two is the other's standby.
+  const json gateways = read_topology().at("gateways");
+  for (const int index : {1, 2}) check_system_call(kill(gateways.at(index).at("pid"), SIGSTOP), "kill");
+  ASSERT_TRUE(wait_until([&] {
+    const json servers = run_ctl({"show", "servers"}).at("servers");
+    return std::all_of(servers.begin(), servers.end(),
+                       [](const json& server) { return !server.at("unreachable_shards").empty(); });
+  }));
+  const json status = run_ctl({"status"});
+  EXPECT_EQ(status.at("problems").at(0).at("code"), "shard_unserved");
+  EXPECT_EQ(status.at("servers").at("ready"), 3);
+  EXPECT_GT(status.at("capacity").at("spare_bundles"), 0);
+  EXPECT_EQ(fetch_url("http://10.0.0.1:4704/readyz"), "ok\n 200");
+  EXPECT_EQ(run_ctl({"drain", "server-0", "--no-wait"}).at("state"), "draining");
+  for (const int index : {1, 2}) check_system_call(kill(gateways.at(index).at("pid"), SIGCONT), "kill");
 }
 
 }  // namespace

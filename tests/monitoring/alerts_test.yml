@@ -7,18 +7,8 @@ tests:
     interval: 30s
     input_series:
       - {series: 'up{job="stackbond-server", instance="a"}', values: 1x40}
-      - {series: 'stackbond_gateway_ready{instance="g"}', values: 1x40}
-      - {series: 'stackbond_gateway_shard_protected{instance="f", shard="1"}', values: 1x10 stale}
-      - {series: 'stackbond_gateway_shard_protected{instance="g", shard="1"}', values: _x10 0x30}
-      - {series: 'stackbond_server_ready{instance="a"}', values: 1x40}
-      - {series: 'stackbond_server_ready{instance="b"}', values: 1x40}
-      - {series: 'stackbond_server_ready{instance="c"}', values: 0x40}
-      - {series: 'stackbond_server_draining{instance="c"}', values: 1x40}
-      - {series: 'stackbond_server_max_bundles{instance="a"}', values: 100x40}
-      - {series: 'stackbond_server_max_bundles{instance="b"}', values: 100x40}
-      - {series: 'stackbond_server_bundles{instance="a"}', values: 100x40}
-      - {series: 'stackbond_server_ledger_quorum{instance="a"}', values: 1x40}
-      - {series: 'stackbond_server_ledger_quorum{instance="b"}', values: 0x40}
+      - {series: stackbond_group_spare_bundles, values: 5x40}
+      - {series: 'stackbond_problem{code="maintenance", severity="notice"}', values: 1x40}
       - {series: 'stackbond_server_epoch_changes_total{reason="planned_move"}', values: 0+10x40}
       - {series: 'stackbond_server_refusals_total{reason="unknown_subscriber"}', values: 0+10x40}
       - {series: 'stackbond_gateway_delivered_packets_total{direction="down"}', values: 0+1000x40}
@@ -31,16 +21,19 @@ tests:
     interval: 30s
     input_series:
       - {series: 'up{job="stackbond-gateway", instance="g"}', values: 0x40}
-      - {series: 'stackbond_gateway_shard_protected{instance="g", shard="1"}', values: 0x10 stale}
-      - {series: 'stackbond_server_ready{instance="a"}', values: 1x40}
-      - {series: 'stackbond_server_ready{instance="b"}', values: 0x40}
-      - {series: 'stackbond_server_draining{instance="b"}', values: 0x40}
-      - {series: 'stackbond_server_max_bundles{instance="a"}', values: 100x40}
-      - {series: 'stackbond_server_max_bundles{instance="b"}', values: 100x40}
-      - {series: 'stackbond_server_bundles{instance="a"}', values: 10x40}
-      - {series: 'stackbond_server_ledger_quorum{instance="a"}', values: 0x40}
-      - {series: 'stackbond_server_utilization_ratio{instance="a"}', values: 0.9x40}
-      - {series: 'stackbond_server_coordinated_bundles{state="orphaned"}', values: 3x40}
+      - {series: 'stackbond_problem{code="ledger_unavailable"}', values: 1x40}
+      - {series: 'stackbond_problem{code="no_server"}', values: 1x40}
+      - {series: 'stackbond_problem{code="shard_unserved"}', values: 1x40}
+      - {series: 'stackbond_problem{code="bundles_orphaned"}', values: 1x40}
+      - {series: 'stackbond_problem{code="process_not_ready"}', values: 1x40}
+      - {series: 'stackbond_problem{code="shard_unreachable"}', values: 1x40}
+      - {series: 'stackbond_problem{code="shard_unprotected"}', values: 1x40}
+      - {series: 'stackbond_problem{code="ledger_member_down"}', values: 1x40}
+      - {series: 'stackbond_problem{code="pool_without_gateway"}', values: 1x40}
+      - {series: 'stackbond_problem{code="no_free_address"}', values: 1x40}
+      - {series: 'stackbond_problem{code="no_room"}', values: 1x40}
+      - {series: 'stackbond_problem{code="no_failover_capacity"}', values: 1x40}
+      - {series: 'stackbond_problem{code="server_overloaded"}', values: 1x40}
       - {series: 'stackbond_server_epoch_changes_total{reason="owner_failure"}', values: 0x36 7x3}
       - {series: 'stackbond_server_refusals_total{reason="server_full"}', values: 0+10x40}
       - {series: 'stackbond_server_join_duration_seconds_bucket{le="0.25"}', values: 0+90x40}
@@ -53,4 +46,20 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 14}]
+        exp_samples: [{labels: "{}", value: 21}]
+
+  - name: a problem alerts once, with its severity and its current message
+    interval: 30s
+    input_series:
+      - {series: 'up{job="stackbond-server", instance="a"}', values: 0x4}
+      - series: 'stackbond_problem{code="process_down", severity="warning", subject="s\"1", message="is silent"}'
+        values: 1x1 stale
+      - series: 'stackbond_problem{code="process_down", severity="warning", subject="s\"1", message="is evicted"}'
+        values: _x2 1x2
+    alert_rule_test:
+      - alertname: StackbondProcessDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {code: process_down, severity: warning, subject: s"1}
+            exp_annotations: {summary: is evicted}
+      - {alertname: StackbondScrapeFailed, eval_time: 2m, exp_alerts: []}

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "ctl/cli/process_list.h"
-
 namespace stackbond::ctl {
 namespace {
 
@@ -73,20 +71,6 @@ TEST(Diagnosis, ListsContributingProblems) {
   EXPECT_EQ(list_codes({{"/up/queue_dropped_packets", 500}}), "not_limited queue_drops");
   EXPECT_EQ(list_codes({{"/up/source_rejected_packets", 1}}), "not_limited wrong_source");
   EXPECT_EQ(list_codes({{"/epochs/2/age_s", 300}}), "not_limited frequent_epochs");
-}
-
-TEST(Capacity, AssumesThatTheLargestReadyServersFail) {
-  const Json servers = Json::parse(R"([
-    {"state": "ready", "bundles": 90, "max_bundles": 100, "max_new_bundles": 75},
-    {"state": "ready", "bundles": 50, "max_bundles": 400, "max_new_bundles": 300},
-    {"state": "ready", "bundles": 10, "max_bundles": 100, "max_new_bundles": 75},
-    {"state": "ready", "bundles": 0, "max_bundles": 100, "max_new_bundles": 0},
-    {"state": "drained", "bundles": 0, "max_bundles": 100, "max_new_bundles": 75},
-    {"state": "evicted", "bundles": null, "max_bundles": 100, "max_new_bundles": null}])");
-  EXPECT_EQ(compute_capacity(servers, 150)["spare_bundles"], 315);
-  for (const auto& [bundle_count, expected] : {std::pair(0, 2), {100, 2}, {101, 1}, {200, 1}, {201, 0}}) {
-    EXPECT_EQ(compute_capacity(servers, bundle_count)["tolerated_server_failures"], expected) << bundle_count;
-  }
 }
 
 }  // namespace

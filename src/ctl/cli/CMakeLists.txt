@@ -5,7 +5,7 @@ target_link_libraries(stackbondctl PRIVATE stackbond_ctl_cli CLI11::CLI11)
 
 # The web page is compiled in, so that the program needs no other file. web/page.js becomes web_page_js.
 set(definitions "")
-foreach(asset index.html page.css page.js plot.js icon.svg)
+foreach(asset index.html page.css page.js dom.js feed.js plot.js icon.svg)
   file(READ web/${asset} text)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS web/${asset})
   string(MAKE_C_IDENTIFIER web_${asset} name)

@@ -92,9 +92,10 @@ void query_servers(const Context& context, const GroupView& group, const Subscri
   const std::vector<QueryTarget> targets = group.list_server_targets();
   const auto responses = run_exchanges(context, targets, make_exchange(request), report.warnings);
   for (size_t index = 0; index < targets.size(); ++index) {
-    if (report.json["owner"] == targets[index].name && responses[index] && !responses[index]->owned_bundles().empty()) {
+    if (report.json["owner"] != targets[index].name) continue;
+    if (!responses[index] && report.json["state"] == "active") report.json["state"] = "unknown";
+    if (responses[index] && !responses[index]->owned_bundles().empty())
       add_owner_state(*responses[index], group, report.json);
-    }
   }
   report.json["epochs"] = merge_epochs(responses, group);
 }

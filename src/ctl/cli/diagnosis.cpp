@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "ctl/cli/process_list.h"
+
 namespace stackbond::ctl {
 namespace {
 
@@ -13,7 +15,6 @@ constexpr double saturation_share = 0.85;
 constexpr double standing_queue_s = 0.1;
 // Keepalives and receipts stay below this.
 constexpr double idle_mbps = 0.05;
-constexpr double overload_percent = 90;
 constexpr double high_loss_percent = 3;
 constexpr double high_rtt_ms = 250;
 constexpr double high_drop_share = 0.01;

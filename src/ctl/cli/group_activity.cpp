@@ -1,5 +1,6 @@
 #include "ctl/cli/group_activity.h"
 
+#include <future>
 #include <mutex>
 
 #include "ctl/cli/process_list.h"
@@ -19,9 +20,10 @@ struct Rates {
     return *this;
   }
 
-  [[nodiscard]] Json to_json() const {
+  [[nodiscard]] Json to_json(bool is_known = true) const {
     Json json;
-    for (size_t index = 0; index < values.size(); ++index) json[rate_keys[index]] = values[index];
+    for (size_t index = 0; index < values.size(); ++index)
+      json[rate_keys[index]] = is_known ? Json(values[index]) : Json();
     return json;
   }
 };
@@ -58,7 +60,11 @@ Json list_top_bundles(std::vector<std::pair<BundleId, Rates>> bundles, size_t ma
 
 GroupSample take_group_sample(const Context& context, const GroupView& group) {
   GroupSample sample;
-  sample.servers = describe_servers(group, query_targets(context, group.list_server_targets(), {}, sample.warnings));
+  auto servers = std::async(std::launch::async, [&] {
+    std::vector<std::string> errors;
+    const auto responses = query_targets(context, group.list_server_targets(), {}, errors);
+    return std::pair(describe_servers(group, responses, errors), errors);
+  });
   sample.time = read_monotonic_clock();
   std::mutex mutex;
   const auto add_page = [&](const management::BundleScan& page) {
@@ -69,8 +75,14 @@ GroupSample take_group_sample(const Context& context, const GroupView& group) {
   const auto scan = [&](ManagementConnection& connection) {
     return scan_gateway(connection, /*includes_rows=*/true, add_page);
   };
-  sample.gateways =
-      describe_gateways(group, run_exchanges(context, group.list_gateway_targets(), scan, sample.warnings));
+  const auto responses = run_exchanges(context, group.list_gateway_targets(), scan, sample.warnings);
+  sample.gateways = describe_gateways(group, responses, sample.warnings);
+  for (const Json& gateway : sample.gateways) {
+    for (const Json& shard_id : gateway["shards"]) sample.shard_ids.insert(shard_id.get<uint32_t>());
+  }
+  auto [server_rows, errors] = servers.get();
+  sample.servers = std::move(server_rows);
+  sample.warnings.insert(sample.warnings.begin(), errors.begin(), errors.end());
   return sample;
 }
 
@@ -87,14 +99,19 @@ Json describe_activity(const GroupView& group, const GroupSample& first, const G
     rates_by_incarnation[totals.owner_incarnation] += rates;
     bundles.emplace_back(bundle_id, rates);
   }
+  const auto shard_count =
+      std::ranges::count_if(second.shard_ids, [&](uint32_t id) { return first.shard_ids.contains(id); });
   Json json{{"interval_s", to_seconds(second.time - first.time)},
-            {"total", total.to_json()},
+            {"measured_shards", shard_count},
+            {"total_shards", group.shards.size()},
+            {"total", total.to_json(shard_count > 0)},
             {"servers", second.servers},
             {"gateways", second.gateways},
             {"bundles", list_top_bundles(std::move(bundles), max_count, sort_key)}};
-  json["total"]["bundles"] = second.bundles.size();
+  json["total"]["bundles"] = second.shard_ids.empty() ? Json() : Json(second.bundles.size());
   for (Json& server : json["servers"]) {
-    server.update(rates_by_incarnation[group.members.at(server["id"].get<ServerId>()).incarnation()].to_json());
+    server.update(
+        rates_by_incarnation[group.members.at(server["id"].get<ServerId>()).incarnation()].to_json(shard_count > 0));
   }
   return json;
 }

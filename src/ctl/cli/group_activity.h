@@ -21,6 +21,8 @@ struct GroupSample {
   // The results of describe_servers() and describe_gateways().
   Json servers;
   Json gateways;
+  // The shards whose gateway has answered. The members below cover only those.
+  std::set<uint32_t> shard_ids;
   // Sums over all bundles.
   management::BundleScan totals;
   // The bundles that have an owner.
@@ -32,7 +34,8 @@ struct GroupSample {
 GroupSample take_group_sample(const Context& context, const GroupView& group);
 
 // Returns the rates between two samples: "total", "servers", "gateways", and as "bundles" the `max_count` bundles with
-// the highest `sort_key`, which is "down_mbps", "up_mbps", "lost_pps" or "dropped_pps".
+// the highest `sort_key`, which is "down_mbps", "up_mbps", "lost_pps" or "dropped_pps". The rates cover the
+// "measured_shards" that both samples have, of "total_shards". They are null if that is none.
 Json describe_activity(const GroupView& group, const GroupSample& first, const GroupSample& second, size_t max_count,
                        const std::string& sort_key);
 

@@ -55,7 +55,16 @@ const ledger::MemberRecord* GroupView::find_owner(const ledger::BundleRecord& re
 }
 
 std::string GroupView::get_bundle_state(const ledger::BundleRecord& record) const {
-  return std::string(get_name(classify_bundle(record, find_owner(record) != nullptr)));
+  const BundleState state = classify_bundle(record, find_owner(record) != nullptr);
+  if (state == BundleState::active && unreachable_ids.contains(static_cast<ServerId>(record.owner_id())))
+    return "unknown";
+  return std::string(get_name(state));
+}
+
+void GroupView::mark_unreachable_servers(const Json& servers) {
+  for (const Json& server : servers) {
+    if (server["state"] == "unreachable") unreachable_ids.insert(server["id"].get<ServerId>());
+  }
 }
 
 Json GroupView::get_server_name(uint32_t server_id) const {
@@ -88,6 +97,7 @@ std::optional<QueryTarget> GroupView::find_gateway_target(const ledger::BundleRe
 Json GroupView::describe_bundle(const Subscriber& subscriber) const {
   const ledger::MemberRecord* owner = find_owner(subscriber.record);
   Json json = describe_subscriber(subscriber);
+  json["routed_prefixes"] = subscriber.record.routed_prefixes();
   json["state"] = get_bundle_state(subscriber.record);
   json["owner"] = owner != nullptr ? Json(owner->name()) : Json();
   json["epoch"] = subscriber.record.epoch();

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,13 +20,14 @@ struct QueryTarget {
 
 // The members and gateways of the ledger at one time.
 struct GroupView {
+  GroupView() = default;
   explicit GroupView(LedgerClient& client);
 
   // Returns nothing if the bundle has no owner, or its owner has been evicted or has restarted since.
   [[nodiscard]] const ledger::MemberRecord* find_owner(const ledger::BundleRecord& record) const;
-  // Returns the keys of describe_subscriber(), and "state", "owner" and "epoch".
+  // Returns the keys of describe_subscriber(), and "routed_prefixes", "state", "owner" and "epoch".
   [[nodiscard]] Json describe_bundle(const Subscriber& subscriber) const;
-  // Returns the name of a BundleState.
+  // Returns the name of a BundleState, or "unknown" for an active bundle whose owner is in `unreachable_ids`.
   [[nodiscard]] std::string get_bundle_state(const ledger::BundleRecord& record) const;
   // Returns null for 0, and the number for a server that the ledger no longer has.
   [[nodiscard]] Json get_server_name(uint32_t server_id) const;
@@ -35,6 +37,10 @@ struct GroupView {
   // Returns the gateway that serves the bundle, or nothing if there is none.
   [[nodiscard]] std::optional<QueryTarget> find_gateway_target(const ledger::BundleRecord& record) const;
 
+  // Sets `unreachable_ids` from the result of describe_servers().
+  void mark_unreachable_servers(const Json& servers);
+
+  std::set<ServerId> unreachable_ids;
   std::map<ServerId, ledger::MemberRecord> members;
   std::map<GatewayId, ledger::GatewayRecord> gateways;
   std::map<GatewayId, ledger::ShardRecord> shards;

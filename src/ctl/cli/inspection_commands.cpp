@@ -89,12 +89,13 @@ void add_capture_command(CLI::App& app, const CommandHost& host, const SharedArg
 }
 
 void add_web_command(CLI::App& app, const CommandHost& host, const SharedArguments& arguments) {
-  CLI::App* web = host.add_command(app, "web", "Serve a read-only web page about the group", [=] {
-    const std::optional<SocketAddress> address = SocketAddress::parse(arguments->listen_address);
-    if (!address) throw std::invalid_argument("--listen: expected ADDRESS:PORT, got " + arguments->listen_address);
-    const FileDescriptor signals = open_termination_signals();
-    return run_web(host.connect_to_group, make_http_options(*address, arguments->token_file), signals.get());
-  });
+  CLI::App* web =
+      host.add_command(app, "web", "Serve a read-only web page, and the group's health for Prometheus", [=] {
+        const std::optional<SocketAddress> address = SocketAddress::parse(arguments->listen_address);
+        if (!address) throw std::invalid_argument("--listen: expected ADDRESS:PORT, got " + arguments->listen_address);
+        const FileDescriptor signals = open_termination_signals();
+        return run_web(host.connect_to_group, make_http_options(*address, arguments->token_file), signals.get());
+      });
   web->add_option("--listen", arguments->listen_address, "ADDRESS:PORT")->capture_default_str();
   web->add_option("--token-file", arguments->token_file, "Holds the password; required unless the address is loopback");
 }

@@ -1,6 +1,8 @@
 #include "ctl/cli/process_list.h"
 
-#include <numeric>
+#include <fmt/core.h>
+
+#include "wire/readiness.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -11,6 +13,14 @@ Json mask_unknown_values(Json status, const OptionalResponse& response) {
   return status;
 }
 
+// Takes the first of `errors` if the process has not answered.
+Json find_cause(const Json& row, std::optional<std::string_view> unreadiness_cause,
+                std::span<const std::string>& errors) {
+  if (row["state"] == "unreachable") return std::exchange(errors, errors.subspan(1)).front();
+  if (row["state"] != "not_ready") return nullptr;
+  return fmt::format("{} {}", format_value(row["name"]), unreadiness_cause.value_or("is not ready"));
+}
+
 const char* get_server_state(const ledger::MemberRecord& member, const OptionalResponse& response) {
   if (member.is_evicted()) return member.has_left() ? "stopped" : "evicted";
   if (!response) return "unreachable";
@@ -19,7 +29,8 @@ const char* get_server_state(const ledger::MemberRecord& member, const OptionalR
   return status.is_ready() ? "ready" : "not_ready";
 }
 
-Json describe_server(ServerId id, const ledger::MemberRecord& member, const OptionalResponse& response) {
+Json describe_server(ServerId id, const ledger::MemberRecord& member, const OptionalResponse& response,
+                     std::span<const std::string>& errors) {
   const management::ServerStatus status = response ? response->server() : management::ServerStatus();
   Json json{{"name", member.name()},
             {"id", to_underlying(id)},
@@ -28,12 +39,14 @@ Json describe_server(ServerId id, const ledger::MemberRecord& member, const Opti
             // A reload changes these two at the server only.
             {"seed_bid", response ? status.seed_bid() : member.seed_bid()},
             {"max_bundles", response ? status.max_bundles() : member.max_bundles()}};
+  json["cause"] = find_cause(json, find_unreadiness_cause(status), errors);
   json.update(mask_unknown_values({{"bundles", status.bundle_count()},
                                    {"max_new_bundles", status.max_new_bundles()},
                                    {"utilization_percent", 100 * status.utilization()},
                                    {"channels", status.channel_count()},
                                    {"max_channels", status.max_channels()},
                                    {"has_quorum", status.has_quorum()},
+                                   {"unreachable_shards", status.unreachable_shard_ids()},
                                    {"buffer_bytes", status.buffer_bytes()},
                                    {"peak_buffer_bytes", status.peak_buffer_bytes()},
                                    {"max_buffer_bytes", status.max_buffer_bytes()},
@@ -51,7 +64,8 @@ const char* get_gateway_state(const OptionalResponse& response) {
   return status.is_ready() ? "ready" : "not_ready";
 }
 
-Json describe_gateway(GatewayId id, const GroupView& group, const OptionalResponse& response) {
+Json describe_gateway(GatewayId id, const GroupView& group, const OptionalResponse& response,
+                      std::span<const std::string>& errors) {
   const management::GatewayStatus status = response ? response->gateway() : management::GatewayStatus();
   Json shard_ids = Json::array();
   for (const management::ShardStatus& shard : status.shards()) shard_ids.push_back(shard.shard_id());
@@ -64,6 +78,7 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
             {"id", to_underlying(id)},
             {"state", get_gateway_state(response)},
             {"trunk_address", gateway.trunk_address()}};
+  json["cause"] = find_cause(json, find_unreadiness_cause(status), errors);
   json.update(mask_unknown_values({{"shards", std::move(shard_ids)},
                                    {"standby_for", std::move(standby_shard_ids)},
                                    {"trunks", status.trunk_count()},
@@ -75,38 +90,22 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
 
 }  // namespace
 
-Json describe_servers(const GroupView& group, const std::vector<OptionalResponse>& responses) {
+Json describe_servers(const GroupView& group, const std::vector<OptionalResponse>& responses,
+                      std::span<const std::string> errors) {
   auto response = responses.begin();
   Json rows = Json::array();
   for (const auto& [id, member] : group.members) {
-    rows.push_back(describe_server(id, member, member.is_evicted() ? std::nullopt : *response++));
+    rows.push_back(describe_server(id, member, member.is_evicted() ? std::nullopt : *response++, errors));
   }
   return rows;
 }
 
-Json describe_gateways(const GroupView& group, const std::vector<OptionalResponse>& responses) {
+Json describe_gateways(const GroupView& group, const std::vector<OptionalResponse>& responses,
+                       std::span<const std::string> errors) {
   Json rows = Json::array();
-  for (const auto& [id, gateway] : group.gateways) rows.push_back(describe_gateway(id, group, responses[rows.size()]));
+  for (const auto& [id, gateway] : group.gateways)
+    rows.push_back(describe_gateway(id, group, responses[rows.size()], errors));
   return rows;
-}
-
-Json compute_capacity(const Json& servers, uint64_t bundle_count) {
-  uint64_t spare_count = 0;
-  std::vector<uint64_t> limits;
-  for (const Json& server : servers) {
-    if (server["state"] != "ready" || server["max_new_bundles"] == 0) continue;
-    const uint64_t max_new_bundles = server["max_new_bundles"];
-    spare_count += max_new_bundles - std::min(max_new_bundles, server["bundles"].get<uint64_t>());
-    limits.push_back(server["max_bundles"]);
-  }
-  std::ranges::sort(limits);
-  uint64_t remaining_limit = std::accumulate(limits.begin(), limits.end(), uint64_t{0});
-  size_t failure_count = 0;
-  for (; limits.size() > 1 && remaining_limit - limits.back() >= bundle_count; limits.pop_back()) {
-    remaining_limit -= limits.back();
-    ++failure_count;
-  }
-  return {{"spare_bundles", spare_count}, {"tolerated_server_failures", failure_count}};
 }
 
 }  // namespace stackbond::ctl

@@ -4,13 +4,14 @@
 
 namespace stackbond::ctl {
 
-// These return one JSON object per process. `responses` has one element per target of list_server_targets() or of
-// list_gateway_targets().
-Json describe_servers(const GroupView& group, const std::vector<OptionalResponse>& responses);
-Json describe_gateways(const GroupView& group, const std::vector<OptionalResponse>& responses);
+// A server whose "utilization_percent" reaches this is overloaded.
+inline constexpr int overload_percent = 85;
 
-// Returns "spare_bundles", the number of further bundles that `servers` admit, and "tolerated_server_failures", the
-// number of the largest servers that may fail while the rest can own `bundle_count` bundles.
-Json compute_capacity(const Json& servers, uint64_t bundle_count);
+// These return one JSON object per process, whose "cause" says why it is "unreachable" or "not_ready". `responses` and
+// `errors` come from one run_exchanges() with list_server_targets() or list_gateway_targets().
+Json describe_servers(const GroupView& group, const std::vector<OptionalResponse>& responses,
+                      std::span<const std::string> errors);
+Json describe_gateways(const GroupView& group, const std::vector<OptionalResponse>& responses,
+                       std::span<const std::string> errors);
 
 }  // namespace stackbond::ctl

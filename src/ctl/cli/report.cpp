@@ -19,6 +19,19 @@ std::string format_age(double seconds) {
   return seconds < 172800 ? fmt::format("{:.0f} h", seconds / 3600) : fmt::format("{:.0f} d", seconds / 86400);
 }
 
+std::string format_number_ranges(std::vector<uint32_t> numbers) {
+  std::ranges::sort(numbers);
+  std::string text;
+  for (auto first = numbers.begin(); first != numbers.end();) {
+    auto last = std::adjacent_find(first, numbers.end(), [](uint32_t low, uint32_t high) { return high != low + 1; });
+    if (last == numbers.end()) --last;
+    text += fmt::format("{}{}", text.empty() ? "" : ",", *first);
+    if (last != first) text += fmt::format("-{}", *last);
+    first = last + 1;
+  }
+  return text;
+}
+
 std::string format_table(const Json& rows, const std::vector<std::string>& keys, const std::string& indentation) {
   std::vector<std::string> lines(rows.size() + 1, indentation);
   size_t column_start = indentation.size();

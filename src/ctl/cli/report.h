@@ -22,6 +22,9 @@ std::string format_value(const Json& value);
 // Such as "850 ms", "42 s", "7 min" or "3 h".
 std::string format_age(double seconds);
 
+// Such as "1-4,7" for the numbers 1, 2, 3, 4 and 7 in any order.
+std::string format_number_ranges(std::vector<uint32_t> numbers);
+
 // Returns one aligned line per object of `rows`, below a heading of the upper-case `keys`.
 std::string format_table(const Json& rows, const std::vector<std::string>& keys, const std::string& indentation = "");
 

@@ -19,6 +19,13 @@ std::string format_activity(const Json& activity) {
       format_table(activity["bundles"], {"name", "owner", "down_mbps", "up_mbps", "lost_pps", "dropped_pps"}));
 }
 
+void warn_of_missing_shards(Report& report) {
+  const size_t measured_count = report.json["measured_shards"];
+  const size_t total_count = report.json["total_shards"];
+  if (measured_count >= total_count) return;
+  report.warnings.push_back(fmt::format("the figures cover only {} of {} shards", measured_count, total_count));
+}
+
 Json list_lossy_bundles(const GroupSample& sample, size_t max_count) {
   std::vector<std::pair<BundleId, BundleTotals>> bundles(sample.bundles.begin(), sample.bundles.end());
   std::ranges::sort(bundles, {}, [](const auto& entry) { return std::pair(~entry.second.lost_packets, entry.first); });
@@ -41,8 +48,11 @@ Report run_show_loss(Context& context, size_t max_count) {
   const GroupSample sample = take_group_sample(context, group);
   Report report{.warnings = sample.warnings};
   Json& json = report.json;
-  json["up"] = describe_direction(sample.totals.up());
-  json["down"] = describe_direction(sample.totals.down());
+  json["up"] = sample.shard_ids.empty() ? Json() : describe_direction(sample.totals.up());
+  json["down"] = sample.shard_ids.empty() ? Json() : describe_direction(sample.totals.down());
+  json["measured_shards"] = sample.shard_ids.size();
+  json["total_shards"] = group.shards.size();
+  warn_of_missing_shards(report);
   json["bundles"] = list_lossy_bundles(sample, max_count);
   add_bundle_names(context.ledger, group, json["bundles"]);
   report.text =
@@ -62,6 +72,7 @@ Report run_top(Context& context, const TopOptions& options) {
     Report report{.warnings = sample.warnings};
     report.json = describe_activity(group, previous, sample, options.max_count, options.sort_key);
     add_bundle_names(context.ledger, group, report.json["bundles"]);
+    warn_of_missing_shards(report);
     report.text = format_activity(report.json);
     if (!options.is_continuous) return report;
     // Moves the cursor home and erases the screen.

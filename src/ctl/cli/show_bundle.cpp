@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "ctl/cli/bundle_inspection.h"
+#include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
 
 namespace stackbond::ctl {
@@ -93,12 +94,15 @@ Subscriber get_subscriber(LedgerClient& client, const std::string& name) {
 }
 
 Report run_show_bundles(Context& context) {
-  const GroupView group(context.ledger);
+  GroupView group(context.ledger);
+  Report report;
+  const auto responses = query_targets(context, group.list_server_targets(), {}, report.warnings);
+  group.mark_unreachable_servers(describe_servers(group, responses, report.warnings));
   Json rows = Json::array();
   for (auto& [id, record] : context.ledger.list_bundles()) {
     if (!record.is_removed()) rows.push_back(group.describe_bundle({id, std::move(record)}));
   }
-  Report report{.text = format_table(rows, {"name", "id", "state", "owner", "epoch", "address"})};
+  report.text = format_table(rows, {"name", "id", "state", "owner", "epoch", "address"});
   report.json["bundles"] = std::move(rows);
   return report;
 }

@@ -1,7 +1,5 @@
 #include "ctl/cli/web_command.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 #include <poll.h>
 
@@ -9,17 +7,20 @@
 
 #include "ctl/cli/bundle_inspection.h"
 #include "ctl/cli/group_activity.h"
-#include "ctl/cli/process_list.h"
+#include "ctl/cli/group_health.h"
+#include "ctl/cli/ledger_mirror.h"
+#include "ctl/cli/subscriber_search.h"
 #include "ctl/cli/web_assets.h"
-#include "ledger/bundle_state.h"
 #include "ledger/keys.h"
+#include "monitoring/metric_list.h"
 
 namespace stackbond::ctl {
 namespace {
 
 // However many pages are open, the group is sampled at most this often.
-constexpr Duration min_overview_interval = 1500ms;
-constexpr Duration max_overview_interval = 30s;
+constexpr Duration min_sample_interval = 1500ms;
+// A rate over a longer time is not the current one.
+constexpr Duration max_rate_interval = 30s;
 constexpr size_t max_listed_bundle_count = 12;
 constexpr size_t max_search_result_count = 50;
 constexpr int ledger_poll_interval_ms = 100;
@@ -34,125 +35,83 @@ HttpResponse make_json_response(const Json& json) {
   return {.content_type = "application/json", .body = json.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 
-// The data of the page. Every function is thread-safe.
+// The data of the page. Every function but follow_ledger() is thread-safe.
 class WebBackend {
  public:
-  explicit WebBackend(Context& context) : context_(context), group_(context.ledger) {
-    context.store.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& update) { apply_update(update); });
-    context.store.start_watch(std::string(group_prefix), [this](const WatchUpdate&) { has_group_changed_ = true; });
-  }
+  explicit WebBackend(Context& context) : context_(context), mirror_(context) {}
 
-  void follow_ledger() {
-    const std::lock_guard lock(ledger_mutex_);
-    context_.store.run_callbacks();
-  }
+  void follow_ledger() { mirror_.follow_ledger(); }
+
+  Json get_health() { return assess_group(get_observation()); }
 
   Json get_overview() {
     const std::lock_guard lock(overview_mutex_);
-    const Duration age = read_monotonic_clock() - sample_.time;
-    if (age < min_overview_interval) return overview_;
-    const GroupView group = get_group();
+    if (read_monotonic_clock() - overview_time_ < min_sample_interval) return overview_;
+    const GroupView group = mirror_.get_layout().group;
     GroupSample sample = take_group_sample(context_, group);
-    // Without a recent sample there are no rates yet.
-    if (age > max_overview_interval) sample_ = {.time = distant_past};
+    if (sample.time - sample_.time > max_rate_interval) sample_ = {.time = distant_past};
     overview_ = describe_activity(group, sample_, sample, max_listed_bundle_count, "down_mbps");
-    overview_["has_rates"] = age <= max_overview_interval;
-    overview_["warnings"] = sample.warnings;
     sample_ = std::move(sample);
-    add_ledger_values(group, overview_);
+    mirror_.read_records([&](const LedgerMirror::Records& records) {
+      for (Json& row : overview_["bundles"]) {
+        const auto entry = records.find(row["id"].get<BundleId>());
+        if (entry != records.end()) row.update(group.describe_bundle({entry->first, entry->second}));
+      }
+    });
+    overview_time_ = read_monotonic_clock();
     return overview_;
   }
 
-  Json search_subscribers(const std::string& query) {
-    const GroupView group = get_group();
-    const std::string text = absl::AsciiStrToLower(query);
-    const std::lock_guard lock(ledger_mutex_);
-    std::vector<std::pair<std::string_view, BundleId>> matches;
-    for (const auto& [bundle_id, record] : records_) {
-      if (record.is_removed()) continue;
-      if (absl::StrContains(absl::AsciiStrToLower(record.name()), text) || matches_address(record, text)) {
-        matches.emplace_back(record.name(), bundle_id);
-      }
-    }
-    Json json{{"match_count", matches.size()}, {"bundles", Json::array()}};
-    const auto end = matches.begin() + static_cast<ptrdiff_t>(std::min(matches.size(), max_search_result_count));
-    // Shorter names first, so that an exact match leads and numbers are in order.
-    std::ranges::partial_sort(matches, end, {},
-                              [](const auto& match) { return std::pair(match.first.size(), match.first); });
-    for (auto match = matches.begin(); match != end; ++match) {
-      json["bundles"].push_back(group.describe_bundle({match->second, records_.at(match->second)}));
-    }
-    return json;
+  Json find_subscribers(const std::string& text) {
+    GroupView group = mirror_.get_layout().group;
+    group.mark_unreachable_servers(get_observation().servers);
+    return mirror_.read_records([&](const LedgerMirror::Records& records) {
+      const SearchResult result = search_subscribers(records, text, max_search_result_count);
+      Json json{{"match_count", result.match_count}, {"bundles", Json::array()}};
+      for (const BundleId id : result.bundle_ids)
+        json["bundles"].push_back(group.describe_bundle({id, records.at(id)}));
+      return json;
+    });
   }
 
   Json get_bundle(const std::string& id_text) {
-    const GroupView group = get_group();
-    const Report report = inspect_bundle(context_, group, get_subscriber(id_text));
-    Json json = report.json;
-    json["warnings"] = report.warnings;
-    return json;
+    return inspect_bundle(context_, mirror_.get_layout().group, get_subscriber(id_text)).json;
   }
 
  private:
-  static bool matches_address(const ledger::BundleRecord& record, const std::string& text) {
-    return absl::StrContains(text, '.') && IpAddress::from_ipv4(record.ipv4_address()).to_string().starts_with(text);
+  GroupObservation get_observation() {
+    const std::lock_guard lock(observation_mutex_);
+    if (read_monotonic_clock() - observation_time_ < min_sample_interval) return observation_;
+    const auto read_census = [this](const GroupView& group) {
+      return mirror_.read_records([&](const LedgerMirror::Records& records) {
+        Census census;
+        for (const auto& [id, record] : records) census.add_record(record, group);
+        return census;
+      });
+    };
+    observation_ = observe_group(context_, mirror_.get_layout(), read_census);
+    observation_.ledger_age = mirror_.get_age();
+    observation_time_ = read_monotonic_clock();
+    return observation_;
   }
 
-  void apply_update(const WatchUpdate& update) {
-    if (update.is_snapshot) records_.clear();
-    for (const KeyValue& entry : update.entries) {
-      const BundleId bundle_id{parse_key_id(entry.key).value_or(0)};
-      if (entry.revision == 0 || !records_[bundle_id].ParseFromString(entry.value)) records_.erase(bundle_id);
-    }
+  [[nodiscard]] Subscriber get_subscriber(const std::string& id_text) const {
+    return mirror_.read_records([&](const LedgerMirror::Records& records) {
+      const auto entry = records.find(BundleId{parse_key_id(id_text).value_or(0)});
+      if (entry == records.end()) throw std::invalid_argument("no subscriber has this id");
+      return Subscriber{entry->first, entry->second};
+    });
   }
 
-  // While the ledger is unreachable, the page continues with the last known members.
-  GroupView get_group() {
-    const std::lock_guard lock(ledger_mutex_);
-    if (context_.store.has_quorum() && std::exchange(has_group_changed_, false)) {
-      try {
-        group_ = GroupView(context_.ledger);
-      } catch (const std::runtime_error&) {
-        has_group_changed_ = true;
-      }
-    }
-    return group_;
-  }
-
-  Subscriber get_subscriber(const std::string& id_text) {
-    const std::lock_guard lock(ledger_mutex_);
-    const auto entry = records_.find(BundleId{parse_key_id(id_text).value_or(0)});
-    if (entry == records_.end()) throw std::invalid_argument("no subscriber has this id");
-    return {entry->first, entry->second};
-  }
-
-  void add_ledger_values(const GroupView& group, Json& overview) {
-    const std::lock_guard lock(ledger_mutex_);
-    Counters<BundleState> counts;
-    for (const auto& [bundle_id, record] : records_)
-      ++counts[classify_bundle(record, group.find_owner(record) != nullptr)];
-    std::map<std::string, uint64_t> counts_by_name;
-    counts.add_to_map(counts_by_name);
-    overview["bundle_counts"] = counts_by_name;
-    overview["capacity"] =
-        compute_capacity(overview["servers"], counts[BundleState::active] + counts[BundleState::orphaned]);
-    if (!context_.store.has_quorum()) overview["warnings"].push_back("the ledger is unreachable or has no quorum");
-    for (Json& row : overview["bundles"]) {
-      const auto entry = records_.find(row["id"].get<BundleId>());
-      if (entry != records_.end()) row.update(group.describe_bundle({entry->first, entry->second}));
-    }
-  }
-
-  Context& context_;
-  // Guards the store, whose callbacks change the next three members.
-  std::mutex ledger_mutex_;
-  std::map<BundleId, ledger::BundleRecord> records_;
-  GroupView group_;
-  bool has_group_changed_ = false;
-  // Taken before ledger_mutex_.
+  const Context& context_;
+  LedgerMirror mirror_;
+  std::mutex observation_mutex_;
+  GroupObservation observation_;
+  TimePoint observation_time_ = distant_past;
   std::mutex overview_mutex_;
   GroupSample sample_{.time = distant_past};
   Json overview_;
+  TimePoint overview_time_ = distant_past;
 };
 
 HttpRoutes make_routes(std::optional<WebBackend>& backend) {
@@ -164,12 +123,19 @@ HttpRoutes make_routes(std::optional<WebBackend>& backend) {
   return {{"/", serve_asset("text/html", web_index_html)},
           {"/page.css", serve_asset("text/css", web_page_css)},
           {"/page.js", serve_asset("text/javascript", web_page_js)},
+          {"/dom.js", serve_asset("text/javascript", web_dom_js)},
+          {"/feed.js", serve_asset("text/javascript", web_feed_js)},
           {"/plot.js", serve_asset("text/javascript", web_plot_js)},
           {"/icon.svg", serve_asset("image/svg+xml", web_icon_svg)},
+          {"/metrics",
+           [&](const QueryParameters&) {
+             return HttpResponse{200, metrics_content_type, format_health_metrics(backend->get_health())};
+           }},
+          {"/api/health", [&](const QueryParameters&) { return make_json_response(backend->get_health()); }},
           {"/api/overview", [&](const QueryParameters&) { return make_json_response(backend->get_overview()); }},
           {"/api/search",
            [&](const QueryParameters& parameters) {
-             return make_json_response(backend->search_subscribers(get_parameter(parameters, "text")));
+             return make_json_response(backend->find_subscribers(get_parameter(parameters, "text")));
            }},
           {"/api/bundle", [&](const QueryParameters& parameters) {
              return make_json_response(backend->get_bundle(get_parameter(parameters, "id")));

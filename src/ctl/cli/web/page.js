@@ -1,26 +1,22 @@
-// Every value from the server enters the document as a text node, never as markup.
-
+import {createElement, getElement, updateChildren, updateTable} from "./dom.js";
+import {Feed} from "./feed.js";
 import {Plot} from "./plot.js";
 
-const OVERVIEW_INTERVAL_MS = 2000;
+const GROUP_INTERVAL_MS = 2000;
 const BUNDLE_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 150;
 const CHANNEL_PLOT_KEYS = ["down_mbps", "up_mbps", "rtt_ms", "loss_percent"];
 
-const getElement = id => document.getElementById(id);
-
-function createElement(tag, className, ...children) {
-  const element = Object.assign(document.createElement(tag), {className});
-  element.append(...children);
-  return element;
-}
+// The running feeds, by the id of the element that shows each.
+const feeds = new Map();
+let health = null;
 
 function formatNumber(value, digitCount = 0) {
   return value?.toLocaleString("en", {minimumFractionDigits: digitCount, maximumFractionDigits: digitCount}) ?? "–";
 }
 
 function formatRate(mbps) {
-  if (mbps === undefined) return "–";
+  if (mbps === undefined || mbps === null) return "unknown";
   return mbps >= 1000 ? `${formatNumber(mbps / 1000, 2)} Gbit/s` : `${formatNumber(mbps, 1)} Mbit/s`;
 }
 
@@ -45,45 +41,74 @@ function createTile(label, value, detail) {
 }
 
 const textColumn = (title, key) => ({title, render: row => row[key] ?? "–"});
-const listColumn = (title, key) => ({title, render: row => row[key]?.join(", ") || "–"});
+const countColumn = (title, key) => ({title, className: "number", render: row => formatNumber(row[key]?.length)});
 const numberColumn = (title, key, digitCount) => ({title, className: "number", render: row => formatNumber(row[key], digitCount)});
 const STATE_COLUMN = {title: "State", render: row => createState(row.state)};
+const OWNER_COLUMN = {...textColumn("Owner", "owner"), className: "from-ledger"};
 const SUBSCRIBER_COLUMN = {
   title: "Subscriber",
   render: row => Object.assign(createElement("a", "", row.name ?? row.id), {href: `#bundle=${row.id}`}),
 };
 const RATE_COLUMNS = [numberColumn("Down Mbit/s", "down_mbps", 1), numberColumn("Up Mbit/s", "up_mbps", 1)];
 
-function renderTable(id, rows, columns) {
-  const createRow = (tag, getContent) =>
-    createElement("tr", "", ...columns.map(column => createElement(tag, column.className ?? "", getContent(column))));
-  getElement(id).replaceChildren(createRow("th", column => column.title),
-                                 ...rows.map(row => createRow("td", column => column.render(row))));
+const getId = row => row.id;
+
+function updateList(id, items) {
+  updateChildren(getElement(id), ...items.map(({className, message}) => createElement("li", className ?? "", message)));
 }
 
-function renderList(id, messages) {
-  getElement(id).replaceChildren(...messages.map(message => createElement("li", "", message)));
+// Lists the group's problems, and greys out every part of the page whose feed has stopped updating.
+function renderWarnings() {
+  const items = [];
+  const failures = [];
+  for (const [id, feed] of feeds) {
+    const failure = feed.getFailure();
+    getElement(id).classList.toggle("stale", failure !== null);
+    if (failure !== null) failures.push(failure);
+  }
+  if (failures.length > 0) {
+    const ages = failures.map(failure => failure.ageS).filter(age => age !== null);
+    const ageText = ages.length > 0 ? ` The grey figures are from ${formatAge(Math.max(...ages))}.` : "";
+    items.push({className: "critical", message: `The page is not updating: ${failures[0].cause}.${ageText}`});
+  }
+  const ledgerAge = health?.ledger.data_age_s ?? null;
+  document.body.classList.toggle("stale-ledger", ledgerAge !== null);
+  if (ledgerAge !== null) {
+    items.push({className: "warning", message: `Owners and bundle states are from the ledger of ${formatAge(ledgerAge)}.`});
+  }
+  updateList("freshness", items);
+}
+
+function renderHealth(newHealth) {
+  health = newHealth;
+  const {bundles, capacity, servers, gateways, shards, ledger} = health;
+  updateList("problems", health.problems.map(({severity, message}) => ({className: severity, message})));
+  const otherStates = ["unknown", "orphaned", "offline"].filter(state => state !== "unknown" || bundles.unknown > 0);
+  updateChildren(getElement("health-tiles"),
+    createTile("Active bundles", bundles.active === 0 && bundles.unknown > 0 ? "unknown" : formatNumber(bundles.active),
+               otherStates.map(state => `${formatNumber(bundles[state])} ${state}`).join(", ")),
+    createTile("Spare capacity", formatNumber(capacity.spare_bundles), "further bundles"),
+    createTile("Servers ready", `${servers.ready} of ${servers.total}`, `${capacity.tolerated_server_failures} more may fail`),
+    createTile("Gateways ready", `${gateways.ready} of ${gateways.total}`, `${shards.served} of ${shards.total} shards served`),
+    createTile("Ledger members", `${ledger.ready} of ${ledger.total}`, `${ledger.tolerated_failures} more may fail`));
 }
 
 function renderOverview(overview, plot) {
-  const {bundle_counts: counts, capacity, servers} = overview;
-  const total = overview.has_rates ? overview.total : {};
-  const readyCount = servers.filter(server => server.state === "ready").length;
-  getElement("group-tiles").replaceChildren(
-    createTile("Downstream", formatRate(total.down_mbps), `${formatRate(total.up_mbps)} upstream`),
-    createTile("Active bundles", formatNumber(counts.active),
-               `${formatNumber(counts.orphaned)} orphaned, ${formatNumber(counts.offline)} offline`),
-    createTile("Servers ready", `${readyCount} of ${servers.length}`, `${capacity.tolerated_server_failures} more may fail`),
-    createTile("Spare capacity", formatNumber(capacity.spare_bundles), "further bundles"),
-    createTile("Lost packets/s", formatNumber(total.lost_pps), `${formatNumber(total.dropped_pps)} dropped in queues`));
-  plot.addSamples(overview.has_rates ? [{index: 0, label: "downstream", value: total.down_mbps},
-                                        {index: 1, label: "upstream", value: total.up_mbps}] : []);
-  renderTable("servers", servers, [textColumn("Name", "name"), STATE_COLUMN, {title: "Owned bundles", render: createOwnershipBar},
-                                   numberColumn("Channels", "channels"), numberColumn("Load %", "utilization_percent"),
-                                   ...RATE_COLUMNS]);
-  renderTable("busiest", overview.bundles, [SUBSCRIBER_COLUMN, textColumn("Owner", "owner"), ...RATE_COLUMNS]);
-  renderTable("gateways", overview.gateways, [textColumn("Name", "name"), STATE_COLUMN, listColumn("Shards", "shards"),
-                                              listColumn("Standby for", "standby_for"), numberColumn("Bundles", "bundles")]);
+  const {total, measured_shards: measuredCount, total_shards: shardCount} = overview;
+  const coverage = measuredCount > 0 && measuredCount < shardCount ? `only ${measuredCount} of ${shardCount} shards` : null;
+  updateChildren(getElement("traffic-tiles"),
+    createTile("Downstream", formatRate(total.down_mbps), coverage ?? "to the sites"),
+    createTile("Upstream", formatRate(total.up_mbps), coverage ?? "to the core"),
+    createTile("Lost packets/s", total.lost_pps === null ? "unknown" : formatNumber(total.lost_pps),
+               coverage ?? `${formatNumber(total.dropped_pps)} dropped in queues`));
+  plot.addSamples([{index: 0, label: "downstream", value: total.down_mbps}, {index: 1, label: "upstream", value: total.up_mbps}]);
+  updateTable("servers", overview.servers, [
+    textColumn("Name", "name"), STATE_COLUMN, {title: "Owned bundles", render: createOwnershipBar},
+    numberColumn("Channels", "channels"), numberColumn("Load %", "utilization_percent"), ...RATE_COLUMNS], getId);
+  updateTable("busiest", overview.bundles, [SUBSCRIBER_COLUMN, OWNER_COLUMN, ...RATE_COLUMNS], getId);
+  updateTable("gateways", overview.gateways, [
+    textColumn("Name", "name"), STATE_COLUMN, countColumn("Shards", "shards"), countColumn("Standby for", "standby_for"),
+    numberColumn("Bundles", "bundles")], getId);
 }
 
 function createLossTile(label, counters) {
@@ -99,92 +124,85 @@ function formatBids(change) {
 
 function renderBundle(bundle, plots) {
   const formatPlan = mbps => mbps === null ? "no rate plan" : `plan: ${formatRate(mbps)}`;
-  getElement("bundle-title").replaceChildren(bundle.name, createState(bundle.state));
-  getElement("bundle-summary").textContent = [`id ${bundle.id}`, bundle.address, bundle.ipv6_prefix].filter(Boolean).join(" · ");
-  renderList("diagnosis", bundle.diagnosis.map(finding => finding.message));
-  getElement("bundle-tiles").replaceChildren(
+  updateChildren(getElement("bundle-title"), bundle.name, createElement("span", "from-ledger", createState(bundle.state)));
+  updateChildren(getElement("bundle-summary"), [`id ${bundle.id}`, bundle.address, bundle.ipv6_prefix].filter(Boolean).join(" · "));
+  updateList("diagnosis", bundle.diagnosis);
+  updateChildren(getElement("bundle-tiles"),
     createTile("Downstream", formatRate(bundle.traffic?.down_mbps), formatPlan(bundle.rate_plan.down_mbps)),
     createTile("Upstream", formatRate(bundle.traffic?.up_mbps), formatPlan(bundle.rate_plan.up_mbps)),
     createTile("Owner", bundle.owner ?? "–", `epoch ${bundle.epoch}, through ${bundle.gateway ?? "no gateway"}`),
     createLossTile("Packets lost down", bundle.down), createLossTile("Packets lost up", bundle.up));
   for (const [key, plot] of plots) {
-    plot.addSamples(bundle.channels.map(channel => ({index: channel.index, label: `channel ${channel.index}`, value: channel[key]})));
+    plot.addSamples(bundle.channels.map(channel =>
+      ({index: channel.index, label: `channel ${channel.index}`, value: channel.state === "up" ? channel[key] : null})));
   }
-  renderTable("channels", bundle.channels, [
+  updateTable("channels", bundle.channels, [
     {title: "Channel", render: channel => createElement("b", `series-${channel.index}`, `● ${channel.index}`)}, STATE_COLUMN,
     textColumn("Policy", "policy"), textColumn("Enters at", "server"), textColumn("Return path", "return_path"),
     textColumn("Site address", "site_address"), numberColumn("RTT ms", "rtt_ms", 1), numberColumn("Loss %", "loss_percent", 1),
-    numberColumn("Capacity Mbit/s", "rate_mbps", 1), ...RATE_COLUMNS]);
-  renderTable("epochs", bundle.epochs, [
+    numberColumn("Capacity Mbit/s", "rate_mbps", 1), ...RATE_COLUMNS], channel => channel.index);
+  updateTable("epochs", bundle.epochs, [
     textColumn("Epoch", "epoch"), {title: "Time", render: change => formatAge(change.age_s)}, textColumn("Reason", "reason"),
-    textColumn("From", "previous_owner"), textColumn("To", "owner"), {title: "Best bids (seed/headroom)", render: formatBids}]);
+    textColumn("From", "previous_owner"), textColumn("To", "owner"), {title: "Best bids (seed/headroom)", render: formatBids}],
+    change => `${change.epoch} ${change.reason}`);
 }
 
-async function fetchJson(path, signal) {
-  // A page address with a user and a password is not a valid base for fetch().
-  const response = await fetch(new URL(path, location.origin + location.pathname), {signal});
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+function renderSearch(text, {match_count: matchCount, bundles}) {
+  const cutText = bundles.length < matchCount ? `. Only the best ${bundles.length} are listed.` : "";
+  updateChildren(getElement("search-title"), `Subscribers that match “${text}”: ${formatNumber(matchCount)}${cutText}`);
+  updateTable("search-results", bundles, [
+    SUBSCRIBER_COLUMN, {...STATE_COLUMN, className: "from-ledger"}, OWNER_COLUMN, textColumn("Address", "address"),
+    textColumn("IPv6 prefix", "ipv6_prefix"), {title: "Routed prefixes", render: row => row.routed_prefixes.join(", ") || "–"}], getId);
 }
 
-const sleep = milliseconds => new Promise(resolve => setTimeout(resolve, milliseconds));
-
-async function pollView(viewId, path, intervalMs, render, signal) {
-  while (!signal.aborted) {
-    try {
-      const data = await fetchJson(path, signal);
-      getElement(viewId).hidden = false;
-      renderList("warnings", data.warnings);
-      render(data);
-    } catch (error) {
-      if (!signal.aborted) renderList("warnings", [`The page is not updating: ${error.message}`]);
-    }
-    await sleep(intervalMs);
-  }
+function stopFeed(id) {
+  feeds.get(id)?.stop();
+  feeds.delete(id);
 }
 
-let viewController = new AbortController();
-let searchController = new AbortController();
+// The element appears with the first data.
+function startFeed(id, path, intervalMs, render, delayMs) {
+  stopFeed(id);
+  feeds.set(id, new Feed(path, intervalMs, data => {
+    getElement(id).hidden = false;
+    render(data);
+  }, delayMs));
+}
+
+function closeView(id) {
+  stopFeed(id);
+  getElement(id).hidden = true;
+}
 
 function showCurrentView() {
-  viewController.abort();
-  viewController = new AbortController();
-  closeSearch();
-  for (const id of ["group-view", "bundle-view"]) getElement(id).hidden = true;
+  getElement("search").value = "";
+  for (const id of ["search-view", "group-view", "bundle-view"]) closeView(id);
   const bundleId = new URLSearchParams(location.hash.slice(1)).get("bundle");
+  getElement("health-tiles").hidden = bundleId !== null;
   if (bundleId === null) {
     const plot = new Plot(getElement("throughput-plot"));
-    pollView("group-view", "api/overview", OVERVIEW_INTERVAL_MS, data => renderOverview(data, plot), viewController.signal);
+    startFeed("group-view", "api/overview", GROUP_INTERVAL_MS, data => renderOverview(data, plot));
   } else {
     const plots = CHANNEL_PLOT_KEYS.map(key => [key, new Plot(getElement(`${key}-plot`))]);
-    pollView("bundle-view", `api/bundle?id=${encodeURIComponent(bundleId)}`, BUNDLE_INTERVAL_MS,
-             data => renderBundle(data, plots), viewController.signal);
+    startFeed("bundle-view", `api/bundle?id=${encodeURIComponent(bundleId)}`, BUNDLE_INTERVAL_MS,
+              data => renderBundle(data, plots));
   }
 }
 
-function closeSearch() {
-  searchController.abort();
-  getElement("search").value = "";
-  getElement("search-view").hidden = true;
-}
-
-async function searchSubscribers() {
+function searchSubscribers() {
   const text = getElement("search").value.trim();
-  if (text === "") return closeSearch();
-  searchController.abort();
-  const {signal} = searchController = new AbortController();
-  await sleep(SEARCH_DELAY_MS);
-  try {
-    const result = await fetchJson(`api/search?text=${encodeURIComponent(text)}`, signal);
-    getElement("search-title").textContent = `Subscribers that match “${text}”: ${formatNumber(result.match_count)}`;
-    renderTable("search-results", result.bundles, [SUBSCRIBER_COLUMN, STATE_COLUMN, textColumn("Owner", "owner"),
-                                                   textColumn("Address", "address"), numberColumn("Epoch", "epoch")]);
-    getElement("search-view").hidden = false;
-  } catch (error) {
-    if (!signal.aborted) renderList("warnings", [`The search failed: ${error.message}`]);
-  }
+  if (text === "") return closeView("search-view");
+  let isFirstResult = true;
+  startFeed("search-view", `api/search?text=${encodeURIComponent(text)}`, GROUP_INTERVAL_MS, result => {
+    // The rows of another text must not stay, even under the pointer.
+    if (isFirstResult) getElement("search-results").replaceChildren();
+    isFirstResult = false;
+    renderSearch(text, result);
+  }, SEARCH_DELAY_MS);
 }
 
 getElement("search").addEventListener("input", searchSubscribers);
 addEventListener("hashchange", showCurrentView);
+startFeed("health-view", "api/health", GROUP_INTERVAL_MS, renderHealth);
+setInterval(renderWarnings, 500);
 showCurrentView();

@@ -22,7 +22,9 @@ function roundUpStep(value) {
 function splitAtGaps(points) {
   const segments = [];
   points.forEach((point, index) => {
-    if (index === 0 || point.time - points[index - 1].time > MAX_GAP_MS) segments.push([]);
+    if (point.value === null) return;
+    const previous = points[index - 1];
+    if (index === 0 || previous.value === null || point.time - previous.time > MAX_GAP_MS) segments.push([]);
     segments.at(-1).push(point);
   });
   return segments;
@@ -37,7 +39,7 @@ export class Plot {
     container.replaceChildren();
   }
 
-  // `samples` has objects with the keys index, which selects the color, label and value.
+  // `samples` has objects with the keys index, which selects the color, label and value. A null value is a gap.
   addSamples(samples) {
     const time = performance.now();
     for (const {index, label, value} of samples) {

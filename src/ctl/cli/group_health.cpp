@@ -1,0 +1,227 @@
+#include "ctl/cli/group_health.h"
+
+#include <fmt/ranges.h>
+
+#include <numeric>
+
+#include "ledger/bundle_state.h"
+#include "monitoring/metric_list.h"
+
+namespace stackbond::ctl {
+namespace {
+
+class ProblemList {
+ public:
+  void add_problem(ProblemCode code, const std::string& subject, const std::string& message) {
+    problems_.emplace(code, Json{{"code", get_name(code)},
+                                 {"severity", get_name(get_severity(code))},
+                                 {"subject", subject},
+                                 {"message", message}});
+  }
+
+  [[nodiscard]] Json to_json() const {
+    Json rows = Json::array();
+    for (const auto& [code, row] : problems_) rows.push_back(row);
+    return rows;
+  }
+
+ private:
+  std::multimap<ProblemCode, Json> problems_;
+};
+
+bool has_element(const Json& array, const Json& value) {
+  return std::find(array.begin(), array.end(), value) != array.end();
+}
+
+std::string format_shard_ids(const std::vector<uint32_t>& ids) {
+  return fmt::format("shard{} {}", ids.size() == 1 ? "" : "s", format_number_ranges(ids));
+}
+
+Json assess_processes(const Json& rows, ProblemList& problems) {
+  size_t ready_count = 0;
+  for (const Json& row : rows) {
+    const std::string name = row["name"];
+    const std::string state = row["state"];
+    if (state == "ready") {
+      ++ready_count;
+    } else if (state == "unreachable") {
+      problems.add_problem(ProblemCode::process_down, name, row["cause"]);
+    } else if (state == "evicted") {
+      problems.add_problem(ProblemCode::process_down, name, name + " is evicted");
+    } else if (state == "not_ready") {
+      problems.add_problem(ProblemCode::process_not_ready, name, row["cause"]);
+    } else {
+      problems.add_problem(ProblemCode::maintenance, name, fmt::format("{} is {}", name, state));
+    }
+  }
+  return {{"total", rows.size()}, {"ready", ready_count}};
+}
+
+void assess_server(const Json& server, const std::vector<uint32_t>& served_ids, ProblemList& problems) {
+  const std::string name = server["name"];
+  std::vector<uint32_t> missed_ids;
+  std::ranges::copy_if(served_ids, std::back_inserter(missed_ids),
+                       [&](uint32_t id) { return has_element(server["unreachable_shards"], id); });
+  if (!missed_ids.empty()) {
+    problems.add_problem(ProblemCode::shard_unreachable, name,
+                         fmt::format("{} does not reach the gateway of {}", name, format_shard_ids(missed_ids)));
+  }
+  if (server["utilization_percent"] >= overload_percent) {
+    problems.add_problem(ProblemCode::server_overloaded, name,
+                         fmt::format("a worker of {} uses over {}% of its CPU or buffers", name, overload_percent));
+  }
+}
+
+// A shard is protected if a ready standby would take it over.
+Json assess_shards(const GroupObservation& observation, ProblemList& problems) {
+  const Json& gateways = observation.gateways;
+  std::vector<uint32_t> served_ids;
+  std::vector<uint32_t> unserved_ids;
+  std::vector<uint32_t> unprotected_ids;
+  for (const auto& [shard_id, shard] : observation.layout.group.shards) {
+    const uint32_t id = to_underlying(shard_id);
+    const auto is_holder = [id](const Json& gateway) { return has_element(gateway["shards"], id); };
+    const auto is_standby = [id](const Json& gateway) {
+      return gateway["state"] == "ready" && has_element(gateway["standby_for"], id);
+    };
+    const bool is_served = std::any_of(gateways.begin(), gateways.end(), is_holder);
+    (is_served ? served_ids : unserved_ids).push_back(id);
+    if (is_served && !(shard.is_takeover_allowed() && std::any_of(gateways.begin(), gateways.end(), is_standby))) {
+      unprotected_ids.push_back(id);
+    }
+  }
+  if (!unserved_ids.empty()) {
+    problems.add_problem(ProblemCode::shard_unserved, "", "no gateway serves " + format_shard_ids(unserved_ids));
+  } else if (served_ids.empty()) {
+    problems.add_problem(ProblemCode::shard_unserved, "", "no gateway serves any shard");
+  }
+  // A group with one gateway has no standby by its operator's choice.
+  if (!unprotected_ids.empty() && gateways.size() > 1) {
+    problems.add_problem(ProblemCode::shard_unprotected, "",
+                         "no standby would take over " + format_shard_ids(unprotected_ids));
+  }
+  for (const Json& server : observation.servers) {
+    if (server["state"] == "ready") assess_server(server, served_ids, problems);
+  }
+  for (const std::string& warning : observation.layout.pool_warnings) {
+    problems.add_problem(ProblemCode::pool_without_gateway, "", warning);
+  }
+  return {{"total", served_ids.size() + unserved_ids.size()},
+          {"served", served_ids.size()},
+          {"protected", served_ids.size() - unprotected_ids.size()}};
+}
+
+Json assess_ledger(const GroupObservation& observation, ProblemList& problems) {
+  const auto& members = observation.ledger_members;
+  const size_t ready_count = std::ranges::count_if(members, [](const auto& member) { return member.second; });
+  if (ready_count == 0) {
+    problems.add_problem(ProblemCode::ledger_unavailable, "",
+                         "the ledger is unreachable or has no quorum, so no site can join and no bundle can move");
+  }
+  for (const auto& [endpoint, is_ready] : members) {
+    // Without a quorum, a working member fails the probe too.
+    if (is_ready || ready_count == 0) continue;
+    problems.add_problem(ProblemCode::ledger_member_down, endpoint,
+                         fmt::format("ledger member {} does not answer", endpoint));
+  }
+  return {{"total", members.size()},
+          {"ready", ready_count},
+          {"tolerated_failures", ready_count - std::min(ready_count, members.size() / 2 + 1)},
+          {"data_age_s", observation.ledger_age ? Json(to_seconds(*observation.ledger_age)) : Json()}};
+}
+
+// The ledger calls a bundle active until a surviving server evicts its owner, so only an owner's answer confirms it.
+Json count_bundles(const GroupObservation& observation) {
+  std::map<std::string, uint64_t> counts = observation.census.bundle_counts;
+  Counters<BundleState>().add_to_map(counts);
+  uint64_t confirmed_count = 0;
+  bool has_unreachable_server = false;
+  for (const Json& server : observation.servers) {
+    if (server["bundles"].is_number()) confirmed_count += server["bundles"].get<uint64_t>();
+    has_unreachable_server |= server["state"] == "unreachable";
+  }
+  counts["unknown"] = has_unreachable_server ? counts["active"] - std::min(counts["active"], confirmed_count) : 0;
+  counts["active"] -= counts["unknown"];
+  return counts;
+}
+
+void assess_capacity(const Json& health, ProblemList& problems) {
+  if (health["addresses"]["bound"] >= health["addresses"]["capacity"]) {
+    problems.add_problem(ProblemCode::no_free_address, "", "no pool has a free address");
+  }
+  if (health["bundles"]["orphaned"] > 0) {
+    problems.add_problem(ProblemCode::bundles_orphaned, "", "some bundles have lost their owner");
+  }
+  if (health["servers"]["ready"] == 0) return problems.add_problem(ProblemCode::no_server, "", "no server is ready");
+  if (health["capacity"]["spare_bundles"] == 0) {
+    problems.add_problem(ProblemCode::no_room, "", "no server has room for a new bundle");
+  }
+  if (health["capacity"]["tolerated_server_failures"] == 0) {
+    problems.add_problem(ProblemCode::no_failover_capacity, "",
+                         "a server failure would leave bundles without an owner");
+  }
+}
+
+}  // namespace
+
+Severity get_severity(ProblemCode code) {
+  if (code == ProblemCode::maintenance) return Severity::notice;
+  return code <= ProblemCode::bundles_orphaned ? Severity::critical : Severity::warning;
+}
+
+Json assess_group(const GroupObservation& observation) {
+  ProblemList problems;
+  Json health;
+  health["servers"] = assess_processes(observation.servers, problems);
+  health["gateways"] = assess_processes(observation.gateways, problems);
+  health["shards"] = assess_shards(observation, problems);
+  health["ledger"] = assess_ledger(observation, problems);
+  health["bundles"] = count_bundles(observation);
+  health["addresses"] = {{"bound", observation.census.bound_address_count},
+                         {"capacity", observation.layout.address_capacity}};
+  uint64_t bundle_count = 0;
+  for (const char* state : {"active", "unknown", "orphaned"}) bundle_count += health["bundles"][state].get<uint64_t>();
+  health["capacity"] = compute_capacity(observation.servers, bundle_count);
+  assess_capacity(health, problems);
+  health["problems"] = problems.to_json();
+  return health;
+}
+
+Json compute_capacity(const Json& servers, uint64_t bundle_count) {
+  uint64_t spare_count = 0;
+  std::vector<uint64_t> limits;
+  for (const Json& server : servers) {
+    if (server["state"] != "ready" || server["max_new_bundles"] == 0) continue;
+    const uint64_t max_new_bundles = server["max_new_bundles"];
+    spare_count += max_new_bundles - std::min(max_new_bundles, server["bundles"].get<uint64_t>());
+    limits.push_back(server["max_bundles"]);
+  }
+  std::ranges::sort(limits);
+  uint64_t remaining_limit = std::accumulate(limits.begin(), limits.end(), uint64_t{0});
+  size_t failure_count = 0;
+  for (; limits.size() > 1 && remaining_limit - limits.back() >= bundle_count; limits.pop_back()) {
+    remaining_limit -= limits.back();
+    ++failure_count;
+  }
+  return {{"spare_bundles", spare_count}, {"tolerated_server_failures", failure_count}};
+}
+
+std::string format_health_metrics(const Json& health) {
+  MetricList metrics;
+  for (const Json& problem : health["problems"]) {
+    MetricList::Labels labels;
+    for (const auto& entry : problem.items()) labels.push_back({entry.key(), entry.value()});
+    metrics.add_gauge("stackbond_problem", "1 for each problem that stackbondctl status reports.", 1, labels);
+  }
+  for (const auto& entry : health["bundles"].items()) {
+    metrics.add_gauge("stackbond_group_bundles", "The subscribers, by the state of their bundle.",
+                      entry.value().get<uint64_t>(), {{"state", entry.key()}});
+  }
+  metrics.add_gauge("stackbond_group_spare_bundles", "How many further bundles the ready servers admit.",
+                    health["capacity"]["spare_bundles"].get<uint64_t>());
+  metrics.add_gauge("stackbond_group_free_addresses", "The pools' addresses that no subscriber has.",
+                    health["addresses"]["capacity"].get<double>() - health["addresses"]["bound"].get<double>());
+  return metrics.format_text();
+}
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "ctl/cli/group_view.h"
+
+namespace stackbond::ctl {
+
+// What the ledger says about a group, apart from its bundles.
+struct GroupLayout {
+  GroupLayout() = default;
+  explicit GroupLayout(LedgerClient& client);
+
+  GroupView group;
+  uint64_t address_capacity = 0;
+  // From warn_of_unknown_gateways().
+  std::vector<std::string> pool_warnings;
+};
+
+// The ledger's bundle records, counted.
+struct Census {
+  void add_record(const ledger::BundleRecord& record, const GroupView& group);
+
+  // By the name of a BundleState.
+  std::map<std::string, uint64_t> bundle_counts;
+  uint64_t bound_address_count = 0;
+};
+
+// The facts from which assess_group() derives the health.
+struct GroupObservation {
+  GroupLayout layout;
+  // Set if the ledger does not answer: the age of `layout` and of the records behind `census`.
+  std::optional<Duration> ledger_age;
+  // The results of describe_servers() and describe_gateways().
+  Json servers = Json::array();
+  Json gateways = Json::array();
+  // Whether each endpoint answers a linearizable read.
+  std::map<std::string, bool> ledger_members;
+  Census census;
+};
+
+// Queries every server, gateway and ledger member at once. It calls `read_census` only if the servers' own censuses do
+// not cover the ledger, does not use `context.ledger`, and is thread-safe.
+GroupObservation observe_group(const Context& context, GroupLayout layout,
+                               const std::function<Census(const GroupView&)>& read_census);
+
+}  // namespace stackbond::ctl

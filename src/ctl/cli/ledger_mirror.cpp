@@ -1,0 +1,56 @@
+#include "ctl/cli/ledger_mirror.h"
+
+#include "ledger/keys.h"
+
+namespace stackbond::ctl {
+namespace {
+
+// Longer than the pause between two calls of follow_ledger(), and than an election in the ledger.
+constexpr Duration max_current_age = 2s;
+
+}  // namespace
+
+LedgerMirror::LedgerMirror(Context& context) : context_(context), layout_(context.ledger) {
+  context.store.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& update) { apply_update(update); });
+  for (const std::string_view prefix : {group_prefix, pool_prefix}) {
+    context.store.start_watch(std::string(prefix), [this](const WatchUpdate&) { has_layout_changed_ = true; });
+  }
+}
+
+void LedgerMirror::follow_ledger() {
+  context_.store.run_callbacks();
+  if (!context_.store.has_quorum()) return;
+  std::optional<GroupLayout> layout;
+  try {
+    if (std::exchange(has_layout_changed_, false)) layout.emplace(context_.ledger);
+  } catch (const std::runtime_error&) {
+    // get_age() reports the failure.
+    has_layout_changed_ = true;
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  if (layout) layout_ = *std::move(layout);
+  current_time_ = read_monotonic_clock();
+}
+
+GroupLayout LedgerMirror::get_layout() const {
+  const std::lock_guard lock(mutex_);
+  return layout_;
+}
+
+std::optional<Duration> LedgerMirror::get_age() const {
+  const std::lock_guard lock(mutex_);
+  const Duration age = read_monotonic_clock() - current_time_;
+  return age > max_current_age ? std::optional(age) : std::nullopt;
+}
+
+void LedgerMirror::apply_update(const WatchUpdate& update) {
+  const std::lock_guard lock(mutex_);
+  Records& records = update.is_snapshot || !records_ ? records_.emplace() : *records_;
+  for (const KeyValue& entry : update.entries) {
+    const BundleId bundle_id{parse_key_id(entry.key).value_or(0)};
+    if (entry.revision == 0 || !records[bundle_id].ParseFromString(entry.value)) records.erase(bundle_id);
+  }
+}
+
+}  // namespace stackbond::ctl

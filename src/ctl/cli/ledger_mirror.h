@@ -1,0 +1,42 @@
+#pragma once
+
+#include <mutex>
+
+#include "ctl/cli/group_observation.h"
+
+namespace stackbond::ctl {
+
+// A copy of the ledger that follows its changes, and keeps the last known state during an outage. Thread-safe.
+class LedgerMirror {
+ public:
+  using Records = std::map<BundleId, ledger::BundleRecord>;
+
+  // Throws std::runtime_error if the ledger does not answer. From then on, only the mirror may use `context.store`.
+  explicit LedgerMirror(Context& context);
+
+  // Applies the pending changes. Call it several times a second, from one thread.
+  void follow_ledger();
+
+  [[nodiscard]] GroupLayout get_layout() const;
+  // Returns the age of the copy, or nothing while it is current.
+  [[nodiscard]] std::optional<Duration> get_age() const;
+  // Returns the result of `read(records)`. Throws std::runtime_error until the first copy is complete.
+  auto read_records(const auto& read) const {
+    const std::lock_guard lock(mutex_);
+    if (!records_) throw std::runtime_error("the subscribers are still being read from the ledger");
+    return read(*records_);
+  }
+
+ private:
+  void apply_update(const WatchUpdate& update);
+
+  Context& context_;
+  bool has_layout_changed_ = false;
+  // Guards the members below. It is never held during a request to the ledger.
+  mutable std::mutex mutex_;
+  GroupLayout layout_;
+  std::optional<Records> records_;
+  TimePoint current_time_ = read_monotonic_clock();
+};
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,136 @@
+#include "ctl/cli/group_health.h"
+
+#include <gmock/gmock.h>
+
+#include "net/files.h"
+
+namespace stackbond::ctl {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Three servers with 10 bundles each, and two gateways that are each other's standby.
+class GroupHealth : public testing::Test {
+ protected:
+  GroupHealth() {
+    for (int index = 0; index < 3; ++index) {
+      Json& server = observation_.servers.emplace_back(Json::parse(R"({"state": "ready", "bundles": 10,
+          "max_bundles": 30, "max_new_bundles": 20, "utilization_percent": 40, "unreachable_shards": []})"));
+      server["name"] = "server-" + std::to_string(index);
+      observation_.ledger_members["10.0.0." + std::to_string(index)] = true;
+    }
+    observation_.gateways = Json::parse(R"([
+        {"name": "gateway-0", "state": "ready", "shards": [1, 2, 3], "standby_for": [4]},
+        {"name": "gateway-1", "state": "ready", "shards": [4], "standby_for": [1, 2, 3]}])");
+    using ShardKey = decltype(GroupView::shards)::key_type;
+    for (int id = 1; id <= 4; ++id)
+      observation_.layout.group.shards[static_cast<ShardKey>(id)].set_is_takeover_allowed(true);
+    observation_.layout.address_capacity = 100;
+    observation_.census = {{{"active", 30}}, 30};
+  }
+
+  static void mark_unreachable(Json& process) {
+    const std::string name = process["name"];
+    std::fill(process.begin(), process.end(), nullptr);
+    process.update({{"name", name}, {"state", "unreachable"}, {"cause", name + " is unreachable"}});
+  }
+
+  // Returns "SEVERITY CODE: MESSAGE" for each problem.
+  [[nodiscard]] std::vector<std::string> list_problems() const {
+    std::vector<std::string> lines;
+    const Json health = assess_group(observation_);
+    for (const Json& problem : health["problems"]) {
+      lines.push_back(format_value(problem["severity"]) + ' ' + format_value(problem["code"]) + ": " +
+                      format_value(problem["message"]));
+    }
+    return lines;
+  }
+
+  GroupObservation observation_;
+};
+
+TEST_F(GroupHealth, HealthyGroupHasNoProblem) {
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  EXPECT_EQ(assess_group(observation_)["bundles"]["active"], 30);
+}
+
+TEST_F(GroupHealth, BlamesAnUnservedShardOnNoServer) {
+  mark_unreachable(observation_.gateways[1]);
+  for (Json& server : observation_.servers) server["unreachable_shards"] = {4};
+  observation_.servers[2]["unreachable_shards"] = {1, 3, 4};
+  EXPECT_THAT(list_problems(),
+              ElementsAre("critical shard_unserved: no gateway serves shard 4",
+                          "warning process_down: gateway-1 is unreachable",
+                          "warning shard_unreachable: server-2 does not reach the gateway of shards 1,3",
+                          "warning shard_unprotected: no standby would take over shards 1-3"));
+  EXPECT_EQ(assess_group(observation_)["capacity"]["spare_bundles"], 30);
+}
+
+TEST_F(GroupHealth, BundlesOfSilentOwnersAreUnknown) {
+  mark_unreachable(observation_.servers[0]);
+  EXPECT_EQ(assess_group(observation_)["bundles"]["active"], 20);
+  EXPECT_EQ(assess_group(observation_)["bundles"]["unknown"], 10);
+  for (Json& server : observation_.servers) mark_unreachable(server);
+  EXPECT_EQ(assess_group(observation_)["bundles"]["active"], 0);
+  EXPECT_EQ(assess_group(observation_)["bundles"]["unknown"], 30);
+  EXPECT_EQ(list_problems().front(), "critical no_server: no server is ready");
+}
+
+TEST_F(GroupHealth, NamesLedgerMembersOnlyWhileThereIsAQuorum) {
+  observation_.ledger_members["10.0.0.1"] = false;
+  EXPECT_THAT(list_problems(), ElementsAre("warning ledger_member_down: ledger member 10.0.0.1 does not answer"));
+  for (auto& [endpoint, is_ready] : observation_.ledger_members) is_ready = false;
+  observation_.ledger_age = 7s;
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("critical ledger_unavailable")));
+  EXPECT_EQ(assess_group(observation_)["ledger"]["data_age_s"], 7);
+}
+
+TEST_F(GroupHealth, ReportsAFullGroup) {
+  observation_.servers[0]["state"] = "drained";
+  observation_.servers[1].update({{"bundles", 20}, {"utilization_percent", 95}});
+  observation_.servers[2]["bundles"] = 20;
+  observation_.census = {{{"active", 40}, {"orphaned", 1}}, 100};
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("critical bundles_orphaned"), HasSubstr("warning no_free_address"),
+                                           HasSubstr("warning no_room"), HasSubstr("warning no_failover_capacity"),
+                                           HasSubstr("warning server_overloaded: a worker of server-1"),
+                                           "notice maintenance: server-0 is drained"));
+}
+
+TEST_F(GroupHealth, ExportsEachProblemWithEscapedLabels) {
+  observation_.servers[0].update({{"name", "a\"b"}, {"state", "evicted"}});
+  EXPECT_THAT(
+      format_health_metrics(assess_group(observation_)),
+      HasSubstr(
+          R"(stackbond_problem{code="process_down",severity="warning",subject="a\"b",message="a\"b is evicted"} 1)"));
+}
+
+TEST(ProblemCodes, HaveAnAlertUnlessTheyAreNoticesAndAreDocumented) {
+  const std::string rules = read_whole_file(STACKBOND_SOURCE_DIRECTORY "/packaging/monitoring/alerts.yml");
+  const std::string manual = read_whole_file(STACKBOND_SOURCE_DIRECTORY "/docs/monitoring.md");
+  for (size_t index = 0; index < enumerator_count<ProblemCode>; ++index) {
+    const auto code = static_cast<ProblemCode>(index);
+    const std::string name(get_name(code));
+    EXPECT_EQ(rules.find("(stackbond_problem{code=\"" + name + '"') == std::string::npos,
+              get_severity(code) == Severity::notice)
+        << name;
+    EXPECT_NE(manual.find('`' + name + '`'), std::string::npos) << name;
+  }
+}
+
+TEST(Capacity, AssumesThatTheLargestReadyServersFail) {
+  const Json servers = Json::parse(R"([
+    {"state": "ready", "bundles": 90, "max_bundles": 100, "max_new_bundles": 75},
+    {"state": "ready", "bundles": 50, "max_bundles": 400, "max_new_bundles": 300},
+    {"state": "ready", "bundles": 10, "max_bundles": 100, "max_new_bundles": 75},
+    {"state": "ready", "bundles": 0, "max_bundles": 100, "max_new_bundles": 0},
+    {"state": "drained", "bundles": 0, "max_bundles": 100, "max_new_bundles": 75},
+    {"state": "evicted", "bundles": null, "max_bundles": 100, "max_new_bundles": null}])");
+  EXPECT_EQ(compute_capacity(servers, 150)["spare_bundles"], 315);
+  for (const auto& [bundle_count, expected] : {std::pair(0, 2), {100, 2}, {101, 1}, {200, 1}, {201, 0}}) {
+    EXPECT_EQ(compute_capacity(servers, bundle_count)["tolerated_server_failures"], expected) << bundle_count;
+  }
+}
+
+}  // namespace
+}  // namespace stackbond::ctl
