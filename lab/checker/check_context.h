@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "lab/checker/findings.h"
@@ -16,6 +18,9 @@ struct Interval {
 
   [[nodiscard]] bool contains(Duration time) const { return time >= begin && time < end; }
   [[nodiscard]] bool overlaps(const Interval& other) const { return begin < other.end && other.begin < end; }
+  [[nodiscard]] Interval intersect(const Interval& other) const {
+    return {std::max(begin, other.begin), std::min(end, other.end)};
+  }
   [[nodiscard]] Duration get_length() const { return end - begin; }
 };
 
@@ -29,12 +34,24 @@ inline Interval get_fault_interval(const Scenario& scenario, const Fault& fault)
 // What the events of the whole deployment have said.
 struct DeploymentHistory {
   std::vector<ServerFaulted> server_faults;
-  std::vector<Interval> service_outages;
-  std::vector<Interval> gateway_ledger_outages;
+  std::vector<std::pair<OutageKind, Interval>> outages;
+  std::vector<std::pair<ServerId, Interval>> server_impairments;
+  std::vector<std::pair<GatewayId, Interval>> gateway_impairments;
   std::vector<std::pair<GatewayId, Interval>> gateway_faults;
   // In the order of time.
   std::vector<std::pair<Duration, ShardObserved>> shard_records;
 };
+
+// Returns the intervals of `entries` that have `key`, or without one all of them.
+template <typename Key>
+std::vector<Interval> select_intervals(const std::vector<std::pair<Key, Interval>>& entries,
+                                       std::optional<std::type_identity_t<Key>> key = {}) {
+  std::vector<Interval> intervals;
+  for (const auto& [entry_key, interval] : entries) {
+    if (key.value_or(entry_key) == entry_key) intervals.push_back(interval);
+  }
+  return intervals;
+}
 
 // The site and the time that a check concerns, and where its result goes.
 struct CheckContext {

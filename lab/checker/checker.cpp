@@ -74,7 +74,7 @@ class SiteChecks {
           history, unattributed_counts[continuity_.get_shard()],
           {context.plan, context.findings, context.site_index, counter_read_time_.value_or(context.time)});
     }
-    joins_.finish(context);
+    joins_.finish(history, context);
     continuity_.finish(history, context);
   }
 
@@ -171,11 +171,15 @@ class Sink final : public EventSink {
   }
 
   void handle_event(const Event& event, const ServiceOutage& data) {
-    history_.service_outages.push_back({event.time, data.end});
+    history_.outages.emplace_back(data.kind, Interval{event.time, data.end});
   }
 
-  void handle_event(const Event& event, const GatewayLedgerOutage& data) {
-    history_.gateway_ledger_outages.push_back({event.time, data.end});
+  void handle_event(const Event& event, const ServerImpaired& data) {
+    history_.server_impairments.emplace_back(data.server, Interval{event.time, data.end});
+  }
+
+  void handle_event(const Event& event, const GatewayImpaired& data) {
+    history_.gateway_impairments.emplace_back(data.gateway, Interval{event.time, data.end});
   }
 
   void handle_event(const Event& event, const GatewayFaulted& data) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "lab/checker/excuses.h"
 #include "lab/checker/packet_check.h"
 
 namespace stackbond::lab {
@@ -26,7 +27,10 @@ class ContinuityCheck {
     handle_delivery(event.direction, {.offer_time = Duration::min(), .flow = event.flow}, context);
   }
   void handle_event(const FlowContinued& event, const CheckContext& context) {
-    gap_starts_[event.direction] = context.time;
+    flows_[event.direction] = {context.time, event.offer_time};
+  }
+  void handle_event(const OwnerCommitted& event, const CheckContext& context) {
+    owners_.add_commit(event, context.time);
   }
   void finish(const DeploymentHistory& history, const CheckContext& context);
 
@@ -43,31 +47,38 @@ class ContinuityCheck {
     ServerId owner{};
   };
 
-  void add_gap(Interval gap, const Scenario& scenario);
+  // The interactive flow of one direction. Each time is Duration::max() until the event occurs.
+  struct Flow {
+    // The latest delivery, or else the first offer since the site got power.
+    Duration gap_start = Duration::max();
+    // The first offer since then.
+    Duration offer_time = Duration::max();
+  };
+
+  void close_gap(Direction direction, Duration end, const CheckContext& context);
   void close_gaps(const CheckContext& context);
   void close_session(Duration time);
-  [[nodiscard]] std::vector<Interval> find_outages(const DeploymentHistory& history, const CheckContext& context) const;
-  [[nodiscard]] Duration get_unexcused_length(Interval interval, const DeploymentHistory& history,
-                                              const CheckContext& context) const;
   [[nodiscard]] std::optional<size_t> find_faulted_term(size_t fault_index, const DeploymentHistory& history,
                                                         const Scenario& scenario) const;
-  [[nodiscard]] Duration get_gateway_stall_limit(size_t fault_index, Duration begin, const DeploymentHistory& history,
-                                                 const CheckContext& context) const;
-  void judge_gateway_fault(size_t fault_index, const DeploymentHistory& history, const CheckContext& context) const;
-  void judge_fault(size_t fault_index, const DeploymentHistory& history, const CheckContext& context) const;
+  [[nodiscard]] std::vector<Interval> find_counted_parts(Interval stall, const DeploymentHistory& history,
+                                                         const CheckContext& context) const;
+  std::vector<Interval> judge_stalls(const DeploymentHistory& history, const CheckContext& context) const;
+  void classify_stall(size_t fault_index, const DeploymentHistory& history, const CheckContext& context) const;
+  void judge_orphan(size_t fault_index, std::span<const Interval> reported_stalls, const DeploymentHistory& history,
+                    const CheckContext& context) const;
   void record_tcp_goodput(const CheckContext& context) const;
 
   GatewayId gateway_{};
   bool has_session_ = false;
   bool has_lost_power_ = false;
   std::vector<OwnerChange> owner_changes_;
+  OwnerHistory owners_;
 
-  // The latest delivery of the interactive flow, or else its first offer since the site got power.
-  PerDirection<std::optional<Duration>> gap_starts_;
+  PerDirection<Flow> flows_;
   // For each of Scenario::faults: the longest interval without an interactive delivery after its start.
   std::vector<Duration> longest_stalls_;
-  // The intervals without an interactive delivery that exceed the shortest limit.
-  std::vector<Interval> long_gaps_;
+  // The intervals in which interactive packets were offered and none arrived, except for short ones.
+  std::vector<std::pair<Direction, Interval>> stalls_;
 
   // Empty once the session has delivered a packet.
   std::optional<size_t> undelivered_offer_count_;

@@ -89,28 +89,6 @@ struct JoinRefused {
   RefusalReason reason{};
 };
 
-// The fate of a datagram on a channel whose join is unanswered. Held by a stall or a pause counts as dropped.
-struct JoinDatagram {
-  ChannelIndex channel = 0;
-  Direction direction{};
-  uint8_t is_dropped = 0;
-};
-
-// An upstream datagram of such a channel has left the channel. It is dropped if a fault has stopped or cut off its
-// server.
-struct JoinDatagramRouted {
-  ChannelIndex channel = 0;
-  uint8_t is_dropped = 0;
-  // Set only in the record of a site host, which does not know the faults.
-  ServerId server{};
-};
-
-// The site has started, and until `end` a slowed channel's queue holds what entered it before.
-struct ChannelBacklogged {
-  Duration end{};
-  ChannelIndex channel = 0;
-};
-
 // The receiving application of a bulk TCP connection read `size` bytes.
 struct TcpDataRead {
   Direction direction{};
@@ -122,6 +100,12 @@ struct OwnerObserved {
   Epoch epoch{};
   ServerId owner{};
   Incarnation incarnation{};
+};
+
+// From the event's time on, the ledger named this owner, or with no_server none. Only the simulator records it.
+struct OwnerCommitted {
+  Epoch epoch{};
+  ServerId owner{};
 };
 
 // The ledger named the gateway of the bundle. The time does not matter.
@@ -172,6 +156,8 @@ struct FlowDelivered {
 
 // The interactive flow had no long gap between its previous event and a delivery at this event's time.
 struct FlowContinued {
+  // Of the first packet after that delivery, or Duration::max().
+  Duration offer_time{};
   Direction direction{};
 };
 
@@ -190,16 +176,28 @@ struct ServerFaulted {
   ServerId server{};
 };
 
-// From the event's time until `end`, faults left no way to give a bundle a working owner: the ledger had no quorum, or
-// no server was usable. The resume time counts from `end`.
+// What faults have left the deployment without. Each kind but `owner` and `gateway` concerns every site.
+// path    A chain of a working ingress server, owner and gateway.
+// ingress A working server to which the sites' datagrams are routed, so that every channel drops everything.
+// owner   A ledger quorum, enough bundle slots or a working server for a site that needs a new owner.
+// gateway A ledger quorum or a working gateway for a site that needs a new gateway.
+STACKBOND_NAMED_ENUM(OutageKind, path, ingress, owner, gateway);
+
+// It lasted from the event's time until `end`.
 struct ServiceOutage {
   Duration end{};
+  OutageKind kind{};
 };
 
-// From the event's time until `end`, faults cut the gateways off from every ledger member that could commit, so that no
-// gateway could acquire a shard.
-struct GatewayLedgerOutage {
+// From the event's time until `end`, this daemon had a fault, was being stopped, or could not work because of other
+// faults. Its sites may need a replacement.
+struct ServerImpaired {
   Duration end{};
+  ServerId server{};
+};
+struct GatewayImpaired {
+  Duration end{};
+  GatewayId gateway{};
 };
 
 // From the event's time until `end`, a fault stopped this gateway or cut some of its links.
@@ -228,13 +226,12 @@ struct LimitExceeded {
   uint32_t limit = 0;
 };
 
-// The order of the alternatives is the history file format: append only.
 using EventData =
     std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped, PacketsAcknowledged,
                  SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
-                 JoinDatagram, TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved,
-                 LimitExceeded, JoinDatagramRouted, GatewayObserved, GatewayFaulted, FlowOffered, FlowDelivered,
-                 FlowContinued, PacketsCounted, ChannelBacklogged, GatewayLedgerOutage>;
+                 TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
+                 GatewayObserved, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketsCounted,
+                 OwnerCommitted, ServerImpaired, GatewayImpaired>;
 
 struct Event {
   Duration time{};

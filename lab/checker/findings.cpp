@@ -19,6 +19,8 @@ Findings& Findings::operator+=(const Findings& other) {
   refusals += other.refusals;
   join_times += other.join_times;
   raw_join_times += other.raw_join_times;
+  acceptance_times += other.acceptance_times;
+  longest_stall = std::max(longest_stall, other.longest_stall);
   for (size_t index = 0; index < stalls.size(); ++index) stalls[index] += other.stalls[index];
   orphan_term_times += other.orphan_term_times;
   interactive_delays += other.interactive_delays;

@@ -20,11 +20,13 @@ STACKBOND_NAMED_ENUM(StallClass, owner_faulted, channel_affected, unaffected, ga
                      gateway_and_server_faulted);
 
 // offered_bytes, delivered_bytes Of the packets offered after the warm-up.
+// offered_interactive_packets, delivered_interactive_packets Likewise.
 // measured_bytes, measured_packets Delivered between the warm-up and the end of the traffic.
 // offered_packets, delivered_packets Over the whole run.
 // The others are the sums of the gateways' counters.
 STACKBOND_NAMED_ENUM(TrafficCounter, offered_bytes, delivered_bytes, measured_bytes, measured_packets, offered_packets,
-                     delivered_packets, lost_packets, unconfirmed_packets, queue_dropped_packets, pending_packets);
+                     delivered_packets, lost_packets, unconfirmed_packets, queue_dropped_packets, pending_packets,
+                     offered_interactive_packets, delivered_interactive_packets);
 
 // connected       Sites with a session at the end.
 // refused         Sites without one, whose latest answer was a refusal.
@@ -35,9 +37,8 @@ STACKBOND_NAMED_ENUM(TrafficCounter, offered_bytes, delivered_bytes, measured_by
 //                 occurred in a run on many hosts.
 STACKBOND_NAMED_ENUM(SiteCounter, connected, refused, sessions, address_changes, owner_changes, unchecked);
 
-// excused        Joins that took over 1 s and whose time counts from the end of an outage.
-// late_in_warmup Joins that would be violations had they started after the warm-up.
-STACKBOND_NAMED_ENUM(JoinCounter, started, accepted, refused, excused, late_in_warmup);
+// excused Joins that took over 1 s only because their channel had an outage.
+STACKBOND_NAMED_ENUM(JoinCounter, started, accepted, refused, excused);
 
 struct TcpGoodput {
   size_t group_index = 0;
@@ -59,6 +60,10 @@ struct Findings {
   Histogram join_times;
   // Without the allowance for outages.
   Histogram raw_join_times;
+  // From a channel's first request, through any refusals, until its acceptance.
+  Histogram acceptance_times;
+  // Of all that the stall rule has judged.
+  Duration longest_stall{};
   // One sample per fault and bundle with an interactive flow, indexed by StallClass.
   std::array<Histogram, enumerator_count<StallClass>> stalls;
   // From the crash or long pause of an owner until the site starts a term with another, for all of its bundles.

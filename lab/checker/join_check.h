@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -7,48 +8,38 @@
 
 namespace stackbond::lab {
 
-inline constexpr Duration join_limit = 1s;
-
 // Times the channel joins of one site.
 class JoinCheck {
  public:
   void handle_event(const JoinStarted& event, const CheckContext& context);
-  void handle_event(const JoinDatagram& event, const CheckContext& context);
-  void handle_event(const JoinDatagramRouted& event, const CheckContext& context);
-  void handle_event(const ChannelBacklogged& event, const CheckContext& /*context*/) { backlogs_.push_back(event); }
   void handle_event(const JoinAccepted& event, const CheckContext& context);
   void handle_event(const JoinRefused& event, const CheckContext& context);
   void handle_event(const PowerLost& event, const CheckContext& context);
-  void finish(const CheckContext& context);
+  void finish(const DeploymentHistory& history, const CheckContext& context);
 
   // True if the site's latest answer was a refusal.
   [[nodiscard]] bool is_refused() const { return is_refused_; }
 
  private:
-  // Consecutive dropped datagrams in one direction.
-  struct DropSeries {
-    Duration start_time{};
-    size_t count = 0;
+  struct Channel {
+    // Of the join that has no answer yet.
+    std::optional<Duration> request_time;
+    // Of the first join since the channel's latest acceptance.
+    std::optional<Duration> first_request_time;
   };
 
-  struct Join {
+  struct LateJoin {
     ChannelIndex channel = 0;
-    Duration start_time{};
-    // The end of the latest outage, or start_time.
-    Duration limit_start_time{};
-    PerDirection<DropSeries> channel_drops;
-    DropSeries server_drops;
-
-    void add_datagram(DropSeries& drops, bool is_dropped, Duration time);
-    void end_drop_series(DropSeries& drops, Duration time);
+    Interval interval;
+    bool is_answered = false;
   };
 
-  static void judge_join(Join join, bool is_answered, const CheckContext& context);
-  void answer_join(ChannelIndex channel, const CheckContext& context);
+  void close_join(ChannelIndex channel, bool is_answered, const CheckContext& context);
+  static void judge_join(const LateJoin& join, const DeploymentHistory& history, const CheckContext& context);
 
-  std::vector<Join> open_joins_;
-  // Those that no join has used yet.
-  std::vector<ChannelBacklogged> backlogs_;
+  std::array<Channel, max_channel_count> channels_;
+  // Judged at the end, when the outages are known.
+  std::vector<LateJoin> late_joins_;
   bool is_refused_ = false;
 };
 

@@ -1,10 +1,6 @@
 #pragma once
 
-// Turns what an operator can read, and the faults that were applied, into events.
-
-#include <optional>
-#include <span>
-#include <vector>
+// Turns what an operator can read into events.
 
 #include "lab/checker/events.h"
 #include "ledger/records.pb.h"
@@ -20,16 +16,5 @@ void record_shard_record(GatewayId shard_id, const ledger::ShardRecord& record, 
 void record_server_response(ServerId server_id, const management::Response& response, Duration time, EventSink& sink);
 // Call it once per gateway, after the drain, with its answer to a query for all bundles.
 void record_gateway_response(const management::Response& response, Duration time, EventSink& sink);
-
-struct FaultSelection {
-  // Into Scenario::faults.
-  size_t fault_index = 0;
-  // Empty for a fault that selects no server.
-  std::vector<size_t> server_indexes;
-};
-
-// Call it once with every fault that the deployment applied. `ledger_hosts` lists the servers with a ledger member.
-void record_deployment_faults(const Scenario& scenario, std::span<const FaultSelection> selections,
-                              std::span<const size_t> ledger_hosts, EventSink& sink);
 
 }  // namespace stackbond::lab

@@ -24,7 +24,9 @@ void PacketMatcher::add_offer(const PacketOffered& event, const CheckContext& co
   next_id_ = event.packet.id + 1;
   Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
   ++traffic[TrafficCounter::offered_packets];
-  if (context.time >= context.plan.scenario.warmup) traffic[TrafficCounter::offered_bytes] += event.packet.size;
+  if (context.time < context.plan.scenario.warmup) return;
+  traffic[TrafficCounter::offered_bytes] += event.packet.size;
+  if (event.flow == interactive_flow) ++traffic[TrafficCounter::offered_interactive_packets];
 }
 
 std::optional<MissingPacket> PacketMatcher::match_delivery(const PacketDelivered& event, const CheckContext& context) {
@@ -54,7 +56,10 @@ std::optional<MissingPacket> PacketMatcher::match_delivery(const PacketDelivered
 
   Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
   ++traffic[TrafficCounter::delivered_packets];
-  if (packet.offer_time >= context.plan.scenario.warmup) traffic[TrafficCounter::delivered_bytes] += event.packet.size;
+  if (packet.offer_time >= context.plan.scenario.warmup) {
+    traffic[TrafficCounter::delivered_bytes] += event.packet.size;
+    if (packet.flow == interactive_flow) ++traffic[TrafficCounter::delivered_interactive_packets];
+  }
   if (context.is_measured()) {
     traffic[TrafficCounter::measured_bytes] += event.packet.size;
     ++traffic[TrafficCounter::measured_packets];

@@ -101,6 +101,10 @@ void add_details(const Findings& findings, Report& report) {
     const Counters<TrafficCounter>& traffic = findings.traffic[direction];
     report["delivery_ratio"][name] = divide_or_null(static_cast<double>(traffic[TrafficCounter::delivered_bytes]),
                                                     static_cast<double>(traffic[TrafficCounter::offered_bytes]));
+    const auto interactive_count = static_cast<double>(traffic[TrafficCounter::offered_interactive_packets]);
+    report["interactive_loss_ratio"][name] =
+        divide_or_null(interactive_count - static_cast<double>(traffic[TrafficCounter::delivered_interactive_packets]),
+                       interactive_count);
     report["traffic"][name] = convert_counters(traffic);
   }
   report["violation_examples"] = Report::object();
@@ -151,6 +155,11 @@ Report make_report(const RunPlan& plan, const Findings& findings, const Deployme
       {"packets_per_cpu_second",
        divide_or_null(sum_directions(findings, TrafficCounter::measured_packets), cpu_seconds)},
       {"join_ms", summarize_histogram(findings.join_times)},
+      {"acceptance_ms", summarize_histogram(findings.acceptance_times)},
+      {"interactive_loss_ratio", nullptr},
+      {"longest_stall_ms", sum_directions(findings, TrafficCounter::offered_interactive_packets) > 0
+                               ? Report(to_milliseconds(findings.longest_stall))
+                               : Report()},
       {"orphan_stall_ms", summarize_histogram(findings.stalls[to_underlying(StallClass::owner_faulted)])},
       {"interactive_delay_ms", summarize_histogram(findings.interactive_delays)},
       {"tcp_goodput_share", summarize_tcp(scenario, findings)},
@@ -167,9 +176,10 @@ Report make_report(const RunPlan& plan, const Findings& findings, const Deployme
 
 std::string format_summary(const Report& report) {
   std::string text;
-  for (const char* key : {"sites", "delivery_ratio", "delivered_gbps", "gbit_per_cpu_second", "joins", "join_ms",
-                          "server_join_ms", "auction_count", "eviction_count", "stall_ms", "orphan_term_ms",
-                          "interactive_delay_ms", "tcp_goodput_share", "peak_server_memory_bytes"}) {
+  for (const char* key :
+       {"sites", "delivery_ratio", "delivered_gbps", "gbit_per_cpu_second", "joins", "join_ms", "acceptance_ms",
+        "server_join_ms", "auction_count", "eviction_count", "longest_stall_ms", "stall_ms", "orphan_term_ms",
+        "interactive_delay_ms", "interactive_loss_ratio", "tcp_goodput_share", "peak_server_memory_bytes"}) {
     const std::string value = format_value(report.value(key, Report()));
     if (!value.empty()) text += fmt::format("{:<25} {}\n", key, value);
   }

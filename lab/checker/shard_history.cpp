@@ -52,7 +52,7 @@ std::optional<Duration> find_fault_start(const DeploymentHistory& history, std::
 bool has_other_fault(const DeploymentHistory& history, Duration fault_start, Interval interval,
                      const Scenario& scenario) {
   const auto overlaps = [&](const Interval& other) { return other.overlaps(interval); };
-  return std::ranges::any_of(history.service_outages, overlaps) ||
+  return std::ranges::any_of(select_intervals(history.server_impairments), overlaps) ||
          std::ranges::any_of(
              history.gateway_faults,
              [&](const auto& fault) { return fault.second.begin != fault_start && overlaps(fault.second); }) ||
@@ -69,7 +69,7 @@ bool has_gateway_restart(const Scenario& scenario) {
 
 // A gateway neither writes nor reads a checkpoint during an outage or a fault of its own.
 Interval extend_over_outages(Interval interval, const DeploymentHistory& history, GatewayId holder, Duration age) {
-  std::vector<Interval> outages = history.service_outages;
+  std::vector<Interval> outages = select_intervals(history.outages);
   for (const auto& [gateway, fault] : history.gateway_faults) {
     if (gateway == holder && fault.end > interval.end - load_duration) outages.push_back(fault);
   }
@@ -89,12 +89,23 @@ GatewayId find_shard_holder(const DeploymentHistory& history, GatewayId shard, D
   return std::ranges::find_if(periods, [&](const Period& period) { return time < period.interval.end; })->record.holder;
 }
 
+std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, GatewayId shard) {
+  // The shard is unknown if faults left the ledger unreadable.
+  if (shard == GatewayId{}) return select_intervals(history.gateway_impairments);
+  std::vector<Interval> impairments;
+  for (const Period& period : list_periods(history, shard)) {
+    for (const Interval& interval : select_intervals(history.gateway_impairments, period.record.holder)) {
+      if (interval.overlaps(period.interval)) impairments.push_back(interval.intersect(period.interval));
+    }
+  }
+  return impairments;
+}
+
 bool is_shard_readable(const DeploymentHistory& history, GatewayId shard, Duration time) {
   const Interval recent{time - recovery_duration, Duration::max()};
   const auto is_recent = [&](const Interval& outage) { return outage.overlaps(recent); };
   return shard != GatewayId{} && !find_fault_start(history, find_shard_holder(history, shard, time), recent) &&
-         std::ranges::none_of(history.service_outages, is_recent) &&
-         std::ranges::none_of(history.gateway_ledger_outages, is_recent);
+         std::ranges::none_of(select_intervals(history.outages), is_recent);
 }
 
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, GatewayId shard) {

@@ -10,6 +10,9 @@ namespace stackbond::lab {
 // Returns the gateway to which the core sent the shard's packets at `time`.
 GatewayId find_shard_holder(const DeploymentHistory& history, GatewayId shard, Duration time);
 
+// Returns the intervals in which the core sent the shard's packets to an impaired gateway.
+std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, GatewayId shard);
+
 // Returns whether the shard's holder must answer a query at `time`: it has had no fault, and the ledger no outage, for
 // long enough.
 bool is_shard_readable(const DeploymentHistory& history, GatewayId shard, Duration time);

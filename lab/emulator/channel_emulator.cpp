@@ -57,27 +57,14 @@ Transmission ChannelEmulator::transmit(Direction direction, size_t size, TimePoi
   DirectionState& state = states_[direction];
   const Nanoseconds entry = to_nanoseconds(now);
   if (get_queued_bytes(direction, entry) + static_cast<double>(size) > state.queue_capacity_bytes) {
-    return {is_stalled_between(direction, entry, entry) ? DropCause::stall : DropCause::queue, now};
+    return {is_stalled(direction, entry) ? DropCause::stall : DropCause::queue, now};
   }
   const Nanoseconds departure = get_departure_time(direction, size, entry);
   if (departure == never) return {DropCause::stall, now};
   state.idle_time = departure;
 
-  const bool is_stalled = is_stalled_between(direction, entry, departure);
-  if (const auto cause = find_drop_cause(direction, departure)) return {cause, to_time_point(departure), is_stalled};
-  return {std::nullopt, to_time_point(draw_arrival_time(direction, departure)), is_stalled};
-}
-
-TimePoint ChannelEmulator::get_slowed_drain_time(TimePoint now) const {
-  TimePoint time = now;
-  for (const Direction direction : both_directions) {
-    const auto is_slowing = [&](const ScheduledFault& fault) {
-      return fault.is_affected[direction] && fault.rate_factor < 1 && fault.start < states_[direction].idle_time &&
-             fault.end > to_nanoseconds(now);
-    };
-    if (std::ranges::any_of(faults_, is_slowing)) time = std::max(time, to_time_point(states_[direction].idle_time));
-  }
-  return time;
+  if (const auto cause = find_drop_cause(direction, departure)) return {cause, to_time_point(departure)};
+  return {std::nullopt, to_time_point(draw_arrival_time(direction, departure))};
 }
 
 uint32_t ChannelEmulator::get_nat_generation(TimePoint now) const {
@@ -102,9 +89,9 @@ ChannelEmulator::RateSegment ChannelEmulator::find_rate_segment(Direction direct
           std::min(segment.end, trace_origin_ + (sample_index + 1) * interval)};
 }
 
-bool ChannelEmulator::is_stalled_between(Direction direction, Nanoseconds begin, Nanoseconds end) const {
+bool ChannelEmulator::is_stalled(Direction direction, Nanoseconds time) const {
   return std::ranges::any_of(faults_, [&](const ScheduledFault& fault) {
-    return fault.is_affected[direction] && fault.rate_factor == 0 && fault.start <= end && begin < fault.end;
+    return fault.is_affected[direction] && fault.rate_factor == 0 && fault.start <= time && time < fault.end;
   });
 }
 

@@ -24,8 +24,6 @@ struct Transmission {
   std::optional<DropCause> drop_cause;
   // When the datagram arrives at the other end, or when it is dropped.
   TimePoint time;
-  // The datagram waited in the queue of a stalled channel.
-  bool is_stalled = false;
 };
 
 class ChannelEmulator {
@@ -40,9 +38,6 @@ class ChannelEmulator {
   // `size` counts the outer IP datagram. `now` may go back slightly; the order of calls is the order in the queue.
   // The two directions share no mutable state, so each may be used by a different thread.
   Transmission transmit(Direction direction, size_t size, TimePoint now);
-
-  // Returns when both queues will be empty if nothing more enters them, or `now` if no fault reduces their rate.
-  [[nodiscard]] TimePoint get_slowed_drain_time(TimePoint now) const;
 
   // Returns the number of NAT rebindings up to `now`. The caller derives the public address and port from it, and drops
   // datagrams that are sent to earlier ones.
@@ -81,7 +76,7 @@ class ChannelEmulator {
   };
 
   [[nodiscard]] RateSegment find_rate_segment(Direction direction, Nanoseconds time) const;
-  [[nodiscard]] bool is_stalled_between(Direction direction, Nanoseconds begin, Nanoseconds end) const;
+  [[nodiscard]] bool is_stalled(Direction direction, Nanoseconds time) const;
   [[nodiscard]] double get_queued_bytes(Direction direction, Nanoseconds now) const;
   [[nodiscard]] Nanoseconds get_departure_time(Direction direction, size_t size, Nanoseconds now) const;
   std::optional<DropCause> find_drop_cause(Direction direction, Nanoseconds departure);

@@ -4,6 +4,7 @@
 
 #include "lab/checker/continuity_check.h"
 #include "lab/checker/observations.h"
+#include "lab/deployment/fault_outages.h"
 #include "lab/hosts/host_record.h"
 
 namespace stackbond::lab {
@@ -23,7 +24,8 @@ class SiteRecorder final : public EventSink {
   struct Flow {
     // The latest delivery, or else the first offer since the site got power.
     std::optional<Duration> gap_start;
-    bool is_gap_start_recorded = true;
+    // The first offer since then.
+    Duration offer_time = Duration::max();
   };
 
   struct Site {
@@ -35,9 +37,6 @@ class SiteRecorder final : public EventSink {
     bool has_had_session = false;
     // How many more offers are recorded. Empty once the session has delivered a packet.
     std::optional<size_t> remaining_offer_count;
-    std::array<std::optional<Duration>, max_channel_count> join_start_times;
-    // The datagrams of the open joins.
-    std::vector<std::pair<ChannelIndex, Event>> join_datagrams;
     PerDirection<uint32_t> tcp_byte_counts;
   };
 
@@ -49,8 +48,7 @@ class SiteRecorder final : public EventSink {
   template <typename Data>
   bool summarize_event(Site& site, const Data& event, const CheckContext& context);
 
-  void close_join(Site& site, ChannelIndex channel, Duration time);
-  void record_gap_start(Flow& flow, Direction direction, size_t site_index);
+  void record_gap_start(const Flow& flow, Direction direction, size_t site_index);
   void record_tcp_bytes(Site& site, Direction direction, size_t site_index);
   void keep_event(Duration time, size_t site_index, const EventData& data);
 
@@ -62,8 +60,8 @@ class SiteRecorder final : public EventSink {
   EventBuffer events_;
 };
 
-// Passes the events of SiteRecorder::finish() to `sink`, and returns what the checks of packets have found. The faults
-// of `selections` decide which datagrams of a join went to a server that could not answer.
+// Passes the events of SiteRecorder::finish() to `sink`, and returns what the checks of packets have found. That
+// depends on whether `selections` has a gateway fault.
 Findings replay_site_record(const Json& content, const RunPlan& plan, std::span<const FaultSelection> selections,
                             EventSink& sink);
 

@@ -155,23 +155,10 @@ class SiteHost final : public EventSink, public WorkloadLoop {
     if (stream != core_streams_.end()) write_core_datagram({.packet = packet}, transport_, stream->second);
   }
 
-  // Only the merge knows the faults. The JoinDatagramRouted that follows this call gets the server instead.
-  [[nodiscard]] bool is_path_broken(const DatagramPath& path) const override {
-    const auto position = std::ranges::find(dialed_addresses_, path.remote) - dialed_addresses_.begin();
-    routed_server_ = static_cast<ServerId>(dialed_indexes_.at(position) + 1);
-    return false;
-  }
-
-  void record_event(const Event& event) override {
-    const auto* routed = std::get_if<JoinDatagramRouted>(&event.data);
-    if (routed == nullptr) return recorder_.record_event(event);
-    recorder_.record_event({event.time, event.site_index, JoinDatagramRouted{routed->channel, 0, routed_server_}});
-  }
+  void record_event(const Event& event) override { recorder_.record_event(event); }
 
   const HostRun& run_;
   HostRecord record_{run_.options.id};
-  std::vector<size_t> dialed_indexes_ = run_.list_dialed_servers();
-  std::vector<SocketAddress> dialed_addresses_ = make_workload_options(run_).published_addresses;
   SiteRecorder recorder_;
   ChannelSockets sockets_;
   TcpTransport transport_;
@@ -182,7 +169,6 @@ class SiteHost final : public EventSink, public WorkloadLoop {
   TimePoint receive_time_;
   // Empty before the run.
   std::optional<TimePoint> end_time_;
-  mutable ServerId routed_server_{};
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <condition_variable>
 
 #include "lab/checker/observations.h"
+#include "lab/deployment/fault_outages.h"
 
 namespace stackbond::lab {
 namespace {
@@ -134,7 +135,9 @@ void Observer::record_faults() {
     if (!plan_.scenario.faults[index].is_site_fault())
       selections.push_back({index, applied_faults[selections.size()].server_indexes});
   }
-  record_deployment_faults(plan_.scenario, selections, list_ledger_hosts(plan_.scenario.servers.count), sink_);
+  Scenario scenario = plan_.scenario;
+  scenario.servers.gateway_count = deployment_.get_gateway_count();
+  record_deployment_faults(scenario, selections, list_ledger_hosts(plan_.scenario.servers.count), sink_);
 }
 
 DeploymentMeasurements Observer::get_measurements() const {

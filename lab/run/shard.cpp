@@ -164,13 +164,6 @@ void Shard::send_to_gateway(size_t gateway_index, ByteView packet) {
                                                              get_geneve_size(datagram)));
 }
 
-bool Shard::is_path_broken(const DatagramPath& path) const {
-  const Deployment& deployment = environment_.deployment;
-  if (!deployment.has_unreachable_server()) return false;
-  const std::optional<size_t> server_index = deployment.find_entry_server(path.local, path.remote);
-  return !server_index || deployment.is_server_unreachable(*server_index);
-}
-
 ShardStatistics Shard::get_statistics() const {
   ShardStatistics statistics = statistics_;
   statistics.lag = get_lag();

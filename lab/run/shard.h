@@ -37,7 +37,6 @@ class Shard final : public WorkloadLoop {
  private:
   void send_site_datagram(const DatagramPath& path, ByteView datagram) override;
   void send_core_packet(size_t site_index, ByteView packet) override;
-  [[nodiscard]] bool is_path_broken(const DatagramPath& path) const override;
   void flush_output() override;
 
   void read_core_datagrams(size_t gateway_index, UdpReceiver& receiver);

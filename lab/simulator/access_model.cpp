@@ -77,11 +77,6 @@ void AccessShard::send_core_packet(size_t site_index, ByteView packet) {
   });
 }
 
-bool AccessShard::is_path_broken(const DatagramPath& path) const {
-  const std::optional<size_t> server_index = rotation_.find_server(path);
-  return !server_index || !rotation_.is_reachable(*server_index) || faults_.is_disturbed();
-}
-
 void AccessShard::set_tcp_site_online(size_t site_index, bool is_online) {
   tcp_models_.at(site_index).set_online(is_online);
 }

@@ -36,7 +36,6 @@ class AccessShard final : private WorkloadNetwork {
 
   void send_site_datagram(const DatagramPath& path, ByteView datagram) override;
   void send_core_packet(size_t site_index, ByteView packet) override;
-  [[nodiscard]] bool is_path_broken(const DatagramPath& path) const override;
   void set_tcp_site_online(size_t site_index, bool is_online) override;
   void deliver_tcp_packet(size_t site_index, Direction direction, ByteView packet) override;
 

@@ -6,6 +6,16 @@
 #include "ledger/keys.h"
 
 namespace stackbond::lab {
+namespace {
+
+// With this delay each way, a round trip reaches the ledger's election timeout.
+constexpr Duration min_failed_delay = 100ms;
+
+bool is_link_failed(Duration max_delay, double loss_probability) {
+  return max_delay >= min_failed_delay || loss_probability >= min_failed_loss_probability;
+}
+
+}  // namespace
 
 FaultScheduler::FaultScheduler(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin,
                                std::function<void()> handle_change)
@@ -34,28 +44,41 @@ const Disturbance* FaultScheduler::find_disturbance(DisturbanceKind kind, Predic
   return nullptr;
 }
 
-bool FaultScheduler::is_disturbed() const {
-  return std::ranges::any_of(
-      active_indexes_, [this](size_t index) { return plan_.disturbances[index].kind != DisturbanceKind::replay; });
-}
-
 bool FaultScheduler::is_replaying() const {
   return find_disturbance(DisturbanceKind::replay, [](const Disturbance&) { return true; }) != nullptr;
 }
 
-void FaultScheduler::record_faults(EventSink& sink) const {
-  record_deployment_faults(plan_.scenario, selections_, group_.infrastructure.ledger.get_host_indexes(), sink);
-  for (const size_t index : started_indexes_) {
+DeploymentState FaultScheduler::get_state() const {
+  DeploymentState state{events_.get_time() - origin_, combine_effects()};
+  const std::vector<FabricHost> hosts = list_fabric_hosts(group_.servers.size(), group_.gateways.size());
+  for (const size_t index : active_indexes_) {
     const Disturbance& disturbance = plan_.disturbances[index];
-    if (disturbance.kind == DisturbanceKind::replay) continue;
-    sink.record_event({disturbance.start, 0, ServiceOutage{disturbance.start + disturbance.duration}});
-    if (disturbance.kind == DisturbanceKind::ledger_degradation) continue;
+    if (disturbance.kind <= DisturbanceKind::thread_pause) state.stopped_daemons.insert(disturbance.host);
+    if (disturbance.kind == DisturbanceKind::ledger_degradation) {
+      const LedgerDegradation& degradation = disturbance.ledger_degradation;
+      state.effects.is_ledger_stopped |= is_link_failed(degradation.max_delay, degradation.lost_response_probability);
+    }
+    if (disturbance.kind == DisturbanceKind::fabric_degradation &&
+        is_link_failed(disturbance.degradation.max_delay, disturbance.degradation.loss_probability)) {
+      for (const FabricHost peer : hosts) {
+        if (peer != disturbance.host) state.effects.blocked_pairs.emplace(disturbance.host, peer);
+      }
+    }
+  }
+  return state;
+}
+
+void FaultScheduler::record_faults(std::span<const DeploymentState> states, EventSink& sink) const {
+  record_deployment_faults(plan_.scenario, selections_, group_.infrastructure.ledger.get_host_indexes(), states, sink);
+  for (const auto& [index, start] : start_times_) {
+    const Disturbance& disturbance = plan_.disturbances[index];
+    if (disturbance.kind >= DisturbanceKind::ledger_degradation) continue;
+    const Interval interval{start, disturbance.start + disturbance.duration};
     const bool has_peer = disturbance.kind == DisturbanceKind::one_way_partition;
     for (const FabricHost host : std::set{disturbance.host, has_peer ? disturbance.peer : disturbance.host}) {
+      record_impairment(host, interval, sink);
       if (host.role != FabricHost::Role::gateway) continue;
-      sink.record_event(
-          {disturbance.start, 0,
-           GatewayFaulted{disturbance.start + disturbance.duration, static_cast<GatewayId>(host.index + 1)}});
+      sink.record_event({start, 0, GatewayFaulted{interval.end, static_cast<GatewayId>(host.index + 1)}});
     }
   }
 }
@@ -66,7 +89,7 @@ void FaultScheduler::schedule_disturbance(size_t index) {
   const auto start_disturbance = [this, index, end_time] {
     if (events_.get_time() >= end_time) return;
     active_indexes_.insert(index);
-    started_indexes_.insert(index);
+    start_times_[index] = events_.get_time() - origin_;
     apply_effects();
   };
   events_.schedule_at(origin_ + disturbance.start, [this, &disturbance, start_disturbance] {
@@ -110,7 +133,7 @@ std::vector<ServerCandidate> FaultScheduler::collect_candidates() const {
   return candidates;
 }
 
-void FaultScheduler::apply_effects() {
+FaultEffects FaultScheduler::combine_effects() const {
   FaultEffects effects = combine_fault_effects(applied_faults_, group_.servers.size(), group_.gateways.size());
   for (const size_t index : active_indexes_) {
     const Disturbance& disturbance = plan_.disturbances[index];
@@ -118,6 +141,11 @@ void FaultScheduler::apply_effects() {
       effects.blocked_pairs.emplace(disturbance.host, disturbance.peer);
     }
   }
+  return effects;
+}
+
+void FaultScheduler::apply_effects() {
+  const FaultEffects effects = combine_effects();
   for (VirtualServer& server : group_.servers) {
     apply_host_effects(server, effects.server_states[server.get_host().index]);
     const bool is_drained = effects.drained_server_indexes.contains(server.get_host().index);

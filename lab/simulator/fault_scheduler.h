@@ -1,9 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 
-#include "lab/checker/observations.h"
+#include "lab/deployment/fault_outages.h"
 #include "lab/simulator/virtual_group.h"
 
 namespace stackbond::lab {
@@ -15,16 +16,17 @@ class FaultScheduler {
   FaultScheduler(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin,
                  std::function<void()> handle_change);
 
-  // True while a disturbance other than a replay is active.
-  [[nodiscard]] bool is_disturbed() const;
   [[nodiscard]] bool is_replaying() const;
-  // Tells the checker which faults applied, and when the time limits did not.
-  void record_faults(EventSink& sink) const;
+  // Returns what the faults and disturbances leave working now.
+  [[nodiscard]] DeploymentState get_state() const;
+  // Tells the checker which faults applied. `states` has those of the whole run.
+  void record_faults(std::span<const DeploymentState> states, EventSink& sink) const;
 
  private:
   void schedule_disturbance(size_t index);
   void start_fault(size_t fault_index);
   [[nodiscard]] std::vector<ServerCandidate> collect_candidates() const;
+  [[nodiscard]] FaultEffects combine_effects() const;
   void apply_effects();
   void apply_host_effects(VirtualProcess& process, RunState state);
   // Returns the first active disturbance of `kind` that satisfies `predicate`, or null.
@@ -41,7 +43,7 @@ class FaultScheduler {
   std::vector<FaultSelection> selections_;
   // Into SimulationPlan::disturbances.
   std::set<size_t> active_indexes_;
-  std::set<size_t> started_indexes_;
+  std::map<size_t, Duration> start_times_;
 };
 
 }  // namespace stackbond::lab

@@ -3,16 +3,11 @@
 #include <numeric>
 
 namespace stackbond::lab {
-namespace {
 
-// A server must be ready, and have passed a health check, this soon after the end of a fault.
-constexpr Duration max_startup_time = 1500ms;
-
-}  // namespace
-
-Rotation::Rotation(VirtualGroup& group, Publication publication, uint64_t seed)
+Rotation::Rotation(VirtualGroup& group, Publication publication, uint64_t seed, std::function<void()> handle_change)
     : group_(group),
       publication_(publication),
+      handle_change_(std::move(handle_change)),
       servers_(group.servers.size()),
       indexes_in_rotation_(group.servers.size()),
       sources_(group.infrastructure.events,
@@ -42,12 +37,6 @@ bool Rotation::is_reachable(size_t server_index) const {
   return group_.servers[server_index].is_running() && fabric.is_running(host) && fabric.is_connected(host, sites_host);
 }
 
-void Rotation::handle_group_change() {
-  last_change_time_ = group_.infrastructure.events.get_time();
-  update_availability();
-  update_outage();
-}
-
 void Rotation::update_availability() {
   for (size_t index = 0; index < servers_.size(); ++index) {
     Server& server = servers_[index];
@@ -75,49 +64,7 @@ void Rotation::apply_change(size_t server_index, uint64_t change_count) {
     ++server.departure_count;
     std::erase(indexes_in_rotation_, server_index);
   }
-  update_outage();
-}
-
-// True if partitions separate the server from every other one that has power.
-bool Rotation::is_isolated(size_t server_index) const {
-  const FabricModel& fabric = group_.infrastructure.fabric;
-  bool has_peer = false;
-  for (size_t index = 0; index < servers_.size(); ++index) {
-    if (index == server_index || !fabric.get_host_state(get_server_host(index)).has_power) continue;
-    if (fabric.is_connected(get_server_host(server_index), get_server_host(index))) return false;
-    has_peer = true;
-  }
-  return has_peer && fabric.get_host_state(get_server_host(server_index)).has_power;
-}
-
-// True if the operator is stopping every server that runs and is not cut off from the gateways or its peers.
-bool Rotation::is_every_candidate_stopping() const {
-  const FabricModel& fabric = group_.infrastructure.fabric;
-  bool has_candidate = false;
-  for (const VirtualServer& server : group_.servers) {
-    const auto is_connected = [&](const VirtualGateway& gateway) {
-      return fabric.is_connected(server.get_host(), gateway.get_host());
-    };
-    if (!server.is_running() || !fabric.is_running(server.get_host()) || is_isolated(server.get_host().index) ||
-        std::ranges::none_of(group_.gateways, is_connected))
-      continue;
-    if (!server.is_shutting_down()) return false;
-    has_candidate = true;
-  }
-  return has_candidate;
-}
-
-void Rotation::update_outage() {
-  const TimePoint now = group_.infrastructure.events.get_time();
-  const bool has_ingress =
-      publication_ == Publication::dns ||
-      !std::ranges::all_of(indexes_in_rotation_, [this](size_t index) { return is_isolated(index); });
-  const bool is_outage = !has_ingress || is_every_candidate_stopping();
-  const bool was_outage = !outages_.empty() && outages_.back().second == no_deadline;
-  if (is_outage && !was_outage) outages_.emplace_back(now, no_deadline);
-  if (was_outage && !is_outage) {
-    outages_.back().second = std::min(now, last_change_time_ + max_startup_time + rotation_delay);
-  }
+  handle_change_();
 }
 
 }  // namespace stackbond::lab

@@ -10,22 +10,16 @@ namespace stackbond::lab {
 // reassigns it only when that server leaves the rotation.
 class Rotation {
  public:
-  // Every server starts in rotation.
-  Rotation(VirtualGroup& group, Publication publication, uint64_t seed);
+  // Every server starts in rotation. `handle_change` is called after one has entered or left it.
+  Rotation(VirtualGroup& group, Publication publication, uint64_t seed, std::function<void()> handle_change);
 
   // `path` is the site's view. Returns the index of a server, or nothing if the rotation is empty.
   std::optional<size_t> find_server(const DatagramPath& path);
-  // True while the server runs and exchanges datagrams with the sites.
-  [[nodiscard]] bool is_reachable(size_t server_index) const;
+  [[nodiscard]] bool is_in_rotation(size_t server_index) const { return servers_[server_index].is_in_rotation; }
   // Call it after any change to the servers or the fabric.
-  void handle_group_change();
+  void update_availability();
   // A server that has restarted returns to the rotation only after it has reported that it is ready.
   void handle_server_ready(size_t server_index);
-
-  // Returns the intervals in which the rotation had only isolated servers or none, without the excess of a slow start.
-  // The last may end at no_deadline. DNS publication has no rotation. It also returns those in which only stopping
-  // servers could own a bundle.
-  [[nodiscard]] const std::vector<std::pair<TimePoint, TimePoint>>& get_outages() const { return outages_; }
 
  private:
   struct Server {
@@ -47,18 +41,14 @@ class Rotation {
     absl::flat_hash_map<SocketAddress, Assignment> assignments;
   };
 
-  void update_availability();
-  [[nodiscard]] bool is_isolated(size_t server_index) const;
-  [[nodiscard]] bool is_every_candidate_stopping() const;
-  void update_outage();
+  [[nodiscard]] bool is_reachable(size_t server_index) const;
   void apply_change(size_t server_index, uint64_t change_count);
 
   VirtualGroup& group_;
   Publication publication_;
-  TimePoint last_change_time_;
+  std::function<void()> handle_change_;
   std::vector<Server> servers_;
   std::vector<uint32_t> indexes_in_rotation_;
-  std::vector<std::pair<TimePoint, TimePoint>> outages_;
   PerLane<Sources> sources_;
 };
 

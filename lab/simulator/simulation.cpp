@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "lab/checker/observations.h"
 #include "lab/simulator/trace.h"
 #include "ledger/keys.h"
 #include "wire/readiness.h"
@@ -18,6 +19,8 @@ constexpr Duration query_check_interval = 100us;
 constexpr size_t max_gateway_query_size = 2000;
 // From a shard's commit until the core routes it to the new holder.
 constexpr Duration route_delay = 20ms;
+// A server must be ready, and have passed a health check, this soon after the end of a fault.
+constexpr Duration max_startup_time = 1500ms;
 
 }  // namespace
 
@@ -28,7 +31,8 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
       group_(plan_, *this),
       events_(group_.infrastructure.events),
       checker_sinks_(events_, [this](LaneIndex) { return &checker_.add_sink(std::max<size_t>(plan_.lane_count, 1)); }),
-      rotation_(group_, plan_.scenario.servers.publication, group_.infrastructure.seeds.draw_uint64()) {
+      rotation_(group_, plan_.scenario.servers.publication, group_.infrastructure.seeds.draw_uint64(),
+                [this] { record_state(); }) {
   if (plan_.recovery_deadline) liveness_.emplace(run_plan_, *plan_.recovery_deadline);
   configure_trace(0);
   provision_sites();
@@ -36,9 +40,9 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   origin_ = events_.get_time();
   follow_shards();
   configure_trace(verbosity, [this] { return get_elapsed_time(); });
-  faults_.emplace(plan_, group_, origin_, [this] { rotation_.handle_group_change(); });
+  faults_.emplace(plan_, group_, origin_, [this] { handle_group_change(); });
   maintenance_.emplace(plan_.scenario, group_, origin_,
-                       MaintenanceModel::Callbacks{[this] { rotation_.handle_group_change(); },
+                       MaintenanceModel::Callbacks{[this] { handle_group_change(); },
                                                    [this](size_t index) { rotation_.handle_server_ready(index); }});
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
   monitor_servers();
@@ -58,7 +62,10 @@ void Simulation::provision_sites() {
     spdlog::debug("ledger: {} epoch={} owner_id={} is_resigned={} session={:x} pending_sessions={}", record.name(),
                   record.epoch(), record.owner_id(), record.is_resigned(), record.session().id(),
                   record.pending_sessions_size());
-    record_bundle_record(BundleId{parse_key_id(entry.key).value()}, record, *this);
+    const uint32_t bundle_id = parse_key_id(entry.key).value();
+    record_bundle_record(BundleId{bundle_id}, record, *this);
+    const ServerId owner = record.is_resigned() ? no_server : static_cast<ServerId>(record.owner_id());
+    record_event({get_elapsed_time(), bundle_id - 1, OwnerCommitted{Epoch{record.epoch()}, owner}});
   });
 }
 
@@ -98,16 +105,30 @@ void Simulation::follow_shards() {
   });
 }
 
+void Simulation::handle_group_change() {
+  last_change_time_ = get_elapsed_time();
+  rotation_.update_availability();
+  record_state();
+}
+
+void Simulation::record_state() {
+  DeploymentState& state = states_.emplace_back(faults_->get_state());
+  // A server that enters the rotation later than this has been slow, which excuses nothing.
+  state.time = std::min(state.time, last_change_time_ + max_startup_time + rotation_delay);
+  for (const VirtualServer& server : group_.servers) {
+    if (server.is_shutting_down()) state.stopping_daemons.insert(server.get_host());
+    if (!rotation_.is_in_rotation(server.get_host().index))
+      state.unrouted_server_indexes.insert(server.get_host().index);
+  }
+}
+
 void Simulation::run_until(Duration time) { events_.run_until(origin_ + time); }
 
 Report Simulation::finish() {
   run_until(plan_.scenario.duration + drain_duration);
   for (size_t index = 0; index < group_.gateways.size(); ++index) read_gateway_counters(index);
   const DeploymentMeasurements measurements = read_server_statuses();
-  faults_->record_faults(*this);
-  for (const auto& [start, end] : rotation_.get_outages()) {
-    record_event({start - origin_, 0, ServiceOutage{std::min(end, events_.get_time()) - origin_}});
-  }
+  faults_->record_faults(states_, *this);
 
   Report report = make_report(run_plan_, checker_.finish(), measurements);
   if (liveness_) {

@@ -43,6 +43,8 @@ class Simulation final : private CorePort, private EventSink {
   void provision_sites();
   void wait_until_ready();
   void follow_shards();
+  void handle_group_change();
+  void record_state();
   void monitor_servers();
   void record_server_status(size_t server_index, const management::Response& response);
   void read_gateway_counters(size_t gateway_index);
@@ -61,6 +63,8 @@ class Simulation final : private CorePort, private EventSink {
   std::optional<FaultScheduler> faults_;
   std::optional<MaintenanceModel> maintenance_;
   std::optional<AccessModel> access_;
+  Duration last_change_time_{};
+  std::vector<DeploymentState> states_;
   // The latest status of each server process, by server index and start count.
   std::map<std::pair<size_t, uint64_t>, management::ServerStatus> server_statuses_;
 };

@@ -24,7 +24,7 @@ namespace stackbond::lab {
 STACKBOND_NAMED_ENUM(DisturbanceKind, process_kill, thread_pause, one_way_partition, fabric_degradation,
                      ledger_degradation, replay);
 
-// A fault that only the simulator can apply. Except for a replay, time limits count from its end.
+// A fault that only the simulator can apply.
 struct Disturbance {
   DisturbanceKind kind{};
   Duration start{};

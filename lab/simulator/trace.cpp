@@ -24,6 +24,7 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 
 struct EventTracer {
   uint32_t site_index = 0;
+  Duration time{};
 
   template <typename Data>
   void operator()(const Data& /*data*/) const {}
@@ -47,12 +48,9 @@ struct EventTracer {
     spdlog::debug("site-{} skipped down [{}, {}): {}", site_index, data.range.begin, data.range.end,
                   get_name(data.reason));
   }
-  void operator()(const JoinDatagram& data) const {
-    spdlog::trace("site-{} channel {} join datagram {} is_dropped={}", site_index, data.channel,
-                  get_name(data.direction), data.is_dropped);
-  }
-  void operator()(const JoinDatagramRouted& data) const {
-    spdlog::trace("site-{} channel {} join datagram routed is_dropped={}", site_index, data.channel, data.is_dropped);
+  void operator()(const ServiceOutage& data) const {
+    spdlog::info("outage of kind {} from {:.3f} s to {:.3f} s", get_name(data.kind), to_seconds(time),
+                 to_seconds(data.end));
   }
   void operator()(const PacketOffered& data) const {
     spdlog::trace("site-{} offered {} id={}", site_index, get_name(data.direction), data.packet.id);
@@ -79,6 +77,6 @@ void configure_trace(int verbosity, std::function<Duration()> get_time) {
   spdlog::set_level(levels.at(static_cast<size_t>(std::min(verbosity, 3))));
 }
 
-void trace_event(const Event& event) { std::visit(EventTracer{event.site_index}, event.data); }
+void trace_event(const Event& event) { std::visit(EventTracer{event.site_index, event.time}, event.data); }
 
 }  // namespace stackbond::lab

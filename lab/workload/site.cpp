@@ -123,11 +123,6 @@ void Site::apply_power_change(const PowerChange& change) {
 
 void Site::start_agent() {
   dial_time_ = Duration::max();
-  for (ChannelIndex index = 0; index < channels_.size(); ++index) {
-    const TimePoint drain_time = channels_[index].emulator.get_slowed_drain_time(environment_.now);
-    if (drain_time > environment_.now)
-      record_event(ChannelBacklogged{drain_time - environment_.options.start_time, index});
-  }
   agent_.emplace(AgentOptions{.bundle_id = get_bundle_id(index_),
                               .keys = derive_site_keys(plan_),
                               .group_public_key = environment_.options.group_public_key,
@@ -144,7 +139,6 @@ void Site::stop_agent() {
   for (Channel& channel : channels_) {
     change_port(channel, ++channel.newest_port_generation);
     channel.retired_ports.clear();
-    channel.is_joining = false;
   }
   record_event(PowerLost{});
 }
@@ -234,10 +228,6 @@ MutableByteView Site::transmit_datagram(const DatagramLabel& label, size_t size)
   Channel& channel = channels_[label.channel];
   const Transmission transmission =
       channel.emulator.transmit(label.direction, size + ipv4_and_udp_header_size, environment_.now);
-  if (channel.is_joining) {
-    const bool is_dropped = transmission.drop_cause || transmission.is_stalled;
-    record_event(JoinDatagram{label.channel, label.direction, is_dropped});
-  }
   if (!transmission.drop_cause) return environment_.datagrams.append(transmission.time, label, size);
   Bytes& buffer = environment_.discarded_datagram;
   buffer.resize(std::max(buffer.size(), size));
@@ -254,11 +244,7 @@ void Site::receive_datagram(ChannelIndex channel, const DatagramPath& path, Byte
     retired.port_generation = port.port_generation;
     if (port.nat_generation == label.nat_generation && path == get_path(retired)) label = retired;
   }
-  if (path == get_path(label)) {
-    copy_bytes(datagram, transmit_datagram(label, datagram.size()));
-  } else if (channels_[channel].is_joining && label.nat_generation > 0) {
-    record_event(JoinDatagram{channel, Direction::down, 1});
-  }
+  if (path == get_path(label)) copy_bytes(datagram, transmit_datagram(label, datagram.size()));
 }
 
 // An agent ignores a second owner of its epoch, so the clear header is where a split owner shows.
@@ -278,10 +264,7 @@ void Site::handle_arrival(const DatagramLabel& label, ByteView datagram) {
     // The NAT is at the far end of the channel.
     DatagramLabel current = label;
     current.nat_generation = channels_[label.channel].emulator.get_nat_generation(environment_.now);
-    const DatagramPath path = get_path(current);
-    if (channels_[label.channel].is_joining)
-      record_event(JoinDatagramRouted{label.channel, environment_.network.is_path_broken(path)});
-    environment_.network.send_site_datagram(path, datagram);
+    environment_.network.send_site_datagram(get_path(current), datagram);
   } else if (agent_ && is_port_open(label)) {
     if (agent_->handle_datagram(label.channel, datagram, environment_.now))
       select_answered_port(channels_[label.channel], label.port_generation);
@@ -327,18 +310,11 @@ void Site::handle_session_ended() {
 
 void Site::handle_term_started(Term term, ServerId owner) { record_event(TermStarted{term, owner}); }
 
-void Site::handle_join_started(ChannelIndex channel) {
-  channels_[channel].is_joining = true;
-  record_event(JoinStarted{channel});
-}
+void Site::handle_join_started(ChannelIndex channel) { record_event(JoinStarted{channel}); }
 
-void Site::handle_join_accepted(ChannelIndex channel) {
-  channels_[channel].is_joining = false;
-  record_event(JoinAccepted{channel});
-}
+void Site::handle_join_accepted(ChannelIndex channel) { record_event(JoinAccepted{channel}); }
 
 void Site::handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration /*retry_delay*/) {
-  channels_[channel].is_joining = false;
   record_event(JoinRefused{channel, reason});
 }
 

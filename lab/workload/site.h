@@ -92,7 +92,6 @@ class Site final : public AgentListener {
     uint32_t newest_port_generation = 0;
     std::vector<RetiredPort> retired_ports;
     bool is_port_answered = false;
-    bool is_joining = false;
   };
 
   struct PowerChange {

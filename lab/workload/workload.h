@@ -29,8 +29,6 @@ class WorkloadNetwork {
   virtual void send_site_datagram(const DatagramPath& path, ByteView datagram) = 0;
   // The core sends an IP packet to a site, through that site's gateway.
   virtual void send_core_packet(size_t site_index, ByteView packet) = 0;
-  // True if `path` now leads to no server, or to one that a fault has stopped or cut off. Asked only during joins.
-  [[nodiscard]] virtual bool is_path_broken(const DatagramPath& path) const = 0;
 
   // The rest concerns only sites with bulk TCP. The connections should exist while `is_online` is true.
   virtual void set_tcp_site_online(size_t /*site_index*/, bool /*is_online*/) {}

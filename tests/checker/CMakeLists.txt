@@ -1,1 +1,1 @@
-stackbond_add_tests(checker stackbond_checker)
+stackbond_add_tests(checker stackbond_deployment)

@@ -46,7 +46,7 @@ class HistoryTest : public testing::Test {
   // Checks the history with the given final counters, and returns the violations above 0.
   Violations check_events(CountersRead down = {}, CountersRead up = {}) {
     up.direction = Direction::up;
-    const RunPlan plan = make_sample_plan({}, fault_text_);
+    const RunPlan plan = make_sample_plan(replacements_, fault_text_);
     Checker checker(plan);
     EventSink& sink = checker.add_sink();
     for (const Event& event : events_) sink.record_event(event);
@@ -65,6 +65,7 @@ class HistoryTest : public testing::Test {
 
   Duration time_ = 6s;
   bool has_counters_ = true;
+  Replacements replacements_;
   std::string fault_text_;
   std::vector<Event> events_;
   Findings findings_;

@@ -119,8 +119,6 @@ TEST_F(ChannelEmulatorTest, NatGenerationRisesOncePerPeriod) {
 TEST_F(ChannelEmulatorTest, StallOverflowsTheQueueAndSendsItsContentsAtTheEnd) {
   const std::vector<Transmission> results = transmit_evenly(
       create_emulator({{.kind = FaultKind::channel_stall, .start = 100ms, .duration = 500ms}}), 100, 10ms);
-  EXPECT_FALSE(results[9].is_stalled);
-  EXPECT_TRUE(results[10].is_stalled);
   EXPECT_EQ(results[10].time, start + 621ms);
   EXPECT_EQ(results[19].time, start + 630ms);
   EXPECT_EQ(count_outcomes(results, DropCause::stall), 40);

@@ -47,6 +47,7 @@ class SiteRecorderTest : public HistoryTest {
     findings_ = check_history([&](EventSink& sink) { return replay_site_record(content_, plan_, selections_, sink); });
     EXPECT_EQ(findings_.violations, expected.violations);
     EXPECT_EQ(findings_.joins, expected.joins);
+    EXPECT_EQ(findings_.longest_stall, expected.longest_stall);
     EXPECT_EQ(findings_.traffic.down, expected.traffic.down);
     EXPECT_EQ(findings_.interactive_delays.list_buckets(), expected.interactive_delays.list_buckets());
     Violations violations;
@@ -61,18 +62,6 @@ class SiteRecorderTest : public HistoryTest {
     start_term(2, ServerId{2});
     send_interactive_packets(10s + stall, false);
     send_interactive_packets(30s, true);
-  }
-
-  // The join's first second of datagrams goes to `server`.
-  void join_slowly(ServerId server) {
-    stall_after_crash(1s);
-    time_ = 12s;
-    record_event(JoinStarted{1});
-    const uint8_t is_dropped = server == ServerId{1} ? 1 : 0;
-    for (; time_ < 13s; time_ += 50ms) record_event(JoinDatagramRouted{1, is_dropped, server});
-    record_event(JoinDatagramRouted{1, 0, ServerId{3}});
-    time_ += 100ms;
-    record_event(JoinAccepted{1});
   }
 
   RunPlan plan_ = make_sample_plan({}, crash_text);
@@ -122,17 +111,15 @@ TEST_F(SiteRecorderTest, FindsDuplicatesAndAcknowledgedLoss) {
 TEST_F(SiteRecorderTest, FindsASessionThatDeliversNothing) {
   selections_.clear();
   send_interactive_packets(30s, false);
-  EXPECT_EQ(check_both_ways(), (Violations{{"silent_refusal", 1}}));
+  EXPECT_EQ(check_both_ways(), (Violations{{"resume_time", 1}, {"silent_refusal", 1}}));
 }
 
-TEST_F(SiteRecorderTest, ExcusesAJoinOnlyAtTheFaultedServer) {
-  join_slowly(ServerId{1});
-  EXPECT_EQ(check_both_ways(), Violations{});
-  EXPECT_EQ(findings_.joins[JoinCounter::excused], 1);
-}
-
-TEST_F(SiteRecorderTest, FindsASlowJoinAtAHealthyServer) {
-  join_slowly(ServerId{2});
+TEST_F(SiteRecorderTest, FindsASlowJoinDuringAServersCrash) {
+  stall_after_crash(1s);
+  time_ = 10s;
+  record_event(JoinStarted{1});
+  time_ += 1100ms;
+  record_event(JoinAccepted{1});
   EXPECT_EQ(check_both_ways(), (Violations{{"join_time", 1}}));
 }
 

@@ -1,17 +1,17 @@
 #pragma once
 
-#include <initializer_list>
 #include <string>
+#include <vector>
 
 #include "base/check.h"
 #include "lab/scenario/plan.h"
 
 namespace stackbond::lab {
 
-using Replacements = std::initializer_list<std::pair<std::string, std::string>>;
+using Replacements = std::vector<std::pair<std::string, std::string>>;
 
 // Returns a valid scenario of 100 sites with the given substrings replaced. Its last line is line 36.
-inline std::string make_sample_text(Replacements replacements = {}, const std::string& suffix = "") {
+inline std::string make_sample_text(const Replacements& replacements = {}, const std::string& suffix = "") {
   std::string text = R"(seed = 7
 duration_s = 30
 warmup_s = 5
@@ -57,7 +57,7 @@ interactive_interval_ms = 20
   return text + suffix;
 }
 
-inline RunPlan make_sample_plan(Replacements replacements = {}, const std::string& suffix = "",
+inline RunPlan make_sample_plan(const Replacements& replacements = {}, const std::string& suffix = "",
                                 const ScenarioOverrides& overrides = {}) {
   return make_run_plan(parse_scenario("sample.toml", make_sample_text(replacements, suffix), overrides));
 }

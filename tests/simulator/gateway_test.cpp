@@ -310,7 +310,10 @@ TEST_F(ShardTest, GatewayWithoutADeadlineFilterIsNotReplaced) {
   simulation.run_until(5900ms);
   EXPECT_EQ(read_first_shard(simulation).standby_id(), 2);
   EXPECT_EQ(read_first_shard(simulation).holder_id(), 1);
-  finish_and_expect_pass(simulation);
+  // Both directions of the shard's two sites stall for the whole pause, and no other promise is broken.
+  Report report = simulation.finish();
+  EXPECT_EQ(std::exchange(report["violations"]["resume_time"], 0), 4);
+  EXPECT_EQ(get_exit_status(report), 0) << format_summary(report);
 }
 
 }  // namespace

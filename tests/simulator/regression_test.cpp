@@ -303,22 +303,5 @@ TEST(RegressionTest, CheckerAcceptsAPausedOwnerThatContinuesWithoutQuorum) {
   EXPECT_EQ(run_and_expect_pass(plan)["sites"]["owner_changes"], 0);
 }
 
-// A pause from time 0 ends before any request reaches a server.
-TEST(RegressionTest, JoinDatagramIsJudgedWhenItReachesTheServer) {
-  const auto count_dropped_datagrams = [](Duration pause_start) {
-    SimulationPlan plan = make_satellite_plan(1, 3s);
-    add_fault(plan, FaultKind::server_pause, pause_start, 300ms, {0, 1, 2});
-    Simulation simulation(plan);
-    size_t dropped_count = 0;
-    simulation.set_event_observer([&](const Event& event) {
-      if (const auto* datagram = std::get_if<JoinDatagramRouted>(&event.data)) dropped_count += datagram->is_dropped;
-    });
-    finish_and_expect_pass(simulation);
-    return dropped_count;
-  };
-  EXPECT_EQ(count_dropped_datagrams({}), 0);
-  EXPECT_GT(count_dropped_datagrams(geostationary_delay), 0);
-}
-
 }  // namespace
 }  // namespace stackbond::lab

@@ -103,27 +103,25 @@ class UnansweredSite : public testing::Test, public WorkloadNetwork, public Even
       workload.handle_site_datagram({*sources_.begin(), {}}, datagram, now_);
   }
 
-  void send_site_datagram(const DatagramPath& path, ByteView /*datagram*/) override {
+  void send_site_datagram(const DatagramPath& path, ByteView datagram) override {
+    ++datagram_counts_[std::get<ChannelHeader>(parse_channel_header(datagram)).channel];
     if (sources_.insert(path.local).second) first_arrival_times_.push_back(now_.time_since_epoch());
   }
   void send_core_packet(size_t /*site_index*/, ByteView /*packet*/) override {
     ADD_FAILURE() << "the site has not joined";
   }
-  [[nodiscard]] bool is_path_broken(const DatagramPath& /*path*/) const override { return false; }
 
   void record_event(const Event& event) override {
     const auto* join = std::get_if<JoinStarted>(&event.data);
     if (join != nullptr && join->channel == 0) dial_times_.push_back(event.time);
-    const auto* datagram = std::get_if<JoinDatagram>(&event.data);
-    if (datagram != nullptr && datagram->is_dropped != 0) dropping_channels_.insert(datagram->channel);
     if (const auto* observed = std::get_if<OwnerObserved>(&event.data)) owners_.push_back(observed->owner);
   }
 
   TimePoint now_;
   std::set<SocketAddress> sources_;
+  std::map<ChannelIndex, size_t> datagram_counts_;
   std::vector<Duration> first_arrival_times_;
   std::vector<Duration> dial_times_;
-  std::set<ChannelIndex> dropping_channels_;
   // The site receives these at the end of run_site().
   std::vector<Bytes> final_datagrams_;
   std::vector<ServerId> owners_;
@@ -157,14 +155,20 @@ TEST_F(UnansweredSite, ObservesTheOwnersOfItsOwnBundleOnly) {
   EXPECT_THAT(owners_, ElementsAre(ServerId{1}, ServerId{3}));
 }
 
+// A channel of 12.5 kbit/s carries 18 requests in 2 s.
+TEST_F(UnansweredSite, RepeatsItsRequestsNoFasterThanASlowChannelCarriesThem) {
+  run_site("", 3010ms);
+  EXPECT_THAT(datagram_counts_,
+              testing::AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, testing::Le(18)))));
+}
+
 TEST_F(UnansweredSite, CancelsAPendingDialWhenItLosesPower) {
   run_site(format_power_loss(0.5, 2), 3s);
   EXPECT_THAT(dial_times_, ElementsAre(2500ms));
 }
 
-TEST_F(UnansweredSite, ReportsTheRequestsThatAFaultDrops) {
+TEST_F(UnansweredSite, SendsNothingThroughABlackhole) {
   run_site("[[faults]]\nkind = 'channel_blackhole'\nat_s = 0\nsites_percent = 100\nprofile = 'dsl'", 1500ms);
-  EXPECT_THAT(dropping_channels_, ElementsAre(0, 1));
   EXPECT_EQ(sources_.size(), 1);
 }
 

@@ -1,0 +1,58 @@
+#pragma once
+
+// The closed list of intervals that do not count toward the limit of a stall or a join. docs/checker.md states it.
+
+#include <map>
+#include <span>
+
+#include "lab/checker/check_context.h"
+
+namespace stackbond::lab {
+
+// Returns the parts of `interval` that remain between `excuses`. An excuse without a length only divides it.
+std::vector<Interval> split_interval(Interval interval, std::vector<Interval> excuses);
+// Returns the longest of those parts, or an interval without a length.
+Interval find_longest_part(Interval interval, std::vector<Interval> excuses);
+
+// Returns the intervals near `range` in which the channel drops everything in at least one direction.
+std::vector<Interval> find_channel_outages(size_t channel, Interval range, const DeploymentHistory& history,
+                                           const CheckContext& context);
+// Returns the intervals near `range` in which none of the site's channels works in both directions.
+std::vector<Interval> find_site_outages(Interval range, const DeploymentHistory& history, const CheckContext& context);
+
+// Follows the owners of one site, to tell when it needed a new owner or gateway.
+class OwnerHistory {
+ public:
+  void add_term(const TermStarted& event, Duration time);
+  void add_commit(const OwnerCommitted& event, Duration time);
+  void add_session_end(Duration time) { session_end_times_.push_back(time); }
+
+  // Returns every excuse for `stall`, in which the site had power.
+  [[nodiscard]] std::vector<Interval> find_excuses(Interval stall, GatewayId shard, const DeploymentHistory& history,
+                                                   const CheckContext& context) const;
+
+ private:
+  // Each time is Duration::max() if the event was not observed.
+  struct EpochRecord {
+    ServerId owner{};
+    Duration commit_time = Duration::max();
+    Duration first_term_time = Duration::max();
+    Duration release_time = Duration::max();
+  };
+  using EpochIterator = std::map<Epoch, EpochRecord>::const_iterator;
+
+  [[nodiscard]] Duration find_next_term_time(Duration time) const;
+  [[nodiscard]] Duration find_successor_term_time(EpochIterator epoch) const;
+  [[nodiscard]] std::vector<Interval> find_impairments(EpochIterator epoch, const DeploymentHistory& history) const;
+  [[nodiscard]] std::vector<Interval> find_ownerless_intervals(Interval stall, const DeploymentHistory& history) const;
+
+  std::map<Epoch, EpochRecord> epochs_;
+  // In ascending order.
+  std::vector<Duration> term_times_;
+  std::vector<Duration> session_end_times_;
+};
+
+// What a daemon has sent may be in flight to the site for this long.
+inline constexpr Duration max_flight_time = 1s;
+
+}  // namespace stackbond::lab
