@@ -103,35 +103,42 @@ class GatewayLoad::Owner {
             get_down_packet_rate(load.options_) * load.options_.up_packets_per_down_packet / load.options_.trunk_count,
             load.options_.bundle_count, trunk_index, load.options_.trunk_count),
         sequences_(load.options_.bundle_count),
-        transport_(loop, {[this](StreamId, ByteView data) { client_.handle_stream_data(data, read_monotonic_clock()); },
-                          [](StreamId) { throw std::runtime_error("the gateway has closed a trunk"); }}),
-        client_(GroupKeyring(read_group_key_file(load.deployment_.get_directory() / group_key_file_name)), GatewayId{1},
-                get_trunk_address(0), transport_, random_,
-                {[this] { send_claims(); }, [] { throw std::runtime_error("a trunk has timed out"); },
-                 [this](ByteView message) { return handle_message(message); }}) {}
+        transport_(
+            loop, {[this](StreamId id, ByteView data) { trunks_.handle_stream_data(id, data, read_monotonic_clock()); },
+                   [](StreamId) { throw std::runtime_error("the gateway has closed a trunk"); }}),
+        trunks_(GroupKeyring(read_group_key_file(load.deployment_.get_directory() / group_key_file_name)), transport_,
+                random_,
+                {[this](ShardId) { send_claims(); }, [](ShardId) { throw std::runtime_error("a trunk has timed out"); },
+                 [this](ByteView message) { return handle_message(message); }}) {
+    trunks_.set_address(shard_id, get_trunk_address(0));
+  }
 
   void poll(TimePoint now) {
-    client_.poll(now);
-    if (load_.is_claimed() && !client_.is_congested()) {
+    if (load_.is_claimed() && !trunks_.get_client(shard_id).is_congested()) {
       schedule_.send_due_packets(now, [this](uint32_t bundle_index, size_t size) {
         const MutableByteView packet = MutableByteView(packet_).first(size);
         write_headers(get_site_address(bundle_index), core_address_, packet);
-        client_.send_record(
+        trunks_.get_client(shard_id).send_record(
             trunk::UpstreamPacket{BundleId{bundle_index + 1}, epoch, sequences_[bundle_index]++, packet});
       });
     }
-    client_.flush_records();
+    trunks_.poll(now);
     transport_.flush();
   }
 
  private:
+  static constexpr ShardId shard_id{1};
+
   void send_claims() {
     for (uint32_t index = trunk_index_; index < load_.options_.bundle_count; index += load_.options_.trunk_count) {
-      client_.send_record(trunk::Claim{BundleId{index + 1},
-                                       {epoch, 0},
-                                       Incarnation{trunk_index_ + 1},
-                                       SessionId{1},
-                                       SubscriberAddresses{.ipv4_address = get_site_address(index)}});
+      trunks_.get_client(shard_id).send_record(
+          trunk::Claim{BundleId{index + 1},
+                       {epoch, 0},
+                       Incarnation{trunk_index_ + 1},
+                       SessionId{1},
+                       SubscriberAddresses{.ipv4_address = get_site_address(index)},
+                       std::nullopt,
+                       shard_id});
     }
   }
 
@@ -157,7 +164,7 @@ class GatewayLoad::Owner {
   std::array<uint8_t, max_packet_size> packet_{};
   SystemRandom random_;
   TcpTransport transport_;
-  TrunkClient client_;
+  TrunkSet trunks_;
 };
 
 void GatewayLoad::run_owners(const std::stop_token& stop_token, uint32_t index) {

@@ -71,7 +71,7 @@ BundleAccount read_account(const ledger::Account& record) {
 
 }  // namespace
 
-void AccountStore::load_accounts(const WatchUpdate& snapshot, Fence& fence) {
+void AccountStore::load_accounts(const WatchUpdate& snapshot, Replicator& replicator) {
   for (const KeyValue& entry : snapshot.entries) {
     const auto chunk_index = parse_key_id(entry.key);
     if (chunk_index) revisions_[*chunk_index] = entry.revision;
@@ -80,32 +80,34 @@ void AccountStore::load_accounts(const WatchUpdate& snapshot, Fence& fence) {
       spdlog::error("ignoring a malformed account record: key={}", entry.key);
       continue;
     }
-    fence.set_unattributed_count(std::max(fence.get_unattributed_count(), chunk.unattributed_count()));
+    replicator.get_fence().set_unattributed_count(
+        std::max(replicator.get_fence().get_unattributed_count(), chunk.unattributed_count()));
     for (const ledger::Account& account : chunk.accounts()) {
-      fence.import_bundle({.bundle_id = BundleId{account.bundle_id()},
-                           .sequence_error_count = account.sequence_error_count(),
-                           .account = read_account(account)});
+      replicator.import_bundle({.bundle_id = BundleId{account.bundle_id()},
+                                .sequence_error_count = account.sequence_error_count(),
+                                .account = read_account(account)});
     }
   }
 }
 
-TimePoint AccountStore::poll(Fence& fence, Revision shard_revision, bool is_urgent) {
-  for (const uint32_t chunk_index : std::exchange(failed_chunk_indexes_, {})) fence.mark_chunk_changed(chunk_index);
-  if (commit_count_ > 0 || !fence.has_changed_chunk()) return no_deadline;
+TimePoint AccountStore::poll(Replicator& replicator, Revision shard_revision, bool is_urgent) {
+  for (const uint32_t chunk_index : std::exchange(failed_chunk_indexes_, {}))
+    replicator.mark_chunk_changed(chunk_index);
+  if (commit_count_ > 0 || !replicator.has_changed_chunk()) return no_deadline;
   if (!is_urgent && context_.now < next_write_time_) return next_write_time_;
   next_write_time_ = context_.now + write_interval;
   for (size_t count = 0; count < (is_urgent ? urgent_accounts_per_round : accounts_per_interval);) {
-    const std::optional<uint32_t> chunk_index = fence.take_changed_chunk();
+    const std::optional<uint32_t> chunk_index = replicator.take_changed_chunk();
     if (!chunk_index) break;
-    count += write_chunk(*chunk_index, fence, shard_revision);
+    count += write_chunk(*chunk_index, replicator, shard_revision);
   }
   return no_deadline;
 }
 
-size_t AccountStore::write_chunk(uint32_t chunk_index, Fence& fence, Revision shard_revision) {
+size_t AccountStore::write_chunk(uint32_t chunk_index, Replicator& replicator, Revision shard_revision) {
   ledger::AccountChunk chunk;
-  chunk.set_unattributed_count(fence.get_unattributed_count());
-  fence.export_chunk(chunk_index, [&](const standby::BundleState& state) {
+  chunk.set_unattributed_count(replicator.get_fence().get_unattributed_count());
+  replicator.export_chunk(chunk_index, [&](const standby::BundleState& state) {
     ledger::Account& account = *chunk.add_accounts();
     account.set_bundle_id(to_underlying(state.bundle_id));
     account.set_sequence_error_count(state.sequence_error_count);

@@ -13,17 +13,17 @@ class AccountStore {
   AccountStore(ShardContext& context, GatewayId shard_id) : context_(context), shard_id_(shard_id) {}
 
   // `snapshot` holds the keys of make_account_prefix().
-  void load_accounts(const WatchUpdate& snapshot, Fence& fence);
+  void load_accounts(const WatchUpdate& snapshot, Replicator& replicator);
   // Writes some changed accounts, on the condition that the shard's record still has `shard_revision`. With
   // `is_urgent` it writes as fast as the ledger allows.
-  TimePoint poll(Fence& fence, Revision shard_revision, bool is_urgent);
-  [[nodiscard]] bool is_idle(const Fence& fence) const {
-    return commit_count_ == 0 && failed_chunk_indexes_.empty() && !fence.has_changed_chunk();
+  TimePoint poll(Replicator& replicator, Revision shard_revision, bool is_urgent);
+  [[nodiscard]] bool is_idle(const Replicator& replicator) const {
+    return commit_count_ == 0 && failed_chunk_indexes_.empty() && !replicator.has_changed_chunk();
   }
 
  private:
   // Returns the number of accounts.
-  size_t write_chunk(uint32_t chunk_index, Fence& fence, Revision shard_revision);
+  size_t write_chunk(uint32_t chunk_index, Replicator& replicator, Revision shard_revision);
 
   ShardContext& context_;
   GatewayId shard_id_;

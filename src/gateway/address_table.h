@@ -2,12 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bit>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/address.h"
+#include "gateway/core_port.h"
 
 namespace stackbond {
 
@@ -33,18 +34,20 @@ inline bool has_source_address(ByteView packet, const SubscriberAddresses& addre
 }
 
 // Maps addresses and routed prefixes to bundles. An insertion replaces another bundle's entry, and an erasure leaves
-// it.
+// it. The core port gets the same changes.
 template <typename Bundle>
 class AddressTable {
  public:
+  explicit AddressTable(CorePort& core_port) : core_port_(core_port) {}
+
   void insert(const SubscriberAddresses& addresses, Bundle& bundle) {
-    if (addresses.ipv4_address != 0) by_ipv4_address_[addresses.ipv4_address] = &bundle;
-    if (addresses.ipv6_prefix != 0) by_ipv6_prefix_[addresses.ipv6_prefix] = &bundle;
+    if (addresses.ipv4_address != 0) insert_entry(by_ipv4_address_, {ipv4_mask, addresses.ipv4_address}, bundle);
+    if (addresses.ipv6_prefix != 0) insert_entry(by_ipv6_prefix_, {ipv6_mask, addresses.ipv6_prefix}, bundle);
   }
 
   void erase(const SubscriberAddresses& addresses, const Bundle& bundle) {
-    erase_entry(by_ipv4_address_, addresses.ipv4_address, bundle);
-    erase_entry(by_ipv6_prefix_, addresses.ipv6_prefix, bundle);
+    erase_entry(by_ipv4_address_, {ipv4_mask, addresses.ipv4_address}, bundle);
+    erase_entry(by_ipv6_prefix_, {ipv6_mask, addresses.ipv6_prefix}, bundle);
   }
 
   // Replaces the routed prefixes of `bundle`. Texts that are no prefix of length 1 to 64 are ignored.
@@ -54,14 +57,14 @@ class AddressTable {
       for (const auto& [mask, value] : previous.mapped()) {
         const auto routes = routes_by_mask_.find(mask);
         if (routes == routes_by_mask_.end()) continue;
-        erase_entry(routes->second, value, bundle);
+        erase_entry(routes->second, {mask, value}, bundle);
         if (routes->second.empty()) routes_by_mask_.erase(routes);
       }
     }
     for (const std::string& text : texts) {
       const auto route = parse_route(text);
       if (!route) continue;
-      routes_by_mask_[route->mask][route->value] = &bundle;
+      insert_entry(routes_by_mask_[route->mask], *route, bundle);
       routes_by_bundle_[&bundle].push_back(*route);
     }
   }
@@ -98,7 +101,17 @@ class AddressTable {
   struct Route {
     Mask mask;
     uint64_t value = 0;
+
+    [[nodiscard]] IpPrefix to_prefix() const {
+      IpAddress address;
+      boost::endian::store_big_u64(address.bytes.data(), value);
+      if (!mask.is_ipv4) return {address, static_cast<uint8_t>(std::popcount(mask.bits))};
+      return {IpAddress::from_ipv4(static_cast<uint32_t>(value)), static_cast<uint8_t>(std::popcount(mask.bits) - 32)};
+    }
   };
+
+  static constexpr Mask ipv4_mask{true, UINT64_MAX};
+  static constexpr Mask ipv6_mask{false, UINT64_MAX};
 
   static std::optional<Route> parse_route(const std::string& text) {
     const auto prefix = IpPrefix::parse(text);
@@ -127,10 +140,20 @@ class AddressTable {
   }
 
   template <typename Map>
-  static void erase_entry(Map& map, typename Map::key_type key, const Bundle& bundle) {
-    if (find_bundle(map, key) == &bundle) map.erase(key);
+  void insert_entry(Map& map, const Route& route, Bundle& bundle) {
+    map[static_cast<typename Map::key_type>(route.value)] = &bundle;
+    core_port_.add_destination(route.to_prefix(), bundle.id);
   }
 
+  template <typename Map>
+  void erase_entry(Map& map, const Route& route, const Bundle& bundle) {
+    const auto key = static_cast<typename Map::key_type>(route.value);
+    if (find_bundle(map, key) != &bundle) return;
+    map.erase(key);
+    core_port_.remove_destination(route.to_prefix(), bundle.id);
+  }
+
+  CorePort& core_port_;
   absl::flat_hash_map<uint32_t, Bundle*> by_ipv4_address_;
   absl::flat_hash_map<uint64_t, Bundle*> by_ipv6_prefix_;
   std::map<Mask, absl::flat_hash_map<uint64_t, Bundle*>> routes_by_mask_;

@@ -22,11 +22,11 @@ class ChangeLog {
   // A busy bundle is replicated once per this many calls of take_replica_changes().
   static constexpr uint64_t replication_tick_count = 8;
 
+  // Returns whether mark_changed() would change nothing.
+  static bool is_marked(const Bundle& bundle) { return (bundle.change_flags & changed_flags) == changed_flags; }
   void mark_changed(Bundle& bundle) {
-    if ((bundle.change_flags & changed_flags) != changed_flags) [[unlikely]] {
-      mark_for_replica(bundle, tick_ + replication_tick_count);
-      mark_for_ledger(bundle);
-    }
+    mark_for_replica(bundle, tick_ + replication_tick_count);
+    mark_for_ledger(bundle);
   }
 
   // For a change that the bundle's owner has no copy of.

@@ -31,9 +31,10 @@ class LeasedCorePort final : public CorePort {
   }
 
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
-    if (filter_ != nullptr) filter_->set_deadline(deadline_);
-    core_port_.write_packets(packets, {deadline_, options.path_index});
-    if (!has_expired()) return;
+    const TimePoint deadline = std::min(deadline_, options.deadline);
+    if (filter_ != nullptr) filter_->set_deadline(deadline);
+    core_port_.write_packets(packets, {deadline, options.path_index});
+    if (deadline == no_deadline || (filter_ != nullptr && !filter_->has_expired())) return;
     for (CorePacket& packet : packets) packet.result = WriteResult::unconfirmed;
   }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <memory>
+#include <map>
 
-#include "gateway/fence.h"
+#include "base/ids.h"
 
 namespace stackbond {
 
@@ -10,10 +10,10 @@ namespace stackbond {
 // that the core sent until its route changed. It reports its totals once it is the successor's standby.
 struct DeposedTenure {
   Incarnation tenure{};
-  // It has no trunks, and only counts.
-  std::unique_ptr<Fence> fence;
   // The tenure of the takeover. Only that one can compare the totals with its own.
   Incarnation successor_tenure{};
+  uint64_t unattributed_count = 0;
+  std::map<BundleId, uint64_t> read_counts;
 };
 
 }  // namespace stackbond

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/fence_report.h"
 #include "gateway/shard.h"
 #include "ledger/keys.h"
 
@@ -31,17 +32,7 @@ class Gateway::Impl {
     register_gateway(0);
   }
 
-  void handle_core_packets(std::span<const ByteView> packets) {
-    context_.counters[GatewayCounter::core_packets_received] += packets.size();
-    for (const Shard* shard : lookup_order_) {
-      if (const Fence* fence = shard->find_fence()) fence->prefetch_destinations(packets);
-    }
-    for (const ByteView packet : packets) {
-      if (std::ranges::none_of(lookup_order_, [&](Shard* shard) { return shard->handle_core_packet(packet); })) {
-        ++context_.counters[GatewayCounter::unknown_destination_packets];
-      }
-    }
-  }
+  void handle_core_packets(std::span<const ByteView> packets) { context_.forwarder.handle_core_packets(packets); }
 
   void add_core_port_drops(uint64_t count) {
     context_.counters[GatewayCounter::core_port_dropped_packets] += count;
@@ -71,13 +62,8 @@ class Gateway::Impl {
     context_.is_draining = is_drained_by_operator_ || shutdown_deadline_ != no_deadline;
     if (shutdown_deadline_ != no_deadline) poll_shutdown();
     TimePoint deadline = std::min(acceptor_.poll(now), now + max_poll_interval);
-    lookup_order_.clear();
-    for (auto& [shard_id, shard] : shards_) {
-      deadline = std::min(deadline, shard.poll());
-      if (!context_.is_stopping)
-        lookup_order_.insert(shard.is_held() ? lookup_order_.begin() : lookup_order_.end(), &shard);
-    }
-    return deadline;
+    for (auto& [shard_id, shard] : shards_) deadline = std::min(deadline, shard.poll());
+    return std::min(deadline, context_.forwarder.poll(now));
   }
 
   void start_shutdown(TimePoint now, Duration timeout) {
@@ -156,14 +142,7 @@ class Gateway::Impl {
       return entry == stream_shards_.end() ? handle_offer(stream_id, stream, message)
                                            : entry->second->handle_standby_message(stream_id, message);
     }
-    context_.last_trunk_message_time = context_.now;
-    if (entry != stream_shards_.end()) return entry->second->handle_trunk_message(stream_id, stream, message);
-    const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
-    if (!signal || signal->shard_id == GatewayId{}) return false;
-    // A server can read the shard's record before this gateway does.
-    Shard& shard = get_or_create_shard(signal->shard_id);
-    stream_shards_[stream_id] = &shard;
-    return shard.handle_trunk_message(stream_id, stream, message);
+    return context_.forwarder.handle_trunk_message(stream_id, stream, message, context_.now);
   }
 
   bool handle_offer(StreamId stream_id, SecureStream& stream, ByteView message) {
@@ -180,6 +159,7 @@ class Gateway::Impl {
 
   void forget_stream(StreamId stream_id) {
     context_.capture.handle_stream_closed(stream_id);
+    context_.forwarder.remove_trunk(stream_id);
     if (const auto entry = stream_shards_.extract(stream_id)) entry.mapped()->handle_stream_closed(stream_id);
   }
 
@@ -192,11 +172,11 @@ class Gateway::Impl {
     management::Response response;
     fill_status(*response.mutable_gateway());
     for (const auto& [shard_id, shard] : shards_) {
-      const Fence* fence = shard.find_fence();
+      const EpochFence* fence = shard.find_fence();
       if (fence == nullptr) continue;
-      for (const uint32_t bundle_id : request.bundle_ids()) fence->add_bundle_counters(BundleId{bundle_id}, response);
+      for (const uint32_t bundle_id : request.bundle_ids()) add_bundle_counters(*fence, BundleId{bundle_id}, response);
       if (request.has_record_request())
-        fence->export_records(request.record_request(), *response.mutable_record_page());
+        export_fence_records(*fence, request.record_request(), *response.mutable_record_page());
     }
     if (request.has_scan()) scan_bundles(request.scan(), *response.mutable_scan());
     if (request.has_capture())
@@ -211,6 +191,7 @@ class Gateway::Impl {
     status.set_is_draining(context_.is_draining);
     status.set_is_drained(context_.is_draining && is_every_shard(&Shard::is_idle));
     for (const auto& [shard_id, shard] : shards_) shard.add_status(status);
+    context_.forwarder.fill_status(status);
     context_.counters.add_to_map(*status.mutable_counters());
     (*status.mutable_counters())["streams_rejected"] = acceptor_.get_rejected_count();
   }
@@ -220,13 +201,13 @@ class Gateway::Impl {
     const uint32_t start_index = request.start_index();
     uint32_t first_index = 0;
     for (const auto& [shard_id, shard] : shards_) {
-      const Fence* fence = shard.find_fence();
+      const EpochFence* fence = shard.find_fence();
       const auto count = static_cast<uint32_t>(fence != nullptr ? fence->get_bundle_count() : 0);
       if (count > 0 && first_index > start_index) return scan.set_next_index(first_index);
       if (start_index >= first_index && start_index - first_index < count) {
         request.set_start_index(start_index - first_index);
         scan.set_shard_id(to_underlying(shard_id));
-        fence->scan_bundles(request, scan);
+        scan_fence_bundles(*fence, request, scan);
         if (scan.next_index() != 0) return scan.set_next_index(first_index + scan.next_index());
       }
       first_index += count;
@@ -238,9 +219,7 @@ class Gateway::Impl {
   ShardContext context_;
   // A shard is never removed.
   std::map<GatewayId, Shard> shards_;
-  // The held shards first.
-  std::vector<Shard*> lookup_order_;
-  // The accepted trunks and standby connections.
+  // The accepted standby connections.
   absl::flat_hash_map<StreamId, Shard*> stream_shards_;
   bool is_drained_by_operator_ = false;
   Duration shutdown_timeout_{};

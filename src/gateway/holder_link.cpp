@@ -14,10 +14,10 @@ constexpr size_t max_release_count = 2048;
 
 }  // namespace
 
-HolderLink::HolderLink(ShardContext& context, const SocketAddress& address, const standby::Offer& offer, Fence& replica)
+HolderLink::HolderLink(ShardContext& context, const SocketAddress& address, const standby::Offer& offer)
     : context_(context),
       offer_(offer),
-      replica_(replica),
+      replica_(context.forwarder.get_replicator(offer.shard_id)),
       stream_id_(context.streams.connect_stream(address)),
       stream_(std::in_place, context.options.group_key, StreamPurpose::standby, context.streams, stream_id_,
               context.random),
@@ -41,7 +41,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   if (heartbeats_since_report_) ++*heartbeats_since_report_;
   has_complete_replica_ = heartbeat.is_replica_complete;
   is_standby_required_ = heartbeat.is_standby_required;
-  replica_.set_unattributed_count(heartbeat.unattributed_count);
+  replica_.get_fence().set_unattributed_count(heartbeat.unattributed_count);
   writer_.append_record(
       standby::Grant{heartbeat.send_time, static_cast<uint64_t>(record_revision_), has_complete_replica_,
                      context_.store.has_quorum(), context_.is_hearing_servers(), context_.is_draining},
@@ -50,12 +50,12 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
 
 void HolderLink::handle_record(const standby::Handover& handover) {
   is_handed_over_ = true;
-  replica_.import_handover(handover);
+  context_.forwarder.import_handover(offer_.shard_id, handover, context_.now);
 }
 
 void HolderLink::handle_record(const standby::ForwardingFinished& record) {
   is_forwarding_finished_ = true;
-  if (record.unattributed_count > 0) replica_.add_unattributed_count(record.unattributed_count);
+  if (record.unattributed_count > 0) replica_.get_fence().add_unattributed_count(record.unattributed_count);
 }
 
 TimePoint HolderLink::poll() {
@@ -71,22 +71,26 @@ bool HolderLink::deliver_deposed_report(const DeposedTenure& deposed) {
   // So many heartbeats need a grant that followed the report.
   if (heartbeats_since_report_) return *heartbeats_since_report_ > standby::max_unanswered_heartbeat_count;
   if (!stream_ || !has_complete_replica_ || context_.now < start_time_ + deposed_report_delay) return false;
-  writer_.append_record(standby::DeposedReport{deposed.tenure, deposed.fence->get_unattributed_count()}, *stream_);
-  deposed.fence->export_deposed_counts([this](const auto& count) { writer_.append_record(count, *stream_); });
+  writer_.append_record(standby::DeposedReport{deposed.tenure, deposed.unattributed_count}, *stream_);
+  for (const auto& [bundle_id, count] : deposed.read_counts) {
+    writer_.append_record(standby::DeposedCount{bundle_id, count}, *stream_);
+  }
   heartbeats_since_report_ = 0;
   return false;
 }
 
-void HolderLink::queue_core_packet(ByteView packet) {
+void HolderLink::queue_core_packet(BundleId bundle_id, ByteView packet) {
   if (!std::exchange(has_route_changed_, true) && stream_) {
     writer_.append_record(standby::RouteChanged{}, *stream_);
     silence_deadline_ = context_.now + silence_timeout;
   }
-  queue_packet(packet, core_packets_);
+  queue_packet(bundle_id, packet, core_packets_);
 }
 
-void HolderLink::queue_packet(ByteView packet, std::deque<Bytes>& queue) {
-  if (queued_bytes_ + packet.size() > max_queued_bytes) return replica_.drop_core_packet(packet);
+void HolderLink::queue_packet(BundleId bundle_id, ByteView packet, std::deque<Bytes>& queue) {
+  if (queued_bytes_ + packet.size() > max_queued_bytes) {
+    return context_.forwarder.count_dropped_packets(offer_.shard_id, bundle_id, 1);
+  }
   queued_bytes_ += queue.emplace_back(packet.begin(), packet.end()).size();
 }
 
@@ -97,7 +101,7 @@ bool HolderLink::has_releasable_packet() const {
 bool HolderLink::release_packets() {
   for (size_t count = 0; count < max_release_count && has_releasable_packet(); ++count) {
     std::deque<Bytes>& queue = forwarded_packets_.empty() ? core_packets_ : forwarded_packets_;
-    replica_.handle_core_packet(queue.front());
+    context_.forwarder.forward_packet(queue.front());
     queued_bytes_ -= queue.front().size();
     queue.pop_front();
   }

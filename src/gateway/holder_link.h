@@ -12,8 +12,8 @@ namespace stackbond {
 // it passes the forwarded packets to the fence before those that the core has sent here, which keeps their order.
 class HolderLink {
  public:
-  // Connects to `address`. `replica` outlives the link.
-  HolderLink(ShardContext& context, const SocketAddress& address, const standby::Offer& offer, Fence& replica);
+  // Connects to `address`.
+  HolderLink(ShardContext& context, const SocketAddress& address, const standby::Offer& offer);
   HolderLink(const HolderLink&) = delete;
   HolderLink& operator=(const HolderLink&) = delete;
   ~HolderLink() { close_connection(); }
@@ -35,7 +35,7 @@ class HolderLink {
   [[nodiscard]] bool is_handed_over() const { return is_handed_over_; }
 
   // These two require is_handed_over(). release_packets() returns true once no packet is or will be queued.
-  void queue_core_packet(ByteView packet);
+  void queue_core_packet(BundleId bundle_id, ByteView packet);
   bool release_packets();
   [[nodiscard]] bool has_releasable_packet() const;
 
@@ -44,14 +44,16 @@ class HolderLink {
   void handle_record(const standby::Heartbeat& heartbeat);
   void handle_record(const standby::BundleState& state) { replica_.import_bundle(state); }
   void handle_record(const standby::Handover& handover);
-  void handle_record(const standby::ForwardedPacket& record) { queue_packet(record.packet, forwarded_packets_); }
+  void handle_record(const standby::ForwardedPacket& record) {
+    queue_packet(record.bundle_id, record.packet, forwarded_packets_);
+  }
   void handle_record(const standby::ForwardingFinished& record);
-  void queue_packet(ByteView packet, std::deque<Bytes>& queue);
+  void queue_packet(BundleId bundle_id, ByteView packet, std::deque<Bytes>& queue);
   void close_connection();
 
   ShardContext& context_;
   standby::Offer offer_;
-  Fence& replica_;
+  Replicator& replica_;
   StreamId stream_id_;
   std::optional<SecureStream> stream_;
   trunk::MessageWriter<standby::StandbyRecords> writer_;

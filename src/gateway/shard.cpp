@@ -18,10 +18,11 @@ constexpr Duration announcement_overlap = 40ms;
 Shard::Shard(ShardContext& context, GatewayId shard_id)
     : context_(context),
       id_(shard_id),
-      core_port_(context.core_port, context.filter),
+      fence_(context.forwarder.get_fence(shard_id)),
+      replicator_(context.forwarder.get_replicator(shard_id)),
       accounts_(context, shard_id),
       quarantine_(context.store) {
-  reset_fence();
+  update_forwarder();
 }
 
 void Shard::apply_record(const KeyValue& entry) {
@@ -30,9 +31,11 @@ void Shard::apply_record(const KeyValue& entry) {
 
 void Shard::set_record(const KeyValue& entry) {
   revision_ = entry.revision;
-  if (record_.ParseFromString(entry.value)) return;
-  spdlog::error("ignoring a malformed shard record: key={}", entry.key);
-  record_.Clear();
+  if (!record_.ParseFromString(entry.value)) {
+    spdlog::error("ignoring a malformed shard record: key={}", entry.key);
+    record_.Clear();
+  }
+  update_forwarder();
 }
 
 void Shard::commit_record(const ledger::ShardRecord& record, std::vector<Transaction::Write> writes) {
@@ -54,7 +57,8 @@ void Shard::set_role(Role role) {
 }
 
 void Shard::reset_fence() {
-  fence_ = std::make_unique<Fence>(context_.streams, core_port_, context_.counters, context_.capture);
+  // A deposed holder needs the addresses to count packets, and the replica overwrites the rest.
+  deposed_ ? context_.forwarder.close_shard(id_) : context_.forwarder.reset_shard(id_);
   is_fence_complete_ = false;
 }
 
@@ -63,7 +67,9 @@ TimePoint Shard::poll() {
   if (std::exchange(followed_revision_, revision_) != revision_) follow_record();
   TimePoint deadline = is_held() ? poll_tenure() : no_deadline;
   if (role_ == Role::forwarding) deadline = poll_forwarding();
-  return role_ == Role::idle ? poll_idle() : deadline;
+  if (role_ == Role::idle) deadline = poll_idle();
+  update_forwarder();
+  return deadline;
 }
 
 void Shard::follow_record() {
@@ -78,45 +84,47 @@ void Shard::follow_record() {
   close_holder_link();
   end_tenure();
   if (is_serving()) {
-    deposed_ = {std::exchange(fence_tenure_, {}), std::move(fence_), Incarnation{record_.tenure()}};
+    deposed_ = {std::exchange(fence_tenure_, {}), Incarnation{record_.tenure()}, fence_.get_unattributed_count()};
+    replicator_.export_read_counts(
+        [this](const standby::DeposedCount& count) { deposed_->read_counts[count.bundle_id] = count.packet_count; });
     reset_fence();
   }
   set_role(Role::idle);
 }
 
-bool Shard::divert_core_packet(ByteView packet) {
+void Shard::update_forwarder() {
+  context_.forwarder.set_lease_deadline(id_, context_.is_stopping ? distant_past : get_lease_deadline());
   const bool is_receiving = holder_link_ && holder_link_->is_handed_over();
-  if ((is_held() || is_acquiring()) && !is_receiving) return fence_->handle_core_packet(packet);
-  if (deposed_ && !is_receiving && deposed_->fence->handle_core_packet(packet)) {
-    ++context_.counters[GatewayCounter::misrouted_packets];
-    return true;
+  Forwarder::PacketHandler divert_packet;
+  if ((!is_held() && !is_acquiring()) || is_receiving || context_.is_stopping) {
+    divert_packet = [this](BundleId bundle_id, ByteView packet) { divert_core_packet(bundle_id, packet); };
   }
-  if (!fence_->has_destination(packet)) return false;
-  if (is_receiving) {
-    holder_link_->queue_core_packet(packet);
-  } else if (role_ == Role::forwarding && standby_link_) {
-    standby_link_->forward_packet(packet);
-  } else {
-    ++context_.counters[GatewayCounter::misrouted_packets];
-  }
-  return true;
+  context_.forwarder.divert_packets(id_, std::move(divert_packet));
+}
+
+void Shard::divert_core_packet(BundleId bundle_id, ByteView packet) {
+  if (holder_link_ && holder_link_->is_handed_over()) return holder_link_->queue_core_packet(bundle_id, packet);
+  if (role_ == Role::forwarding && standby_link_) return standby_link_->forward_packet(bundle_id, packet);
+  if (deposed_) ++deposed_->read_counts[bundle_id];
+  ++context_.counters[GatewayCounter::misrouted_packets];
 }
 
 void Shard::add_core_port_drops(uint64_t count) {
   if (is_serving()) {
-    fence_->add_unattributed_count(count);
+    fence_.add_unattributed_count(count);
   } else if (role_ == Role::loading || is_acquiring()) {
     early_drop_count_ += count;
   } else if (role_ == Role::forwarding && standby_link_) {
     standby_link_->add_core_port_drops(count);
   } else if (deposed_) {
-    deposed_->fence->add_unattributed_count(count);
+    deposed_->unattributed_count += count;
   }
 }
 
 bool Shard::handle_holder_data(StreamId stream_id, ByteView data) {
   if (!holder_link_ || holder_link_->is_closed() || holder_link_->get_stream_id() != stream_id) return false;
   holder_link_->handle_stream_data(data);
+  update_forwarder();
   return true;
 }
 
@@ -125,12 +133,6 @@ void Shard::handle_holder_closed(StreamId stream_id) {
 }
 
 void Shard::handle_stream_closed(StreamId stream_id) {
-  if (fence_->has_trunk(stream_id)) write_upstream_packets();
-  fence_->remove_trunk(stream_id);
-  for (const DeferredMessage& deferred : deferred_messages_) {
-    if (deferred.stream_id == stream_id) deferred_bytes_ -= deferred.message.size();
-  }
-  std::erase_if(deferred_messages_, [&](const DeferredMessage& deferred) { return deferred.stream_id == stream_id; });
   if (standby_link_ && standby_link_->get_stream_id() == stream_id) standby_link_.reset();
 }
 
@@ -149,7 +151,7 @@ bool Shard::is_idle() const {
   return role_ == Role::idle && !proposed_record_ && !is_needed;
 }
 
-bool Shard::is_saved() const { return !is_serving() || accounts_.is_idle(*fence_) || !context_.store.has_quorum(); }
+bool Shard::is_saved() const { return !is_serving() || accounts_.is_idle(replicator_) || !context_.store.has_quorum(); }
 
 bool Shard::is_drained() const {
   if (is_idle()) return true;
@@ -171,8 +173,7 @@ void Shard::add_status(management::GatewayStatus& status) const {
   shard.set_shard_id(to_underlying(id_));
   shard.set_standby_id(record_.standby_id());
   shard.set_is_takeover_allowed(record_.is_takeover_allowed());
-  shard.set_unattributed_packets(fence_->get_unattributed_count());
-  fence_->fill_status(status);
+  shard.set_unattributed_packets(fence_.get_unattributed_count());
 }
 
 }  // namespace stackbond

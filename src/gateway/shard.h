@@ -24,26 +24,21 @@ class Shard {
   // Takes effect in the next poll().
   void apply_record(const KeyValue& entry);
 
-  // These two return false if the stream should be closed.
-  bool handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message);
+  // Returns false if the stream should be closed.
   bool handle_standby_message(StreamId stream_id, ByteView message);
   void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
   // Returns false if `stream_id` is not this shard's connection to its holder.
   bool handle_holder_data(StreamId stream_id, ByteView data);
   void handle_holder_closed(StreamId stream_id);
-  // For a trunk or a standby's connection.
+  // For a standby's connection.
   void handle_stream_closed(StreamId stream_id);
 
-  // Returns false if the destination is not one of the shard's.
-  bool handle_core_packet(ByteView packet) {
-    return role_ == Role::serving && !holder_link_ ? fence_->handle_core_packet(packet) : divert_core_packet(packet);
-  }
   // The kernel has dropped up to `count` packets, which may have been this shard's.
   void add_core_port_drops(uint64_t count);
   TimePoint poll();
 
   // Returns the fence while this gateway serves the shard, or null.
-  [[nodiscard]] Fence* find_fence() const { return is_serving() ? fence_.get() : nullptr; }
+  [[nodiscard]] const EpochFence* find_fence() const { return is_serving() ? &fence_ : nullptr; }
   [[nodiscard]] bool is_held() const { return role_ == Role::loading || is_serving(); }
   // Returns whether this gateway should announce the shard's prefixes.
   [[nodiscard]] bool is_routed_here() const;
@@ -65,11 +60,6 @@ class Shard {
   // forwarding  The standby has the shard, and the core may still send its packets here.
   enum class Role : uint8_t { idle, loading, serving, suspending, forwarding };
 
-  struct DeferredMessage {
-    StreamId stream_id{};
-    Bytes message;
-  };
-
   [[nodiscard]] bool is_serving() const { return role_ == Role::serving || role_ == Role::suspending; }
   // The core can learn of a takeover before this gateway does.
   [[nodiscard]] bool is_acquiring() const {
@@ -84,7 +74,9 @@ class Shard {
   void set_record(const KeyValue& entry);
   void commit_record(const ledger::ShardRecord& record, std::vector<Transaction::Write> writes = {});
   void follow_record();
-  bool divert_core_packet(ByteView packet);
+  // Tells the forwarder where the packets go in the current role, and until when it may write.
+  void update_forwarder();
+  void divert_core_packet(BundleId bundle_id, ByteView packet);
   void reset_fence();
 
   // shard_acquisition.cpp
@@ -104,9 +96,6 @@ class Shard {
   // shard_tenure.cpp
   TimePoint poll_tenure();
   [[nodiscard]] TimePoint get_lease_deadline() const;
-  [[nodiscard]] bool can_handle_trunk(StreamId stream_id) const;
-  void handle_deferred_messages();
-  void write_upstream_packets();
   TimePoint release_queued_packets();
   void update_standby();
   [[nodiscard]] bool has_responsive_standby() const;
@@ -133,11 +122,11 @@ class Shard {
   // The current or proposed tenure of this gateway, or 0.
   Incarnation tenure_{};
 
-  LeasedCorePort core_port_;
   // The tenure that this gateway's latest acquisition replaces.
   Incarnation previous_tenure_{};
   // While the role is idle, this is a replica of `fence_tenure_`.
-  std::unique_ptr<Fence> fence_;
+  EpochFence& fence_;
+  Replicator& replicator_;
   Incarnation fence_tenure_{};
   bool is_fence_complete_ = false;
   std::optional<DeposedTenure> deposed_;
@@ -153,9 +142,6 @@ class Shard {
   std::vector<WatchUpdate> early_notices_;
   // The fence has the epochs of a revision at which the previous holder had stopped.
   bool has_epochs_ = false;
-  std::vector<DeferredMessage> deferred_messages_;
-  size_t deferred_bytes_ = 0;
-  TimePoint last_trunk_message_time_ = distant_past;
 
   std::optional<StandbyLink> standby_link_;
   TimePoint lease_start_ = distant_past;

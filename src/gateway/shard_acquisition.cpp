@@ -69,7 +69,7 @@ TimePoint Shard::poll_standby() {
   }
   const TimePoint offer_time = holder_link_ ? no_deadline : get_offer_time();
   const auto address = context_.now >= offer_time ? SocketAddress::parse(record_.trunk_address()) : std::nullopt;
-  if (address) holder_link_.emplace(context_, *address, standby::Offer{id_, get_self_id(), tenure}, *fence_);
+  if (address) holder_link_.emplace(context_, *address, standby::Offer{id_, get_self_id(), tenure});
   return std::min({deadline, takeover_time, context_.now >= offer_time ? context_.now + offer_interval : offer_time});
 }
 
@@ -113,7 +113,7 @@ void Shard::close_holder_link() {
 void Shard::acquire_shard() {
   previous_tenure_ = Incarnation{record_.tenure()};
   if (previous_tenure_ != fence_tenure_) is_fence_complete_ = false;
-  if (!holder_link_) fence_->start_recovery(previous_tenure_);
+  if (!holder_link_) replicator_.start_recovery(previous_tenure_);
   tenure_ = Incarnation{context_.random.generate_uint64() | 1};
   ledger::ShardRecord record;
   record.set_holder_id(to_underlying(get_self_id()));
@@ -143,10 +143,11 @@ void Shard::start_tenure() {
 }
 
 void Shard::load_accounts() {
+  deposed_.reset();
   reset_fence();
   account_watch_id_ = context_.store.start_watch(make_account_prefix(id_), [this](const WatchUpdate& snapshot) {
-    accounts_.load_accounts(snapshot, *fence_);
-    fence_->start_recovery(previous_tenure_);
+    accounts_.load_accounts(snapshot, replicator_);
+    replicator_.start_recovery(previous_tenure_);
     is_fence_complete_ = true;
     cancel_watch(account_watch_id_);
   });
@@ -167,7 +168,7 @@ void Shard::apply_bundle_records(const WatchUpdate& update) {
     const auto bundle_id = parse_key_id(entry.key);
     if (!bundle_id || entry.revision == 0 || !record.ParseFromString(entry.value)) continue;
     if (GatewayId(record.gateway_id()) != id_) continue;
-    fence_->apply_record(BundleId{*bundle_id}, record, !has_epochs_);
+    fence_.apply_record(BundleId{*bundle_id}, record, !has_epochs_);
     quarantine_.handle_record(BundleId{*bundle_id}, record, entry.revision, update.is_snapshot);
   }
 }

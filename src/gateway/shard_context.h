@@ -3,7 +3,7 @@
 #include <set>
 
 #include "gateway/deadline_filter.h"
-#include "gateway/fence.h"
+#include "gateway/forwarder.h"
 #include "gateway/gateway.h"
 #include "wire/stream_acceptor.h"
 
@@ -21,6 +21,8 @@ struct ShardContext {
   DeadlineFilter* filter = nullptr;
   Counters<GatewayCounter> counters;
   PacketCapture capture;
+  LeasedCorePort leased_port{core_port, filter};
+  Forwarder forwarder{leased_port, counters, capture, random};
   // The shards' records and `registered_ids` have been read from the ledger.
   bool is_group_loaded = false;
   std::set<GatewayId> registered_ids;
@@ -32,13 +34,12 @@ struct ShardContext {
   TimePoint now = distant_past;
   // The latest poll that came long after the one before it. Silence before it proves nothing about other processes.
   TimePoint stall_end_time = distant_past;
-  TimePoint last_trunk_message_time = distant_past;
   // The latest polls with and without a ledger quorum.
   TimePoint last_quorum_time = distant_past;
   TimePoint last_no_quorum_time = distant_past;
 
   // An owner sends a heartbeat every 75 ms on each trunk.
-  [[nodiscard]] bool is_hearing_servers() const { return now - last_trunk_message_time < 200ms; }
+  [[nodiscard]] bool is_hearing_servers() const { return now - forwarder.get_last_trunk_message_time() < 200ms; }
 };
 
 }  // namespace stackbond

@@ -28,55 +28,14 @@ constexpr Duration min_isolated_tenure = 1500ms;
 constexpr Duration return_delay = 3s;
 // Lets the announcement end on time.
 constexpr Duration forwarding_poll_interval = 10ms;
-constexpr size_t max_deferred_bytes = size_t{256} << 20;
 
 }  // namespace
-
-bool Shard::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message) {
-  last_trunk_message_time_ = context_.now;
-  if (deferred_messages_.empty() && can_handle_trunk(stream_id)) {
-    core_port_.set_deadline(get_lease_deadline());
-    return fence_->handle_trunk_message(stream_id, stream, message, context_.now);
-  }
-  if (deferred_bytes_ + message.size() > max_deferred_bytes) return false;
-  deferred_bytes_ += message.size();
-  deferred_messages_.push_back({stream_id, Bytes(message.begin(), message.end())});
-  return true;
-}
 
 // The standby in a proposed record counts too, because that commit may have applied.
 TimePoint Shard::get_lease_deadline() const {
   const bool has_standby = record_.standby_id() != 0 || (proposed_record_ && proposed_record_->standby_id() != 0);
   if (Incarnation{record_.tenure()} != tenure_) return distant_past;
   return has_standby && record_.is_takeover_allowed() ? lease_start_ + standby::lease_duration : no_deadline;
-}
-
-bool Shard::can_handle_trunk(StreamId stream_id) const {
-  const bool is_open = role_ == Role::serving || (role_ == Role::suspending && fence_->has_trunk(stream_id));
-  return is_open && !context_.is_stopping && context_.now < get_lease_deadline();
-}
-
-void Shard::handle_deferred_messages() {
-  if (deferred_messages_.empty() || context_.now >= get_lease_deadline()) return;
-  core_port_.set_deadline(get_lease_deadline());
-  for (DeferredMessage& deferred : std::exchange(deferred_messages_, {})) {
-    SecureStream* stream = context_.acceptor.find_stream(deferred.stream_id);
-    if (stream != nullptr && !can_handle_trunk(deferred.stream_id)) {
-      deferred_messages_.push_back(std::move(deferred));
-      continue;
-    }
-    deferred_bytes_ -= deferred.message.size();
-    if (stream != nullptr &&
-        !fence_->handle_trunk_message(deferred.stream_id, *stream, deferred.message, context_.now)) {
-      context_.acceptor.close_connection(deferred.stream_id);
-    }
-  }
-}
-
-// Without a lease the packets wait, because the filter would drop them.
-void Shard::write_upstream_packets() {
-  core_port_.set_deadline(get_lease_deadline());
-  if (!core_port_.has_expired()) fence_->write_to_core();
 }
 
 void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
@@ -87,7 +46,7 @@ void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby
   if (is_current && (offer.gateway_id == get_standby_id() || (is_vacant && can_replace))) {
     close_standby_link();
     if (is_vacant) lease_start_ = distant_past;
-    standby_link_.emplace(context_, stream_id, stream, offer.gateway_id, *fence_);
+    standby_link_.emplace(context_, stream_id, stream, offer.gateway_id, id_);
     return;
   }
   if (is_current && is_home && !proposed_record_) {
@@ -116,28 +75,27 @@ TimePoint Shard::poll_tenure() {
     if (holder_link_ && now < role_time_ + core_port_delay) return role_time_ + core_port_delay;
     spdlog::info("serving a shard: shard_id={} load_ms={:.0f}", to_underlying(id_), to_milliseconds(now - role_time_));
     set_role(Role::serving);
-    if (early_drop_count_ > 0) fence_->add_unattributed_count(std::exchange(early_drop_count_, 0));
+    context_.forwarder.open_shard(id_, now);
+    if (early_drop_count_ > 0) fence_.add_unattributed_count(std::exchange(early_drop_count_, 0));
   }
-  handle_deferred_messages();
-  write_upstream_packets();
-  TimePoint deadline = std::min({release_queued_packets(), fence_->release_held_packets(now), quarantine_.poll(now)});
+  TimePoint deadline = std::min(release_queued_packets(), quarantine_.poll(now));
   if (role_ == Role::serving) {
     update_standby();
-    deadline = std::min(deadline, accounts_.poll(*fence_, revision_, context_.is_stopping));
+    deadline = std::min(deadline, accounts_.poll(replicator_, revision_, context_.is_stopping));
     if (prepare_handover()) {
       set_role(Role::suspending);
-      fence_->suspend_trunks(now);
+      context_.forwarder.suspend_shard(id_, now);
     }
   }
-  deadline = std::min(deadline, fence_->flush_trunks(now));
-  if (role_ == Role::suspending && (fence_->is_suspended() || now >= role_time_ + suspension_timeout)) hand_over();
+  if (role_ == Role::suspending && (context_.forwarder.is_suspended(id_) || now >= role_time_ + suspension_timeout))
+    hand_over();
   return standby_link_ ? std::min(deadline, standby_link_->poll()) : deadline;
 }
 
 TimePoint Shard::release_queued_packets() {
   if (!holder_link_) return no_deadline;
   const TimePoint deadline = holder_link_->poll();
-  if (fence_->has_unresumed_trunk() && context_.now < role_time_ + resumption_timeout) {
+  if (context_.forwarder.has_unresumed_trunk(id_) && context_.now < role_time_ + resumption_timeout) {
     return std::min(deadline, role_time_ + resumption_timeout);
   }
   if (!holder_link_->release_packets()) return holder_link_->has_releasable_packet() ? context_.now + 1us : deadline;
@@ -164,7 +122,7 @@ void Shard::update_standby() {
     if (context_.now - lease_start_ < standby_timeout && !is_draining) return;
     // A holder that hears no server either has nothing to write, and may be the one that receives nothing. Its commit
     // could still apply, and would leave the shard without a standby to take it.
-    if (!is_draining && context_.last_trunk_message_time < lease_start_ + standby_timeout / 2) return;
+    if (!is_draining && context_.forwarder.get_last_trunk_message_time() < lease_start_ + standby_timeout / 2) return;
     record.clear_standby_id();
   } else if (standby_link_ && standby_link_->get_grant().is_draining) {
     return close_standby_link();
@@ -184,7 +142,8 @@ void Shard::update_standby() {
 }
 
 bool Shard::is_isolated() const {
-  const Duration silence = context_.now - std::max(last_trunk_message_time_, context_.stall_end_time);
+  const Duration silence =
+      context_.now - std::max(context_.forwarder.get_last_trunk_message_time(), context_.stall_end_time);
   // The standby's report of a quorum may be as old as the holder's loss of it.
   const bool has_lost_ledger =
       context_.now - std::max(context_.last_quorum_time, context_.stall_end_time) > isolation_timeout;
@@ -214,10 +173,7 @@ bool Shard::prepare_handover() {
 // Without a connection to the standby, the trunks close and this gateway acquires the shard again.
 void Shard::hand_over() {
   spdlog::info("handing over a shard: shard_id={} standby_id={}", to_underlying(id_), record_.standby_id());
-  if (standby_link_) {
-    standby_link_->hand_over();
-    fence_->detach_trunks();
-  }
+  if (standby_link_) standby_link_->hand_over();
   end_tenure();
   set_role(Role::forwarding);
 }
@@ -243,7 +199,7 @@ void Shard::end_tenure() {
   epoch_reader_.reset();
   cancel_watch(account_watch_id_);
   cancel_watch(notice_watch_id_);
-  for (const StreamId stream_id : fence_->list_trunks()) context_.acceptor.close_connection(stream_id);
+  context_.forwarder.close_shard(id_);
 }
 
 }  // namespace stackbond

@@ -18,14 +18,15 @@ constexpr Duration forwarding_keepalive_interval = 1s;
 }  // namespace
 
 StandbyLink::StandbyLink(ShardContext& context, StreamId stream_id, SecureStream& stream, GatewayId standby_id,
-                         Fence& fence)
+                         ShardId shard_id)
     : context_(context),
       stream_id_(stream_id),
       stream_(stream),
       standby_id_(standby_id),
-      fence_(fence),
+      shard_id_(shard_id),
+      replicator_(context.forwarder.get_replicator(shard_id)),
       start_time_(context.now) {
-  fence.restart_replica();
+  replicator_.restart_replica();
 }
 
 bool StandbyLink::handle_message(ByteView message) {
@@ -52,32 +53,35 @@ TimePoint StandbyLink::poll_replication() {
   if (context_.now < next_heartbeat_time_) return next_heartbeat_time_;
   next_heartbeat_time_ = context_.now + standby::heartbeat_interval;
   if (context_.streams.get_backlog_size(stream_id_) < max_replication_backlog_size) {
-    send_bundles(std::max(min_replication_batch_size, fence_.get_bundle_count() / 8));
+    send_bundles(std::max(min_replication_batch_size, replicator_.get_fence().get_bundle_count() / 8));
   }
   if (unanswered_heartbeat_count_ >= standby::max_unanswered_heartbeat_count) return next_heartbeat_time_;
   ++unanswered_heartbeat_count_;
   writer_.append_record(
-      standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), fence_.is_replica_complete(),
-                         fence_.get_unattributed_count(), !context_.is_draining && !context_.store.has_quorum()},
+      standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
+                         replicator_.is_replica_complete(), replicator_.get_fence().get_unattributed_count(),
+                         !context_.is_draining && !context_.store.has_quorum()},
       stream_);
   return next_heartbeat_time_;
 }
 
 void StandbyLink::send_bundles(size_t max_count) {
-  fence_.export_changes(max_count,
-                        [this](const standby::BundleState& state) { writer_.append_record(state, stream_); });
+  replicator_.export_changes(max_count,
+                             [this](const standby::BundleState& state) { writer_.append_record(state, stream_); });
 }
 
 void StandbyLink::hand_over() {
+  const standby::Handover handover = context_.forwarder.finish_suspension(shard_id_);
   send_bundles(SIZE_MAX);
-  writer_.append_record(fence_.describe_handover(), stream_);
-  fence_.take_held_packets([this](ByteView packet) { forward_packet(packet); });
+  writer_.append_record(handover, stream_);
+  context_.forwarder.detach_shard(shard_id_,
+                                  [this](BundleId bundle_id, ByteView packet) { forward_packet(bundle_id, packet); });
   is_handed_over_ = true;
   next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
   last_activity_time_ = context_.now;
 }
 
-void StandbyLink::forward_packet(ByteView packet) {
+void StandbyLink::forward_packet(BundleId bundle_id, ByteView packet) {
   has_forwarded_packet_ = true;
   if (is_forwarding_finished_ || packet.size() > max_packet_size ||
       context_.streams.get_backlog_size(stream_id_) > max_forwarding_backlog_size) {
@@ -85,7 +89,7 @@ void StandbyLink::forward_packet(ByteView packet) {
     return;
   }
   ++context_.counters[GatewayCounter::forwarded_packets];
-  writer_.append_record(standby::ForwardedPacket{packet}, stream_);
+  writer_.append_record(standby::ForwardedPacket{bundle_id, packet}, stream_);
 }
 
 void StandbyLink::restart_idle_timeout() {

@@ -9,16 +9,16 @@ namespace stackbond {
 // hand_over() it forwards the downstream packets that still arrive.
 class StandbyLink {
  public:
-  // `stream` and `fence` outlive the link.
-  StandbyLink(ShardContext& context, StreamId stream_id, SecureStream& stream, GatewayId standby_id, Fence& fence);
+  // `stream` outlives the link.
+  StandbyLink(ShardContext& context, StreamId stream_id, SecureStream& stream, GatewayId standby_id, ShardId shard_id);
 
   // Returns false if `message` is malformed.
   bool handle_message(ByteView message);
   TimePoint poll();
 
-  // Requires fence.is_suspended().
+  // Requires a suspended shard.
   void hand_over();
-  void forward_packet(ByteView packet);
+  void forward_packet(BundleId bundle_id, ByteView packet);
   void add_core_port_drops(uint64_t count) { drop_count_ += count; }
   // Call this until the standby's commit is known, because the core's route cannot change earlier.
   void restart_idle_timeout();
@@ -35,9 +35,11 @@ class StandbyLink {
   void handle_record(const standby::Offer& /*offer*/) {}
   void handle_record(const standby::Grant& grant);
   void handle_record(const standby::RouteChanged& record);
-  void handle_record(const standby::DeposedReport& report) { accepts_counts_ = fence_.apply_deposed_report(report); }
+  void handle_record(const standby::DeposedReport& report) {
+    accepts_counts_ = replicator_.apply_tenure_report(report);
+  }
   void handle_record(const standby::DeposedCount& count) {
-    if (accepts_counts_) fence_.apply_deposed_count(count);
+    if (accepts_counts_) replicator_.apply_tenure_count(count);
   }
   TimePoint poll_replication();
   TimePoint poll_forwarding();
@@ -47,7 +49,8 @@ class StandbyLink {
   StreamId stream_id_;
   SecureStream& stream_;
   GatewayId standby_id_;
-  Fence& fence_;
+  ShardId shard_id_;
+  Replicator& replicator_;
   trunk::MessageWriter<standby::HolderRecords> writer_;
   standby::Grant grant_;
   TimePoint start_time_;

@@ -76,7 +76,7 @@ struct BundleState {
   uint32_t min_claim_index = 0;
   trunk::Token trunk_token{};
   bool is_released = false;
-  // The packets in its DownstreamHold.
+  // The packets in its BundleQueue.
   uint64_t held_count = 0;
   SubscriberAddresses addresses;
   // Separated by spaces.
@@ -99,8 +99,9 @@ struct Handover {
 
 // After a Handover: a downstream packet that reached the previous holder.
 struct ForwardedPacket {
+  BundleId bundle_id{};
   ByteView packet;
-  STACKBOND_FIELDS(packet);
+  STACKBOND_FIELDS(bundle_id, packet);
 };
 
 struct ForwardingFinished {

@@ -18,13 +18,8 @@ constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPac
 
 }  // namespace
 
-void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now) {
-  for (const auto& [gateway_id, address] : gateways) {
-    trunks_
-        .try_emplace(gateway_id, environment_.options.group_key, gateway_id, address, streams_, environment_.random,
-                     make_trunk_callbacks(gateway_id))
-        .first->second.set_address(address, now);
-  }
+void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint /*now*/) {
+  for (const auto& [shard_id, address] : gateways) trunks_.set_address(shard_id, address);
 }
 
 void BundleTable::schedule_ingress_check(TimePoint now) {
@@ -33,16 +28,14 @@ void BundleTable::schedule_ingress_check(TimePoint now) {
 
 void BundleTable::check_ingress_servers() {
   ingress_check_time_ = no_deadline;
-  for (const auto& [gateway_id, trunk] : trunks_) {
-    for (OwnedBundle* bundle : list_bundles(gateway_id)) {
-      if (bundle->probe_channels_without_ingress()) request_poll(bundle->get_id());
-    }
+  for (OwnedBundle* bundle : list_bundles(std::nullopt)) {
+    if (bundle->probe_channels_without_ingress()) request_poll(bundle->get_id());
   }
 }
 
 void BundleTable::install_bundle(const InstallBundle& installation) {
   // The server bids only for the gateways that all of its workers have reported.
-  TrunkClient& trunk = trunks_.at(installation.gateway_id);
+  TrunkClient& trunk = trunks_.get_client(installation.gateway_id);
   Entry& entry = entries_[installation.bundle_id];
   if (entry.bundle) entry.bundle->release_slots();
   entry.bundle = std::make_unique<OwnedBundle>(installation, environment_, trunk);
@@ -65,11 +58,11 @@ void BundleTable::prefetch_bundle(BundleId bundle_id, LinkAccess access, int lev
 
 void BundleTable::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   receive_time_ = now;
-  if (TrunkClient* trunk = find_trunk(stream_id)) trunk->handle_stream_data(data, now);
+  trunks_.handle_stream_data(stream_id, data, now);
 }
 
-void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint now) {
-  if (TrunkClient* trunk = find_trunk(stream_id)) trunk->handle_stream_closed(now);
+void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint /*now*/) {
+  trunks_.handle_stream_closed(stream_id);
 }
 
 TimePoint BundleTable::poll(TimePoint now) {
@@ -90,50 +83,30 @@ TimePoint BundleTable::poll(TimePoint now) {
     entry->second.timer.set_deadline(bundle_id, entry->second.bundle->poll(now), timers_);
   }
   bundles_to_poll_.clear();
-  TimePoint deadline = std::min(timers_.get_next_deadline(), ingress_check_time_);
-  for (auto& [gateway_id, trunk] : trunks_) {
-    deadline = std::min(deadline, trunk.poll(now));
-    if (trunk.take_flush_request()) pending_trunks_.add_peer(&trunk);
-  }
-  return std::min(deadline, pending_trunks_.write_due(
-                                now, [](const TrunkClient* /*trunk*/) { return false; },
-                                [](TrunkClient* trunk) { trunk->flush_records(); }));
+  return std::min({timers_.get_next_deadline(), ingress_check_time_, trunks_.poll(now)});
 }
 
-std::vector<GatewayId> BundleTable::get_reachable_gateways() const {
-  std::vector<GatewayId> gateway_ids;
-  for (const auto& [gateway_id, trunk] : trunks_) {
-    if (trunk.is_reachable()) gateway_ids.push_back(gateway_id);
-  }
-  return gateway_ids;
-}
+std::vector<GatewayId> BundleTable::get_reachable_gateways() const { return trunks_.list_reachable_shards(); }
 
-TrunkClient::Callbacks BundleTable::make_trunk_callbacks(GatewayId gateway_id) {
+TrunkSet::Callbacks BundleTable::make_trunk_callbacks() {
   return {.handle_connected =
-              [this, gateway_id] {
-                for (OwnedBundle* bundle : list_bundles(gateway_id)) bundle->send_claim();
+              [this](ShardId shard_id) {
+                for (OwnedBundle* bundle : list_bundles(shard_id)) bundle->send_claim();
               },
           .handle_disconnected =
-              [this, gateway_id] {
+              [this](ShardId shard_id) {
                 ++counters_[WorkerCounter::trunk_disconnects];
-                spdlog::warn("trunk disconnected: gateway_id={}", to_underlying(gateway_id));
-                for (OwnedBundle* bundle : list_bundles(gateway_id)) bundle->handle_trunk_disconnected();
+                spdlog::warn("trunk disconnected: shard_id={}", to_underlying(shard_id));
+                for (OwnedBundle* bundle : list_bundles(shard_id)) bundle->handle_trunk_disconnected();
               },
           .handle_message = [this](ByteView message) { return handle_message(message); }};
 }
 
-TrunkClient* BundleTable::find_trunk(StreamId stream_id) {
-  for (auto& [gateway_id, trunk] : trunks_) {
-    if (trunk.get_stream_id() == stream_id) return &trunk;
-  }
-  return nullptr;
-}
-
-std::vector<OwnedBundle*> BundleTable::list_bundles(GatewayId gateway_id) {
-  const TrunkClient& trunk = trunks_.at(gateway_id);
+std::vector<OwnedBundle*> BundleTable::list_bundles(std::optional<ShardId> shard_id) {
+  const TrunkClient* const trunk = shard_id ? &trunks_.get_client(*shard_id) : nullptr;
   std::vector<OwnedBundle*> bundles;
   for (const auto& [bundle_id, entry] : entries_) {
-    if (&entry.bundle->get_trunk() == &trunk) bundles.push_back(entry.bundle.get());
+    if (trunk == nullptr || &entry.bundle->get_trunk() == trunk) bundles.push_back(entry.bundle.get());
   }
   std::ranges::sort(bundles, {}, &OwnedBundle::get_id);
   return bundles;
@@ -163,6 +136,7 @@ void BundleTable::handle_record(const Record& record) {
   const auto found = entries_.find(record.bundle_id);
   if (found == entries_.end() || found->second.bundle->get_epoch() != record.epoch) return;
   Entry& entry = found->second;
+  if (!entry.bundle->get_trunk().is_message_source()) return;
   entry.bundle->handle_record(record, receive_time_);
   const TimePoint deadline =
       record_access<Record> == LinkAccess::poll ? distant_past : entry.bundle->get_record_deadline();
@@ -174,13 +148,15 @@ void BundleTable::handle_record(const Record& record) {
 }
 
 void BundleTable::handle_record(const trunk::ClaimAccepted& record) {
-  if (OwnedBundle* bundle = find_bundle(record.bundle_id)) bundle->handle_record(record, receive_time_);
+  OwnedBundle* const bundle = find_bundle(record.bundle_id);
+  if (bundle == nullptr || !bundle->get_trunk().is_message_source()) return;
+  bundle->handle_record(record, receive_time_);
   request_poll(record.bundle_id);
 }
 
 void BundleTable::handle_record(const trunk::Fenced& record) {
   const OwnedBundle* bundle = find_bundle(record.bundle_id);
-  if (bundle == nullptr || bundle->get_epoch() != record.epoch) return;
+  if (bundle == nullptr || bundle->get_epoch() != record.epoch || !bundle->get_trunk().is_message_source()) return;
   remove_bundle(record.bundle_id);
   environment_.post_event(BundleFenced{record.bundle_id, record.epoch});
 }

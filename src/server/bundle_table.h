@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/timer_wheel.h"
-#include "base/write_coalescer.h"
 #include "server/owned_bundle.h"
 
 namespace stackbond {
@@ -16,7 +15,9 @@ namespace stackbond {
 class BundleTable {
  public:
   BundleTable(BundleEnvironment environment, StreamTransport& streams, Counters<WorkerCounter>& counters)
-      : environment_(std::move(environment)), streams_(streams), counters_(counters) {}
+      : environment_(std::move(environment)),
+        counters_(counters),
+        trunks_(environment_.options.group_key, streams, environment_.random, make_trunk_callbacks()) {}
 
   void set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now);
   // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
@@ -43,10 +44,9 @@ class BundleTable {
     bool needs_poll = false;
   };
 
-  TrunkClient::Callbacks make_trunk_callbacks(GatewayId gateway_id);
-  TrunkClient* find_trunk(StreamId stream_id);
-  // Returns the bundles of `gateway_id` in identifier order.
-  std::vector<OwnedBundle*> list_bundles(GatewayId gateway_id);
+  TrunkSet::Callbacks make_trunk_callbacks();
+  // Returns the bundles of `shard_id`, or all, in identifier order.
+  std::vector<OwnedBundle*> list_bundles(std::optional<ShardId> shard_id);
   void request_poll(BundleId bundle_id, Entry& entry);
   void check_ingress_servers();
   bool handle_message(ByteView message);
@@ -57,12 +57,8 @@ class BundleTable {
   void handle_record(const trunk::Fenced& record);
 
   BundleEnvironment environment_;
-  StreamTransport& streams_;
   Counters<WorkerCounter>& counters_;
-  // A trunk is never removed, so bundles may refer to it.
-  std::map<GatewayId, TrunkClient> trunks_;
-  // A gateway writes each message to the core by itself, so fewer messages save system calls at both ends.
-  WriteCoalescer<TrunkClient*> pending_trunks_{{.write_interval = 1ms, .max_delay = 3500us}};
+  TrunkSet trunks_;
   absl::flat_hash_map<BundleId, Entry> entries_;
   std::vector<BundleId> bundles_to_poll_;
   // The bundles of the trunk message being handled.

@@ -20,7 +20,7 @@ void OwnedBundle::set_rate_plan(RatePlan plan) {
 void OwnedBundle::send_claim() {
   term_ = {get_epoch(), claim_count_++};
   trunk_.send_record(trunk::Claim{get_id(), term_, installation_.incarnation, installation_.session_id,
-                                  installation_.addresses, account_});
+                                  installation_.addresses, account_, installation_.gateway_id});
 }
 
 void OwnedBundle::handle_trunk_disconnected() {

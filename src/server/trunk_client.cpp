@@ -3,126 +3,165 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration heartbeat_interval = 75ms;
-constexpr Duration reconnect_delay = 50ms;
-constexpr int unreachable_tick_count = 300ms / heartbeat_interval;
-constexpr int connect_timeout_tick_count = 600ms / heartbeat_interval;
-// Bounds how long TCP's retransmission backoff can hide that a gateway has returned.
-constexpr int disconnect_tick_count = 1500ms / heartbeat_interval;
-// Ticks do not run while the process is paused. The address quarantine relies on this bound by the clock.
-constexpr Duration max_silence = 10s;
 constexpr size_t max_backlog_size = size_t{8} << 20;
 
 }  // namespace
 
-void TrunkClient::Output::send_message(ByteView message) {
-  if (stream != nullptr) return stream->send_message(message);
-  held_bytes += held_messages.emplace_back(message.begin(), message.end()).size();
+bool TrunkClient::is_reachable() const {
+  if (!is_connected()) return false;
+  if (state_ == State::open || state_ == State::suspended) return connection_->is_reachable();
+  return detached_tick_count_ <= TrunkConnection::unreachable_tick_count;
 }
 
-void TrunkClient::set_address(const SocketAddress& address, TimePoint now) {
-  // A suspended trunk still has records to read from its gateway.
-  if (std::exchange(address_, address) == address || state_ == State::suspended) return;
-  if (stream_) close_connection(now);
-  next_tick_time_ = now;
+bool TrunkClient::is_congested() const {
+  return (state_ == State::open ? connection_->get_backlog_size() : held_messages_.byte_count) > max_backlog_size;
 }
 
-void TrunkClient::handle_stream_data(ByteView data, TimePoint now) {
-  last_receive_time_ = now;
-  const bool was_ready = stream_->is_ready();
-  const State previous_state = state_;
-  if (!stream_->handle_data(data, [this](ByteView message) { return handle_message(message); })) {
-    return close_connection(now);
+void TrunkSet::set_address(ShardId shard_id, const SocketAddress& address) {
+  TrunkClient& client = clients_[shard_id];
+  if (std::exchange(client.address_, address) == address) return;
+  has_attachable_client_ = true;
+  // A suspended client still has records to read from its gateway.
+  if (client.state_ != State::suspended && client.state_ != State::detached) end_terms(shard_id, client);
+}
+
+std::vector<ShardId> TrunkSet::list_reachable_shards() const {
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, client] : clients_) {
+    if (client.is_reachable()) shard_ids.push_back(shard_id);
   }
-  if (!was_ready && stream_->is_ready()) {
-    send_signal(state_ == State::detached ? trunk::SignalKind::resume : trunk::SignalKind::open);
-  } else if (state_ == State::detached && previous_state != State::detached) {
-    transport_.close_stream(std::exchange(stream_id_, {}));
-    stream_.reset();
-    next_tick_time_ = now;
-  }
+  return shard_ids;
 }
 
-bool TrunkClient::handle_message(ByteView message) {
-  silent_tick_count_ = 0;
-  const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
-  if (!signal) return (state_ == State::open || state_ == State::suspended) && callbacks_.handle_message(message);
-  switch (signal->kind) {
+void TrunkSet::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
+  TrunkConnection* const connection = find_connection(stream_id);
+  if (connection == nullptr) return;
+  const auto handle_message = [&](ByteView message) {
+    const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
+    return signal ? handle_signal(*connection, *signal) : callbacks_.handle_message(message);
+  };
+  if (!connection->handle_data(data, now, std::ref(handle_message))) close_connection(*connection);
+}
+
+void TrunkSet::handle_stream_closed(StreamId stream_id) {
+  if (TrunkConnection* const connection = find_connection(stream_id)) close_connection(*connection);
+}
+
+bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& signal) {
+  const auto entry = clients_.find(signal.shard_id);
+  if (entry == clients_.end()) return true;
+  TrunkClient& client = entry->second;
+  if (client.connection_ != &connection || client.token_ != signal.token) return true;
+  switch (signal.kind) {
     case trunk::SignalKind::open:
-      end_terms();
-      state_ = State::open;
-      output_.stream = &*stream_;
-      callbacks_.handle_connected();
+      client.connection_ = nullptr;
+      end_terms(signal.shard_id, client);
+      client.connection_ = &connection;
+      client.state_ = State::open;
+      callbacks_.handle_connected(signal.shard_id);
       return true;
     case trunk::SignalKind::resume:
-      if (state_ != State::detached) return false;
-      for (const Bytes& held_message : output_.held_messages) stream_->send_message(held_message);
-      state_ = State::open;
-      output_ = {&*stream_};
+      if (client.state_ != State::resuming) return false;
+      client.held_writer_.flush(client.held_messages_);
+      for (const Bytes& message : std::exchange(client.held_messages_, {}).messages) connection.send_message(message);
+      client.state_ = State::open;
       return true;
     case trunk::SignalKind::suspend:
-      if (state_ != State::open) return false;
-      writer_.flush(output_);
-      send_signal(trunk::SignalKind::suspend);
-      state_ = State::suspended;
-      output_.stream = nullptr;
+      if (client.state_ != State::open) return false;
+      connection.send_message(trunk::encode_signal(signal));
+      client.state_ = State::suspended;
       return true;
     case trunk::SignalKind::detach:
-      return std::exchange(state_, State::detached) == State::suspended;
+      if (client.state_ != State::suspended) return false;
+      client.state_ = State::detached;
+      client.connection_ = nullptr;
+      client.previous_address_ = connection.get_address();
+      client.detached_tick_count_ = 0;
+      has_attachable_client_ = true;
+      return true;
+    case trunk::SignalKind::close:
+      client.connection_ = nullptr;
+      end_terms(signal.shard_id, client);
+      has_attachable_client_ = true;
+      return true;
+    case trunk::SignalKind::padding:
+      break;
   }
   return false;
 }
 
-void TrunkClient::send_signal(trunk::SignalKind kind) {
-  if (kind == trunk::SignalKind::open) token_ = trunk::Token{random_.generate_uint64() | 1};
-  stream_->send_message(trunk::encode_signal({kind, shard_id_, token_}));
-}
-
-void TrunkClient::handle_stream_closed(TimePoint now) {
-  stream_.reset();
-  stream_id_ = {};
-  next_tick_time_ = now + reconnect_delay;
-  end_terms();
-}
-
-void TrunkClient::end_terms() {
-  writer_ = {};
-  output_ = {};
-  is_congested_ = false;
-  if (std::exchange(state_, State::closed) != State::closed) callbacks_.handle_disconnected();
-}
-
-void TrunkClient::flush_records() {
-  has_requested_flush_ = false;
-  writer_.flush(output_);
-}
-
-TimePoint TrunkClient::poll(TimePoint now) {
-  if (is_connected()) {
-    is_congested_ =
-        (state_ == State::open ? transport_.get_backlog_size(stream_id_) : output_.held_bytes) > max_backlog_size;
+TimePoint TrunkSet::poll(TimePoint now) {
+  if (now >= next_tick_time_) handle_tick(now);
+  if (std::exchange(has_attachable_client_, false)) attach_clients(now);
+  for (auto& [address, connection] : connections_) {
+    if (connection.take_flush_request()) pending_connections_.add_peer(connection.get_stream_id());
   }
-  if (now < next_tick_time_) return next_tick_time_;
-  next_tick_time_ = now + heartbeat_interval;
-  // A detached trunk waits until the ledger names the next gateway.
-  if (!stream_ && (state_ == State::closed || address_ != stream_address_)) {
-    stream_id_ = transport_.connect_stream(stream_address_ = address_);
-    stream_.emplace(group_key_, StreamPurpose::trunk, transport_, stream_id_, random_);
-    silent_tick_count_ = 0;
-  } else if (++silent_tick_count_ > (is_connected() ? disconnect_tick_count : connect_timeout_tick_count) ||
-             (is_connected() && now - last_receive_time_ > max_silence)) {
-    close_connection(now);
-  } else if (state_ == State::open || state_ == State::suspended) {
-    stream_->send_message({});
-  }
-  return next_tick_time_;
+  const TimePoint flush_time = pending_connections_.write_due(
+      now, [](StreamId /*stream_id*/) { return false; },
+      [this](StreamId stream_id) {
+        if (TrunkConnection* const connection = find_connection(stream_id)) connection->flush_records();
+      });
+  return std::min(flush_time, next_tick_time_);
 }
 
-bool TrunkClient::is_reachable() const { return is_connected() && silent_tick_count_ <= unreachable_tick_count; }
+void TrunkSet::handle_tick(TimePoint now) {
+  next_tick_time_ = now + trunk::heartbeat_interval;
+  has_attachable_client_ = true;
+  for (auto& [shard_id, client] : clients_) {
+    const bool is_detached = client.state_ == State::detached || client.state_ == State::resuming;
+    if (is_detached && ++client.detached_tick_count_ > TrunkConnection::disconnect_tick_count) {
+      end_terms(shard_id, client);
+    }
+  }
+  for (auto entry = connections_.begin(); entry != connections_.end();) {
+    TrunkConnection& connection = (entry++)->second;
+    const bool is_used =
+        std::ranges::any_of(clients_, [&](const auto& client) { return client.second.connection_ == &connection; });
+    if (!is_used || !connection.handle_tick(now)) close_connection(connection);
+  }
+}
 
-void TrunkClient::close_connection(TimePoint now) {
-  if (stream_) transport_.close_stream(stream_id_);
-  handle_stream_closed(now);
+void TrunkSet::attach_clients(TimePoint now) {
+  for (auto& [shard_id, client] : clients_) {
+    // A detached client waits until the ledger names the next holder.
+    const bool is_resuming = client.state_ == State::detached && client.address_ != client.previous_address_;
+    if (client.state_ != State::closed && !is_resuming) continue;
+    client.connection_ =
+        &connections_.try_emplace(client.address_, client.address_, group_key_, transport_, random_, now).first->second;
+    client.state_ = is_resuming ? State::resuming : State::opening;
+    if (!is_resuming) client.token_ = trunk::Token{random_.generate_uint64() | 1};
+    client.connection_->send_message(trunk::encode_signal(
+        {is_resuming ? trunk::SignalKind::resume : trunk::SignalKind::open, shard_id, client.token_}));
+  }
+}
+
+TrunkConnection* TrunkSet::find_connection(StreamId stream_id) {
+  for (auto& [address, connection] : connections_) {
+    if (connection.get_stream_id() == stream_id) return &connection;
+  }
+  return nullptr;
+}
+
+// Its clients attach again at the next tick.
+void TrunkSet::close_connection(TrunkConnection& connection) {
+  for (auto& [shard_id, client] : clients_) {
+    if (client.connection_ != &connection) continue;
+    client.connection_ = nullptr;
+    end_terms(shard_id, client);
+  }
+  transport_.close_stream(connection.get_stream_id());
+  connections_.erase(SocketAddress(connection.get_address()));
+}
+
+void TrunkSet::end_terms(ShardId shard_id, TrunkClient& client) {
+  if (TrunkConnection* const connection = std::exchange(client.connection_, nullptr)) {
+    connection->send_message(trunk::encode_signal({trunk::SignalKind::close, shard_id, client.token_}));
+  }
+  const bool was_connected = client.is_connected();
+  client.state_ = State::closed;
+  client.held_writer_ = {};
+  client.held_messages_ = {};
+  if (was_connected) callbacks_.handle_disconnected(shard_id);
 }
 
 }  // namespace stackbond

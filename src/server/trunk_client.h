@@ -1,96 +1,111 @@
 #pragma once
 
 #include <functional>
-#include <optional>
+#include <map>
 
-#include "base/time.h"
-#include "wire/trunk.h"
+#include "base/write_coalescer.h"
+#include "server/trunk_connection.h"
 
 namespace stackbond {
 
-// A worker's connection to the gateway of one shard. It reconnects by itself, and follows a planned handover of the
-// shard with no end of a term.
+// A worker's use of one shard, over the trunk to the shard's holder. It follows a planned handover of the shard with no
+// end of a term.
 class TrunkClient {
  public:
-  struct Callbacks {
-    // The gateway accepts claims.
-    std::function<void()> handle_connected;
-    // Every term that was claimed on the connection has ended.
-    std::function<void()> handle_disconnected;
-    // Returns false if the message is malformed.
-    std::function<bool(ByteView)> handle_message;
-  };
-
-  TrunkClient(const GroupKeyring& group_key, GatewayId shard_id, const SocketAddress& address,
-              StreamTransport& transport, RandomSource& random, Callbacks callbacks)
-      : group_key_(group_key),
-        shard_id_(shard_id),
-        address_(address),
-        transport_(transport),
-        random_(random),
-        callbacks_(std::move(callbacks)) {}
-
-  void set_address(const SocketAddress& address, TimePoint now);
-  void handle_stream_data(ByteView data, TimePoint now);
-  void handle_stream_closed(TimePoint now);
-  // Returns true once after each flush_records(), as soon as a record is queued.
-  bool take_flush_request() { return !writer_.empty() && !std::exchange(has_requested_flush_, true); }
-  void flush_records();
-  // Sends heartbeats.
-  TimePoint poll(TimePoint now);
-
   // Requires is_connected().
   template <typename Record>
   void send_record(const Record& record) {
-    writer_.append_record(record, output_);
+    if (state_ == State::open) [[likely]]
+      return connection_->send_record(record);
+    held_writer_.append_record(record, held_messages_);
   }
 
-  [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
-  [[nodiscard]] bool is_connected() const { return state_ != State::closed; }
-  // Returns whether the gateway has sent something recently. An unreachable trunk stays connected for a while longer.
+  [[nodiscard]] bool is_connected() const { return state_ != State::closed && state_ != State::opening; }
+  // Returns whether the trunk has recently carried data in both directions. An unreachable trunk stays connected for a
+  // while longer.
   [[nodiscard]] bool is_reachable() const;
   // Returns whether the gateway has fallen so far behind that the worker should take no more upstream data.
-  [[nodiscard]] bool is_congested() const { return is_congested_; }
+  [[nodiscard]] bool is_congested() const;
+  // Returns whether the message that is being handled belongs to the current terms. A gateway that has lost the shard
+  // can still send records for its bundles.
+  [[nodiscard]] bool is_message_source() const {
+    return (state_ == State::open || state_ == State::suspended) && connection_->is_handling_data();
+  }
 
  private:
-  // The states after the gateway's signal of the same name. In the last two the terms continue and their records wait.
-  enum class State : uint8_t { closed, open, suspended, detached };
+  friend class TrunkSet;
 
-  // Holds the messages while it has no stream.
-  struct Output {
-    SecureStream* stream = nullptr;
-    std::vector<Bytes> held_messages;
-    size_t held_bytes = 0;
+  // `opening` and `resuming` wait for the answer to that signal, and the others follow the gateway's. From `suspended`
+  // on, the terms continue and their records wait.
+  enum class State : uint8_t { closed, opening, open, suspended, detached, resuming };
 
-    void send_message(ByteView message);
+  struct HeldMessages {
+    std::vector<Bytes> messages;
+    size_t byte_count = 0;
+
+    void send_message(ByteView message) { byte_count += messages.emplace_back(message.begin(), message.end()).size(); }
   };
 
-  bool handle_message(ByteView message);
-  void send_signal(trunk::SignalKind kind);
-  void end_terms();
-  void close_connection(TimePoint now);
+  State state_ = State::closed;
+  // Null while `closed` or `detached`.
+  TrunkConnection* connection_ = nullptr;
+  trunk::Token token_{};
+  // Of the shard's holder, and of the one that has detached this client.
+  SocketAddress address_;
+  SocketAddress previous_address_;
+  // Since the `detach` signal.
+  int detached_tick_count_ = 0;
+  trunk::MessageWriter<trunk::OwnerRecords> held_writer_;
+  HeldMessages held_messages_;
+};
+
+// The trunks of one worker: one connection to each gateway thread that holds a shard. It reconnects by itself.
+class TrunkSet {
+ public:
+  struct Callbacks {
+    // The shard's holder accepts claims.
+    std::function<void(ShardId)> handle_connected;
+    // Every term that was claimed in the shard has ended.
+    std::function<void(ShardId)> handle_disconnected;
+    // Receives trunk::GatewayRecords. Returns false if the message is malformed.
+    std::function<bool(ByteView)> handle_message;
+  };
+
+  TrunkSet(const GroupKeyring& group_key, StreamTransport& transport, RandomSource& random, Callbacks callbacks)
+      : group_key_(group_key), transport_(transport), random_(random), callbacks_(std::move(callbacks)) {}
+
+  void set_address(ShardId shard_id, const SocketAddress& address);
+  // Requires an earlier set_address(). A client is never removed.
+  TrunkClient& get_client(ShardId shard_id) { return clients_.at(shard_id); }
+  [[nodiscard]] std::vector<ShardId> list_reachable_shards() const;
+
+  void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
+  void handle_stream_closed(StreamId stream_id);
+  // Sends heartbeats and the records that are due.
+  TimePoint poll(TimePoint now);
+
+ private:
+  using State = TrunkClient::State;
+
+  TrunkConnection* find_connection(StreamId stream_id);
+  bool handle_signal(TrunkConnection& connection, const trunk::Signal& signal);
+  void handle_tick(TimePoint now);
+  void attach_clients(TimePoint now);
+  void close_connection(TrunkConnection& connection);
+  // Tells the gateway, unless `client` has no connection.
+  void end_terms(ShardId shard_id, TrunkClient& client);
 
   GroupKeyring group_key_;
-  GatewayId shard_id_;
-  SocketAddress address_;
-  // The address of the latest connection.
-  SocketAddress stream_address_;
   StreamTransport& transport_;
   RandomSource& random_;
   Callbacks callbacks_;
-  StreamId stream_id_{};
-  std::optional<SecureStream> stream_;
-  trunk::MessageWriter<trunk::OwnerRecords> writer_;
-  Output output_;
-  State state_ = State::closed;
-  trunk::Token token_{};
-  bool is_congested_ = false;
-  bool has_requested_flush_ = false;
-  // The next heartbeat, or the next attempt to connect.
+  std::map<ShardId, TrunkClient> clients_;
+  std::map<SocketAddress, TrunkConnection> connections_;
+  // A write costs system calls at both ends.
+  WriteCoalescer<StreamId> pending_connections_{{.write_interval = 1ms, .max_delay = 3500us}};
   TimePoint next_tick_time_ = distant_past;
-  // Counted in ticks and not in time, so that a stall of this worker is not held against the gateway.
-  int silent_tick_count_ = 0;
-  TimePoint last_receive_time_;
+  // A client can attach before the next tick.
+  bool has_attachable_client_ = false;
 };
 
 }  // namespace stackbond

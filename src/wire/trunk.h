@@ -1,30 +1,39 @@
 #pragma once
 
-// The records of a trunk between a worker and a gateway. A SecureStream message is a series of records, each an 8-bit
-// type followed by its fields. An empty message is a heartbeat, which the gateway answers with an empty message.
-// A message that starts with signal_type is one Signal.
+// The records of a trunk between a worker and a gateway thread. A SecureStream message is a series of records, each an
+// 8-bit type followed by its fields. A message that starts with signal_type is one Signal. An empty message is a
+// heartbeat. The gateway sends one only when it has read from the worker, so it proves progress in both directions.
 
 #include <variant>
 
+#include "base/timing.h"
 #include "wire/codec.h"
 #include "wire/secure_stream.h"
 #include "wire/trunk_account.h"
 
 namespace stackbond::trunk {
 
-// Names a trunk across a handover of its shard. The owner draws it at random.
+// The worker sends its next heartbeat only after it has received one.
+inline constexpr Duration silence_timeout = timing::progress_timeout;
+inline constexpr Duration heartbeat_interval = silence_timeout / 4;
+// The gateway always sends this many bytes of records beyond the latest Credit.
+inline constexpr size_t min_window_size = size_t{64} << 10;
+
+// Names an owner's attachment to a shard, also across a handover. The owner draws it at random.
 enum class Token : uint64_t {};
 
-// open     The owner's first message. The gateway repeats it once it accepts claims.
-// resume   The first message after `detach`. The gateway repeats it if the trunk's terms continue, or answers `open`.
-// suspend  The gateway is about to hand over the shard. The owner repeats it, and then holds its records.
-// detach   The gateway's last message. The owner resumes the trunk at the shard's next gateway.
-STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach);
+// open     The owner attaches to the shard. The gateway repeats it once it accepts claims.
+// resume   The same after `detach`. The gateway repeats it if the terms continue, or answers `open`.
+// suspend  The gateway is about to hand over the shard. The owner repeats it, and then holds the shard's records.
+// detach   The gateway's last word on the shard. The owner resumes at the shard's next holder.
+// close    From either side: the attachment and its terms have ended.
+// padding  The first message of the owner, which the gateway repeats. It fills a jumbo frame, so that no shard opens
+//          over a path that drops large packets.
+STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding);
 
 struct Signal {
   SignalKind kind{};
-  // Only the owner sets these two.
-  GatewayId shard_id{};
+  ShardId shard_id{};
   Token token{};
   STACKBOND_FIELDS(kind, shard_id, token);
 };
@@ -32,8 +41,10 @@ struct Signal {
 inline constexpr uint8_t signal_type = 0xff;
 
 inline Bytes encode_signal(const Signal& signal) {
+  constexpr size_t padded_size = 10'000;
   Bytes message = encode_to_bytes(signal);
   message.insert(message.begin(), signal_type);
+  if (signal.kind == SignalKind::padding) message.resize(padded_size);
   return message;
 }
 
@@ -49,7 +60,8 @@ struct Claim {
   SubscriberAddresses addresses;
   // The owner's copy from an earlier term of this epoch. Only the successor of a failed gateway uses it.
   std::optional<BundleAccount> account;
-  STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, account);
+  ShardId shard_id{};
+  STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, account, shard_id);
 };
 
 struct UpstreamPacket {
@@ -101,7 +113,7 @@ struct DownstreamPacket {
   STACKBOND_FIELDS(bundle_id, epoch, packet);
 };
 
-// Every lower upstream packet was written to the core or named in a Skip.
+// Every lower upstream packet has reached the core or was named in a Skip.
 struct Confirmation {
   BundleId bundle_id{};
   Epoch epoch{};
@@ -118,6 +130,12 @@ struct Hold {
   Epoch epoch{};
   bool is_held = false;
   STACKBOND_FIELDS(bundle_id, epoch, is_held);
+};
+
+// The owner has handled this many bytes of the gateway's records since the start of the trunk.
+struct Credit {
+  uint64_t handled_bytes = 0;
+  STACKBOND_FIELDS(handled_bytes);
 };
 
 // The type of a record is its index in the list for its direction.
@@ -151,7 +169,7 @@ struct RecordList {
   }
 };
 
-using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket>;
+using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket, Credit>;
 using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation, Hold>;
 
 // Collects records into messages. `Stream` has send_message(ByteView), like SecureStream.
@@ -170,9 +188,13 @@ class MessageWriter {
   }
 
   [[nodiscard]] bool empty() const { return size_ == 0; }
+  // Totals over the life of the writer.
+  [[nodiscard]] uint64_t get_flushed_bytes() const { return flushed_bytes_; }
+  [[nodiscard]] uint64_t get_appended_bytes() const { return flushed_bytes_ + size_; }
 
   template <typename Stream>
   void flush(Stream& stream) {
+    flushed_bytes_ += size_;
     if (size_ > 0) stream.send_message(ByteView(buffer_).first(std::exchange(size_, 0)));
   }
 
@@ -182,6 +204,7 @@ class MessageWriter {
 
   Bytes buffer_;
   size_t size_ = 0;
+  uint64_t flushed_bytes_ = 0;
 };
 
 }  // namespace stackbond::trunk

@@ -118,6 +118,7 @@ void WiredGroup::run_step() {
                      {*IpAddress::parse("198.51.100.1"), static_cast<uint16_t>(first_site_port + datagram.index)});
   }
   store_.run_callbacks();
+  core_port.return_probes(gateway_);
   gateway_.poll(now_);
   for (Server& server : servers_) run_server(server);
   if (agent_) agent_->poll(now_);

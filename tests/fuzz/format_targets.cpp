@@ -12,6 +12,7 @@
 #include "ctl/subscriber_csv.h"
 #include "gateway/address_table.h"
 #include "gateway/daemon/gateway_config.h"
+#include "gateway/fenced_bundle.h"
 #include "lab/checker/history_file.h"
 #include "lab/scenario/scenario.h"
 #include "multilink/ip_packet.h"
@@ -43,8 +44,9 @@ void run_packet_input(ByteView input) {
   const uint64_t hash = identify_flow(packet).hash;
   mark_congestion(packet);
   STACKBOND_CHECK(identify_flow(packet).hash == hash);
-  int bundle = 0;
-  AddressTable<int> table;
+  FencedBundle bundle;
+  BufferedCorePort core_port;
+  AddressTable<FencedBundle> table(core_port);
   table.set_routed_prefixes(std::array<std::string, 3>{"10.0.0.0/8", "2001:db8::/32", to_byte_string(input)}, bundle);
   std::ignore = table.find_destination(packet);
   std::ignore = table.has_routed_source(packet, bundle);

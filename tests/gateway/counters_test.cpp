@@ -1,10 +1,10 @@
+#include "gateway/trunk_window.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace stackbond {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 using GatewayCounters = GatewayTest;
 
@@ -86,12 +86,16 @@ TEST_F(GatewayCounters, CountsPendingPacketsOfReplacedSessionAsUnconfirmed) {
 }
 
 TEST_F(GatewayCounters, DropsAndCountsPacketsForCongestedTrunk) {
+  constexpr size_t packet_count = 20'000;
   TrunkPeer owner = connect_trunk(first_owner);
   owner.send_claim(1);
-  streams_.backlog_size = size_t{1} << 30;
-  send_core_packets(3);
-  EXPECT_THAT(owner.receive_records(), IsEmpty());
-  EXPECT_EQ(get_counters().down().queue_dropped_packets(), 3);
+  send_core_packets(packet_count, site_address, 1500);
+  const size_t received_count = owner.receive_records().size();
+  EXPECT_LE(received_count, TrunkWindow::initial_size / 1500 + 1);
+  const uint64_t dropped_count = get_counters().down().queue_dropped_packets();
+  EXPECT_GT(dropped_count, 0);
+  gateway_->handle_stream_closed(owner.stream_id);
+  EXPECT_EQ(received_count + dropped_count + get_counters().down().lost_packets(), packet_count);
 }
 
 TEST(BundleAccountTest, CountsEachOfTwoFailoversBeforeAClaim) {

@@ -43,8 +43,8 @@ class TrunkPeer {
 
   Transcript send_claim(uint32_t epoch, uint32_t claim_index = 0, SessionId session_id = first_session,
                         const std::optional<BundleAccount>& copy = std::nullopt) {
-    return send_records(
-        trunk::Claim{bundle_id, {Epoch{epoch}, claim_index}, incarnation_, session_id, site_addresses, copy});
+    return send_records(trunk::Claim{
+        bundle_id, {Epoch{epoch}, claim_index}, incarnation_, session_id, site_addresses, copy, ShardId{1}});
   }
 
   Transcript send_packet(uint32_t epoch, SequenceNumber sequence, const IpAddress& source = site_address) {
@@ -140,7 +140,9 @@ class GatewayTest : public testing::Test {
   StreamClient::Exchange make_exchange(StreamId stream_id) {
     return [this, stream_id](ByteView data) {
       if (!data.empty()) gateway_->handle_stream_data(stream_id, data, now_);
-      gateway_->poll(now_);
+      do {
+        gateway_->poll(now_);
+      } while (core_port_.return_probes(*gateway_));
       return streams_.take_output(stream_id);
     };
   }

@@ -1,4 +1,4 @@
-#include "gateway/downstream_hold.h"
+#include "gateway/downstream_sender.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace stackbond {
@@ -42,12 +42,12 @@ TEST_F(GatewayHold, PacketsWithoutAnOwnerAreCountedAtTheTimeout) {
   commit_epoch(2, second_owner);
   store_.run_callbacks();
   EXPECT_EQ(get_counters().down().lost_packets(), 0);
-  now_ += DownstreamHold::timeout;
+  now_ += DownstreamSender::hold_timeout;
   EXPECT_EQ(get_counters().down().lost_packets_by_reason().at("no_owner"), 1);
 }
 
 TEST_F(GatewayHold, PacketsBeyondTheSizeLimitAreCounted) {
-  send_core_packets(DownstreamHold::max_bytes / 1024 + 4, site_address, 1024);
+  send_core_packets(DownstreamSender::max_held_bytes / 1024 + 4, site_address, 1024);
   EXPECT_EQ(get_counters().down().queue_dropped_packets(), 5);
 }
 

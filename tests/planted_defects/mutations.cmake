@@ -20,9 +20,9 @@ endfunction()
 mutate(server/ownership.cpp "proposed.set_epoch(record.epoch() + 1)"
   "proposed.set_epoch(is_planted(Defect::epoch_not_raised) ? 1 : record.epoch() + 1)")
 
-mutate(gateway/fence.cpp "++counters_[GatewayCounter::stale_epoch_records];"
-  "if (is_planted(Defect::no_fence)) { return bundle; } @")
-mutate(gateway/fence.cpp "packet.sequence != bundle->expected_sequence" "!is_planted(Defect::no_fence) && @")
+mutate(gateway/forwarder_records.cpp "++counters_[GatewayCounter::stale_epoch_records];"
+  "if (is_planted(Defect::no_fence)) { return shards_.front().fence.find_bundle(bundle_id); } @")
+mutate(gateway/forwarder_records.cpp "packet.sequence != bundle.expected_sequence" "!is_planted(Defect::no_fence) && @")
 
 mutate(multilink/reassembler.cpp "number == window.begin" "(is_planted(Defect::delivery_on_arrival) || @)")
 

@@ -44,11 +44,25 @@ struct BufferedDatagrams final : DatagramSender {
 struct BufferedCorePort final : CorePort {
   void write_packets(std::span<CorePacket> packets, const WriteOptions& /*options*/) override {
     for (CorePacket& packet : packets) {
+      if (packet.bundle_id == BundleId{}) {
+        packet.result = WriteResult::written;
+        probes.emplace_back(packet.packet.begin(), packet.packet.end());
+        continue;
+      }
       packet.result = rejected_sequences.contains(packet.sequence) ? WriteResult::failed : WriteResult::written;
       if (packet.result == WriteResult::written) written.emplace_back(to_underlying(packet.epoch), packet.sequence);
     }
   }
 
+  // Routes the written probes back, as a core does. Returns false if there was none.
+  template <typename Receiver>
+  bool return_probes(Receiver& receiver) {
+    const std::vector<Bytes> returned = std::exchange(probes, {});
+    receiver.handle_core_packets(std::vector<ByteView>(returned.begin(), returned.end()));
+    return !returned.empty();
+  }
+
+  std::vector<Bytes> probes;
   std::set<SequenceNumber> rejected_sequences;
   // The epoch and the sequence number of each packet.
   std::vector<std::pair<uint32_t, SequenceNumber>> written;

@@ -1,0 +1,16 @@
+#pragma once
+
+// The answers to management queries about the bundles of one shard.
+
+#include "gateway/epoch_fence.h"
+#include "wire/management.pb.h"
+
+namespace stackbond {
+
+void export_fence_records(const EpochFence& fence, const management::RecordRequest& request,
+                          management::RecordPage& page);
+// Adds nothing for an unknown bundle.
+void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, management::Response& response);
+void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, management::BundleScan& scan);
+
+}  // namespace stackbond

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/prefetch.h"
+#include "gateway/change_log.h"
+#include "wire/trunk.h"
+
+namespace stackbond {
+
+class BundleQueue;
+struct GatewayTrunk;
+
+// What a gateway knows of one bundle. The members that every packet reads come first.
+struct alignas(cache_line_size) FencedBundle {
+  BundleId id{};
+  // The highest epoch seen in the ledger or in a claim. It never decreases.
+  Epoch epoch{};
+  ShardId shard_id{};
+  uint8_t change_flags = 0;
+  // The bundle has no owner and will get none until its site dials.
+  bool is_released = false;
+  // Its entries in the UpstreamWriter.
+  uint32_t unsettled_count = 0;
+  // The trunk of the current term, or null.
+  GatewayTrunk* trunk = nullptr;
+  // Null unless downstream packets wait or are held. The DownstreamSender owns it.
+  BundleQueue* queue = nullptr;
+  // The downstream packets that this gateway has read since it imported the bundle.
+  uint64_t read_count = 0;
+  // The account's position plus the unsettled upstream packets.
+  std::optional<SequenceNumber> expected_sequence;
+  SubscriberAddresses addresses;
+  BundleAccount account;
+  // The shard's.
+  ChangeLog<FencedBundle>* changes = nullptr;
+  // The only incarnation that may claim `epoch`, or 0.
+  Incarnation incarnation{};
+  uint32_t min_claim_index = 0;
+  // The argument of the latest Replicator::start_recovery() since the import.
+  std::optional<Incarnation> recovered_tenure;
+  // The attachment of the latest accepted claim, until the epoch rises.
+  trunk::Token trunk_token{};
+  // Separated by spaces.
+  std::string routed_prefixes;
+  // In a replica: the packets in the holder's queue.
+  uint64_t replica_held_count = 0;
+  uint64_t sequence_error_count = 0;
+
+  void mark_changed() {
+    if (!ChangeLog<FencedBundle>::is_marked(*this)) [[unlikely]]
+      changes->mark_changed(*this);
+  }
+  // For a change that the owner has no copy of.
+  void mark_urgent() { changes->mark_urgent(*this); }
+
+  void record_event(GatewayEvent event, uint64_t count = 1) {
+    account.record_event(event, count);
+    mark_urgent();
+  }
+};
+
+}  // namespace stackbond

@@ -1,0 +1,201 @@
+#include "gateway/forwarder.h"
+
+namespace stackbond {
+namespace {
+
+// The owners claim their bundles at a new holder within this time.
+constexpr Duration reclaim_period = 1500ms;
+// The address quarantine relies on the end of the terms at a holder that another one may have replaced.
+constexpr Duration max_unleased_duration = 1500ms;
+// Tells the owner that its data arrives, while its heartbeat waits behind that data.
+constexpr Duration max_answer_interval = 2 * trunk::heartbeat_interval;
+constexpr size_t max_deferred_bytes = size_t{256} << 20;
+
+}  // namespace
+
+Forwarder::Shard::Shard(ShardId id, Forwarder& forwarder)
+    : fence(id, forwarder.addresses_, [&forwarder](FencedBundle& bundle) { forwarder.fence_owner(bundle); }) {}
+
+Forwarder::Forwarder(CorePort& core_port, Counters<GatewayCounter>& counters, PacketCapture& capture,
+                     RandomSource& random)
+    : counters_(counters),
+      capture_(capture),
+      addresses_(core_port),
+      path_(core_port, random),
+      upstream_(core_port, path_, counters),
+      downstream_(counters) {}
+
+Forwarder::~Forwarder() = default;
+
+Forwarder::Shard& Forwarder::get_shard(ShardId shard_id) {
+  const size_t index = to_underlying(shard_id);
+  if (index >= shards_by_id_.size()) shards_by_id_.resize(index + 1);
+  if (shards_by_id_[index] == nullptr) shards_by_id_[index] = &shards_.emplace_back(shard_id, *this);
+  return *shards_by_id_[index];
+}
+
+void Forwarder::open_shard(ShardId shard_id, TimePoint now) {
+  Shard& shard = get_shard(shard_id);
+  now_ = now;
+  shard.state = ShardState::open;
+  shard.open_time = now;
+}
+
+void Forwarder::close_shard(ShardId shard_id) {
+  Shard& shard = get_shard(shard_id);
+  upstream_.settle_shard(shard_id);
+  detach_owners(shard, trunk::SignalKind::close);
+  for (FencedBundle& bundle : shard.fence.get_bundles()) downstream_.discard_packets(bundle);
+  shard.state = ShardState::closed;
+  shard.open_time = distant_past;
+  shard.probe_address.reset();
+  shard.suspended_terms.clear();
+}
+
+void Forwarder::reset_shard(ShardId shard_id) {
+  close_shard(shard_id);
+  Shard& shard = get_shard(shard_id);
+  shard.fence.remove_bundles();
+  shard.replicator = Replicator(shard.fence);
+}
+
+bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now) {
+  now_ = last_trunk_message_time_ = now;
+  GatewayTrunk& trunk = trunks_.try_emplace(stream_id, stream_id, stream, now).first->second;
+  if (message.empty()) trunk.heartbeat_time = now;
+  if (message.empty() || now >= trunk.answer_time + max_answer_interval) {
+    trunk.answer_time = now;
+    stream.send_message({});
+  }
+  if (const auto signal = trunk::parse_signal(message)) {
+    dispatch_signal(trunk, *signal);
+    return true;
+  }
+  prefetch_record_bundles(trunk, message);
+  return dispatch_records(trunk, message) && deferred_bytes_ <= max_deferred_bytes;
+}
+
+void Forwarder::remove_trunk(StreamId stream_id) {
+  const auto entry = trunks_.find(stream_id);
+  if (entry == trunks_.end()) return;
+  for (Shard& shard : shards_) detach_owner(shard, entry->second);
+  trunks_.erase(entry);
+}
+
+void Forwarder::handle_core_packets(std::span<const ByteView> packets) {
+  for (const ByteView packet : packets) addresses_.prefetch_destination(packet);
+  packet_bundles_.clear();
+  for (const ByteView packet : packets) {
+    const FencedBundle* bundle = packet_bundles_.emplace_back(addresses_.find_destination(packet));
+    if (bundle == nullptr) continue;
+    prefetch_line(bundle);
+    prefetch_object(bundle->account.get_state().handed_count);
+  }
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const ByteView packet = packets[index];
+    if (path_.handle_packet(packet)) continue;
+    ++counters_[GatewayCounter::core_packets_received];
+    FencedBundle* const bundle = packet_bundles_[index];
+    if (bundle == nullptr) {
+      ++counters_[GatewayCounter::unknown_destination_packets];
+    } else if (Shard& shard = get_shard(*bundle); shard.divert_packet) {
+      shard.divert_packet(bundle->id, packet);
+    } else {
+      forward_packet(shard, *bundle, packet);
+    }
+  }
+}
+
+void Forwarder::forward_packet(ByteView packet) {
+  if (FencedBundle* const bundle = addresses_.find_destination(packet)) {
+    forward_packet(get_shard(*bundle), *bundle, packet);
+  } else {
+    ++counters_[GatewayCounter::unknown_destination_packets];
+  }
+}
+
+void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet) {
+  capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/false, packet);
+  bundle.mark_changed();
+  ++bundle.read_count;
+  if (packet.size() > max_packet_size) [[unlikely]] {
+    ++counters_[GatewayCounter::oversized_packets];
+    return bundle.record_event(GatewayEvent::queue_dropped);
+  }
+  if (bundle.trunk == nullptr && bundle.queue == nullptr && now_ < shard.open_time + reclaim_period &&
+      bundle.incarnation != Incarnation{}) [[unlikely]] {
+    downstream_.start_hold(bundle, BundleQueue::State::unclaimed, now_);
+  }
+  downstream_.send_packet(bundle, packet);
+}
+
+void Forwarder::count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint64_t count) {
+  FencedBundle* const bundle = get_fence(shard_id).find_bundle(bundle_id);
+  if (bundle == nullptr) return;
+  bundle->read_count += count;
+  bundle->record_event(GatewayEvent::queue_dropped, count);
+}
+
+TimePoint Forwarder::poll(TimePoint now) {
+  now_ = now;
+  for (Shard& shard : shards_) poll_shard(shard);
+  upstream_.write_batch();
+  select_probe_address();
+  const TimePoint probe_time = path_.poll(now);
+  upstream_.settle_entries();
+  for (Shard& shard : shards_) accept_pending_claims(shard);
+  const TimePoint hold_deadline = downstream_.expire_holds(now);
+  return std::min({probe_time, hold_deadline, flush_trunks()});
+}
+
+void Forwarder::poll_shard(Shard& shard) {
+  shard.lease_loss_time = now_ < shard.lease_deadline ? no_deadline : std::min(shard.lease_loss_time, now_);
+  if (shard.lease_loss_time <= now_ - max_unleased_duration) detach_owners(shard, trunk::SignalKind::close);
+  handle_deferred_messages(shard);
+  if (shard.waiting_signals.empty() || shard.state != ShardState::open) return;
+  for (const auto& [stream_id, signal] : std::exchange(shard.waiting_signals, {})) {
+    dispatch_signal(trunks_.at(stream_id), signal);
+  }
+}
+
+void Forwarder::select_probe_address() {
+  const auto shard = std::ranges::min_element(shards_, {}, [](const Shard& candidate) {
+    return std::tuple(!candidate.probe_address, candidate.state, candidate.open_time);
+  });
+  if (shard != shards_.end()) path_.set_address(shard->probe_address, shard->fence.get_shard_id());
+}
+
+TimePoint Forwarder::flush_trunks() {
+  for (auto& [stream_id, trunk] : trunks_) {
+    downstream_.drain_trunk(trunk);
+    if (!trunk.writer.empty() && !std::exchange(trunk.is_pending, true)) pending_trunks_.add_peer(stream_id);
+  }
+  // No more packets can join a message that has filled the window.
+  const auto is_window_full = [this](StreamId stream_id) {
+    const auto entry = trunks_.find(stream_id);
+    return entry != trunks_.end() && !entry->second.has_window();
+  };
+  const TimePoint deadline = pending_trunks_.write_due(now_, is_window_full, [this](StreamId stream_id) {
+    const auto entry = trunks_.find(stream_id);
+    if (entry == trunks_.end()) return;
+    entry->second.is_pending = false;
+    entry->second.writer.flush(entry->second.stream);
+  });
+  for (auto& [stream_id, trunk] : trunks_) {
+    trunk.window.record_sent(trunk.writer.get_flushed_bytes(), trunk.queue_count > 0, now_);
+  }
+  return deadline;
+}
+
+size_t Forwarder::count_trunks_silent_since(TimePoint time) const {
+  return std::ranges::count_if(trunks_, [&](const auto& entry) { return entry.second.heartbeat_time < time; });
+}
+
+void Forwarder::fill_status(management::GatewayStatus& status) const {
+  for (const auto& [stream_id, trunk] : trunks_) {
+    status.set_trunk_count(status.trunk_count() + 1);
+    status.set_bundle_count(status.bundle_count() + static_cast<uint32_t>(trunk.bundles.size()));
+  }
+}
+
+}  // namespace stackbond

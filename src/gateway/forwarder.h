@@ -1,0 +1,195 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/write_coalescer.h"
+#include "gateway/downstream_sender.h"
+#include "gateway/packet_capture.h"
+#include "gateway/replicator.h"
+#include "gateway/upstream_writer.h"
+
+namespace stackbond {
+
+// The packet path of one gateway thread. It terminates the trunks, each of which serves all shards of the thread, and
+// carries the packets of each bundle between the core and the owner that the shard's EpochFence has admitted.
+//
+// Every function that takes a `shard_id` creates that shard, closed and empty, if it is new.
+class Forwarder {
+ public:
+  using PacketHandler = std::function<void(BundleId, ByteView)>;
+
+  Forwarder(CorePort& core_port, Counters<GatewayCounter>& counters, PacketCapture& capture, RandomSource& random);
+  Forwarder(const Forwarder&) = delete;
+  Forwarder& operator=(const Forwarder&) = delete;
+  ~Forwarder();
+
+  // These references stay valid for the life of the forwarder.
+  EpochFence& get_fence(ShardId shard_id) { return get_shard(shard_id).fence; }
+  Replicator& get_replicator(ShardId shard_id) { return get_shard(shard_id).replicator; }
+  // `prepare_claim` runs before each claim meets the fence, and may apply the bundle's ledger record.
+  void set_claim_hook(std::function<void(ShardId, BundleId)> prepare_claim) {
+    prepare_claim_ = std::move(prepare_claim);
+  }
+
+  // Starts to accept the shard's signals and claims. For a short time, a packet whose owner has not yet claimed its
+  // bundle waits for that claim.
+  void open_shard(ShardId shard_id, TimePoint now);
+  // Ends every term of the shard and settles its counters. The fence keeps its bundles.
+  void close_shard(ShardId shard_id);
+  // Closes the shard and removes its bundles.
+  void reset_shard(ShardId shard_id);
+  // From `deadline` on, nothing of the shard reaches the core, and its records wait for a later deadline.
+  void set_lease_deadline(ShardId shard_id, TimePoint deadline) { get_shard(shard_id).lease_deadline = deadline; }
+  // Gives the shard's packets from the core to `handle_packet`, uncounted. An empty function ends that.
+  void divert_packets(ShardId shard_id, PacketHandler handle_packet) {
+    get_shard(shard_id).divert_packet = std::move(handle_packet);
+  }
+
+  // A handover at the holder, in the order of the calls. The replica is exact after finish_suspension().
+  void suspend_shard(ShardId shard_id, TimePoint now);
+  [[nodiscard]] bool is_suspended(ShardId shard_id);
+  standby::Handover finish_suspension(ShardId shard_id);
+  // Takes the shard's queued packets, sends the suspended owners to the next holder, and closes the shard.
+  void detach_shard(ShardId shard_id, const PacketHandler& handle_packet);
+  // At the successor.
+  void import_handover(ShardId shard_id, const standby::Handover& handover, TimePoint now);
+  [[nodiscard]] bool has_unresumed_trunk(ShardId shard_id) { return !get_shard(shard_id).suspended_terms.empty(); }
+
+  // `stream` stays valid until remove_trunk(). Returns false if the trunk must be closed.
+  bool handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now);
+  // Ignores a `stream_id` that is no trunk.
+  void remove_trunk(StreamId stream_id);
+  // `packets` are IP packets from the core. The cache misses of a batch overlap.
+  void handle_core_packets(std::span<const ByteView> packets);
+  // Handles a packet that was diverted earlier, here or at another gateway, and does not divert it again.
+  void forward_packet(ByteView packet);
+  // Counts downstream packets that reached this host and were dropped before forward_packet(), as queue drops.
+  void count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint64_t count);
+  // Writes to the core and to the trunks. Call it after the functions above.
+  TimePoint poll(TimePoint now);
+
+  // Offers an address that the core routes to this gateway because of the shard, until close_shard(). The thread probes
+  // one address: that of its oldest open shard if it has one. An open shard without an offer lends a subscriber's.
+  void set_probe_address(ShardId shard_id, std::optional<IpAddress> address) {
+    get_shard(shard_id).probe_address = address;
+  }
+  [[nodiscard]] TimePoint get_last_probe_return_time() const { return path_.get_last_return_time(); }
+  [[nodiscard]] TimePoint get_last_trunk_message_time() const { return last_trunk_message_time_; }
+  [[nodiscard]] size_t get_trunk_count() const { return trunks_.size(); }
+  // An owner sends a heartbeat only after the previous one was answered, so a trunk that is slow in either direction
+  // has an old one. Returns the number of trunks whose latest heartbeat arrived before `time`.
+  [[nodiscard]] size_t count_trunks_silent_since(TimePoint time) const;
+  // Adds the trunks and the claimed bundles.
+  void fill_status(management::GatewayStatus& status) const;
+
+ private:
+  // In the order of preference for the probe address.
+  enum class ShardState : uint8_t { open, closed, suspending };
+  enum class AttachmentState : uint8_t { open, suspending, suspended };
+
+  // An owner's use of one shard over its trunk, from its `open` or `resume` signal on.
+  struct Attachment {
+    trunk::Token token{};
+    AttachmentState state = AttachmentState::open;
+  };
+
+  // One signal or one record.
+  struct DeferredMessage {
+    GatewayTrunk* trunk = nullptr;
+    Bytes message;
+  };
+
+  // A claim that has passed the fence, and waits until the previous term's upstream packets are settled.
+  struct PendingClaim {
+    GatewayTrunk* trunk = nullptr;
+    trunk::Claim claim;
+  };
+
+  struct Shard {
+    Shard(ShardId id, Forwarder& forwarder);
+
+    PacketHandler divert_packet;
+    ShardState state = ShardState::closed;
+    TimePoint lease_deadline = no_deadline;
+    TimePoint open_time = distant_past;
+    std::optional<IpAddress> probe_address;
+    // When a poll first found the lease expired, or no_deadline.
+    TimePoint lease_loss_time = no_deadline;
+    std::deque<DeferredMessage> deferred_messages;
+    // The `open` and `resume` signals that wait for the shard to open.
+    std::map<StreamId, trunk::Signal> waiting_signals;
+    std::map<StreamId, Attachment> attachments;
+    std::map<BundleId, PendingClaim> pending_claims;
+    // After a handover: the bundles and the epochs of each attachment that its owner may resume.
+    std::map<trunk::Token, std::vector<std::pair<FencedBundle*, Epoch>>> suspended_terms;
+    EpochFence fence;
+    Replicator replicator{fence};
+  };
+
+  Shard& get_shard(ShardId shard_id);
+  Shard& get_shard(const FencedBundle& bundle) { return *shards_by_id_[to_underlying(bundle.shard_id)]; }
+  void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet);
+  void poll_shard(Shard& shard);
+  void select_probe_address();
+  TimePoint flush_trunks();
+
+  // forwarder_records.cpp
+  void prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message);
+  // `is_upstream` marks a packet for the core.
+  [[nodiscard]] bool can_handle_message(const Shard& shard, bool is_upstream) const;
+  void defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message);
+  void handle_deferred_messages(Shard& shard);
+  bool dispatch_records(GatewayTrunk& trunk, ByteView message);
+  void dispatch_record(GatewayTrunk& trunk, const trunk::Credit& credit);
+  void dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim);
+  template <typename Record>
+  void dispatch_record(GatewayTrunk& trunk, const Record& record);
+  // Returns the bundle if `trunk` holds its current term in `epoch`.
+  FencedBundle* find_claimed_bundle(const GatewayTrunk& trunk, BundleId bundle_id, Epoch epoch);
+  void handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Claim& claim);
+  void accept_pending_claims(Shard& shard);
+  void start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim);
+  void handle_record(FencedBundle& bundle, const trunk::UpstreamPacket& packet);
+  void handle_record(FencedBundle& bundle, const trunk::Skip& skip);
+  static void handle_record(FencedBundle& bundle, const trunk::Checkpoint& checkpoint);
+  void handle_record(FencedBundle& bundle, const trunk::Hold& hold);
+  void handle_record(FencedBundle& bundle, const trunk::DownstreamPacket& packet);
+  void count_sequence_error(FencedBundle& bundle);
+  // Tells the owner of the bundle's current epoch that a higher one has replaced it.
+  void fence_owner(FencedBundle& bundle);
+  void set_trunk(FencedBundle& bundle, GatewayTrunk& trunk);
+  void end_term(FencedBundle& bundle);
+
+  // forwarder_signals.cpp
+  void dispatch_signal(GatewayTrunk& trunk, const trunk::Signal& signal);
+  void attach_owner(Shard& shard, GatewayTrunk& trunk, const trunk::Signal& signal);
+  void detach_owner(Shard& shard, GatewayTrunk& trunk);
+  // Detaches every owner. One that has suspended gets `suspended_signal`, and the others `close`.
+  void detach_owners(Shard& shard, trunk::SignalKind suspended_signal);
+
+  Counters<GatewayCounter>& counters_;
+  PacketCapture& capture_;
+  std::function<void(ShardId, BundleId)> prepare_claim_;
+  // The time of the latest trunk message or poll.
+  TimePoint now_ = distant_past;
+  TimePoint last_trunk_message_time_ = distant_past;
+  AddressTable<FencedBundle> addresses_;
+  PathMonitor path_;
+  UpstreamWriter upstream_;
+  DownstreamSender downstream_;
+  std::map<StreamId, GatewayTrunk> trunks_;
+  WriteCoalescer<StreamId> pending_trunks_{{.write_interval = 250us, .max_delay = 3500us}};
+  std::deque<Shard> shards_;
+  // Null for an unknown shard.
+  std::vector<Shard*> shards_by_id_;
+  size_t deferred_bytes_ = 0;
+  // Scratch space for prefetching.
+  std::vector<BundleId> record_bundle_ids_;
+  std::vector<FencedBundle*> packet_bundles_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,191 @@
+// The part of Forwarder that applies the owners' records.
+
+#include "gateway/forwarder.h"
+
+namespace stackbond {
+namespace {
+
+// A batch has the earliest lease deadline of its packets. No packet joins it this close to its own.
+constexpr Duration lease_margin = 10ms;
+
+template <typename Record>
+constexpr bool is_upstream_packet = std::is_same_v<Record, trunk::UpstreamPacket>;
+
+template <typename Record>
+Bytes encode_owner_record(const Record& record) {
+  Bytes message = encode_to_bytes(record);
+  message.insert(message.begin(), trunk::OwnerRecords::get_type<Record>());
+  return message;
+}
+
+}  // namespace
+
+void Forwarder::prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message) {
+  record_bundle_ids_.clear();
+  trunk::OwnerRecords::parse_message(message, [&](const auto& record) {
+    if constexpr (requires { record.bundle_id; }) {
+      prefetch_table_entry(trunk.bundles, record_bundle_ids_.emplace_back(record.bundle_id));
+    }
+  });
+  for (const BundleId bundle_id : record_bundle_ids_) {
+    const auto entry = trunk.bundles.find(bundle_id);
+    if (entry != trunk.bundles.end()) prefetch_range(entry->second, &entry->second->account);
+  }
+}
+
+bool Forwarder::dispatch_records(GatewayTrunk& trunk, ByteView message) {
+  return trunk::OwnerRecords::parse_message(message, [&](const auto& record) { dispatch_record(trunk, record); });
+}
+
+void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Credit& credit) {
+  trunk.window.record_handled(std::min(credit.handled_bytes, trunk.writer.get_flushed_bytes()), now_);
+}
+
+void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) {
+  Shard& shard = get_shard(claim.shard_id);
+  // The shard was closed after the owner had sent the claim.
+  if (!shard.attachments.contains(trunk.stream_id)) return;
+  if (!shard.deferred_messages.empty() || !can_handle_message(shard, /*is_upstream=*/false)) {
+    return defer_message(shard, trunk, encode_owner_record(claim));
+  }
+  handle_claim(shard, trunk, claim);
+}
+
+template <typename Record>
+void Forwarder::dispatch_record(GatewayTrunk& trunk, const Record& record) {
+  FencedBundle* const bundle = find_claimed_bundle(trunk, record.bundle_id, record.epoch);
+  if (bundle == nullptr) return;
+  Shard& shard = get_shard(*bundle);
+  if (!shard.deferred_messages.empty() || !can_handle_message(shard, is_upstream_packet<Record>)) [[unlikely]] {
+    return defer_message(shard, trunk, encode_owner_record(record));
+  }
+  bundle->mark_changed();
+  handle_record(*bundle, record);
+}
+
+FencedBundle* Forwarder::find_claimed_bundle(const GatewayTrunk& trunk, BundleId bundle_id, Epoch epoch) {
+  const auto entry = trunk.bundles.find(bundle_id);
+  if (entry != trunk.bundles.end() && entry->second->epoch == epoch) return entry->second;
+  ++counters_[GatewayCounter::stale_epoch_records];
+  return nullptr;
+}
+
+bool Forwarder::can_handle_message(const Shard& shard, bool is_upstream) const {
+  return shard.state != ShardState::closed && now_ + lease_margin < shard.lease_deadline &&
+         (!is_upstream || path_.is_usable());
+}
+
+void Forwarder::defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message) {
+  deferred_bytes_ += message.size();
+  shard.deferred_messages.push_back({&trunk, std::move(message)});
+}
+
+// A message that must still wait returns to the queue, and with it every later one.
+void Forwarder::handle_deferred_messages(Shard& shard) {
+  if (shard.deferred_messages.empty()) return;
+  const uint8_t first_type = shard.deferred_messages.front().message[0];
+  if (!can_handle_message(shard, first_type == trunk::OwnerRecords::get_type<trunk::UpstreamPacket>())) return;
+  for (const auto& [trunk, message] : std::exchange(shard.deferred_messages, {})) {
+    deferred_bytes_ -= message.size();
+    if (const auto signal = trunk::parse_signal(message)) {
+      dispatch_signal(*trunk, *signal);
+    } else {
+      dispatch_records(*trunk, message);
+    }
+  }
+}
+
+void Forwarder::handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Claim& claim) {
+  if (prepare_claim_) prepare_claim_(claim.shard_id, claim.bundle_id);
+  FencedBundle* const bundle = shard.fence.admit_claim(claim);
+  if (bundle == nullptr) {
+    ++counters_[GatewayCounter::claims_rejected];
+    return trunk.send_record(trunk::Fenced{claim.bundle_id, claim.term.epoch});
+  }
+  end_term(*bundle);
+  shard.pending_claims.erase(bundle->id);
+  if (bundle->unsettled_count == 0) return start_term(shard, trunk, *bundle, claim);
+  shard.pending_claims.emplace(bundle->id, PendingClaim{&trunk, claim});
+}
+
+void Forwarder::accept_pending_claims(Shard& shard) {
+  std::erase_if(shard.pending_claims, [&](const auto& entry) {
+    FencedBundle& bundle = *shard.fence.find_bundle(entry.first);
+    if (bundle.unsettled_count > 0) return false;
+    start_term(shard, *entry.second.trunk, bundle, entry.second.claim);
+    return true;
+  });
+}
+
+void Forwarder::start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim) {
+  bundle.account.start_term(claim.session_id, claim.account);
+  bundle.expected_sequence = bundle.account.get_position();
+  bundle.trunk_token = shard.attachments.at(trunk.stream_id).token;
+  bundle.mark_urgent();
+  set_trunk(bundle, trunk);
+  downstream_.release_hold(bundle);
+  ++counters_[GatewayCounter::claims_accepted];
+  trunk.send_record(trunk::ClaimAccepted{claim.bundle_id, claim.term, bundle.account});
+}
+
+void Forwarder::set_trunk(FencedBundle& bundle, GatewayTrunk& trunk) {
+  // The bundle may have a term in another shard, if it has moved.
+  if (const auto entry = trunk.bundles.find(bundle.id); entry != trunk.bundles.end()) end_term(*entry->second);
+  trunk.bundles.emplace(bundle.id, &bundle);
+  bundle.trunk = &trunk;
+  std::optional<IpAddress>& probe_address = get_shard(bundle).probe_address;
+  if (!probe_address) probe_address = IpAddress::from_ipv4(bundle.addresses.ipv4_address);
+}
+
+void Forwarder::fence_owner(FencedBundle& bundle) {
+  const auto pending = get_shard(bundle).pending_claims.extract(bundle.id);
+  GatewayTrunk* const trunk = pending ? pending.mapped().trunk : bundle.trunk;
+  if (trunk != nullptr) trunk->send_record(trunk::Fenced{bundle.id, bundle.epoch});
+  end_term(bundle);
+}
+
+void Forwarder::end_term(FencedBundle& bundle) {
+  if (bundle.trunk == nullptr) return;
+  downstream_.leave_trunk(bundle);
+  std::exchange(bundle.trunk, nullptr)->bundles.erase(bundle.id);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::UpstreamPacket& packet) {
+  if (packet.sequence != bundle.expected_sequence) return count_sequence_error(bundle);
+  bundle.expected_sequence = packet.sequence + 1;
+  capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/true, packet.packet);
+  if (has_source_address(packet.packet, bundle.addresses) || addresses_.has_routed_source(packet.packet, bundle)) {
+    upstream_.add_packet(bundle, packet.sequence, packet.packet, get_shard(bundle).lease_deadline);
+  } else {
+    upstream_.add_undelivered_range(bundle, {packet.sequence, packet.sequence + 1}, LossReason::source_address);
+  }
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::Skip& skip) {
+  if (skip.range.end < skip.range.begin || skip.range.begin != bundle.expected_sequence.value_or(skip.range.begin)) {
+    return count_sequence_error(bundle);
+  }
+  bundle.expected_sequence = skip.range.end;
+  upstream_.add_undelivered_range(bundle, skip.range, skip.reason);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::Checkpoint& checkpoint) {
+  bundle.account.apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.sent_bytes, checkpoint.report);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::Hold& hold) {
+  if (!hold.is_held) return downstream_.release_hold(bundle);
+  downstream_.start_hold(bundle, BundleQueue::State::held, now_);
+  bundle.trunk->send_record(hold);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::DownstreamPacket& packet) {
+  downstream_.add_returned_packet(bundle, packet.packet);
+}
+
+void Forwarder::count_sequence_error(FencedBundle& bundle) {
+  ++bundle.sequence_error_count;
+  ++counters_[GatewayCounter::sequence_errors];
+}
+
+}  // namespace stackbond

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "gateway/bundle_queue.h"
+#include "gateway/fenced_bundle.h"
+#include "gateway/trunk_window.h"
+
+namespace stackbond {
+
+// The gateway's end of the connection from one worker.
+struct GatewayTrunk {
+  GatewayTrunk(StreamId id, SecureStream& secure_stream, TimePoint now)
+      : stream_id(id), stream(secure_stream), heartbeat_time(now), answer_time(now) {}
+
+  template <typename Record>
+  void send_record(const Record& record) {
+    writer.append_record(record, stream);
+  }
+
+  void send_signal(const trunk::Signal& signal) {
+    writer.flush(stream);
+    stream.send_message(trunk::encode_signal(signal));
+  }
+
+  [[nodiscard]] bool has_window() const { return window.is_open(writer.get_appended_bytes()); }
+
+  StreamId stream_id;
+  SecureStream& stream;
+  trunk::MessageWriter<trunk::GatewayRecords> writer;
+  TrunkWindow window;
+  // The bundles whose packets wait for the window, their number, and the cost of their flows.
+  RoundRobin<BundleQueue> rotation;
+  size_t queue_count = 0;
+  size_t queued_cost = 0;
+  // The bundles whose current term is on this trunk.
+  absl::flat_hash_map<BundleId, FencedBundle*> bundles;
+  // The latest heartbeat from the owner, and the latest one to it.
+  TimePoint heartbeat_time;
+  TimePoint answer_time;
+  // The trunk waits in the WriteCoalescer.
+  bool is_pending = false;
+};
+
+}  // namespace stackbond

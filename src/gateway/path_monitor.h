@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/random.h"
+#include "gateway/core_port.h"
+
+namespace stackbond {
+
+// Proves that what one thread writes reaches the core. It writes probes to an address that the core routes back, which
+// tests the write, the link, the route and its announcement at once. Without an address it proves nothing.
+class PathMonitor {
+ public:
+  static constexpr Duration probe_interval = 25ms;
+  // After so many intervals without a return, writes stop and the probes try the next router.
+  static constexpr int suspicion_interval_count = 3;
+  // After so many, the probes are lost.
+  static constexpr int loss_interval_count = 12;
+
+  enum class Verdict : uint8_t { pending, confirmed, unconfirmed };
+
+  PathMonitor(CorePort& core_port, RandomSource& random)
+      : core_port_(core_port), first_number_(random.generate_uint64() / 2) {}
+
+  // Probes also go to the last address that worked, until one for `address` has returned.
+  void set_address(const std::optional<IpAddress>& address, ShardId shard_id);
+  // Returns false if `packet` is no probe of this port.
+  bool handle_packet(ByteView packet);
+  // Call it for each write of subscribers' packets. Returns the number of the probe that will follow them.
+  uint64_t request_probe();
+  TimePoint poll(TimePoint now);
+
+  // Judges the packets that were written just before the probe `number`. That probe and the previous one must return.
+  // Ask before the next poll() after the verdict has fallen, because that forgets it.
+  [[nodiscard]] Verdict get_verdict(uint64_t number) const;
+  // Returns whether packets should be written, and with which index.
+  [[nodiscard]] bool is_usable() const { return silent_interval_count_ < suspicion_interval_count; }
+  [[nodiscard]] uint32_t get_path_index() const { return path_index_; }
+  [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
+
+ private:
+  struct Probe {
+    TimePoint send_time;
+    uint32_t path_index = 0;
+    Verdict verdict = Verdict::pending;
+  };
+
+  [[nodiscard]] uint64_t get_next_number() const { return first_number_ + probes_.size(); }
+  void send_probe(TimePoint now);
+
+  CorePort& core_port_;
+  // The address and the shard of the next probes, and of the last ones that returned.
+  std::optional<PathProbe> target_;
+  std::optional<PathProbe> proven_target_;
+  uint32_t path_index_ = 0;
+  // The first has the number `first_number_`.
+  std::deque<Probe> probes_;
+  uint64_t first_number_;
+  bool is_probe_requested_ = false;
+  TimePoint next_interval_time_ = distant_past;
+  // Counted in intervals and not in time, so that a stall of this thread is not held against the path.
+  int silent_interval_count_ = loss_interval_count;
+  bool has_new_return_ = false;
+  TimePoint last_return_time_ = distant_past;
+  // The latest send time of a probe that has returned.
+  TimePoint returned_send_time_ = distant_past;
+};
+
+}  // namespace stackbond

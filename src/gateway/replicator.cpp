@@ -1,0 +1,111 @@
+#include "gateway/replicator.h"
+
+#include "gateway/bundle_queue.h"
+
+namespace stackbond {
+namespace {
+
+uint64_t count_queued_packets(const FencedBundle& bundle) {
+  return bundle.queue != nullptr ? bundle.queue->get_packet_count() : 0;
+}
+
+// Returns how many downstream packets the bundle's account and its queue know of.
+uint64_t count_downstream_packets(const FencedBundle& bundle) {
+  const PacketCounts counts = bundle.account.get_downstream_counts();
+  return counts.delivered + counts.queue_dropped + counts.undelivered.get_total() + bundle.account.get_pending_count() +
+         count_queued_packets(bundle);
+}
+
+standby::BundleState describe_bundle(const FencedBundle& bundle) {
+  return {.bundle_id = bundle.id,
+          .epoch = bundle.epoch,
+          .incarnation = bundle.incarnation,
+          .min_claim_index = bundle.min_claim_index,
+          .trunk_token = bundle.trunk_token,
+          .is_released = bundle.is_released,
+          .held_count = count_queued_packets(bundle),
+          .addresses = bundle.addresses,
+          .routed_prefixes = view_bytes(bundle.routed_prefixes),
+          .sequence_error_count = bundle.sequence_error_count,
+          .account = bundle.account};
+}
+
+}  // namespace
+
+void Replicator::export_changes(size_t max_count, const StateHandler& handle_state) {
+  fence_->get_changes().take_replica_changes(
+      max_count, [&](const FencedBundle& bundle) { handle_state(describe_bundle(bundle)); });
+}
+
+void Replicator::export_chunk(uint32_t chunk_index, const StateHandler& handle_state) {
+  using Changes = ChangeLog<FencedBundle>;
+  for (uint32_t offset = 0; offset < Changes::chunk_size; ++offset) {
+    FencedBundle* const bundle = fence_->find_bundle(BundleId{chunk_index * Changes::chunk_size + offset});
+    if (bundle == nullptr) continue;
+    Changes::clear_ledger_flag(*bundle);
+    if (bundle->account.is_empty()) continue;
+    // A checkpoint is read only after this gateway has ended, and its queued packets with it.
+    standby::BundleState state = describe_bundle(*bundle);
+    state.account.record_event(GatewayEvent::unconfirmed, std::exchange(state.held_count, 0));
+    handle_state(state);
+  }
+}
+
+void Replicator::import_bundle(const standby::BundleState& state) {
+  FencedBundle& bundle = fence_->get_or_create_bundle(state.bundle_id, state.epoch, state.addresses);
+  bundle.epoch = state.epoch;
+  bundle.incarnation = state.incarnation;
+  bundle.min_claim_index = state.min_claim_index;
+  bundle.trunk_token = state.trunk_token;
+  bundle.is_released = state.is_released;
+  bundle.replica_held_count = state.held_count;
+  bundle.sequence_error_count = state.sequence_error_count;
+  bundle.account = state.account;
+  bundle.read_count = 0;
+  bundle.recovered_tenure.reset();
+  bundle.expected_sequence = bundle.account.get_position();
+  fence_->set_routed_prefixes(bundle, to_byte_string(state.routed_prefixes));
+  if (!bundle.account.is_empty()) fence_->get_changes().mark_for_ledger(bundle);
+}
+
+void Replicator::start_recovery(Incarnation tenure) {
+  recovered_tenure_ = tenure;
+  recovered_unattributed_count_ = fence_->get_unattributed_count();
+  for (FencedBundle& bundle : fence_->get_bundles()) {
+    if (std::exchange(bundle.recovered_tenure, tenure) == tenure) continue;
+    bundle.trunk_token = {};
+    bundle.account.start_recovery(std::exchange(bundle.replica_held_count, 0));
+  }
+}
+
+void Replicator::record_failover() {
+  for (FencedBundle& bundle : fence_->get_bundles()) {
+    if (!bundle.account.is_empty()) bundle.account.record_event(GatewayEvent::failover);
+  }
+  restart_replica();
+}
+
+void Replicator::export_read_counts(const std::function<void(const standby::DeposedCount&)>& handle_count) const {
+  for (const FencedBundle& bundle : fence_->get_bundles()) {
+    if (const uint64_t count = count_downstream_packets(bundle); count > 0) handle_count({bundle.id, count});
+  }
+}
+
+bool Replicator::apply_tenure_report(const standby::DeposedReport& report) {
+  if (report.tenure != recovered_tenure_) return false;
+  if (report.unattributed_count > recovered_unattributed_count_) {
+    fence_->add_unattributed_count(report.unattributed_count - recovered_unattributed_count_);
+    recovered_unattributed_count_ = report.unattributed_count;
+  }
+  return true;
+}
+
+void Replicator::apply_tenure_count(const standby::DeposedCount& count) {
+  FencedBundle* bundle = fence_->find_bundle(count.bundle_id);
+  if (bundle == nullptr) return;
+  const uint64_t read_count = count.packet_count + bundle->read_count;
+  const uint64_t known_count = count_downstream_packets(*bundle);
+  if (read_count > known_count) bundle->record_event(GatewayEvent::unconfirmed, read_count - known_count);
+}
+
+}  // namespace stackbond

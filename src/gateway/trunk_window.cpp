@@ -1,0 +1,40 @@
+#include "gateway/trunk_window.h"
+
+#include <algorithm>
+
+namespace stackbond {
+
+void TrunkWindow::record_sent(uint64_t sent_bytes, bool is_limited, TimePoint now) {
+  round_.is_limited = round_.is_limited || is_limited;
+  if (sent_bytes > (transmissions_.empty() ? handled_bytes_ : transmissions_.back().end)) {
+    transmissions_.push_back({sent_bytes, now});
+  }
+}
+
+void TrunkWindow::record_handled(uint64_t handled_bytes, TimePoint now) {
+  if (round_.start_time == no_deadline) round_ = {now, handled_bytes};
+  handled_bytes_ = handled_bytes;
+  for (; !transmissions_.empty() && transmissions_.front().end <= handled_bytes; transmissions_.pop_front()) {
+    min_round_trip_ = std::min(min_round_trip_, now - transmissions_.front().time);
+  }
+  const Duration delay = transmissions_.empty() ? Duration::zero() : now - transmissions_.front().time;
+  round_.standing_delay = std::min(round_.standing_delay, delay);
+  adjust_size(now);
+}
+
+void TrunkWindow::adjust_size(TimePoint now) {
+  const Duration target = min_round_trip_ + target_delay;
+  const Duration duration = now - round_.start_time;
+  if (duration < 2 * target) return;
+  auto size = static_cast<double>(size_);
+  if (round_.standing_delay > target) {
+    const double rate = static_cast<double>(handled_bytes_ - round_.start_bytes) / to_seconds(duration);
+    size = std::clamp(rate * to_seconds(target), size / 2, size);
+  } else if (round_.is_limited) {
+    size *= to_seconds(target) / to_seconds(std::max(round_.standing_delay, target / 2));
+  }
+  size_ = std::clamp(static_cast<size_t>(size), min_size, max_size);
+  round_ = {now, handled_bytes_};
+}
+
+}  // namespace stackbond

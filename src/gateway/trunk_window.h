@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+
+#include "wire/trunk.h"
+
+namespace stackbond {
+
+// Limits the bytes that a gateway has sent on a trunk and the owner has not handled yet. They wait in kernel buffers,
+// where a call cannot overtake a download, so the limit is what the owner handles in about `target_delay`.
+class TrunkWindow {
+ public:
+  // Beyond the fabric's round trip. It covers the batching delays of both ends.
+  static constexpr Duration target_delay = 10ms;
+  static constexpr size_t min_size = trunk::min_window_size;
+  static constexpr size_t initial_size = size_t{1} << 20;
+  static constexpr size_t max_size = size_t{16} << 20;
+
+  // The byte counts are totals over the life of the trunk.
+  [[nodiscard]] bool is_open(uint64_t written_bytes) const { return written_bytes - handled_bytes_ < size_; }
+  // `is_limited` means that more packets wait for the window.
+  void record_sent(uint64_t sent_bytes, bool is_limited, TimePoint now);
+  void record_handled(uint64_t handled_bytes, TimePoint now);
+
+  [[nodiscard]] size_t get_size() const { return size_; }
+
+ private:
+  struct Transmission {
+    uint64_t end = 0;
+    TimePoint time;
+  };
+
+  // The observations for one adjustment.
+  struct Round {
+    TimePoint start_time = no_deadline;
+    uint64_t start_bytes = 0;
+    // The age of the oldest unhandled byte at its lowest. A stall raises single samples, and only a queue all of them.
+    Duration standing_delay = Duration::max();
+    bool is_limited = false;
+  };
+
+  void adjust_size(TimePoint now);
+
+  size_t size_ = initial_size;
+  uint64_t handled_bytes_ = 0;
+  std::deque<Transmission> transmissions_;
+  Duration min_round_trip_ = 1s;
+  Round round_;
+};
+
+}  // namespace stackbond

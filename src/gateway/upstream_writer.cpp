@@ -1,0 +1,120 @@
+#include "gateway/upstream_writer.h"
+
+#include <ranges>
+
+#include "gateway/gateway_trunk.h"
+
+namespace stackbond {
+namespace {
+
+// A write costs about as much as ten small packets. A batch of this size stays in the L2 cache.
+constexpr size_t max_batch_bytes = size_t{192} << 10;
+constexpr size_t max_batch_packet_count = 1024;
+constexpr size_t entry_prefetch_distance = 8;
+
+std::optional<LossReason> get_loss_reason(WriteResult result) {
+  switch (result) {
+    case WriteResult::failed:
+      return LossReason::core_port;
+    case WriteResult::unconfirmed:
+      return LossReason::unconfirmed;
+    case WriteResult::private_destination:
+      return LossReason::source_address;
+    case WriteResult::written:
+      break;
+  }
+  return std::nullopt;
+}
+
+void prefetch_upstream_counts(const FencedBundle& bundle) {
+  prefetch_range(&bundle, &bundle.account.get_state().closed_up.queue_dropped);
+}
+
+}  // namespace
+
+UpstreamWriter::UpstreamWriter(CorePort& core_port, PathMonitor& path, Counters<GatewayCounter>& counters)
+    : core_port_(core_port), path_(path), counters_(counters) {
+  buffer_.reserve(max_batch_bytes);
+}
+
+void UpstreamWriter::add_packet(FencedBundle& bundle, SequenceNumber sequence, ByteView packet, TimePoint deadline) {
+  if (packets_.size() == max_batch_packet_count || buffer_.size() + packet.size() > max_batch_bytes) write_batch();
+  buffer_.insert(buffer_.end(), packet.begin(), packet.end());
+  packets_.push_back({bundle.id, bundle.epoch, sequence, ByteView(buffer_).last(packet.size())});
+  batch_deadline_ = std::min(batch_deadline_, deadline);
+  add_entry({&bundle, {sequence, sequence + 1}, path_.request_probe(), static_cast<uint16_t>(packet.size())});
+}
+
+void UpstreamWriter::add_undelivered_range(FencedBundle& bundle, SequenceRange range, LossReason reason) {
+  add_entry({.bundle = &bundle, .range = range, .loss = reason});
+}
+
+void UpstreamWriter::add_entry(const Entry& entry) {
+  ++entry.bundle->unsettled_count;
+  entries_.push_back(entry);
+}
+
+void UpstreamWriter::write_batch() {
+  if (packets_.empty()) return;
+  core_port_.write_packets(packets_, {std::exchange(batch_deadline_, no_deadline), path_.get_path_index()});
+  auto entry = entries_.rbegin();
+  for (const CorePacket& packet : std::views::reverse(packets_)) {
+    while (entry->loss) ++entry;
+    (entry++)->loss = get_loss_reason(packet.result);
+    if (packet.result == WriteResult::private_destination) ++counters_[GatewayCounter::private_destination_packets];
+  }
+  packets_.clear();
+  buffer_.clear();
+}
+
+void UpstreamWriter::settle_entries() {
+  const auto end = std::ranges::find_if(entries_, [this](const Entry& entry) {
+    return !entry.loss && path_.get_verdict(entry.probe_number) == PathMonitor::Verdict::pending;
+  });
+  settle_entries({entries_.begin(), end});
+  entries_.erase(entries_.begin(), end);
+}
+
+void UpstreamWriter::settle_shard(ShardId shard_id) {
+  write_batch();
+  const auto shard_entries =
+      std::ranges::stable_partition(entries_, [&](const Entry& entry) { return entry.bundle->shard_id != shard_id; });
+  settle_entries(shard_entries);
+  entries_.erase(shard_entries.begin(), shard_entries.end());
+}
+
+bool UpstreamWriter::has_unsettled_entry(ShardId shard_id) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) { return entry.bundle->shard_id == shard_id; });
+}
+
+// A claim waits until its bundle has no entry, so a bundle's trunk is that of the entry's term, or null.
+void UpstreamWriter::settle_entries(std::span<const Entry> entries) {
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (index + entry_prefetch_distance < entries.size()) {
+      prefetch_upstream_counts(*entries[index + entry_prefetch_distance].bundle);
+    }
+    const Entry& entry = entries[index];
+    FencedBundle& bundle = *entry.bundle;
+    BundleAccount& account = bundle.account;
+    --bundle.unsettled_count;
+    bundle.mark_changed();
+    if (entry.loss || path_.get_verdict(entry.probe_number) != PathMonitor::Verdict::confirmed) {
+      const LossReason reason = entry.loss.value_or(LossReason::unconfirmed);
+      account.record_undelivered(entry.range, reason);
+      if (bundle.trunk != nullptr) bundle.trunk->send_record(trunk::Skip{bundle.id, bundle.epoch, entry.range, reason});
+      continue;
+    }
+    ++counters_[GatewayCounter::upstream_packets];
+    account.record_delivered(entry.range.end, account.get_upstream_bytes() + entry.size);
+    // One record confirms a run of packets.
+    const Entry* const next = index + 1 < entries.size() ? &entries[index + 1] : nullptr;
+    const bool is_run_continued =
+        next != nullptr && next->bundle == &bundle && !next->loss && next->probe_number == entry.probe_number;
+    if (bundle.trunk != nullptr && !is_run_continued) {
+      bundle.trunk->send_record(
+          trunk::Confirmation{bundle.id, bundle.epoch, entry.range.end, account.get_upstream_bytes()});
+    }
+  }
+}
+
+}  // namespace stackbond

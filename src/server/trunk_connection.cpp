@@ -1,0 +1,70 @@
+#include "server/trunk_connection.h"
+
+namespace stackbond {
+namespace {
+
+constexpr int connect_timeout_tick_count = 2 * TrunkConnection::unreachable_tick_count;
+// The address quarantine relies on this bound by the clock.
+constexpr Duration max_silence = 10s;
+// Less credit than this waits for other records.
+constexpr uint64_t min_credit_bytes = trunk::min_window_size / 4;
+
+}  // namespace
+
+TrunkConnection::TrunkConnection(const SocketAddress& address, const GroupKeyring& group_key,
+                                 StreamTransport& transport, RandomSource& random, TimePoint now)
+    : address_(address),
+      transport_(transport),
+      stream_id_(transport.connect_stream(address)),
+      stream_(group_key, StreamPurpose::trunk, transport, stream_id_, random),
+      early_messages_{trunk::encode_signal({trunk::SignalKind::padding})},
+      last_receive_time_(now) {}
+
+bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message) {
+  last_receive_time_ = now;
+  is_handling_data_ = true;
+  const bool is_valid = stream_.handle_data(data, [&](ByteView message) {
+    const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
+    if (message.empty() || (signal && signal->kind == trunk::SignalKind::padding)) {
+      is_established_ = is_established_ || signal.has_value();
+      is_heartbeat_answered_ = true;
+      if (is_established_) silent_tick_count_ = 0;
+      return true;
+    }
+    if (!signal) handled_bytes_ += message.size();
+    return handle_message(message);
+  });
+  is_handling_data_ = false;
+  if (!is_valid || !stream_.is_ready()) return is_valid;
+  for (const Bytes& message : std::exchange(early_messages_, {})) stream_.send_message(message);
+  return true;
+}
+
+bool TrunkConnection::handle_tick(TimePoint now) {
+  if (++silent_tick_count_ > (is_established_ ? disconnect_tick_count : connect_timeout_tick_count) ||
+      now - last_receive_time_ > max_silence) {
+    return false;
+  }
+  if (is_established_ && std::exchange(is_heartbeat_answered_, false)) stream_.send_message({});
+  return true;
+}
+
+void TrunkConnection::send_message(ByteView message) {
+  if (!stream_.is_ready()) return early_messages_.push_back({message.begin(), message.end()});
+  writer_.flush(stream_);
+  stream_.send_message(message);
+}
+
+bool TrunkConnection::take_flush_request() {
+  backlog_size_ = transport_.get_backlog_size(stream_id_);
+  const bool has_output = !writer_.empty() || handled_bytes_ - credited_bytes_ >= min_credit_bytes;
+  return has_output && !std::exchange(has_requested_flush_, true);
+}
+
+void TrunkConnection::flush_records() {
+  has_requested_flush_ = false;
+  if (std::exchange(credited_bytes_, handled_bytes_) != handled_bytes_) send_record(trunk::Credit{handled_bytes_});
+  writer_.flush(stream_);
+}
+
+}  // namespace stackbond

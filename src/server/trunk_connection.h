@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "wire/trunk.h"
+
+namespace stackbond {
+
+// The worker's end of the connection to one gateway thread: its heartbeats, and the credit for the gateway's records.
+class TrunkConnection {
+ public:
+  // Ticks are trunk::heartbeat_interval apart. They do not run during a stall of this worker, which is therefore not
+  // held against the gateway.
+  static constexpr int unreachable_tick_count = trunk::silence_timeout / trunk::heartbeat_interval;
+  // Bounds how long TCP's retransmission backoff can hide that a gateway has returned.
+  static constexpr int disconnect_tick_count = 5 * unreachable_tick_count;
+
+  // Starts to connect.
+  TrunkConnection(const SocketAddress& address, const GroupKeyring& group_key, StreamTransport& transport,
+                  RandomSource& random, TimePoint now);
+
+  // Passes on every message but heartbeats and padding. These two return false if the connection must be closed.
+  bool handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message);
+  bool handle_tick(TimePoint now);
+
+  // Requires that the gateway has answered a signal.
+  template <typename Record>
+  void send_record(const Record& record) {
+    writer_.append_record(record, stream_);
+  }
+  // The message follows the earlier records.
+  void send_message(ByteView message);
+  // Returns true once after each flush_records(), as soon as there is something to send.
+  bool take_flush_request();
+  void flush_records();
+
+  [[nodiscard]] const SocketAddress& get_address() const { return address_; }
+  [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
+  [[nodiscard]] bool is_handling_data() const { return is_handling_data_; }
+  [[nodiscard]] bool is_reachable() const { return silent_tick_count_ <= unreachable_tick_count; }
+  // As of the latest take_flush_request().
+  [[nodiscard]] size_t get_backlog_size() const { return backlog_size_; }
+
+ private:
+  bool is_handling_data_ = false;
+  bool is_established_ = false;
+  bool has_requested_flush_ = false;
+  bool is_heartbeat_answered_ = true;
+  int silent_tick_count_ = 0;
+  size_t backlog_size_ = 0;
+  SocketAddress address_;
+  StreamTransport& transport_;
+  StreamId stream_id_;
+  SecureStream stream_;
+  trunk::MessageWriter<trunk::OwnerRecords> writer_;
+  // They wait for the gateway's hello.
+  std::vector<Bytes> early_messages_;
+  // The sizes of the gateway's messages of records, and how much of that the latest Credit has reported.
+  uint64_t handled_bytes_ = 0;
+  uint64_t credited_bytes_ = 0;
+  TimePoint last_receive_time_;
+};
+
+}  // namespace stackbond
