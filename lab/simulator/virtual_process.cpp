@@ -191,7 +191,8 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
 
 void VirtualGateway::send_core_packet(ByteView packet) {
   if (fabric_.draw_loss(core_host, get_host(), {.size = packet.size()})) return;
-  if (thread_.is_paused() && queued_count_ >= core_queue_length) {
+  // The core port reserves ring space for probes.
+  if (thread_.is_paused() && queued_count_ >= core_queue_length && !parse_path_probe(packet)) {
     ++dropped_count_;
     return;
   }

@@ -123,7 +123,8 @@ void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView pack
     return bundle.record_event(GatewayEvent::queue_dropped);
   }
   if (bundle.trunk == nullptr && bundle.queue == nullptr && now_ < shard.open_time + reclaim_period &&
-      bundle.incarnation != Incarnation{}) [[unlikely]] {
+      bundle.incarnation != Incarnation{} && (bundle.trunk_token == trunk::Token{} || !shard.suspended_terms.empty()))
+      [[unlikely]] {
     downstream_.start_hold(bundle, BundleQueue::State::unclaimed, now_);
   }
   downstream_.send_packet(bundle, packet);

@@ -17,7 +17,7 @@ TEST_F(GatewayCounters, ReportsFailedWriteBeforeConfirmingPastIt) {
     return trunk::UpstreamPacket{bundle_id, Epoch{1}, sequence, packet};
   };
   EXPECT_THAT(owner.send_records(make_record(0), make_record(1), make_record(2)),
-              ElementsAre("core_port [1, 2)", "confirmed below 3"));
+              ElementsAre("confirmed below 1", "core_port [1, 2)", "confirmed below 3"));
   EXPECT_EQ(get_counters().up().delivered_packets(), 2);
   EXPECT_EQ(get_counters().up().lost_packets_by_reason().at("core_port"), 1);
 }

@@ -14,12 +14,12 @@ TEST_F(GatewayRestart, ServesNoTrunkBeforeReadingLedger) {
   start_gateway();
   TrunkPeer current = connect_trunk(second_owner);
   current.client.get_stream().send_message({});
-  EXPECT_THAT(current.receive_records(), IsEmpty());
+  EXPECT_THAT(current.receive_records(), ElementsAre("heartbeat"));
   EXPECT_THAT(connect_trunk(first_owner).send_claim(1), IsEmpty());
   EXPECT_FALSE(query_gateway().gateway().is_ready());
 
   run_ledger();
-  EXPECT_THAT(current.receive_records(), ElementsAre("open", "heartbeat"));
+  EXPECT_THAT(current.receive_records(), ElementsAre("open"));
   EXPECT_THAT(core_port_.written, IsEmpty());
 }
 
