@@ -1,13 +1,14 @@
 #include "base/config_file.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <cerrno>
-#include <fstream>
 #include <set>
 #include <sstream>
+
+#include "base/bounded_file.h"
 
 namespace stackbond {
 
@@ -23,16 +24,47 @@ struct ConfigValue::Node {
 
 namespace {
 
+constexpr uint8_t max_key_part_count = 32;
+
 std::string read_text_file(const std::filesystem::path& path) {
-  std::ifstream stream(path);
-  std::error_code ignored;
-  if (!stream || std::filesystem::is_directory(path, ignored)) {
-    const std::string cause = std::generic_category().message(stream ? EISDIR : errno);
-    throw ConfigError(fmt::format("{}:1: cannot read the file: {}", path.string(), cause));
+  try {
+    return read_bounded_file(path, max_config_file_size);
+  } catch (const std::runtime_error& error) {
+    throw ConfigError(fmt::format("{}:1: {}", path.string(), error.what()));
   }
-  std::ostringstream text;
-  text << stream.rdbuf();
-  return text.str();
+}
+
+// Returns the index of the first character after the bare or quoted key part at `index` and the blanks around it.
+size_t skip_key_part(std::string_view text, size_t index) {
+  const auto skip_while = [&](auto is_skipped) {
+    while (index < text.size() && is_skipped(text[index])) ++index;
+  };
+  skip_while(absl::ascii_isblank);
+  if (index < text.size() && (text[index] == '"' || text[index] == '\'')) {
+    const char quote = text[index++];
+    while (index < text.size() && text[index] != quote) index += quote == '"' && text[index] == '\\' ? 2 : 1;
+    ++index;
+  } else {
+    const size_t start_index = index;
+    skip_while([](char character) { return absl::ascii_isalnum(character) || character == '_' || character == '-'; });
+    if (index == start_index) return text.size();
+  }
+  skip_while(absl::ascii_isblank);
+  return index;
+}
+
+// toml++ recurses once per part of a dotted key, without a limit. Each dot is examined as if it were in a key.
+void check_key_depth(const std::filesystem::path& path, std::string_view text) {
+  std::vector<uint8_t> earlier_dot_counts(text.size());
+  for (size_t index = text.find('.'); index != std::string_view::npos; index = text.find('.', index + 1)) {
+    if (earlier_dot_counts[index] + 2 > max_key_part_count) {
+      throw ConfigError(fmt::format("{}:{}: a key or a name has more than {} dotted parts", path.string(),
+                                    1 + std::ranges::count(text.substr(0, index), '\n'), max_key_part_count));
+    }
+    const size_t next_index = skip_key_part(text, index + 1);
+    if (next_index < text.size() && text[next_index] == '.')
+      earlier_dot_counts[next_index] = std::max<uint8_t>(earlier_dot_counts[next_index], earlier_dot_counts[index] + 1);
+  }
 }
 
 std::string describe_node(const toml::node& node) {
@@ -159,7 +191,7 @@ void ConfigValue::throw_mismatch(std::string_view expected) const {
   throw_error(fmt::format("expected {}, got {}", expected, describe_node(node_->value)));
 }
 
-// NOLINTNEXTLINE(misc-no-recursion): toml++ limits the nesting depth.
+// NOLINTNEXTLINE(misc-no-recursion): toml++ and check_key_depth() limit the nesting depth.
 void ConfigValue::reject_unknown_keys() const {
   if (node_->value.is_array()) {
     for (const ConfigValue& element : to_array()) element.reject_unknown_keys();
@@ -191,6 +223,7 @@ std::vector<std::string> ConfigFile::list_changed_keys(const ConfigFile& other) 
 }
 
 ConfigValue ConfigFile::parse_root(const std::filesystem::path& path, std::string_view text) {
+  check_key_depth(path, text);
   auto document = std::make_shared<ConfigValue::Document>();
   document->path = path;
   try {

@@ -11,6 +11,7 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "base/bounded_file.h"
 #include "crypto/primitives.h"
 
 namespace stackbond {
@@ -18,7 +19,6 @@ namespace {
 
 constexpr size_t wrapping_nonce_size = crypto_aead_xchacha20poly1305_ietf_NPUBBYTES;
 constexpr size_t wrapped_secret_size = wrapping_nonce_size + sizeof(Key) + crypto_aead_xchacha20poly1305_ietf_ABYTES;
-constexpr size_t max_key_file_size = 256;
 
 [[noreturn]] void throw_file_error(int error_number, std::string_view action, const std::filesystem::path& path) {
   throw std::system_error(error_number, std::generic_category(),
@@ -81,16 +81,7 @@ std::optional<Key> decode_key(std::string_view text) {
   return ByteReader(view_bytes(bytes)).read_array<sizeof(Key)>();
 }
 
-std::string read_key_text(const std::filesystem::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) throw_file_error(errno, "read", path);
-  std::array<char, max_key_file_size> text{};
-  const ssize_t size = read(descriptor, text.data(), text.size());
-  const int error_number = errno;
-  close(descriptor);
-  if (size < 0) throw_file_error(error_number, "read", path);
-  return {text.data(), static_cast<size_t>(size)};
-}
+std::string read_key_text(const std::filesystem::path& path) { return read_bounded_file(path, max_config_file_size); }
 
 Key read_key_file(const std::filesystem::path& path) {
   const std::optional<Key> key = decode_key(read_key_text(path));

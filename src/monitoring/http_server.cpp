@@ -6,21 +6,17 @@
 #include <httplib.h>
 #include <sodium.h>
 
-#include <fstream>
-#include <future>
+#include <mutex>
 
-#include "base/time.h"
+#include "base/bounded_file.h"
+#include "monitoring/http_listener.h"
 
 namespace stackbond {
 namespace {
 
 constexpr size_t min_token_size = 16;
-constexpr size_t thread_count = 8;
-constexpr Duration transfer_timeout = 2s;
-
-bool is_loopback(const IpAddress& address) {
-  return address.is_ipv4() ? address.to_ipv4() >> 24 == 127 : address == IpAddress::parse("::1");
-}
+// In base64, it fits into a request's head.
+constexpr size_t max_token_size = HttpListener::max_head_size / 4;
 
 // A web site whose name resolves to a loopback address can make a browser send requests, but only under that name.
 bool is_local_host_header(const std::string& host) {
@@ -44,75 +40,61 @@ std::string extract_token(const std::string& authorization) {
 HttpOptions make_http_options(const SocketAddress& address, const std::string& token_file) {
   HttpOptions options{address};
   if (token_file.empty()) {
-    if (is_loopback(address.address)) return options;
+    if (address.address.is_loopback()) return options;
     throw std::invalid_argument(address.to_string() + " is not a loopback address, so it requires a token file");
   }
-  std::ifstream stream(token_file);
-  if (!stream) throw std::invalid_argument(fmt::format("cannot read {}: {}", token_file, std::strerror(errno)));
-  std::getline(stream, options.token);
+  try {
+    const std::string text = read_bounded_file(token_file, max_config_file_size);
+    options.token = text.substr(0, text.find('\n'));
+  } catch (const std::runtime_error& error) {
+    throw std::invalid_argument(error.what());
+  }
   absl::StripAsciiWhitespace(&options.token);
   if (options.token.size() < min_token_size) {
     throw std::invalid_argument(
         fmt::format("the token in {} has fewer than {} characters", token_file, min_token_size));
   }
+  if (options.token.size() > max_token_size) {
+    throw std::invalid_argument(fmt::format("the token in {} has more than {} characters", token_file, max_token_size));
+  }
   return options;
 }
 
-class HttpServer::Impl {
+// The library only parses requests and formats responses. Its own listener gives each silent connection a thread.
+class HttpServer::Impl : private httplib::Server {
  public:
   Impl(const HttpOptions& options, HttpRoutes routes)
-      : address(options.address), routes_(std::move(routes)), token_(options.token) {
-    configure_server();
-    const std::string host = address.address.to_string();
-    errno = 0;
-    const int port = address.port == 0                          ? server_.bind_to_any_port(host)
-                     : server_.bind_to_port(host, address.port) ? address.port
-                                                                : -1;
-    if (port < 0) throw std::system_error(errno, std::generic_category(), "cannot listen on " + address.to_string());
-    address.port = static_cast<uint16_t>(port);
+      : routes_(std::move(routes)),
+        token_(options.token),
+        listener_(options.address, std::bind_front(&Impl::create_response, this)) {
+    set_default_headers({{"Cache-Control", "no-store"},
+                         {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
+                         {"X-Content-Type-Options", "nosniff"}});
+    // This runs before the library would read a request's body.
+    set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+      const HttpResponse result = handle_request(request);
+      response.status = result.status;
+      if (result.status == 401) response.set_header("WWW-Authenticate", R"(Basic realm="stackbond")");
+      response.set_content(result.body, result.content_type);
+      return HandlerResponse::Handled;
+    });
   }
 
-  void start() {
-    listener_ = std::async(std::launch::async, [this] { server_.listen_after_bind(); });
-    // stop() has no effect before the listener runs.
-    while (!server_.is_running() && listener_.wait_for(1ms) == std::future_status::timeout) {
-    }
-  }
-
-  ~Impl() { server_.stop(); }
+  HttpListener& get_listener() { return listener_; }
 
   void set_token(const std::string& token) {
     const std::lock_guard lock(token_mutex_);
     token_ = token;
   }
 
-  SocketAddress address;
-
  private:
-  void configure_server() {
-    server_.new_task_queue = [] { return new httplib::ThreadPool(thread_count); };
-    // The default, SO_REUSEPORT, would let two processes share the address unnoticed.
-    server_.set_socket_options([](int descriptor) {
-      const int is_enabled = 1;
-      setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
-    });
-    // An idle connection would occupy a thread.
-    server_.set_keep_alive_max_count(1);
-    server_.set_keep_alive_timeout(transfer_timeout / 1s);
-    server_.set_read_timeout(transfer_timeout);
-    server_.set_write_timeout(transfer_timeout);
-    server_.set_tcp_nodelay(true);
-    server_.set_default_headers({{"Cache-Control", "no-store"},
-                                 {"Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'"},
-                                 {"X-Content-Type-Options", "nosniff"}});
-    // This runs before the library would read a request's body.
-    server_.set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
-      const HttpResponse result = handle_request(request);
-      response.status = result.status;
-      if (result.status == 401) response.set_header("WWW-Authenticate", R"(Basic realm="stackbond")");
-      response.set_content(result.body, result.content_type);
-      return httplib::Server::HandlerResponse::Handled;
-    });
+  std::string create_response(const std::string& head) {
+    // The library reads this buffer from its start, and appends the response.
+    httplib::detail::BufferStream stream;
+    stream.write(head.data(), head.size());
+    bool is_closed = false;
+    process_request(stream, /*close_connection=*/true, is_closed, {});
+    return stream.get_buffer().substr(head.size());
   }
 
   std::optional<HttpResponse> check_access(const httplib::Request& request) {
@@ -144,9 +126,8 @@ class HttpServer::Impl {
   HttpRoutes routes_;
   std::mutex token_mutex_;
   std::string token_;
-  httplib::Server server_;
-  // Destruction waits for the listener and its threads.
-  std::future<void> listener_;
+  // Destruction waits for its threads.
+  HttpListener listener_;
 };
 
 HttpServer::HttpServer(const HttpOptions& options, HttpRoutes routes)
@@ -154,10 +135,10 @@ HttpServer::HttpServer(const HttpOptions& options, HttpRoutes routes)
 
 HttpServer::~HttpServer() = default;
 
-void HttpServer::start() { impl_->start(); }
+void HttpServer::start() { impl_->get_listener().start(); }
 
 void HttpServer::set_token(const std::string& token) { impl_->set_token(token); }
 
-const SocketAddress& HttpServer::get_address() const { return impl_->address; }
+const SocketAddress& HttpServer::get_address() const { return impl_->get_listener().get_address(); }
 
 }  // namespace stackbond

@@ -4,8 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <array>
-
+#include "base/bounded_file.h"
 #include "net/file_descriptor.h"
 
 namespace stackbond {
@@ -29,15 +28,6 @@ void create_private_directory(const std::filesystem::path& path) {
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) throw_system_error("cannot create " + path.string());
 }
 
-std::string read_whole_file(const std::filesystem::path& path) {
-  const std::string action = "cannot read " + path.string();
-  const FileDescriptor file(check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), action));
-  std::string bytes;
-  std::array<char, 65536> buffer{};
-  while (const ssize_t size = check_system_call(read(file.get(), buffer.data(), buffer.size()), action)) {
-    bytes.append(buffer.data(), size);
-  }
-  return bytes;
-}
+std::string read_whole_file(const std::filesystem::path& path) { return read_bounded_file(path, SIZE_MAX); }
 
 }  // namespace stackbond

@@ -13,7 +13,7 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view b
 // Creates `path` with the mode 0700 unless it exists. Throws std::system_error.
 void create_private_directory(const std::filesystem::path& path);
 
-// Throws std::system_error.
+// For a file that the program has written itself. Throws std::runtime_error.
 std::string read_whole_file(const std::filesystem::path& path);
 
 }  // namespace stackbond

@@ -54,6 +54,8 @@ SocketAddress TcpTransport::start_listening(const SocketAddress& address, size_t
   listener_ = open_socket(address.address, SOCK_STREAM);
   max_stream_count_ = max_stream_count;
   set_socket_option(listener_.get(), SOL_SOCKET, SO_REUSEADDR, 1, "SO_REUSEADDR");
+  // The wildcard [::] also covers IPv4.
+  if (address.address == IpAddress{}) set_socket_option(listener_.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0, "IPV6_V6ONLY");
   // Accepted sockets inherit these.
   set_stream_options(listener_.get());
   const SocketAddress bound_address = bind_socket(listener_.get(), address);
@@ -133,7 +135,10 @@ void TcpTransport::accept_connections() {
   for (int count = 0; count < max_accept_count; ++count) {
     FileDescriptor descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!descriptor.is_open()) return;
-    if (streams_.size() < max_stream_count_) add_stream(StreamId{++last_stream_id_}, std::move(descriptor));
+    if (streams_.size() >= max_stream_count_) continue;
+    const StreamId stream_id{++last_stream_id_};
+    add_stream(stream_id, std::move(descriptor));
+    handlers_.handle_data(stream_id, {});
   }
 }
 

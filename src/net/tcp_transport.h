@@ -25,6 +25,7 @@ class TcpTransport final : public StreamTransport {
   TcpTransport(EventLoop& loop, StreamHandlers handlers);
 
   // Accepts connections on `address`, and closes each new one at once while `max_stream_count` streams are open.
+  // Reports every other one at once by a handle_data() without data, so that a silent one can be timed out.
   // Returns the bound address. Throws std::system_error.
   SocketAddress start_listening(const SocketAddress& address, size_t max_stream_count);
 

@@ -19,14 +19,22 @@ StreamAcceptor::StreamAcceptor(const GroupKeyring& group_key, StreamTransport& t
 void StreamAcceptor::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   auto entry = connections_.find(stream_id);
   if (entry == connections_.end()) {
+    if (unauthenticated_ids_.size() == max_unauthenticated_count) {
+      ++rejected_count_;
+      close_connection(*unauthenticated_ids_.begin());
+    }
+    unauthenticated_ids_.insert(stream_id);
     Connection connection{SecureStream(group_key_, std::nullopt, transport_, stream_id, random_), now + idle_timeout};
     entry = connections_.emplace(stream_id, std::move(connection)).first;
   }
   const auto handle_message = [&](ByteView message) {
     entry->second.deadline = now + idle_timeout;
+    unauthenticated_ids_.erase(stream_id);
     return handle_message_(stream_id, entry->second.stream, message);
   };
-  if (entry->second.stream.handle_data(data, std::ref(handle_message))) return;
+  const bool is_valid = entry->second.stream.handle_data(data, std::ref(handle_message));
+  if (unauthenticated_ids_.contains(stream_id)) entry->second.unauthenticated_size += data.size();
+  if (is_valid && entry->second.unauthenticated_size <= max_unauthenticated_size) return;
   ++rejected_count_;
   close_connection(stream_id);
 }
@@ -35,6 +43,7 @@ void StreamAcceptor::handle_stream_closed(StreamId stream_id) {
   if (!connections_.contains(stream_id)) return;
   handle_closed_(stream_id);
   connections_.erase(stream_id);
+  unauthenticated_ids_.erase(stream_id);
 }
 
 TimePoint StreamAcceptor::poll(TimePoint now) {

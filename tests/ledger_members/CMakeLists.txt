@@ -11,3 +11,4 @@ stackbond_add_local_group_tests(member_test
   OldDiskTest.test_no_witness OldDiskTest.test_running_server OldDiskTest.test_every_disk
   FailingEtcdTest.test_unknown_flag FailingEtcdTest.test_port_in_use FailingEtcdTest.test_other_releases
   FailingEtcdTest.test_damaged_data)
+stackbond_add_local_group_tests(idle_connection_test IdleConnectionTest.test_every_port)

@@ -4,6 +4,9 @@
 #include <httplib.h>
 
 #include <fstream>
+#include "monitoring/http_listener.h"
+#include "net/daemon_main.h"
+#include "tests/support/raw_connection.h"
 #include "tests/support/temporary_directory.h"
 
 namespace stackbond {
@@ -61,6 +64,39 @@ TEST_F(HttpServerTest, RefusesOtherHostNamesWithoutAToken) {
   EXPECT_EQ(client.Get("/echo?text=a", {{"Host", "[::1]:4706"}})->status, 200);
 }
 
+TEST_F(HttpServerTest, AnswersBesideSilentAndIncompleteRequests) {
+  raise_descriptor_limit();
+  httplib::Client client = start_server(token);
+  client.set_bearer_token_auth(token);
+  std::deque<RawConnection> connections;
+  for (size_t index = 0; index < 2 * HttpListener::max_connection_count; ++index)
+    connections.emplace_back(server->get_address()).send_text(index % 2 == 0 ? "" : "GET /echo HTTP/1.1\r\nHost:");
+  const httplib::Result result = client.Get("/echo?text=a");
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->body, "a");
+  EXPECT_EQ(connections[HttpListener::max_connection_count].read_until_closed(), "");
+}
+
+TEST_F(HttpServerTest, RefusesOversizedAndMalformedRequests) {
+  start_server("");
+  const auto send_request = [&](const std::string& request) {
+    RawConnection connection(server->get_address());
+    connection.send_text(request);
+    return connection.read_until_closed();
+  };
+  EXPECT_THAT(send_request(std::string(HttpListener::max_head_size, 'a')), testing::StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(send_request("x\r\n\r\n"), testing::StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(send_request("POST /echo HTTP/1.1\r\nContent-Length: 9\r\n\r\n"), testing::StartsWith("HTTP/1.1 405"));
+}
+
+TEST(HttpServer, SendsMoreThanTheSocketBufferHolds) {
+  const std::string body(size_t{16} << 20, 'a');
+  HttpServer server({loopback_address}, {{"/", [&](const QueryParameters&) { return HttpResponse{.body = body}; }}});
+  server.start();
+  const httplib::Result result = httplib::Client("127.0.0.1", server.get_address().port).Get("/");
+  EXPECT_TRUE(result && result->body == body);
+}
+
 TEST_F(HttpServerTest, DoesNotShareItsAddress) {
   start_server("");
   EXPECT_THAT([&] { HttpServer({server->get_address()}, {}); },
@@ -78,6 +114,9 @@ TEST(HttpOptions, OnlyLoopbackNeedsNoToken) {
   EXPECT_EQ(make_http_options(*SocketAddress::parse("[::1]:4704"), "").token, "");
   expect_error("", "requires a token file");
   expect_error(path + ".absent", "No such file");
+  expect_error("/dev/zero", "it is a device");
+  std::ofstream(path) << std::string(5000, 'a');
+  expect_error(path, "more than 4096 characters");
   std::ofstream(path) << "short\n";
   expect_error(path, "fewer than 16 characters");
   std::ofstream(path) << token << "\r\n";

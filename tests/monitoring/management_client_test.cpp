@@ -13,7 +13,8 @@ namespace {
 // Returns the error of a query to a process that answers the client's hello with `answer` and closes the connection.
 std::string query_incompatible_process(const Bytes& answer) {
   EventLoop loop;
-  TcpTransport transport(loop, {[&](StreamId stream_id, ByteView) {
+  TcpTransport transport(loop, {[&](StreamId stream_id, ByteView data) {
+                                  if (data.empty()) return;
                                   std::ranges::copy(answer,
                                                     transport.append_stream_data(stream_id, answer.size()).begin());
                                   transport.close_stream(stream_id);

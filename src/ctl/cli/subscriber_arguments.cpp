@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <fstream>
 
 #include "ctl/cli/subscriber_commands.h"
 #include "ctl/subscriber_csv.h"
@@ -52,8 +51,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
 
   void add_file_commands() {
     CLI::App& import_command = add_command("import", "Add and change subscribers from a CSV file", [this] {
-      std::ifstream file(path_, std::ios::binary);
-      if (!file || std::filesystem::is_directory(path_)) throw std::invalid_argument("cannot read " + path_);
+      std::istringstream file = read_input_file(path_);
       const auto changes = read_subscriber_csv(file, path_, csv_options_);
       return run_subscriber_import(get_ledger(), changes);
     });

@@ -4,8 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
-#include <fstream>
-
+#include "base/bounded_file.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ctl/error_list.h"
 #include "ctl/subscriber_csv.h"
@@ -79,8 +78,18 @@ std::vector<Subscriber> list_subscribers(LedgerClient& client, bool includes_rem
 
 }  // namespace
 
+std::istringstream read_input_file(const std::string& path) {
+  // About two million subscribers.
+  constexpr size_t max_size = 256 << 20;
+  try {
+    return std::istringstream(read_bounded_file(path, max_size));
+  } catch (const std::runtime_error& error) {
+    throw std::invalid_argument(error.what());
+  }
+}
+
 std::vector<SubscriberChange> read_subscriber_file(const std::string& path) {
-  std::ifstream file(path);
+  std::istringstream file = read_input_file(path);
   std::vector<SubscriberChange> changes;
   ErrorList errors;
   std::string line;
@@ -93,7 +102,6 @@ std::vector<SubscriberChange> read_subscriber_file(const std::string& path) {
       changes.push_back({.name = fields[0], .public_key = parse_public_key(fields[1]), .origin = origin});
     });
   }
-  if (!file.eof()) throw std::invalid_argument(fmt::format("cannot read {}", path));
   errors.throw_if_any<std::invalid_argument>();
   return changes;
 }

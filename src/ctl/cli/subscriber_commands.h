@@ -2,6 +2,7 @@
 
 // The commands of `stackbondctl subscriber`. Invalid arguments throw std::invalid_argument.
 
+#include <sstream>
 #include <vector>
 
 #include "ctl/agent_config_text.h"
@@ -11,6 +12,8 @@
 
 namespace stackbond::ctl {
 
+// Reads a file of subscribers in any format, up to a size limit.
+std::istringstream read_input_file(const std::string& path);
 // Reads lines of "NAME PUBLIC_KEY". Empty lines and lines that start with # are ignored.
 std::vector<SubscriberChange> read_subscriber_file(const std::string& path);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/bounded_file.h"
 #include "crypto/keys.h"
 #include "ctl/setup/backup.pb.h"
 #include "net/files.h"
@@ -11,6 +12,8 @@ namespace {
 
 // A checksum and a backup.Contents message follow.
 constexpr std::string_view backup_header = "stackbond ledger backup 1\n";
+// The limit of a Protocol Buffers message.
+constexpr size_t max_body_size = INT32_MAX;
 
 std::string compute_checksum(std::string_view body) {
   return to_byte_string(derive_key(Key{}, backup_header, view_bytes(body)));
@@ -26,12 +29,14 @@ void write_backup_file(const std::filesystem::path& path, const Backup& backup) 
     entry.set_key(key);
     entry.set_value(value);
   }
+  if (message.ByteSizeLong() > max_body_size)
+    throw std::runtime_error(fmt::format("the ledger has more than the {} bytes that a backup holds", max_body_size));
   const std::string body = message.SerializeAsString();
   write_file_atomically(path, std::string(backup_header) + compute_checksum(body) + body);
 }
 
 Backup read_backup_file(const std::filesystem::path& path) {
-  const std::string bytes = read_whole_file(path);
+  const std::string bytes = read_bounded_file(path, backup_header.size() + sizeof(Key) + max_body_size);
   if (!bytes.starts_with(backup_header)) {
     throw std::invalid_argument(fmt::format("{} was not written by `stackbondctl ledger backup`", path.string()));
   }

@@ -4,10 +4,8 @@
 #include <grpc/support/log.h>
 #include <spdlog/spdlog.h>
 
-#include <fstream>
-#include <sstream>
-
 #include "base/address.h"
+#include "base/bounded_file.h"
 
 namespace stackbond::etcd {
 namespace {
@@ -16,11 +14,7 @@ constexpr int connect_timeout_ms = 2000;
 constexpr int stream_window_bytes = 4 << 20;
 
 std::string read_pem_file(const std::filesystem::path& path) {
-  if (path.empty()) return {};
-  std::ostringstream text;
-  if (!(text << std::ifstream(path).rdbuf()))
-    throw std::runtime_error(fmt::format("{} is unreadable or empty", path.string()));
-  return text.str();
+  return path.empty() ? "" : read_bounded_file(path, max_config_file_size);
 }
 
 // The address schemes bypass the DNS resolver.

@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <fstream>
-
+#include "base/bounded_file.h"
 #include "base/config_file.h"
 
 namespace stackbond {
@@ -13,8 +12,12 @@ std::filesystem::path read_optional_path(const ConfigValue& table, std::string_v
   const std::optional<ConfigValue> value = table.find(key);
   if (!value) return {};
   std::filesystem::path path = value->to_path();
-  if (std::ifstream(path).peek() == EOF) value->throw_error(fmt::format("{} is unreadable or empty", path.string()));
-  return path;
+  try {
+    if (!read_bounded_file(path, max_config_file_size).empty()) return path;
+  } catch (const std::runtime_error& error) {
+    value->throw_error(error.what());
+  }
+  value->throw_error(fmt::format("{} is empty", path.string()));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "server/daemon/server_daemon.h"
+#include "wire/stream_acceptor.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
@@ -15,7 +16,7 @@ namespace stackbond {
 namespace {
 
 constexpr Duration control_batch_interval = 1ms;
-constexpr size_t max_management_connection_count = 128;
+constexpr size_t max_management_connection_count = 128 + StreamAcceptor::max_unauthenticated_count;
 // Heartbeat answers share the control socket with auctions, and should be read before the timers run.
 constexpr size_t max_control_datagrams_per_iteration = 1024;
 constexpr size_t max_events_per_iteration = 64;

@@ -4,11 +4,14 @@
 #include <grpcpp/grpcpp.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 
+#include "base/bounded_file.h"
 #include "ledger/etcd/member_ports.h"
-#include "net/files.h"
 
 namespace stackbond::supervisor {
 namespace {
+
+// gRPC would keep a silent connection for two minutes.
+constexpr int handshake_timeout_ms = 10'000;
 
 // One call. gRPC requires that it deletes itself.
 class Exchange final : public grpc::ServerGenericBidiReactor {
@@ -37,8 +40,9 @@ class Exchange final : public grpc::ServerGenericBidiReactor {
 
 std::shared_ptr<grpc::ServerCredentials> load_server_credentials(const EtcdOptions& ledger) {
   grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  options.pem_root_certs = read_whole_file(ledger.ca_file);
-  options.pem_key_cert_pairs.push_back({read_whole_file(ledger.key_file), read_whole_file(ledger.certificate_file)});
+  options.pem_root_certs = read_bounded_file(ledger.ca_file, max_config_file_size);
+  options.pem_key_cert_pairs.push_back({read_bounded_file(ledger.key_file, max_config_file_size),
+                                        read_bounded_file(ledger.certificate_file, max_config_file_size)});
   return grpc::SslServerCredentials(options);
 }
 
@@ -50,6 +54,7 @@ class SupervisorService::Impl final : private grpc::CallbackGenericService {
     const std::string address = get_member_address(config.endpoint, Port::supervisor);
     grpc::ServerBuilder builder;
     builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, handshake_timeout_ms);
     builder.AddListeningPort(address, load_server_credentials(config.ledger));
     builder.RegisterCallbackGenericService(this);
     server_ = builder.BuildAndStart();
