@@ -24,7 +24,7 @@ void expect_transport_messages(const nlohmann::json& messages, const NoiseResult
 TEST(Noise, MatchesPublishedVector) {
   const std::string path = STACKBOND_SOURCE_DIRECTORY "/../shared/data/noise_ik_vectors.json";
   std::ifstream file(path);
-  if (!file) GTEST_SKIP() << path << " is absent";
+  ASSERT_TRUE(file) << path << " is absent";
   const nlohmann::json vector = nlohmann::json::parse(file)["vectors"][0];
   ASSERT_EQ(vector["protocol_name"], "Noise_IK_25519_AESGCM_SHA256");
   const nlohmann::json& messages = vector["messages"];

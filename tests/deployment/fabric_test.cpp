@@ -5,9 +5,9 @@
 
 #include <thread>
 
+#include "lab/deployment/network_namespace.h"
 #include "net/native_address.h"
 #include "net/udp_socket.h"
-#include "tests/support/lab_privileges.h"
 
 namespace stackbond::lab {
 namespace {
@@ -19,7 +19,7 @@ SocketAddress get_source(uint32_t index) { return {IpAddress::from_ipv4(channel_
 class FabricTest : public testing::Test {
  protected:
   void SetUp() override {
-    SKIP_WITHOUT_LAB_PRIVILEGES();
+    ASSERT_NO_THROW(require_lab_privileges());
     fabric = std::make_unique<Fabric>(DeploymentOptions{.servers = {.count = server_count}});
     for (size_t index = 0; index < server_count; ++index) {
       server_sockets.push_back(open_socket(get_server_host(index), get_published_address()));

@@ -4,9 +4,9 @@
 #include <netinet/udp.h>
 #include <poll.h>
 
+#include "lab/deployment/network_namespace.h"
 #include "net/native_address.h"
 #include "net/udp_socket.h"
-#include "tests/support/lab_privileges.h"
 
 namespace stackbond::lab {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 class FaultFilterTest : public testing::Test {
  protected:
   void SetUp() override {
-    SKIP_WITHOUT_LAB_PRIVILEGES();
+    ASSERT_NO_THROW(require_lab_privileges());
     fabric.emplace(DeploymentOptions{.servers = {.count = 3}});
     for (size_t index = 0; index < sockets.size(); ++index) {
       const FabricHost host = get_server_host(index);

@@ -9,7 +9,6 @@
 #include "lab/deployment/network_namespace.h"
 #include "net/udp_sender.h"
 #include "tests/net/private_network.h"
-#include "tests/support/lab_privileges.h"
 
 namespace stackbond::lab {
 namespace {
@@ -25,7 +24,7 @@ struct Family {
 class FrameSocketTest : public testing::TestWithParam<Family> {
  protected:
   void SetUp() override {
-    SKIP_WITHOUT_LAB_PRIVILEGES();
+    ASSERT_NO_THROW(require_lab_privileges());
     const Family& family = GetParam();
     local_ = std::make_unique<NetworkNamespace>();
     remote_ = std::make_unique<NetworkNamespace>();

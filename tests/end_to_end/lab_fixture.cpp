@@ -9,7 +9,6 @@
 #include "lab/deployment/network_namespace.h"
 #include "lab/scenario/idle_traffic.h"
 #include "net/files.h"
-#include "tests/support/lab_privileges.h"
 
 namespace stackbond::lab {
 namespace {
@@ -66,7 +65,7 @@ std::string make_blackhole(const std::string& profile, double duration_s) {
 }
 
 void LabTest::SetUp() {
-  SKIP_WITHOUT_LAB_PRIVILEGES();
+  ASSERT_NO_THROW(require_lab_privileges());
   std::string path = testing::TempDir() + "stackbond-lab-XXXXXX";
   ASSERT_NE(mkdtemp(path.data()), nullptr);
   directory = path;

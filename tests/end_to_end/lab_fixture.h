@@ -32,7 +32,7 @@ struct TestScenario {
 // Returns false if `condition` is still false after `timeout`.
 bool wait_until(const std::function<bool()>& condition, Duration timeout = 15s);
 
-// Uses the programs as an operator does. Skips the test without the lab's privileges, and prints the logs if it fails.
+// Uses the programs as an operator does. Needs the lab's privileges, and prints the logs if the test fails.
 // Functions that run a program throw std::runtime_error if it fails.
 class LabTest : public testing::Test {
  protected:

@@ -156,9 +156,8 @@ TEST_F(SubscriberTest, PrintedConfigurationConnectsASite) {
   EXPECT_TRUE(wait_until([&] { return has_address("100.64.0.77") && can_ping(get_core_namespace(), "100.64.0.77"); }));
 }
 
-// It takes three minutes, so it needs --gtest_also_run_disabled_tests. The owner is cut off from everything but the
-// sites.
-TEST_F(SubscriberTest, DISABLED_AddressOfARemovedSubscriberIsReassignedOnlyAfterItsSiteHasGivenItUp) {
+// It waits out the real quarantine. The owner is cut off from everything but the sites.
+TEST_F(SubscriberTest, AddressOfARemovedSubscriberIsReassignedOnlyAfterItsSiteHasGivenItUp) {
   start_lab({.server_count = 5, .server_keys = "pool_prefix_length = 30", .site_count = 2}, false);
   ASSERT_TRUE(wait_until([&] { return can_ping_core(0); }));
   const std::string address = get_site_address(0);

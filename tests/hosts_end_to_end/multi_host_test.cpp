@@ -5,13 +5,13 @@
 #include <unistd.h>
 
 #include "lab/deployment/files.h"
+#include "lab/deployment/network_namespace.h"
 #include "lab/deployment/process.h"
 #include "lab/hosts/host_record.h"
 #include "lab/hosts/merge.h"
 #include "lab/workload/packets.h"
 #include "net/files.h"
 #include "net/udp_sender.h"
-#include "tests/support/lab_privileges.h"
 #include "wire/geneve.h"
 
 namespace stackbond::lab {
@@ -170,7 +170,7 @@ TEST_F(MultiHostTest, KeepsThePromisesThroughACrashFromOutside) {
 }
 
 TEST_F(MultiHostTest, FollowsAGatewayTakeoverWhileSiteHostsDialTwoServers) {
-  SKIP_WITHOUT_LAB_PRIVILEGES();
+  ASSERT_NO_THROW(require_lab_privileges());
   // The gateways attach their deadline filters to its loopback interface.
   namespace_.emplace();
   ASSERT_NO_FATAL_FAILURE(

@@ -51,15 +51,11 @@ inline std::vector<StoredDatagram> receive_datagrams(const UdpSocket& socket, si
 class PrivateNetworkTest : public testing::Test {
  protected:
   void SetUp() override {
-    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "creating a network namespace needs CAP_SYS_ADMIN";
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0) << "creating a network namespace needs CAP_SYS_ADMIN";
     Netlink().set_link_up(if_nametoindex("lo"), 1500, 1000);
   }
 
-  void TearDown() override {
-    if (!IsSkipped()) {
-      EXPECT_EQ(setns(original_namespace_.get(), CLONE_NEWNET), 0);
-    }
-  }
+  void TearDown() override { EXPECT_EQ(setns(original_namespace_.get(), CLONE_NEWNET), 0); }
 
  private:
   FileDescriptor original_namespace_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};

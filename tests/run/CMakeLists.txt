@@ -1,4 +1,3 @@
 add_test(NAME run.MixedFaults COMMAND stackbond-lab run ${CMAKE_CURRENT_SOURCE_DIR}/mixed_faults.toml)
 add_test(NAME run.DrainWithoutLedger COMMAND stackbond-lab run ${CMAKE_CURRENT_SOURCE_DIR}/drain_without_ledger.toml)
-set_tests_properties(run.MixedFaults run.DrainWithoutLedger
-  PROPERTIES LABELS end_to_end SKIP_REGULAR_EXPRESSION "run it as root")
+set_tests_properties(run.MixedFaults run.DrainWithoutLedger PROPERTIES LABELS end_to_end)

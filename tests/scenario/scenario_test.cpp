@@ -126,7 +126,7 @@ TEST(Scenario, LoadsTheFilesOfTheRepository) { expect_valid_files(STACKBOND_SOUR
 
 TEST(Scenario, LoadsTheSharedFiles) {
   const std::filesystem::path directory = STACKBOND_SOURCE_DIRECTORY "/../shared/scenarios";
-  if (!std::filesystem::exists(directory)) GTEST_SKIP() << directory << " does not exist";
+  ASSERT_TRUE(std::filesystem::exists(directory)) << directory << " does not exist";
   expect_valid_files(directory);
 }
 
