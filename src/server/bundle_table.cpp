@@ -10,6 +10,8 @@ namespace {
 // By then the orphans have resumed and the router has withdrawn the server, so one probe moves a channel.
 constexpr Duration ingress_check_delay = 900ms;
 constexpr size_t record_prefetch_distance = 3;
+// One or two milliseconds of work, after which the worker reads its sockets again.
+constexpr size_t max_polled_bundle_count = 256;
 
 template <typename Record>
 constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPacket> ? LinkAccess::enqueue
@@ -65,6 +67,21 @@ void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint /*now*/) {
   trunks_.handle_stream_closed(stream_id);
 }
 
+void BundleTable::poll_due_bundles(TimePoint now) {
+  const size_t count = std::min(bundles_to_poll_.size(), max_polled_bundle_count);
+  PrefetchPipeline pipeline(count, prefetch_level_count);
+  for (size_t position = 0; position < count; ++position) {
+    pipeline.advance(
+        [this](size_t index, int level) { prefetch_bundle(bundles_to_poll_[index], LinkAccess::poll, level); });
+    const BundleId bundle_id = bundles_to_poll_[position];
+    const auto entry = entries_.find(bundle_id);
+    if (entry == entries_.end()) continue;
+    entry->second.needs_poll = false;
+    entry->second.timer.set_deadline(bundle_id, entry->second.bundle->poll(now), timers_);
+  }
+  bundles_to_poll_.erase(bundles_to_poll_.begin(), bundles_to_poll_.begin() + static_cast<ptrdiff_t>(count));
+}
+
 TimePoint BundleTable::poll(TimePoint now) {
   if (now >= ingress_check_time_) check_ingress_servers();
   while (const auto timer = timers_.pop_expired(now)) {
@@ -73,17 +90,8 @@ TimePoint BundleTable::poll(TimePoint now) {
       request_poll(timer->second, entry->second);
     }
   }
-  PrefetchPipeline pipeline(bundles_to_poll_.size(), prefetch_level_count);
-  for (const BundleId bundle_id : bundles_to_poll_) {
-    pipeline.advance(
-        [this](size_t index, int level) { prefetch_bundle(bundles_to_poll_[index], LinkAccess::poll, level); });
-    const auto entry = entries_.find(bundle_id);
-    if (entry == entries_.end()) continue;
-    entry->second.needs_poll = false;
-    entry->second.timer.set_deadline(bundle_id, entry->second.bundle->poll(now), timers_);
-  }
-  bundles_to_poll_.clear();
-  return std::min({timers_.get_next_deadline(), ingress_check_time_, trunks_.poll(now)});
+  poll_due_bundles(now);
+  return std::min({has_due_bundles() ? now : timers_.get_next_deadline(), ingress_check_time_, trunks_.poll(now)});
 }
 
 std::vector<GatewayId> BundleTable::get_reachable_gateways() const { return trunks_.list_reachable_shards(); }

@@ -33,7 +33,9 @@ class BundleTable {
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id, TimePoint now);
+  // Polls a bounded number of the bundles that are due, longest waiting first.
   TimePoint poll(TimePoint now);
+  [[nodiscard]] bool has_due_bundles() const { return !bundles_to_poll_.empty(); }
 
   [[nodiscard]] std::vector<GatewayId> get_reachable_gateways() const;
 
@@ -48,6 +50,7 @@ class BundleTable {
   // Returns the bundles of `shard_id`, or all, in identifier order.
   std::vector<OwnedBundle*> list_bundles(std::optional<ShardId> shard_id);
   void request_poll(BundleId bundle_id, Entry& entry);
+  void poll_due_bundles(TimePoint now);
   void check_ingress_servers();
   bool handle_message(ByteView message);
 

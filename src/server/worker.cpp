@@ -299,6 +299,8 @@ void Worker::handle_command(WorkerCommand command, TimePoint now) {
 
 void Worker::set_cpu_utilization(double utilization) { impl_->set_cpu_utilization(utilization); }
 
+bool Worker::has_backlog() const { return impl_->get_bundles().has_due_bundles(); }
+
 TimePoint Worker::poll(TimePoint now) { return impl_->poll(now); }
 
 }  // namespace stackbond

@@ -45,7 +45,9 @@ class Worker {
   void handle_command(WorkerCommand command, TimePoint now);
   // Reports the thread's recent CPU use, from 0 to 1.
   void set_cpu_utilization(double utilization);
+  // Does a bounded amount of work. has_backlog() tells whether some is left.
   TimePoint poll(TimePoint now);
+  [[nodiscard]] bool has_backlog() const;
 
  private:
   class Impl;

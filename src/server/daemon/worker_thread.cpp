@@ -12,8 +12,12 @@ namespace {
 // At most the timer slack of a channel's pacing.
 constexpr Duration batch_interval = 2ms;
 constexpr size_t queue_capacity = 8192;
-// The work per descriptor and loop iteration. Each amounts to about a millisecond, as does one read from a trunk.
-constexpr size_t max_datagrams_per_iteration = 256;
+// A worker reads its sites' datagrams before it sends more. They carry the receipts, without which it would repair and
+// probe in vain, and one poll answers everything that a bundle has received. Only a flood reaches this budget, which
+// takes about 10 ms.
+constexpr size_t max_datagrams_per_read = 4096;
+// Downstream packets and commands wait for at most this many polls, so an overload queues at the gateways.
+constexpr int max_polls_per_iteration = 8;
 constexpr size_t max_commands_per_iteration = 128;
 
 UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSocket* frame_socket) {
@@ -97,23 +101,28 @@ MutableByteView WorkerThread::append_datagram(const DatagramPath& path, size_t s
   return endpoint.get_sender().append_datagram({endpoint.get_socket().get_local_address(), path.remote}, size);
 }
 
+bool WorkerThread::read_site_datagrams(const UdpEndpoint& endpoint) {
+  return receiver_.receive_batches(endpoint.get_socket(), max_datagrams_per_read,
+                                   [this](auto datagrams, TimePoint now) {
+                                     for (const ReceivedDatagram& datagram : datagrams)
+                                       worker_.prefetch_ingress_state(datagram.payload);
+                                     for (const ReceivedDatagram& datagram : datagrams)
+                                       worker_.handle_site_datagram(datagram.path, datagram.payload, now);
+                                   });
+}
+
+bool WorkerThread::read_tunnel_datagrams() {
+  return tunnel_endpoint_.receive_datagrams(
+      receiver_, max_datagrams_per_read,
+      [this](const auto& datagram, TimePoint now) { worker_.handle_tunnel_datagram(datagram.payload, now); });
+}
+
 void WorkerThread::add_descriptors() {
   for (const UdpEndpoint& endpoint : site_endpoints_) {
-    loop_.add_reader(endpoint.get_socket().get_descriptor(), [this, &endpoint] {
-      return receiver_.receive_batches(endpoint.get_socket(), max_datagrams_per_iteration,
-                                       [this](auto datagrams, TimePoint now) {
-                                         for (const ReceivedDatagram& datagram : datagrams)
-                                           worker_.prefetch_ingress_state(datagram.payload);
-                                         for (const ReceivedDatagram& datagram : datagrams)
-                                           worker_.handle_site_datagram(datagram.path, datagram.payload, now);
-                                       });
-    });
+    loop_.add_reader(endpoint.get_socket().get_descriptor(),
+                     [this, &endpoint] { return read_site_datagrams(endpoint); });
   }
-  loop_.add_reader(tunnel_endpoint_.get_socket().get_descriptor(), [this] {
-    return tunnel_endpoint_.receive_datagrams(
-        receiver_, max_datagrams_per_iteration,
-        [this](const auto& datagram, TimePoint now) { worker_.handle_tunnel_datagram(datagram.payload, now); });
-  });
+  loop_.add_reader(tunnel_endpoint_.get_socket().get_descriptor(), [this] { return read_tunnel_datagrams(); });
   loop_.add_reader(commands_.get_descriptor(), [this] {
     return commands_.consume_messages(max_commands_per_iteration, [this](WorkerCommand command) {
       worker_.handle_command(std::move(command), read_monotonic_clock());
@@ -124,7 +133,16 @@ void WorkerThread::add_descriptors() {
 
 void WorkerThread::run(uint16_t worker_index) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index).c_str());
-  while (is_running_) loop_.run_once(poll_and_flush());
+  while (is_running_) {
+    TimePoint deadline = poll_and_flush();
+    for (int count = 1; count < max_polls_per_iteration && worker_.has_backlog(); ++count) {
+      for (const UdpEndpoint& endpoint : site_endpoints_) read_site_datagrams(endpoint);
+      read_tunnel_datagrams();
+      deadline = poll_and_flush();
+    }
+    if (worker_.has_backlog()) loop_.report_backlog();
+    loop_.run_once(deadline);
+  }
 }
 
 TimePoint WorkerThread::poll_and_flush() {

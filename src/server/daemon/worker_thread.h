@@ -39,6 +39,9 @@ class WorkerThread final : private DatagramSender {
   // Sends to a site from the socket of `path.local`.
   MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
 
+  // These two return whether they have left datagrams unread.
+  bool read_site_datagrams(const UdpEndpoint& endpoint);
+  bool read_tunnel_datagrams();
   void add_descriptors();
   void run(uint16_t worker_index);
   TimePoint poll_and_flush();
