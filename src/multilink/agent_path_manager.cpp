@@ -22,6 +22,7 @@ constexpr Duration long_failure_time = 500ms;
 // channel's first probe is overdue.
 constexpr Duration opening_probe_interval = 200ms;
 constexpr Duration opening_time = 2 * opening_probe_interval;
+constexpr Duration one_way_port_timeout = 3s;
 
 static_assert(nat_keepalive_interval < channel_live_timeout);
 
@@ -87,6 +88,17 @@ void AgentPathManager::handle_timeout(bool was_stalled, TimePoint now) {
   if (!was_stalled || is_cut_off(channels_)) stall_start_time_ = std::min(stall_start_time_, now);
 }
 
+// If all channels were late together and the owner now answers directly, the cause was at the server. Further ports and
+// relayed replies would only add to its work.
+void AgentPathManager::handle_progress(const ChannelHeader& header, TimePoint now) {
+  stall_start_time_ = no_deadline;
+  if (!std::exchange(has_searched_, false) || header.requests_relay) return;
+  channels_.wake_all();
+  for (const auto& channel : channels_) {
+    if (channel->is_joined) channel->path.restart_port_search(now);
+  }
+}
+
 TimePoint AgentPathManager::poll(TimePoint now) {
   if (contact_ == Contact::established) {
     if (const TimePoint keepalive_time = get_keepalive_time(); now < keepalive_time) return keepalive_time;
@@ -98,7 +110,10 @@ TimePoint AgentPathManager::poll(TimePoint now) {
       channels_.wake_channel(index);
     }
   }
-  if (is_searching()) channels_.wake_all();
+  if (is_searching()) {
+    has_searched_ = true;
+    channels_.wake_all();
+  }
   return no_deadline;
 }
 
@@ -135,7 +150,14 @@ TimePoint AgentPathManager::get_earliest_probe_time(const Channel& channel, Time
 }
 
 TimePoint AgentPathManager::get_port_change_time(const Channel& channel) const {
-  return channel.path.get_port_change_time(channel.sender.get_rtt(), is_searching() || is_cut_off(channels_));
+  const bool is_urgent = is_searching() || is_cut_off(channels_);
+  const TimePoint time = channel.path.get_port_change_time(channel.sender.get_rtt(), is_urgent);
+  if (is_urgent || !channel.is_joined || time == no_deadline) return time;
+  // A port that works in one direction has more likely met a burst of losses than a failed server.
+  const TimePoint port_time = channel.path.get_port_time();
+  const TimePoint limit = port_time + one_way_port_timeout;
+  return std::max(
+      time, channel.sender.is_stalled() ? std::min(limit, channel.last_receive_time + (time - port_time)) : limit);
 }
 
 TimePoint AgentPathManager::get_channel_deadline(const Channel& channel) const {

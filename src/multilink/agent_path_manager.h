@@ -16,6 +16,7 @@ class AgentPathManager final : public PathManager {
   void start_term() {
     contact_ = Contact::established;
     stall_start_time_ = no_deadline;
+    has_searched_ = false;
   }
   [[nodiscard]] TimePoint get_stall_start_time() const { return stall_start_time_; }
   // The owner asks for a probe on each of `channels`.
@@ -23,7 +24,7 @@ class AgentPathManager final : public PathManager {
 
   void handle_arrival(Channel& channel, const ChannelHeader& header) override;
   void handle_timeout(bool was_stalled, TimePoint now) override;
-  void handle_progress() override { stall_start_time_ = no_deadline; }
+  void handle_progress(const ChannelHeader& header, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
   void poll_channel(Channel& channel, TimePoint now) override;
   [[nodiscard]] TimePoint get_channel_deadline(const Channel& channel) const override;
@@ -50,6 +51,8 @@ class AgentPathManager final : public PathManager {
   const DataReceiver& receiver_;
   LinkListener& listener_;
   Contact contact_ = Contact::established;
+  // A search has run since the latest progress.
+  bool has_searched_ = false;
   TimePoint stall_start_time_ = no_deadline;
 };
 

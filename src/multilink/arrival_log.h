@@ -24,6 +24,7 @@ class ArrivalLog {
   // Describes the latest arrivals in one more receipt.
   void repeat_receipt() { ++remaining_receipt_count_; }
   void fill_receipt(ChannelReceipt& receipt, TimePoint now);
+  [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
   [[nodiscard]] Duration get_reorder_delay() const { return reorder_delay_; }
 
   void add_floor(SequenceNumber floor, TimePoint now);

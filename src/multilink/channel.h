@@ -28,9 +28,11 @@ struct Channel {
   // Forgets the datagrams of the previous term, and keeps the measurements as assumptions.
   void start_term(TimePoint now) {
     sender.start_term();
-    path.start_term();
+    path.restart_port_search(now);
+    path.reset();
     arrivals = {};
     partial.reset();
+    idle_sample_count = 0;
     is_joined = needs_answer = needs_null_datagram = false;
     answer_deadline = no_deadline;
     last_receive_time = now;
@@ -57,6 +59,8 @@ struct Channel {
   bool needs_probe = false;
   // A datagram without data is due, to carry the floor or to get a receipt.
   bool needs_null_datagram = false;
+  // How many of those have only sampled the delay in this term.
+  uint8_t idle_sample_count = 0;
   // Agent: when the oldest probe that no datagram on this channel has followed is overdue.
   TimePoint answer_deadline = no_deadline;
   TimePoint last_receive_time;

@@ -104,7 +104,7 @@ ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView 
   receiver_.record_arrival(channel, datagram.size(), now);
   paths_.handle_arrival(channel, header);
   apply_role_frames(frames, now);
-  if (frames.receipt) apply_receipt(channel, *frames.receipt, frames.flags, now);
+  if (frames.receipt && apply_receipt(channel, *frames.receipt, frames.flags, now)) paths_.handle_progress(header, now);
   receiver_.apply_frames(channel, number, frames, now);
   return {.is_newest = is_newest, .is_answer = frames.flags.is_answer};
 }
@@ -134,7 +134,7 @@ std::variant<uint64_t, DropReason> Connection::open_datagram(const ChannelHeader
   return number;
 }
 
-void Connection::apply_receipt(Channel& channel, const ReceiptFrame& receipt, DatagramFlags flags, TimePoint now) {
+bool Connection::apply_receipt(Channel& channel, const ReceiptFrame& receipt, DatagramFlags flags, TimePoint now) {
   const TimePoint peer_time =
       peer_clock_.convert_timestamp(receipt.timestamp, channel.sender.get_reverse_delay().get_mean(), now);
   const Duration delay = now - peer_time;
@@ -153,12 +153,14 @@ void Connection::apply_receipt(Channel& channel, const ReceiptFrame& receipt, Da
   }
   SendBuffer& buffer = source.get_buffer();
   buffer.advance_peer(expand_number(receipt.next_sequence, buffer.get_peer_sequence()));
+  bool has_progress = false;
   for (const ChannelReceipt& channel_receipt : receipt.channels) {
     if (Channel* const described = channels_.find_channel(channel_receipt.channel)) {
       channels_.wake_channel(channel_receipt.channel);
-      if (described->sender.handle_receipt(channel_receipt, peer_time, now)) paths_.handle_progress();
+      has_progress |= described->sender.handle_receipt(channel_receipt, peer_time, now);
     }
   }
+  return has_progress;
 }
 
 void Connection::assume_return_delay() {
@@ -190,7 +192,8 @@ TimePoint Connection::run_timers_and_send(TimePoint now) {
   mark_changed_state(now);
   deadline = std::min(deadline, send_link_control(now));
   for (Channel* const channel : channels_.list_awake()) deadline = std::min(deadline, get_channel_deadline(*channel));
-  if (get_queued_bytes() > 0) deadline = std::min(deadline, next_maintenance_time_);
+  if (get_queued_bytes() > 0 || receiver_.get_reassembler().exceeds_guarantee())
+    deadline = std::min(deadline, next_maintenance_time_);
   return std::min(deadline, channels_.get_wake_time());
 }
 
@@ -286,7 +289,10 @@ Channel* Connection::select_control_channel(TimePoint now) {
     if (is_slow && (selected != nullptr || candidate.delay - candidate.failure_cost > first.delay + max_control_skew))
       continue;
     Channel* const channel = channels_.find_channel(candidate.index);
-    if (get_last_receive_time() - channel->last_receive_time > max_control_channel_silence) continue;
+    // The peer's timeouts allow for receipts on a slower channel only while it sends data there.
+    const TimePoint use_time =
+        selected == nullptr ? channel->last_receive_time : channel->arrivals.get_last_data_time();
+    if (get_last_receive_time() - use_time > max_control_channel_silence) continue;
     if (std::exchange(selected, channel) != nullptr || !uses_second_control_channel_) break;
   }
   return selected == nullptr ? channels_.find_channel(first.index) : selected;

@@ -118,7 +118,9 @@ class Connection : protected ReassemblerListener,
   }
   void handle_packet_dropped(ByteView packet) override;
   void confirm_piece(const Piece& piece) override { sender_.get_source().get_buffer().confirm_piece(piece); }
-  void repair_piece(const Piece& piece) override { sender_.get_source().get_buffer().repair_piece(piece); }
+  void repair_piece(const Piece& piece, RepairCause cause) override {
+    sender_.get_source().get_buffer().repair_piece(piece, cause);
+  }
   void write_common_frames(OutgoingDatagram& datagram) override;
   void write_piggybacked_frames(OutgoingDatagram& datagram, TimePoint now) override;
   void send_datagram(Channel& channel, OutgoingDatagram& datagram, TimePoint now) override;
@@ -127,7 +129,8 @@ class Connection : protected ReassemblerListener,
   // Returns the datagram's number and fills `frames`, which then points into `plaintext`.
   std::variant<uint64_t, DropReason> open_datagram(const ChannelHeader& header, ByteView datagram,
                                                    PlaintextBuffer& plaintext, Frames& frames) const;
-  void apply_receipt(Channel& channel, const ReceiptFrame& receipt, DatagramFlags flags, TimePoint now);
+  // Returns whether the receipt settles a datagram.
+  bool apply_receipt(Channel& channel, const ReceiptFrame& receipt, DatagramFlags flags, TimePoint now);
   TimePoint run_timers_and_send(TimePoint now);
   void expire_datagrams(TimePoint now);
   TimePoint schedule_floor(TimePoint now);

@@ -14,10 +14,12 @@ constexpr Duration max_queue_delay = 3s;
 // A light load stays on its channel until another is faster by the first value, or its delay rises by the second.
 constexpr Duration light_route_hysteresis = 3ms;
 constexpr Duration max_light_route_delay_rise = 27500us;
-constexpr size_t max_burst_datagram_count = 40;
 // For this long a failed channel stays in the scheduler's view.
 constexpr Duration grace_time = 200ms;
 constexpr Duration max_use_gap = 10ms;
+// The interval between the delay samples of an unused channel doubles up to about a minute.
+constexpr Duration min_sample_interval = 1s;
+constexpr uint8_t max_sample_backoff_exponent = 7;
 
 bool is_usable_or_in_grace(const Channel& channel, TimePoint now) {
   return channel.is_usable() ||
@@ -73,6 +75,19 @@ void DataSender::run_maintenance(bool is_peer_silent, TimePoint now) {
     if (!schedule.assignments.empty()) queue.set_delay_floor_limits(get_delay_floor_limits(schedule, scheduling_));
   }
   queue.run_maintenance(now);
+  if (now - last_data_time_ < min_sample_interval) sample_unused_channels(now);
+}
+
+// An unused channel keeps its latest delay samples. One that came late would keep the load off it for ever.
+void DataSender::sample_unused_channels(TimePoint now) {
+  for (const auto& channel : channels_) {
+    if (now - channel->last_send_time < min_sample_interval * (1 << channel->idle_sample_count) / 2 ||
+        channel->policy != ChannelPolicy::normal || !channel->is_usable())
+      continue;
+    channel->idle_sample_count = std::min<uint8_t>(channel->idle_sample_count + 1, max_sample_backoff_exponent);
+    channel->needs_null_datagram = true;
+    channels_.wake_channel(channel->index);
+  }
 }
 
 Schedule DataSender::update_schedule(TimePoint now) {
@@ -190,10 +205,12 @@ bool DataSender::has_data(const Channel& channel, size_t threshold_bytes) {
 void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context) {
   channel.sender.start_burst(source_.get_queue().is_in_slow_start(), context.now);
   bool has_full_datagram = false;
-  for (size_t count = 0; count < max_burst_datagram_count; ++count) {
+  uint64_t sent_count = 0;
+  do {
+    sent_count = channel.sent_datagrams;
     has_full_datagram = send_data_datagram(channel, threshold_bytes, context) || has_full_datagram;
-    if (!channel.sender.can_continue_burst(context.now) || !has_data(channel, threshold_bytes)) break;
-  }
+  } while (channel.sent_datagrams > sent_count && channel.sender.can_continue_burst(context.now) &&
+           has_data(channel, threshold_bytes));
   if (has_full_datagram) send_mtu_probes(channel, context.now);
 }
 

@@ -60,6 +60,7 @@ class DataSender {
     return *channels_.find_channel(assignment.channel.index);
   }
   [[nodiscard]] bool is_queue_drained() const { return !source_.has_head_data() && source_.get_queue().empty(); }
+  void sample_unused_channels(TimePoint now);
   // Returns whether a channel has begun a packet or may begin one.
   bool collect_work();
   TimePoint send_by_schedule(const Schedule& schedule, TimePoint now);

@@ -14,7 +14,7 @@ enum class ChannelPolicy { normal, metered, backup };
 //   earliest_arrival  Numbered packets from deep in the queue. Every flow then has the delay of that channel.
 enum class Scheduling { late_binding, earliest_arrival };
 
-// A sender abandons a packet no sooner than this after it first sent the packet in the current term.
+// A sender abandons a repeatedly lost packet no sooner than this after it first sent the packet in the current term.
 inline constexpr Duration repair_deadline = 800ms;
 // A channel counts as live for loss detection until nothing has arrived on it for this long.
 inline constexpr Duration channel_live_timeout = 30s;

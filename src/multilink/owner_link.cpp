@@ -5,6 +5,8 @@ namespace {
 
 // What has waited this long for a site that does not answer is dropped.
 constexpr Duration owner_queue_timeout = 4s;
+// While its channels work, an agent binds or gives up every payload within the time for which it queues a packet.
+constexpr Duration stored_data_timeout = 2 * owner_queue_timeout;
 
 bool differs_significantly(PathHint first, PathHint second) {
   const auto [low, high] = std::minmax(first.kilobits_per_second, second.kilobits_per_second);
@@ -139,7 +141,11 @@ void OwnerLink::run_maintenance(TimePoint now) {
   if (now - get_last_receive_time() > maintenance_interval)
     get_sender().get_source().get_queue().drop_older_than(now - owner_queue_timeout);
   update_hints(now);
-  if (get_sender().get_last_data_time() != distant_past) repeat_first_measurements(now);
+  if (now >= next_expiry_check_time_) {
+    next_expiry_check_time_ = now + stored_data_timeout;
+    Reassembler& reassembler = get_receiver().get_reassembler();
+    has_expired_data_ = reassembler.check_stored_data() && reassembler.exceeds_guarantee();
+  }
   Connection::run_maintenance(now);
 }
 
@@ -149,16 +155,6 @@ void OwnerLink::update_hints(TimePoint now) {
     if (!differs_significantly(hint, hints_.channels[channel->index])) continue;
     hints_.channels[channel->index] = hint;
     mark_state_changed(StateItem::hints, now);
-  }
-}
-
-// An unused channel has only the delay sample of its join. A late one would keep a light load off the fastest channel.
-void OwnerLink::repeat_first_measurements(TimePoint now) {
-  if (std::exchange(has_repeated_measurements_, true)) return;
-  for (const auto& channel : get_channels()) {
-    if (!channel->is_usable() || channel->is_slow || now - channel->last_send_time < maintenance_interval / 2) continue;
-    channel->needs_null_datagram = true;
-    get_channels().wake_channel(channel->index);
   }
 }
 

@@ -25,6 +25,9 @@ class OwnerLink final : public Connection {
   void acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered, TimePoint now);
   // The agent's latest report. It becomes exact within a second after traffic stops.
   [[nodiscard]] const std::optional<SiteReport>& get_site_report() const { return site_report_; }
+  // Returns whether the site has occupied more than its guaranteed memory for seconds, with data that cannot be
+  // delivered. A new term frees it, and the agent then sends again what it still has.
+  [[nodiscard]] bool has_expired_data() const { return has_expired_data_; }
 
   // For a handover. start_flush() takes the packets that have no sequence number out of the link, in the order of each
   // flow and with their enqueue times, and asks for the receipts of the others. is_flushed() tells when the agent has
@@ -51,7 +54,6 @@ class OwnerLink final : public Connection {
   void apply_usage(const UsageFrame& usage);
   void apply_report(const SiteReport& report, TimePoint now);
   void update_hints(TimePoint now);
-  void repeat_first_measurements(TimePoint now);
   [[nodiscard]] SequenceNumber get_acknowledged_below() const {
     return site_report_ ? site_report_->acknowledged_below : 0;
   }
@@ -64,7 +66,8 @@ class OwnerLink final : public Connection {
   // The version of the agent's settings that is in effect, or 0.
   uint64_t settings_version_ = 0;
   bool has_receive_position_;
-  bool has_repeated_measurements_ = false;
+  bool has_expired_data_ = false;
+  TimePoint next_expiry_check_time_ = distant_past;
   // What the agent has been told.
   HintsFrame hints_;
 };

@@ -7,8 +7,9 @@
 namespace stackbond {
 namespace {
 
-// One part in this many of the pool is available only to allocate_from_reserve().
-constexpr size_t reserve_divisor = 16;
+// One part in this many of the pool is not shared. Three quarters of it make up the accounts' guarantees, and the rest
+// is available only to allocate_from_reserve().
+constexpr size_t reserve_divisor = 8;
 constexpr size_t max_account_bytes = size_t{64} << 20;
 
 }  // namespace
@@ -67,8 +68,12 @@ PacketPtr PoolAccount::allocate_from_reserve(size_t packet_size) {
 size_t PoolAccount::get_limit() const {
   const size_t shared_bytes = pool_.max_bytes_ - pool_.max_bytes_ / reserve_divisor;
   const size_t other_bytes = pool_.used_bytes_ - used_bytes_;
-  return std::min((shared_bytes - std::min(shared_bytes, other_bytes)) / 2, max_account_bytes);
+  const size_t limit = (shared_bytes - std::min(shared_bytes, other_bytes)) / 2;
+  if (limit >= max_account_bytes) return max_account_bytes;
+  return std::min(std::max(limit, get_guarantee()), max_account_bytes);
 }
+
+size_t PoolAccount::get_guarantee() const { return pool_.max_bytes_ / reserve_divisor * 3 / 4 / pool_.account_count_; }
 
 void PoolAccount::release(PacketPtr packet, size_t packet_size) {
   if (!packet) return;

@@ -40,18 +40,20 @@ class PacketPool {
   size_t used_bytes_ = 0;
   size_t peak_bytes_ = 0;
   size_t allocated_bytes_ = 0;
+  size_t account_count_ = 0;
   // Apart from the blocks, which are no longer in the cache when they are released.
   std::array<std::vector<void*>, capacities.size()> free_lists_;
 };
 
-// One consumer's share of a pool. An account may grow only while it is smaller than the pool's free memory, so N
-// greedy accounts get 1 / (N + 1) of the pool each and leave as much for all others. It must outlive its packets.
+// One consumer's share of a pool. Every account is guaranteed an equal part of a reserve. Beyond that it
+// may grow only while it is smaller than the pool's free memory, so N greedy accounts get 1 / (N + 1) of the pool each
+// and leave as much for all others. It must outlive its packets.
 class PoolAccount {
  public:
-  explicit PoolAccount(PacketPool& pool) : pool_(pool) {}
+  explicit PoolAccount(PacketPool& pool) : pool_(pool) { ++pool_.account_count_; }
   PoolAccount(const PoolAccount&) = delete;
   PoolAccount& operator=(const PoolAccount&) = delete;
-  ~PoolAccount() = default;
+  ~PoolAccount() { --pool_.account_count_; }
 
   // Returns an empty packet with a capacity of at least `packet_size`, or null if that would exceed get_limit().
   PacketPtr allocate(size_t packet_size);
@@ -61,8 +63,11 @@ class PoolAccount {
   void release(PacketPtr packet, size_t packet_size);
   // Returns the size to which the account could grow if no other account changed.
   [[nodiscard]] size_t get_limit() const;
+  [[nodiscard]] bool exceeds_guarantee() const { return used_bytes_ > 0 && used_bytes_ > get_guarantee(); }
 
  private:
+  [[nodiscard]] size_t get_guarantee() const;
+
   PacketPool& pool_;
   size_t used_bytes_ = 0;
 };

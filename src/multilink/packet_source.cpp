@@ -103,7 +103,8 @@ void PacketSource::write_deep_data(const Context& context, size_t lead_bytes, st
 }
 
 void PacketSource::cancel_transmission(const Transmission& transmission) {
-  buffer_.repair_piece({.number = transmission.number, .attempt = transmission.attempt, .kind = transmission.kind});
+  buffer_.repair_piece({.number = transmission.number, .attempt = transmission.attempt, .kind = transmission.kind},
+                       RepairCause::timeout);
 }
 
 void PacketSource::write_duplicates(ByteWriter& writer) {

@@ -23,8 +23,8 @@ class PathManager {
   virtual void handle_arrival(Channel& /*channel*/, const ChannelHeader& /*header*/) {}
   // A receipt is overdue on a channel, which is now stalled.
   virtual void handle_timeout(bool /*was_stalled*/, TimePoint /*now*/) {}
-  // A receipt has settled a datagram.
-  virtual void handle_progress() {}
+  // The receipt in the datagram with `header` has settled a datagram.
+  virtual void handle_progress(const ChannelHeader& /*header*/, TimePoint /*now*/) {}
   // Runs the timers that concern all channels, and returns their deadline.
   virtual TimePoint poll(TimePoint /*now*/) { return no_deadline; }
   // These two require an active channel.

@@ -1,6 +1,7 @@
 #include "multilink/path_state.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stackbond {
 namespace {
@@ -38,9 +39,10 @@ void PathState::reset() {
   has_started_relay_ = false;
 }
 
-void PathState::start_term() {
-  if (has_started_relay_) cancel_relay();
-  reset();
+void PathState::restart_port_search(TimePoint now) {
+  if (std::exchange(has_started_relay_, false)) cancel_relay();
+  port_time_ = now;
+  port_change_count_ = 0;
 }
 
 void PathState::start_probing(TimePoint now) {

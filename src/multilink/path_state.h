@@ -10,8 +10,8 @@ class PathState {
  public:
   // The channel works, or starts afresh.
   void reset();
-  // A new term explains the silence that made this episode ask for relayed replies.
-  void start_term();
+  // The silence had its cause at the server. The episode's port changes and its request for relayed replies are void.
+  void restart_port_search(TimePoint now);
   // Starts an episode of probing, unless one is running. The first probe is due at once.
   void start_probing(TimePoint now);
   [[nodiscard]] bool is_probing() const { return start_time_ != no_deadline; }

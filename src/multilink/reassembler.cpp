@@ -93,6 +93,11 @@ void Reassembler::skip_expired_gaps(TimePoint now) {
 
 TimePoint Reassembler::get_deadline() const { return blocked_.empty() ? no_deadline : blocked_.front().deadline; }
 
+bool Reassembler::check_stored_data() {
+  const bool have_packets_advanced = packets_.check_progress();
+  return !payloads_.check_progress() || !have_packets_advanced;
+}
+
 void Reassembler::trim() {
   packets_.slots.trim();
   payloads_.slots.trim();

@@ -36,6 +36,12 @@ class Reassembler {
   void skip_expired_gaps(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const;
   void trim();
+  // Returns whether the peer occupies more than its guaranteed memory.
+  [[nodiscard]] bool exceeds_guarantee() const {
+    return packet_account_.exceeds_guarantee() || payload_account_.exceeds_guarantee();
+  }
+  // Returns whether a packet or a payload that was stored or awaited at the previous call still is.
+  bool check_stored_data();
 
   [[nodiscard]] SequenceNumber get_next_sequence() const { return packets_.begin; }
   // Returns how many bytes of numbered packets, and how many of payloads, the sender may have outstanding.
@@ -48,10 +54,13 @@ class Reassembler {
   struct PacketWindow {
     RingBuffer<PacketPtr> slots;
     uint64_t begin = 0;
+    // The end of the slots at the latest check_stored_data().
+    uint64_t checked_end = 0;
 
     // Requires begin <= number < begin + max_window_packets.
     PacketPtr& get_slot(uint64_t number);
     PacketPtr pop_front();
+    bool check_progress() { return begin >= std::exchange(checked_end, begin + slots.size()); }
     [[nodiscard]] bool is_front_complete() const {
       return !slots.empty() && slots.front() && slots.front()->is_complete();
     }

@@ -84,7 +84,8 @@ std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_b
   for (pending_cursor_ = std::max(pending_cursor_, begin_); pending_count_ > 0; ++pending_cursor_) {
     const Entry& entry = entries_[pending_cursor_ - begin_];
     if (entry.status != Status::pending) continue;
-    if (entry.attempt <= 1 || entry.first_send_time >= abandon_before) return start_transmission(pending_cursor_, now);
+    if (entry.loss_count < abandonment_loss_count || entry.first_send_time >= abandon_before)
+      return start_transmission(pending_cursor_, now);
     set_status(pending_cursor_, Status::abandoned);
   }
   return std::nullopt;
@@ -138,15 +139,18 @@ void SendBuffer::confirm_piece(const Piece& piece) {
   }
 }
 
-void SendBuffer::repair_piece(const Piece& piece) {
+void SendBuffer::repair_piece(const Piece& piece, RepairCause cause) {
   if (piece.kind == Piece::Kind::payload) {
     payloads_.mark_lost(piece);
     return;
   }
   const bool is_binding = piece.kind == Piece::Kind::binding;
   for (SequenceNumber sequence = piece.number; sequence < piece.number + (is_binding ? piece.length : 1); ++sequence) {
-    const Entry* const entry = find_unsettled(sequence);
-    if (entry != nullptr && (is_binding || entry->attempt == piece.attempt)) set_status(sequence, Status::pending);
+    Entry* const entry = find_unsettled(sequence);
+    if (entry == nullptr || entry->status == Status::pending || (!is_binding && entry->attempt != piece.attempt))
+      continue;
+    if (cause == RepairCause::loss && entry->loss_count < abandonment_loss_count) ++entry->loss_count;
+    set_status(sequence, Status::pending);
   }
 }
 

@@ -27,6 +27,9 @@ struct Transmission {
   Piece::Kind kind = Piece::Kind::fragment;
 };
 
+// `loss` means that a receipt has reported a datagram as missing. A timeout may be due to the peer alone.
+enum class RepairCause { loss, timeout };
+
 // What a sender knows about the peer's copy of a preloaded packet.
 enum class PayloadStatus { in_flight, confirmed, lost };
 
@@ -87,8 +90,8 @@ class SendBuffer {
 
   // Numbers `packet` and makes it pending.
   SequenceNumber add_packet(PacketPtr packet);
-  // Starts to send the lowest pending packet. Abandons the second and later repairs of packets first sent before
-  // `abandon_before`: the loss of a first transmission on a slow channel can take that long to show.
+  // Starts to send the lowest pending packet. Abandons those that were lost repeatedly and first sent before
+  // `abandon_before`. A first loss on a slow channel can take that long to show.
   std::optional<Transmission> start_lowest_pending(TimePoint abandon_before, TimePoint now);
   // Starts the lowest unsent packet that follows `lead_bytes` of unsent ones as a payload. It stays pending: with its
   // sequence number it would start the peer's gap timeout for packets that have not left yet. Requires
@@ -104,7 +107,7 @@ class SendBuffer {
 
   void confirm_piece(const Piece& piece);
   // Makes the packets of `piece` pending, unless they have arrived or were sent again.
-  void repair_piece(const Piece& piece);
+  void repair_piece(const Piece& piece, RepairCause cause);
   // The peer has delivered or skipped every packet below `sequence`.
   void advance_peer(SequenceNumber sequence);
   // Requires sequence <= get_range().end.
@@ -129,6 +132,8 @@ class SendBuffer {
  private:
   enum class Status : uint8_t { in_flight, pending, received, abandoned };
 
+  static constexpr uint8_t abandonment_loss_count = 2;
+
   struct Entry {
     PacketPtr packet;
     // In the current term. The backlog that a new term resends can take longer than the repair deadline to leave.
@@ -137,6 +142,8 @@ class SendBuffer {
     uint16_t confirmed_size = 0;
     uint16_t attempt = 0;
     Status status = Status::in_flight;
+    // The attempts that ended with RepairCause::loss, up to abandonment_loss_count.
+    uint8_t loss_count = 0;
     // The packet is in the payload table. From its first attempt on, the peer has the payload and needs only a binding.
     bool has_payload = false;
 

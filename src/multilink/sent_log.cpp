@@ -38,7 +38,7 @@ void SentLog::mark_overdue() {
     if (!record.is_timed()) continue;
     record.is_overdue = true;
     ++overdue_count_;
-    repair_record(record);
+    repair_record(record, RepairCause::timeout);
   }
   first_prompt_ = first_timed_;
   in_flight_bytes_ = 0;
@@ -82,13 +82,13 @@ void SentLog::resolve_record(Record& record, bool is_delivered) {
     if (record.datagram.state_items != 0)
       listener_.confirm_state(record.datagram.state_items, record.datagram.send_time);
   } else if (!record.is_overdue) {
-    repair_record(record);
+    repair_record(record, RepairCause::loss);
   }
 }
 
-void SentLog::repair_record(const Record& record) {
+void SentLog::repair_record(const Record& record, RepairCause cause) {
   for (uint32_t index = 0; index < record.piece_count; ++index) {
-    listener_.repair_piece(pieces_[record.first_piece - pieces_begin_ + index]);
+    listener_.repair_piece(pieces_[record.first_piece - pieces_begin_ + index], cause);
   }
   if (record.datagram.state_items != 0) listener_.repair_state(record.datagram.state_items);
 }

@@ -30,8 +30,8 @@ class SentLogListener {
  public:
   virtual ~SentLogListener() = default;
   virtual void confirm_piece(const Piece& piece) = 0;
-  // The datagram is lost or overdue. A confirmation may still follow.
-  virtual void repair_piece(const Piece& piece) = 0;
+  // A confirmation may still follow.
+  virtual void repair_piece(const Piece& piece, RepairCause cause) = 0;
   virtual void confirm_state(uint8_t state_items, TimePoint send_time) = 0;
   virtual void repair_state(uint8_t state_items) = 0;
 };
@@ -93,7 +93,7 @@ class SentLog {
 
   static bool includes_distance(const ChannelReceipt& receipt, uint64_t distance);
   void resolve_record(Record& record, bool is_delivered);
-  void repair_record(const Record& record);
+  void repair_record(const Record& record, RepairCause cause);
   void remove_resolved_records();
 
   SentLogListener& listener_;

@@ -105,12 +105,15 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
 }
 
 TimePoint OwnedBundle::poll(TimePoint now) {
-  const bool has_handover_work =
-      handover_state_ != HandoverState::none || datagram_count_ >= environment_.options.max_term_datagram_count;
+  const bool has_handover_work = handover_state_ != HandoverState::none || needs_new_term();
   const TimePoint handover_deadline = has_handover_work ? poll_handover(now) : no_deadline;
   if (!link_) return no_deadline;
   const TimePoint link_deadline = link_->poll(now);
   return std::min({link_deadline, handover_deadline, poll_checkpoint(now), poll_idle_timeout(now)});
+}
+
+bool OwnedBundle::needs_new_term() const {
+  return link_ && (datagram_count_ >= environment_.options.max_term_datagram_count || link_->has_expired_data());
 }
 
 TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {

@@ -83,7 +83,7 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] management::OwnedBundle describe(TimePoint now) const;
 
  private:
-  // The steps that end a term without loss, for a planned move or for new traffic keys.
+  // The steps that end a term without loss, for a planned move or for a new term at this owner.
   //   holding    The gateway has been asked to hold the downstream packets.
   //   returning  The queued packets and the last checkpoint are on their way to the gateway.
   //   flushing   The site has not received every other packet yet.
@@ -99,6 +99,8 @@ class OwnedBundle final : private LinkListener {
   void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override { sent_bytes_ += packet.size(); }
 
   void acknowledge_packets(TimePoint now);
+  // The traffic keys are used up, or the site occupies memory with data that cannot be delivered.
+  [[nodiscard]] bool needs_new_term() const;
   TimePoint poll_checkpoint(TimePoint now);
   TimePoint poll_idle_timeout(TimePoint now);
   void release_slot(ChannelIndex channel);

@@ -1,7 +1,5 @@
 // Faults that users have reported against other bonding software. docs/bonding.md lists them.
 
-#include <set>
-
 #include "tests/multilink/link_pair_fixture.h"
 #include "tests/support/full_size.h"
 
@@ -26,16 +24,6 @@ class FieldReportTest : public LinkPairTest {
   // Returns that goodput as a share of the ceiling.
   double measure_share(const std::vector<ChannelModel>& channels, int flow_count, Duration warmup, Duration duration) {
     return measure_flows(channels, flow_count, warmup, duration) / get_goodput_ceiling(channels, Side::owner);
-  }
-
-  // Returns the states that `channel` has at steps of 100 ms during `duration`.
-  std::set<ChannelState> sample_states(ChannelIndex channel, Duration duration) {
-    std::set<ChannelState> states;
-    for (; duration > Duration::zero(); duration -= 100ms) {
-      pair->run_for(100ms);
-      states.insert(get_status(channel).state);
-    }
-    return states;
   }
 
   const ChannelModel leo = make_leo_channel(select_size(7, 70));
@@ -238,7 +226,8 @@ TEST_P(FieldReportTest, AChannelRegainsItsRateAfterEveryCollapseOfADay) {
     flow.set_rate(3);
     pair->run_for(2s);
     path.options.rate_mbps = 0.01;
-    EXPECT_THAT(sample_states(0, 5s), testing::Contains(testing::Ne(ChannelState::up))) << round;
+    pair->run_for(5s);
+    EXPECT_NE(get_status(0).state, ChannelState::up) << round;
     pair->run_for(55s);
     path.options.rate_mbps = 40;
     path.reset_queue(pair->get_time());
@@ -254,10 +243,8 @@ TEST_P(FieldReportTest, AChannelRegainsItsRateAfterEveryCollapseOfADay) {
 TEST_P(FieldReportTest, LeoReconfigurationsLoseNothing) {
   ChannelModel lossy_leo = make_leo_channel(select_size(20, 100));
   lossy_leo.down.loss_percent = lossy_leo.up.loss_percent = 1;
-  EXPECT_GT(measure_share({make_dsl_channel(select_size(5, 25)), lossy_leo}, 1, 8s, 24s), 0.8);
-  EXPECT_THAT(sample_states(1, select_size(1s, 480s)), testing::Not(testing::Contains(ChannelState::down)));
-  // Every few minutes, a burst of losses takes all probes of 250 ms in the idle direction, which changes the port.
-  EXPECT_LE(pair->get_port(1), select_size(1, 10));
+  EXPECT_GT(measure_share({make_dsl_channel(select_size(5, 25)), lossy_leo}, 1, 8s, select_size(24s, 540s)), 0.8);
+  EXPECT_EQ(pair->get_port(1), 1);
   EXPECT_EQ(pair->get_counters(sender).skipped.get_total(), 0);
 }
 

@@ -216,6 +216,18 @@ TEST(IpPacketTest, MarksOnlyEcnCapableIpv6Packets) {
   EXPECT_EQ(packet[1], 0x3f);
 }
 
+TEST(PacketPoolTest, KeepsEveryGuaranteeAfterAccountsHaveFilledUpOneAfterAnother) {
+  PacketPool pool(16 << 20);
+  std::deque<PoolAccount> accounts;
+  for (int count = 0; count < 100; ++count) accounts.emplace_back(pool);
+  std::vector<PacketPtr> packets;
+  for (PoolAccount& account : accounts) {
+    const size_t start_count = packets.size();
+    while (PacketPtr packet = account.allocate(max_packet_size)) packets.push_back(std::move(packet));
+    EXPECT_GE(packets.size() - start_count, 10);
+  }
+}
+
 TEST(PacketPoolTest, LeavesMemoryForANewAccountBesideGreedyOnes) {
   PacketPool pool(4 << 20);
   std::deque<PoolAccount> accounts;

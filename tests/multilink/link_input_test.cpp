@@ -192,6 +192,39 @@ TEST(LinkInputTest, RejectsForgedReplayedAndMalformedDatagramsWithoutEffect) {
   EXPECT_THAT(peer.listener.take_events(), ElementsAre("0:a"));
 }
 
+// Fills the owner's memory with one-byte fragments that can never be delivered.
+void send_undeliverable_fragments(ScriptedLink& peer, bool is_payload) {
+  for (uint64_t number = 1; number < 200; ++number) {
+    peer.receive(peer.seal_datagram(x, [&](ByteWriter& writer) {
+      write_frame(FragmentFrame{.is_payload = is_payload, .number = truncate_number(number), .data = view_bytes("a")},
+                  writer);
+    }));
+  }
+}
+
+TEST(LinkInputTest, UndeliverableDataExpiresWithoutFurtherInput) {
+  for (const bool is_payload : {true, false}) {
+    ScriptedLink peer(LinkRole::owner);
+    send_undeliverable_fragments(peer, is_payload);
+    ASSERT_GT(peer.pool.get_used_bytes(), pool_size / 4);
+    const TimePoint start_time = peer.now;
+    while (!peer.link.owner->has_expired_data() && peer.now < start_time + 60s)
+      peer.link->poll(peer.now = peer.link->get_deadline());
+    EXPECT_THAT(peer.now - start_time, testing::AllOf(testing::Gt(4s), testing::Lt(20s)));
+  }
+}
+
+TEST(LinkInputTest, DataWithinTheGuaranteedMemoryStaysThroughAnOutage) {
+  ScriptedLink peer(LinkRole::owner);
+  peer.receive(peer.seal_fragment(x, 0, 0, "a", false));
+  for (int second = 0; second < 60; ++second) {
+    peer.wait_for(1s);
+    peer.receive(peer.seal_datagram(y, [](ByteWriter&) {}));
+    ASSERT_FALSE(peer.link.owner->has_expired_data());
+  }
+  EXPECT_THAT(peer.receive_fragment(x, 0, 1, "b", true), ElementsAre("0:ab"));
+}
+
 // Writes frames that parse but whose values are small, extreme or arbitrary.
 class RandomFrameWriter {
  public:
@@ -226,7 +259,7 @@ class RandomFrameWriter {
   }
 
   void write_receipt(ByteWriter& writer) {
-    ReceiptFrame receipt{static_cast<uint32_t>(draw_value()), draw_number(), draw_value() << 10};
+    ReceiptFrame receipt{static_cast<uint32_t>(draw_value()), draw_number(), static_cast<size_t>(draw_value() << 10)};
     const auto span = static_cast<uint32_t>(20 + draw_below(300));
     receipt.channels.push_back({static_cast<ChannelIndex>(draw_below(3)),
                                 draw_number(),

@@ -18,7 +18,8 @@ TEST(SendBufferTest, TheRepairDeadlineOfAResentPacketStartsAtItsFirstTransmissio
   buffer.add_packet(std::move(packet));
   const auto send_and_lose = [&](TimePoint now) {
     const std::optional<Transmission> transmission = buffer.start_lowest_pending(now - repair_deadline, now);
-    if (transmission) buffer.repair_piece({.number = transmission->number, .attempt = transmission->attempt});
+    if (transmission)
+      buffer.repair_piece({.number = transmission->number, .attempt = transmission->attempt}, RepairCause::loss);
     return transmission.has_value();
   };
   EXPECT_TRUE(send_and_lose(TimePoint(1s)));
@@ -26,6 +27,21 @@ TEST(SendBufferTest, TheRepairDeadlineOfAResentPacketStartsAtItsFirstTransmissio
   EXPECT_TRUE(send_and_lose(TimePoint(5s)));
   EXPECT_TRUE(send_and_lose(TimePoint(5s + repair_deadline)));
   EXPECT_FALSE(send_and_lose(TimePoint(5001ms + repair_deadline)));
+}
+
+TEST(SendBufferTest, TimeoutsAloneNeverAbandonAPacket) {
+  PacketPool pool(1 << 20);
+  PoolAccount account(pool);
+  PayloadTable payloads;
+  SendBuffer buffer(account, payloads, /*retains_packets=*/true);
+  PacketPtr packet = account.allocate(100);
+  packet->size = 100;
+  buffer.add_packet(std::move(packet));
+  for (TimePoint now(1s); now < TimePoint(10s); now += 300ms) {
+    const std::optional<Transmission> transmission = buffer.start_lowest_pending(now - repair_deadline, now);
+    ASSERT_TRUE(transmission);
+    buffer.repair_piece({.number = transmission->number, .attempt = transmission->attempt}, RepairCause::timeout);
+  }
 }
 
 TEST(SendBufferTest, TheFirstRepairTakesAFastChannelEvenAfterTheDeadline) {
@@ -40,7 +56,7 @@ TEST(SendBufferTest, TheFirstRepairTakesAFastChannelEvenAfterTheDeadline) {
   }
   ASSERT_TRUE(buffer.has_pending_behind(0));
   const Transmission lost = buffer.start_lowest_pending(distant_past, TimePoint(1s)).value();
-  buffer.repair_piece({.number = lost.number, .attempt = lost.attempt});
+  buffer.repair_piece({.number = lost.number, .attempt = lost.attempt}, RepairCause::loss);
   EXPECT_FALSE(buffer.has_pending_behind(0));
   const TimePoint now(1100ms + repair_deadline);
   EXPECT_EQ(buffer.start_lowest_pending(now - repair_deadline, now).value().number, lost.number);
