@@ -8,6 +8,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 option(STACKBOND_AGENT_ONLY "Build only the site agent, which needs neither gRPC nor Protocol Buffers" OFF)
+option(STACKBOND_STATIC "Link the agent statically; needs STACKBOND_AGENT_ONLY and cmake/cross.cmake" OFF)
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)

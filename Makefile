@@ -14,7 +14,7 @@ SCENARIO_DIRECTORY ?= ../shared/scenarios
 PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h')
 PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py) bench/scale_runs
-SHELL_SOURCES = .ci/run $(wildcard tools/*.sh model/*.sh packaging/*.sh packaging/debian/*.in tests/*/*.sh)
+SHELL_SOURCES = .ci/run $(wildcard tools/*.sh model/*.sh packaging/*.sh packaging/debian/*.in packaging/openwrt/* tests/*/*.sh)
 SUDO = $(shell [ "$$(id -u)" = 0 ] || command -v sudo)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=lld -DSTACKBOND_PRECOMPILE_HEADERS=ON
 CONFIGURE_AGENT = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_BUILD_TYPE=Release -DSTACKBOND_AGENT_ONLY=ON
@@ -26,14 +26,15 @@ REAL_TIME_LABELS = etcd|end_to_end
 UNSANITIZED_LABELS = end_to_end|model|packaging
 # The test programs of `make test-threads`.
 THREADED_TESTS = net daemons deployment etcd monitoring end_to_end
+STATIC_ARCHITECTURES = amd64 arm64 armhf
 
 # Usage: $(call create_packages,BUILD_DIRECTORY)
 create_packages = cpack --config $(1)/CPackConfig.cmake -B $(1)/packages && mkdir -p build/packages && \
   cp $(1)/packages/*.deb build/packages/
 
-.PHONY: build install package agent agent-arm64 demo bench test lint format test-release test-sanitized test-threads \
+.PHONY: build install package agent agent-arm64 agent-static demo bench test lint format test-release test-sanitized test-threads \
   test-arm64 fuzz check-release check-sanitized check-release-real-time check-sanitized-real-time configure-release \
-  configure-arm64 clean
+  configure-arm64 test-virtual-machines clean
 
 build: configure-release
 	cmake --build build/release --parallel $(JOBS) --target $(PROGRAMS)
@@ -55,6 +56,16 @@ agent:
 agent-arm64: configure-arm64
 	cmake --build build/arm64 --parallel $(JOBS) --target installed_files
 	$(call create_packages,build/arm64)
+
+agent-static: $(STATIC_ARCHITECTURES:%=agent-static-%)
+
+agent-static-%:
+	tools/install_packages.sh agent cross
+	tools/create_sysroot.sh $* sysroot build/sysroot-$*
+	$(CONFIGURE_AGENT) -B build/static-$* --toolchain cmake/cross.cmake -DSTACKBOND_ARCHITECTURE=$* -DSTACKBOND_STATIC=ON \
+	  -DSTACKBOND_UNITY_BUILD=all
+	cmake --build build/static-$* --parallel $(JOBS) --target static_archive
+	mkdir -p build/packages && cp build/static-$*/stackbond-agent-$*.tar.gz build/packages/
 
 demo: build
 	tools/install_packages.sh demo
@@ -142,14 +153,20 @@ test-arm64: configure-arm64
 	cmake --build build/arm64 --parallel $(JOBS)
 	$(CTEST) --test-dir build/arm64 --parallel $(JOBS)
 
+test-virtual-machines: package agent-static
+	tools/install_packages.sh demo test virtual-machines
+	for name in $(STATIC_ARCHITECTURES); do tools/create_sysroot.sh $$name guest build/guest-$$name && \
+	  cmake --build build/static-$$name --parallel $(JOBS) && $(CTEST) --test-dir build/static-$$name --parallel $(JOBS) || exit; done
+	$(SUDO) env STACKBOND_PACKAGE_DIRECTORY=build/packages /usr/bin/python3 -B tests/installation/virtual_machine_test.py
+
 configure-release:
 	tools/install_packages.sh agent build
 	$(CONFIGURE) -B build/release -DCMAKE_BUILD_TYPE=Release -DSTACKBOND_UNITY_BUILD=tests
 
 configure-arm64:
-	tools/install_packages.sh agent arm64 package
-	tools/create_arm64_sysroot.sh build/arm64-sysroot
-	$(CONFIGURE_AGENT) -B build/arm64 --toolchain cmake/arm64.cmake
+	tools/install_packages.sh agent cross package
+	tools/create_sysroot.sh arm64 sysroot build/sysroot-arm64
+	$(CONFIGURE_AGENT) -B build/arm64 --toolchain cmake/cross.cmake -DSTACKBOND_ARCHITECTURE=arm64
 
 clean:
 	rm -rf build

@@ -1,6 +1,18 @@
 # Installation rules. Each component becomes one Debian package.
 include(GNUInstallDirs)
 
+# A static agent is an archive to unpack in a router's root directory.
+if(STACKBOND_STATIC)
+  add_custom_target(static_archive
+    COMMAND tar --create --gzip --owner=0 --group=0 --mode=755
+      --file ${PROJECT_BINARY_DIR}/stackbond-agent-${STACKBOND_ARCHITECTURE}.tar.gz
+      --transform s,^bin,usr/bin, --directory ${PROJECT_BINARY_DIR} bin/stackbond-agent
+      --transform s,^openwrt,etc/init.d, --directory ${CMAKE_CURRENT_SOURCE_DIR} openwrt/stackbond-agent
+    DEPENDS stackbond-agent
+    VERBATIM)
+  return()
+endif()
+
 set(STACKBOND_UNIT_DIRECTORY lib/systemd/system CACHE STRING "Where systemd units are installed")
 set(example_directory ${CMAKE_INSTALL_DATADIR}/stackbond/examples)
 set(package_components "")
@@ -35,20 +47,28 @@ This package has ${program}, which ${summary}." PARENT_SCOPE)
   set(package_components ${package_components} ${component} PARENT_SCOPE)
 endfunction()
 
-# Installs the systemd unit, the example file and the maintainer scripts of the daemon stackbond-<component>.
-function(stackbond_add_service component)
-  set(directory ${CMAKE_CURRENT_BINARY_DIR}/${component})
+function(stackbond_add_unit component unit)
   file(READ systemd/hardening.conf hardening)
-  configure_file(systemd/stackbond-${component}.service.in ${directory}/stackbond-${component}.service @ONLY)
-  install(FILES ${directory}/stackbond-${component}.service DESTINATION ${STACKBOND_UNIT_DIRECTORY} COMPONENT ${component})
-  install(FILES examples/${component}.toml DESTINATION ${example_directory} COMPONENT ${component})
+  configure_file(systemd/${unit}.in ${unit} @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit} DESTINATION ${STACKBOND_UNIT_DIRECTORY} COMPONENT ${component})
+endfunction()
+
+# The scripts create the user stackbond, and stop `service` when the package is removed.
+function(stackbond_add_maintainer_scripts component service)
   foreach(script postinst prerm postrm)
-    configure_file(debian/${script}.in ${directory}/${script} @ONLY)
-    list(APPEND scripts ${directory}/${script})
+    configure_file(debian/${script}.in ${component}/${script} @ONLY)
+    list(APPEND scripts ${CMAKE_CURRENT_BINARY_DIR}/${component}/${script})
   endforeach()
   string(TOUPPER ${component} name)
   set(CPACK_DEBIAN_${name}_PACKAGE_CONTROL_EXTRA ${scripts} PARENT_SCOPE)
 endfunction()
+
+# Installs the systemd unit, the example file and the maintainer scripts of the daemon stackbond-<component>.
+macro(stackbond_add_service component)
+  stackbond_add_unit(${component} stackbond-${component}.service)
+  stackbond_add_maintainer_scripts(${component} stackbond-${component})
+  install(FILES examples/${component}.toml DESTINATION ${example_directory} COMPONENT ${component})
+endmacro()
 
 add_custom_target(installed_files)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/hardening.conf)
@@ -64,7 +84,7 @@ if(NOT STACKBOND_AGENT_ONLY)
     DEPENDS adduser iproute2 procps RECOMMENDS stackbond-cli bird2)
   stackbond_add_package(ledger stackbond-ledger 8 "runs one etcd member of the ledger"
     DEPENDS adduser "etcd-server (>= 3.4.21)" RECOMMENDS stackbond-cli)
-  stackbond_add_package(cli stackbondctl 1 "sets up, provisions and inspects a group")
+  stackbond_add_package(cli stackbondctl 1 "sets up, provisions and inspects a group" DEPENDS adduser)
   stackbond_add_package(lab stackbond-lab 1 "tests a whole deployment on one machine"
     DEPENDS "stackbond-server ${same_version}" "stackbond-gateway ${same_version}" "stackbond-agent ${same_version}"
       "stackbond-cli ${same_version}" etcd-client etcd-server iperf3 iproute2 iputils-ping nftables)
@@ -72,11 +92,10 @@ if(NOT STACKBOND_AGENT_ONLY)
     stackbond_add_service(${component})
   endforeach()
 
-  foreach(unit stackbond-backup.service stackbond-backup.timer)
-    file(READ systemd/hardening.conf hardening)
-    configure_file(systemd/${unit}.in ${unit} @ONLY)
-    install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit} DESTINATION ${STACKBOND_UNIT_DIRECTORY} COMPONENT ledger)
-  endforeach()
+  stackbond_add_unit(ledger stackbond-backup.service)
+  stackbond_add_unit(ledger stackbond-backup.timer)
+  stackbond_add_unit(cli stackbond-web.service)
+  stackbond_add_maintainer_scripts(cli stackbond-web)
   install(FILES examples/group.toml examples/ctl.toml DESTINATION ${example_directory} COMPONENT cli)
   install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/stackbond COMPONENT cli OPTIONAL)
   install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/stackbond-cli COMPONENT cli)

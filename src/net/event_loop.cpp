@@ -9,6 +9,8 @@
 #include <span>
 #include <thread>
 
+#include "net/native_time.h"
+
 namespace stackbond {
 namespace {
 
@@ -17,8 +19,7 @@ constexpr int max_event_count = 64;
 timespec get_timeout(TimePoint deadline) {
   constexpr Duration max_timeout = 3600s;
   const TimePoint now = read_monotonic_clock();
-  const int64_t microseconds = (std::clamp(deadline, now, now + max_timeout) - now).count();
-  return {.tv_sec = microseconds / 1'000'000, .tv_nsec = microseconds % 1'000'000 * 1000};
+  return to_timespec(std::clamp(deadline, now, now + max_timeout) - now);
 }
 
 }  // namespace

@@ -8,6 +8,8 @@
 #include <cstddef>
 #include <cstdlib>
 
+#include "net/native_time.h"
+
 namespace stackbond {
 namespace {
 
@@ -32,8 +34,7 @@ ServiceNotifier::ServiceNotifier(EventLoop& loop) : loop_(loop) {
   const char* timeout_text = std::getenv("WATCHDOG_USEC");
   uint64_t timeout_us = 0;
   if (timeout_text == nullptr || !absl::SimpleAtoi(timeout_text, &timeout_us)) return;
-  const auto interval_us = static_cast<int64_t>(timeout_us / keepalives_per_timeout);
-  const timespec interval{.tv_sec = interval_us / 1'000'000, .tv_nsec = interval_us % 1'000'000 * 1000};
+  const timespec interval = to_timespec(Duration(timeout_us / keepalives_per_timeout));
   const itimerspec schedule{.it_interval = interval, .it_value = interval};
   timer_ = FileDescriptor(
       check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "cannot create a timerfd"));

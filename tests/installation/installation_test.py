@@ -1,7 +1,10 @@
 """Installs the Debian packages by the commands of the two guides, and then damages the ledger."""
 
+import re
+
 from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
-from virtual_network import CORE_NAMES, INTERNET_ADDRESS, wait_until
+from numbered_stream import PAYLOAD_SIZE
+from virtual_network import CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, connect_hosts, wait_until
 
 LEDGER_DIRECTORY = "/var/lib/stackbond-ledger"
 
@@ -64,6 +67,8 @@ class AnycastGuideTest(DeploymentTest):
             host.run_script(f"""cp /usr/share/stackbond/examples/{name}.toml /etc/stackbond/example.toml
                                 stackbond-{name} --check --config /etc/stackbond/example.toml""")
             wait_until(f"a keepalive of the {name}", lambda: "WATCHDOG=1" in host.read_log(f"stackbond-{name}"))
+        self.core.run_script("""systemctl start stackbond-web
+                                curl --fail --retry 30 --retry-delay 1 --retry-connrefused http://127.0.0.1:4706/""")
         self.assertNotIn("CAP_", self.core.read_log("stackbond-server") + self.core.read_log("stackbond-gateway"))
         self.core.run_script("stackbondctl init /usr/share/stackbond/examples/group.toml --output-directory example")
         self.core.run_script("systemctl start stackbond-backup; test -s /var/lib/stackbond-backup/day-*")
@@ -75,6 +80,30 @@ class AnycastGuideTest(DeploymentTest):
             COMP_WORDS=(stackbondctl ledger b) COMP_CWORD=2
             _stackbond_complete stackbondctl b
             echo "${COMPREPLY[@]}" """), "backup bootstrap\n")
+
+
+class SiteRouterTest(DeploymentTest):
+    def test_lan_reaches_the_internet_and_is_not_reachable(self) -> None:
+        self.deploy_group()
+        bundle = self.read_bundles()["farm"]
+        lan_host = self.network.add_host("lan")
+        connect_hosts(self.site, "lan0", lan_host, "eth0")
+        self.site.run_script("ip address add 192.168.1.1/24 dev lan0")
+        lan_host.run_script("ip address add 192.168.1.2/24 dev eth0; ip route add default via 192.168.1.1")
+        block, = read_guide_blocks("site-router.md", "Connecting the LAN")
+        self.run_blocks([re.sub("prefix=.*", f"prefix={bundle['ipv6_prefix']}", block)])
+        wait_until("a router advertisement", lambda: lan_host.run_script("ip -6 route show default"))
+        lan_address = lan_host.run_script("ip -6 -brief address show scope global").split()[2].partition("/")[0]
+
+        for source, destination, expected_source in (("192.168.1.2", INTERNET_ADDRESS, bundle["address"]),
+                                                     (lan_address, INTERNET_IPV6_ADDRESS, lan_address)):
+            lan_host.run_script(f"ping -c 1 -w 30 -M do -s {PAYLOAD_SIZE} {destination}")
+            with lan_host.open_udp_socket(source) as client, self.internet.open_udp_socket(destination) as server:
+                server.settimeout(30)
+                client.sendto(b"request", server.getsockname())
+                self.assertEqual(server.recvfrom(100)[1][0], expected_source)
+        self.internet.run_script(f"ping -c 1 -w 30 {bundle['address']}")
+        self.assertNotEqual(self.internet.try_script(f"ping -c 1 -W 1 {lan_address}").returncode, 0)
 
 
 class DnsGuideTest(DeploymentTest):

@@ -42,12 +42,15 @@ class Host:
     def stop_host(self) -> None:
         self.process.communicate()
 
+    def make_command(self, script: str) -> list[str]:
+        return ["nsenter", f"--target={self.process.pid}", "--net", "--mount", "--uts",
+                f"--pid={self.namespace_directory}/pid_for_children", "env", "--ignore-environment",
+                "PATH=/usr/local/bin:/usr/sbin:/usr/bin", "HOME=/root", "bash", "-euo", "pipefail", "-c",
+                f"cd\n{script}"]
+
     def try_script(self, script: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(
-            ["nsenter", f"--target={self.process.pid}", "--net", "--mount", "--uts",
-             f"--pid={self.namespace_directory}/pid_for_children", "bash", "-euo", "pipefail", "-c", f"cd\n{script}"],
-            env={"PATH": "/usr/local/bin:/usr/sbin:/usr/bin", "HOME": "/root"}, stdin=subprocess.DEVNULL,
-            capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+        return subprocess.run(self.make_command(script), stdin=subprocess.DEVNULL, capture_output=True, text=True,
+                              timeout=COMMAND_TIMEOUT_S)
 
     def run_script(self, script: str) -> str:
         result = self.try_script(script)

@@ -1,0 +1,120 @@
+"""Runs a test host on Debian's kernel under QEMU. tools/create_sysroot.sh unpacks the kernel and BusyBox."""
+
+import json
+import subprocess
+import threading
+from pathlib import Path
+
+from virtual_network import COMMAND_TIMEOUT_S, Host
+
+BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
+# The emulator and the kernel's console, by Debian architecture.
+MACHINES = {"amd64": ("qemu-system-x86_64 -cpu max", "ttyS0"),
+            "arm64": ("qemu-system-aarch64 -machine virt -cpu cortex-a53", "ttyAMA0"),
+            "armhf": ("qemu-system-arm -machine virt,highmem=off -cpu cortex-a7", "ttyAMA0")}
+BOOT_MODULES = "virtio_pci virtio_net 9pnet_virtio 9p"
+
+# The root directory has only BusyBox. The host's files, and the other kernel modules, are in /host.
+INIT_SCRIPT = """#!/bin/busybox sh
+/bin/busybox mkdir -p /sbin /usr/bin /usr/sbin /etc /proc /sys /host /root /lib
+/bin/busybox --install -s
+for module in $(cat /modules/order); do insmod /modules/$module; done
+mount -t 9p -o msize=262144,cache=mmap host /host
+mount --bind /host/root /root
+ln -s /host/mnt/lib/modules /lib/modules
+mount -t tmpfs run /host/run
+for root in / /host/; do
+  mount -t proc proc ${root}proc; mount -t sysfs sys ${root}sys; mount -t devtmpfs dev ${root}dev
+done
+modprobe tun
+chmod 666 /dev/net/tun
+stty -echo
+echo exit_status=0
+while read -r command; do $command </dev/null >/root/stdout 2>/root/stderr; echo exit_status=$?; done
+"""
+
+
+class VirtualMachine(Host):
+    """Takes over the interfaces, addresses and default routes of `host`.
+
+    With `uses_host_files`, scripts run in the host's Debian system. Otherwise they run in a BusyBox root.
+    """
+
+    def __init__(self, host: Host, architecture: str, uses_host_files: bool, memory_mib: int) -> None:
+        self.name, self.home, self.process = host.name, host.home, host.process
+        self.shell = "chroot /host env PATH=/usr/local/bin:/usr/sbin:/usr/bin bash" if uses_host_files else "sh"
+        create_initial_ramdisk(host, BUILD_DIRECTORY / f"guest-{architecture}")
+        emulator, console = MACHINES[architecture]
+        interface_options, network_script = move_interfaces_to_taps(host)
+        self.emulator = subprocess.Popen(host.make_command(f"""
+            exec {emulator} -m {memory_mib} -smp 2 -nodefaults -nographic -serial stdio -no-reboot \
+              -kernel kernel -initrd ramdisk.cpio -append 'console={console} loglevel=1 panic=-1' \
+              -virtfs local,path=/,mount_tag=host,security_model=passthrough,multidevs=remap {interface_options}"""),
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.read_exit_status()
+        self.run_script(network_script)
+
+    def stop_host(self) -> None:
+        super().stop_host()
+        self.emulator.communicate()
+
+    def read_exit_status(self) -> int:
+        assert self.emulator.stdout and self.process.stdin
+        # Closing the host's input ends all its processes.
+        timeout = threading.Timer(COMMAND_TIMEOUT_S, self.process.stdin.close)
+        timeout.start()
+        try:
+            for line in self.emulator.stdout:
+                if "exit_status=" in line:
+                    return int(line.rpartition("=")[2])
+                print(line, end="")
+        finally:
+            timeout.cancel()
+        raise AssertionError(f"the virtual machine {self.name} has ended")
+
+    def try_script(self, script: str) -> subprocess.CompletedProcess[str]:
+        (self.home / "script").write_text(f"set -euo pipefail\ncd /root\n{script}\n")
+        print(self.shell, "/root/script", file=self.emulator.stdin, flush=True)
+        exit_status = self.read_exit_status()
+        return subprocess.CompletedProcess(script, exit_status, (self.home / "stdout").read_text(),
+                                           (self.home / "stderr").read_text())
+
+
+def create_initial_ramdisk(host: Host, guest_directory: Path) -> None:
+    (host.home / "init").write_text(INIT_SCRIPT)
+    host.run_script(f"""
+        mount --bind {guest_directory} /mnt
+        release=$(ls -v /mnt/lib/modules | tail -n 1)
+        ln -s "/mnt/boot/vmlinuz-$release" kernel
+        [ -e "/mnt/lib/modules/$release/modules.dep" ] || depmod --basedir /mnt "$release"
+        mkdir -p ramdisk/{{bin,dev,modules}}
+        install init ramdisk/
+        cp /mnt/bin/busybox ramdisk/bin/
+        modprobe --dirname /mnt --set-version "$release" --show-depends --all {BOOT_MODULES} |
+          awk '$1 == "insmod" && !seen[$2]++ {{ print $2 }}' | while read -r path; do
+          cp "$path" ramdisk/modules/
+          basename "$path" >> ramdisk/modules/order
+        done
+        (cd ramdisk; find . | cpio --create --format newc) > ramdisk.cpio""")
+
+
+def move_interfaces_to_taps(host: Host) -> tuple[str, str]:
+    """Bridges each interface to a TAP device. Returns QEMU's options, and the guest's network configuration."""
+    options, commands = [], ["ip link set lo up"]
+    routes = [route for family in "46" for route in json.loads(host.run_script(f"ip -j -{family} route show default"))]
+    for index, interface in enumerate(json.loads(host.run_script("ip -j address show type veth"))):
+        name, mtu = interface["ifname"], interface["mtu"]
+        guest_address = "02:00" + interface["address"][5:]
+        host.run_script(f"""
+            ip address flush dev {name}
+            ip link add bridge{index} up type bridge mcast_snooping 0
+            ip tuntap add tap{index} mode tap
+            for port in {name} tap{index}; do ip link set $port up mtu {mtu} master bridge{index}; done""")
+        options.append(f"-netdev tap,id=net{index},ifname=tap{index},script=no,downscript=no "
+                       f"-device virtio-net-pci,netdev=net{index},romfile=,mac={guest_address}")
+        commands += [f"ip link set eth{index} name {name}", f"echo 0 > /proc/sys/net/ipv6/conf/{name}/accept_dad",
+                     f"ip link set {name} mtu {mtu} up"]
+        commands += [f"ip address add {address['local']}/{address['prefixlen']} dev {name}"
+                     for address in interface["addr_info"] if address["scope"] == "global"]
+    commands += [f"ip route add default via {route['gateway']} metric {route.get('metric', 0)}" for route in routes]
+    return " ".join(options), "\n".join(commands)

@@ -1,0 +1,79 @@
+"""The tests that need Debian's kernel or another architecture. `make test-virtual-machines` runs them."""
+
+import hashlib
+import random
+import re
+import shutil
+
+from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
+from virtual_machine import VirtualMachine
+from virtual_network import CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, Host, wait_until
+
+DOWNLOAD_SIZE = 8 << 20
+UPLOAD_SIZE = 2 << 20
+
+# Debian has no procd. These functions start the command of the init script once.
+PROCD_FUNCTIONS = """
+procd_open_instance() { :; }
+procd_set_param() { if [ "$1" = command ]; then shift; command=$*; fi; }
+procd_close_instance() { $command >stackbond-agent.log 2>&1 & }
+"""
+
+
+class VirtualMachineTest(DeploymentTest):
+    def boot_machine(self, name: str, architecture: str, uses_host_files: bool, memory_mib: int) -> Host:
+        self.hosts[name] = VirtualMachine(self.hosts[name], architecture, uses_host_files, memory_mib)
+        print(self.hosts[name].run_script("uname -a"), end="")
+        return self.hosts[name]
+
+    def start_web_server(self) -> None:
+        self.content = random.Random(1).randbytes(DOWNLOAD_SIZE)
+        (self.internet.home / "content").write_bytes(self.content)
+        self.internet.run_script("busybox httpd -p 80 -h /root")
+
+    def check_transfers(self, site: Host) -> None:
+        """Expects exact TCP transfers in both directions and address families."""
+        for address, url_host in (INTERNET_ADDRESS,) * 2, (INTERNET_IPV6_ADDRESS, f"[{INTERNET_IPV6_ADDRESS}]"):
+            digest = site.run_script(f"busybox wget -q -O - http://{url_host}/content | sha256sum")
+            self.assertEqual(digest.split()[0], hashlib.sha256(self.content).hexdigest())
+            self.internet.run_script("rm -f upload; sleep 100 2>&- | busybox nc -l -p 81 >upload 2>&1 &")
+            (site.home / "upload").write_bytes(self.content[:UPLOAD_SIZE])
+            site.run_script(f"busybox nc {address} 81 <upload")
+            self.assertEqual((self.internet.home / "upload").read_bytes(), self.content[:UPLOAD_SIZE])
+
+
+class StaticAgentTest(VirtualMachineTest):
+    def check_agent(self, architecture: str) -> None:
+        self.run_blocks(read_guide_blocks("deployment.md", "[1-5]") + read_guide_blocks("deployment.md", "6")[:1])
+        self.internet.run_script("dnsmasq --no-resolv --host-record=bond.example.net,192.0.2.1,2001:db8::1")
+        self.start_web_server()
+        shutil.copy(self.network.package_directory / f"stackbond-agent-{architecture}.tar.gz", self.site.home)
+        self.site = self.boot_machine("site", architecture, uses_host_files=False, memory_mib=128)
+        self.site.run_script("""echo nameserver 172.16.2.1 > /etc/resolv.conf
+                                sed -i s/192.0.2.1/bond.example.net/ stackbond-files/agent.toml""")
+        block, = read_guide_blocks("site-router.md", "Small routers")
+        self.site.run_script(re.sub(r"^(opkg|/etc/init.d/).*\n", "", block, flags=re.MULTILINE))
+        self.site.run_script(f"{PROCD_FUNCTIONS}\n. /etc/init.d/stackbond-agent\nstart_service")
+        wait_until("both channels are up", lambda: "connected" in self.site.try_script("stackbond-agent status").stdout)
+        memory_script = "grep -E 'VmRSS|VmHWM' /proc/$(pidof stackbond-agent)/status | xargs"
+        print(f"{architecture}, idle:", self.site.run_script(memory_script), end="")
+        self.check_transfers(self.site)
+        print(f"{architecture}, after the transfers:", self.site.run_script(memory_script), end="")
+
+        owner = self.read_bundles()["farm"]["owner"]
+        self.hosts[owner].run_script("systemctl kill stackbond-server")
+        self.site.run_script("ip link set wan1 down")
+        self.check_transfers(self.site)
+
+    def test_amd64(self) -> None:
+        self.check_agent("amd64")
+
+    def test_arm64(self) -> None:
+        self.check_agent("arm64")
+
+    def test_armhf(self) -> None:
+        self.check_agent("armhf")
+
+
+if __name__ == "__main__":
+    run_tests()
