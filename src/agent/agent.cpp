@@ -38,7 +38,27 @@ TimePoint Agent::Impl::poll(TimePoint now) {
   for (ChannelIndex index = 0; index < channels_.size(); ++index) {
     deadline = std::min(deadline, poll_channel(index, now));
   }
-  return session_ ? std::min(deadline, session_->link.poll(now)) : deadline;
+  return session_ ? std::min(deadline, poll_link(now)) : deadline;
+}
+
+TimePoint Agent::Impl::poll_link(TimePoint now) {
+  AgentLink& link = session_->link;
+  TimePoint deadline = link.poll(now);
+  if (const auto round = session_->stall_reporter.poll(link.get_stall_start_time(), now)) {
+    // The probes go first, so that their answers precede the replies to the reports.
+    for (ChannelIndex index = 0; index < channels_.size(); ++index) link.request_probe(index);
+    deadline = link.poll(now);
+    ChannelHeader header{.owner = session_->owner,
+                         .bundle_id = options_.bundle_id,
+                         .epoch = session_->term->epoch,
+                         .claim_tag = static_cast<uint8_t>(session_->term->claim_index),
+                         .datagram_number = round->number};
+    for (; header.channel < channels_.size(); ++header.channel) {
+      if (channels_[header.channel].state == JoinState::joined || channels_[header.channel].state == JoinState::joining)
+        send_datagram(header.channel, seal_stall_report(header, round->report, session_->keys.secret));
+    }
+  }
+  return std::min(deadline, session_->stall_reporter.get_deadline());
 }
 
 void Agent::Impl::prefetch_state(LinkAccess access, int level) const {
@@ -89,6 +109,7 @@ void Agent::Impl::end_session() {
 
 void Agent::Impl::start_term(const Announcement& announcement, TimePoint now) {
   session_->term = announcement.term;
+  session_->owner = announcement.owner;
   session_->link.start_term({.bundle_id = options_.bundle_id,
                              .owner = announcement.owner,
                              .term = announcement.term,

@@ -45,6 +45,8 @@ class AgentListener : public LinkListener {
   virtual void handle_join_started(ChannelIndex /*channel*/) {}
   virtual void handle_join_accepted(ChannelIndex /*channel*/) {}
   virtual void handle_join_refused(ChannelIndex /*channel*/, RefusalReason /*reason*/, Duration /*retry_delay*/) {}
+  // The session has no service, and the group has said why the bundle gets no other owner. The agent keeps asking.
+  virtual void handle_resumption_refused(RefusalReason /*reason*/) {}
 };
 
 // The protocol logic of a site: it joins, follows the bundle from owner to owner, and carries packets through a link.

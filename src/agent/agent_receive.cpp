@@ -28,6 +28,7 @@ std::optional<DropReason> Agent::Impl::dispatch_datagram(ChannelIndex index, con
   if (!session_->term || !header.matches_term(*session_->term)) return DropReason::stale_term;
   if (header.channel != index) return DropReason::malformed;
   if (header.type == DatagramType::channel_refusal) return handle_channel_refusal(header, datagram, now);
+  if (header.type == DatagramType::stall_reply) return handle_stall_reply(header, datagram, now);
   if (header.type != DatagramType::data) return DropReason::malformed;
   const ReceiveResult result = session_->link.handle_datagram(header, datagram, now);
   if (!result.drop_reason) accept_channel(index, now);
@@ -133,7 +134,17 @@ void Agent::Impl::handle_refusal(ChannelIndex index, const Refusal& refusal, Tim
     refuse_channel(index, refusal, now);
   } else if (session_ && handshake_) {
     next_rejoin_time_ = now + draw_retry_delay(refusal);
+    if (refusal.reason != RefusalReason::timeout) listener_.handle_resumption_refused(refusal.reason);
   }
+}
+
+std::optional<DropReason> Agent::Impl::handle_stall_reply(const ChannelHeader& header, ByteView datagram,
+                                                          TimePoint now) {
+  const auto reply = open_stall_reply(datagram, session_->keys.secret);
+  if (!reply) return DropReason::forged;
+  if (!session_->stall_reporter.handle_reply(header.datagram_number, *reply, now)) return DropReason::replayed;
+  if (reply->refusal_reason) listener_.handle_resumption_refused(*reply->refusal_reason);
+  return std::nullopt;
 }
 
 std::optional<DropReason> Agent::Impl::handle_channel_refusal(const ChannelHeader& header, ByteView datagram,

@@ -4,6 +4,7 @@
 // join requests, confirmations and retries.
 
 #include "agent/agent.h"
+#include "agent/stall_reporter.h"
 #include "multilink/agent_link.h"
 #include "wire/handshake.h"
 
@@ -72,6 +73,8 @@ class Agent::Impl {
     // Of the pending session that this one replaced. The answers to its request may be on their way on a slow channel.
     std::unique_ptr<NoiseInitiator> replaced_handshake;
     std::optional<Term> term;
+    ServerId owner{};
+    StallReporter stall_reporter;
     AgentLink link;
   };
 
@@ -82,6 +85,7 @@ class Agent::Impl {
   void start_term(const Announcement& announcement, TimePoint now);
   void open_channel(ChannelIndex index, TimePoint now);
   TimePoint poll_lease(TimePoint now);
+  TimePoint poll_link(TimePoint now);
 
   // agent_receive.cpp
   std::optional<DropReason> dispatch_datagram(ChannelIndex index, const ChannelHeader& header, ByteView datagram,
@@ -96,6 +100,7 @@ class Agent::Impl {
   std::optional<DropReason> handle_announcement(ChannelIndex index, ByteView datagram, TimePoint now);
   void handle_refusal(ChannelIndex index, const Refusal& refusal, TimePoint now);
   std::optional<DropReason> handle_channel_refusal(const ChannelHeader& header, ByteView datagram, TimePoint now);
+  std::optional<DropReason> handle_stall_reply(const ChannelHeader& header, ByteView datagram, TimePoint now);
 
   // agent_dial.cpp
   void accept_channel(ChannelIndex index, TimePoint now);

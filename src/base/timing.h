@@ -23,6 +23,10 @@ inline constexpr Duration progress_timeout = silence_timeout + heartbeat_interva
 inline constexpr Duration commit_timeout = 20 * heartbeat_interval;
 // A bundle that has made no progress for this long moves to another owner.
 inline constexpr Duration stall_timeout = resume_limit / 3;
+// Reports of such a stall are repeated at this interval.
+inline constexpr Duration stall_report_interval = stall_timeout / 4;
+// An agent notices a stall about one report interval late, so its report counts from this duration on.
+inline constexpr Duration min_reported_stall = stall_timeout - stall_report_interval;
 // Under overload, silence_timeout and stall_timeout grow by at most this.
 inline constexpr Duration max_overload_extension = resume_limit / 2;
 

@@ -16,7 +16,7 @@ namespace stackbond {
 
 STACKBOND_NAMED_ENUM(ControlCounter, control_messages_sent, heartbeat_messages_sent, bid_rounds, auctions_won,
                      awards_declined, commit_conflicts, sessions_replaced, bundles_fenced, bundles_released,
-                     bundles_resigned, evictions_committed, own_evictions, channel_moves, moves_completed,
+                     stall_moves, own_demotions, evictions_committed, own_evictions, channel_moves, moves_completed,
                      moves_cancelled);
 
 // What the components of a control thread share.
@@ -43,6 +43,8 @@ class ControlContext {
   const ServerId self_id;
   RandomSource& random;
   TimePoint now;
+  // How much longer the timeouts of failure detection are, because heartbeats or this thread are slow.
+  Duration overload_extension{};
   Counters<ControlCounter> counters;
   Counters<DropReason> drops;
   EpochLog epoch_log;

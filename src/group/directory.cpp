@@ -52,7 +52,7 @@ void Directory::handle_update(const WatchUpdate& update) {
   bidder_count_ = 0;
   for (const auto& [server_id, member] : members_) {
     if (member.is_active()) active_ids_.push_back(server_id);
-    if (SeedBid::parse(member.record.seed_bid()).value_or(SeedBid()).get_value()) ++bidder_count_;
+    if (member.seed) ++bidder_count_;
   }
   is_loaded_ = true;
   has_changed_ = true;
@@ -79,7 +79,8 @@ void Directory::apply_member(ServerId server_id, const KeyValue& entry) {
     spdlog::error("ignoring a malformed member record key={}", entry.key);
     return;
   }
-  members_[server_id] = {std::move(record), entry.revision, *control_address, *tunnel_address};
+  const auto seed = SeedBid::parse(record.seed_bid()).value_or(SeedBid()).get_value();
+  members_[server_id] = {std::move(record), entry.revision, *control_address, *tunnel_address, seed};
 }
 
 void Directory::apply_gateway(GatewayId gateway_id, const KeyValue& entry) {

@@ -15,6 +15,8 @@ struct Member {
   Revision revision = 0;
   SocketAddress control_address;
   SocketAddress tunnel_address;
+  // Nothing for a forward-only server.
+  std::optional<uint32_t> seed;
 
   [[nodiscard]] bool is_active() const { return !record.is_evicted(); }
   [[nodiscard]] Incarnation get_incarnation() const { return Incarnation{record.incarnation()}; }

@@ -35,6 +35,7 @@ std::optional<EpochReason> classify_epoch_change(const ledger::BundleRecord& pre
     if (previous.epoch() != current.epoch()) return EpochReason::subscriber_change;
     return current.is_resigned() ? EpochReason::resignation : EpochReason::idle;
   }
+  if (current.is_stall_move() && !has_same_owner) return EpochReason::stall;
   if (previous.owner_id() == 0) return previous.is_resigned() ? EpochReason::reassignment : EpochReason::join;
   if (!has_same_owner) return has_previous_owner_failed ? EpochReason::owner_failure : EpochReason::planned_move;
   return previous.session().id() != current.session().id() ? EpochReason::new_session : EpochReason::subscriber_change;

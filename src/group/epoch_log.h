@@ -19,7 +19,7 @@ class Response;
 
 // Why a bundle's owner or epoch changed. docs/troubleshooting.md describes each.
 STACKBOND_NAMED_ENUM(EpochReason, join, new_session, owner_failure, resignation, reassignment, planned_move, idle,
-                     subscriber_change, suspension, removal);
+                     subscriber_change, suspension, removal, stall);
 
 // Returns nothing if neither the epoch nor the owner differs. `has_previous_owner_failed` is false for an owner that is
 // still a member or has shut down in order.

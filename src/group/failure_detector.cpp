@@ -9,18 +9,19 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration silence_report_lifetime = 3 * FailureDetector::heartbeat_interval;
+using timing::heartbeat_interval;
+using timing::silence_timeout;
+
+constexpr Duration silence_report_lifetime = 3 * heartbeat_interval;
 // When most of a member's monitors have failed too, one monitor that nobody contradicts evicts it after this time.
-constexpr Duration lone_eviction_timeout = 1500ms;
-constexpr Duration alive_report_lifetime = 1s;
+constexpr Duration lone_eviction_timeout = timing::resume_limit / 2;
+constexpr Duration alive_report_lifetime = lone_eviction_timeout - 2 * silence_timeout;
 // Slow heartbeats mean overload, under which an eviction only adds load. The silence timeout therefore grows by this
 // multiple of the slowest recent round trip above the tolerated one.
 constexpr int congestion_factor = 8;
-constexpr Duration tolerated_round_trip_time = 25ms;
-// Leaves a second of the 3 s resume limit for the auction and the site's round trip.
-constexpr Duration max_extra_timeout = 1500ms;
-// The extra timeout loses this fraction per heartbeat, which halves it in about a second.
-constexpr int extra_timeout_decay_divisor = 30;
+constexpr Duration tolerated_round_trip_time = heartbeat_interval / 2;
+// The extension loses this fraction per heartbeat, which halves it in about a second.
+constexpr int extension_decay_divisor = 30;
 
 }  // namespace
 
@@ -78,7 +79,7 @@ TimePoint FailureDetector::poll() {
   // The time for which this monitor was stalled does not count against its targets.
   const Duration lateness = now - next_heartbeat_time_;
   if (!targets_.empty()) observe_delay(lateness);
-  extra_timeout_ -= extra_timeout_ / extra_timeout_decay_divisor;
+  context_.overload_extension -= context_.overload_extension / extension_decay_divisor;
   last_heartbeat_time_ = now;
   for (auto& [target_id, target] : targets_) {
     if (lateness > heartbeat_interval) target.last_answered_time = std::min(now, target.last_answered_time + lateness);
@@ -93,12 +94,12 @@ TimePoint FailureDetector::poll() {
 }
 
 void FailureDetector::observe_delay(Duration delay) {
-  extra_timeout_ =
-      std::clamp(congestion_factor * (delay - tolerated_round_trip_time), extra_timeout_, max_extra_timeout);
+  context_.overload_extension = std::clamp(congestion_factor * (delay - tolerated_round_trip_time),
+                                           context_.overload_extension, timing::max_overload_extension);
 }
 
 bool FailureDetector::is_silent(const Target& target) const {
-  return last_heartbeat_time_ - target.last_answered_time >= silence_timeout + extra_timeout_;
+  return last_heartbeat_time_ - target.last_answered_time >= silence_timeout + context_.overload_extension;
 }
 
 void FailureDetector::send_liveness_report(ServerId destination, ServerId target_id, const Target& target) {
@@ -118,7 +119,7 @@ void FailureDetector::evict_if_agreed(ServerId target_id, Target& target) {
       });
   const bool has_majority = 2 * silence_report_count > std::ssize(target.other_monitors) + 1;
   const bool is_silent_for_long =
-      last_heartbeat_time_ - target.last_answered_time >= lone_eviction_timeout + extra_timeout_ &&
+      last_heartbeat_time_ - target.last_answered_time >= lone_eviction_timeout + context_.overload_extension &&
       context_.now - target.last_alive_report_time >= alive_report_lifetime;
   if ((!has_majority && !is_silent_for_long) || !directory_.is_active(target_id, target.incarnation)) return;
 

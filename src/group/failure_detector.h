@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/timing.h"
 #include "group/membership.h"
 #include "group/messenger.h"
 
@@ -12,8 +13,6 @@ namespace stackbond {
 // monitors.
 class FailureDetector {
  public:
-  static constexpr Duration heartbeat_interval = 50ms;
-  static constexpr Duration silence_timeout = 250ms;
   static constexpr size_t monitor_count = 5;
 
   FailureDetector(ControlContext& context, const Directory& directory, const Membership& membership,
@@ -50,8 +49,6 @@ class FailureDetector {
   TimePoint next_heartbeat_time_ = distant_past;
   // When this monitor last sent heartbeats, which is when it last judged its targets.
   TimePoint last_heartbeat_time_ = distant_past;
-  // Added to silence_timeout while heartbeats or this thread are slow.
-  Duration extra_timeout_{};
 };
 
 }  // namespace stackbond

@@ -4,12 +4,14 @@
 
 #include <algorithm>
 
+#include "base/timing.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
 namespace {
 
-constexpr Duration initial_bid_delay = 500ms;
+// Long enough for the eviction of a member that its monitors cannot reach.
+constexpr Duration initial_bid_delay = 2 * timing::silence_timeout;
 constexpr Duration min_hold_down = 1s;
 constexpr Duration max_hold_down = 8s;
 // The hold-down doubles with each eviction that follows a shorter membership than this.

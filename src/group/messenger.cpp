@@ -21,6 +21,17 @@ Messenger::Messenger(ControlContext& context, const Directory& directory, const 
 
 control::Message& Messenger::add_message(ServerId destination) { return *outbox_[destination].add_messages(); }
 
+control::Message& Messenger::add_relayed_message(ServerId destination) {
+  std::vector<ServerId> relay_ids = directory_.get_active_ids();
+  std::erase(relay_ids, context_.self_id);
+  if (relay_ids.empty() || destination == context_.self_id) return add_message(destination);
+  control::Relayed& relayed =
+      *add_message(relay_ids[context_.random.generate_uint64() % relay_ids.size()]).mutable_relayed();
+  relayed.set_source_id(to_underlying(context_.self_id));
+  relayed.set_destination_id(to_underlying(destination));
+  return *relayed.mutable_message();
+}
+
 void Messenger::handle_datagram(ByteView datagram) {
   const auto opened = envelope_.open(datagram);
   const auto* envelope = std::get_if<PeerEnvelope::Message>(&opened);
@@ -30,7 +41,17 @@ void Messenger::handle_datagram(ByteView datagram) {
   } else if (!batch.ParseFromArray(envelope->payload.data(), static_cast<int>(envelope->payload.size()))) {
     ++context_.drops[DropReason::malformed];
   } else {
-    for (const control::Message& message : batch.messages()) handle_message_(envelope->sender, message);
+    for (const control::Message& message : batch.messages()) dispatch_message(envelope->sender, message);
+  }
+}
+
+void Messenger::dispatch_message(ServerId sender, const control::Message& message) {
+  if (!message.has_relayed()) return handle_message_(sender, message);
+  const control::Relayed& relayed = message.relayed();
+  if (const auto destination = static_cast<ServerId>(relayed.destination_id()); destination != context_.self_id) {
+    add_message(destination) = message;
+  } else {
+    handle_message_(static_cast<ServerId>(relayed.source_id()), relayed.message());
   }
 }
 

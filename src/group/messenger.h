@@ -20,6 +20,9 @@ class Messenger {
 
   // Returns a message for the caller to fill. It is sent by the next flush().
   control::Message& add_message(ServerId destination);
+  // The same through a random active member, which may be `destination`. Some repeats of such a message arrive although
+  // the two servers are cut off from each other.
+  control::Message& add_relayed_message(ServerId destination);
   [[nodiscard]] bool has_messages(ServerId destination) const { return outbox_.contains(destination); }
 
   void handle_datagram(ByteView datagram);
@@ -28,6 +31,7 @@ class Messenger {
   void flush();
 
  private:
+  void dispatch_message(ServerId sender, const control::Message& message);
   void send_batch(ServerId destination, const control::Batch& batch);
 
   ControlContext& context_;

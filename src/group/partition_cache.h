@@ -5,14 +5,10 @@
 #include <map>
 
 #include "group/directory.h"
+#include "group/versioned_record.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
-
-struct VersionedRecord {
-  ledger::BundleRecord record;
-  Revision revision = 0;
-};
 
 // The first- and the second-ranked coordinator of a partition; no_server where the group has too few members.
 using Coordinators = std::array<ServerId, 2>;

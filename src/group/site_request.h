@@ -11,10 +11,13 @@ namespace stackbond {
 struct SiteRequest {
   control::SiteRequest message;
   ChannelHeader header;
+  // Set by the coordinator that has authenticated a join request: it names the record's session.
+  bool is_resumption = false;
 
   [[nodiscard]] ByteView get_datagram() const { return view_bytes(message.datagram()); }
   [[nodiscard]] ServerId get_ingress_id() const { return ServerId(message.ingress_id()); }
   [[nodiscard]] bool is_join() const { return header.type == DatagramType::join_request; }
+  [[nodiscard]] bool is_stall_report() const { return header.type == DatagramType::stall_report; }
 };
 
 // The requests of one bundle that wait for a decision. It keeps the latest one of each channel and type.

@@ -7,12 +7,14 @@
 #include "group/ledger_isolation.h"
 #include "server/bundle_mover.h"
 #include "server/change_notifier.h"
+#include "server/demotion.h"
 #include "server/drain_controller.h"
 #include "server/health_monitor.h"
 #include "server/join_tracker.h"
 #include "server/query_service.h"
 #include "server/record_export.h"
 #include "server/request_router.h"
+#include "server/trunk_monitor.h"
 
 namespace stackbond {
 namespace {
@@ -44,18 +46,18 @@ class ControlPlane::Impl {
         failure_detector_(context_, directory_, membership_, messenger_),
         cache_(context_, directory_,
                [this](BundleId bundle_id, const VersionedRecord& record) {
-                 auctioneer_.handle_record_change(bundle_id, record);
+                 coordinator_.handle_record_change(bundle_id, record);
                  change_notifier_.handle_record_change(bundle_id, record);
                }),
-        auctioneer_(
+        coordinator_(
             context_, directory_, cache_, messenger_,
             {[this](ServerId owner_id, const SiteRequest& request) { router_.forward_request(owner_id, request); },
-             [this](const SiteRequest& request, RefusalReason reason) { handshaker_.refuse_join(request, reason); }}),
+             [this](const SiteRequest& request, RefusalReason reason) { router_.refuse_request(request, reason); }}),
         handshaker_(context_, options, messenger_),
         ownership_(
             context_, membership_, messenger_, handshaker_,
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
-        router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, auctioneer_),
+        router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, coordinator_),
         join_tracker_(context_, handshaker_),
         change_notifier_(context_, directory_, cache_, messenger_),
         mover_(
@@ -63,6 +65,8 @@ class ControlPlane::Impl {
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
         drain_(context_, directory_, membership_),
         health_(options),
+        trunks_(context_, directory_, cache_, messenger_, ownership_),
+        demotion_(context_),
         queries_(
             options, environment.management_streams, context_, cache_,
             [this](management::ServerStatus& status) { fill_status(status); }, post_command_) {
@@ -99,7 +103,7 @@ class ControlPlane::Impl {
     deadline = std::min(deadline, drain_.poll({ownership_.get_bundle_count(), health_.get_channel_count(),
                                                health_.get_ingress_datagram_count()}));
     do {
-      deadline = std::min({deadline, auctioneer_.poll(), join_tracker_.poll(), change_notifier_.poll(),
+      deadline = std::min({deadline, coordinator_.poll(), join_tracker_.poll(), change_notifier_.poll(),
                            mover_.poll(drain_.is_draining())});
       deadline = std::min(deadline, router_.send_acknowledgements());
     } while (messenger_.deliver_local_messages());
@@ -117,7 +121,8 @@ class ControlPlane::Impl {
   [[nodiscard]] bool accepts_channels() const {
     // Either loss alone can affect every server, and established bundles must then keep their routes.
     const bool is_isolated = !context_.has_quorum() && health_.get_reachable_gateways().empty();
-    return membership_.is_member() && health_.is_healthy(context_.now) && !drain_.is_draining() && !is_isolated;
+    return membership_.is_member() && health_.is_healthy(context_.now) && !drain_.is_draining() && !is_isolated &&
+           !demotion_.must_withdraw_route();
   }
 
  private:
@@ -131,7 +136,7 @@ class ControlPlane::Impl {
     for (uint16_t index = 0; index < options_.worker_count; ++index) post_command_(index, UpdateRoutes{table});
     failure_detector_.handle_directory_change();
     cache_.handle_directory_change();
-    auctioneer_.handle_directory_change();
+    coordinator_.handle_directory_change();
     mover_.handle_directory_change(membership_.get_incarnation());
   }
 
@@ -147,13 +152,13 @@ class ControlPlane::Impl {
         return answer_bid_request(sender, message.bid_request());
       case control::Message::kBid:
         mover_.handle_bid(sender, message.bid());
-        return auctioneer_.handle_bid(sender, message.bid());
+        return coordinator_.handle_bid(sender, message.bid());
       case control::Message::kAward:
         return ownership_.handle_award(sender, message.award(), make_bid(),
                                        parse_site_request(message.award().request()));
       case control::Message::kAwardResponse:
         mover_.handle_award_response(sender, message.award_response());
-        return auctioneer_.handle_award_response(sender, message.award_response());
+        return coordinator_.handle_award_response(sender, message.award_response());
       case control::Message::kSiteRequest:
         return router_.handle_peer_request(sender, message.site_request());
       case control::Message::kSiteRequestAck:
@@ -162,6 +167,13 @@ class ControlPlane::Impl {
         return send_site_reply(message.site_reply());
       case control::Message::kRecordChanged:
         return ownership_.handle_record_changed(message.record_changed());
+      case control::Message::kBundleStalled:
+        return coordinator_.handle_owner_stall(sender, message.bundle_stalled());
+      case control::Message::kOwnerReplaced:
+        ownership_.handle_owner_replaced(message.owner_replaced());
+        return demotion_.handle_lost_bundle(BundleId{message.owner_replaced().bundle_id()},
+                                            ownership_.get_bundle_count());
+      case control::Message::kRelayed:
       case control::Message::BODY_NOT_SET:
         ++context_.drops[DropReason::unsupported_version];
     }
@@ -173,15 +185,18 @@ class ControlPlane::Impl {
     control::HeartbeatResponse& response = *messenger_.add_message(sender).mutable_heartbeat_response();
     response.set_request_send_time(request.send_time());
     response.set_incarnation(to_underlying(membership_.get_incarnation()));
-    // Peers resign bundles on this report, so only a server that could own them makes it.
-    if (can_own_bundles()) add_reachable_gateways(response);
+    response.set_is_unavailable(drain_.is_draining() || demotion_.is_demoted());
+    // Peers give up bundles on this report, so only a server that could own them makes it.
+    if (!can_own_bundles()) return;
+    for (const GatewayId gateway_id : health_.get_reachable_gateways()) {
+      if (trunks_.is_steady(gateway_id)) response.add_gateway_ids(to_underlying(gateway_id));
+    }
   }
 
   void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response) {
     failure_detector_.handle_heartbeat_response(sender, response);
-    for (const GatewayId gateway_id : health_.handle_peer_heartbeat(response, context_.now)) {
-      ownership_.resign_bundles(gateway_id);
-    }
+    trunks_.handle_peer_heartbeat(response);
+    demotion_.handle_peer_heartbeat(sender, !response.is_unavailable());
   }
 
   void answer_bid_request(ServerId sender, const control::BidRequest& request) {
@@ -204,16 +219,15 @@ class ControlPlane::Impl {
     bid.set_max_new_bundles(std::min(max_bundles, get_max_new_bundles(max_bundles, directory_.get_bidder_count())));
     bid.set_bundle_count(ownership_.get_bundle_count());
     bid.set_utilization_percent(static_cast<uint32_t>(100 * health_.get_utilization()));
+    bid.set_is_demoted(demotion_.is_demoted());
+    bid.set_is_overloaded(health_.is_overloaded());
+    for (const auto& [gateway_id, address] : directory_.get_gateways()) {
+      if (!trunks_.is_steady(gateway_id)) bid.add_unsteady_gateway_ids(to_underlying(gateway_id));
+    }
     if (!can_own_bundles()) return bid;
     if (options_.seed_bid.get_value() && drain_.is_draining()) bid.set_max_fallback_bundles(options_.max_bundles);
-    add_reachable_gateways(bid);
+    for (const GatewayId gateway_id : health_.get_reachable_gateways()) bid.add_gateway_ids(to_underlying(gateway_id));
     return bid;
-  }
-
-  template <typename Message>
-  void add_reachable_gateways(Message& message) const {
-    for (const GatewayId gateway_id : health_.get_reachable_gateways())
-      message.add_gateway_ids(to_underlying(gateway_id));
   }
 
   void send_site_reply(const control::SiteReply& reply) {
@@ -232,6 +246,7 @@ class ControlPlane::Impl {
   void handle_event(uint16_t worker_index, WorkerStatus status) {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
     ownership_.set_reachable_gateways(health_.get_reachable_gateways());
+    trunks_.handle_status(health_.get_reachable_gateways(), health_.is_overloaded());
   }
 
   void handle_event(uint16_t /*worker_index*/, const SiteRequestReceived& event) {
@@ -239,7 +254,7 @@ class ControlPlane::Impl {
     message.set_ingress_id(to_underlying(event.ingress_id));
     message.set_path(to_byte_string(encode_to_bytes(event.path)));
     message.set_datagram(to_byte_string(event.datagram));
-    const auto request = parse_site_request(std::move(message));
+    auto request = parse_site_request(std::move(message));
     if (!request) {
       ++context_.drops[DropReason::malformed];
     } else if (event.is_ingress_full) {
@@ -249,7 +264,7 @@ class ControlPlane::Impl {
     }
   }
 
-  void handle_event(uint16_t /*worker_index*/, BundleClaimed event) { ownership_.handle_event(std::move(event)); }
+  void handle_event(uint16_t /*worker_index*/, const BundleClaimed& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, const BundleFenced& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, const BundleIdle& event) { ownership_.handle_event(event); }
   void handle_event(uint16_t /*worker_index*/, BundlesQueried event) { queries_.handle_event(std::move(event)); }
@@ -278,6 +293,7 @@ class ControlPlane::Impl {
     }
     status.set_reachable_shard_count(directory_.get_gateways().size() - status.unreachable_shard_ids_size());
     status.set_is_draining(drain_.is_draining());
+    status.set_is_demoted(demotion_.is_demoted());
     status.set_has_quorum(context_.has_quorum());
     status.set_bundle_count(ownership_.get_bundle_count());
     status.set_max_bundles(options_.max_bundles);
@@ -300,7 +316,7 @@ class ControlPlane::Impl {
   Membership membership_;
   FailureDetector failure_detector_;
   PartitionCache cache_;
-  Auctioneer auctioneer_;
+  Coordinator coordinator_;
   Handshaker handshaker_;
   Ownership ownership_;
   RequestRouter router_;
@@ -309,6 +325,8 @@ class ControlPlane::Impl {
   BundleMover mover_;
   DrainController drain_;
   HealthMonitor health_;
+  TrunkMonitor trunks_;
+  Demotion demotion_;
   LedgerIsolation ledger_isolation_;
   QueryService queries_;
   TokenBucket log_budget_{100ms, 50};

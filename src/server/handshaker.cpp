@@ -1,5 +1,6 @@
 #include "server/handshaker.h"
 
+#include "base/timing.h"
 #include "ledger/session_secret.h"
 
 namespace stackbond {
@@ -7,6 +8,8 @@ namespace {
 
 constexpr Duration block_period = 60s;
 constexpr size_t max_blocked_request_count = 100'000;
+// An agent returns a challenge in its next round of stall reports.
+constexpr Duration challenge_lifetime = timing::max_channel_round_trip + 2 * timing::stall_report_interval;
 
 }  // namespace
 
@@ -84,8 +87,26 @@ void Handshaker::accept_join(const SiteRequest& request, const ledger::Session& 
   send_reply(request, datagram);
 }
 
+std::optional<Duration> Handshaker::answer_stall_report(const SiteRequest& request, const ledger::Session& session,
+                                                        std::optional<RefusalReason> refusal_reason) {
+  const auto secret = unwrap_session_secret(request.header.bundle_id, session);
+  const auto report = secret ? open_stall_report(request.get_datagram(), *secret) : std::nullopt;
+  if (!report) {
+    ++context_.drops[DropReason::forged];
+    return std::nullopt;
+  }
+  if (refusal_reason) ++refusals_[*refusal_reason];
+  const auto challenge = static_cast<uint64_t>(context_.now.time_since_epoch().count());
+  send_reply(request, seal_stall_reply(request.header, {challenge, refusal_reason}, *secret));
+  const bool is_recent = challenge - report->challenge <= static_cast<uint64_t>(challenge_lifetime.count());
+  return std::chrono::milliseconds(is_recent ? report->duration_ms : 0);
+}
+
 void Handshaker::send_reply(const SiteRequest& request, ByteView datagram, bool is_provisional) {
-  control::SiteReply& reply = *messenger_.add_message(request.get_ingress_id()).mutable_site_reply();
+  const ServerId ingress_id = request.get_ingress_id();
+  control::Message& message =
+      request.message.is_overdue() ? messenger_.add_relayed_message(ingress_id) : messenger_.add_message(ingress_id);
+  control::SiteReply& reply = *message.mutable_site_reply();
   reply.set_path(request.message.path());
   reply.set_datagram(datagram.data(), datagram.size());
   reply.set_channel(request.header.channel);

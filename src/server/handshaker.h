@@ -53,6 +53,10 @@ class Handshaker {
   // Sends an authenticated refusal if `request` is an authentic join request.
   void refuse_join(const SiteRequest& request, RefusalReason reason, bool is_provisional = false);
   void accept_join(const SiteRequest& request, const ledger::Session& session, ByteView announcement);
+  // Answers a stall report with a challenge and, if set, `refusal_reason`. Returns the stall's duration, which is zero
+  // unless the report answers a recent challenge. Returns nothing, and counts a drop, if it is not authentic.
+  std::optional<Duration> answer_stall_report(const SiteRequest& request, const ledger::Session& session,
+                                              std::optional<RefusalReason> refusal_reason = std::nullopt);
   // Replies through the request's ingress server. A provisional reply does not end the join that it tracks.
   void send_reply(const SiteRequest& request, ByteView datagram, bool is_provisional = false);
 

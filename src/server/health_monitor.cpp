@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
+#include "base/timing.h"
+
 namespace stackbond {
 namespace {
 
-constexpr Duration worker_progress_timeout = 300ms;
-// Longer than the spread of the times at which the servers notice that a gateway has failed or returned.
-constexpr Duration resignation_delay = 250ms;
-constexpr Duration max_report_gap = 150ms;
+constexpr double overload_cpu_utilization = 0.9;
 
 }  // namespace
 
@@ -23,28 +22,14 @@ void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus sta
   }
 }
 
-std::vector<GatewayId> HealthMonitor::handle_peer_heartbeat(const control::HeartbeatResponse& response, TimePoint now) {
-  std::vector<GatewayId> lost_gateways;
-  for (const uint32_t id : response.gateway_ids()) {
-    const auto gateway_id = static_cast<GatewayId>(id);
-    if (reachable_gateways_.contains(gateway_id)) {
-      peer_reports_.erase(gateway_id);
-      continue;
-    }
-    PeerReports& reports = peer_reports_[gateway_id];
-    if (now - reports.last_time > max_report_gap) reports.first_time = now;
-    reports.last_time = now;
-    if (now - reports.first_time >= resignation_delay) {
-      reports.first_time = now;
-      lost_gateways.push_back(gateway_id);
-    }
-  }
-  return lost_gateways;
+bool HealthMonitor::is_overloaded() const {
+  return std::ranges::any_of(
+      workers_, [](const WorkerState& worker) { return worker.status.cpu_utilization >= overload_cpu_utilization; });
 }
 
 bool HealthMonitor::is_healthy(TimePoint now) const {
   return std::ranges::all_of(
-      workers_, [&](const WorkerState& worker) { return now - worker.report_time < worker_progress_timeout; });
+      workers_, [&](const WorkerState& worker) { return now - worker.report_time < timing::progress_timeout; });
 }
 
 double HealthMonitor::get_utilization() const {

@@ -1,24 +1,20 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include <vector>
 
 #include "base/time.h"
 #include "server/server_options.h"
 #include "server/worker_messages.h"
-#include "wire/control.pb.h"
 
 namespace stackbond {
 
-// What the workers' status reports and the peers' heartbeats say about this server.
+// What the workers' status reports say about this server.
 class HealthMonitor {
  public:
   explicit HealthMonitor(const ServerOptions& options) : options_(options), workers_(options.worker_count) {}
 
   void handle_worker_status(uint16_t worker_index, WorkerStatus status, TimePoint now);
-  // Returns the gateways that peers have been reaching for a while and this server has not.
-  std::vector<GatewayId> handle_peer_heartbeat(const control::HeartbeatResponse& response, TimePoint now);
 
   // Returns whether every worker has made progress recently.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
@@ -26,6 +22,8 @@ class HealthMonitor {
   [[nodiscard]] const std::set<GatewayId>& get_reachable_gateways() const { return reachable_gateways_; }
   // Returns the highest CPU or buffer utilization of any worker, from 0 to 1.
   [[nodiscard]] double get_utilization() const;
+  // Returns whether a worker is short of CPU time.
+  [[nodiscard]] bool is_overloaded() const;
   [[nodiscard]] size_t get_channel_count() const;
   // Returns the number of datagrams that this server has received from sites or relayed to them.
   [[nodiscard]] uint64_t get_ingress_datagram_count() const;
@@ -37,16 +35,9 @@ class HealthMonitor {
     TimePoint report_time = distant_past;
   };
 
-  // An unbroken series of peers' reports of a gateway that this server does not reach.
-  struct PeerReports {
-    TimePoint first_time = distant_past;
-    TimePoint last_time = distant_past;
-  };
-
   const ServerOptions& options_;
   std::vector<WorkerState> workers_;
   std::set<GatewayId> reachable_gateways_;
-  std::map<GatewayId, PeerReports> peer_reports_;
 };
 
 }  // namespace stackbond

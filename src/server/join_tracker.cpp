@@ -1,23 +1,27 @@
 #include "server/join_tracker.h"
 
+#include "base/timing.h"
+
 namespace stackbond {
 namespace {
 
 // Leaves a geostationary round trip and an outage of 250 ms within the 1 s join limit.
-constexpr Duration answer_timeout = 100ms;
+constexpr Duration answer_timeout = timing::join_limit / 10;
 // A refusal costs public-key operations, which would slow a group that is only busy. This timeout applies to joins that
 // start while many are waiting and are not urgent, and leaves room for two lost requests.
-constexpr Duration busy_answer_timeout = 250ms;
+constexpr Duration busy_answer_timeout = timing::join_limit / 4;
 constexpr size_t busy_join_count = 32;
 // Without a quorum only an existing owner can accept, and it answers at once.
-constexpr Duration no_quorum_answer_timeout = 25ms;
+constexpr Duration no_quorum_answer_timeout = timing::heartbeat_interval / 2;
 // The earlier requests of an urgent join were lost, which has used up the time that answer_timeout needs.
-constexpr Duration urgent_answer_timeout = 10ms;
+constexpr Duration urgent_answer_timeout = answer_timeout / 10;
 // A join is remembered for this long after its answer or its latest refusal. It covers the repeats that a geostationary
 // channel sends before the first answer reaches the site.
-constexpr Duration repeat_timeout = 700ms;
+constexpr Duration repeat_timeout = timing::max_channel_round_trip;
 constexpr size_t max_join_count = 65536;
-constexpr size_t max_histogram_size = 1000;
+constexpr size_t max_histogram_size = timing::join_limit / 1ms;
+
+static_assert(timing::max_channel_round_trip + busy_answer_timeout < timing::join_limit);
 
 bool is_same_handshake(const SiteRequest& first, const SiteRequest& second) {
   return first.is_join() &&
@@ -26,7 +30,7 @@ bool is_same_handshake(const SiteRequest& first, const SiteRequest& second) {
 
 }  // namespace
 
-bool JoinTracker::track_request(const SiteRequest& request) {
+bool JoinTracker::track_request(SiteRequest& request) {
   if (joins_.size() >= max_join_count) return true;
   const JoinKey key(request.header.bundle_id, request.header.channel, get_request_id(request.get_datagram()));
   Join& join = joins_[key];
@@ -36,6 +40,7 @@ bool JoinTracker::track_request(const SiteRequest& request) {
   }
   join.request = request;
   if (join.state == State::timed_out) {
+    request.message.set_is_overdue(true);
     refuse_join(key, join);
   } else if (join.state == State::answered) {
     join.start_time = context_.now;

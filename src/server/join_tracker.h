@@ -17,7 +17,8 @@ class JoinTracker {
   JoinTracker(ControlContext& context, Handshaker& handshaker) : context_(context), handshaker_(handshaker) {}
 
   // Returns whether the group must see `request`. A repeat of a request that was just answered gets that answer here.
-  bool track_request(const SiteRequest& request);
+  // One of a request that has timed out is marked as overdue.
+  bool track_request(SiteRequest& request);
   void handle_reply(BundleId bundle_id, const control::SiteReply& reply);
   TimePoint poll();
 

@@ -1,15 +1,16 @@
 #include "server/request_router.h"
 
 #include "ledger/subscriber_record.h"
+#include "server/session_admission.h"
 
 namespace stackbond {
 namespace {
 
 // The longest useful route: ingress, previous owner, both coordinators, owner.
 constexpr uint32_t max_hop_count = 4;
-constexpr Duration acknowledgement_timeout = 50ms;
+constexpr Duration acknowledgement_timeout = timing::heartbeat_interval;
 // An acknowledgement waits this long for another message to the same server, whose datagram it then shares.
-constexpr Duration max_acknowledgement_delay = 10ms;
+constexpr Duration max_acknowledgement_delay = acknowledgement_timeout / 5;
 
 }  // namespace
 
@@ -18,7 +19,8 @@ std::optional<SiteRequest> parse_site_request(control::SiteRequest message) {
   const auto* header = std::get_if<ChannelHeader>(&parsed);
   if (header == nullptr) return std::nullopt;
   const bool is_join = header->type == DatagramType::join_request;
-  if (!is_join && header->type != DatagramType::confirmation && header->type != DatagramType::data) return std::nullopt;
+  constexpr std::array other_types{DatagramType::confirmation, DatagramType::stall_report, DatagramType::data};
+  if (!is_join && std::ranges::count(other_types, header->type) == 0) return std::nullopt;
   if (message.datagram().size() != (is_join ? join_request_size : announcement_size)) return std::nullopt;
   return SiteRequest{std::move(message), *header};
 }
@@ -33,32 +35,44 @@ void RequestRouter::handle_peer_request(ServerId sender, const control::SiteRequ
 }
 
 void RequestRouter::route_request(const SiteRequest& request) {
+  if (is_served_here(request)) return ownership_.serve_request(request);
+  const ServerId named_id = request.header.owner;
+  const Member* named_owner = directory_.find_member(named_id);
+  if (request.header.type != DatagramType::confirmation || request.message.hop_count() > 0 ||
+      named_id == context_.self_id || named_owner == nullptr || !named_owner->is_active()) {
+    return route_to_coordinators(request);
+  }
+  forward_request(named_id, request);
+  if (is_responsive(named_id)) return;
+  SiteRequest overdue = request;
+  overdue.message.set_is_overdue(true);
+  route_to_coordinators(overdue);
+}
+
+// A stall report about this server's own epoch is for the coordinator. One about an earlier epoch needs an
+// announcement.
+bool RequestRouter::is_served_here(const SiteRequest& request) const {
+  const BundleLifecycle* bundle = ownership_.find_bundle(request.header.bundle_id);
+  if (bundle == nullptr || !request.is_stall_report()) return bundle != nullptr;
+  return bundle->is_in_state<BundleLifecycle::Awarded>() || request.header.epoch < bundle->get_installed_epoch();
+}
+
+void RequestRouter::route_to_coordinators(const SiteRequest& request) {
   const BundleId bundle_id = request.header.bundle_id;
-  if (ownership_.has_bundle(bundle_id)) return ownership_.serve_request(request);
-  if (const ServerId owner_id(static_cast<ServerId>(request.message.unreachable_owner_id())); owner_id != no_server) {
-    if (owner_id != context_.self_id) forward_request(owner_id, request);
-    return;
-  }
-
-  const Member* named_owner = directory_.find_member(request.header.owner);
-  if (request.header.type == DatagramType::confirmation && request.message.hop_count() == 0 &&
-      request.header.owner != context_.self_id && named_owner != nullptr && named_owner->is_active()) {
-    forward_request(request.header.owner, request);
-    if (is_responsive(request.header.owner)) return;
-  }
-
   const auto [first_id, second_id] = cache_.get_coordinators(bundle_id);
   const bool is_fallback = request.message.is_fallback();
+  // The fault of a stalled owner may affect its auctions too.
+  const bool is_first_stalled = request.is_stall_report() && request.header.owner == first_id;
   if (first_id == context_.self_id) {
     if (cache_.is_loaded(bundle_id)) coordinate_request(request);
     // Without a quorum this server's records may be stale.
-    if (!is_fallback && (!cache_.is_loaded(bundle_id) || !context_.has_quorum()))
+    if (!is_fallback && (!cache_.is_loaded(bundle_id) || !context_.has_quorum() || is_first_stalled))
       forward_request(second_id, request, true);
     return;
   }
   if (!is_fallback) {
-    forward_request(first_id, request);
-    if (is_responsive(first_id)) return;
+    if (!is_first_stalled || second_id == no_server || !is_responsive(second_id)) forward_request(first_id, request);
+    if (!is_first_stalled && is_responsive(first_id)) return;
   }
   if (second_id != context_.self_id) {
     if (!is_fallback) forward_request(second_id, request, true);
@@ -69,33 +83,50 @@ void RequestRouter::route_request(const SiteRequest& request) {
 
 void RequestRouter::coordinate_request(const SiteRequest& request) {
   const VersionedRecord* versioned = cache_.find_record(request.header.bundle_id);
-  if (versioned != nullptr && directory_.has_active_owner(versioned->record)) {
-    const ServerId owner_id(static_cast<ServerId>(versioned->record.owner_id()));
-    forward_request(owner_id, request);
-    if (request.message.is_fallback() || is_responsive(owner_id)) return;
-    return forward_by_detour(owner_id, request);
-  }
-  if (request.is_join()) {
+  const bool has_owner = versioned != nullptr && directory_.has_active_owner(versioned->record);
+  const bool is_orphan = versioned != nullptr && directory_.is_orphan(versioned->record);
+  if ((has_owner || is_orphan) && request.is_stall_report() && request.header.epoch == Epoch{versioned->record.epoch()})
+    return coordinate_stall_report(request, versioned->record);
+  if (has_owner) {
+    forward_to_owner(static_cast<ServerId>(versioned->record.owner_id()), request);
+  } else if (request.is_join()) {
     if (!authorize_join(request, versioned)) return;
     SiteRequest authenticated = request;
     handshaker_.attach_handshake_state(authenticated);
-    auctioneer_.handle_request(authenticated);
-  } else if (versioned != nullptr && directory_.is_orphan(versioned->record)) {
-    auctioneer_.handle_request(request);
+    authenticated.is_resumption = is_resumption(handshaker_, request.header.bundle_id, versioned->record,
+                                                *handshaker_.authenticate_join(request));
+    coordinator_.handle_request(authenticated);
+  } else if (is_orphan) {
+    coordinator_.handle_request(request);
   } else {
     ++context_.drops[DropReason::unknown_bundle];
   }
 }
 
-// The other coordinator may be able to reach the owner. If it is the owner, the ingress server may.
-void RequestRouter::forward_by_detour(ServerId owner_id, const SiteRequest& request) {
-  const auto [first_id, second_id] = cache_.get_coordinators(request.header.bundle_id);
-  const ServerId other_id = first_id == context_.self_id ? second_id : first_id;
-  if (other_id != owner_id) return forward_request(other_id, request, true);
-  if (request.get_ingress_id() == context_.self_id) return;
-  SiteRequest returned = request;
-  returned.message.set_unreachable_owner_id(to_underlying(owner_id));
-  forward_request(request.get_ingress_id(), returned, true);
+void RequestRouter::coordinate_stall_report(const SiteRequest& request, const ledger::BundleRecord& record) {
+  const std::optional<Duration> duration = handshaker_.answer_stall_report(request, record.session());
+  if (!duration) return;
+  if (*duration >= timing::min_reported_stall + context_.overload_extension) {
+    coordinator_.handle_site_stall(request);
+  } else if (directory_.is_orphan(record)) {
+    coordinator_.handle_request(request);
+  }
+}
+
+void RequestRouter::forward_to_owner(ServerId owner_id, SiteRequest request) {
+  // The site has not learned of the current epoch although its datagrams should have told the owner.
+  if (request.is_stall_report()) request.message.set_is_overdue(true);
+  forward_request(owner_id, request);
+  if (is_responsive(owner_id) || request.message.hop_count() >= max_hop_count) return;
+  request.message.set_hop_count(request.message.hop_count() + 1);
+  *messenger_.add_relayed_message(owner_id).mutable_site_request() = std::move(request.message);
+}
+
+void RequestRouter::refuse_request(const SiteRequest& request, RefusalReason reason) {
+  if (request.is_join()) return handshaker_.refuse_join(request, reason);
+  const VersionedRecord* versioned = cache_.find_record(request.header.bundle_id);
+  if (request.is_stall_report() && versioned != nullptr)
+    handshaker_.answer_stall_report(request, versioned->record.session(), reason);
 }
 
 bool RequestRouter::authorize_join(const SiteRequest& request, const VersionedRecord* versioned) {

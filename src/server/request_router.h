@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "group/auctioneer.h"
+#include "group/coordinator.h"
 #include "server/ownership.h"
 
 namespace stackbond {
@@ -15,25 +15,30 @@ std::optional<SiteRequest> parse_site_request(control::SiteRequest message);
 class RequestRouter {
  public:
   RequestRouter(ControlContext& context, const Directory& directory, const PartitionCache& cache, Messenger& messenger,
-                Handshaker& handshaker, Ownership& ownership, Auctioneer& auctioneer)
+                Handshaker& handshaker, Ownership& ownership, Coordinator& coordinator)
       : context_(context),
         directory_(directory),
         cache_(cache),
         messenger_(messenger),
         handshaker_(handshaker),
         ownership_(ownership),
-        auctioneer_(auctioneer) {}
+        coordinator_(coordinator) {}
 
   void route_request(const SiteRequest& request);
   void handle_peer_request(ServerId sender, const control::SiteRequest& message);
   void handle_acknowledgement(ServerId sender) { unacknowledged_since_.erase(sender); }
   void forward_request(ServerId destination, const SiteRequest& request, bool is_fallback = false);
+  // Tells the site why its bundle gets no owner, if `request` is of a type that has a refusal.
+  void refuse_request(const SiteRequest& request, RefusalReason reason);
   // Returns the time of the next call.
   TimePoint send_acknowledgements();
 
  private:
+  [[nodiscard]] bool is_served_here(const SiteRequest& request) const;
+  void route_to_coordinators(const SiteRequest& request);
   void coordinate_request(const SiteRequest& request);
-  void forward_by_detour(ServerId owner_id, const SiteRequest& request);
+  void coordinate_stall_report(const SiteRequest& request, const ledger::BundleRecord& record);
+  void forward_to_owner(ServerId owner_id, SiteRequest request);
   // Refuses a join request that `record` does not allow. Returns whether the request may start an auction.
   bool authorize_join(const SiteRequest& request, const VersionedRecord* versioned);
   [[nodiscard]] bool is_responsive(ServerId server_id) const;
@@ -44,7 +49,7 @@ class RequestRouter {
   Messenger& messenger_;
   Handshaker& handshaker_;
   Ownership& ownership_;
-  Auctioneer& auctioneer_;
+  Coordinator& coordinator_;
   std::map<ServerId, TimePoint> unacknowledged_since_;
   std::map<ServerId, TimePoint> acknowledgement_deadlines_;
 };

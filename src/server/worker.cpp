@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "server/bundle_table.h"
+#include "server/control_queue.h"
 #include "server/forwarded_batch.h"
 #include "server/ingress_table.h"
 #include "server/request_limiter.h"
@@ -11,9 +12,6 @@ namespace stackbond {
 namespace {
 
 constexpr Duration status_interval = 50ms;
-// Backlogs of the control thread beyond which requests are dropped. Data for a stale term is dropped first.
-constexpr size_t max_backlog_for_joins = 512;
-constexpr size_t max_backlog_for_stale_data = 256;
 // A channel's data for a stale term reaches the control thread at most this often.
 constexpr Duration stale_data_interval = 20ms;
 constexpr size_t stale_data_filter_size = 4096;
@@ -26,11 +24,13 @@ class Worker::Impl {
   Impl(const ServerOptions& options, uint16_t worker_index, WorkerEnvironment environment)
       : options_(options),
         environment_(std::move(environment)),
+        control_queue_(environment_.post_event, environment_.get_event_backlog),
         pool_(options.max_buffer_bytes / options.worker_count),
         transport_(options, worker_index, environment_.site_sender, environment_.tunnel_sender, environment_.random,
                    status_.counters),
         ingress_(environment_.channel_quota),
-        bundles_({options, pool_, transport_, environment_.random, environment_.post_event,
+        bundles_({options, pool_, transport_, environment_.random,
+                  std::bind_front(&ControlQueue::post_event, &control_queue_),
                   [this](ServerId ingress_id, const ChannelHeader& header) { release_slot(ingress_id, header); }},
                  environment_.trunks, status_.counters),
         request_limiter_(options),
@@ -40,6 +40,7 @@ class Worker::Impl {
     ++status_.counters[WorkerCounter::site_datagrams_received];
     const auto header = parse_header(datagram);
     if (!header) return refuse_unknown_version(path, datagram, now);
+    if (header->type == DatagramType::stall_report) return handle_stall_report(path, *header, datagram, now);
     if (header->type != DatagramType::data) return handle_handshake_datagram(path, *header, datagram, now);
     const bool is_admitted = ingress_.refresh_slot(*header, now);
     const TunnelRecord record{is_admitted ? TunnelRecordKind::forward : TunnelRecordKind::forward_unadmitted, path,
@@ -99,7 +100,7 @@ class Worker::Impl {
     for (const BundleId bundle_id : command.bundle_ids) {
       if (const OwnedBundle* bundle = bundles_.find_bundle(bundle_id)) event.bundles.push_back(bundle->describe(now));
     }
-    environment_.post_event(std::move(event));
+    control_queue_.post_event(std::move(event));
   }
 
   BundleTable& get_bundles() { return bundles_; }
@@ -148,10 +149,20 @@ class Worker::Impl {
     if (is_join && !verify_join_request(datagram, options_.identity.public_key)) return count_drop(DropReason::forged);
     const auto verdict = request_limiter_.check_handshake_datagram(path.remote.address, header, datagram, now);
     if (verdict == RequestLimiter::Verdict::challenge) return send_cookie_challenge(path, header, datagram, now);
-    if (verdict == RequestLimiter::Verdict::drop || environment_.get_event_backlog() > max_backlog_for_joins)
+    if (verdict == RequestLimiter::Verdict::drop || !control_queue_.has_room_for_join())
       return count_drop(DropReason::overload);
-    environment_.post_event(SiteRequestReceived{options_.server_id, path, Bytes(datagram.begin(), datagram.end()),
-                                                is_join && !ingress_.can_admit_channel(header)});
+    control_queue_.post_event(SiteRequestReceived{options_.server_id, path, Bytes(datagram.begin(), datagram.end()),
+                                                  is_join && !ingress_.can_admit_channel(header)});
+  }
+
+  void handle_stall_report(const DatagramPath& path, const ChannelHeader& header, ByteView datagram, TimePoint now) {
+    if (datagram.size() != announcement_size) return count_drop(DropReason::malformed);
+    // A stalled site changes its ports, so its repeats are recognized by the address alone.
+    if (!control_queue_.has_room_for_stale_data() ||
+        !request_limiter_.try_admit_stale_data({path.remote.address}, header, now)) {
+      return count_drop(DropReason::overload);
+    }
+    control_queue_.post_event(SiteRequestReceived{options_.server_id, path, Bytes(datagram.begin(), datagram.end())});
   }
 
   void handle_tunnel_record(ServerId sender, const ChannelHeader& header, const TunnelRecord& record, TimePoint now) {
@@ -239,12 +250,11 @@ class Worker::Impl {
     const uint64_t key = mix_bits(uint64_t{to_underlying(header.bundle_id)} << 32 | uint64_t{header.channel} << 16 |
                                   record.path.remote.port);
     StaleDataEntry& entry = stale_data_filter_[key % stale_data_filter_size];
-    if ((entry.key == key && now < entry.next_time) || environment_.get_event_backlog() > max_backlog_for_stale_data)
-      return;
+    if ((entry.key == key && now < entry.next_time) || !control_queue_.has_room_for_stale_data()) return;
     if (!request_limiter_.try_admit_stale_data(record.path.remote, header, now)) return;
     entry = {key, now + stale_data_interval};
     const ByteView start = record.datagram.first(announcement_size);
-    environment_.post_event(SiteRequestReceived{ingress_id, record.path, Bytes(start.begin(), start.end())});
+    control_queue_.post_event(SiteRequestReceived{ingress_id, record.path, Bytes(start.begin(), start.end())});
   }
 
   void post_status(TimePoint now) {
@@ -254,13 +264,14 @@ class Worker::Impl {
     status_.buffer_bytes = pool_.get_used_bytes();
     status_.peak_buffer_bytes = pool_.get_peak_bytes();
     status_.channel_count = ingress_.size();
-    environment_.post_event(status_);
+    control_queue_.post_event(status_);
   }
 
   void count_drop(DropReason reason) { ++status_.drops[reason]; }
 
   const ServerOptions& options_;
   WorkerEnvironment environment_;
+  ControlQueue control_queue_;
   WorkerStatus status_;
   PacketPool pool_;
   SiteTransport transport_;

@@ -100,7 +100,7 @@ struct WorkerStatus {
   Counters<DropReason> drops;
 };
 
-// A join request, a confirmation, or the start of a data datagram that has no current term here.
+// A join request, a confirmation, a stall report, or the start of a data datagram that has no current term here.
 struct SiteRequestReceived {
   ServerId ingress_id{};
   DatagramPath path;

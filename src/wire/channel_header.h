@@ -27,7 +27,9 @@ enum class DatagramType : uint8_t {
   announcement,
   channel_refusal,
   cookie_challenge,
-  version_refusal
+  version_refusal,
+  stall_report,
+  stall_reply
 };
 
 // The clear header of every datagram between an agent and a server.
@@ -70,7 +72,7 @@ inline std::variant<ChannelHeader, DropReason> parse_channel_header(ByteView dat
   header.type = static_cast<DatagramType>(version_and_type & 0x0f);
   header.requests_relay = (flags_and_channel & 0x80) != 0;
   header.channel = flags_and_channel & 0x7f;
-  if (header.type > DatagramType::version_refusal || header.channel >= max_channel_count) return DropReason::malformed;
+  if (header.type > DatagramType::stall_reply || header.channel >= max_channel_count) return DropReason::malformed;
   header.owner = reader.read<ServerId>();
   header.bundle_id = reader.read<BundleId>();
   header.epoch = reader.read<Epoch>();

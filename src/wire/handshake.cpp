@@ -7,6 +7,8 @@ constexpr std::string_view join_request_label = "join request";
 constexpr std::string_view confirmation_label = "confirmation";
 constexpr std::string_view announcement_label = "announcement";
 constexpr std::string_view channel_refusal_label = "channel refusal";
+constexpr std::string_view stall_report_label = "stall report";
+constexpr std::string_view stall_reply_label = "stall reply";
 
 struct ConfirmationBody {
   SessionId session_id{};
@@ -19,6 +21,13 @@ struct AnnouncementBody {
   uint32_t claim_index = 0;
   std::array<uint8_t, 16> salt{};
   STACKBOND_FIELDS(claim_index, salt);
+};
+
+struct StallReplyBody {
+  uint64_t challenge = 0;
+  bool is_refused = false;
+  RefusalReason reason{};
+  STACKBOND_FIELDS(challenge, is_refused, reason);
 };
 
 // Returns header, body and a MAC over both.
@@ -211,6 +220,28 @@ Bytes seal_channel_refusal(const ChannelHeader& refused_header, const Key& sessi
 
 std::optional<Refusal> open_channel_refusal(ByteView datagram, const Key& session_secret) {
   return open_datagram<Refusal>(datagram, session_secret, channel_refusal_label);
+}
+
+Bytes seal_stall_report(ChannelHeader header, const StallReport& report, const Key& session_secret) {
+  header.type = DatagramType::stall_report;
+  return seal_datagram(header, encode_to_bytes(report), session_secret, stall_report_label);
+}
+
+std::optional<StallReport> open_stall_report(ByteView datagram, const Key& session_secret) {
+  return open_datagram<StallReport>(datagram, session_secret, stall_report_label);
+}
+
+Bytes seal_stall_reply(ChannelHeader report_header, const StallReply& reply, const Key& session_secret) {
+  report_header.type = DatagramType::stall_reply;
+  const StallReplyBody body{reply.challenge, reply.refusal_reason.has_value(),
+                            reply.refusal_reason.value_or(RefusalReason{})};
+  return seal_datagram(report_header, encode_to_bytes(body), session_secret, stall_reply_label);
+}
+
+std::optional<StallReply> open_stall_reply(ByteView datagram, const Key& session_secret) {
+  const auto body = open_datagram<StallReplyBody>(datagram, session_secret, stall_reply_label);
+  if (!body) return std::nullopt;
+  return StallReply{body->challenge, body->is_refused ? std::optional(body->reason) : std::nullopt};
 }
 
 }  // namespace stackbond

@@ -125,4 +125,27 @@ std::optional<Announcement> open_announcement(ByteView datagram, const Key& sess
 Bytes seal_channel_refusal(const ChannelHeader& refused_header, const Key& session_secret);
 std::optional<Refusal> open_channel_refusal(ByteView datagram, const Key& session_secret);
 
+// Tells a coordinator that the owner of the header's term has received nothing for a while. The header's datagram
+// number counts the agent's rounds of reports. It has announcement_size bytes.
+struct StallReport {
+  // From the latest StallReply. It proves that the report is recent.
+  uint64_t challenge = 0;
+  // How long the stall has lasted. It is 0 until replies have shown that the site's channels work.
+  uint32_t duration_ms = 0;
+  std::array<uint8_t, 8> padding{};
+  STACKBOND_FIELDS(challenge, duration_ms, padding);
+};
+
+struct StallReply {
+  uint64_t challenge = 0;
+  // Why the bundle gets no other owner now.
+  std::optional<RefusalReason> refusal_reason;
+};
+
+Bytes seal_stall_report(ChannelHeader header, const StallReport& report, const Key& session_secret);
+std::optional<StallReport> open_stall_report(ByteView datagram, const Key& session_secret);
+// The reply repeats the other fields of `report_header`.
+Bytes seal_stall_reply(ChannelHeader report_header, const StallReply& reply, const Key& session_secret);
+std::optional<StallReply> open_stall_reply(ByteView datagram, const Key& session_secret);
+
 }  // namespace stackbond

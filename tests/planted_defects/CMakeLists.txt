@@ -1,6 +1,7 @@
 # The test program links mutated copies of these files ahead of the libraries, whose originals it then does not use.
 set(mutated_files agent/agent_dial.cpp gateway/forwarder_records.cpp gateway/shard_acquisition.cpp group/failure_detector.cpp
-  multilink/reassembler.cpp server/handshaker.cpp server/owned_bundle.cpp server/ownership.cpp wire/trunk_account.cpp)
+  multilink/reassembler.cpp server/handshaker.cpp server/owned_bundle.cpp server/bundle_lifecycle.cpp
+  server/request_router.cpp server/session_admission.cpp wire/trunk_account.cpp)
 
 stackbond_add_tests(planted_defect stackbond_simulator)
 foreach(file ${mutated_files})

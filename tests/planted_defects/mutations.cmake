@@ -17,7 +17,7 @@ function(mutate file original replacement)
   set(text "${text}" PARENT_SCOPE)
 endfunction()
 
-mutate(server/ownership.cpp "proposed.set_epoch(record.epoch() + 1)"
+mutate(server/bundle_lifecycle.cpp "proposed.set_epoch(record.epoch() + 1)"
   "proposed.set_epoch(is_planted(Defect::epoch_not_raised) ? 1 : record.epoch() + 1)")
 
 mutate(gateway/forwarder_records.cpp "++counters_[GatewayCounter::stale_epoch_records];"
@@ -46,14 +46,17 @@ mutate(wire/trunk_account.cpp "state_.owner_failure_count = state_.handed_before
 mutate(server/owned_bundle.cpp "const TimePoint link_deadline ="
   "if (is_planted(Defect::acknowledgement_before_delivery)) { link_->acknowledge_packets(*forwarded_below_, {}, now); } @")
 
-mutate(server/ownership.cpp "create_session(request, get_addresses(record))"
-  "create_session(request, is_planted(Defect::server_local_addresses)
-     ? SubscriberAddresses{0x64400002 + get_bundle_count()} : get_addresses(record))")
+mutate(server/session_admission.cpp "auto session = handshaker.create_session(request, get_addresses(record));"
+  "static std::map<const Handshaker*, uint32_t> session_counts;
+   auto session = handshaker.create_session(request, is_planted(Defect::server_local_addresses)
+     ? SubscriberAddresses{0x64400002 + session_counts[&handshaker]++} : get_addresses(record));")
 
 mutate(agent/agent_dial.cpp "Duration get_request_interval(Duration elapsed, bool has_term) {"
   "@ if (is_planted(Defect::slow_join_retry)) return 1500ms;")
 
 mutate(group/failure_detector.cpp ">= silence_timeout" ">= (is_planted(Defect::slow_failure_detection) ? 4s : silence_timeout)")
+mutate(server/request_router.cpp ">= timing::min_reported_stall"
+  ">= (is_planted(Defect::slow_failure_detection) ? 4s : timing::min_reported_stall)")
 
 mutate(server/handshaker.cpp "++refusals_[reason];" "if (is_planted(Defect::refusal_not_sent)) { return; } @")
 

@@ -21,7 +21,7 @@ void crash_gateway_and_server(SimulationPlan& plan) {
 
 // The old owner's trunk delivers its backlog after the takeover.
 void delay_trunk(SimulationPlan& plan) {
-  add_partition(plan, 1s, 1s, {0}, PartitionPeers::core, FaultDirection::outbound);
+  add_partition(plan, 1s, 1200ms, {0}, PartitionPeers::core, FaultDirection::outbound);
 }
 
 // The gateway writes packets whose confirmations never arrive.

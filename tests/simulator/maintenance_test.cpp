@@ -116,14 +116,15 @@ TEST_F(MaintenanceTest, BundlesStayWhileNoServerHasASlot) {
   EXPECT_EQ(report["server_counters"]["moves_cancelled"], 0);
 }
 
-TEST_F(MaintenanceTest, DrainingServerThatReachesOnlyDrainedOnesResigns) {
+TEST_F(MaintenanceTest, DrainingServerThatReachesOnlyDrainedOnesLosesItsStalledBundles) {
   plan.scenario.servers.count = 3;
   add_partition(plan, 1s, std::nullopt, {0}, PartitionPeers::listed, FaultDirection::outbound).peer_indexes = {2};
   add_fault(plan, FaultKind::server_drain, 1s, std::nullopt, {0, 1});
-  // Service ends at 2 s, when the router moves the channels to server 2, and must resume within 3 s.
+  // At 2 s the router moves the channels to server 2. A site that had no channel there loses its service.
   plan.recovery_deadline = 5s;
   plan.scenario.duration = 7s;
-  EXPECT_EQ(run_and_expect_pass(plan)["server_counters"]["bundles_resigned"], 6);
+  plan.scenario.stall_limit = 2s;
+  EXPECT_GT(run_and_expect_pass(plan)["server_counters"]["stall_moves"], 0);
 }
 
 // Server 0 still forwards channels after it has lost the gateways.

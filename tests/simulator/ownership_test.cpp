@@ -42,10 +42,10 @@ TEST_F(OwnershipTest, StalledWorkerIsEvicted) {
   EXPECT_EQ(expect_takeover()["eviction_count"], 1);
 }
 
-TEST_F(OwnershipTest, OwnerCutOffFromTheGatewayResigns) {
+TEST_F(OwnershipTest, OwnerCutOffFromTheGatewayIsReplaced) {
   add_partition(plan, 1s, std::nullopt, {0}, PartitionPeers::core);
   const Report report = expect_takeover();
-  EXPECT_EQ(report["server_counters"]["bundles_resigned"], 3);
+  EXPECT_EQ(report["server_counters"]["stall_moves"], 3);
   EXPECT_EQ(report["eviction_count"], 0);
 }
 

@@ -149,6 +149,8 @@ class AgentDaemon final : private AgentListener {
 
   void handle_term_started(Term term, ServerId owner) override {
     session_status_.owner_id = owner;
+    session_status_.refusal.reset();
+    logged_refusal_.reset();
     spdlog::info("server {} owns the bundle in epoch {}", to_underlying(owner), to_underlying(term.epoch));
   }
 
@@ -163,6 +165,12 @@ class AgentDaemon final : private AgentListener {
     spdlog::log(is_repeated ? spdlog::level::debug : spdlog::level::warn,
                 "channel {} was refused: {}; the next attempt is in {:.0f} ms", channel, get_name(reason),
                 to_milliseconds(retry_delay));
+  }
+
+  void handle_resumption_refused(RefusalReason reason) override {
+    session_status_.refusal = reason;
+    if (std::exchange(logged_refusal_, reason) != reason)
+      spdlog::warn("the bundle has no service, and its request for another owner was refused: {}", get_name(reason));
   }
 
   const AgentConfig& config_;

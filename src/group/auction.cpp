@@ -1,0 +1,92 @@
+#include "group/auction.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration award_timeout = timing::heartbeat_interval;
+// Each retry has new bids.
+constexpr Duration auction_retry_delay = BidBook::bid_lifetime;
+// A drained server wins only after this many attempts have found no other winner.
+constexpr int min_fallback_failure_count = 3;
+
+}  // namespace
+
+void Auction::end_delay() {
+  if (state_ == AuctionState::delayed) set_state(AuctionState::bidding);
+}
+
+std::optional<RefusalReason> Auction::select_winner(const AuctionCriteria& criteria) {
+  BidBook& bid_book = environment_.bid_book;
+  if (!bid_book.ensure_fresh_bids(criteria)) return std::nullopt;
+  const auto outcome = find_winner(criteria);
+  if (const auto* winner_id = std::get_if<ServerId>(&outcome)) {
+    winner_id_ = *winner_id;
+    winner_incarnation_ = Incarnation{bid_book.find_bid(*winner_id)->incarnation()};
+    award_count_ = 0;
+    set_state(AuctionState::reserved);
+    return std::nullopt;
+  }
+  const RefusalReason reason = std::get<RefusalReason>(outcome);
+  if (reason != RefusalReason::no_quorum && bid_book.expire_old_bids()) return select_winner(criteria);
+  declined_ids_.clear();
+  failure_count_ = std::min(failure_count_ + 1, min_fallback_failure_count);
+  delay_bidding(auction_retry_delay);
+  return reason;
+}
+
+std::variant<ServerId, RefusalReason> Auction::find_winner(const AuctionCriteria& criteria) {
+  // Without a quorum this server's records may be stale. A stall does not depend on them, and its winner commits.
+  const bool has_quorum = environment_.context.has_quorum();
+  if (!has_quorum && criteria.kind != AuctionKind::stall) return RefusalReason::no_quorum;
+  BidBook& bid_book = environment_.bid_book;
+  const auto outcome = bid_book.select_winner(criteria, declined_ids_, /*is_fallback=*/false);
+  if (std::holds_alternative<ServerId>(outcome)) return outcome;
+  const bool lacks_service = criteria.kind == AuctionKind::orphan || criteria.kind == AuctionKind::stall;
+  // A candidate that is silent here may win at the other coordinator.
+  if (lacks_service && failure_count_ == min_fallback_failure_count &&
+      !bid_book.has_silent_candidate(criteria.owner_id)) {
+    const auto fallback_outcome = bid_book.select_winner(criteria, declined_ids_, /*is_fallback=*/true);
+    if (std::holds_alternative<ServerId>(fallback_outcome)) return fallback_outcome;
+  }
+  return has_quorum ? outcome : RefusalReason::no_quorum;
+}
+
+control::Award& Auction::send_award(const VersionedRecord& versioned) {
+  ++award_count_;
+  set_state(AuctionState::awarded, award_timeout);
+  control::Award& award = *environment_.messenger.add_message(winner_id_).mutable_award();
+  award.set_bundle_id(to_underlying(bundle_id_));
+  award.set_record(versioned.record.SerializeAsString());
+  award.set_revision(versioned.revision);
+  award.set_incarnation(to_underlying(winner_incarnation_));
+  return award;
+}
+
+// A winner that has accepted declines later if its commit fails.
+void Auction::handle_award_response(ServerId sender, bool is_accepted) {
+  if (state_ < AuctionState::reserved || award_count_ == 0 || sender != winner_id_) return;
+  if (is_accepted) return set_state(AuctionState::accepted, timing::commit_timeout);
+  declined_ids_.push_back(sender);
+  environment_.bid_book.expire_old_bids();
+  set_state(AuctionState::bidding);
+}
+
+void Auction::handle_directory_change() {
+  if (state_ >= AuctionState::reserved && !environment_.directory.is_active(winner_id_, winner_incarnation_))
+    set_state(AuctionState::bidding);
+}
+
+void Auction::handle_timeout() {
+  if (state_ == AuctionState::awarded) {
+    if (award_count_ < max_award_count_) return set_state(AuctionState::reserved);
+    environment_.bid_book.discard_bid(winner_id_);
+  }
+  set_state(AuctionState::bidding);
+}
+
+void Auction::set_state(AuctionState state, std::optional<Duration> timeout) {
+  state_ = state;
+  deadline_ = timeout ? environment_.context.now + *timeout : no_deadline;
+}
+
+}  // namespace stackbond

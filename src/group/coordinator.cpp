@@ -1,0 +1,211 @@
+#include "group/coordinator.h"
+
+#include "ledger/subscriber_record.h"
+
+namespace stackbond {
+namespace {
+
+// The second-ranked coordinator auctions an orphan that the first-ranked one has left for this long.
+constexpr Duration second_rank_delay = 8 * timing::heartbeat_interval;
+// A stall that has ended is no longer reported.
+constexpr Duration stall_report_lifetime = 2 * timing::stall_report_interval;
+// In one window of the MoveLimiter, the whole group moves the bundles of at most this many full servers.
+constexpr size_t max_stalled_server_count = 4;
+// Covers the uneven spread of few bundles over the coordinators.
+constexpr size_t min_stalled_bundle_limit = 64;
+
+}  // namespace
+
+void Coordinator::handle_request(const SiteRequest& request) {
+  Entry& entry = get_entry(request.header.bundle_id);
+  if (entry.auction.get_state() == AuctionState::accepted)
+    return callbacks_.forward_request(entry.auction.get_winner_id(), request);
+  entry.waiting.add_request(request);
+  entry.auction.end_delay();
+  schedule_auction(request.header.bundle_id, entry);
+}
+
+void Coordinator::handle_site_stall(const SiteRequest& request) {
+  get_stall(request.header.bundle_id).site_expiry_time = context_.now + stall_report_lifetime;
+  handle_request(request);
+}
+
+void Coordinator::handle_owner_stall(ServerId sender, const control::BundleEpoch& report) {
+  const BundleId bundle_id{report.bundle_id()};
+  const VersionedRecord* versioned = cache_.find_record(bundle_id);
+  if (versioned == nullptr) return;
+  if (ServerId(versioned->record.owner_id()) != sender) {
+    if (versioned->record.epoch() > report.epoch()) send_replacement_notice(sender, bundle_id, Epoch{report.epoch()});
+  } else if (versioned->record.epoch() == report.epoch()) {
+    get_stall(bundle_id).owner_expiry_time = context_.now + stall_report_lifetime;
+    schedule_auction(bundle_id, get_entry(bundle_id));
+  }
+}
+
+void Coordinator::handle_record_change(BundleId bundle_id, const VersionedRecord& versioned) {
+  const ledger::BundleRecord& record = versioned.record;
+  const auto found = entries_.find(bundle_id);
+  if (found != entries_.end() && found->second.stall) {
+    std::optional<Stall>& stall = found->second.stall;
+    if (Epoch{record.epoch()} != stall->epoch || ServerId(record.owner_id()) != stall->owner_id) {
+      if (record.is_stall_move()) send_replacement_notice(stall->owner_id, bundle_id, stall->epoch);
+      stall.reset();
+    }
+  }
+  if (directory_.has_active_owner(record)) {
+    if (found == entries_.end() || found->second.stall) return;
+    forward_waiting_requests(found->second, ServerId(record.owner_id()));
+    finish_auction(bundle_id);
+  } else if (directory_.is_orphan(record)) {
+    const bool is_new = found == entries_.end();
+    Entry& entry = get_entry(bundle_id);
+    if (cache_.get_coordinators(bundle_id)[0] == context_.self_id) {
+      entry.auction.end_delay();
+    } else if (is_new) {
+      entry.auction.delay_bidding(second_rank_delay);
+    }
+    schedule_auction(bundle_id, entry);
+  }
+}
+
+void Coordinator::handle_directory_change() {
+  environment_.bid_book.expire_old_bids();
+  for (auto& [bundle_id, entry] : entries_) {
+    entry.auction.handle_directory_change();
+    schedule_auction(bundle_id, entry);
+  }
+  cache_.visit_records(
+      [this](BundleId bundle_id, const VersionedRecord& versioned) { handle_record_change(bundle_id, versioned); });
+}
+
+void Coordinator::handle_award_response(ServerId sender, const control::AwardResponse& response) {
+  const auto found = entries_.find(BundleId{response.bundle_id()});
+  if (found == entries_.end()) return;
+  auto& [bundle_id, entry] = *found;
+  entry.auction.handle_award_response(sender, response.is_accepted());
+  if (entry.auction.get_state() == AuctionState::accepted)
+    forward_waiting_requests(entry, entry.auction.get_winner_id());
+  schedule_auction(bundle_id, entry);
+}
+
+TimePoint Coordinator::poll() {
+  while (const auto timer = timers_.pop_expired(context_.now)) {
+    const auto found = entries_.find(timer->second);
+    if (found == entries_.end() || found->second.auction.get_deadline() != timer->first) continue;
+    found->second.auction.handle_timeout();
+    schedule_auction(found->first, found->second);
+  }
+  BidBook& bid_book = environment_.bid_book;
+  if (!bidding_ids_.empty() && bid_book.ensure_fresh_bids({})) {
+    for (const BundleId bundle_id : std::exchange(bidding_ids_, {})) run_auction(bundle_id, entries_.at(bundle_id));
+  }
+  return std::min(timers_.get_next_deadline(), bidding_ids_.empty() ? no_deadline : bid_book.get_round_deadline());
+}
+
+Coordinator::Entry& Coordinator::get_entry(BundleId bundle_id) {
+  return entries_.try_emplace(bundle_id, environment_, bundle_id).first->second;
+}
+
+Coordinator::Stall& Coordinator::get_stall(BundleId bundle_id) {
+  const ledger::BundleRecord& record = cache_.find_record(bundle_id)->record;
+  std::optional<Stall>& stall = get_entry(bundle_id).stall;
+  if (!stall) stall = {Epoch{record.epoch()}, ServerId(record.owner_id())};
+  return *stall;
+}
+
+void Coordinator::schedule_auction(BundleId bundle_id, Entry& entry) {
+  if (entry.auction.get_state() == AuctionState::bidding) bidding_ids_.insert(bundle_id);
+  const TimePoint deadline = entry.auction.get_deadline();
+  if (deadline == entry.queued_deadline) return;
+  entry.queued_deadline = no_deadline;
+  timers_.schedule(bundle_id, deadline, entry.queued_deadline);
+}
+
+void Coordinator::run_auction(BundleId bundle_id, Entry& entry) {
+  const VersionedRecord* versioned = cache_.find_record(bundle_id);
+  const auto criteria = versioned != nullptr ? make_criteria(entry, versioned->record) : std::nullopt;
+  if (!criteria) return finish_auction(bundle_id);
+  if (criteria->kind == AuctionKind::stall && environment_.bid_book.ensure_fresh_bids(*criteria) &&
+      !try_admit_stall(bundle_id, *entry.stall, criteria->gateway_id)) {
+    const RefusalReason reason = context_.has_quorum() ? RefusalReason::timeout : RefusalReason::no_quorum;
+    for (const SiteRequest& request : entry.waiting.take_requests()) callbacks_.refuse_request(request, reason);
+    return finish_auction(bundle_id);
+  }
+  if (const auto reason = entry.auction.select_winner(*criteria)) {
+    for (const SiteRequest& request : entry.waiting.take_requests()) {
+      // The site repeats a join request, and the ingress server reports the timeout.
+      if (!request.is_join() || *reason != RefusalReason::timeout) callbacks_.refuse_request(request, *reason);
+    }
+    if (criteria->kind == AuctionKind::join || criteria->kind == AuctionKind::resumption)
+      return finish_auction(bundle_id);
+  } else if (entry.auction.get_state() == AuctionState::reserved) {
+    send_award(bundle_id, entry, *versioned, criteria->kind);
+  }
+  schedule_auction(bundle_id, entry);
+}
+
+std::optional<AuctionCriteria> Coordinator::make_criteria(const Entry& entry,
+                                                          const ledger::BundleRecord& record) const {
+  if (is_disabled(record)) return std::nullopt;
+  const std::vector<SiteRequest>& requests = entry.waiting.get_requests();
+  AuctionCriteria criteria{.gateway_id = GatewayId(record.gateway_id())};
+  for (const SiteRequest& request : requests) criteria.ingress_ids.push_back(request.get_ingress_id());
+  const bool is_orphan = directory_.is_orphan(record);
+  const bool is_stalled =
+      entry.stall && context_.now < std::max(entry.stall->site_expiry_time, entry.stall->owner_expiry_time);
+  if (is_stalled && (!is_orphan || !context_.has_quorum())) {
+    criteria.kind = AuctionKind::stall;
+    criteria.owner_id = entry.stall->owner_id;
+  } else if (is_orphan) {
+    criteria.kind = AuctionKind::orphan;
+  } else if (directory_.has_active_owner(record) || std::ranges::none_of(requests, &SiteRequest::is_join)) {
+    return std::nullopt;
+  } else if (std::ranges::any_of(requests, &SiteRequest::is_resumption)) {
+    criteria.kind = AuctionKind::resumption;
+  }
+  return criteria;
+}
+
+bool Coordinator::try_admit_stall(BundleId bundle_id, const Stall& stall, GatewayId gateway_id) {
+  // A site cannot tell its owner's failure from overload or from its gateway's failure. The owner can, and reports a
+  // stalled trunk itself.
+  const control::Bid* bid = environment_.bid_book.find_bid(stall.owner_id);
+  if (context_.now >= stall.owner_expiry_time && bid != nullptr &&
+      (bid->is_overloaded() || std::ranges::count(bid->unsteady_gateway_ids(), to_underlying(gateway_id)) > 0)) {
+    return false;
+  }
+  const Member* owner = directory_.find_member(stall.owner_id);
+  const size_t max_bundles = owner != nullptr ? owner->record.max_bundles() : 0;
+  const size_t share = max_stalled_server_count * max_bundles / std::max<size_t>(directory_.get_active_ids().size(), 1);
+  return move_limiter_.try_admit_move(bundle_id, stall.epoch, std::max(share, min_stalled_bundle_limit), context_.now);
+}
+
+void Coordinator::send_award(BundleId bundle_id, Entry& entry, const VersionedRecord& versioned, AuctionKind kind) {
+  control::Award& award = entry.auction.send_award(versioned);
+  award.set_previous_owner_revision(directory_.get_member_revision(ServerId(versioned.record.owner_id())));
+  award.set_is_resumption(kind == AuctionKind::resumption);
+  award.set_is_stall(kind == AuctionKind::stall);
+  const auto join = std::ranges::find_if(entry.waiting.get_requests(), &SiteRequest::is_join);
+  if (join != entry.waiting.get_requests().end()) *award.mutable_request() = join->message;
+  context_.epoch_log.record_auction(bundle_id, Epoch{versioned.record.epoch() + 1},
+                                    environment_.bid_book.get_ranking());
+}
+
+void Coordinator::send_replacement_notice(ServerId owner_id, BundleId bundle_id, Epoch epoch) {
+  control::BundleEpoch notice;
+  notice.set_bundle_id(to_underlying(bundle_id));
+  notice.set_epoch(to_underlying(epoch));
+  *environment_.messenger.add_message(owner_id).mutable_owner_replaced() = notice;
+  *environment_.messenger.add_relayed_message(owner_id).mutable_owner_replaced() = notice;
+}
+
+void Coordinator::forward_waiting_requests(Entry& entry, ServerId owner_id) const {
+  for (const SiteRequest& request : entry.waiting.take_requests()) callbacks_.forward_request(owner_id, request);
+}
+
+void Coordinator::finish_auction(BundleId bundle_id) {
+  entries_.erase(bundle_id);
+  bidding_ids_.erase(bundle_id);
+}
+
+}  // namespace stackbond

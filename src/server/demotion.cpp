@@ -1,0 +1,53 @@
+#include "server/demotion.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/timing.h"
+
+namespace stackbond {
+namespace {
+
+// One subscriber's reports never demote a server.
+constexpr size_t min_lost_bundle_count = 2;
+constexpr Duration loss_window = 10 * timing::stall_timeout;
+// A server whose fault persists stalls the bundles that it wins after each hold-down, so the hold-down doubles if a
+// demotion follows the previous one within the maximum.
+constexpr Duration min_demotion_time = 5 * timing::stall_timeout;
+constexpr Duration max_demotion_time = 64 * min_demotion_time;
+
+}  // namespace
+
+void Demotion::handle_lost_bundle(BundleId bundle_id, size_t owned_count) {
+  const TimePoint now = context_.now;
+  if (is_demoted()) return;
+  if (lost_ids_.empty() || now - window_start_time_ >= loss_window) {
+    lost_ids_.clear();
+    window_start_time_ = now;
+  }
+  lost_ids_.insert(bundle_id);
+  if (lost_ids_.size() < std::max(min_lost_bundle_count, owned_count)) return;
+  const bool is_repeated = now - end_time_ < max_demotion_time;
+  hold_down_ = is_repeated ? std::min(2 * hold_down_, max_demotion_time) : min_demotion_time;
+  end_time_ = now + hold_down_;
+  ++context_.counters[ControlCounter::own_demotions];
+  spdlog::warn("this server is demoted, because its bundles made no progress and moved: lost_bundles={} hold_down_s={}",
+               lost_ids_.size(), hold_down_ / 1s);
+  lost_ids_.clear();
+}
+
+void Demotion::handle_peer_heartbeat(ServerId sender, bool is_available) {
+  peers_[sender] = {context_.now, is_available};
+  std::erase_if(peers_,
+                [this](const auto& entry) { return context_.now - entry.second.report_time >= timing::stall_timeout; });
+}
+
+// A cause that demotes most servers must not take the published address out of the network.
+bool Demotion::must_withdraw_route() const {
+  if (!is_demoted()) return false;
+  const size_t available_count = std::ranges::count_if(peers_, [this](const auto& entry) {
+    return entry.second.is_available && context_.now - entry.second.report_time < timing::stall_timeout;
+  });
+  return available_count > 0 && 2 * available_count >= peers_.size();
+}
+
+}  // namespace stackbond

@@ -1,0 +1,80 @@
+#include "server/trunk_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/timing.h"
+
+namespace stackbond {
+namespace {
+
+// A trunk is unreachable only after progress_timeout.
+constexpr Duration max_stalled_time = timing::stall_timeout - timing::progress_timeout;
+// A trunk that is unreachable for less than a fifth of the time never counts as stalled.
+constexpr int stalled_time_decay_divisor = 4;
+// The control path may lose as much as the trunk does.
+constexpr Duration owner_report_interval = 2 * timing::heartbeat_interval;
+
+static_assert(owner_report_interval <= timing::stall_report_interval);
+static_assert(timing::progress_timeout + timing::heartbeat_interval < max_stalled_time,
+              "the peers' reports of a gateway that fails for every server must expire first");
+
+}  // namespace
+
+void TrunkMonitor::handle_status(const std::set<GatewayId>& reachable_ids, bool is_overloaded) {
+  const TimePoint now = context_.now;
+  // A pause of this server does not count.
+  const Duration elapsed = std::min(now - std::exchange(last_status_time_, now), 2 * timing::heartbeat_interval);
+  const Duration limit = max_stalled_time + context_.overload_extension;
+  std::erase_if(trunks_, [this](const auto& entry) { return !directory_.get_gateways().contains(entry.first); });
+  std::set<GatewayId> stalled_ids;
+  for (const auto& [gateway_id, address] : directory_.get_gateways()) {
+    Trunk& trunk = trunks_[gateway_id];
+    const bool is_reachable = reachable_ids.contains(gateway_id);
+    const Duration change = is_reachable ? -elapsed / stalled_time_decay_divisor : elapsed;
+    trunk.stalled_time = std::clamp(trunk.stalled_time + change, Duration::zero(), limit);
+    if (is_reachable) continue;
+    trunk.last_unreachable_time = now;
+    if (trunk.stalled_time == limit && now - trunk.peer_report_time < timing::progress_timeout)
+      stalled_ids.insert(gateway_id);
+  }
+  if (!stalled_ids.empty() && !is_overloaded && now - last_report_time_ >= owner_report_interval)
+    send_reports(stalled_ids);
+}
+
+void TrunkMonitor::handle_peer_heartbeat(const control::HeartbeatResponse& response) {
+  for (const uint32_t gateway_id : response.gateway_ids()) {
+    const auto entry = trunks_.find(static_cast<GatewayId>(gateway_id));
+    if (entry != trunks_.end()) entry->second.peer_report_time = context_.now;
+  }
+}
+
+bool TrunkMonitor::is_steady(GatewayId gateway_id) const {
+  const auto entry = trunks_.find(gateway_id);
+  return entry != trunks_.end() && context_.now - entry->second.last_unreachable_time >= timing::stall_timeout;
+}
+
+// The first report of a bundle goes to one coordinator, and its repeats go to both, also through other servers.
+void TrunkMonitor::send_reports(const std::set<GatewayId>& stalled_ids) {
+  const bool is_repeat = context_.now - std::exchange(last_report_time_, context_.now) < timing::stall_timeout;
+  size_t bundle_count = 0;
+  for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
+    if (bundle.get_installed_epoch() == Epoch{} ||
+        !stalled_ids.contains(GatewayId(bundle.get_record().record.gateway_id()))) {
+      continue;
+    }
+    ++bundle_count;
+    control::BundleEpoch report;
+    report.set_bundle_id(to_underlying(bundle_id));
+    report.set_epoch(to_underlying(bundle.get_installed_epoch()));
+    for (const ServerId coordinator_id : cache_.get_coordinators(bundle_id)) {
+      if (coordinator_id == context_.self_id || coordinator_id == no_server) continue;
+      *messenger_.add_message(coordinator_id).mutable_bundle_stalled() = report;
+      if (!is_repeat) break;
+      *messenger_.add_relayed_message(coordinator_id).mutable_bundle_stalled() = report;
+    }
+  }
+  if (!is_repeat && bundle_count > 0)
+    spdlog::warn("trunks make no progress while those of other servers do: stalled_bundles={}", bundle_count);
+}
+
+}  // namespace stackbond

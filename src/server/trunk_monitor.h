@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "group/messenger.h"
+#include "group/partition_cache.h"
+#include "server/ownership.h"
+
+namespace stackbond {
+
+// Reports this server's bundles as stalled while their trunk makes no progress and the peers' trunks do. Their sites
+// cannot report that, because the worker still answers their keepalives.
+class TrunkMonitor {
+ public:
+  TrunkMonitor(ControlContext& context, const Directory& directory, const PartitionCache& cache, Messenger& messenger,
+               const Ownership& ownership)
+      : context_(context), directory_(directory), cache_(cache), messenger_(messenger), ownership_(ownership) {}
+
+  // Call it with each status report of a worker.
+  void handle_status(const std::set<GatewayId>& reachable_ids, bool is_overloaded);
+  void handle_peer_heartbeat(const control::HeartbeatResponse& response);
+  // Returns whether the gateway has been reachable for the whole stall timeout. That is longer than the spread of the
+  // times at which the servers reconnect to a gateway that has returned.
+  [[nodiscard]] bool is_steady(GatewayId gateway_id) const;
+
+ private:
+  struct Trunk {
+    // Grows while the gateway is unreachable and shrinks more slowly otherwise, so that a trunk with only brief
+    // progress counts as stalled too.
+    Duration stalled_time{};
+    TimePoint last_unreachable_time = distant_past;
+    // When a peer last reported the gateway as steady.
+    TimePoint peer_report_time = distant_past;
+  };
+
+  void send_reports(const std::set<GatewayId>& stalled_ids);
+
+  ControlContext& context_;
+  const Directory& directory_;
+  const PartitionCache& cache_;
+  Messenger& messenger_;
+  const Ownership& ownership_;
+  std::map<GatewayId, Trunk> trunks_;
+  TimePoint last_status_time_ = distant_past;
+  TimePoint last_report_time_ = distant_past;
+};
+
+}  // namespace stackbond
