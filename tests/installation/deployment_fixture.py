@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from numbered_stream import NumberedStream
-from virtual_network import INTERNET_ADDRESS, Host, VirtualNetwork, wait_until
+from virtual_network import INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, Host, VirtualNetwork, wait_until
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 # BGP, the ledger, and the management, trunk and monitoring ports.
@@ -78,6 +78,21 @@ class DeploymentTest(unittest.TestCase):
         self.streams.append(NumberedStream(sender, source, receiver, destination))
         self.addCleanup(self.streams[-1].stop_stream)
         return self.streams[-1]
+
+    def list_addresses(self, subscriber_name: str) -> tuple[str, str]:
+        """Returns the IPv4 and the IPv6 address of the site's agent."""
+        bundle = self.read_bundles()[subscriber_name]
+        return bundle["address"], bundle["ipv6_prefix"].replace("/64", "1")
+
+    def open_subscriber_streams(self, site: Host, subscriber_name: str) -> tuple[list[NumberedStream], ...]:
+        """Returns the upstream and the downstream streams, in both address families."""
+        pairs = list(zip(self.list_addresses(subscriber_name), (INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS)))
+        return ([self.open_stream(site, near, self.internet, far) for near, far in pairs],
+                [self.open_stream(self.internet, far, site, near) for near, far in pairs])
+
+    def get_holder_name(self, subscriber_name: str) -> str:
+        """Returns the host of the gateway that serves the subscriber."""
+        return str(self.run_ctl(f"show bundle {subscriber_name}")["gateway"]).removesuffix("-gateway")
 
     def run_ctl(self, arguments: str) -> Any:
         return json.loads(self.core.run_script(f"stackbondctl --json {arguments}"))

@@ -120,7 +120,7 @@ class Service:
 def main() -> None:
     command, *names = [word for word in sys.argv[1:] if not word.startswith("-") and not word.endswith(".timer")]
     for service in map(Service, names):
-        if command in ("stop", "restart", "kill"):
+        if command in ("stop", "restart", "kill", "disable"):
             service.stop_service(signal.SIGKILL if command == "kill" else signal.SIGTERM)
         if command in ("start", "restart", "enable"):
             service.start_service()

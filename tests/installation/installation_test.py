@@ -40,9 +40,8 @@ class AnycastGuideTest(DeploymentTest):
         original_routing = self.site.run_script(routing_script)
         self.follow_guide()
         wait_until("both channels are up", lambda: self.read_agent_status()["state"] == "connected")
-        bundle = self.read_bundles()["farm"]
-        self.assertEqual(self.read_agent_status()["addresses"],
-                         [f"{bundle['address']}/32", bundle["ipv6_prefix"].replace("/64", "1/128")])
+        ipv4_address, ipv6_address = self.list_addresses("farm")
+        self.assertEqual(self.read_agent_status()["addresses"], [f"{ipv4_address}/32", f"{ipv6_address}/128"])
         self.check_installed_files()
 
         self.wait_for_standbys()

@@ -18,8 +18,9 @@ rm -rf /var/lib/man-db/auto-update /etc/stackbond /var/lib/stackbond-*
 install "$(dirname "$0")/fake_systemctl.py" /usr/local/bin/systemctl
 cat >/usr/local/bin/scp <<END
 #!/bin/sh
-# Only the form "scp -r DIRECTORY HOST:PATH".
-exec cp -r "\$2" "$directory/\${3%%:*}/\${3#*:}"
+# Only the form "scp [-r] SOURCE HOST:PATH".
+[ "\$1" != -r ] || shift
+exec cp -r "\$1" "$directory/\${2%%:*}/\${2#*:}"
 END
 chmod +x /usr/local/bin/scp
 mount --bind "$directory/$name" /root

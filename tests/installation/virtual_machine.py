@@ -46,11 +46,11 @@ class VirtualMachine(Host):
         create_initial_ramdisk(host, BUILD_DIRECTORY / f"guest-{architecture}")
         emulator, console = MACHINES[architecture]
         interface_options, network_script = move_interfaces_to_taps(host)
-        self.emulator = subprocess.Popen(host.make_command(f"""
+        command = host.make_command(f"""
             exec {emulator} -m {memory_mib} -smp 2 -nodefaults -nographic -serial stdio -no-reboot \
               -kernel kernel -initrd ramdisk.cpio -append 'console={console} loglevel=1 panic=-1' \
-              -virtfs local,path=/,mount_tag=host,security_model=passthrough,multidevs=remap {interface_options}"""),
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+              -virtfs local,path=/,mount_tag=host,security_model=passthrough,multidevs=remap {interface_options}""")
+        self.emulator = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.read_exit_status()
         self.run_script(network_script)
 

@@ -75,5 +75,32 @@ class StaticAgentTest(VirtualMachineTest):
         self.check_agent("armhf")
 
 
+class DebianKernelTest(VirtualMachineTest):
+    def check_traffic_and_takeover(self) -> None:
+        self.start_web_server()
+        self.wait_for_standbys()
+        self.check_transfers(self.site)
+        self.open_subscriber_streams(self.site, "farm")
+        bundles = self.read_bundles()
+        self.check_service(bundles)
+        self.hosts[self.get_holder_name("farm")].run_script("systemctl kill stackbond-gateway")
+        self.check_service(bundles)
+        self.check_transfers(self.site)
+
+    def test_geneve_router(self) -> None:
+        self.network.route_through(["router-2"])
+        for name in *CORE_NAMES, "router-2":
+            self.hosts[name].run_script("ip link set eth0 mtu 1556")
+            self.hosts["switch"].run_script(f"ip link set {name} mtu 1556")
+        self.boot_machine("router-2", "amd64", uses_host_files=True, memory_mib=512)
+        plan_block, tunnel_block = read_guide_blocks("routing.md", "Geneve")
+        copy_block, router_block = (re.sub(".*router-1:.*\n|router-1, ", "", block)
+                                    for block in read_guide_blocks("deployment.md", "4"))
+        self.run_blocks([*read_guide_blocks("deployment.md", "1"), plan_block, *read_guide_blocks("deployment.md", "3"),
+                         copy_block, tunnel_block, router_block, *read_guide_blocks("deployment.md", "[56]")])
+        self.check_traffic_and_takeover()
+        self.assertRegex(self.hosts["router-2"].run_script("nstat --ignore --zeros IpReasmReqds"), r"Reqds +0 ")
+
+
 if __name__ == "__main__":
     run_tests()
