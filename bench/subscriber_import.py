@@ -37,13 +37,17 @@ def run_ledger(directory: Path, member_count: int) -> Iterator[list[str]]:
         yield clients
 
 
+def create_key() -> str:
+    return base64.b64encode(os.urandom(32)).decode()
+
+
 def write_subscribers(path: Path, count: int) -> None:
     """Every subscriber has a rate plan, and every tenth a routed prefix."""
     with path.open("w") as file:
         file.write("name,public_key,down_mbps,up_mbps,routed_prefixes\n")
         for index in range(count):
             prefix = f"{ipaddress.ip_address('172.16.0.0') + index // 10 * 8}/29" if index % 10 == 0 else ""
-            file.write(f"site-{index},{base64.b64encode(os.urandom(32)).decode()},100,20,{prefix}\n")
+            file.write(f"site-{index},{create_key()},100,20,{prefix}\n")
 
 
 def measure_commands(program: Path, directory: Path, count: int, member_count: int) -> None:
@@ -60,8 +64,11 @@ def measure_commands(program: Path, directory: Path, count: int, member_count: i
         run_command("key", "generate", "group.key")
         run_command("pool", "add", "100.64.0.0/10", "--ipv6", "2001:db8::/32", "--gateway", "1")
         commands = {"import": ["import", "sites.csv"], "repeated import": ["import", "sites.csv"], "list": ["list"],
-                    "export": ["export"], "set": ["set", "site-1", "--down-mbps", "50"]}
+                    "page": ["list", "--after", str(count // 2), "--limit", "1000"], "export": ["export"],
+                    "set": ["set", "site-1", "--down-mbps", "50"], "add": ["add", "one", "--public-key", create_key()],
+                    "add with prefix": ["add", "two", "--public-key", create_key(), "--routed-prefixes", "10.0.0.0/28"]}
         results = [f"{name} {run_command('subscriber', *arguments):.2f} s" for name, arguments in commands.items()]
+        results.append(f"backup {run_command('ledger', 'backup', 'backup'):.2f} s")
         print(f"{count} subscribers: {', '.join(results)}", flush=True)
 
 

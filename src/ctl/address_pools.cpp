@@ -7,14 +7,13 @@
 #include <thread>
 
 #include "crypto/keys.h"
+#include "ctl/address_allocator.h"
 #include "ctl/provisioning_keys.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
 namespace {
 
-// The network address and the one after it, which is left to the operator's router.
-constexpr uint32_t first_offset = 2;
 // Six gateways with four threads each get an even load from so many shards, also after one has failed.
 constexpr uint32_t default_shard_count = 32;
 // Three addresses of each block are not used. The default keeps that below 5%.
@@ -33,17 +32,6 @@ void validate_prefix(const IpPrefix& prefix, bool is_ipv4, int max_length) {
   }
 }
 
-bool has_overlap(const Pool& pool, const PrefixRange& range) {
-  return PrefixRange(pool.ipv4_prefix).overlaps(range) ||
-         (pool.ipv6_prefix && PrefixRange(*pool.ipv6_prefix).overlaps(range));
-}
-
-uint32_t get_capacity(const PoolBlock& block) {
-  const uint64_t end_offset =
-      std::min(PrefixRange(block.ipv4_prefix).size - 1, count_pool_addresses(block.ipv4_prefix, block.ipv6_prefix));
-  return static_cast<uint32_t>(end_offset - first_offset);
-}
-
 ledger::PoolRecord make_pool_record(const Pool& pool) {
   ledger::PoolRecord record;
   record.set_ipv4_prefix(pool.ipv4_prefix.to_string());
@@ -53,24 +41,25 @@ ledger::PoolRecord make_pool_record(const Pool& pool) {
   return record;
 }
 
-uint32_t get_capacity(const Pool& pool) {
-  uint32_t capacity = 0;
-  for (const PoolBlock& block : list_pool_blocks(make_pool_record(pool))) capacity += get_capacity(block);
-  return capacity;
-}
-
 // Returns the number of pools, or nothing if `pool` exists.
 std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
-  const AddressAllocator allocator(client);
-  if (std::ranges::count(allocator.get_pools(), pool, &PoolUsage::pool) > 0) return std::nullopt;
+  AddressAllocator allocator(client);
+  const std::vector<PoolUsage> pools = allocator.list_pool_usages();
+  if (std::ranges::count(pools, pool, &PoolUsage::pool) > 0) return std::nullopt;
   allocator.check_overlap(pool.ipv4_prefix);
   if (pool.ipv6_prefix) allocator.check_overlap(*pool.ipv6_prefix);
-  return allocator.get_pools().size();
+  return pools.size();
 }
 
-std::string describe_holder(const KeyValue& entry) { return "the subscriber with id " + entry.value; }
-
 }  // namespace
+
+std::vector<PoolBlock> list_blocks(const Pool& pool) { return list_pool_blocks(make_pool_record(pool)); }
+
+uint32_t get_capacity(const PoolBlock& block) {
+  const uint64_t end_offset =
+      std::min(PrefixRange(block.ipv4_prefix).size - 1, count_pool_addresses(block.ipv4_prefix, block.ipv6_prefix));
+  return static_cast<uint32_t>(end_offset - first_pool_offset);
+}
 
 uint32_t choose_shard_count(const Pool& pool) {
   const uint64_t block_count = count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix) / min_default_block_size;
@@ -106,7 +95,11 @@ void add_pool(LedgerClient& client, const Pool& pool) {
   }
 }
 
-std::vector<PoolUsage> list_pools(LedgerClient& client) { return AddressAllocator(client).get_pools(); }
+std::vector<PoolUsage> list_pools(LedgerClient& client) {
+  AddressAllocator allocator(client);
+  allocator.load_all_bindings();
+  return allocator.list_pool_usages();
+}
 
 std::vector<Pool> read_pools(LedgerClient& client) {
   std::vector<Pool> pools;
@@ -122,7 +115,9 @@ std::vector<Pool> read_pools(LedgerClient& client) {
 
 uint64_t sum_pool_capacities(LedgerClient& client) {
   uint64_t capacity = 0;
-  for (const Pool& pool : read_pools(client)) capacity += get_capacity(pool);
+  for (const Pool& pool : read_pools(client)) {
+    for (const PoolBlock& block : list_blocks(pool)) capacity += get_capacity(block);
+  }
   return capacity;
 }
 
@@ -142,103 +137,6 @@ Transaction::Condition take_route_lock(LedgerClient& client, int attempt_count) 
     if (result.is_applied) return {key, result.revision};
     if (result.current.front().value == token) return {key, result.current.front().revision};
   }
-}
-
-AddressAllocator::AddressAllocator(LedgerClient& client) {
-  for (const Pool& pool : read_pools(client)) {
-    for (const PoolBlock& block : list_pool_blocks(make_pool_record(pool))) {
-      blocks_.push_back({block, pools_.size(), get_capacity(block), 0, first_offset});
-    }
-    pools_.push_back({.pool = pool, .capacity = get_capacity(pool)});
-  }
-  for (const KeyValue& entry : client.read_prefix(std::string(address_prefix))) {
-    const auto address = IpAddress::parse(std::string_view(entry.key).substr(address_prefix.size()));
-    if (!address) throw std::runtime_error(fmt::format("ledger key {} does not end in an address", entry.key));
-    insert_address(address->to_ipv4(), describe_holder(entry));
-  }
-  for (const KeyValue& entry : client.read_prefix(std::string(route_prefix))) {
-    const auto prefix = IpPrefix::parse(std::string_view(entry.key).substr(route_prefix.size()));
-    if (!prefix) throw std::runtime_error(fmt::format("ledger key {} does not end in a prefix", entry.key));
-    validate_routed_prefix(*prefix);
-    routes_.emplace(*prefix, Route{*prefix, BundleId{parse_key_id(entry.value).value_or(0)}, describe_holder(entry)});
-  }
-}
-
-std::optional<AddressBinding> AddressAllocator::allocate_address() {
-  const auto block = std::ranges::min_element(blocks_, {}, [this](const Block& candidate) {
-    return std::tuple(candidate.bound_count >= candidate.capacity, shard_bound_counts_[candidate.layout.shard_id],
-                      candidate.bound_count);
-  });
-  if (block == blocks_.end() || block->bound_count >= block->capacity) return std::nullopt;
-  while (!insert_address(block->layout.ipv4_prefix.address.to_ipv4() + block->next_offset, {})) ++block->next_offset;
-  return make_binding(*block, block->next_offset);
-}
-
-AddressBinding AddressAllocator::make_binding(const Block& block, uint32_t offset) const {
-  const auto& [shard_id, ipv4_prefix, ipv6_prefix] = block.layout;
-  return {{ipv4_prefix.address.to_ipv4() + offset, ipv6_prefix ? PrefixRange(*ipv6_prefix).first + offset : 0},
-          shard_id,
-          pools_[block.pool_index].pool.shard_count != 0};
-}
-
-AddressBinding AddressAllocator::describe_address(uint32_t ipv4_address) const {
-  for (const Block& block : blocks_) {
-    const uint32_t offset = ipv4_address - block.layout.ipv4_prefix.address.to_ipv4();
-    if (offset - first_offset < block.capacity) return make_binding(block, offset);
-  }
-  throw std::runtime_error(fmt::format("the address {} is not a usable address of any pool",
-                                       IpAddress::from_ipv4(ipv4_address).to_string()));
-}
-
-void AddressAllocator::reserve_address(uint32_t ipv4_address, const std::string& holder) {
-  if (insert_address(ipv4_address, holder)) return;
-  throw std::runtime_error(fmt::format("the address {} is bound to {} or in its quarantine",
-                                       IpAddress::from_ipv4(ipv4_address).to_string(),
-                                       bound_addresses_.at(ipv4_address)));
-}
-
-void AddressAllocator::reserve_route(const IpPrefix& prefix, BundleId id, const std::string& holder) {
-  check_overlap(prefix, id);
-  routes_.emplace(prefix, Route{prefix, id, holder});
-}
-
-void AddressAllocator::check_overlap(const IpPrefix& prefix, BundleId id) const {
-  const PrefixRange range(prefix);
-  for (const PoolUsage& usage : pools_) {
-    const Pool& pool = usage.pool;
-    if (!has_overlap(pool, range)) continue;
-    throw std::runtime_error(fmt::format("{} overlaps the pool {}{}", prefix.to_string(), pool.ipv4_prefix.to_string(),
-                                         pool.ipv6_prefix ? " and " + pool.ipv6_prefix->to_string() : ""));
-  }
-  const auto check_route = [&](const Route& route) {
-    if (id != BundleId{} && route.id == id) return;
-    throw std::runtime_error(fmt::format("{} overlaps {}, which is routed to {} or in its quarantine",
-                                         prefix.to_string(), route.prefix.to_string(), route.holder));
-  };
-  // Routes of different subscribers are disjoint, and a subscriber has few. So an enclosing route is among the nearest
-  // lower ones that have one holder.
-  PrefixRange start = range;
-  start.size = 0;
-  const auto first_inner = routes_.lower_bound(start);
-  const auto nearest_lower = std::make_reverse_iterator(first_inner);
-  for (auto lower = nearest_lower; lower != routes_.rend() && lower->second.id == nearest_lower->second.id; ++lower) {
-    if (lower->first.overlaps(range)) check_route(lower->second);
-    if (lower->second.id == BundleId{}) break;
-  }
-  for (auto inner = first_inner; inner != routes_.end() && inner->first.overlaps(range); ++inner) {
-    check_route(inner->second);
-  }
-}
-
-bool AddressAllocator::insert_address(uint32_t ipv4_address, const std::string& holder) {
-  if (!bound_addresses_.try_emplace(ipv4_address, holder).second) return false;
-  for (Block& block : blocks_) {
-    if (!block.layout.contains(ipv4_address)) continue;
-    ++block.bound_count;
-    ++pools_[block.pool_index].bound_count;
-    ++shard_bound_counts_[block.layout.shard_id];
-  }
-  return true;
 }
 
 }  // namespace stackbond

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +11,9 @@
 #include "ledger/shard_layout.h"
 
 namespace stackbond {
+
+// No subscriber gets a block's network address, or the one after it, which is left to the operator's router.
+inline constexpr uint32_t first_pool_offset = 2;
 
 struct Pool {
   // /8 to /30. Each block's addresses are bound in ascending order from the third one; the last one is not used.
@@ -35,6 +35,8 @@ struct PoolUsage {
   uint32_t capacity = 0;
 };
 
+std::vector<PoolBlock> list_blocks(const Pool& pool);
+uint32_t get_capacity(const PoolBlock& block);
 // Returns the default shard_count for the prefixes of `pool`.
 uint32_t choose_shard_count(const Pool& pool);
 // Throws std::invalid_argument unless `pool` keeps the limits above.
@@ -53,58 +55,5 @@ void validate_routed_prefix(const IpPrefix& prefix);
 // reads the pools and routes, and creates new ones on the returned condition. Taking the lock never waits: it makes the
 // previous holder's remaining transactions fail. `attempt_count` is how often the caller has lost it, for a backoff.
 Transaction::Condition take_route_lock(LedgerClient& client, int attempt_count);
-
-struct AddressBinding {
-  SubscriberAddresses addresses;
-  ShardId shard_id{};
-  // A subscriber of another shard may have the address. That shard then announces a host route.
-  bool is_portable = false;
-};
-
-// The pools and bindings at the time of construction, plus what it has proposed since. The caller makes a proposal a
-// binding by creating its key. Conflicts throw std::runtime_error.
-class AddressAllocator {
- public:
-  explicit AddressAllocator(LedgerClient& client);
-
-  // Returns a free address of the shard with the fewest bindings, or nothing if all pools are full.
-  std::optional<AddressBinding> allocate_address();
-  // Returns what comes with `ipv4_address`, whether it is free or not.
-  [[nodiscard]] AddressBinding describe_address(uint32_t ipv4_address) const;
-  // `holder` is a subscriber's name for error messages. A subscriber's routed prefixes may overlap its earlier ones.
-  void reserve_address(uint32_t ipv4_address, const std::string& holder);
-  void reserve_route(const IpPrefix& prefix, BundleId id, const std::string& holder);
-  // Throws if `prefix` overlaps a pool, or a route of another subscriber than `id`.
-  void check_overlap(const IpPrefix& prefix, BundleId id = {}) const;
-
-  [[nodiscard]] const std::vector<PoolUsage>& get_pools() const { return pools_; }
-
- private:
-  struct Route {
-    IpPrefix prefix;
-    BundleId id{};
-    std::string holder;
-  };
-
-  struct Block {
-    PoolBlock layout;
-    size_t pool_index = 0;
-    uint32_t capacity = 0;
-    uint32_t bound_count = 0;
-    // Every lower offset is bound or was proposed.
-    uint32_t next_offset = 0;
-  };
-
-  [[nodiscard]] AddressBinding make_binding(const Block& block, uint32_t offset) const;
-  // Returns false if the address was bound already.
-  bool insert_address(uint32_t ipv4_address, const std::string& holder);
-
-  std::vector<PoolUsage> pools_;
-  std::vector<Block> blocks_;
-  absl::flat_hash_map<ShardId, uint32_t> shard_bound_counts_;
-  // The holder of each address.
-  absl::flat_hash_map<uint32_t, std::string> bound_addresses_;
-  std::map<PrefixRange, Route> routes_;
-};
 
 }  // namespace stackbond

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -27,7 +28,12 @@ LedgerClient::LedgerClient(Store& store, WaitFunction wait_until) : store_(store
 
 LedgerClient::LedgerClient(EtcdStore& store, Duration timeout)
     : LedgerClient(store, [&store, timeout](const std::function<bool()>& is_done) {
-        if (store.run_until(is_done, timeout)) return;
+        // Each page of a large read is a step of its own.
+        uint64_t page_count = 0;
+        do {
+          page_count = store.get_page_count();
+          if (store.run_until(is_done, timeout)) return;
+        } while (store.get_page_count() != page_count);
         const std::string cause = store.get_last_error();
         throw std::runtime_error(
             fmt::format("the ledger did not answer within {} s (see `stackbondctl ledger status`){}{}",
@@ -46,14 +52,31 @@ std::map<BundleId, ledger::BundleRecord> LedgerClient::list_bundles() {
   return list_records<BundleId, ledger::BundleRecord>(*this, bundle_prefix);
 }
 
-std::vector<KeyValue> LedgerClient::read_prefix(const std::string& prefix) {
-  std::optional<std::vector<KeyValue>> entries;
-  const WatchId watch_id = store_.start_watch(prefix, [&entries](WatchUpdate update) {
-    if (update.is_snapshot) entries = std::move(update.entries);
-  });
-  const absl::Cleanup cancellation = [this, watch_id] { store_.cancel_watch(watch_id); };
-  wait_until_([&entries] { return entries.has_value(); });
-  return std::move(*entries);
+std::vector<KeyValue> LedgerClient::read_prefix(const std::string& prefix) { return read_prefixes(prefix, {""}); }
+
+std::vector<KeyValue> LedgerClient::read_prefixes(std::string_view base, std::vector<std::string> suffixes) {
+  // Without those that another one covers, the results are disjoint and in order.
+  std::ranges::sort(suffixes);
+  std::vector<std::string> prefixes;
+  for (const std::string& suffix : suffixes) {
+    const std::string prefix = std::string(base) + suffix;
+    if (prefixes.empty() || !prefix.starts_with(prefixes.back())) prefixes.push_back(prefix);
+  }
+  std::map<std::string, std::vector<KeyValue>> snapshots;
+  std::vector<WatchId> watch_ids;
+  const absl::Cleanup cancellation = [&] {
+    for (const WatchId watch_id : watch_ids) store_.cancel_watch(watch_id);
+  };
+  watch_ids.reserve(prefixes.size());
+  for (const std::string& prefix : prefixes) {
+    watch_ids.push_back(store_.start_watch(prefix, [&snapshots, prefix](WatchUpdate update) {
+      if (update.is_snapshot) snapshots[prefix] = std::move(update.entries);
+    }));
+  }
+  wait_until_([&] { return snapshots.size() == prefixes.size(); });
+  std::vector<KeyValue> entries;
+  for (auto& [prefix, snapshot] : snapshots) std::ranges::move(snapshot, std::back_inserter(entries));
+  return entries;
 }
 
 // A transaction that expects a key to be absent either succeeds or returns the key.

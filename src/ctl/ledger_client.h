@@ -42,6 +42,9 @@ class LedgerClient {
 
   // Returns the keys under `prefix` from a linearizable read.
   std::vector<KeyValue> read_prefix(const std::string& prefix);
+  // Returns in order the keys that begin with `base` and one of `suffixes`. Each suffix may be read at another
+  // revision.
+  std::vector<KeyValue> read_prefixes(std::string_view base, std::vector<std::string> suffixes);
   // Returns one entry per key, in order. A key that does not exist has revision 0.
   std::vector<KeyValue> read_keys(const std::vector<std::string>& keys);
   // Commits `transactions` concurrently and returns their results in order.

@@ -2,6 +2,8 @@
 
 #include <compare>
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/address.h"
 
@@ -24,5 +26,12 @@ struct PrefixRange {
   uint64_t first;
   uint64_t size;
 };
+
+// Returns the prefix of `length` that contains the first address of `prefix`.
+IpPrefix truncate_prefix(const IpPrefix& prefix, int length);
+
+// The ledger's keys hold addresses and prefixes as text. The text of each one that overlaps `prefix` begins with one of
+// the results; so may that of some neighbours. `prefix` must satisfy validate_routed_prefix().
+std::vector<std::string> list_overlap_text_prefixes(const IpPrefix& prefix);
 
 }  // namespace stackbond

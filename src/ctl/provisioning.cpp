@@ -122,14 +122,17 @@ void read_stored_states(LedgerClient& client, std::vector<Task>& tasks) {
 }
 
 // Stores the intended record in each task's result. Writes nothing.
-void plan_records(LedgerClient& client, std::vector<Task>& tasks) {
-  // Reading the bindings takes time in proportion to the subscribers, and most changes do without.
+// Returns the allocator, unless no change needs one.
+std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<Task>& tasks) {
+  // Each further change may cost one small read.
+  constexpr int max_incremental_count = 256;
   std::optional<AddressAllocator> allocator;
-  const auto needs_allocator = [](const Task& task) {
+  const auto binding_task_count = std::ranges::count_if(tasks, [](const Task& task) {
     return task.change->ipv4_address || task.change->routed_prefixes ||
            task.stored.subscriber.record.ipv4_address() == 0;
-  };
-  if (std::ranges::any_of(tasks, needs_allocator)) allocator.emplace(client);
+  });
+  if (binding_task_count > 0) allocator.emplace(client);
+  if (binding_task_count > max_incremental_count) allocator->load_all_bindings();
   ErrorList errors;
   for (Task& task : tasks) {
     *task.result = task.stored.subscriber;
@@ -144,6 +147,7 @@ void plan_records(LedgerClient& client, std::vector<Task>& tasks) {
     if (allocator) errors.run_check(task.change->origin, [&] { task.make_editor().apply_other_bindings(*allocator); });
   }
   errors.throw_if_any<std::runtime_error>();
+  return allocator;
 }
 
 void assign_identifiers(LedgerClient& client, std::vector<Task>& tasks) {
@@ -202,14 +206,17 @@ ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberCha
   for (const SubscriberChange& change : changes) tasks.push_back({&change, &result.subscribers[tasks.size()]});
   for (int attempt_count = 0; !tasks.empty(); ++attempt_count) {
     read_stored_states(client, tasks);
-    plan_records(client, tasks);
+    std::optional<AddressAllocator> allocator = plan_records(client, tasks);
     Transaction::Condition route_lock;
     if (std::ranges::any_of(tasks, &Task::needs_route_lock)) {
       route_lock = take_route_lock(client, attempt_count);
-      plan_records(client, tasks);
+      allocator.emplace(plan_records(client, tasks).value());
     }
     assign_identifiers(client, tasks);
+    const bool has_bindings = std::ranges::any_of(tasks, [](const Task& task) { return !task.new_bindings.empty(); });
     tasks = commit_tasks(client, tasks, route_lock, result);
+    // After a conflict, the next attempt examines the same addresses again.
+    if (has_bindings && tasks.empty()) allocator->store_cursors();
   }
   return result;
 }
@@ -217,6 +224,35 @@ ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberCha
 std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::string& name) {
   StoredSubscriber stored = read_subscriber(client, name);
   return stored.bundle_revision != 0 ? std::optional(std::move(stored.subscriber)) : std::nullopt;
+}
+
+std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberPage& page) {
+  std::vector<Subscriber> subscribers;
+  const auto add_subscriber = [&](BundleId id, ledger::BundleRecord record) {
+    if (subscribers.size() < page.max_count && (page.includes_removed || !record.is_removed()))
+      subscribers.push_back({id, std::move(record)});
+  };
+  // Identifiers are consecutive, except for a large gap after a restore, so a small page is read by them.
+  constexpr size_t max_incremental_count = 10'000;
+  constexpr size_t keys_per_step = 256;
+  uint32_t previous_id = to_underlying(page.previous_id);
+  const uint32_t last_id = parse_identifier(client.read_keys({std::string(last_id_key)}).front());
+  for (bool is_dense = page.max_count <= max_incremental_count; is_dense;) {
+    if (previous_id >= last_id || subscribers.size() == page.max_count) return subscribers;
+    std::vector<std::string> keys;
+    while (previous_id < last_id && keys.size() < keys_per_step)
+      keys.push_back(make_bundle_key(BundleId{++previous_id}));
+    is_dense = false;
+    for (const KeyValue& entry : client.read_keys(keys)) {
+      if (entry.revision == 0) continue;
+      is_dense = true;
+      add_subscriber(BundleId{parse_key_id(entry.key).value()}, parse_ledger_record<ledger::BundleRecord>(entry));
+    }
+  }
+  for (auto& [id, record] : client.list_bundles()) {
+    if (to_underlying(id) > previous_id) add_subscriber(id, std::move(record));
+  }
+  return subscribers;
 }
 
 Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {

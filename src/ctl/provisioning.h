@@ -34,7 +34,7 @@ struct ChangeResult {
 
 // Adds or changes subscribers. Checks every change against the ledger before the first write, and then commits each
 // subscriber atomically. Identifiers are assigned in order, from 1 in an empty ledger. A subscriber without an address
-// is bound in the non-full pool that has the fewest bindings; if all are full, its ipv4_address is 0. Repeating a call
+// is bound in the non-full shard that has the fewest bindings; if all are full, its ipv4_address is 0. Repeating a call
 // changes nothing, except that it binds missing addresses.
 ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberChange>& changes);
 
@@ -44,6 +44,16 @@ inline std::vector<Subscriber> add_subscribers(LedgerClient& client, const std::
 
 // Returns nothing if no subscriber has `name`. A removed subscriber keeps its name until another one is added under it.
 std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::string& name);
+
+struct SubscriberPage {
+  bool includes_removed = false;
+  // The page begins after this identifier.
+  BundleId previous_id{};
+  size_t max_count = SIZE_MAX;
+};
+
+// Returns subscribers in the order of their identifiers. A small page takes time in proportion to its size.
+std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberPage& page);
 
 // Marks the subscriber as removed and fences its owner. Its bindings enter quarantine. Repeating it changes nothing.
 Subscriber remove_subscriber(LedgerClient& client, const std::string& name);

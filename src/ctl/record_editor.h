@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "ctl/address_pools.h"
+#include "ctl/address_allocator.h"
 #include "ctl/subscriber_change.h"
 
 namespace stackbond {

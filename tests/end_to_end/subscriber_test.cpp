@@ -158,7 +158,8 @@ TEST_F(SubscriberTest, PrintedConfigurationConnectsASite) {
 
 // It waits out the real quarantine. The owner is cut off from everything but the sites.
 TEST_F(SubscriberTest, AddressOfARemovedSubscriberIsReassignedOnlyAfterItsSiteHasGivenItUp) {
-  start_lab({.server_count = 5, .server_keys = "pool_prefix_length = 30", .site_count = 2}, false);
+  start_lab({.server_count = 5, .server_keys = "gateways = 1\npool_prefix_length = 30", .site_count = 2}, false);
+  ASSERT_TRUE(run_subscriber_command({"set", "site-1"}).at("address").is_null());
   ASSERT_TRUE(wait_until([&] { return can_ping_core(0); }));
   const std::string address = get_site_address(0);
   const auto load =

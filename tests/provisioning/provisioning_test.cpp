@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "base/random.h"
+#include "ctl/provisioning_keys.h"
 #include "ledger/keys.h"
 #include "tests/support/memory_store.h"
 
@@ -118,6 +120,76 @@ TEST_F(Provisioning, LostResponsesApplyEachChangeOnce) {
   EXPECT_EQ(remove_subscriber(client_, "a").record.epoch(), 1);
   EXPECT_EQ(client_.list_bundles().size(), 2);
   EXPECT_THAT(list_pools(client_), ElementsAre(testing::Field(&PoolUsage::bound_count, 2)));
+}
+
+TEST_F(Provisioning, OneChangeOrPageReadsFewKeysOfALargeLedger) {
+  add_pool(client_, {*IpPrefix::parse("10.0.0.0/16"), {}, {}, 4});
+  std::vector<SubscriberChange> changes;
+  for (uint32_t index = 0; index < 5000; ++index) {
+    changes.push_back({.name = std::to_string(index),
+                       .public_key = Key{1},
+                       .routed_prefixes = {{{IpAddress::from_ipv4(0xac100000 + 16 * index), 28}}}});
+  }
+  apply_changes(client_, changes);
+  store_.snapshot_entry_count = 0;
+  apply_changes(client_,
+                {{.name = "a", .public_key = Key{1}, .routed_prefixes = parse_prefix_list("172.17.56.128/28")}});
+  EXPECT_THAT(add_names({"a", "b"}), ElementsAre("5001 10.0.4.228 1", "5002 10.0.68.228 2"));
+  EXPECT_THAT(list_subscribers(client_, {.previous_id = BundleId{299}, .max_count = 700}),
+              testing::AllOf(testing::SizeIs(700), testing::Contains(testing::Field(&Subscriber::id, BundleId{999}))));
+  EXPECT_LT(store_.snapshot_entry_count, 1000);
+}
+
+TEST_F(Provisioning, PagesSkipRemovedSubscribersAndGapsInTheIdentifiers) {
+  add_names({"a", "b", "c"});
+  remove_subscriber(client_, "b");
+  store_.write_key(std::string(last_id_key), "1000003");
+  add_names({"d", "e"});
+  const auto list_names = [&](uint32_t previous_id, size_t max_count) {
+    std::string names;
+    for (const Subscriber& subscriber : list_subscribers(client_, {false, BundleId{previous_id}, max_count}))
+      names += subscriber.record.name();
+    return names;
+  };
+  EXPECT_EQ(list_names(0, 2), "ac");
+  EXPECT_EQ(list_names(1, 2), "cd");
+  EXPECT_EQ(list_names(1000004, 2), "e");
+  EXPECT_EQ(list_names(1, SIZE_MAX), "cde");
+}
+
+TEST_F(Provisioning, ReusesAFreedAddressLastAndWorksWithoutCursors) {
+  add_pool(client_, make_pool("10.0.0.0/29"));
+  add_names({"a", "b"});
+  store_.apply_transaction({.writes = {{std::string(allocation_cursors_key), std::nullopt}}});
+  EXPECT_THAT(add_names({"c"}), ElementsAre("3 10.0.0.4 1"));
+  remove_subscriber(client_, "a");
+  store_.apply_transaction({.writes = {{make_binding_key("10.0.0.2"), std::nullopt}}});
+  apply_changes(client_, {{.name = "d", .public_key = Key{1}, .ipv4_address = 0x0a000005}});
+  EXPECT_THAT(add_names({"e"}), ElementsAre("5 10.0.0.6 1"));
+  EXPECT_THAT(add_names({"f", "g"}), ElementsAre("6 10.0.0.2 1", "7 0.0.0.0 0"));
+}
+
+TEST(PrefixRange, TextPrefixesCoverEveryOverlappingPrefix) {
+  SeededRandom random(1);
+  // Few distinct bytes give many overlaps and runs of zeros.
+  const auto draw_prefix = [&](bool is_ipv4) {
+    Bytes bytes(is_ipv4 ? 4 : 16);
+    for (uint8_t& byte : bytes) byte = std::array<uint8_t, 5>{0, 0, 0, 1, 200}.at(random.generate_uint64() % 5);
+    return truncate_prefix({IpAddress::from_bytes(bytes)},
+                           static_cast<int>(8 + random.generate_uint64() % (is_ipv4 ? 25 : 57)));
+  };
+  int overlap_count = 0;
+  for (int index = 0; index < 40'000; ++index) {
+    const IpPrefix first = draw_prefix(index % 2 == 0);
+    const IpPrefix second = draw_prefix(index % 2 == 0);
+    if (!PrefixRange(first).overlaps(PrefixRange(second))) continue;
+    ++overlap_count;
+    const std::string text = second.to_string();
+    ASSERT_TRUE(std::ranges::any_of(list_overlap_text_prefixes(first),
+                                    [&](const std::string& start) { return text.starts_with(start); }))
+        << first.to_string() << " and " << text;
+  }
+  EXPECT_GT(overlap_count, 2000);
 }
 
 TEST_F(Provisioning, RejectsInvalidAndOverlappingPools) {

@@ -73,6 +73,7 @@ class MemoryStore final : public Store {
     return revision;
   }
 
+  size_t snapshot_entry_count = 0;
   // Lets a test commit a competing write.
   std::function<void(const Transaction&)> before_transaction;
   // Returning true models a lost response: the transaction is attempted twice.
@@ -93,6 +94,7 @@ class MemoryStore final : public Store {
     for (const auto& [key, entry] : entries_) {
       if (key.starts_with(watch.prefix)) update.entries.push_back(entry);
     }
+    snapshot_entry_count += update.entries.size();
     // The callback may cancel its own watch.
     std::function(watch.handle_update)(std::move(update));
   }

@@ -64,9 +64,12 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     add_separator_option(add_command("usage", "Print each subscriber's byte and packet totals as CSV", [this] {
       return run_subscriber_usage(connect_to_group_(), csv_options_.separator);
     }));
-    add_command("list", "List the subscribers", [this] {
-      return run_subscriber_list(get_ledger(), includes_removed_);
-    }).add_flag("--all", includes_removed_, "Include removed subscribers");
+    CLI::App& list =
+        add_command("list", "List the subscribers", [this] { return run_subscriber_list(get_ledger(), page_); });
+    list.add_flag("--all", page_.includes_removed, "Include removed subscribers");
+    list.add_option("--limit", page_.max_count, "List at most so many")->check(CLI::Range(1, INT32_MAX));
+    list.add_option("--after", page_.previous_id, "Begin after this id, such as the last one of the previous page")
+        ->check(CLI::Range(0U, UINT32_MAX));
   }
 
   void add_config_command() {
@@ -152,7 +155,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
   SubscriberChange change_;
   std::string path_;
   CsvOptions csv_options_;
-  bool includes_removed_ = false;
+  SubscriberPage page_;
   AgentConfigValues agent_{.routes = parse_prefix_list("0.0.0.0/0 ::/0")};
   std::string server_;
   std::optional<Key> group_public_key_;

@@ -68,14 +68,6 @@ std::vector<std::string> make_address_warnings(const std::vector<Subscriber>& su
       unbound_count, subscribers.size())};
 }
 
-std::vector<Subscriber> list_subscribers(LedgerClient& client, bool includes_removed) {
-  std::vector<Subscriber> subscribers;
-  for (auto& [id, record] : client.list_bundles()) {
-    if (includes_removed || !record.is_removed()) subscribers.push_back({id, std::move(record)});
-  }
-  return subscribers;
-}
-
 }  // namespace
 
 std::istringstream read_input_file(const std::string& path) {
@@ -125,12 +117,12 @@ Report run_subscriber_remove(LedgerClient& client, const std::string& name) {
   return make_subscriber_report({remove_subscriber(client, name)});
 }
 
-Report run_subscriber_list(LedgerClient& client, bool includes_removed) {
-  return make_subscriber_report(list_subscribers(client, includes_removed));
+Report run_subscriber_list(LedgerClient& client, const SubscriberPage& page) {
+  return make_subscriber_report(list_subscribers(client, page));
 }
 
 Report run_subscriber_export(LedgerClient& client, char separator) {
-  std::string text = format_subscriber_csv(list_subscribers(client, /*includes_removed=*/false), separator);
+  std::string text = format_subscriber_csv(list_subscribers(client, {}), separator);
   return {{{"csv", text}}, text};
 }
 

@@ -21,7 +21,7 @@ std::vector<SubscriberChange> read_subscriber_file(const std::string& path);
 Report run_subscriber_change(LedgerClient& client, const std::vector<SubscriberChange>& changes);
 Report run_subscriber_import(LedgerClient& client, const std::vector<SubscriberChange>& changes);
 Report run_subscriber_remove(LedgerClient& client, const std::string& name);
-Report run_subscriber_list(LedgerClient& client, bool includes_removed);
+Report run_subscriber_list(LedgerClient& client, const SubscriberPage& page);
 Report run_subscriber_export(LedgerClient& client, char separator);
 // Throws std::runtime_error unless every gateway answers.
 Report run_subscriber_usage(Context& context, char separator);

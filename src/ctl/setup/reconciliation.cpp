@@ -170,7 +170,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   std::vector<MergedRecord> records = merge_records(extract_prefix(contents, bundle_prefix), knowledge);
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
-  contents.erase(std::string(rebalance_key));
+  for (const std::string_view key : {rebalance_key, allocation_cursors_key}) contents.erase(std::string(key));
   extract_prefix(contents, std::string(ledger_prefix) + "notices/");
   evict_members(contents);
   restore_shards(knowledge, contents);

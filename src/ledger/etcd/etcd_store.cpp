@@ -77,6 +77,7 @@ struct EtcdStore::State {
       const TimePoint now = read_monotonic_clock();
       const TimePoint deadline = std::min(
           {selector.poll(now), commits.poll(now), watches.poll(now), witness.poll(now, selector.has_quorum(now))});
+      page_count.store(watches.get_page_count(), std::memory_order_relaxed);
       publish_quorum(selector.has_quorum(now));
       if (selector.is_cluster_replaced() && !has_quorum) publish_replacement();
       loop.run_once(deadline);
@@ -128,6 +129,7 @@ struct EtcdStore::State {
   // Shared.
   CallbackQueue callbacks;
   std::atomic<bool> has_quorum = false;
+  std::atomic<uint64_t> page_count = 0;
   std::mutex error_mutex;
   std::string last_error;
   etcd::RpcLoop loop;
@@ -191,6 +193,8 @@ bool EtcdStore::run_until(const std::function<bool()>& is_done, Duration timeout
   }
   return true;
 }
+
+uint64_t EtcdStore::get_page_count() const { return state_->page_count; }
 
 std::string EtcdStore::get_last_error() const {
   const std::lock_guard lock(state_->error_mutex);

@@ -36,6 +36,8 @@ class EtcdStore final : public Store {
   // For a thread without an event loop: runs callbacks until `is_done` returns true. Returns false after `timeout`.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
 
+  // Returns a number that rises with each page of a snapshot that needs further pages.
+  [[nodiscard]] uint64_t get_page_count() const;
   // Returns the endpoint and the cause of the most recent failed request, or an empty string.
   [[nodiscard]] std::string get_last_error() const;
 

@@ -6,26 +6,17 @@ namespace stackbond::etcd {
 namespace {
 
 constexpr size_t max_prefixes_per_request = 64;
-// etcd scans the index of the whole remaining range for each page, so small pages cost quadratic time.
-constexpr int64_t page_size = 10'000;
 // Far above the time for the largest request. MemberSelector detects a failed member much sooner.
 constexpr Duration request_timeout = 15s;
 
 void encode_next_page(const SnapshotReader::Snapshot& snapshot, etcdserverpb::RangeRequest& range) {
-  range.set_key(snapshot.entries.empty() ? snapshot.prefix : snapshot.entries.back().key + '\0');
-  range.set_range_end(make_range_end(snapshot.prefix));
-  range.set_limit(page_size);
+  range.set_key(snapshot.next_page.get_start());
+  range.set_range_end(snapshot.next_page.get_end());
+  range.set_limit(PageRange::max_key_count);
   range.set_revision(snapshot.revision);
 }
 
 }  // namespace
-
-std::string make_range_end(std::string prefix) {
-  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
-  if (prefix.empty()) return {'\0'};
-  prefix.back() = static_cast<char>(prefix.back() + 1);
-  return prefix;
-}
 
 SnapshotReader::SnapshotReader(RpcLoop& loop, MemberSelector& selector, std::function<void(Snapshot)> handle_snapshot)
     : loop_(loop), selector_(selector), handle_snapshot_(std::move(handle_snapshot)) {}
@@ -70,11 +61,13 @@ void SnapshotReader::handle_response(const grpc::Status& status, etcdserverpb::T
   for (Snapshot& snapshot : std::exchange(in_flight_, {})) {
     etcdserverpb::RangeResponse& page = *response.mutable_responses(index++)->mutable_response_range();
     if (snapshot.revision == 0) snapshot.revision = response.header().revision();
+    const size_t first_index = snapshot.entries.size();
     for (etcdserverpb::KeyValue& entry : *page.mutable_kvs()) {
       snapshot.entries.push_back(
           {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()});
     }
-    if (page.more()) {
+    if (snapshot.next_page.advance(std::span(snapshot.entries).subspan(first_index), page.more())) {
+      ++page_count_;
       queue_.push_back(std::move(snapshot));
     } else {
       handle_snapshot_(std::move(snapshot));

@@ -6,12 +6,10 @@
 #include <vector>
 
 #include "ledger/etcd/member_selector.h"
+#include "ledger/etcd/page_range.h"
 #include "ledger/store.h"
 
 namespace stackbond::etcd {
-
-// Returns the first key after all keys that start with `prefix`, or etcd's notation for the end of the key space.
-std::string make_range_end(std::string prefix);
 
 // Reads prefixes in pages. Many prefixes share a request, and all pages of one prefix come from one revision.
 class SnapshotReader {
@@ -22,6 +20,7 @@ class SnapshotReader {
     // 0 until the first page has arrived.
     Revision revision = 0;
     std::vector<KeyValue> entries;
+    PageRange next_page{prefix};
   };
 
   SnapshotReader(RpcLoop& loop, MemberSelector& selector, std::function<void(Snapshot)> handle_snapshot);
@@ -29,6 +28,8 @@ class SnapshotReader {
   void request_snapshot(int64_t id, std::string prefix) { queue_.push_back({id, std::move(prefix)}); }
   void cancel_all();
   TimePoint poll(TimePoint now);
+  // Returns the number of pages after which a snapshot was still incomplete.
+  [[nodiscard]] uint64_t get_page_count() const { return page_count_; }
 
  private:
   void start_request(TimePoint now);
@@ -44,6 +45,7 @@ class SnapshotReader {
   CallHandle call_;
   TimePoint expiry_time_;
   Backoff backoff_;
+  uint64_t page_count_ = 0;
 };
 
 }  // namespace stackbond::etcd

@@ -24,6 +24,7 @@ class WatchSet {
   void start_watch(WatchId watch_id, std::string prefix);
   void cancel_watch(WatchId watch_id);
   TimePoint poll(TimePoint now);
+  [[nodiscard]] uint64_t get_page_count() const { return snapshot_reader_.get_page_count(); }
 
  private:
   struct Watch {

@@ -1,0 +1,185 @@
+#include "ctl/address_allocator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "ctl/provisioning.pb.h"
+#include "ctl/provisioning_keys.h"
+
+namespace stackbond {
+namespace {
+
+bool has_overlap(const Pool& pool, const PrefixRange& range) {
+  return PrefixRange(pool.ipv4_prefix).overlaps(range) ||
+         (pool.ipv6_prefix && PrefixRange(*pool.ipv6_prefix).overlaps(range));
+}
+
+std::string describe_holder(const KeyValue& entry) { return "the subscriber with id " + entry.value; }
+
+}  // namespace
+
+AddressAllocator::AddressAllocator(LedgerClient& client)
+    : client_(client),
+      pools_(read_pools(client)),
+      stored_cursors_(client.read_keys({std::string(allocation_cursors_key)}).front()) {
+  const auto cursors = parse_ledger_record<provisioning::AllocationCursors>(stored_cursors_);
+  absl::flat_hash_map<uint32_t, const provisioning::BlockCursor*> cursors_by_address;
+  for (const provisioning::BlockCursor& cursor : cursors.blocks()) cursors_by_address[cursor.first_address()] = &cursor;
+  for (size_t pool_index = 0; pool_index < pools_.size(); ++pool_index) {
+    for (const PoolBlock& layout : list_blocks(pools_[pool_index])) {
+      Block& block = blocks_.emplace_back(Block{layout, pool_index, get_capacity(layout)});
+      const auto cursor = cursors_by_address.find(layout.ipv4_prefix.address.to_ipv4());
+      if (cursor == cursors_by_address.end()) continue;
+      block.next_offset = std::max(cursor->second->next_offset(), first_pool_offset);
+      count_address(cursor->first, cursor->second->bound_count());
+    }
+  }
+  if (stored_cursors_.revision == 0) load_all_bindings();
+}
+
+void AddressAllocator::load_all_bindings() {
+  if (std::exchange(has_all_bindings_, true)) return;
+  load_addresses("");
+  load_routes({""});
+  shard_bound_counts_.clear();
+  for (Block& block : blocks_) block.bound_count = 0;
+  for (const auto& [address, holder] : bound_addresses_) count_address(address, 1);
+}
+
+std::optional<AddressBinding> AddressAllocator::allocate_address() {
+  const std::optional<AddressBinding> binding = allocate_after_cursors();
+  if (binding || std::exchange(has_wrapped_, true)) return binding;
+  load_all_bindings();
+  for (Block& block : blocks_) block.next_offset = first_pool_offset;
+  return allocate_after_cursors();
+}
+
+std::optional<AddressBinding> AddressAllocator::allocate_after_cursors() {
+  const auto is_exhausted = [](const Block& block) { return block.next_offset - first_pool_offset >= block.capacity; };
+  while (true) {
+    const auto block = std::ranges::min_element(blocks_, {}, [&](const Block& candidate) {
+      return std::tuple(is_exhausted(candidate), shard_bound_counts_[candidate.layout.shard_id], candidate.bound_count);
+    });
+    if (block == blocks_.end() || is_exhausted(*block)) return std::nullopt;
+    while (!is_exhausted(*block)) {
+      const AddressBinding binding = make_binding(*block, block->next_offset++);
+      if (propose_address(binding.addresses.ipv4_address, {})) return binding;
+    }
+  }
+}
+
+AddressBinding AddressAllocator::make_binding(const Block& block, uint32_t offset) const {
+  const auto& [shard_id, ipv4_prefix, ipv6_prefix] = block.layout;
+  return {{ipv4_prefix.address.to_ipv4() + offset, ipv6_prefix ? PrefixRange(*ipv6_prefix).first + offset : 0},
+          shard_id,
+          pools_[block.pool_index].shard_count != 0};
+}
+
+AddressBinding AddressAllocator::describe_address(uint32_t ipv4_address) const {
+  for (const Block& block : blocks_) {
+    const uint32_t offset = ipv4_address - block.layout.ipv4_prefix.address.to_ipv4();
+    if (offset - first_pool_offset < block.capacity) return make_binding(block, offset);
+  }
+  throw std::runtime_error(fmt::format("the address {} is not a usable address of any pool",
+                                       IpAddress::from_ipv4(ipv4_address).to_string()));
+}
+
+void AddressAllocator::reserve_address(uint32_t ipv4_address, const std::string& holder) {
+  if (propose_address(ipv4_address, holder)) return;
+  throw std::runtime_error(fmt::format("the address {} is bound to {} or in its quarantine",
+                                       IpAddress::from_ipv4(ipv4_address).to_string(),
+                                       bound_addresses_.at(ipv4_address)));
+}
+
+void AddressAllocator::reserve_route(const IpPrefix& prefix, BundleId id, const std::string& holder) {
+  check_overlap(prefix, id);
+  routes_.emplace(prefix, Route{prefix, id, holder});
+}
+
+void AddressAllocator::check_overlap(const IpPrefix& prefix, BundleId id) {
+  const PrefixRange range(prefix);
+  for (const Pool& pool : pools_) {
+    if (!has_overlap(pool, range)) continue;
+    throw std::runtime_error(fmt::format("{} overlaps the pool {}{}", prefix.to_string(), pool.ipv4_prefix.to_string(),
+                                         pool.ipv6_prefix ? " and " + pool.ipv6_prefix->to_string() : ""));
+  }
+  if (!has_all_bindings_) load_routes(list_overlap_text_prefixes(prefix));
+  const auto check_route = [&](const Route& route) {
+    if (id != BundleId{} && route.id == id) return;
+    throw std::runtime_error(fmt::format("{} overlaps {}, which is routed to {} or in its quarantine",
+                                         prefix.to_string(), route.prefix.to_string(), route.holder));
+  };
+  // Routes of different subscribers are disjoint, and a subscriber has few. So an enclosing route is among the nearest
+  // lower ones that have one holder.
+  PrefixRange start = range;
+  start.size = 0;
+  const auto first_inner = routes_.lower_bound(start);
+  const auto nearest_lower = std::make_reverse_iterator(first_inner);
+  for (auto lower = nearest_lower; lower != routes_.rend() && lower->second.id == nearest_lower->second.id; ++lower) {
+    if (lower->first.overlaps(range)) check_route(lower->second);
+    if (lower->second.id == BundleId{}) break;
+  }
+  for (auto inner = first_inner; inner != routes_.end() && inner->first.overlaps(range); ++inner) {
+    check_route(inner->second);
+  }
+}
+
+void AddressAllocator::store_cursors() {
+  provisioning::AllocationCursors cursors;
+  for (const Block& block : blocks_) {
+    provisioning::BlockCursor& cursor = *cursors.add_blocks();
+    cursor.set_first_address(block.layout.ipv4_prefix.address.to_ipv4());
+    cursor.set_next_offset(block.next_offset);
+    cursor.set_bound_count(block.bound_count);
+  }
+  const auto& [key, stored_value, revision] = stored_cursors_;
+  const std::string value = cursors.SerializeAsString();
+  if (value != stored_value) client_.commit_transactions({{{{key, revision}}, {{key, value}}}});
+}
+
+std::vector<PoolUsage> AddressAllocator::list_pool_usages() const {
+  std::vector<PoolUsage> usages(pools_.size());
+  for (const Block& block : blocks_) {
+    PoolUsage& usage = usages[block.pool_index];
+    usage = {pools_[block.pool_index], usage.bound_count + block.bound_count, usage.capacity + block.capacity};
+  }
+  return usages;
+}
+
+bool AddressAllocator::propose_address(uint32_t ipv4_address, const std::string& holder) {
+  if (!has_all_bindings_ && loaded_networks_.insert(ipv4_address >> 8).second) {
+    const std::string text = IpAddress::from_ipv4(ipv4_address).to_string();
+    load_addresses(text.substr(0, text.rfind('.') + 1));
+  }
+  if (!bound_addresses_.try_emplace(ipv4_address, holder).second) return false;
+  count_address(ipv4_address, 1);
+  return true;
+}
+
+void AddressAllocator::count_address(uint32_t ipv4_address, uint32_t count) {
+  auto block = std::ranges::upper_bound(
+      blocks_, ipv4_address, {}, [](const Block& candidate) { return candidate.layout.ipv4_prefix.address.to_ipv4(); });
+  if (block == blocks_.begin() || !(--block)->layout.contains(ipv4_address)) return;
+  block->bound_count += count;
+  shard_bound_counts_[block->layout.shard_id] += count;
+}
+
+void AddressAllocator::load_addresses(const std::string& text_prefix) {
+  for (const KeyValue& entry : client_.read_prefix(std::string(address_prefix) + text_prefix)) {
+    const auto address = IpAddress::parse(std::string_view(entry.key).substr(address_prefix.size()));
+    if (!address) throw std::runtime_error(fmt::format("ledger key {} does not end in an address", entry.key));
+    bound_addresses_.try_emplace(address->to_ipv4(), describe_holder(entry));
+  }
+}
+
+void AddressAllocator::load_routes(const std::vector<std::string>& text_prefixes) {
+  for (const KeyValue& entry : client_.read_prefixes(route_prefix, text_prefixes)) {
+    const auto prefix = IpPrefix::parse(std::string_view(entry.key).substr(route_prefix.size()));
+    if (!prefix) throw std::runtime_error(fmt::format("ledger key {} does not end in a prefix", entry.key));
+    validate_routed_prefix(*prefix);
+    routes_.emplace(*prefix, Route{*prefix, BundleId{parse_key_id(entry.value).value_or(0)}, describe_holder(entry)});
+  }
+}
+
+}  // namespace stackbond

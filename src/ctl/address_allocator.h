@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ctl/address_pools.h"
+
+namespace stackbond {
+
+struct AddressBinding {
+  SubscriberAddresses addresses;
+  ShardId shard_id{};
+  // A subscriber of another shard may have the address. That shard then announces a host route.
+  bool is_portable = false;
+};
+
+// Proposes addresses and checks prefixes against the ledger and its own earlier proposals. The caller makes a proposal
+// a binding by creating its key. Conflicts throw std::runtime_error.
+//
+// It reads only the bindings near those that it examines. A cursor per block, stored in the ledger, says where to look
+// for a free address. The cursors only advance until no block has a free address after its cursor, so a freed address
+// is reused last. A wrong cursor costs time and never yields a wrong binding.
+class AddressAllocator {
+ public:
+  explicit AddressAllocator(LedgerClient& client);
+
+  // Reads every binding at once, which is quicker for many changes.
+  void load_all_bindings();
+  // Returns a free address of the shard with the fewest bindings, or nothing if all pools are full.
+  std::optional<AddressBinding> allocate_address();
+  // Returns what comes with `ipv4_address`, whether it is free or not.
+  [[nodiscard]] AddressBinding describe_address(uint32_t ipv4_address) const;
+  // `holder` is a subscriber's name for error messages. A subscriber's routed prefixes may overlap its earlier ones.
+  void reserve_address(uint32_t ipv4_address, const std::string& holder);
+  void reserve_route(const IpPrefix& prefix, BundleId id, const std::string& holder);
+  // Throws if `prefix` overlaps a pool, or a route of another subscriber than `id`.
+  void check_overlap(const IpPrefix& prefix, BundleId id = {});
+  // Call it after committing the proposals. It does nothing if another process has stored its cursors meanwhile.
+  void store_cursors();
+
+  // The counts are exact after load_all_bindings().
+  [[nodiscard]] std::vector<PoolUsage> list_pool_usages() const;
+
+ private:
+  struct Route {
+    IpPrefix prefix;
+    BundleId id{};
+    std::string holder;
+  };
+
+  struct Block {
+    PoolBlock layout;
+    size_t pool_index = 0;
+    uint32_t capacity = 0;
+    // Until the next load_all_bindings(), it includes addresses that were freed.
+    uint32_t bound_count = 0;
+    uint32_t next_offset = first_pool_offset;
+  };
+
+  std::optional<AddressBinding> allocate_after_cursors();
+  [[nodiscard]] AddressBinding make_binding(const Block& block, uint32_t offset) const;
+  // Returns false if the address is bound or was proposed.
+  bool propose_address(uint32_t ipv4_address, const std::string& holder);
+  void count_address(uint32_t ipv4_address, uint32_t count);
+  void load_addresses(const std::string& text_prefix);
+  void load_routes(const std::vector<std::string>& text_prefixes);
+
+  LedgerClient& client_;
+  std::vector<Pool> pools_;
+  // In the order of their addresses.
+  std::vector<Block> blocks_;
+  absl::flat_hash_map<ShardId, uint32_t> shard_bound_counts_;
+  KeyValue stored_cursors_;
+  // The holder of each address that was read or proposed.
+  absl::flat_hash_map<uint32_t, std::string> bound_addresses_;
+  std::map<PrefixRange, Route> routes_;
+  // The upper 24 bits of the addresses that were read.
+  absl::flat_hash_set<uint32_t> loaded_networks_;
+  bool has_all_bindings_ = false;
+  // The cursors were reset, and no further address is free.
+  bool has_wrapped_ = false;
+};
+
+}  // namespace stackbond
