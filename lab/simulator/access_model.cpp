@@ -26,14 +26,15 @@ WorkloadOptions make_workload_options(const ServerSettings& servers, const Virtu
   return options;
 }
 
-void trace_datagram(ByteView datagram, std::optional<size_t> ingress_index) {
+void trace_datagram(const DatagramPath& path, ByteView datagram, std::optional<size_t> ingress_index) {
   if (!spdlog::should_log(spdlog::level::trace)) return;
   const auto parsed = parse_channel_header(datagram);
   const auto* header = std::get_if<ChannelHeader>(&parsed);
   if (header == nullptr) return;
-  spdlog::trace("site-{} channel {} datagram {} type={} epoch={} size={}", to_underlying(header->bundle_id) - 1,
-                header->channel, ingress_index ? fmt::format("to server-{}", *ingress_index) : "down",
-                to_underlying(header->type), to_underlying(header->epoch), datagram.size());
+  spdlog::trace("site-{} channel {} datagram {} type={} epoch={} size={} address={}",
+                to_underlying(header->bundle_id) - 1, header->channel,
+                ingress_index ? fmt::format("to server-{}", *ingress_index) : "down", to_underlying(header->type),
+                to_underlying(header->epoch), datagram.size(), path.local.to_string());
 }
 
 }  // namespace
@@ -87,14 +88,14 @@ void AccessShard::deliver_tcp_packet(size_t site_index, Direction /*direction*/,
 
 void AccessShard::route_to_server(const DatagramPath& path, ByteView datagram) {
   if (const std::optional<size_t> server_index = rotation_.find_server(path)) {
-    trace_datagram(datagram, server_index);
+    trace_datagram(path, datagram, server_index);
     group_.infrastructure.fabric.send_datagram(sites_host, get_server_host(*server_index), path,
                                                Bytes(datagram.begin(), datagram.end()));
   }
 }
 
 void AccessShard::receive_site_datagram(const DatagramPath& path, Bytes datagram) {
-  trace_datagram(datagram, std::nullopt);
+  trace_datagram(path, datagram, std::nullopt);
   record_datagram(Direction::down, path, datagram);
   deliver_site_datagram(path, std::move(datagram));
 }

@@ -15,7 +15,7 @@ namespace stackbond {
 // It returns to one of them if that is the first port to get an answer, so a slow channel tries several servers at
 // once.
 inline constexpr Duration retired_port_lifetime = 4s;
-inline constexpr size_t max_retired_port_count = 15;
+inline constexpr size_t max_retired_port_count = 31;
 
 struct AgentOptions {
   BundleId bundle_id{};

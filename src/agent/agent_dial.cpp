@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "agent/agent_state.h"
+#include "base/timing.h"
 
 namespace stackbond {
 namespace {
@@ -11,7 +12,6 @@ constexpr Duration rejoin_interval = 500ms;
 constexpr Duration rejoin_timeout = 2s;
 // A session without a term is pending, and is lost if its owner fails. This exceeds a geostationary round trip.
 constexpr Duration pending_rejoin_timeout = 750ms;
-constexpr Duration max_port_timeout = 8s;
 constexpr Duration max_retry_delay = 300s;
 constexpr int max_timeout_backoff_exponent = 4;
 // After this many refusals for no_quorum on one channel, the delay doubles, which halves the dial rate at the end of a
@@ -22,6 +22,12 @@ constexpr int max_fast_quorum_retry_count = 3;
 constexpr Duration min_search_silence = 500ms;
 constexpr Duration max_search_silence = 5s;
 constexpr Duration search_request_interval = 120ms;
+
+// The port selects the server, which may have failed. A geostationary channel cannot wait to find that out, so until
+// the join limit each repeat leaves from a new port. A flooded server answers only a source that repeats its request,
+// so the first port and those after the limit carry two.
+constexpr Duration first_port_timeout = 75ms;
+constexpr Duration late_port_timeout = 300ms;
 
 // A request that is sent this late leaves a geostationary channel no time to wait for the group.
 constexpr Duration urgent_request_delay = 150ms;
@@ -41,7 +47,6 @@ void Agent::Impl::accept_channel(ChannelIndex index, TimePoint now) {
   channel.state = JoinState::joined;
   channel.next_send_time = now;
   channel.port_deadline = no_deadline;
-  channel.port_timeout = initial_port_timeout;
   channel.timeout_count = channel.refusal_count = 0;
   listener_.handle_join_accepted(index);
 }
@@ -61,10 +66,10 @@ void Agent::Impl::refuse_channel(ChannelIndex index, const Refusal& refusal, Tim
   }
   channel.state = JoinState::waiting;
   channel.next_send_time = now + retry_delay;
-  // Both reasons can be particular to the server that this port reaches.
-  if (refusal.reason == RefusalReason::channel_limit || refusal.reason == RefusalReason::no_quorum) {
-    channel.port_deadline = now;
-  }
+  // These refusals can be particular to the server that this port reaches.
+  const bool needs_other_server = refusal.reason == RefusalReason::channel_limit ||
+                                  refusal.reason == RefusalReason::no_quorum || channel.timeout_count > 1;
+  channel.port_deadline = needs_other_server ? now : no_deadline;
   if (session_ && refusal.reason == RefusalReason::channel_limit) session_->link.close_channel(index, now);
   listener_.handle_join_refused(index, refusal.reason, retry_delay);
 }
@@ -84,11 +89,14 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   if (now < channel.next_send_time) return channel.next_send_time;
 
   const bool is_new_join = channel.state == JoinState::waiting;
-  // With a session, poll_confirmation_ports() or the link changes the port of an open channel.
-  if (is_new_join || !session_) rotate_port_if_due(index, now);
+  if (channel.state != JoinState::joined && now >= channel.port_deadline) {
+    listener_.request_new_port(index);
+    channel.port_deadline = now + (now - channel.join_start_time < timing::join_limit ? 0s : late_port_timeout);
+  }
   if (is_new_join) {
     channel.state = JoinState::joining;
     channel.join_start_time = now;
+    channel.port_deadline = now + first_port_timeout;
     open_channel(index, now);
     listener_.handle_join_started(index);
   }
@@ -102,16 +110,6 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   const Duration silence = has_term ? now - session_->link.get_last_receive_time() : 0s;
   const bool is_searching = silence > min_search_silence && silence < max_search_silence;
   return channel.next_send_time = now + (is_searching ? std::min(interval, search_request_interval) : interval);
-}
-
-void Agent::Impl::rotate_port_if_due(ChannelIndex index, TimePoint now) {
-  Channel& channel = channels_[index];
-  if (now >= channel.port_deadline) {
-    listener_.request_new_port(index);
-    channel.port_timeout = std::min(2 * channel.port_timeout, max_port_timeout);
-    channel.port_deadline = no_deadline;
-  }
-  channel.port_deadline = std::min(channel.port_deadline, now + channel.port_timeout);
 }
 
 TimePoint Agent::Impl::poll_confirmation_ports(TimePoint now) {

@@ -3,6 +3,12 @@
 #include "agent/agent_state.h"
 
 namespace stackbond {
+namespace {
+
+// Exceeds a geostationary round trip.
+constexpr Duration cookie_port_timeout = 1s;
+
+}  // namespace
 
 bool Agent::Impl::handle_datagram(ChannelIndex index, ByteView datagram, TimePoint now) {
   if (index < channels_.size() && is_version_refusal(datagram)) {
@@ -54,6 +60,7 @@ std::optional<DropReason> Agent::Impl::handle_cookie_challenge(ChannelIndex inde
   if (std::exchange(channel.cookie, get_cookie(header)) == get_cookie(header)) return std::nullopt;
   if (channel.state != JoinState::waiting) channel.next_send_time = now;
   // The cookie is valid only at the server that this port reaches.
+  if (channel.state == JoinState::joining) channel.port_deadline = now + cookie_port_timeout;
   has_answer_ = true;
   return std::nullopt;
 }
@@ -95,6 +102,8 @@ std::optional<DropReason> Agent::Impl::handle_join_response(ChannelIndex index, 
     }
     start_session(response->result, message, header.owner, payload.addresses, now);
   }
+  // The server that this port reaches works.
+  has_answer_ = channels_[index].state == JoinState::joining;
   accept_channel(index, now);
   if (datagram.size() == join_response_size) return std::nullopt;
   return handle_announcement(index, datagram.subspan(join_response_size), now);
@@ -124,7 +133,7 @@ std::optional<DropReason> Agent::Impl::handle_announcement(ChannelIndex index, B
     session_->has_unproven_keys = false;
   }
   // A later announcement of the term may be a replay.
-  has_answer_ = get_channel_status(index).state == ChannelState::joining;
+  has_answer_ |= get_channel_status(index).state == ChannelState::joining;
   accept_channel(index, now);
   return std::nullopt;
 }

@@ -10,8 +10,7 @@
 
 namespace stackbond {
 
-inline constexpr Duration initial_port_timeout = 1s;
-// An unanswered confirmation costs a server no public-key operation, so it tries other ports sooner than a join.
+// Confirmations try another port after this long without a term.
 inline constexpr Duration confirmation_port_timeout = 250ms;
 
 class Agent::Impl {
@@ -44,7 +43,6 @@ class Agent::Impl {
     TimePoint join_start_time;
     // When a channel without an acceptance moves to a new source port, and thereby to another server.
     TimePoint port_deadline = no_deadline;
-    Duration port_timeout = initial_port_timeout;
     // Refusals for `timeout` since the latest acceptance.
     int timeout_count = 0;
     // Refusals of the bundle, for any other reason, since the latest acceptance.
@@ -107,7 +105,6 @@ class Agent::Impl {
   void refuse_channel(ChannelIndex index, const Refusal& refusal, TimePoint now);
   Duration draw_retry_delay(const Refusal& refusal);
   TimePoint poll_channel(ChannelIndex index, TimePoint now);
-  void rotate_port_if_due(ChannelIndex index, TimePoint now);
   TimePoint poll_confirmation_ports(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
   TimePoint poll_rejoin(TimePoint now);

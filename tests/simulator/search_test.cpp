@@ -56,6 +56,14 @@ TEST(SearchTest, JoiningChannelSendsARequestFromEachPortOfASearch) {
   }
 }
 
+// The router sends a sixth of the ports to the crashed server for another second.
+TEST(SearchTest, SatelliteJoinsAreAnsweredWithinOneSecondDuringAServersCrash) {
+  SimulationPlan plan = make_satellite_plan(30, 3s);
+  plan.scenario.servers.count = 6;
+  add_fault(plan, FaultKind::server_crash, {}, std::nullopt, {0});
+  EXPECT_LT(run_and_expect_pass(plan)["raw_join_ms"]["max"], 1000);
+}
+
 // Each new port of the only channel reaches an isolated server with a probability of 2 in 5.
 TEST(SearchTest, LongSearchChangesPortsFaster) {
   SimulationPlan plan = make_test_plan(5, 400, 5s);

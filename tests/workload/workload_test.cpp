@@ -100,12 +100,14 @@ class UnansweredSite : public testing::Test, public WorkloadNetwork, public Even
                       *this, *this, random);
     while (now_.time_since_epoch() < end) now_ = workload.poll(now_);
     for (const Bytes& datagram : final_datagrams_)
-      workload.handle_site_datagram({*sources_.begin(), {}}, datagram, now_);
+      workload.handle_site_datagram({sources_.begin()->first, {}}, datagram, now_);
   }
 
   void send_site_datagram(const DatagramPath& path, ByteView datagram) override {
-    ++datagram_counts_[std::get<ChannelHeader>(parse_channel_header(datagram)).channel];
-    if (sources_.insert(path.local).second) first_arrival_times_.push_back(now_.time_since_epoch());
+    if (datagram_counts_[std::get<ChannelHeader>(parse_channel_header(datagram)).channel]++ == 0) {
+      first_arrival_times_.push_back(now_.time_since_epoch());
+    }
+    ++sources_.try_emplace(path.local, now_.time_since_epoch(), 0).first->second.second;
   }
   void send_core_packet(size_t /*site_index*/, ByteView /*packet*/) override {
     ADD_FAILURE() << "the site has not joined";
@@ -118,7 +120,8 @@ class UnansweredSite : public testing::Test, public WorkloadNetwork, public Even
   }
 
   TimePoint now_;
-  std::set<SocketAddress> sources_;
+  // The time of each source's first datagram, and its number of datagrams.
+  std::map<SocketAddress, std::pair<Duration, size_t>> sources_;
   std::map<ChannelIndex, size_t> datagram_counts_;
   std::vector<Duration> first_arrival_times_;
   std::vector<Duration> dial_times_;
@@ -140,9 +143,10 @@ TEST_F(UnansweredSite, DialsEachChannelFromItsOwnAddressThroughItsDelay) {
 }
 
 TEST_F(UnansweredSite, RedialsFromNewAddressesWhenTheLastLossOfPowerEnds) {
-  run_site(format_power_loss(1.5, 2) + format_power_loss(2, 0.5), 4s);
+  run_site(format_power_loss(1.5, 2) + format_power_loss(2, 0.5), 3550ms);
   EXPECT_THAT(dial_times_, ElementsAre(1s, 3500ms));
-  EXPECT_EQ(sources_.size(), 6);
+  // The satellite's request is still on its way.
+  EXPECT_EQ(std::ranges::count_if(sources_, [](const auto& source) { return source.second.first > 3500ms; }), 2);
 }
 
 TEST_F(UnansweredSite, ObservesTheOwnersOfItsOwnBundleOnly) {
@@ -162,6 +166,21 @@ TEST_F(UnansweredSite, RepeatsItsRequestsNoFasterThanASlowChannelCarriesThem) {
               testing::AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, testing::Le(18)))));
 }
 
+// A geostationary round trip leaves 350 ms of the join limit.
+TEST_F(UnansweredSite, TriesSixServersPerChannelWithin350Milliseconds) {
+  run_site("[[faults]]\nkind = 'channel_blackhole'\nat_s = 0\nsites_percent = 100\nprofile = 'satellite'", 1360ms);
+  EXPECT_EQ(sources_.size(), 2 * 6);
+}
+
+// A flooded server answers only a source that repeats its request.
+TEST_F(UnansweredSite, KeepsRepeatingFromOnePortAfterTheJoinLimit) {
+  run_site("", 10s);
+  for (const auto& [address, source] : sources_) {
+    const auto [first_time, count] = source;
+    EXPECT_TRUE(first_time < 2500ms || first_time > 9s || count >= 2) << to_seconds(first_time);
+  }
+}
+
 TEST_F(UnansweredSite, CancelsAPendingDialWhenItLosesPower) {
   run_site(format_power_loss(0.5, 2), 3s);
   EXPECT_THAT(dial_times_, ElementsAre(2500ms));
@@ -169,7 +188,7 @@ TEST_F(UnansweredSite, CancelsAPendingDialWhenItLosesPower) {
 
 TEST_F(UnansweredSite, SendsNothingThroughABlackhole) {
   run_site("[[faults]]\nkind = 'channel_blackhole'\nat_s = 0\nsites_percent = 100\nprofile = 'dsl'", 1500ms);
-  EXPECT_EQ(sources_.size(), 1);
+  EXPECT_THAT(datagram_counts_, ElementsAre(testing::Key(2)));
 }
 
 }  // namespace
