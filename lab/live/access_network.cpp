@@ -70,7 +70,8 @@ void AccessNetwork::read_site_packets(size_t channel_index) try {
     const std::optional<ByteView> packet = channel.device.read_packet();
     if (!packet) return;
     const std::optional<uint32_t> source = read_ipv4_address(*packet, PacketEnd::source);
-    if (!source || *source >> 8 != channel.private_address >> 8) continue;
+    // Every channel also serves 192.168.8.0/24, as modems of one make do.
+    if (!source || (*source >> 8 != channel.private_address >> 8 && *source >> 8 != 0xc0a808)) continue;
     channel.private_address = *source;
     transmit_packet(channel_index, Direction::up, *packet, read_monotonic_clock());
   }

@@ -16,6 +16,7 @@ void AgentLink::start_term(const TermParameters& parameters, TimePoint now) {
   report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
   retained_ = get_sender().get_source().get_buffer().get_range();
   settings_version_ = 0;
+  if (!channel_report_.empty()) channel_report_change_time_ = now;
   change_settings(now);
 }
 
@@ -45,6 +46,19 @@ void AgentLink::request_probe(ChannelIndex index) {
   channel->needs_probe = true;
   get_channels().wake_channel(index);
   request_poll();
+}
+
+// The report is not urgent, so it waits for the settings and is simply repeated until one copy has arrived.
+void AgentLink::run_maintenance(TimePoint now) {
+  if (const ByteView report = get_listener().get_channel_report(); !std::ranges::equal(report, channel_report_)) {
+    channel_report_.assign(report.begin(), report.end());
+    ++channel_report_version_;
+    channel_report_change_time_ = now;
+  }
+  if (channel_report_change_time_ != no_deadline && settings_state_ == SettingsState::confirmed) {
+    send_channel_report({channel_report_version_, channel_report_}, now);
+  }
+  Connection::run_maintenance(now);
 }
 
 void AgentLink::change_settings(TimePoint now) {
@@ -128,11 +142,13 @@ void AgentLink::skip_packets(SequenceRange range, LossReason reason) {
 void AgentLink::confirm_state(uint8_t state_items, TimePoint send_time) {
   if (contains_item(state_items, StateItem::settings) && send_time > settings_change_time_)
     settings_state_ = SettingsState::confirmed;
+  if (contains_item(state_items, StateItem::channel_report) && send_time >= channel_report_change_time_)
+    channel_report_change_time_ = no_deadline;
 }
 
 void AgentLink::repair_state(uint8_t state_items) {
   if (settings_state_ == SettingsState::confirmed) state_items &= ~get_item_bit(StateItem::settings);
-  Connection::repair_state(state_items);
+  Connection::repair_state(state_items & ~get_item_bit(StateItem::channel_report));
 }
 
 }  // namespace stackbond

@@ -34,6 +34,7 @@ class AgentLink final : public Connection {
   void write_repeated_frames(OutgoingDatagram& datagram) override;
   void write_state_items(uint8_t items, ByteWriter& writer) override;
   void mark_changed_state(TimePoint now) override;
+  void run_maintenance(TimePoint now) override;
   [[nodiscard]] bool is_new_channel_configured() const override { return false; }
   void deliver_packet(SequenceNumber sequence, ByteView packet) override;
   void skip_packets(SequenceRange range, LossReason reason) override;
@@ -55,6 +56,10 @@ class AgentLink final : public Connection {
   SequenceRange retained_;
   // What the latest owner has measured.
   HintsFrame hints_;
+  Bytes channel_report_;
+  uint64_t channel_report_version_ = 0;
+  // Since when the owner lacks the report, or no_deadline.
+  TimePoint channel_report_change_time_ = no_deadline;
 };
 
 }  // namespace stackbond

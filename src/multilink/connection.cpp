@@ -276,6 +276,17 @@ TimePoint Connection::send_link_control(TimePoint now) {
   return get_deadline();
 }
 
+void Connection::send_channel_report(const ChannelReportFrame& frame, TimePoint now) {
+  Channel* const channel = select_control_channel(now);
+  if (channel == nullptr) return;
+  OutgoingDatagram datagram(MtuProber::min_size);
+  write_common_frames(datagram);
+  write_frame(frame, datagram.writer);
+  datagram.state_items |= get_item_bit(StateItem::channel_report);
+  datagram.request_receipt(ReceiptMode::lazy);
+  send_datagram(*channel, datagram, now);
+}
+
 Channel* Connection::select_control_channel(TimePoint now) {
   const Schedule schedule = sender_.update_schedule(now);
   if (schedule.assignments.empty()) return nullptr;

@@ -100,6 +100,8 @@ class Connection : protected ReassemblerListener,
   [[nodiscard]] bool is_peer_clock_set() const { return newest_peer_time_ != distant_past; }
   // Sends the receipt, the state and the probe request if one of them is due, and returns their next deadline.
   TimePoint send_link_control(TimePoint now);
+  // Sends `frame` in a datagram of its own, if a channel is usable.
+  void send_channel_report(const ChannelReportFrame& frame, TimePoint now);
   [[nodiscard]] SettingsFrame make_settings(const HintsFrame& hints) const;
   void set_options(const LinkOptions& options);
 

@@ -69,6 +69,8 @@ class LinkListener {
   [[nodiscard]] virtual bool is_relayed(ChannelIndex /*channel*/) const { return false; }
   // Agent only: `channel` gets no answers and should continue from a new source port.
   virtual void request_new_port(ChannelIndex /*channel*/) {}
+  // Agent only: returns the result of encode_channel_report(), or nothing. Each owner receives the latest one.
+  [[nodiscard]] virtual ByteView get_channel_report() const { return {}; }
 };
 
 struct TermParameters {

@@ -45,6 +45,10 @@ void OwnerLink::apply_role_frames(const Frames& frames, TimePoint now) {
   if (frames.settings) apply_settings(*frames.settings, now);
   if (frames.usage) apply_usage(*frames.usage);
   if (frames.report) apply_report(*frames.report, now);
+  if (const auto& frame = frames.channel_report; frame && frame->version > channel_report_version_) {
+    channel_report_version_ = frame->version;
+    channel_report_.assign(frame->report.begin(), frame->report.end());
+  }
 }
 
 void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {

@@ -28,6 +28,8 @@ class OwnerLink final : public Connection {
   // Returns whether the site has occupied more than its guaranteed memory for seconds, with data that cannot be
   // delivered. A new term frees it, and the agent then sends again what it still has.
   [[nodiscard]] bool has_expired_data() const { return has_expired_data_; }
+  // The input of parse_channel_report(). It is empty until the agent has sent one.
+  [[nodiscard]] ByteView get_channel_report() const { return channel_report_; }
 
   // For a handover. start_flush() takes the packets that have no sequence number out of the link, in the order of each
   // flow and with their enqueue times, and asks for the receipts of the others. is_flushed() tells when the agent has
@@ -70,6 +72,8 @@ class OwnerLink final : public Connection {
   TimePoint next_expiry_check_time_ = distant_past;
   // What the agent has been told.
   HintsFrame hints_;
+  Bytes channel_report_;
+  uint64_t channel_report_version_ = 0;
 };
 
 }  // namespace stackbond

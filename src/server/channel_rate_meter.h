@@ -8,15 +8,18 @@
 namespace stackbond {
 
 // Gives each channel's rates over the last one to two seconds, so that a query need not wait for a second sample.
+// It also keeps each channel's highest downstream rate, which shows a later loss of capacity.
 class ChannelRateMeter {
  public:
   struct Rates {
     uint64_t sent_bits_per_second = 0;
     uint64_t received_bits_per_second = 0;
+    uint64_t peak_bits_per_second = 0;
+    Duration peak_age{};
   };
 
   // For a new link, whose counters are 0.
-  explicit ChannelRateMeter(TimePoint now) : previous_{now}, latest_{now} {}
+  explicit ChannelRateMeter(TimePoint now) : start_time_(now), previous_{now}, latest_{now} {}
 
   // Call it at least once a second while the link carries packets.
   void sample_counters(const Connection& link, TimePoint now) {
@@ -26,6 +29,7 @@ class ChannelRateMeter {
       const ChannelStatus status = link.get_channel_status(index);
       latest_.sent_bytes[index] = static_cast<uint32_t>(status.own_sent_bytes);
       latest_.received_bytes[index] = static_cast<uint32_t>(status.own_received_bytes);
+      update_peak(index, status);
     }
   }
 
@@ -38,11 +42,20 @@ class ChannelRateMeter {
       return static_cast<uint64_t>(8.0 * difference / to_seconds(std::max<Duration>(now - sample.time, 1ms)));
     };
     return {compute_rate(status.own_sent_bytes, sample.sent_bytes[index]),
-            compute_rate(status.own_received_bytes, sample.received_bytes[index])};
+            compute_rate(status.own_received_bytes, sample.received_bytes[index]),
+            uint64_t{peaks_[index].kilobits_per_second} * 1000, now - start_time_ - peaks_[index].time};
   }
 
  private:
   static constexpr Duration sample_interval = 1s;
+  // After this time, a lower capacity is the channel's normal one.
+  static constexpr std::chrono::hours peak_lifetime{24};
+
+  struct Peak {
+    uint32_t kilobits_per_second = 0;
+    // Since start_time_.
+    std::chrono::duration<int32_t> time{};
+  };
 
   // The low 32 bits of the counters suffice up to 10 Gbit/s.
   struct Sample {
@@ -51,8 +64,21 @@ class ChannelRateMeter {
     std::array<uint32_t, max_channel_count> received_bytes{};
   };
 
+  // Either figure alone can be too high: the estimate during a probe, and the sent rate while a queue fills.
+  void update_peak(ChannelIndex index, const ChannelStatus& status) {
+    const uint32_t sent_bytes = latest_.sent_bytes[index] - previous_.sent_bytes[index];
+    const double bits_per_second = std::min(8.0 * sent_bytes / to_seconds(latest_.time - previous_.time),
+                                            static_cast<double>(status.rate_bits_per_second));
+    const Peak peak{static_cast<uint32_t>(bits_per_second / 1000),
+                    std::chrono::floor<decltype(Peak::time)>(latest_.time - start_time_)};
+    if (peak.kilobits_per_second >= peaks_[index].kilobits_per_second || peak.time - peaks_[index].time > peak_lifetime)
+      peaks_[index] = peak;
+  }
+
+  TimePoint start_time_;
   Sample previous_;
   Sample latest_;
+  std::array<Peak, max_channel_count> peaks_{};
 };
 
 }  // namespace stackbond

@@ -1,6 +1,7 @@
 #include "server/owned_bundle.h"
 
 #include "base/prefetch.h"
+#include "server/bundle_description.h"
 #include "wire/handshake.h"
 
 namespace stackbond {
@@ -205,30 +206,9 @@ management::OwnedBundle OwnedBundle::describe(TimePoint now) const {
   management::OwnedBundle description;
   description.set_bundle_id(to_underlying(get_id()));
   description.set_epoch(to_underlying(get_epoch()));
-  if (link_) description.set_queued_bytes(link_->get_queued_bytes());
-  for (ChannelIndex index = 0; index < max_channel_count; ++index) {
-    if (!channels_[index]) continue;
-    const ChannelStatus status = link_->get_channel_status(index);
-    management::Channel& channel = *description.add_channels();
-    channel.set_index(index);
-    channel.set_state(std::string(get_name(status.state)));
-    channel.set_server_id(to_underlying(channels_[index]->ingress_id));
-    channel.set_site_address(channels_[index]->path.remote.to_string());
-    channel.set_is_relayed(channels_[index]->is_relayed);
-    channel.set_rtt_ms(to_milliseconds(status.rtt));
-    channel.set_rate_bits_per_second(status.rate_bits_per_second);
-    channel.set_max_datagram_size(static_cast<uint32_t>(status.max_datagram_size));
-    channel.set_sent_bytes(status.sent_bytes);
-    channel.set_received_bytes(status.received_bytes);
-    channel.set_sent_datagrams(status.sent_datagrams);
-    channel.set_lost_datagrams(status.lost_datagrams);
-    channel.set_policy(std::array{"normal", "metered", "backup"}.at(to_underlying(status.policy)));
-    const ChannelRateMeter::Rates rates = rate_meter_->compute_rates(index, status, now);
-    channel.set_sent_bits_per_second(rates.sent_bits_per_second);
-    channel.set_received_bits_per_second(rates.received_bits_per_second);
-    channel.set_is_slow(status.is_slow);
-    channel.set_loss_fraction(status.loss_fraction);
-  }
+  if (!link_) return description;
+  description.set_queued_bytes(link_->get_queued_bytes());
+  describe_channels(*link_, channels_, *rate_meter_, now, description);
   return description;
 }
 

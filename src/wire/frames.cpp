@@ -3,6 +3,8 @@
 #include <bit>
 #include <limits>
 
+#include "wire/channel_report.h"
+
 namespace stackbond {
 namespace {
 
@@ -19,6 +21,9 @@ enum class FrameType : uint8_t {
   probe_request,
   usage,
 };
+
+// Follows the type of padding, whose other bytes are 0.
+constexpr uint8_t channel_report_marker = 1;
 
 // A fragment's type byte is fragment_type plus the three bits below it.
 constexpr uint8_t fragment_type = 0x10;
@@ -185,10 +190,17 @@ UsageFrame read_usage(ByteReader& reader) {
   return frame;
 }
 
+void read_padding(ByteReader& reader, Frames& frames) {
+  if (reader.get_remaining_size() > 0 && reader.read<uint8_t>() == channel_report_marker) {
+    frames.channel_report = {read_varint(reader), reader.read_bytes(read_varint(reader, max_channel_report_size))};
+  }
+  reader.read_remaining();
+}
+
 void read_control_frame(FrameType type, ByteReader& reader, Frames& frames) {
   switch (type) {
     case FrameType::padding:
-      reader.read_remaining();
+      read_padding(reader, frames);
       return;
     case FrameType::receipt:
       read_receipt(reader, frames.receipt.emplace());
@@ -343,6 +355,14 @@ void write_frame(const UsageFrame& frame, ByteWriter& writer) {
       write_varint(std::min(bytes / usage_unit, max_usage_units), writer);
     }
   }
+}
+
+void write_frame(const ChannelReportFrame& frame, ByteWriter& writer) {
+  writer.write(FrameType::padding);
+  writer.write(channel_report_marker);
+  write_varint(frame.version, writer);
+  write_varint(frame.report.size(), writer);
+  writer.write_bytes(frame.report);
 }
 
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer) {

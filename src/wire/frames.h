@@ -142,6 +142,14 @@ struct UsageFrame {
   std::array<ChannelUsage, max_channel_count> channels{};
 };
 
+// The last frame of a datagram. Release 0.2.0 takes it for padding.
+struct ChannelReportFrame {
+  // Rises with each change, so that a reordered frame is ignored.
+  uint64_t version = 0;
+  // From encode_channel_report().
+  ByteView report;
+};
+
 struct Frames {
   DatagramFlags flags;
   std::optional<ReceiptFrame> receipt;
@@ -150,6 +158,7 @@ struct Frames {
   std::optional<SettingsFrame> settings;
   std::optional<HintsFrame> hints;
   std::optional<UsageFrame> usage;
+  std::optional<ChannelReportFrame> channel_report;
   // The sender will not send or repair any lower sequence number.
   std::optional<TruncatedNumber> floor;
   // The sender will not bind any lower payload identifier.
@@ -172,6 +181,7 @@ void write_frame(const SiteReport& report, ByteWriter& writer);
 void write_frame(const SettingsFrame& frame, ByteWriter& writer);
 void write_frame(const HintsFrame& frame, ByteWriter& writer);
 void write_frame(const UsageFrame& frame, ByteWriter& writer);
+void write_frame(const ChannelReportFrame& frame, ByteWriter& writer);
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_payload_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_probe_request_frame(ChannelMask channels, ByteWriter& writer);

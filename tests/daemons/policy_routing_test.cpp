@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/internet_checksum.h"
+#include "lab/deployment/files.h"
 #include "lab/deployment/process.h"
 #include "net/native_address.h"
 #include "tests/net/private_network.h"
@@ -80,6 +81,29 @@ TEST_F(PolicyRoutingTest, FindsEachUplinksGatewayInAMultipathRoute) {
   EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.2.2"), HasSubstr("via 192.168.2.1 dev wan1"));
   EXPECT_THAT(run_ip("route get 2001:db8:1::1 from 2001:db8::2"), HasSubstr("via fe80::1 dev wan0"));
   EXPECT_THAT(run_ip("route get 2001:db8:1::1 from 2001:db8:2::2"), HasSubstr("via fe80::2 dev wan1"));
+}
+
+TEST_F(PolicyRoutingTest, StrictReversePathFilterAcceptsModemsWithTheSameNetwork) {
+  lab::write_text_file("/proc/sys/net/ipv4/conf/all/rp_filter", "1");
+  run_ip("address delete 192.168.1.2/32 dev wan1");
+  config_.uplinks[1].gateway = IpAddress::parse("192.168.0.1");
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  for (const std::string address : {"192.168.0.3", "192.168.0.2"}) {
+    run_ip("address flush dev wan1\naddress add " + address + "/24 dev wan1");
+    routing.refresh_tables();
+    // The kernel checks a modem's ARP requests like any packet from its address.
+    for (const std::string source : {"192.0.2.1", "192.168.0.1"}) {
+      EXPECT_THAT(run_ip("route get 192.168.0.2 iif wan0 from " + source), HasSubstr("local"));
+      EXPECT_THAT(run_ip("route get " + address + " iif wan1 from " + source), HasSubstr("local"));
+    }
+    EXPECT_THROW(run_ip("route get " + address + " iif wan1 from 172.16.0.9"), std::runtime_error) << "the LAN, forged";
+    for (int host = 1; host < 20; ++host) {
+      const std::string lookup = "route get 192.0.2." + std::to_string(host);
+      EXPECT_THAT(run_ip(lookup + " oif wan0 from 192.168.0.2"), HasSubstr("via 192.168.0.1 dev wan0"));
+      EXPECT_THAT(run_ip(lookup + " oif wan1 from " + address), HasSubstr("via 192.168.0.1 dev wan1"));
+      EXPECT_THAT(run_ip(lookup + " ipproto tcp from 192.168.0.2"), HasSubstr("dev wan0"));
+    }
+  }
 }
 
 TEST_F(PolicyRoutingTest, IgnoresALearnedPathMtu) {

@@ -95,7 +95,7 @@ def check_navigation(page: Page, lab: Lab) -> None:
 
     page.open_subscriber(lab.run_ctl("show", "bundle", "site-0")["address"], "site-0")
     page.wait_for_text("#diagnosis li:first-child", "the channels are full")
-    assert page.read_texts("#down_mbps-plot .legend span") == ["channel 0", "channel 1"]
+    page.wait_for_texts("#down_mbps-plot .legend span", lambda texts: texts == ["wan0", "wan1"])
     assert "join" in page.read_texts("#epochs td")
 
     lab.apply_fault("kind = 'channel_blackhole', sites_percent = 100, profile = 'a'")

@@ -182,7 +182,7 @@ TEST_F(MonitoringTest, ReloadAppliesValidFilesAndKeepsTheBundle) {
                 "stays in effect: " + (directory / "server-0.toml:1: unknown: unknown key").string());
   EXPECT_THAT(run_command({ctl_program, "config", "check", directory / "server-0.toml"}),
               FieldsAre(2, HasSubstr("server-0.toml:1: unknown")));
-  reload_server(absl::StrReplaceAll(original, {{":4704", ":4701"}}), "stays in effect: cannot listen on 10.0.0.1:4701");
+  reload_server(absl::StrReplaceAll(original, {{":4704", ":4701"}}), "stays in effect: cannot bind 10.0.0.1:4701");
   EXPECT_THAT(fetch_metrics("10.0.0.1:4714"), HasSubstr("\nstackbond_config_last_reload_successful 0"));
   EXPECT_EQ(get_max_bundles(), 7);
 
@@ -215,6 +215,30 @@ TEST_F(MonitoringTest, OperatorFindsWhatLimitsADownload) {
   const std::string lines =
       run_checked_command({"tshark", "-n", "-r", path, "-Y", filter, "-T", "fields", "-e", "frame.interface_name"});
   EXPECT_EQ(std::ranges::count(std::vector<std::string>(absl::StrSplit(lines, '\n')), "site-0"), 300);
+}
+
+TEST_F(MonitoringTest, DiagnosisNamesAChannelThatHasSlowedDownAndNoOther) {
+  start_lab({.channels = {"a", "b", "f"}});
+  const std::unique_ptr<Process> server = start_iperf_server();
+  const std::unique_ptr<Process> download = start_download();
+  ASSERT_TRUE(wait_until([&] { return show_bundle().at("channels").at(1).at("peak_mbps") > 4; }));
+  apply_faults({"kind = 'channel_slowdown', sites_percent = 100, profile = 'b', rate_percent = 20"});
+  const auto list_degraded_channels = [&] {
+    const json bundle = show_bundle();
+    std::string names;
+    for (const json& finding : bundle.at("diagnosis")) {
+      if (finding.at("code") == "channel_degraded") names += finding.at("message").get<std::string>().substr(0, 16);
+    }
+    return names;
+  };
+  ASSERT_TRUE(wait_until([&] { return !list_degraded_channels().empty(); }));
+  int correct_count = 0;
+  for (int index = 0; index < 30; ++index, std::this_thread::sleep_for(100ms)) {
+    correct_count += list_degraded_channels() == "channel 1 (wan1)";
+  }
+  EXPECT_GE(correct_count, 27);
+  // The router has sent its multicast listener reports by now.
+  EXPECT_EQ(show_bundle().at("up").at("source_rejected_packets"), 0);
 }
 
 TEST_F(MonitoringTest, WebPageShowsTheGroupAndKeepsNamesAsText) {

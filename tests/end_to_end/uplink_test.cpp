@@ -149,6 +149,62 @@ TEST_F(UplinkTest, AnySingleChannelSufficesAtStartup) {
   }
 }
 
+TEST_F(UplinkTest, ModemsThatLeaseTheSameAddressWorkUnderStrictReversePathFiltering) {
+  start_lab({.channels = {"a", "b", "c"}});
+  run_in_namespace(get_site_namespace(), {"sysctl", "net.ipv4.conf.all.rp_filter=1"});
+  for (int index = 0; index < 3; ++index) {
+    run_checked_command({"ip", "-n", get_site_namespace(), "-batch", "-"}, nullptr,
+                        fmt::format("address flush dev wan{0}\naddress add 192.168.8.100/24 dev wan{0}\n"
+                                    "route add default via 192.168.8.1 dev wan{0} metric 10{0}\n",
+                                    index));
+  }
+  const uint32_t epoch = show_bundle().at("epoch");
+  restart_sites();
+  ASSERT_TRUE(wait_until([&] { return show_bundle().at("epoch") > epoch && list_entry_servers().size() == 3; }));
+  // The last channel works alone, also after the kernel has removed the routes of another one.
+  apply_faults({make_blackhole("a", 0), make_blackhole("b", 0)});
+  EXPECT_TRUE(wait_until([&] { return can_ping_core(); }));
+  run_in_namespace(get_site_namespace(), {"ip", "link", "set", "wan1", "down"});
+  EXPECT_TRUE(wait_until([&] { return show_channel(1).at("failure") == "no_carrier" && can_ping_core(); }));
+}
+
+TEST_F(UplinkTest, OwnerListsEveryChannelOfAnIdleSiteWithTheCauseOfItsFailure) {
+  start_lab({.channels = {"a", "b", "c"}});
+  const auto wait_for_channels = [&](const std::string& expected) {
+    std::string text;
+    wait_until([&] {
+      text.clear();
+      const nlohmann::json bundle = show_bundle();
+      for (const nlohmann::json& channel : bundle.at("channels")) {
+        text += fmt::format("{} {} {}; ", channel.at("interface").dump(), channel.at("state").dump(),
+                            channel.at("failure").dump());
+      }
+      std::erase(text, '"');
+      return text == expected;
+    });
+    EXPECT_EQ(text, expected);
+  };
+  wait_for_channels("wan0 up null; wan1 up null; wan2 up null; ");
+  // The keepalives use the fastest channel, so the agent notices this failure at once.
+  apply_faults({make_blackhole("a", 0)});
+  run_in_namespace(get_site_namespace(), {"ip", "address", "flush", "dev", "wan2"});
+  const std::string expected = "wan0 down no_answer; wan1 up null; wan2 down no_address; ";
+  wait_for_channels(expected);
+
+  const size_t owner_index = get_owner_index();
+  std::ignore = run_ctl({"drain", fmt::format("server-{}", owner_index)});
+  wait_for_channels(expected);
+
+  std::ofstream(directory / "site-0.toml", std::ios::app) << "[[channels]]\ninterface = 'wwan9'\n";
+  restart_sites();
+  wait_for_channels(expected + "wwan9 down no_interface; ");
+  EXPECT_THAT(show_bundle().at("diagnosis").dump(),
+              testing::HasSubstr("channel 3 (wwan9) is down: the router has no such interface"));
+
+  apply_faults({make_blackhole("b", 0)});
+  wait_for_channels("wan0 down site_silent; wan1 down site_silent; wan2 down site_silent; wwan9 down site_silent; ");
+}
+
 TEST_F(UplinkTest, FailingSocketDoesNotDelayTheOthers) {
   start_lab({.channels = {"a", "b"}});
   const double normal_rtt_ms = measure_median_rtt_ms();

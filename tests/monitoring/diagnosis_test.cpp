@@ -13,8 +13,8 @@ constexpr const char* healthy_bundle = R"({
   "up": {"delivered_packets": 0, "lost_packets": 0, "queue_dropped_packets": 0, "source_rejected_packets": 0},
   "epochs": [{"age_s": 5, "reason": "join"}, {"age_s": 9, "reason": "idle"}, {"age_s": 900, "reason": "join"}],
   "channels": [
-    {"index": 0, "state": "up", "policy": "normal", "is_slow": false, "rtt_ms": 20, "loss_percent": 0.5, "rate_mbps": 25, "down_mbps": 10},
-    {"index": 1, "state": "up", "policy": "normal", "is_slow": false, "rtt_ms": 60, "loss_percent": 0, "rate_mbps": 25, "down_mbps": 0}]})";
+    {"index": 0, "interface": null, "state": "up", "failure": null, "peak_mbps": 24, "policy": "normal", "is_slow": false, "rtt_ms": 20, "loss_percent": 0.5, "rate_mbps": 25, "down_mbps": 10},
+    {"index": 1, "interface": null, "state": "up", "failure": null, "peak_mbps": 24, "policy": "normal", "is_slow": false, "rtt_ms": 60, "loss_percent": 0, "rate_mbps": 25, "down_mbps": 0}]})";
 
 std::string list_codes(const std::map<std::string, Json>& changes) {
   Json bundle = Json::parse(healthy_bundle);
@@ -60,11 +60,15 @@ TEST(Diagnosis, CountsOnlyTheChannelsThatCouldTakeMoreTraffic) {
   EXPECT_EQ(list_codes_with_full_channel("down_mbps", 23), "channels_full");
   EXPECT_EQ(list_codes_with_full_channel("policy", "backup"), "channels_full");
   EXPECT_EQ(list_codes_with_full_channel("state", "stalled"), "channels_full channel_down");
-  EXPECT_EQ(list_codes_with_full_channel("is_slow", true), "channels_full channel_slow");
+  EXPECT_EQ(list_codes_with_full_channel("is_slow", true), "channels_full");
 }
 
 TEST(Diagnosis, ListsContributingProblems) {
   EXPECT_EQ(list_codes({{"/channels/1/loss_percent", 12}}), "not_limited channel_loss");
+  EXPECT_EQ(list_codes({{"/channels/1/rate_mbps", 5}}), "not_limited channel_degraded");
+  EXPECT_EQ(list_codes({{"/channels/1/rate_mbps", 15}}), "not_limited");
+  // A satellite channel beside a faster one works as designed.
+  EXPECT_EQ(list_codes({{"/channels/0/rtt_ms", 600}, {"/channels/0/is_slow", true}}), "not_limited");
   EXPECT_EQ(list_codes({{"/channels/0/rtt_ms", 600}}), "not_limited");
   EXPECT_EQ(list_codes({{"/channels/0/rtt_ms", 600}, {"/channels/1/rtt_ms", 640}}), "not_limited high_delay");
   EXPECT_EQ(list_codes({{"/down/lost_packets", 500}}), "not_limited packet_loss");

@@ -10,6 +10,7 @@
 #include "agent/daemon/status_socket.h"
 #include "agent/daemon/tcp_coalescer.h"
 #include "agent/daemon/uplink.h"
+#include "base/routable_source.h"
 #include "net/service_notifier.h"
 #include "net/signals.h"
 #include "wire/handshake.h"
@@ -24,6 +25,7 @@ constexpr Duration agent_batch_interval = 1ms;
 constexpr int unbatched_iteration_count = 1000;
 // The kernel delays carrier notifications by up to a second, so an unavailable uplink is also polled.
 constexpr Duration uplink_retry_interval = 250ms;
+constexpr Duration channel_report_interval = 250ms;
 
 class AgentDaemon final : private AgentListener {
  public:
@@ -62,8 +64,14 @@ class AgentDaemon final : private AgentListener {
 
  private:
   std::string format_status() {
+    report_channels(read_monotonic_clock());
     session_status_.addresses = site_interface_.get_addresses();
     return format_agent_status(config_, agent_, session_status_, uplinks_);
+  }
+
+  void report_channels(TimePoint now) {
+    channel_report_ = assess_channels(config_, agent_, uplinks_, now, session_status_);
+    next_report_time_ = now + channel_report_interval;
   }
 
   void reload_private_key() {
@@ -82,7 +90,7 @@ class AgentDaemon final : private AgentListener {
     const TimePoint now = read_monotonic_clock();
     return site_interface_.get_device().read_packets(max_packets_per_iteration, [&](ByteView packet) {
       // A larger packet means that someone has raised the MTU of the device.
-      if (!packet.empty() && packet.size() <= max_packet_size) agent_.enqueue_packet(packet, now);
+      if (packet.size() <= max_packet_size && read_routable_source(packet)) agent_.enqueue_packet(packet, now);
     });
   }
 
@@ -104,6 +112,8 @@ class AgentDaemon final : private AgentListener {
   TimePoint poll_and_flush() {
     if (read_monotonic_clock() >= next_refresh_time_) refresh_uplinks();
     const TimePoint now = read_monotonic_clock();
+    // The keepalives wake the loop often enough for this.
+    if (now >= next_report_time_) report_channels(now);
     TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
     coalescer_.flush();
     for (Uplink& uplink : uplinks_) deadline = std::min(deadline, uplink.flush(now));
@@ -125,6 +135,8 @@ class AgentDaemon final : private AgentListener {
   }
 
   void request_new_port(ChannelIndex channel) override { uplinks_[channel].change_port(); }
+
+  [[nodiscard]] ByteView get_channel_report() const override { return channel_report_; }
 
   void handle_session_started(const SubscriberAddresses& addresses) override {
     spdlog::info("a session has started");
@@ -156,11 +168,12 @@ class AgentDaemon final : private AgentListener {
 
   void handle_join_accepted(ChannelIndex channel) override {
     session_status_.refusal.reset();
+    session_status_.channel_refusals.at(channel).reset();
     spdlog::info("channel {} has joined", channel);
   }
 
   void handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration retry_delay) override {
-    session_status_.refusal = reason;
+    session_status_.refusal = session_status_.channel_refusals.at(channel) = reason;
     const bool is_repeated = std::exchange(logged_refusal_, reason) == reason;
     spdlog::log(is_repeated ? spdlog::level::debug : spdlog::level::warn,
                 "channel {} was refused: {}; the next attempt is in {:.0f} ms", channel, get_name(reason),
@@ -184,6 +197,8 @@ class AgentDaemon final : private AgentListener {
   ServerResolver resolver_;
   std::deque<Uplink> uplinks_;
   TimePoint next_refresh_time_ = distant_past;
+  Bytes channel_report_;
+  TimePoint next_report_time_ = distant_past;
   std::optional<RefusalReason> logged_refusal_;
   PacketPool pool_;
   Agent agent_;

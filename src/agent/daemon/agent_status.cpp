@@ -1,5 +1,7 @@
 #include "agent/daemon/agent_status.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 namespace stackbond {
@@ -10,11 +12,33 @@ using Json = nlohmann::ordered_json;
 // Rises when a key is removed or changes its meaning.
 constexpr int json_format_version = 1;
 
-Json describe_channel(size_t index, const UplinkConfig& config, const Uplink& uplink, const ChannelStatus& status) {
+// Longer than a join takes on the slowest channel.
+constexpr Duration max_joining_time = 3s;
+
+std::string get_uplink_name(const UplinkConfig& config) {
+  return config.source_address && config.interface.empty() ? config.source_address->to_string() : config.interface;
+}
+
+void update_failure(const Uplink& uplink, const ChannelStatus& status, std::optional<RefusalReason> refusal,
+                    TimePoint now, UplinkFailure& failure) {
+  if (!uplink.is_available()) {
+    failure = uplink.get_failure();
+  } else if (status.state == ChannelState::up) {
+    failure = {};
+  } else if (refusal) {
+    failure = {ChannelFailure::refused, fmt::format("the server refuses it: {}", get_name(*refusal))};
+  } else if (status.state == ChannelState::down ||
+             (status.state == ChannelState::joining && now - status.last_receive_time > max_joining_time)) {
+    failure = {ChannelFailure::no_answer, "no server answers"};
+  }
+}
+
+Json describe_channel(size_t index, const UplinkConfig& config, const Uplink& uplink, const ChannelStatus& status,
+                      const UplinkFailure& failure) {
   return {{"index", index},
-          {"uplink", config.interface.empty() ? config.source_address->to_string() : config.interface},
+          {"uplink", get_uplink_name(config)},
           {"state", uplink.is_available() ? get_name(status.state) : "unavailable"},
-          {"error", uplink.is_available() ? Json() : Json(uplink.get_failure())},
+          {"error", failure.kind == ChannelFailure::none ? Json() : Json(failure.message)},
           {"rtt_ms", to_milliseconds(status.rtt)},
           {"rate_mbps", static_cast<double>(status.rate_bits_per_second) / 1e6},
           {"loss_percent", 100 * status.loss_fraction},
@@ -25,6 +49,18 @@ Json describe_channel(size_t index, const UplinkConfig& config, const Uplink& up
 
 }  // namespace
 
+Bytes assess_channels(const AgentConfig& config, const Agent& agent, const std::deque<Uplink>& uplinks, TimePoint now,
+                      SessionStatus& session) {
+  std::vector<ReportedChannel> channels;
+  for (size_t index = 0; index < uplinks.size(); ++index) {
+    UplinkFailure& failure = session.channel_failures.at(index);
+    update_failure(uplinks[index], agent.get_channel_status(static_cast<ChannelIndex>(index)),
+                   session.channel_refusals.at(index), now, failure);
+    channels.push_back({get_uplink_name(config.uplinks[index]), failure.kind});
+  }
+  return encode_channel_report(channels);
+}
+
 std::string format_agent_status(const AgentConfig& config, const Agent& agent, const SessionStatus& session,
                                 const std::deque<Uplink>& uplinks) {
   Json channels = Json::array();
@@ -32,7 +68,8 @@ std::string format_agent_status(const AgentConfig& config, const Agent& agent, c
   for (size_t index = 0; index < uplinks.size(); ++index) {
     const ChannelStatus status = agent.get_channel_status(static_cast<ChannelIndex>(index));
     up_count += status.state == ChannelState::up;
-    channels.push_back(describe_channel(index, config.uplinks[index], uplinks[index], status));
+    channels.push_back(
+        describe_channel(index, config.uplinks[index], uplinks[index], status, session.channel_failures.at(index)));
   }
   Json addresses = Json::array();
   for (const IpPrefix& address : session.addresses) addresses.push_back(address.to_string());

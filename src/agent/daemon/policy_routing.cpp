@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <deque>
+#include <map>
 #include <system_error>
 
 #include "agent/daemon/uplink_state.h"
@@ -25,6 +27,48 @@ std::optional<KernelRoute> find_default_route(const UplinkConfig& uplink, unsign
     if (!best || route.metric < best->metric) best = route;
   }
   return best;
+}
+
+// The table of one uplink in one address family.
+struct UplinkTable {
+  uint32_t id = 0;
+  unsigned interface_index = 0;
+  // By destination and prefix length.
+  std::map<std::pair<IpAddress, uint8_t>, KernelRoute> routes;
+
+  // The first route to a destination stays, as it does among the main table's, which are listed by metric.
+  void add_route(const KernelRoute& route, bool is_throw) {
+    routes.try_emplace({route.destination, route.prefix_length},
+                       KernelRoute{id, route.destination, route.prefix_length, is_throw ? 0 : route.interface_index,
+                                   is_throw ? std::nullopt : route.gateway});
+  }
+
+  // Makes each of this uplink's routes that `other` has too a multipath route through both.
+  void merge_hops(const UplinkTable& other) {
+    for (auto& [destination, route] : routes) {
+      const auto entry = other.routes.find(destination);
+      if (route.interface_index == 0 || entry == other.routes.end() || entry->second.interface_index == 0) continue;
+      const KernelHop hop{entry->second.interface_index, entry->second.gateway};
+      if (std::ranges::count(route.further_hops, hop) == 0) route.further_hops.push_back(hop);
+    }
+  }
+};
+
+// Selects the table for packets from `address`, which the uplinks `tables` have.
+//
+// Modems often lease the same address, and the kernel's reverse-path lookup does not know the interface of arrival. It
+// accepts any hop of a multipath route, however, so the second table gets the hops of all and takes the address. A
+// bound socket still uses only its own interface's hop. TCP stays on the first table, or its peer would change by the
+// connection.
+void plan_source_rules(const IpAddress& address, const std::vector<UplinkTable*>& tables, std::set<KernelRule>& rules) {
+  const bool is_shared = address.is_ipv4() && tables.size() > 1;
+  rules.insert(
+      {.table_id = tables[0]->id, .is_ipv4 = address.is_ipv4(), .source_address = address, .is_tcp_only = is_shared});
+  if (!is_shared) return;
+  rules.insert({tables[1]->id, true, address});
+  for (const UplinkTable* other : tables) {
+    if (other != tables[1]) tables[1]->merge_hops(*other);
+  }
 }
 
 }  // namespace
@@ -69,38 +113,46 @@ void PolicyRouting::refresh_tables() {
     std::vector<KernelRoute> main_routes = tables_.list_routes();
     std::erase_if(main_routes, [](const KernelRoute& route) { return route.table_id != Netlink::main_table_id; });
     Entries entries;
-    for (size_t index = 0; index < config_.uplinks.size(); ++index) {
-      for (const bool is_ipv4 : {true, false}) plan_table(index, main_routes, is_ipv4, entries);
-    }
+    for (const bool is_ipv4 : {true, false}) plan_tables(main_routes, is_ipv4, entries);
     install_entries(std::move(entries));
   });
 }
 
-void PolicyRouting::plan_table(size_t channel_index, const std::vector<KernelRoute>& main_routes, bool is_ipv4,
-                               Entries& entries) const {
-  const UplinkConfig& uplink = config_.uplinks[channel_index];
-  UplinkState state = read_uplink_state(uplink);
-  std::erase_if(state.addresses, [&](const IpAddress& address) { return address.is_ipv4() != is_ipv4; });
-  if (state.interface_index == 0 || state.addresses.empty()) return;
-  const auto default_route = find_default_route(uplink, state.interface_index, main_routes, is_ipv4);
-  if (!default_route) return;
-
-  const uint32_t table_id = get_table_id(channel_index);
-  entries.routes.insert({table_id, default_route->destination, 0, state.interface_index, default_route->gateway});
-  entries.rules.insert({.table_id = table_id, .is_ipv4 = is_ipv4, .output_interface = uplink.interface});
-  for (const IpAddress& address : state.addresses) entries.rules.insert({table_id, is_ipv4, address});
-
-  // The main table keeps deciding for the LAN and for this uplink's own networks.
+void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const {
   std::set<unsigned> excluded_indexes{device_index_};
-  for (const UplinkConfig& other : config_.uplinks) {
-    if (!other.interface.empty() && other.interface != uplink.interface)
-      excluded_indexes.insert(if_nametoindex(other.interface.c_str()));
+  for (const UplinkConfig& uplink : config_.uplinks) {
+    if (!uplink.interface.empty()) excluded_indexes.insert(if_nametoindex(uplink.interface.c_str()));
   }
-  for (const KernelRoute& route : main_routes) {
-    if (route.prefix_length > 0 && route.destination.is_ipv4() == is_ipv4 &&
-        !excluded_indexes.contains(route.interface_index)) {
-      entries.routes.insert({table_id, route.destination, route.prefix_length});
+  std::deque<UplinkTable> tables;
+  std::map<IpAddress, std::vector<UplinkTable*>> tables_by_address;
+  for (size_t index = 0; index < config_.uplinks.size(); ++index) {
+    const UplinkConfig& uplink = config_.uplinks[index];
+    UplinkState state = read_uplink_state(uplink);
+    std::erase_if(state.addresses, [&](const IpAddress& address) { return address.is_ipv4() != is_ipv4; });
+    if (state.interface_index == 0 || state.addresses.empty()) continue;
+    const auto default_route = find_default_route(uplink, state.interface_index, main_routes, is_ipv4);
+    if (!default_route) continue;
+
+    UplinkTable& table = tables.emplace_back(UplinkTable{get_table_id(index), state.interface_index});
+    table.add_route(*default_route, /*is_throw=*/false);
+    // The table has the uplink's own IPv4 networks, which another modem may have too. The main table decides for the
+    // LAN.
+    for (const KernelRoute& route : main_routes) {
+      if (route.prefix_length == 0 || route.destination.is_ipv4() != is_ipv4) continue;
+      const bool is_own = route.interface_index == state.interface_index;
+      if (is_own || !excluded_indexes.contains(route.interface_index)) table.add_route(route, !is_own || !is_ipv4);
     }
+    entries.rules.insert({.table_id = table.id, .is_ipv4 = is_ipv4, .output_interface = uplink.interface});
+    for (const IpAddress& address : state.addresses) {
+      std::vector<UplinkTable*>& sharing_tables = tables_by_address[address];
+      if (std::ranges::count(sharing_tables, table.interface_index, &UplinkTable::interface_index) == 0)
+        sharing_tables.push_back(&table);
+    }
+  }
+  for (const auto& [address, sharing_tables] : tables_by_address)
+    plan_source_rules(address, sharing_tables, entries.rules);
+  for (const UplinkTable& table : tables) {
+    for (const auto& [destination, route] : table.routes) entries.routes.insert(route);
   }
 }
 

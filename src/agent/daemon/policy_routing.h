@@ -32,8 +32,7 @@ class PolicyRouting {
 
   [[nodiscard]] uint32_t get_table_id(size_t channel_index) const;
   void remove_leftovers();
-  void plan_table(size_t channel_index, const std::vector<KernelRoute>& main_routes, bool is_ipv4,
-                  Entries& entries) const;
+  void plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const;
   void install_entries(Entries entries);
   template <typename Function>
   void log_failure(const Function& function);

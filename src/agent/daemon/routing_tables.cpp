@@ -54,6 +54,23 @@ int append_route(const nlmsghdr* message, void* output) {
   return MNL_CB_OK;
 }
 
+// A cellular modem's gateway is often outside the prefix of its address.
+uint8_t get_hop_flags(const KernelHop& hop) { return hop.gateway && hop.gateway->is_ipv4() ? RTNH_F_ONLINK : 0; }
+
+void add_next_hops(const std::vector<KernelHop>& hops, NetlinkRequest& request) {
+  nlmsghdr* message = request.get_message();
+  nlattr* attribute = mnl_attr_nest_start(message, RTA_MULTIPATH);
+  for (const KernelHop& hop : hops) {
+    const uint32_t start_size = message->nlmsg_len;
+    auto* header = static_cast<rtnexthop*>(mnl_nlmsg_put_extra_header(message, sizeof(rtnexthop)));
+    if (hop.gateway) request.add_address(RTA_GATEWAY, *hop.gateway);
+    *header = {.rtnh_len = static_cast<uint16_t>(message->nlmsg_len - start_size),
+               .rtnh_flags = get_hop_flags(hop),
+               .rtnh_ifindex = static_cast<int>(hop.interface_index)};
+  }
+  mnl_attr_nest_end(message, attribute);
+}
+
 }  // namespace
 
 RoutingTables::RoutingTables() : socket_(open_netlink_socket(0, 0)) {}
@@ -78,13 +95,18 @@ bool RoutingTables::change_route(uint16_t type, const KernelRoute& route) {
                .rtm_dst_len = route.prefix_length,
                .rtm_protocol = static_cast<uint8_t>(type == RTM_NEWROUTE ? RTPROT_STATIC : RTPROT_UNSPEC),
                .rtm_type = static_cast<uint8_t>(route.interface_index == 0 ? RTN_THROW : RTN_UNICAST)};
-  // A cellular modem's gateway is often outside the prefix of its address.
-  if (type == RTM_NEWROUTE && route.gateway && route.gateway->is_ipv4()) header.rtm_flags = RTNH_F_ONLINK;
+  std::vector<KernelHop> hops{{route.interface_index, route.gateway}};
+  hops.insert(hops.end(), route.further_hops.begin(), route.further_hops.end());
+  if (type == RTM_NEWROUTE && hops.size() == 1) header.rtm_flags = get_hop_flags(hops.front());
   NetlinkRequest request(type, get_change_flags(type), header);
   request.add_address(RTA_DST, route.destination);
   mnl_attr_put_u32(request.get_message(), RTA_TABLE, route.table_id);
-  if (route.interface_index != 0) mnl_attr_put_u32(request.get_message(), RTA_OIF, route.interface_index);
-  if (route.gateway) request.add_address(RTA_GATEWAY, *route.gateway);
+  if (hops.size() > 1) {
+    add_next_hops(hops, request);
+  } else {
+    if (route.interface_index != 0) mnl_attr_put_u32(request.get_message(), RTA_OIF, route.interface_index);
+    if (route.gateway) request.add_address(RTA_GATEWAY, *route.gateway);
+  }
   return exchange_request(request.get_message(), "cannot change a route of table " + std::to_string(route.table_id));
 }
 
@@ -97,6 +119,7 @@ bool RoutingTables::change_rule(uint16_t type, const KernelRule& rule) {
   mnl_attr_put_u32(request.get_message(), FRA_TABLE, rule.table_id);
   mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.table_id);
   if (rule.source_address) request.add_address(FRA_SRC, *rule.source_address);
+  if (rule.is_tcp_only) mnl_attr_put_u8(request.get_message(), FRA_IP_PROTO, IPPROTO_TCP);
   if (!rule.output_interface.empty())
     mnl_attr_put_strz(request.get_message(), FRA_OIFNAME, rule.output_interface.c_str());
   return exchange_request(request.get_message(), "cannot change a rule for table " + std::to_string(rule.table_id));

@@ -7,6 +7,13 @@
 
 namespace stackbond {
 
+struct KernelHop {
+  unsigned interface_index = 0;
+  std::optional<IpAddress> gateway;
+
+  friend auto operator<=>(const KernelHop&, const KernelHop&) = default;
+};
+
 struct KernelRoute {
   uint32_t table_id = 0;
   IpAddress destination;
@@ -15,6 +22,8 @@ struct KernelRoute {
   unsigned interface_index = 0;
   std::optional<IpAddress> gateway;
   uint32_t metric = 0;
+  // In an IPv4 route to add, these make it a multipath route.
+  std::vector<KernelHop> further_hops;
 
   friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
 };
@@ -26,6 +35,7 @@ struct KernelRule {
   // One of these two is set. Removing a rule that has neither removes any one rule for the table.
   std::optional<IpAddress> source_address;
   std::string output_interface;
+  bool is_tcp_only = false;
 
   friend auto operator<=>(const KernelRule&, const KernelRule&) = default;
 };

@@ -59,35 +59,44 @@ void Uplink::change_port() {
   spdlog::debug("channel {} dials {} from a new port", channel_, current_port_->server_address.to_string());
 }
 
-SocketAddress Uplink::choose_server_address() {
-  if (state_.addresses.empty()) throw std::runtime_error(state_.unavailability_cause);
+void Uplink::record_failure(UplinkFailure failure) {
+  if (failure.message != failure_.message) spdlog::warn("channel {} cannot dial: {}", channel_, failure.message);
+  failure_ = std::move(failure);
+}
+
+std::optional<SocketAddress> Uplink::choose_server_address() {
   std::vector<SocketAddress> candidates;
   for (const SocketAddress& server : environment_.server_addresses) {
     if (std::ranges::count(state_.addresses, server.address.is_ipv4(), &IpAddress::is_ipv4) > 0) {
       candidates.push_back(server);
     }
   }
-  if (candidates.empty()) throw std::runtime_error("no server address of the uplink's address family is known");
+  if (candidates.empty()) return std::nullopt;
   return candidates[server_index_++ % candidates.size()];
 }
 
 std::shared_ptr<Uplink::Port> Uplink::try_open_port() {
+  const std::optional<SocketAddress> server = choose_server_address();
+  if (!server) {
+    record_failure(state_.addresses.empty()
+                       ? state_.failure
+                       : UplinkFailure{ChannelFailure::no_server_address,
+                                       "no server address of the uplink's address family is known"});
+    return nullptr;
+  }
   try {
-    const SocketAddress server = choose_server_address();
-    const IpAddress wildcard = server.address.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{};
+    const IpAddress wildcard = server->address.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{};
     UdpSocket socket({.local_address = {config_.source_address.value_or(wildcard), 0},
                       .interface_index = state_.interface_index,
                       .buffer_size = socket_buffer_size});
-    auto port = std::make_shared<Port>(std::move(socket), server);
+    auto port = std::make_shared<Port>(std::move(socket), *server);
     // The handler shares the port, because handle_datagram() may lead to change_port(), which closes the oldest one.
     environment_.loop.add_reader(port->endpoint.get_socket().get_descriptor(),
                                  [this, port] { return read_port(port); });
-    logged_failure_.clear();
+    failure_ = {};
     return port;
   } catch (const std::runtime_error& error) {
-    if (std::exchange(logged_failure_, error.what()) != error.what()) {
-      spdlog::warn("channel {} cannot dial: {}", channel_, error.what());
-    }
+    record_failure({ChannelFailure::socket_error, error.what()});
     return nullptr;
   }
 }

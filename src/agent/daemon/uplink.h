@@ -31,7 +31,7 @@ class Uplink {
   bool refresh_state();
   [[nodiscard]] bool is_available() const { return current_port_ != nullptr; }
   // Returns why the uplink is unavailable.
-  [[nodiscard]] const std::string& get_failure() const { return logged_failure_; }
+  [[nodiscard]] const UplinkFailure& get_failure() const { return failure_; }
   // Continues from a new source port, to a newly chosen server address.
   void change_port();
 
@@ -50,7 +50,8 @@ class Uplink {
   };
 
   [[nodiscard]] bool is_port_valid(const UplinkState& new_state) const;
-  SocketAddress choose_server_address();
+  std::optional<SocketAddress> choose_server_address();
+  void record_failure(UplinkFailure failure);
   std::shared_ptr<Port> try_open_port();
   bool read_port(const std::shared_ptr<Port>& port);
   void select_answered_port(const std::shared_ptr<Port>& port);
@@ -64,7 +65,7 @@ class Uplink {
   // Starts at a random value. Taking the addresses in turn bounds the time to find a working one.
   uint64_t server_index_;
   UplinkState state_;
-  std::string logged_failure_;
+  UplinkFailure failure_;
   std::shared_ptr<Port> current_port_;
   bool is_current_port_answered_ = false;
   // The first change of port since the latest answer.

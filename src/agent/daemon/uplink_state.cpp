@@ -25,7 +25,7 @@ UplinkState read_interface_state(const std::string& name) {
   // `name` may be an alternative name, which getifaddrs() does not report.
   std::array<char, IF_NAMESIZE> primary_name{};
   if (if_indextoname(state.interface_index, primary_name.data()) == nullptr)
-    throw std::runtime_error("interface " + name + " does not exist");
+    return {.failure = {ChannelFailure::no_interface, "interface " + name + " does not exist"}};
   ifaddrs* list = nullptr;
   check_system_call(getifaddrs(&list), "cannot list the interfaces");
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list_owner(list, freeifaddrs);
@@ -34,7 +34,8 @@ UplinkState read_interface_state(const std::string& name) {
     const std::string_view label = entry->ifa_name;
     if (label.substr(0, label.find(':')) != primary_name.data()) continue;
     // IFF_RUNNING follows the carrier with a delay of up to a second.
-    if ((entry->ifa_flags & IFF_LOWER_UP) == 0) throw std::runtime_error("interface " + name + " is down");
+    if ((entry->ifa_flags & IFF_LOWER_UP) == 0)
+      return {.failure = {ChannelFailure::no_carrier, "interface " + name + " is down"}};
     const sockaddr* native = entry->ifa_addr;
     if (native == nullptr || (native->sa_family != AF_INET && native->sa_family != AF_INET6)) continue;
     const IpAddress address = from_native_address(native).address;
@@ -48,6 +49,7 @@ UplinkState read_interface_state(const std::string& name) {
 UplinkState read_uplink_state(const UplinkConfig& config) {
   try {
     UplinkState state = config.interface.empty() ? UplinkState{} : read_interface_state(config.interface);
+    if (state.failure.kind != ChannelFailure::none) return state;
     if (config.source_address) {
       // Binding also covers local routes and IPv6 duplicate address detection, which the interface list does not show.
       bind_socket(open_socket(*config.source_address, SOCK_DGRAM).get(), {*config.source_address, 0});
@@ -56,7 +58,7 @@ UplinkState read_uplink_state(const UplinkConfig& config) {
     if (state.addresses.empty()) throw std::runtime_error("interface " + config.interface + " has no address");
     return state;
   } catch (const std::runtime_error& error) {
-    return {.unavailability_cause = error.what()};
+    return {.failure = {ChannelFailure::no_address, error.what()}};
   }
 }
 

@@ -4,8 +4,15 @@
 #include <vector>
 
 #include "agent/daemon/agent_config.h"
+#include "wire/channel_report.h"
 
 namespace stackbond {
+
+// Why a channel does not work, for the owner and in words.
+struct UplinkFailure {
+  ChannelFailure kind = ChannelFailure::none;
+  std::string message;
+};
 
 // What the kernel currently offers to one channel.
 struct UplinkState {
@@ -14,7 +21,7 @@ struct UplinkState {
   // The usable source addresses. Empty if the uplink is unavailable.
   std::vector<IpAddress> addresses;
   // Set if `addresses` is empty.
-  std::string unavailability_cause;
+  UplinkFailure failure;
 };
 
 UplinkState read_uplink_state(const UplinkConfig& config);

@@ -10,15 +10,21 @@ namespace {
 constexpr size_t max_epoch_count = 16;
 
 Json describe_channel(const management::Channel& channel, const GroupView& group) {
+  const auto to_nullable = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
   return {{"index", channel.index()},
+          {"interface", to_nullable(channel.interface_name())},
           {"state", channel.state()},
+          {"failure", to_nullable(channel.failure())},
+          {"silence_s", channel.has_silence_ms() ? Json(static_cast<double>(channel.silence_ms()) / 1e3) : Json()},
           {"server", group.get_server_name(channel.server_id())},
           {"rtt_ms", channel.rtt_ms()},
-          {"return_path", channel.is_relayed() ? "relayed" : "direct"},
-          {"site_address", channel.site_address()},
-          {"policy", channel.policy()},
+          {"return_path", channel.site_address().empty() ? Json() : Json(channel.is_relayed() ? "relayed" : "direct")},
+          {"site_address", to_nullable(channel.site_address())},
+          {"policy", to_nullable(channel.policy())},
           {"is_slow", channel.is_slow()},
           {"rate_mbps", static_cast<double>(channel.rate_bits_per_second()) / 1e6},
+          {"peak_mbps", static_cast<double>(channel.peak_bits_per_second()) / 1e6},
+          {"peak_age_s", static_cast<double>(channel.peak_age_ms()) / 1e3},
           {"down_mbps", static_cast<double>(channel.sent_bits_per_second()) / 1e6},
           {"up_mbps", static_cast<double>(channel.received_bits_per_second()) / 1e6},
           {"loss_percent", 100 * channel.loss_fraction()},
@@ -34,7 +40,11 @@ void add_owner_state(const management::Response& response, const GroupView& grou
   double down_mbps = 0;
   double up_mbps = 0;
   for (const management::Channel& channel : bundle.channels()) {
-    const Json& described = json["channels"].emplace_back(describe_channel(channel, group));
+    Json& described = json["channels"].emplace_back(describe_channel(channel, group));
+    // These were measured before the failure, if at all.
+    if (channel.state() == "down" || channel.state() == "joining") {
+      for (const char* key : {"rtt_ms", "loss_percent", "rate_mbps"}) described[key] = nullptr;
+    }
     down_mbps += described["down_mbps"].get<double>();
     up_mbps += described["up_mbps"].get<double>();
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "ctl/cli/process_list.h"
 
@@ -16,6 +17,8 @@ constexpr double standing_queue_s = 0.1;
 // Keepalives and receipts stay below this.
 constexpr double idle_mbps = 0.05;
 constexpr double high_loss_percent = 3;
+// Ordinary variation of a cellular channel stays above this share of its peak.
+constexpr double degraded_share = 0.5;
 constexpr double high_rtt_ms = 250;
 constexpr double high_drop_share = 0.01;
 constexpr double recent_change_s = 600;
@@ -31,6 +34,10 @@ double get_number(const Json& object, const char* key) {
 }
 
 bool is_up(const Json& channel) { return channel.at("state") == "up"; }
+
+double get_capacity_mbps(const Json& channel) {
+  return std::max(get_number(channel, "rate_mbps"), get_number(channel, "down_mbps"));
+}
 
 // Slow, metered and backup channels get traffic only once the others are full or down.
 bool are_preferred_channels_full(const Json& channels) {
@@ -49,7 +56,7 @@ bool are_preferred_channels_full(const Json& channels) {
 bool has_standing_queue(const Json& bundle) {
   double capacity_mbps = 0;
   for (const Json& channel : bundle.at("channels")) {
-    if (is_up(channel)) capacity_mbps += std::max(get_number(channel, "rate_mbps"), get_number(channel, "down_mbps"));
+    if (is_up(channel)) capacity_mbps += get_capacity_mbps(channel);
   }
   return 8e-6 * get_number(bundle.at("traffic"), "queued_bytes") > standing_queue_s * capacity_mbps;
 }
@@ -94,6 +101,12 @@ Json find_throughput_limit(const Json& bundle) {
   const double down_mbps = get_number(traffic, "down_mbps");
   const double up_mbps = get_number(traffic, "up_mbps");
   if (has_standing_queue(bundle) || are_preferred_channels_full(bundle.at("channels"))) {
+    const Json& channels = bundle.at("channels");
+    const size_t up_count = std::count_if(channels.begin(), channels.end(), is_up);
+    if (up_count < channels.size()) {
+      return make_finding("channels_full", "only {} of {} channels work, and {:.1f} Mbit/s downstream fill them",
+                          up_count, channels.size(), down_mbps);
+    }
     return make_finding("channels_full", "the channels are full: they carry {:.1f} Mbit/s downstream", down_mbps);
   }
   if (std::max(down_mbps, up_mbps) < idle_mbps) return make_finding("idle", "the bundle is idle");
@@ -105,21 +118,41 @@ Json find_throughput_limit(const Json& bundle) {
                       down_mbps);
 }
 
+std::string explain_failure(const std::string& failure) {
+  static const std::map<std::string, std::string> explanations{
+      {"no_interface", "the router has no such interface"},
+      {"no_carrier", "its interface is down or has no carrier"},
+      {"no_address", "its interface has no address"},
+      {"no_server_address", "the router cannot resolve the server's name for it"},
+      {"socket_error", "the agent cannot open a socket on it"},
+      {"no_answer", "its datagrams get no answer"},
+      {"refused", "its server refuses it"},
+      {"closed", "the agent has closed it"},
+      {"site_silent", "nothing arrives from the site"}};
+  const auto entry = explanations.find(failure);
+  return entry != explanations.end() ? entry->second : "the agent reports a failure";
+}
+
 void add_channel_findings(const Json& channel, Json& findings) {
-  const int index = channel.at("index");
+  std::string name = "channel " + format_value(channel.at("index"));
+  if (!channel.at("interface").is_null()) name += fmt::format(" ({})", format_value(channel.at("interface")));
+  if (!channel.at("failure").is_null()) {
+    return findings.push_back(
+        make_finding("channel_down", "{} is down: {}", name, explain_failure(channel.at("failure"))));
+  }
   if (!is_up(channel)) {
     const std::string state = channel.at("state");
-    return findings.push_back(make_finding("channel_down", "channel {} is {} and carries nothing", index,
+    return findings.push_back(make_finding("channel_down", "{} is {} and carries nothing", name,
                                            state == "joining" ? "still joining" : state));
   }
-  if (const double percent = get_number(channel, "loss_percent"); percent >= high_loss_percent) {
+  const double capacity_mbps = get_capacity_mbps(channel);
+  if (get_number(channel, "rate_mbps") > 0 && capacity_mbps < degraded_share * get_number(channel, "peak_mbps")) {
     findings.push_back(
-        make_finding("channel_loss", "channel {} loses {:.0f}% of its downstream datagrams", index, percent));
+        make_finding("channel_degraded", "{} has slowed to {:.1f} Mbit/s; it carried {:.1f} Mbit/s {} ago", name,
+                     capacity_mbps, get_number(channel, "peak_mbps"), format_age(get_number(channel, "peak_age_s"))));
   }
-  if (channel.at("is_slow") == true) {
-    findings.push_back(make_finding("channel_slow",
-                                    "channel {} has a round trip of {:.0f} ms, so it carries only bulk flows", index,
-                                    get_number(channel, "rtt_ms")));
+  if (const double percent = get_number(channel, "loss_percent"); percent >= high_loss_percent) {
+    findings.push_back(make_finding("channel_loss", "{} loses {:.0f}% of its downstream datagrams", name, percent));
   }
 }
 

@@ -122,6 +122,8 @@ function formatBids(change) {
   return change.bids.map(bid => `${bid.server} ${bid.seed}/${formatNumber(bid.headroom_percent, 1)}%`).join(", ") || "–";
 }
 
+const formatChannel = channel => channel.interface ?? `channel ${channel.index}`;
+
 function renderBundle(bundle, plots) {
   const formatPlan = mbps => mbps === null ? "no rate plan" : `plan: ${formatRate(mbps)}`;
   updateChildren(getElement("bundle-title"), bundle.name, createElement("span", "from-ledger", createState(bundle.state)));
@@ -134,10 +136,10 @@ function renderBundle(bundle, plots) {
     createLossTile("Packets lost down", bundle.down), createLossTile("Packets lost up", bundle.up));
   for (const [key, plot] of plots) {
     plot.addSamples(bundle.channels.map(channel =>
-      ({index: channel.index, label: `channel ${channel.index}`, value: channel.state === "up" ? channel[key] : null})));
+      ({index: channel.index, label: formatChannel(channel), value: channel.state === "up" ? channel[key] : null})));
   }
   updateTable("channels", bundle.channels, [
-    {title: "Channel", render: channel => createElement("b", `series-${channel.index}`, `● ${channel.index}`)}, STATE_COLUMN,
+    {title: "Channel", render: channel => createElement("b", `series-${channel.index}`, `● ${formatChannel(channel)}`)}, STATE_COLUMN,
     textColumn("Policy", "policy"), textColumn("Enters at", "server"), textColumn("Return path", "return_path"),
     textColumn("Site address", "site_address"), numberColumn("RTT ms", "rtt_ms", 1), numberColumn("Loss %", "loss_percent", 1),
     numberColumn("Capacity Mbit/s", "rate_mbps", 1), ...RATE_COLUMNS], channel => channel.index);

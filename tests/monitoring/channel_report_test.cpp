@@ -1,0 +1,42 @@
+#include "wire/channel_report.h"
+
+#include <gmock/gmock.h>
+
+#include "wire/frames.h"
+
+namespace stackbond {
+namespace {
+
+TEST(ChannelReport, RoundTripsAndKeepsNamesPrintable) {
+  const auto unknown_failure = static_cast<ChannelFailure>(200);
+  const std::vector<ReportedChannel> channels{
+      {"wan0"}, {"\033[2J\n\xff", ChannelFailure::no_carrier}, {std::string(100, 'x'), unknown_failure}};
+  EXPECT_THAT(parse_channel_report(encode_channel_report(channels)),
+              testing::ElementsAre(channels[0], ReportedChannel{"?[2J??", ChannelFailure::no_carrier},
+                                   ReportedChannel{std::string(max_uplink_name_size, 'x'), unknown_failure}));
+}
+
+TEST(ChannelReport, IgnoresAMalformedReport) {
+  Bytes long_name(2 + max_uplink_name_size + 1, 'x');
+  long_name[1] = max_uplink_name_size + 1;
+  for (const Bytes& report : {Bytes{0}, Bytes{0, 1, 'a', 0, 2, 'b'}, Bytes(2 * (max_channel_count + 1)), long_name}) {
+    EXPECT_THAT(parse_channel_report(report), testing::IsEmpty());
+  }
+}
+
+TEST(ChannelReport, FrameStartsLikePaddingAndMayBePadded) {
+  const Bytes report(max_channel_report_size, 7);
+  Bytes buffer(1000);
+  ByteWriter writer(buffer);
+  writer.write(encode_flags({}));
+  write_frame(ChannelReportFrame{300, report}, writer);
+  write_padding(9, writer);
+  EXPECT_EQ(buffer[1], 0);
+  Frames frames;
+  ASSERT_TRUE(parse_frames(writer.get_written(), frames));
+  EXPECT_THAT(frames.channel_report, testing::Optional(testing::FieldsAre(300, testing::ElementsAreArray(report))));
+  EXPECT_FALSE(parse_frames(writer.get_written().first(100), frames));
+}
+
+}  // namespace
+}  // namespace stackbond
