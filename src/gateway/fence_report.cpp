@@ -16,17 +16,19 @@ void add_packet_counts(const PacketCounts& counts, PacketCounts& total) {
 }
 
 uint64_t count_lost_packets(const PacketCounts& counts) {
-  return counts.undelivered.get_total() - counts.undelivered[LossReason::source_address];
+  return counts.undelivered.get_total() - counts.undelivered[LossReason::source_address] - counts.undelivered[LossReason::ignored];
 }
 
-void fill_direction_counters(PacketCounts counts, management::DirectionCounters& output) {
+void fill_direction_counters(const PacketCounts& counts, management::DirectionCounters& output) {
   output.set_delivered_packets(counts.delivered);
   output.set_delivered_bytes(counts.delivered_bytes);
   output.set_queue_dropped_packets(counts.queue_dropped);
-  output.set_source_rejected_packets(std::exchange(counts.undelivered[LossReason::source_address], 0));
-  output.set_lost_packets(counts.undelivered.get_total());
+  output.set_source_rejected_packets(counts.undelivered[LossReason::source_address]);
+  output.set_lost_packets(count_lost_packets(counts));
   counts.undelivered.add_to_map(*output.mutable_lost_packets_by_reason());
-  output.mutable_lost_packets_by_reason()->erase(std::string(get_name(LossReason::source_address)));
+  for (const LossReason reason : {LossReason::source_address, LossReason::ignored}) {
+    output.mutable_lost_packets_by_reason()->erase(std::string(get_name(reason)));
+  }
 }
 
 }  // namespace

@@ -6,6 +6,10 @@ namespace {
 // Beyond this count the two oldest ranges merge. The agent then sees some delivered packets as undelivered, which is
 // safe; the counters stay exact.
 constexpr size_t max_retained_range_count = 64;
+// More packets of one bundle than can pass a gateway between two copies of its account: 18 minutes at 250,000 a second.
+constexpr uint64_t max_unreplicated_count = uint64_t{1} << 28;
+// Nothing else bounds the drops at a site. A larger increase of its total spreads over the following checkpoints.
+constexpr uint64_t max_site_drops_per_checkpoint = uint64_t{1} << 20;
 
 uint64_t compute_excess(uint64_t value, uint64_t limit) { return value - std::min(value, limit); }
 
@@ -83,7 +87,7 @@ void BundleAccount::record_undelivered(SequenceRange range, LossReason reason) {
     state_.closed_up.delivered += range.begin - state_.position;
     state_.closed_up.undelivered[reason] += range.size();
   } else {
-    state_.closed_up.undelivered[LossReason::unconfirmed] += compute_excess(range.end, state_.position);
+    state_.closed_up.undelivered[LossReason::unconfirmed] += std::min(compute_excess(range.end, state_.position), max_unreplicated_count);
     ranges.clear();
   }
   state_.position = range.end;
@@ -104,17 +108,32 @@ void BundleAccount::apply_checkpoint(uint64_t queue_dropped_count, uint64_t sent
   state_.dropped_in_term = queue_dropped_count;
   state_.sent_bytes_in_term = sent_bytes;
   if (!report) return;
-  state_.report = *report;
   std::erase_if(state_.undelivered_ranges,
                 [&](SequenceRange range) { return range.end <= report->acknowledged_below; });
+  settle_earlier_terms(report->settled_before_term);
 
-  const uint64_t explained_count = state_.dropped_before_term + report->settled_before_term;
-  // A failed gateway handed out any excess.
-  const uint64_t excess_count = compute_excess(explained_count + state_.owner_failure_count, state_.handed_before_term);
-  state_.handed_count += excess_count;
-  state_.handed_before_term += excess_count;
-  state_.is_handed_count_low = false;
-  state_.owner_failure_count = state_.handed_before_term - explained_count;
+  // The site is not trusted. Its totals never fall, and explain only packets that an owner has received.
+  SiteReport& totals = state_.report;
+  for (const auto total : {&SiteReport::delivered_count, &SiteReport::passed_count, &SiteReport::gap_timeout_count}) {
+    totals.*total += std::min(compute_excess((*report).*total, totals.*total), get_pending_count());
+  }
+  totals.queue_dropped_count +=
+      std::min(compute_excess(report->queue_dropped_count, totals.queue_dropped_count), max_site_drops_per_checkpoint);
+  totals.settled_before_term = report->settled_before_term;
+  totals.acknowledged_below = report->acknowledged_below;
+}
+
+// What the site had not settled when the term began was lost with an earlier owner.
+void BundleAccount::settle_earlier_terms(uint64_t settled_count) {
+  const uint64_t open_count =
+      compute_excess(state_.handed_before_term, state_.dropped_before_term + state_.owner_failure_count);
+  if (std::exchange(state_.is_handed_count_low, false)) {
+    // A failed gateway handed out any excess.
+    const uint64_t excess_count = std::min(compute_excess(settled_count, open_count), max_unreplicated_count);
+    state_.handed_count += excess_count;
+    state_.handed_before_term += excess_count;
+  }
+  state_.owner_failure_count += std::min(compute_excess(open_count, settled_count), get_pending_count());
 }
 
 PacketCounts BundleAccount::get_upstream_counts() const {

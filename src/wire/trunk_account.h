@@ -18,7 +18,7 @@ struct PacketCounts {
 
 // What only a gateway sees. The values are ledger format: append only.
 //   no_owner       A downstream packet found no owner.
-//   queue_dropped  A downstream packet found its trunk or its hold full.
+//   queue_dropped  A downstream packet found its queue full, or was too large.
 //   unconfirmed    A downstream packet was at a gateway that failed, or on its trunk.
 //   failover       The bundle's gateway failed, so downstream packets may have reached no counter.
 STACKBOND_NAMED_ENUM(GatewayEvent, no_owner, queue_dropped, unconfirmed, failover);
@@ -101,6 +101,7 @@ class BundleAccount {
 
  private:
   void adopt_owner_copy(const State& copy);
+  void settle_earlier_terms(uint64_t settled_count);
   // Without `gateway_counts`.
   [[nodiscard]] PacketCounts get_handed_counts() const;
 

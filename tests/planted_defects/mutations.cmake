@@ -40,7 +40,7 @@ mutate(multilink/reassembler.cpp "if (number < window.begin) return true;"
 mutate(wire/trunk_account.cpp "+= state_.owner_failure_count;"
   "+= is_planted(Defect::owner_failure_not_counted) ? 0 : state_.owner_failure_count;")
 
-mutate(wire/trunk_account.cpp "state_.owner_failure_count = state_.handed_before_term - explained_count;"
+mutate(wire/trunk_account.cpp "totals.acknowledged_below = report->acknowledged_below;"
   "@ if (is_planted(Defect::delivered_counted_as_lost)) state_.owner_failure_count = state_.handed_before_term;")
 
 mutate(server/owned_bundle.cpp "const TimePoint link_deadline ="
