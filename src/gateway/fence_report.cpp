@@ -16,7 +16,8 @@ void add_packet_counts(const PacketCounts& counts, PacketCounts& total) {
 }
 
 uint64_t count_lost_packets(const PacketCounts& counts) {
-  return counts.undelivered.get_total() - counts.undelivered[LossReason::source_address] - counts.undelivered[LossReason::ignored];
+  return counts.undelivered.get_total() - counts.undelivered[LossReason::source_address] -
+         counts.undelivered[LossReason::ignored];
 }
 
 void fill_direction_counters(const PacketCounts& counts, management::DirectionCounters& output) {

@@ -155,7 +155,7 @@ void Forwarder::handle_record(FencedBundle& bundle, const trunk::UpstreamPacket&
   bundle.expected_sequence = packet.sequence + 1;
   capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/true, packet.packet);
   if (has_source_address(packet.packet, bundle.addresses) || addresses_.has_routed_source(packet.packet, bundle)) {
-    upstream_.add_packet(bundle, packet.sequence, packet.packet, get_shard(bundle).lease_deadline);
+    upstream_.add_packet(bundle, packet, get_shard(bundle).lease_deadline);
   } else {
     upstream_.add_undelivered_range(bundle, {packet.sequence, packet.sequence + 1}, LossReason::source_address);
   }

@@ -37,10 +37,11 @@ UpstreamWriter::UpstreamWriter(CorePort& core_port, PathMonitor& path, Counters<
   buffer_.reserve(max_batch_bytes);
 }
 
-void UpstreamWriter::add_packet(FencedBundle& bundle, SequenceNumber sequence, ByteView packet, TimePoint deadline) {
+void UpstreamWriter::add_packet(FencedBundle& bundle, const trunk::UpstreamPacket& record, TimePoint deadline) {
+  const auto& [bundle_id, epoch, sequence, packet] = record;
   if (packets_.size() == max_batch_packet_count || buffer_.size() + packet.size() > max_batch_bytes) write_batch();
   buffer_.insert(buffer_.end(), packet.begin(), packet.end());
-  packets_.push_back({bundle.id, bundle.epoch, sequence, ByteView(buffer_).last(packet.size())});
+  packets_.push_back({bundle_id, epoch, sequence, ByteView(buffer_).last(packet.size())});
   batch_deadline_ = std::min(batch_deadline_, deadline);
   add_entry({&bundle, {sequence, sequence + 1}, path_.request_probe(), static_cast<uint16_t>(packet.size())});
 }

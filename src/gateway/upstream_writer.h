@@ -16,7 +16,7 @@ class UpstreamWriter {
   UpstreamWriter(CorePort& core_port, PathMonitor& path, Counters<GatewayCounter>& counters);
 
   // The packet must not reach the core at or after `deadline`.
-  void add_packet(FencedBundle& bundle, SequenceNumber sequence, ByteView packet, TimePoint deadline);
+  void add_packet(FencedBundle& bundle, const trunk::UpstreamPacket& record, TimePoint deadline);
   void add_undelivered_range(FencedBundle& bundle, SequenceRange range, LossReason reason);
   // An addition can also cause this.
   void write_batch();

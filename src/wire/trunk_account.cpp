@@ -87,7 +87,8 @@ void BundleAccount::record_undelivered(SequenceRange range, LossReason reason) {
     state_.closed_up.delivered += range.begin - state_.position;
     state_.closed_up.undelivered[reason] += range.size();
   } else {
-    state_.closed_up.undelivered[LossReason::unconfirmed] += std::min(compute_excess(range.end, state_.position), max_unreplicated_count);
+    state_.closed_up.undelivered[LossReason::unconfirmed] +=
+        std::min(compute_excess(range.end, state_.position), max_unreplicated_count);
     ranges.clear();
   }
   state_.position = range.end;
