@@ -88,6 +88,11 @@ void ContinuityCheck::handle_event(const TermStarted& event, const CheckContext&
   owners_.add_term(event, context.time);
 }
 
+void ContinuityCheck::handle_event(const ResumptionRefused& event, const CheckContext& context) {
+  refusal_times_.push_back(context.time);
+  if (is_valid_enumerator(event.reason)) ++context.findings.resumption_refusals[event.reason];
+}
+
 void ContinuityCheck::handle_event(const TcpDataRead& event, const CheckContext& context) {
   if (context.is_measured()) tcp_bytes_[event.direction] += event.size;
 }
@@ -174,6 +179,21 @@ std::vector<Interval> ContinuityCheck::judge_stalls(const DeploymentHistory& his
   return violations;
 }
 
+// A site that cannot get a new owner must be told why within the limit. One stall of each site is reported.
+void ContinuityCheck::judge_refusals(const DeploymentHistory& history, const CheckContext& context) const {
+  for (const auto& [direction, stall] : stalls_) {
+    if (stall.get_length() <= max_stall_limit) continue;
+    const auto refusal = std::ranges::lower_bound(refusal_times_, stall.begin);
+    const Interval silence{stall.begin, refusal == refusal_times_.end() ? stall.end : std::min(*refusal, stall.end)};
+    for (const Interval& part : owners_.find_unplaced_intervals(silence, gateway_, history, context)) {
+      if (part.get_length() <= max_stall_limit) continue;
+      return CheckContext{context.plan, context.findings, context.site_index, part.begin}.report_violation(
+          ViolationKind::silent_refusal, 1, "no new owner was possible, and no refusal arrived for {:.0f} ms",
+          to_milliseconds(part.get_length()));
+    }
+  }
+}
+
 // Adds the longest interval between deliveries after the fault to the distribution of its StallClass.
 void ContinuityCheck::classify_stall(size_t fault_index, const DeploymentHistory& history,
                                      const CheckContext& context) const {
@@ -244,6 +264,7 @@ void ContinuityCheck::finish(const DeploymentHistory& history, const CheckContex
     classify_stall(index, history, context);
     judge_orphan(index, reported_stalls, history, context);
   }
+  judge_refusals(history, context);
   const auto is_long = [](const Interval& part) { return part.get_length() > max_stall_limit; };
   for (const Interval& session : silent_sessions_) {
     if (std::ranges::none_of(find_counted_parts(session, history, context), is_long)) continue;

@@ -17,6 +17,10 @@ class ContinuityCheck {
   void handle_event(const SessionEnded& event, const CheckContext& context);
   void handle_event(const PowerLost& event, const CheckContext& context);
   void handle_event(const TermStarted& event, const CheckContext& context);
+  void handle_event(const JoinRefused& /*event*/, const CheckContext& context) {
+    refusal_times_.push_back(context.time);
+  }
+  void handle_event(const ResumptionRefused& event, const CheckContext& context);
   void handle_event(const TcpDataRead& event, const CheckContext& context);
   void handle_event(const GatewayObserved& event, const CheckContext& /*context*/) { gateway_ = event.gateway; }
   void handle_event(const FlowOffered& event, const CheckContext& context) {
@@ -63,6 +67,7 @@ class ContinuityCheck {
   [[nodiscard]] std::vector<Interval> find_counted_parts(Interval stall, const DeploymentHistory& history,
                                                          const CheckContext& context) const;
   std::vector<Interval> judge_stalls(const DeploymentHistory& history, const CheckContext& context) const;
+  void judge_refusals(const DeploymentHistory& history, const CheckContext& context) const;
   void classify_stall(size_t fault_index, const DeploymentHistory& history, const CheckContext& context) const;
   void judge_orphan(size_t fault_index, std::span<const Interval> reported_stalls, const DeploymentHistory& history,
                     const CheckContext& context) const;
@@ -73,6 +78,8 @@ class ContinuityCheck {
   bool has_lost_power_ = false;
   std::vector<OwnerChange> owner_changes_;
   OwnerHistory owners_;
+  // In ascending order.
+  std::vector<Duration> refusal_times_;
 
   PerDirection<Flow> flows_;
   // For each of Scenario::faults: the longest interval without an interactive delivery after its start.

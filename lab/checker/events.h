@@ -89,6 +89,11 @@ struct JoinRefused {
   RefusalReason reason{};
 };
 
+// A site whose session has no service was told why it gets no new owner.
+struct ResumptionRefused {
+  RefusalReason reason{};
+};
+
 // The receiving application of a bulk TCP connection read `size` bytes.
 struct TcpDataRead {
   Direction direction{};
@@ -231,7 +236,7 @@ using EventData =
                  SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
                  TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
                  GatewayObserved, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketsCounted,
-                 OwnerCommitted, ServerImpaired, GatewayImpaired>;
+                 OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused>;
 
 struct Event {
   Duration time{};

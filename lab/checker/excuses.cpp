@@ -118,21 +118,33 @@ std::vector<Interval> OwnerHistory::find_ownerless_intervals(Interval stall, con
   return intervals;
 }
 
-std::vector<Interval> OwnerHistory::find_excuses(Interval stall, GatewayId shard, const DeploymentHistory& history,
-                                                 const CheckContext& context) const {
-  std::vector<Interval> excuses = find_site_outages(stall, history, context);
-  append_intervals(select_intervals(history.outages, OutageKind::path), excuses);
-  append_intervals(intersect_intervals(find_ownerless_intervals(stall, history),
-                                       select_intervals(history.outages, OutageKind::owner)),
-                   excuses);
-
+// Returns the intervals in which no owner would have helped the site.
+std::vector<Interval> OwnerHistory::find_path_outages(Interval stall, GatewayId shard, const DeploymentHistory& history,
+                                                      const CheckContext& context) const {
   std::vector<Interval> without_gateway;
   for (const Interval& impairment : find_holder_impairments(history, shard)) {
     if (can_cause_stall(impairment, stall))
       without_gateway.push_back({impairment.begin, find_next_term_time(impairment.end)});
   }
-  append_intervals(intersect_intervals(without_gateway, select_intervals(history.outages, OutageKind::gateway)),
-                   excuses);
+  std::vector<Interval> outages =
+      intersect_intervals(without_gateway, select_intervals(history.outages, OutageKind::gateway));
+  append_intervals(select_intervals(history.outages, OutageKind::path), outages);
+  append_intervals(find_site_outages(stall, history, context), outages);
+  return outages;
+}
+
+std::vector<Interval> OwnerHistory::find_unplaced_intervals(Interval stall, GatewayId shard,
+                                                            const DeploymentHistory& history,
+                                                            const CheckContext& context) const {
+  return intersect_intervals(split_interval(stall, find_path_outages(stall, shard, history, context)),
+                             intersect_intervals(find_ownerless_intervals(stall, history),
+                                                 select_intervals(history.outages, OutageKind::owner)));
+}
+
+std::vector<Interval> OwnerHistory::find_excuses(Interval stall, GatewayId shard, const DeploymentHistory& history,
+                                                 const CheckContext& context) const {
+  std::vector<Interval> excuses = find_path_outages(stall, shard, history, context);
+  append_intervals(find_unplaced_intervals(stall, shard, history, context), excuses);
 
   // The first fault of each next owner starts a new limit. The latest delivery was up to one interval before the stall.
   const Duration delivery_time = stall.begin - context.plan.scenario.traffic.interactive_interval;

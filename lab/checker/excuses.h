@@ -30,6 +30,10 @@ class OwnerHistory {
   // Returns every excuse for `stall`, in which the site had power.
   [[nodiscard]] std::vector<Interval> find_excuses(Interval stall, GatewayId shard, const DeploymentHistory& history,
                                                    const CheckContext& context) const;
+  // Returns the parts of `stall` in which the site lacked nothing but an owner, and could not get one.
+  [[nodiscard]] std::vector<Interval> find_unplaced_intervals(Interval stall, GatewayId shard,
+                                                              const DeploymentHistory& history,
+                                                              const CheckContext& context) const;
 
  private:
   // Each time is Duration::max() if the event was not observed.
@@ -45,6 +49,9 @@ class OwnerHistory {
   [[nodiscard]] Duration find_successor_term_time(EpochIterator epoch) const;
   [[nodiscard]] std::vector<Interval> find_impairments(EpochIterator epoch, const DeploymentHistory& history) const;
   [[nodiscard]] std::vector<Interval> find_ownerless_intervals(Interval stall, const DeploymentHistory& history) const;
+  [[nodiscard]] std::vector<Interval> find_path_outages(Interval stall, GatewayId shard,
+                                                        const DeploymentHistory& history,
+                                                        const CheckContext& context) const;
 
   std::map<Epoch, EpochRecord> epochs_;
   // In ascending order.

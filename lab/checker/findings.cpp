@@ -17,6 +17,7 @@ Findings& Findings::operator+=(const Findings& other) {
   sites += other.sites;
   joins += other.joins;
   refusals += other.refusals;
+  resumption_refusals += other.resumption_refusals;
   join_times += other.join_times;
   raw_join_times += other.raw_join_times;
   acceptance_times += other.acceptance_times;

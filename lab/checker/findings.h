@@ -57,6 +57,7 @@ struct Findings {
   Counters<SiteCounter> sites;
   Counters<JoinCounter> joins;
   Counters<RefusalReason> refusals;
+  Counters<RefusalReason> resumption_refusals;
   Histogram join_times;
   // Without the allowance for outages.
   Histogram raw_join_times;

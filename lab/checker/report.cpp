@@ -88,6 +88,7 @@ void add_details(const Findings& findings, Report& report) {
   report["joins"] = convert_counters(findings.joins);
   report["raw_join_ms"] = summarize_histogram(findings.raw_join_times);
   report["refusals"] = convert_counters(findings.refusals);
+  report["resumption_refusals"] = convert_counters(findings.resumption_refusals);
   for (size_t index = 0; index < findings.stalls.size(); ++index) {
     report["stall_ms"][std::string(get_name(static_cast<StallClass>(index)))] =
         summarize_histogram(findings.stalls[index]);

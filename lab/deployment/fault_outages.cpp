@@ -158,9 +158,12 @@ void extend_intervals(std::vector<Interval>& intervals, Interval interval) {
 void record_selection(const Scenario& scenario, const FaultSelection& selection, EventSink& sink) {
   const Fault& fault = scenario.faults[selection.fault_index];
   const Interval interval = get_fault_interval(scenario, fault);
-  if (fault.is_gateway_fault()) {
-    sink.record_event({fault.start, 0, GatewayFaulted{interval.end, static_cast<GatewayId>(fault.gateway_index + 1)}});
-    record_impairment(get_gateway_host(fault.gateway_index), interval, sink);
+  const bool fails_whole_fabric =
+      fault.filter_scope == FilterScope::fabric && fault.drop_rule.loss_percent >= 100 * min_failed_loss_probability;
+  for (size_t index = 0; index < count_gateways(scenario); ++index) {
+    if (!fails_whole_fabric && (!fault.is_gateway_fault() || index != fault.gateway_index)) continue;
+    sink.record_event({fault.start, 0, GatewayFaulted{interval.end, static_cast<GatewayId>(index + 1)}});
+    record_impairment(get_gateway_host(index), interval, sink);
   }
   for (const size_t index : selection.server_indexes) {
     sink.record_event({fault.start, 0,

@@ -50,7 +50,6 @@ class PlanGenerator {
     draw_sites();
     draw_traffic();
     draw_servers();
-    // Half of the plans have no disturbance, so that the time limits apply throughout.
     const bool has_disturbances = draw_chance(0.5);
     for (size_t count = draw_between(1, max_fault_count); count > 0; --count) {
       has_disturbances&& draw_chance(0.5) ? draw_disturbance() : draw_fault();
@@ -59,6 +58,8 @@ class PlanGenerator {
     plan_.max_clock_drift = 1e-3;
     plan_.is_crash_announced = draw_chance(0.5);
     if (draw_chance(0.4)) draw_maintenance();
+    // New kinds of faults are drawn last, so that a seed keeps the rest of its plan.
+    while (draw_chance(0.3)) draw_partial_fault();
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
     plan_.recovery_deadline = last_fault_end_ + recovery_limit;
     scenario_.duration = *plan_.recovery_deadline + observation_duration;
@@ -165,6 +166,40 @@ class PlanGenerator {
       if (draw_chance(0.5)) fault.peers = PartitionPeers::servers;
     }
     scenario_.faults.push_back(fault);
+  }
+
+  void draw_partial_fault() {
+    constexpr std::array kinds{FaultKind::fabric_loss, FaultKind::fabric_mtu_mismatch, FaultKind::port_block,
+                               FaultKind::port_block,  FaultKind::gateway_partition,   FaultKind::gateway_route_loss};
+    Fault fault{.kind = kinds[random_.draw_index(kinds.size())], .start = draw_start()};
+    fault.duration = draw_fault_duration(fault.start);
+    fault.gateway_index = draw_gateway().index;
+    if (fault.has_peers() && draw_chance(0.5)) fault.direction = draw_enumerator<FaultDirection>();
+    if (fault.kind == FaultKind::gateway_partition) fault.peers = PartitionPeers::core;
+    if (fault.is_filter_fault()) draw_filter_arguments(fault);
+    scenario_.faults.push_back(fault);
+  }
+
+  void draw_filter_arguments(Fault& fault) {
+    if (draw_chance(0.4)) fault.filter_scope = draw_chance(0.5) ? FilterScope::gateway : FilterScope::fabric;
+    if (fault.is_server_fault()) draw_server_arguments(fault);
+    if (draw_chance(0.25)) {
+      fault.peers = PartitionPeers::listed;
+      fault.peer_indexes = draw_server_indexes();
+    }
+    DropRule& rule = fault.drop_rule;
+    if (fault.kind == FaultKind::fabric_loss) {
+      const double share = random_.draw_uniform();
+      rule.loss_percent = fault.filter_scope == FilterScope::fabric ? 1 + 4 * share : 10 + 40 * share;
+    } else if (fault.kind == FaultKind::fabric_mtu_mismatch) {
+      rule.mtu_bytes = scenario_.servers.fabric_mtu > max_packet_size ? max_packet_size : 1280;
+    } else {
+      const std::array ports{published_port,     get_control_address(0).port,
+                             tunnel_port,        get_trunk_address(0).port,
+                             ledger_client_port, ledger_peer_port};
+      for (size_t count = draw_between(1, 2); count > 0; --count)
+        rule.ports.push_back(ports[random_.draw_index(ports.size())]);
+    }
   }
 
   // Half of the moves start just before a fault, which then hits them in progress.

@@ -3,6 +3,11 @@
 #include <numeric>
 
 namespace stackbond::lab {
+namespace {
+
+constexpr Duration announcement_interval = 100ms;
+
+}  // namespace
 
 Rotation::Rotation(VirtualGroup& group, Publication publication, uint64_t seed, std::function<void()> handle_change)
     : group_(group),
@@ -13,6 +18,21 @@ Rotation::Rotation(VirtualGroup& group, Publication publication, uint64_t seed, 
       sources_(group.infrastructure.events,
                [seed](LaneIndex lane) { return Sources{RandomStream(seed + mix_bits(lane))}; }) {
   std::iota(indexes_in_rotation_.begin(), indexes_in_rotation_.end(), 0);
+}
+
+// The route of a server that is out of the rotation for another reason counts as announced.
+void Rotation::follow_announcements() {
+  if (publication_ == Publication::dns) return;
+  EventQueue& events = group_.infrastructure.events;
+  events.schedule_after(announcement_interval, [this] { follow_announcements(); });
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    const bool accepts_channels = !servers_[index].is_available || group_.servers[index].accepts_channels();
+    if (std::exchange(servers_[index].accepts_channels, accepts_channels) == accepts_channels) continue;
+    events.schedule_after(rotation_delay, [this, index, accepts_channels] {
+      servers_[index].has_route = accepts_channels;
+      update_next_hop(index);
+    });
+  }
 }
 
 std::optional<size_t> Rotation::find_server(const DatagramPath& path) {
@@ -58,13 +78,18 @@ void Rotation::apply_change(size_t server_index, uint64_t change_count) {
   if (publication_ == Publication::dns) return;
   if (server.change_count != change_count || server.is_in_rotation == server.is_available) return;
   server.is_in_rotation = server.is_available;
-  if (server.is_in_rotation) {
-    indexes_in_rotation_.push_back(static_cast<uint32_t>(server_index));
-  } else {
+  update_next_hop(server_index);
+  handle_change_();
+}
+
+void Rotation::update_next_hop(size_t server_index) {
+  Server& server = servers_[server_index];
+  if (!server.is_in_rotation || !server.has_route) {
     ++server.departure_count;
     std::erase(indexes_in_rotation_, server_index);
+  } else if (std::ranges::count(indexes_in_rotation_, server_index) == 0) {
+    indexes_in_rotation_.push_back(static_cast<uint32_t>(server_index));
   }
-  handle_change_();
 }
 
 }  // namespace stackbond::lab

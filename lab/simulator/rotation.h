@@ -15,7 +15,10 @@ class Rotation {
 
   // `path` is the site's view. Returns the index of a server, or nothing if the rotation is empty.
   std::optional<size_t> find_server(const DatagramPath& path);
+  // False while a fault or the operator keeps the server out of the rotation. It may also withdraw its route itself.
   [[nodiscard]] bool is_in_rotation(size_t server_index) const { return servers_[server_index].is_in_rotation; }
+  // Call it once, when every server is ready. From then on, a server that withdraws its route leaves the rotation.
+  void follow_announcements();
   // Call it after any change to the servers or the fabric.
   void update_availability();
   // A server that has restarted returns to the rotation only after it has reported that it is ready.
@@ -29,6 +32,9 @@ class Rotation {
     // Identifies the latest change of is_available.
     uint64_t change_count = 0;
     uint32_t departure_count = 0;
+    // What the server announces, and what the router has learned of that.
+    bool accepts_channels = true;
+    bool has_route = true;
   };
 
   struct Assignment {
@@ -42,6 +48,7 @@ class Rotation {
   };
 
   [[nodiscard]] bool is_reachable(size_t server_index) const;
+  void update_next_hop(size_t server_index);
   void apply_change(size_t server_index, uint64_t change_count);
 
   VirtualGroup& group_;

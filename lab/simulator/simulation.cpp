@@ -46,6 +46,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
                                                    [this](size_t index) { rotation_.handle_server_ready(index); }});
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
   monitor_servers();
+  rotation_.follow_announcements();
 }
 
 Simulation::~Simulation() { configure_trace(0); }

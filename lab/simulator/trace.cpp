@@ -40,6 +40,9 @@ struct EventTracer {
   void operator()(const JoinRefused& data) const {
     spdlog::debug("site-{} channel {} refused: {}", site_index, data.channel, get_name(data.reason));
   }
+  void operator()(const ResumptionRefused& data) const {
+    spdlog::debug("site-{} resumption refused: {}", site_index, get_name(data.reason));
+  }
   void operator()(const TermStarted& data) const {
     spdlog::debug("site-{} term {}.{} at server-{}", site_index, to_underlying(data.term.epoch), data.term.claim_index,
                   to_underlying(data.owner) - 1);

@@ -113,6 +113,7 @@ class Site final : public AgentListener {
   void handle_join_started(ChannelIndex channel) override;
   void handle_join_accepted(ChannelIndex channel) override;
   void handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration retry_delay) override;
+  void handle_resumption_refused(RefusalReason reason) override { record_event(ResumptionRefused{reason}); }
 
   void add_faults();
   void observe_owner(ByteView datagram);

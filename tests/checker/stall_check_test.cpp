@@ -65,7 +65,7 @@ class StallCheck : public HistoryTest, private EventSink {
     record_event(ShardObserved{shard, GatewayId{2}, {}, StateSource::replica, 2});
   }
 
-  // Runs the flow to its end. Returns the count of resume_time, and expects no other violation.
+  // Runs the flow to its end. Returns the count of resume_time, and expects other_violations_.
   uint64_t count_violations() {
     run_flow(30s);
     const size_t event_count = events_.size();
@@ -78,7 +78,7 @@ class StallCheck : public HistoryTest, private EventSink {
     Violations violations = check_events(counters_);
     events_.resize(event_count);
     violations.erase("resume_time");
-    EXPECT_EQ(violations, Violations{});
+    EXPECT_EQ(violations, other_violations_);
     return findings_.violations[ViolationKind::resume_time];
   }
 
@@ -88,6 +88,7 @@ class StallCheck : public HistoryTest, private EventSink {
 
   static constexpr GatewayId shard{1};
   std::vector<size_t> ledger_hosts_{0, 1, 2};
+  Violations other_violations_;
 
  private:
   void record_event(const Event& event) override { events_.push_back(event); }
@@ -128,6 +129,7 @@ TEST_F(StallCheck, ReportsTheShareOfLostInteractivePackets) {
 }
 
 TEST_F(StallCheck, JudgesThePartsBeforeAndAfterAnOutage) {
+  events_.push_back({11s, 0, ResumptionRefused{RefusalReason::no_quorum}});
   run_owner_crash(25s);
   add_fault("ledger_stop", 24, 0.002);
   EXPECT_EQ(count_violations(), 1);
@@ -140,6 +142,7 @@ TEST_F(StallCheck, JudgesThePartsBeforeAndAfterAnOutage) {
 
 TEST_F(StallCheck, ExcusesALedgerOutageOnlyForASiteThatNeedsANewOwner) {
   stall_flow(10s, 14s);
+  events_.push_back({11s, 0, ResumptionRefused{RefusalReason::no_quorum}});
   add_fault("server_pause", 6.5, 0.1, "servers = [0]");
   add_fault("server_crash", 9, 6, "servers = [1, 2]");
   EXPECT_EQ(count_violations(), 1);
@@ -159,6 +162,17 @@ TEST_F(StallCheck, ExcusesAnOrphanWhileTheSlotsAreTooFew) {
   run_owner_crash(14s);
   EXPECT_EQ(count_violations(), 1);
   add_fault("server_partition", 10, 2, "servers = [2]\npeers = 'core'");
+  EXPECT_EQ(count_violations(), 0);
+}
+
+TEST_F(StallCheck, FindsAnOrphanThatIsNotToldWhyItGetsNoOwner) {
+  add_fault("ledger_stop", 9, 10);
+  run_owner_crash(20s);
+  events_.push_back({13101ms, 0, ResumptionRefused{RefusalReason::no_quorum}});
+  other_violations_ = {{"silent_refusal", 1}};
+  EXPECT_EQ(count_violations(), 0);
+  std::ranges::find(events_, 13101ms, &Event::time)->time = 12900ms;
+  other_violations_ = {};
   EXPECT_EQ(count_violations(), 0);
 }
 

@@ -64,6 +64,15 @@ TEST(SearchTest, SatelliteJoinsAreAnsweredWithinOneSecondDuringAServersCrash) {
   EXPECT_LT(run_and_expect_pass(plan)["raw_join_ms"]["max"], 1000);
 }
 
+TEST(SearchTest, JoinIsRefusedWhileEveryServerLacksTheLedgerAndTheGateway) {
+  SimulationPlan plan = make_test_plan(3, 1, 10s);
+  plan.scenario.servers.gateway_count = 1;
+  plan.scenario.groups[0].dial_start = 4s;
+  add_fault(plan, FaultKind::ledger_stop, {}, 7s);
+  add_fault(plan, FaultKind::gateway_crash, {}, 7s);
+  EXPECT_GT(run_and_expect_pass(plan)["refusals"]["no_quorum"], 0);
+}
+
 // Each new port of the only channel reaches an isolated server with a probability of 2 in 5.
 TEST(SearchTest, LongSearchChangesPortsFaster) {
   SimulationPlan plan = make_test_plan(5, 400, 5s);
