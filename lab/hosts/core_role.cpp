@@ -93,7 +93,7 @@ class Core {
     const size_t home_index = run_.get_home_gateway_index(datagram.packet);
     if (home_index >= statistics_.size()) return;
     const size_t index = router_ ? router_->get_holder_index(home_index) : home_index;
-    ++statistics_[index].sent_packet_count;
+    if (!parse_path_probe(datagram.packet)) ++statistics_[index].sent_packet_count;
     const SocketAddress gateway_address = get_geneve_path(run_.deployment, index).local;
     write_geneve_datagram(datagram, sender_.append_datagram({.remote = gateway_address}, get_geneve_size(datagram)));
   }

@@ -157,7 +157,7 @@ void Shard::send_core_packet(size_t site_index, ByteView packet) {
 }
 
 void Shard::send_to_gateway(size_t gateway_index, ByteView packet) {
-  ++core_statistics_.at(gateway_index).sent_packet_count;
+  if (!parse_path_probe(packet)) ++core_statistics_.at(gateway_index).sent_packet_count;
   const GeneveDatagram datagram{.packet = packet};
   write_geneve_datagram(
       datagram, core_senders_[gateway_index].append_datagram({.remote = get_gateway_geneve_address(gateway_index)},

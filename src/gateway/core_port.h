@@ -38,6 +38,18 @@ struct WriteOptions {
   uint32_t path_index = 0;
 };
 
+// Downstream packets that were dropped before a thread read them.
+struct CoreDrops {
+  // 0 for addresses that no bundle has.
+  BundleId bundle_id{};
+  // Above the bundle's rate limit, or for an unassigned address.
+  uint64_t flood_count = 0;
+  // The thread's ring was full, or the core had marked congestion on a packet without ECN.
+  uint64_t overflow_count = 0;
+
+  friend bool operator==(const CoreDrops&, const CoreDrops&) = default;
+};
+
 // One thread's side of the connection to the core.
 class CorePort {
  public:

@@ -137,6 +137,22 @@ void Forwarder::count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint
   bundle->record_event(GatewayEvent::queue_dropped, count);
 }
 
+std::optional<ShardId> Forwarder::count_core_drops(const CoreDrops& drops) {
+  const uint64_t count = drops.flood_count + drops.overflow_count;
+  counters_[GatewayCounter::core_packets_received] += count;
+  const auto shard = std::ranges::find_if(
+      shards_, [&](Shard& candidate) { return candidate.fence.find_bundle(drops.bundle_id) != nullptr; });
+  if (shard == shards_.end()) {
+    counters_[GatewayCounter::unknown_destination_packets] += count;
+    return std::nullopt;
+  }
+  counters_[GatewayCounter::flood_dropped_packets] += drops.flood_count;
+  counters_[GatewayCounter::core_port_dropped_packets] += drops.overflow_count;
+  if (shard->divert_packet) return shard->fence.get_shard_id();
+  count_dropped_packets(shard->fence.get_shard_id(), drops.bundle_id, count);
+  return std::nullopt;
+}
+
 TimePoint Forwarder::poll(TimePoint now) {
   now_ = now;
   for (Shard& shard : shards_) poll_shard(shard);

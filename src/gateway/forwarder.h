@@ -69,6 +69,8 @@ class Forwarder {
   void forward_packet(ByteView packet);
   // Counts downstream packets that reached this host and were dropped before forward_packet(), as queue drops.
   void count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint64_t count);
+  // Returns the bundle's shard if that diverts its packets, so that the caller must count them.
+  std::optional<ShardId> count_core_drops(const CoreDrops& drops);
   // Writes to the core and to the trunks. Call it after the functions above.
   TimePoint poll(TimePoint now);
 

@@ -39,6 +39,12 @@ class Gateway::Impl {
     for (auto& [shard_id, shard] : shards_) shard.add_core_port_drops(count);
   }
 
+  void count_core_drops(const CoreDrops& drops) {
+    if (const auto shard_id = context_.forwarder.count_core_drops(drops)) {
+      shards_.at(static_cast<GatewayId>(*shard_id)).add_core_port_drops(drops.flood_count + drops.overflow_count);
+    }
+  }
+
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
     set_time(now);
     if (!stream_shards_.contains(stream_id)) {
@@ -236,6 +242,8 @@ Gateway::~Gateway() = default;
 void Gateway::handle_core_packets(std::span<const ByteView> packets) { impl_->handle_core_packets(packets); }
 
 void Gateway::add_core_port_drops(uint64_t count) { impl_->add_core_port_drops(count); }
+
+void Gateway::count_core_drops(const CoreDrops& drops) { impl_->count_core_drops(drops); }
 
 void Gateway::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   impl_->handle_stream_data(stream_id, data, now);

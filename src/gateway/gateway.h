@@ -40,6 +40,7 @@ class Gateway {
   void handle_core_packet(ByteView packet) { handle_core_packets({&packet, 1}); }
   // The kernel has dropped up to `count` more packets from the core.
   void add_core_port_drops(uint64_t count);
+  void count_core_drops(const CoreDrops& drops);
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
   // Also call this after the store has run callbacks.

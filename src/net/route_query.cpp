@@ -72,6 +72,24 @@ std::optional<EthernetLink> RouteQuery::find_link(const NextHop& next_hop) {
   return link;
 }
 
+void RouteQuery::request_resolution(const NextHop& next_hop) {
+  NetlinkRequest request(RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_ACK,
+                         ndmsg{.ndm_family = get_family(next_hop.address),
+                               .ndm_ifindex = static_cast<int>(next_hop.interface_index),
+                               .ndm_flags = NTF_USE});
+  request.add_address(NDA_DST, next_hop.address);
+  exchange_request(request.get_message());
+}
+
+bool RouteQuery::is_local_address(const IpAddress& address) {
+  NetlinkRequest request(
+      RTM_GETROUTE, 0,
+      rtmsg{.rtm_family = get_family(address), .rtm_dst_len = static_cast<uint8_t>(8 * address.get_bytes().size())});
+  request.add_address(RTA_DST, address);
+  const nlmsghdr* const reply = exchange_request(request.get_message());
+  return reply != nullptr && get_header<rtmsg>(reply).rtm_type == RTN_LOCAL;
+}
+
 const nlmsghdr* RouteQuery::exchange_request(const nlmsghdr* request) {
   // The kernel queues the reply before the send returns.
   if (mnl_socket_sendto(socket_.get(), request, request->nlmsg_len) < 0) return nullptr;

@@ -35,6 +35,9 @@ class RouteQuery {
   // Returns nothing unless the interface is Ethernet and the kernel has a confirmed address of the neighbour, or is
   // confirming it.
   std::optional<EthernetLink> find_link(const NextHop& next_hop);
+  // Makes the kernel resolve or confirm the neighbour, as a packet for it does. It needs CAP_NET_ADMIN.
+  void request_resolution(const NextHop& next_hop);
+  bool is_local_address(const IpAddress& address);
 
  private:
   // Returns null after an error. The result is valid until the next call.

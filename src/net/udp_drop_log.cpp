@@ -10,7 +10,7 @@ void UdpDropLog::log_new_drops(const UdpSocket& socket, const UdpSendCounters& s
   constexpr Duration log_interval = 5s;
   if (now < next_log_time_) return;
   next_log_time_ = now + log_interval;
-  const uint32_t receive_drop_count = logs_receive_drops_ ? socket.get_receive_drop_count() : 0;
+  const uint32_t receive_drop_count = socket.get_receive_drop_count();
   if (const uint32_t count = receive_drop_count - std::exchange(logged_receive_drop_count_, receive_drop_count)) {
     spdlog::warn("socket {}: the receive buffer overflowed {} times", socket.get_local_address().to_string(), count);
   }

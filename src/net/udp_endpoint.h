@@ -16,7 +16,6 @@ class UdpEndpoint {
 
   [[nodiscard]] const UdpSocket& get_socket() const { return socket_; }
   [[nodiscard]] UdpSender& get_sender() { return sender_; }
-  [[nodiscard]] UdpDropLog& get_drop_log() { return drop_log_; }
 
   // Like UdpReceiver::receive_batches(), but calls `handle_datagram(const ReceivedDatagram&, TimePoint now)`.
   template <typename Handler>

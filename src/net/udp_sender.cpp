@@ -56,7 +56,7 @@ bool UdpSender::has_capacity(size_t size) const {
 MutableByteView UdpSender::append_datagram(const DatagramPath& path, size_t size) {
   STACKBOND_CHECK(size <= buffer_.size());
   if (!has_capacity(size)) flush();
-  datagrams_.push_back({path, static_cast<uint32_t>(buffer_used_size_), static_cast<uint32_t>(size)});
+  datagrams_.push_back({path, static_cast<uint32_t>(buffer_used_size_), static_cast<uint32_t>(size), traffic_class_});
   buffer_used_size_ += size;
   return MutableByteView(buffer_).subspan(buffer_used_size_ - size, size);
 }
@@ -103,7 +103,7 @@ bool UdpSender::can_extend(const Batch& batch, const Datagram& datagram) const {
   return datagram.size > 0 && datagram.size <= first.size && datagrams_[batch.last_index].size == first.size &&
          first.size <= options_.max_segment_size && batch.datagram_count < max_segment_count &&
          size_t{batch.datagram_count} * first.size + datagram.size <= max_udp_payload_size &&
-         read_selector(datagram) == read_selector(first);
+         datagram.traffic_class == first.traffic_class && read_selector(datagram) == read_selector(first);
 }
 
 uint32_t UdpSender::read_selector(const Datagram& datagram) const {
@@ -134,6 +134,11 @@ msghdr UdpSender::build_udp_message(Batch& batch) {
                 .msg_iovlen = vectors_.size() - first_vector_index,
                 .msg_control = batch.control.data()};
   if (socket_.has_per_datagram_address()) append_source_address(header, first.path.local);
+  if (first.traffic_class != 0) {
+    const bool is_ipv4 = first.path.remote.address.is_ipv4();
+    append_control_value(header, is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6, is_ipv4 ? IP_TOS : IPV6_TCLASS,
+                         int{first.traffic_class});
+  }
   if (batch.datagram_count > 1) {
     append_control_value(header, IPPROTO_UDP, UDP_SEGMENT, static_cast<uint16_t>(first.size));
   }

@@ -46,6 +46,8 @@ class UdpSender final : public DatagramSender {
 
   // Calls flush() first if the queue is full. `path.local` matters only if the socket has per-datagram addresses.
   MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
+  // Sets the DSCP and the ECN field of the datagrams that are appended from now on. A frame socket ignores it.
+  void set_traffic_class(uint8_t traffic_class) { traffic_class_ = traffic_class; }
   // Returns false if append_datagram() would call flush().
   [[nodiscard]] bool has_capacity(size_t size) const;
 
@@ -61,11 +63,12 @@ class UdpSender final : public DatagramSender {
     DatagramPath path;
     uint32_t offset = 0;
     uint32_t size = 0;
+    uint8_t traffic_class = 0;
     // The next datagram of the same batch.
     uint32_t next_index = no_index;
   };
 
-  // Datagrams of one path and size. Only the last may be shorter.
+  // Datagrams of one path, traffic class and size. Only the last may be shorter.
   struct Batch {
     uint32_t first_index = 0;
     uint32_t last_index = 0;
@@ -73,7 +76,7 @@ class UdpSender final : public DatagramSender {
     bool is_frame = false;
     FrameHeader frame_header;
     NativeAddress destination;
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(uint16_t))> control;
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(int))> control;
   };
 
   void add_to_batch(uint32_t index);
@@ -91,6 +94,7 @@ class UdpSender final : public DatagramSender {
   UdpSenderOptions options_;
   Bytes buffer_;
   size_t buffer_used_size_ = 0;
+  uint8_t traffic_class_ = 0;
   std::vector<Datagram> datagrams_;
   std::vector<Batch> batches_;
   // An open-addressing hash table from a path to the index of its latest batch.

@@ -23,6 +23,11 @@ inline std::optional<IpAddress> read_ip_destination(ByteView packet) {
   return std::nullopt;
 }
 
+// Returns the DSCP and the ECN field. `packet` starts with an IP header.
+inline uint8_t read_traffic_class(ByteView packet) {
+  return packet[0] >> 4 == 4 ? packet[1] : static_cast<uint8_t>(boost::endian::load_big_u16(packet.data()) >> 4);
+}
+
 // Writes the IP and the UDP header. `udp_size` includes the latter, whose checksum field gets the sum of the
 // pseudo-header. Without `identification`, routers may not fragment an IPv4 datagram.
 void write_udp_headers(const DatagramPath& path, size_t udp_size, std::optional<uint16_t> identification,

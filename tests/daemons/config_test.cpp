@@ -123,13 +123,25 @@ TEST_F(ConfigTest, ReadsAGeneveCorePort) {
   const GatewayConfig config = read_gateway_config(parse_text(gateway_text));
   EXPECT_EQ(config.options.gateway_id, GatewayId{2});
   EXPECT_EQ(config.options.trunk_address.to_string(), "10.0.1.1:4703");
-  EXPECT_EQ(std::get<GenevePortConfig>(config.core_port).remote_address.to_string(), "10.1.0.2:6081");
+  EXPECT_EQ(std::get<GeneveLinkConfig>(config.core_port.link).remote_address.to_string(), "10.1.0.2:6081");
+}
+
+TEST_F(ConfigTest, ReadsAnIpCorePortAndThePrivateAddresses) {
+  std::string text(gateway_text.substr(0, gateway_text.find("kind")));
+  text = "private_prefixes = ['10.0.0.0/16']\n" + text + "kind = 'ip'\nrouters = ['10.1.0.1', 'fd00::1']\n";
+  const CorePortConfig config = read_gateway_config(parse_text(text)).core_port;
+  EXPECT_EQ(std::get<IpLinkConfig>(config.link).routers.at(1).to_string(), "fd00::1");
+  EXPECT_EQ(config.private_prefixes.at(0).to_string(), "10.0.0.0/16");
+  EXPECT_EQ(config.private_hosts, (std::vector<std::string>{"10.0.1.1", "10.0.0.1"}));
+  expect_errors(read_gateway_config, text,
+                {{"fd00", "fe80", "11: core_port.routers[1]: expected an address that is not link-local"},
+                 {"0.0/16", "0.1/16", "1: private_prefixes[0]"}});
 }
 
 TEST_F(ConfigTest, NamesTheLineOfAWrongGatewaySetting) {
   expect_errors(read_gateway_config, gateway_text,
                 {{"geneve", "tun", "8: core_port: missing key device"},
-                 {"geneve", "vxlan", "9: core_port.kind: expected one of 'tun', 'geneve'"},
+                 {"geneve", "vxlan", "9: core_port.kind: expected one of 'ip', 'tun', 'geneve'"},
                  {"\"geneve\"", "\"tun\"\ndevice = \"core0\"", "11: core_port.local_address: unknown key"},
                  {"10.1.0.2", "[2001:db8::2]", "11: core_port.remote_address: expected the address family"}});
 }

@@ -16,8 +16,9 @@ class CoreInterface : public CorePort {
   [[nodiscard]] virtual int get_descriptor() const = 0;
   // Reads until the queue is empty or about `max_count` packets have been read. Returns true in the second case.
   virtual bool read_packets(size_t max_count, const BatchHandler& handle_batch) = 0;
-  // Returns an upper bound of the downstream packets that the kernel has dropped since the previous call.
-  virtual uint64_t take_drop_count() = 0;
+  // Reports the drops since the previous call, and costs nothing without any. Throws std::runtime_error if the port has
+  // lost its device or its filters.
+  virtual void take_drops(const std::function<void(const CoreDrops&)>& handle_drops) = 0;
 };
 
 }  // namespace stackbond

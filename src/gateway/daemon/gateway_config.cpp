@@ -5,16 +5,55 @@
 namespace stackbond {
 namespace {
 
-CorePortConfig read_core_port(const ConfigValue& table) {
-  if (table.get("kind").to_choice({"tun", "geneve"}) == 0)
-    return TunPortConfig{read_interface_name(table.get("device"))};
+constexpr size_t max_router_count = 4;
+constexpr size_t max_private_prefix_count = 1024;
+
+IpLinkConfig read_ip_link(const ConfigValue& table) {
+  IpLinkConfig config;
+  for (const ConfigValue& value : table.get("routers").to_array(1, max_router_count)) {
+    const IpAddress address = value.to_ip_address();
+    if (address.get_word(0) >> 54 == 0xfe80 >> 6)
+      value.throw_error("expected an address that is not link-local, got " + address.to_string());
+    config.routers.push_back(address);
+  }
+  return config;
+}
+
+GeneveLinkConfig read_geneve_link(const ConfigValue& table) {
   const ConfigValue remote = table.get("remote_address");
-  GenevePortConfig config{read_specific_address(table.get("local_address")), read_specific_address(remote)};
+  GeneveLinkConfig config{read_specific_address(table.get("local_address")), read_specific_address(remote)};
   if (config.local_address.address.is_ipv4() != config.remote_address.address.is_ipv4()) {
     remote.throw_error("expected the address family of local_address, got " + config.remote_address.to_string());
   }
   if (const auto device = table.find("device")) config.device = read_interface_name(*device);
-  if (const auto value = table.find("receive_ring")) config.has_receive_ring = value->to_bool();
+  // Configuration version 1 has this key. Every port has a ring.
+  if (const auto value = table.find("receive_ring")) std::ignore = value->to_bool();
+  return config;
+}
+
+CorePortConfig read_core_port(const ConfigValue& root, const GatewayConfig& gateway) {
+  enum class Kind : uint8_t { ip, tun, geneve };
+  const ConfigValue table = root.get("core_port");
+  CorePortConfig config;
+  switch (table.get("kind").to_choice<Kind>({"ip", "tun", "geneve"})) {
+    case Kind::ip:
+      config.link = read_ip_link(table);
+      break;
+    case Kind::tun:
+      config.link = TunLinkConfig{read_interface_name(table.get("device"))};
+      break;
+    case Kind::geneve:
+      config.link = read_geneve_link(table);
+      break;
+  }
+  if (const auto prefixes = root.find("private_prefixes")) {
+    for (const ConfigValue& value : prefixes->to_array(0, max_private_prefix_count))
+      config.private_prefixes.push_back(read_route_prefix(value));
+  }
+  config.private_hosts.push_back(gateway.options.trunk_address.address.to_string());
+  for (const std::string& endpoint : gateway.ledger.endpoints) {
+    if (const auto address = HostAndPort::parse(endpoint)) config.private_hosts.push_back(address->host);
+  }
   return config;
 }
 
@@ -30,7 +69,7 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.group_key_path = root.get("group_key_file").to_path();
   config.options.trunk_address = read_specific_address(root.get("trunk_address"));
   config.ledger = read_etcd_options(root.get("ledger"));
-  config.core_port = read_core_port(root.get("core_port"));
+  config.core_port = read_core_port(root, config);
   if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
   config.monitoring = read_monitoring_config(root);
   config.file = file;

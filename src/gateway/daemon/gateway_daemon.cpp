@@ -3,10 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
-#include "gateway/daemon/geneve_port.h"
-#include "gateway/daemon/kernel_deadline_filter.h"
+#include "gateway/daemon/core_address_watcher.h"
 #include "gateway/daemon/shard_announcer.h"
-#include "gateway/daemon/tun_port.h"
 #include "ledger/etcd/etcd_store.h"
 #include "net/group_key_watcher.h"
 #include "net/service_notifier.h"
@@ -19,55 +17,37 @@ constexpr Duration batch_interval = 2ms;
 // Each worker of each server has one trunk.
 constexpr size_t max_connection_count = 16384;
 constexpr size_t max_core_packets_per_iteration = 2048;
-// 50 ms at 10 Gbit/s.
-constexpr uint32_t receive_ring_size = 64 << 20;
-constexpr Duration drop_count_interval = 500ms;
+constexpr Duration drop_count_interval = 20ms;
 
-std::unique_ptr<CoreInterface> open_core_port(const CorePortConfig& config) {
-  if (const auto* tun = std::get_if<TunPortConfig>(&config)) return std::make_unique<TunPort>(tun->device);
-  const auto& geneve = std::get<GenevePortConfig>(config);
-  auto port = std::make_unique<GenevePort>(geneve.local_address, geneve.remote_address);
-  try {
-    if (geneve.has_receive_ring) port->open_receive_ring(receive_ring_size);
-  } catch (const std::system_error& error) {
-    spdlog::warn("no receive ring, so the core port reads its socket: {}", error.what());
-  }
-  return port;
-}
+// The ports filter by WriteOptions::deadline.
+class MonotonicDeadline final : public DeadlineFilter {
+ public:
+  void set_deadline(TimePoint deadline) override { deadline_ = deadline; }
+  [[nodiscard]] bool has_expired() const override { return read_monotonic_clock() >= deadline_; }
 
-// Returns null if there can be no filter. The gateway then works, but no standby replaces it after a failure.
-std::unique_ptr<DeadlineFilter> install_deadline_filter(const CorePortConfig& config) {
-  const auto* geneve = std::get_if<GenevePortConfig>(&config);
-  try {
-    if (geneve == nullptr)
-      return std::make_unique<KernelDeadlineFilter>(std::get<TunPortConfig>(config).device, std::nullopt);
-    if (geneve->device.empty()) throw std::runtime_error("core_port.device is not set");
-    check_egress_device(geneve->device, {geneve->local_address, geneve->remote_address});
-    return std::make_unique<KernelDeadlineFilter>(geneve->device, geneve->local_address.port);
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("no deadline filter, so no standby will take over if this gateway fails: {}", error.what());
-    return nullptr;
-  }
-}
+ private:
+  TimePoint deadline_ = distant_past;
+};
 
 class GatewayDaemon {
  public:
   explicit GatewayDaemon(const GatewayConfig& config)
       : routes_(config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device)),
         loop_(batch_interval),
-        core_port_(open_core_port(config.core_port)),
-        filter_(install_deadline_filter(config.core_port)),
+        ports_(config.core_port, 1),
+        core_port_(ports_.get_port(0)),
         streams_(loop_,
                  {[this](StreamId id, ByteView data) { gateway_.handle_stream_data(id, data, read_monotonic_clock()); },
                   [this](StreamId id) { gateway_.handle_stream_closed(id); }}),
         store_(config.ledger),
-        gateway_(config.options, store_, streams_, *core_port_, random_, filter_.get()) {
+        address_watcher_(ports_, store_),
+        gateway_(config.options, store_, streams_, core_port_, random_, &filter_) {
     if (routes_) announcer_.emplace(*routes_, store_);
     streams_.start_listening(config.options.trunk_address, max_connection_count);
     loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
-    loop_.add_reader(core_port_->get_descriptor(), [this] {
-      return core_port_->read_packets(max_core_packets_per_iteration,
-                                      [this](auto packets) { gateway_.handle_core_packets(packets); });
+    loop_.add_reader(core_port_.get_descriptor(), [this] {
+      return core_port_.read_packets(max_core_packets_per_iteration,
+                                     [this](auto packets) { gateway_.handle_core_packets(packets); });
     });
   }
 
@@ -92,10 +72,7 @@ class GatewayDaemon {
     const TimePoint now = read_monotonic_clock();
     if (now >= next_drop_count_time_) {
       next_drop_count_time_ = now + drop_count_interval;
-      if (const uint64_t count = core_port_->take_drop_count(); count > 0) {
-        spdlog::warn("the core port's queue has overflowed: max_dropped_packets={}", count);
-        gateway_.add_core_port_drops(count);
-      }
+      core_port_.take_drops([this](const CoreDrops& drops) { gateway_.count_core_drops(drops); });
     }
     const TimePoint deadline = gateway_.poll(now);
     streams_.flush();
@@ -109,10 +86,12 @@ class GatewayDaemon {
   TimePoint next_drop_count_time_ = distant_past;
   EventLoop loop_;
   SystemRandom random_;
-  std::unique_ptr<CoreInterface> core_port_;
-  std::unique_ptr<DeadlineFilter> filter_;
+  CorePortSet ports_;
+  CoreInterface& core_port_;
+  MonotonicDeadline filter_;
   TcpTransport streams_;
   EtcdStore store_;
+  CoreAddressWatcher address_watcher_;
   Gateway gateway_;
 };
 

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <set>
+
+#include "gateway/daemon/core_port_set.h"
+#include "ledger/store.h"
+
+namespace stackbond {
+
+// Tells a gateway's ports the pools, and the addresses of every server and gateway that has registered.
+class CoreAddressWatcher {
+ public:
+  // The store must run no callback after the destruction of this object.
+  CoreAddressWatcher(CorePortSet& ports, Store& store);
+
+ private:
+  template <typename Record, typename Handler>
+  void watch_records(Store& store, std::string_view prefix, Handler handle_record);
+  void add_group_address(const std::string& socket_address);
+
+  CorePortSet& ports_;
+  // A host may keep its ports open after it has left the group, so no address is removed.
+  std::set<IpAddress> group_addresses_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "gateway/core_port.h"
+#include "gateway/daemon/core_port_config.h"
+#include "gateway/daemon/core_programs.h"
+#include "gateway/daemon/tc_filter.h"
+
+namespace stackbond {
+
+// What differs between the kinds of core port: where the programs are attached, and how packets are written.
+class CoreLink {
+ public:
+  virtual ~CoreLink() = default;
+
+  // Sets the deadline and writes the packets, whose results start as `failed`. Calls with different values of
+  // `thread_index` may be concurrent.
+  virtual void write_packets(size_t thread_index, std::span<CorePacket* const> packets,
+                             const WriteOptions& options) = 0;
+  // Returns the addresses of both ends.
+  [[nodiscard]] virtual std::vector<IpAddress> list_addresses() const { return {}; }
+  // Called periodically on a thread that may wait for the kernel. Throws std::runtime_error if the link is unusable for
+  // good.
+  virtual void refresh_state() {
+    for (const TcFilter& filter : filters_) filter.check_attachment();
+  }
+
+ protected:
+  void attach_filter(const std::string& device_name, TcFilter::Hook hook, uint32_t handle, int program_descriptor) {
+    filters_.emplace_back(device_name, hook, handle, program_descriptor);
+  }
+
+ private:
+  std::deque<TcFilter> filters_;
+};
+
+// `programs` must outlive the result. Each throws std::invalid_argument or std::runtime_error.
+std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count);
+std::unique_ptr<CoreLink> open_core_link(const TunLinkConfig& config, const CorePrograms& programs,
+                                         size_t thread_count);
+std::unique_ptr<CoreLink> open_core_link(const GeneveLinkConfig& config, const CorePrograms& programs,
+                                         size_t thread_count);
+
+}  // namespace stackbond

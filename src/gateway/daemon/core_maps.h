@@ -1,0 +1,56 @@
+#pragma once
+
+// The memory that core_port.bpf.c shares with the gateway. This header is both C and C++.
+
+#include <linux/types.h>
+
+// NOLINTBEGIN(modernize-avoid-c-arrays, readability-identifier-naming)
+
+enum {
+  max_core_thread_count = 64,
+  // Slot 0 is not a bundle's: it stands for the pools' unassigned addresses, and polices other gateways' probes.
+  core_slot_count = 1 << 19,
+  max_core_prefix_count = 1 << 18,
+  core_probe_port = 4707,
+};
+
+// The upper 64 bits of an IPv6 address, or 32 one bits and an IPv4 address, which no unicast IPv6 address starts with.
+struct __attribute__((packed)) prefix_key {
+  __u32 length;
+  __be64 address;
+};
+
+// One bundle.
+struct core_slot {
+  // The policer admits a packet unless this time is too far ahead, and then advances it by packet_interval_ns.
+  __u64 next_time_ns;
+  // The overflow count in the upper half, and the flood count in the lower. The thread reads and clears it.
+  __u64 drop_counts;
+  __u32 packet_interval_ns;
+  __u32 thread_index;
+  __u32 bundle_id;
+  __u32 padding;
+};
+
+struct core_thread {
+  // CLOCK_MONOTONIC.
+  __u64 deadline_ns;
+  __u64 padding[7];
+  // Geneve datagrams that are malformed or come from another address. Only thread 0 has any.
+  __u64 rejected_count;
+  __u64 has_drops;
+  // One bit for each slot whose counts may not be 0.
+  __u64 dropping_slots[core_slot_count / 64 + 6];
+};
+
+// Precedes each IP packet in a ring.
+struct ring_record {
+  __u32 bundle_id;
+  __u16 size;
+  // Above 0 if the packet stands for several with this much TCP or UDP payload each.
+  __u16 segment_size : 14;
+  // Above 0: the value that the packet's ECN field must get.
+  __u16 ecn : 2;
+};
+
+// NOLINTEND(modernize-avoid-c-arrays, readability-identifier-naming)

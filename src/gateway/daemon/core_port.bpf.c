@@ -1,0 +1,370 @@
+// The kernel's side of every core port. It polices downstream packets and copies them into the ring of their thread, on
+// the CPU that has them in its cache, and drops upstream packets whose deadline has passed. It must pass the verifier
+// of Linux 6.1, and may call no GPL-only helper.
+
+// clang-format off
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <linux/in.h>
+#include <linux/ip.h>
+#include <linux/ipv6.h>
+#include <linux/pkt_cls.h>
+#include <linux/udp.h>
+#include <bpf/bpf_helpers.h>
+#include <bpf/bpf_endian.h>
+// clang-format on
+
+#include "core_maps.h"
+
+// A bundle may exceed its rate by the packets of this time.
+static const __u64 burst_ns = 20000000;
+// While a ring is nearly full, each bundle gets 1,000 packets per second, so the heaviest lose and sparse flows do not.
+static const __u32 congested_interval_ns = 1000000;
+
+enum { max_record_size = 0xffff, max_segment_size = 0x3fff, max_batch_datagram_count = 128 };
+enum { ecn_not_capable, ecn_capable_1, ecn_capable_0, ecn_congested };
+// `foreign` means an address outside the pools that no bundle has, or a malformed packet.
+enum verdict { verdict_taken, verdict_multicast, verdict_unassigned, verdict_foreign };
+
+// The gateway sets these before it loads the programs.
+const volatile __u32 thread_count = 1;
+const volatile __u32 ring_size = 0;
+// Thread I has the token first_probe_token + I.
+const volatile __u64 first_probe_token = 0;
+// An IPv4 address is in the first word.
+const volatile __be32 geneve_peer[4] = {};
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
+  __uint(max_entries, max_core_thread_count);
+  __uint(key_size, sizeof(__u32));
+  __uint(value_size, sizeof(__u32));
+} rings SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(max_entries, max_core_thread_count);
+  __uint(key_size, sizeof(__u32));
+  __uint(value_size, sizeof(struct core_thread));
+} threads SEC(".maps");
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(max_entries, core_slot_count);
+  __type(key, __u32);
+  __type(value, struct core_slot);
+} slots SEC(".maps");
+
+// The slot of each IPv4 address and IPv6 /64.
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __uint(max_entries, 2 * core_slot_count);
+  __type(key, __be64);
+  __type(value, __u32);
+} addresses SEC(".maps");
+
+// The slot of each shorter prefix: routed prefixes, and the pools with slot 0.
+struct {
+  __uint(type, BPF_MAP_TYPE_LPM_TRIE);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __uint(max_entries, max_core_prefix_count);
+  __uint(key_size, sizeof(struct prefix_key));
+  __uint(value_size, sizeof(__u32));
+} prefixes SEC(".maps");
+
+// The thread of each socket that writes to the core, by the socket's cookie.
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(max_entries, 64 * max_core_thread_count);
+  __type(key, __u64);
+  __type(value, __u32);
+} writers SEC(".maps");
+
+union ip_header {
+  struct iphdr ipv4;
+  struct ipv6hdr ipv6;
+};
+
+struct probe_header {
+  struct udphdr udp;
+  __be64 token;
+  __be32 shard_id;
+};
+
+// Without CAP_PERFMON, Linux 6.1 refuses a short write to a stack word that has held a register. So this writes a
+// whole word, and the build avoids the 32-bit registers of -mcpu=v3.
+static __always_inline void* find_element(void* array, __u64 index) {
+  const __u64 key = __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__ ? index : index << 32;
+  return bpf_map_lookup_elem(array, &key);
+}
+
+static __always_inline __u32 get_traffic_class(const union ip_header* header) {
+  return header->ipv4.version == 4 ? header->ipv4.tos : bpf_ntohs(*(const __be16*)header) >> 4;
+}
+
+static __always_inline void count_drops(__u32 slot_index, struct core_slot* slot, __u32 flood_count,
+                                        __u32 overflow_count) {
+  struct core_thread* thread = find_element(&threads, slot->thread_index);
+  // The thread clears has_drops, then the bit, then the counts.
+  __sync_fetch_and_add(&slot->drop_counts, (__u64)overflow_count << 32 | flood_count);
+  __u64 word_index = slot_index / 64;
+  barrier_var(word_index);
+  if (!thread || word_index >= core_slot_count / 64) return;
+  const __u64 bit = 1ULL << slot_index % 64;
+  if (*(volatile __u64*)&thread->dropping_slots[word_index] & bit) return;
+  __sync_fetch_and_or(&thread->dropping_slots[word_index], bit);
+  thread->has_drops = 1;
+}
+
+static __always_inline void count_unassigned(__u32 count) {
+  struct core_slot* slot = find_element(&slots, 0);
+  if (slot) count_drops(0, slot, count, 0);
+}
+
+static __always_inline int admit_packets(struct core_slot* slot, __u32 count, int is_congested) {
+  const __u64 now = bpf_ktime_get_coarse_ns();
+  const __u64 next_time = slot->next_time_ns > now ? slot->next_time_ns : now;
+  if (next_time > now + burst_ns) return 0;
+  const __u64 interval = is_congested ? congested_interval_ns : slot->packet_interval_ns;
+  slot->next_time_ns = next_time + count * interval;
+  return 1;
+}
+
+union record_word {
+  struct ring_record fields;
+  __u64 bits;
+};
+
+// Each call gives the verifier a new value. That of Linux 6.1 derives wrong bounds from a long series of comparisons.
+static __always_inline __u64 read_record_size(__u64 record_bits) {
+  barrier_var(record_bits);
+  return (union record_word){.bits = record_bits}.fields.size;
+}
+
+// Returns the first of a series of sizes that holds the packet: steps of 128 bytes up to the MTU, then eight steps for
+// each doubling. The verifier needs a constant for a reservation, and finds one on each path.
+static __always_inline __u64 select_capacity(__u64 record_bits) {
+#pragma unroll
+  for (__u64 index = 0; index < 55; ++index) {
+    __u64 capacity = index < 12 ? 112 + 128 * index : (9 + index % 8) << (6 + index / 8);
+    if (read_record_size(record_bits) > capacity) continue;
+    barrier_var(capacity);
+    return capacity;
+  }
+  return max_record_size + 1;
+}
+
+// Returns 0 if the ring has no room.
+__noinline int copy_to_ring(struct __sk_buff* packet, __u32 thread_index, __u32 offset, __u64 record_bits) {
+  void* ring = find_element(&rings, thread_index);
+  if (!ring) return 0;
+  const __u64 capacity = select_capacity(record_bits);
+  // The verifier must see that the size is not 0.
+  __u64 last_index = read_record_size(record_bits) - 1;
+  barrier_var(last_index);
+  if (last_index >= capacity) return 0;
+  __u64* record = bpf_ringbuf_reserve(ring, sizeof *record + capacity, 0);
+  if (!record) return 0;
+  *record = record_bits;
+  bpf_skb_load_bytes(packet, offset, record + 1, last_index + 1);
+  bpf_ringbuf_submit(record, 0);
+  return 1;
+}
+
+// Returns how many packets one with `segment_size` stands for. The kernel has not counted those of a virtual machine.
+static __always_inline __u32 count_segments(const struct __sk_buff* packet, __u32 size, __u32 segment_size) {
+  if (segment_size == 0) return 1;
+  const __u32 count = *(volatile const __u32*)&packet->gso_segs;
+  return count > 0 ? count : (size + segment_size - 1) / segment_size;
+}
+
+static __always_inline int read_probe(struct __sk_buff* packet, __u32 offset, const union ip_header* header,
+                                      struct probe_header* probe) {
+  const int is_ipv4 = header->ipv4.version == 4;
+  return (is_ipv4 ? header->ipv4.protocol : header->ipv6.nexthdr) == IPPROTO_UDP &&
+         bpf_skb_load_bytes(packet, offset + (is_ipv4 ? sizeof header->ipv4 : sizeof header->ipv6), probe,
+                            sizeof *probe) == 0 &&
+         probe->udp.dest == bpf_htons(core_probe_port);
+}
+
+// Takes the IP packet of `size` bytes at `offset`, unless its destination is in no pool and belongs to no bundle.
+__noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size, __u32 outer_ecn) {
+  union ip_header header = {};
+  // Aligned for the same reason as in find_element().
+  struct __attribute__((aligned(8))) {
+    __u32 padding;
+    struct prefix_key prefix;
+  } key = {.prefix.length = 64};
+  if (size >= sizeof header
+          ? bpf_skb_load_bytes(packet, offset, &header, sizeof header)
+          : size < sizeof header.ipv4 || bpf_skb_load_bytes(packet, offset, &header, sizeof header.ipv4)) {
+    return verdict_foreign;
+  }
+  if (header.ipv4.version == 4) {
+    key.prefix.address = bpf_cpu_to_be64(0xffffffff00000000 | bpf_ntohl(header.ipv4.daddr));
+  } else if (header.ipv6.version == 6) {
+    // A Linux interface sends multicast listener reports of its own accord.
+    if (header.ipv6.daddr.in6_u.u6_addr8[0] == 0xff) return verdict_multicast;
+    __builtin_memcpy(&key.prefix.address, &header.ipv6.daddr, sizeof key.prefix.address);
+  } else {
+    return verdict_foreign;
+  }
+  const __u32* entry = bpf_map_lookup_elem(&addresses, &key.prefix.address);
+  if (!entry) entry = bpf_map_lookup_elem(&prefixes, &key.prefix);
+  const __u32 slot_index = entry ? *entry : 0;
+  struct core_slot* slot = find_element(&slots, slot_index);
+  if (!slot) return verdict_foreign;
+
+  union record_word record = {.fields = {.bundle_id = slot->bundle_id, .size = size, .segment_size = segment_size}};
+  __u32 thread_index = slot->thread_index;
+  struct probe_header probe = {};
+  const int is_probe = read_probe(packet, offset, &header, &probe);
+  if (is_probe && bpf_be64_to_cpu(probe.token) - first_probe_token < thread_count) {
+    copy_to_ring(packet, bpf_be64_to_cpu(probe.token) - first_probe_token, offset, record.bits);
+    return verdict_taken;
+  }
+  if (slot_index == 0) {
+    if (!entry) return verdict_foreign;
+    if (!is_probe) return verdict_unassigned;
+    // A previous holder forwards its successor's probes until the route changes.
+    thread_index = bpf_ntohl(probe.shard_id) % thread_count;
+  }
+
+  void* ring = find_element(&rings, thread_index);
+  if (!ring) return verdict_unassigned;
+  const __u64 backlog = bpf_ringbuf_query(ring, BPF_RB_AVAIL_DATA);
+  const __u32 count = count_segments(packet, size, segment_size);
+  const int is_congested = backlog > ring_size / 4 * 3;
+  if (!admit_packets(slot, count, is_congested)) {
+    count_drops(slot_index, slot, is_congested ? 0 : count, is_congested ? count : 0);
+    return verdict_taken;
+  }
+  // RFC 6040, section 4.2.
+  const __u32 ecn = get_traffic_class(&header) & 3;
+  if (outer_ecn == ecn_congested || (outer_ecn == ecn_capable_1 && ecn == ecn_capable_0)) record.fields.ecn = outer_ecn;
+  // The last part of the ring is for probes: an overloaded gateway has not lost its path.
+  if ((outer_ecn == ecn_congested && ecn == ecn_not_capable) || backlog > ring_size / 16 * 15 ||
+      size > max_record_size || segment_size > max_segment_size ||
+      !copy_to_ring(packet, thread_index, offset, record.bits)) {
+    count_drops(slot_index, slot, 0, count);
+  }
+  return verdict_taken;
+}
+
+// At the ingress of an interface toward a router. The host keeps its own traffic.
+SEC("tc")
+int sb_receive_frame(struct __sk_buff* packet) {
+  if (packet->pkt_type != PACKET_HOST || packet->vlan_present ||
+      (packet->protocol != bpf_htons(ETH_P_IP) && packet->protocol != bpf_htons(ETH_P_IPV6))) {
+    return TC_ACT_UNSPEC;
+  }
+  const __u32 size = packet->len - ETH_HLEN;
+  const int verdict = steer_packet(packet, ETH_HLEN, size, packet->gso_size, ecn_not_capable);
+  if (verdict == verdict_unassigned) count_unassigned(count_segments(packet, size, packet->gso_size));
+  return verdict == verdict_taken || verdict == verdict_unassigned ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
+}
+
+// At the egress of a TUN device.
+SEC("tc")
+int sb_receive_tun(struct __sk_buff* packet) {
+  if (steer_packet(packet, 0, packet->len, packet->gso_size, ecn_not_capable) >= verdict_unassigned) {
+    count_unassigned(count_segments(packet, packet->len, packet->gso_size));
+  }
+  return TC_ACT_STOLEN;
+}
+
+static __always_inline void count_rejected(__u32 count) {
+  struct core_thread* thread = find_element(&threads, 0);
+  if (thread) __sync_fetch_and_add(&thread->rejected_count, count);
+}
+
+// Returns the size of the Geneve header at `offset`, or 0 for a control message, a critical option, or another version,
+// VNI or protocol.
+static __always_inline __u32 read_geneve_header_size(struct __sk_buff* packet, __u32 offset) {
+  struct {
+    __u8 version_and_length;
+    __u8 flags;
+    __be16 protocol;
+    __be32 vni;
+  } header = {};
+  if (bpf_skb_load_bytes(packet, offset, &header, sizeof header) || header.version_and_length >> 6 != 0 ||
+      header.flags >> 6 != 0 || bpf_ntohl(header.vni) >> 8 != 0 ||
+      (header.protocol != bpf_htons(ETH_P_IP) && header.protocol != bpf_htons(ETH_P_IPV6))) {
+    return 0;
+  }
+  return sizeof header + 4 * header.version_and_length;
+}
+
+__noinline int steer_datagram(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size, __u32 outer_ecn) {
+  const __u32 header_size = read_geneve_header_size(packet, offset);
+  if (header_size == 0 || header_size >= size) {
+    count_rejected(1);
+  } else if (steer_packet(packet, offset + header_size, size - header_size, segment_size, outer_ecn) >=
+             verdict_unassigned) {
+    count_unassigned(count_segments(packet, size, segment_size));
+  }
+  return 0;
+}
+
+// True if the first inner packet fills the datagram. Over a virtual link, a tunnel device sends one for many TCP
+// segments.
+static __always_inline int has_one_inner_packet(struct __sk_buff* packet) {
+  const __u32 offset = sizeof(struct udphdr) + read_geneve_header_size(packet, sizeof(struct udphdr));
+  union ip_header header = {};
+  bpf_skb_load_bytes(packet, offset, &header, sizeof header.ipv4);
+  return packet->len - offset == (header.ipv4.version == 4 ? bpf_ntohs(header.ipv4.tot_len)
+                                                           : sizeof header.ipv6 + bpf_ntohs(header.ipv6.payload_len));
+}
+
+// On the Geneve socket, after reassembly, the firewall and the checksum. The result of 0 frees the datagram.
+SEC("socket")
+int sb_receive_geneve(struct __sk_buff* packet) {
+  union ip_header outer = {};
+  bpf_skb_load_bytes_relative(packet, 0, &outer, sizeof outer.ipv4, BPF_HDR_START_NET);
+  __u32 difference = outer.ipv4.saddr ^ geneve_peer[0];
+  if (outer.ipv6.version == 6) {
+    bpf_skb_load_bytes_relative(packet, 0, &outer, sizeof outer.ipv6, BPF_HDR_START_NET);
+    difference = 0;
+    for (int index = 0; index < 4; ++index) difference |= outer.ipv6.saddr.in6_u.u6_addr32[index] ^ geneve_peer[index];
+  }
+  const __u32 size = packet->len - sizeof(struct udphdr);
+  const __u32 segment_size = packet->gso_size;
+  const __u32 outer_ecn = get_traffic_class(&outer) & 3;
+  if (difference != 0) {
+    count_rejected(count_segments(packet, size, segment_size));
+  } else if (segment_size == 0 || has_one_inner_packet(packet)) {
+    steer_datagram(packet, sizeof(struct udphdr), size, segment_size, outer_ecn);
+  } else {
+    // A batch of datagrams, which may be for different bundles.
+#pragma nounroll
+    for (__u32 index = 0; index < max_batch_datagram_count && index * segment_size < size; ++index) {
+      const __u32 remaining_size = size - index * segment_size;
+      steer_datagram(packet, sizeof(struct udphdr) + index * segment_size,
+                     remaining_size < segment_size ? remaining_size : segment_size, 0, outer_ecn);
+    }
+  }
+  return 0;
+}
+
+static __always_inline int check_deadline(__u32 thread_index) {
+  const struct core_thread* thread = find_element(&threads, thread_index);
+  return thread && bpf_ktime_get_ns() < thread->deadline_ns ? TC_ACT_UNSPEC : TC_ACT_SHOT;
+}
+
+// At the egress of an interface toward the core.
+SEC("tc")
+int sb_deadline(struct __sk_buff* packet) {
+  const __u64 cookie = bpf_get_socket_cookie(packet);
+  const __u32* thread_index = bpf_map_lookup_elem(&writers, &cookie);
+  return thread_index ? check_deadline(*thread_index) : TC_ACT_UNSPEC;
+}
+
+// At the ingress of a TUN device, whose writers take turns with the deadline of thread 0.
+SEC("tc")
+int sb_deadline_tun(struct __sk_buff* packet) { return check_deadline(0); }
+
+char program_license[] SEC("license") = "Apache-2.0";

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/address.h"
+
+namespace stackbond {
+
+struct IpLinkConfig {
+  // One address of each router, on a directly connected Ethernet network.
+  std::vector<IpAddress> routers;
+};
+
+struct TunLinkConfig {
+  std::string device;
+};
+
+struct GeneveLinkConfig {
+  SocketAddress local_address;
+  SocketAddress remote_address;
+  // The interface through which `remote_address` is reached. Empty: that of its route at the start.
+  std::string device;
+};
+
+struct CorePortConfig {
+  std::variant<IpLinkConfig, TunLinkConfig, GeneveLinkConfig> link;
+  // No subscriber's packet is sent to these prefixes or hosts, nor to either end of the link. A host may be a name.
+  std::vector<IpPrefix> private_prefixes;
+  std::vector<std::string> private_hosts;
+  // For each thread: 100 ms at 4 Gbit/s.
+  uint32_t ring_size = 64 << 20;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,256 @@
+#include "gateway/daemon/core_port_set.h"
+
+#include <netdb.h>
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <thread>
+
+#include "gateway/daemon/core_link.h"
+#include "gateway/daemon/destination_table.h"
+#include "gateway/daemon/ring_reader.h"
+#include "net/native_address.h"
+#include "wire/ip_packet.h"
+#include "wire/offloaded_packet.h"
+
+namespace stackbond {
+namespace {
+
+static_assert(CorePortSet::max_thread_count == max_core_thread_count);
+
+// A router's new Ethernet address applies within this time.
+constexpr Duration link_refresh_interval = 100ms;
+
+// The few prefixes that subscribers may not reach, as ranges in ascending order.
+class AddressRanges {
+ public:
+  explicit AddressRanges(std::span<const IpPrefix> prefixes) {
+    for (const IpPrefix& prefix : prefixes) {
+      const int host_bit_count = (prefix.address.is_ipv4() ? 32 : 128) - prefix.length;
+      const Number mask = host_bit_count == 128 ? ~Number{0} : (Number{1} << host_bit_count) - 1;
+      ranges_.push_back({to_number(prefix.address) & ~mask, to_number(prefix.address) | mask});
+    }
+    std::ranges::sort(ranges_, {}, &Range::first);
+    // A range that starts inside another must not hide the rest of it.
+    for (size_t index = 1; index < ranges_.size(); ++index) {
+      ranges_[index].last = std::max(ranges_[index].last, ranges_[index - 1].last);
+    }
+  }
+
+  [[nodiscard]] bool contains(const IpAddress& address) const {
+    const auto next = std::ranges::upper_bound(ranges_, to_number(address), {}, &Range::first);
+    return next != ranges_.begin() && to_number(address) <= std::prev(next)->last;
+  }
+
+ private:
+  using Number = __uint128_t;
+
+  struct Range {
+    Number first;
+    Number last;
+  };
+
+  static Number to_number(const IpAddress& address) { return Number{address.get_word(0)} << 64 | address.get_word(1); }
+
+  std::vector<Range> ranges_;
+};
+
+void append_host_prefixes(std::span<const IpAddress> addresses, std::vector<IpPrefix>& prefixes) {
+  for (const IpAddress& address : addresses)
+    prefixes.push_back({address, static_cast<uint8_t>(8 * address.get_bytes().size())});
+}
+
+std::vector<IpAddress> resolve_private_host(const std::string& host) {
+  addrinfo* list = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, nullptr, &list); error != 0) {
+    spdlog::warn("subscribers can reach {} unless private_prefixes has its address: {}", host, gai_strerror(error));
+  }
+  std::vector<IpAddress> addresses;
+  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+    addresses.push_back(from_native_address(entry->ai_addr).address);
+  }
+  freeaddrinfo(list);
+  return addresses;
+}
+
+IpAddress get_geneve_peer(const CorePortConfig& config) {
+  const auto* geneve = std::get_if<GeneveLinkConfig>(&config.link);
+  return geneve != nullptr ? geneve->remote_address.address : IpAddress{};
+}
+
+}  // namespace
+
+struct CorePortSet::State {
+  State(const CorePortConfig& config, size_t thread_count)
+      : programs(thread_count, config.ring_size, get_geneve_peer(config)),
+        destinations(programs, thread_count),
+        link(std::visit([&](const auto& value) { return open_core_link(value, programs, thread_count); }, config.link)),
+        configured_prefixes(config.private_prefixes) {}
+
+  void monitor_link(const std::stop_token& stop_token) {
+    std::condition_variable_any stopped;
+    try {
+      while (!stop_token.stop_requested()) {
+        link->refresh_state();
+        std::unique_lock lock(mutex);
+        stopped.wait_for(lock, stop_token, link_refresh_interval, [] { return false; });
+      }
+    } catch (const std::runtime_error&) {
+      link_error = std::current_exception();
+      has_link_error = true;
+    }
+  }
+
+  CorePrograms programs;
+  DestinationTable destinations;
+  std::unique_ptr<CoreLink> link;
+  std::vector<IpPrefix> configured_prefixes;
+  std::vector<std::unique_ptr<Port>> ports;
+  // Guards private_addresses. Each port keeps a copy of the pointer until the version changes.
+  std::mutex mutex;
+  std::shared_ptr<const AddressRanges> private_addresses;
+  std::atomic<uint64_t> private_address_version = 0;
+  std::exception_ptr link_error;
+  std::atomic<bool> has_link_error = false;
+  std::jthread monitor;
+};
+
+class CorePortSet::Port final : public CoreInterface {
+ public:
+  Port(State& state, size_t thread_index, uint32_t ring_size)
+      : state_(state),
+        thread_index_(thread_index),
+        ring_(state.programs.get_ring_descriptor(thread_index), ring_size) {}
+
+  void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
+    const AddressRanges& private_addresses = get_private_addresses();
+    output_.clear();
+    for (CorePacket& packet : packets) {
+      const std::optional<IpAddress> destination = read_ip_destination(packet.packet);
+      const bool is_private = destination && packet.bundle_id != BundleId{} && private_addresses.contains(*destination);
+      packet.result = is_private ? WriteResult::private_destination : WriteResult::failed;
+      if (destination && !is_private) output_.push_back(&packet);
+    }
+    if (output_.empty() || state_.has_link_error) return;
+    state_.link->write_packets(thread_index_, output_, options);
+    if (read_monotonic_clock() < options.deadline) return;
+    for (CorePacket* packet : output_) packet->result = WriteResult::unconfirmed;
+  }
+
+  [[nodiscard]] uint64_t get_probe_token() const override { return state_.programs.get_probe_token(thread_index_); }
+  void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
+    state_.destinations.add_destination(thread_index_, prefix, bundle_id);
+  }
+  void remove_destination(const IpPrefix& prefix, BundleId bundle_id) override {
+    state_.destinations.remove_destination(thread_index_, prefix, bundle_id);
+  }
+  void set_packet_rate_limit(BundleId bundle_id, uint32_t packet_rate) override {
+    state_.destinations.set_packet_rate_limit(thread_index_, bundle_id, packet_rate);
+  }
+
+  [[nodiscard]] int get_descriptor() const override { return state_.programs.get_ring_descriptor(thread_index_); }
+
+  bool read_packets(size_t max_count, const BatchHandler& handle_batch) override {
+    size_t count = 0;
+    const auto flush_input = [&] {
+      if (!input_.empty()) handle_batch(input_);
+      count += input_.size();
+      input_.clear();
+      buffer_used_size_ = 0;
+    };
+    bool has_more = true;
+    while (has_more && count < max_count) {
+      has_more = ring_.read_batch(
+          [&](const ring_record& record, ByteView bytes) { append_input(record, bytes, flush_input); });
+      flush_input();
+      ring_.release_batch();
+    }
+    return has_more;
+  }
+
+  void take_drops(const std::function<void(const CoreDrops&)>& handle_drops) override {
+    if (state_.has_link_error) std::rethrow_exception(state_.link_error);
+    // Logging whenever the total has doubled keeps a flood out of the log.
+    const uint64_t rejected_count = std::atomic_ref(state_.programs.get_thread(thread_index_).rejected_count).load();
+    if (rejected_count > 2 * logged_rejected_count_) {
+      logged_rejected_count_ = rejected_count;
+      spdlog::warn(
+          "the core port has dropped {} Geneve datagrams that are not from remote_address, or not IP packets "
+          "in VNI 0 without a critical option",
+          rejected_count);
+    }
+    state_.destinations.take_drops(thread_index_, handle_drops);
+  }
+
+ private:
+  const AddressRanges& get_private_addresses() {
+    if (const uint64_t version = state_.private_address_version; version != private_address_version_) {
+      const std::scoped_lock lock(state_.mutex);
+      private_addresses_ = state_.private_addresses;
+      private_address_version_ = version;
+    }
+    return *private_addresses_;
+  }
+
+  template <typename Flusher>
+  void append_input(const ring_record& record, ByteView bytes, const Flusher& flush_input) {
+    const OffloadedPacket packet(bytes, record.segment_size, record.ecn);
+    if (const ByteView unchanged = packet.get_unchanged_packet(); !unchanged.empty())
+      return input_.push_back(unchanged);
+    if (packet.get_packet_count() == 0) {
+      const uint64_t max_count = (bytes.size() + record.segment_size - 1) / record.segment_size;
+      state_.destinations.add_drops(thread_index_,
+                                    {.bundle_id = BundleId{record.bundle_id}, .overflow_count = max_count});
+    }
+    for (size_t index = 0; index < packet.get_packet_count(); ++index) {
+      const size_t size = packet.get_packet_size(index);
+      if (buffer_used_size_ + size > buffer_.size()) flush_input();
+      const MutableByteView output = MutableByteView(buffer_).subspan(buffer_used_size_, size);
+      buffer_used_size_ += size;
+      packet.write_packet(index, output);
+      input_.push_back(output);
+    }
+  }
+
+  State& state_;
+  size_t thread_index_;
+  RingReader ring_;
+  std::vector<ByteView> input_;
+  // The packets of input_ that differ from their records, which are read-only. It holds the largest record.
+  Bytes buffer_ = Bytes(UINT16_MAX);
+  size_t buffer_used_size_ = 0;
+  std::vector<CorePacket*> output_;
+  std::shared_ptr<const AddressRanges> private_addresses_;
+  uint64_t private_address_version_ = 0;
+  uint64_t logged_rejected_count_ = 0;
+};
+
+CorePortSet::CorePortSet(const CorePortConfig& config, size_t thread_count)
+    : state_(std::make_unique<State>(config, thread_count)) {
+  append_host_prefixes(state_->link->list_addresses(), state_->configured_prefixes);
+  for (const std::string& host : config.private_hosts)
+    append_host_prefixes(resolve_private_host(host), state_->configured_prefixes);
+  set_group_addresses({});
+  for (size_t index = 0; index < thread_count; ++index) {
+    state_->ports.push_back(std::make_unique<Port>(*state_, index, config.ring_size));
+  }
+  state_->link->refresh_state();
+  state_->monitor =
+      std::jthread([&state = *state_](const std::stop_token& stop_token) { state.monitor_link(stop_token); });
+}
+
+CorePortSet::~CorePortSet() = default;
+
+CoreInterface& CorePortSet::get_port(size_t thread_index) { return *state_->ports.at(thread_index); }
+
+void CorePortSet::add_pool(const IpPrefix& prefix) { state_->destinations.add_pool(prefix); }
+
+void CorePortSet::set_group_addresses(std::span<const IpAddress> addresses) {
+  std::vector<IpPrefix> prefixes = state_->configured_prefixes;
+  append_host_prefixes(addresses, prefixes);
+  const std::scoped_lock lock(state_->mutex);
+  state_->private_addresses = std::make_shared<const AddressRanges>(prefixes);
+  ++state_->private_address_version;
+}
+
+}  // namespace stackbond

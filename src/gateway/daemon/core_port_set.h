@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/daemon/core_interface.h"
+#include "gateway/daemon/core_port_config.h"
+
+namespace stackbond {
+
+// A gateway's connection to the core, with one port for each thread. Thread-safe; each port belongs to one thread.
+class CorePortSet {
+ public:
+  static constexpr size_t max_thread_count = 64;
+
+  // Uses the network namespace of the constructing thread. Throws std::invalid_argument or std::runtime_error.
+  CorePortSet(const CorePortConfig& config, size_t thread_count);
+  ~CorePortSet();
+
+  [[nodiscard]] CoreInterface& get_port(size_t thread_index);
+
+  // The host does not receive the packets for a pool, even for an address that no bundle has.
+  void add_pool(const IpPrefix& prefix);
+  // Replaces the private addresses that apply beside those of the configuration.
+  void set_group_addresses(std::span<const IpAddress> addresses);
+
+ private:
+  class Port;
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stackbond

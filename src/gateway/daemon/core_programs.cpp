@@ -1,0 +1,122 @@
+#include "gateway/daemon/core_programs.h"
+
+#include <bpf/bpf.h>
+#include <core_port.skel.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <system_error>
+
+#include "crypto/keys.h"
+#include "wire/path_probe.h"
+
+namespace stackbond {
+namespace {
+
+static_assert(core_probe_port == path_probe_port);
+static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 32 && sizeof(ring_record) == 8);
+
+constexpr std::string_view capability_hint = " (it needs CAP_BPF and CAP_NET_ADMIN)";
+
+// libbpf warns about expected errors too, such as a qdisc that exists. The verifier's log is one of these messages.
+[[gnu::format(printf, 2, 0)]] int log_libbpf_message(libbpf_print_level level, const char* format, va_list arguments) {
+  char* text = nullptr;
+  if (level != LIBBPF_WARN || vasprintf(&text, format, arguments) < 0) return 0;
+  const std::unique_ptr<char, decltype(&std::free)> owner(text, &std::free);
+  spdlog::warn("{}", text);
+  return 0;
+}
+
+prefix_key make_prefix_key(const IpPrefix& prefix) {
+  const IpAddress& address = prefix.address;
+  const uint64_t bits = address.is_ipv4() ? uint64_t{UINT32_MAX} << 32 | address.to_ipv4() : address.get_word(0);
+  return {prefix.length + (address.is_ipv4() ? 32U : 0U), boost::endian::native_to_big(bits)};
+}
+
+}  // namespace
+
+void MemoryUnmapper::operator()(void* address) const { munmap(address, size); }
+
+int check_bpf_call(int result, const std::string& action) {
+  if (result >= 0) return result;
+  throw std::system_error(-result, std::generic_category(),
+                          action + std::string(result == -EPERM ? capability_hint : ""));
+}
+
+MappedMemory map_bpf_memory(int map_descriptor, size_t offset, size_t size, int protection) {
+  void* address = mmap(nullptr, size, protection, MAP_SHARED, map_descriptor, static_cast<off_t>(offset));
+  if (address == MAP_FAILED) throw_system_error("cannot map the BPF map");
+  return {address, {size}};
+}
+
+CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer)
+    : first_probe_token_(SystemRandom().generate_uint64()), object_(core_port_bpf__open(), core_port_bpf__destroy) {
+  if (!object_) throw_system_error("cannot open the BPF programs");
+  while (rings_.size() < thread_count) {
+    rings_.emplace_back(check_bpf_call(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "sb_ring", 0, 0, ring_size, nullptr),
+                                       "cannot create a BPF ring buffer"));
+  }
+  object_->rodata->thread_count = static_cast<uint32_t>(thread_count);
+  object_->rodata->ring_size = ring_size;
+  object_->rodata->first_probe_token = first_probe_token_;
+  std::memcpy(object_->rodata->geneve_peer, geneve_peer.get_bytes().data(), geneve_peer.get_bytes().size());
+  bpf_map__set_max_entries(object_->maps.threads, static_cast<uint32_t>(thread_count));
+  bpf_map__set_inner_map_fd(object_->maps.rings, dup(rings_.at(0).get()));
+  // Its verification takes the longest.
+  bpf_program__set_autoload(object_->progs.sb_receive_geneve, geneve_peer != IpAddress{});
+  libbpf_set_print(log_libbpf_message);
+  const int result = core_port_bpf__load(object_.get());
+  libbpf_set_print(nullptr);
+  check_bpf_call(result, "cannot load the BPF programs");
+  for (uint32_t index = 0; index < thread_count; ++index) {
+    const int descriptor = rings_[index].get();
+    check_bpf_call(bpf_map_update_elem(bpf_map__fd(object_->maps.rings), &index, &descriptor, BPF_ANY),
+                   "cannot register a BPF ring buffer");
+  }
+  constexpr int protection = PROT_READ | PROT_WRITE;
+  threads_ = map_bpf_memory(bpf_map__fd(object_->maps.threads), 0, thread_count * sizeof(core_thread), protection);
+  slots_ = map_bpf_memory(bpf_map__fd(object_->maps.slots), 0, core_slot_count * sizeof(core_slot), protection);
+}
+
+int CorePrograms::get_program_descriptor(CoreProgram program) const {
+  const auto& programs = object_->progs;
+  return bpf_program__fd(std::array{programs.sb_receive_frame, programs.sb_receive_tun, programs.sb_receive_geneve,
+                                    programs.sb_deadline, programs.sb_deadline_tun}
+                             .at(static_cast<size_t>(program)));
+}
+
+void CorePrograms::add_writer(int socket_descriptor, size_t thread_index) const {
+  uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  check_system_call(getsockopt(socket_descriptor, SOL_SOCKET, SO_COOKIE, &cookie, &size), "cannot read SO_COOKIE");
+  const auto value = static_cast<uint32_t>(thread_index);
+  check_bpf_call(bpf_map_update_elem(bpf_map__fd(object_->maps.writers), &cookie, &value, BPF_ANY),
+                 "cannot register a socket with the deadline filter");
+}
+
+void CorePrograms::set_deadline(size_t thread_index, TimePoint deadline) const {
+  const std::chrono::nanoseconds time = std::max(deadline == no_deadline ? 0us : deadline.time_since_epoch(), 0us);
+  std::atomic_ref(get_thread(thread_index).deadline_ns)
+      .store(deadline == no_deadline ? UINT64_MAX : static_cast<uint64_t>(time.count()));
+}
+
+bool CorePrograms::set_slot_index(const IpPrefix& prefix, uint32_t slot_index) const {
+  const prefix_key key = make_prefix_key(prefix);
+  const uint64_t address = key.address;
+  return (key.length == 64 ? bpf_map_update_elem(bpf_map__fd(object_->maps.addresses), &address, &slot_index, BPF_ANY)
+                           : bpf_map_update_elem(bpf_map__fd(object_->maps.prefixes), &key, &slot_index, BPF_ANY)) == 0;
+}
+
+void CorePrograms::erase_prefix(const IpPrefix& prefix) const {
+  const prefix_key key = make_prefix_key(prefix);
+  const uint64_t address = key.address;
+  if (key.length == 64) {
+    bpf_map_delete_elem(bpf_map__fd(object_->maps.addresses), &address);
+  } else {
+    bpf_map_delete_elem(bpf_map__fd(object_->maps.prefixes), &key);
+  }
+}
+
+}  // namespace stackbond

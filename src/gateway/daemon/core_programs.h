@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/time.h"
+#include "gateway/daemon/core_maps.h"
+#include "net/file_descriptor.h"
+
+struct core_port_bpf;
+
+namespace stackbond {
+
+struct MemoryUnmapper {
+  size_t size = 0;
+
+  void operator()(void* address) const;
+};
+
+using MappedMemory = std::unique_ptr<void, MemoryUnmapper>;
+
+// These two throw std::system_error. libbpf returns a negative errno value.
+int check_bpf_call(int result, const std::string& action);
+MappedMemory map_bpf_memory(int map_descriptor, size_t offset, size_t size, int protection);
+
+enum class CoreProgram : uint8_t { receive_frame, receive_tun, receive_geneve, deadline, deadline_tun };
+
+// The loaded programs of core_port.bpf.c, and their maps. Each function is thread-safe.
+class CorePrograms {
+ public:
+  // `ring_size` is a power of two of at least 128 KiB. Throws std::system_error.
+  CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer);
+
+  [[nodiscard]] int get_program_descriptor(CoreProgram program) const;
+  [[nodiscard]] int get_ring_descriptor(size_t thread_index) const { return rings_.at(thread_index).get(); }
+  [[nodiscard]] uint64_t get_probe_token(size_t thread_index) const { return first_probe_token_ + thread_index; }
+  [[nodiscard]] core_thread& get_thread(size_t index) const { return static_cast<core_thread*>(threads_.get())[index]; }
+  [[nodiscard]] core_slot& get_slot(size_t index) const { return static_cast<core_slot*>(slots_.get())[index]; }
+
+  // Subjects what the socket sends to the thread's deadline, which starts in the past. Throws std::system_error.
+  void add_writer(int socket_descriptor, size_t thread_index) const;
+  void set_deadline(size_t thread_index, TimePoint deadline) const;
+
+  // `prefix` has at most 64 bits. Returns false if the table is full.
+  [[nodiscard]] bool set_slot_index(const IpPrefix& prefix, uint32_t slot_index) const;
+  void erase_prefix(const IpPrefix& prefix) const;
+
+ private:
+  uint64_t first_probe_token_;
+  std::vector<FileDescriptor> rings_;
+  std::unique_ptr<core_port_bpf, void (*)(core_port_bpf*)> object_;
+  MappedMemory threads_;
+  MappedMemory slots_;
+};
+
+}  // namespace stackbond

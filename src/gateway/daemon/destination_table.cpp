@@ -1,0 +1,112 @@
+#include "gateway/daemon/destination_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <bit>
+
+namespace stackbond {
+namespace {
+
+// Each other gateway sends some tens per second and thread.
+constexpr uint32_t max_foreign_probe_rate = 20'000;
+// Fewer free slots than this wait while unused ones exist.
+constexpr size_t min_free_slot_count = 1024;
+
+void set_slot_rate(core_slot& slot, uint32_t packet_rate) {
+  std::atomic_ref(slot.packet_interval_ns).store(1'000'000'000 / std::max(packet_rate, 1U), std::memory_order_relaxed);
+}
+
+void log_full_table(const IpPrefix& prefix) {
+  spdlog::error("the core port drops the packets for {}: a gateway serves at most {} bundles and {} routed prefixes",
+                prefix.to_string(), core_slot_count - 1, int{max_core_prefix_count});
+}
+
+}  // namespace
+
+DestinationTable::DestinationTable(const CorePrograms& programs, size_t thread_count)
+    : programs_(programs), threads_(thread_count) {
+  set_slot_rate(programs.get_slot(0), max_foreign_probe_rate);
+}
+
+void DestinationTable::add_pool(const IpPrefix& prefix) {
+  const std::scoped_lock lock(mutex_);
+  if (slot_indexes_.try_emplace({prefix.address, prefix.length}, 0).second && !programs_.set_slot_index(prefix, 0)) {
+    log_full_table(prefix);
+  }
+}
+
+void DestinationTable::add_destination(size_t thread_index, const IpPrefix& prefix, BundleId bundle_id) {
+  auto& bundles = threads_[thread_index].bundles;
+  const std::scoped_lock lock(mutex_);
+  if (!bundles.contains(bundle_id)) {
+    const bool has_unused_slot = used_slot_count_ < core_slot_count;
+    if (free_slot_indexes_.size() < min_free_slot_count && has_unused_slot)
+      free_slot_indexes_.push_front(used_slot_count_++);
+    if (free_slot_indexes_.empty()) return log_full_table(prefix);
+    core_slot& slot = programs_.get_slot(bundles[bundle_id].slot_index = free_slot_indexes_.front());
+    free_slot_indexes_.pop_front();
+    slot = {.thread_index = static_cast<uint32_t>(thread_index), .bundle_id = to_underlying(bundle_id)};
+    set_slot_rate(slot, CorePort::max_bundle_packet_rate);
+  }
+  BundleEntry& bundle = bundles[bundle_id];
+  if (std::ranges::count(bundle.prefixes, prefix) == 0) bundle.prefixes.push_back(prefix);
+  if (std::exchange(slot_indexes_[{prefix.address, prefix.length}], bundle.slot_index) != bundle.slot_index &&
+      !programs_.set_slot_index(prefix, bundle.slot_index)) {
+    log_full_table(prefix);
+  }
+}
+
+void DestinationTable::remove_destination(size_t thread_index, const IpPrefix& prefix, BundleId bundle_id) {
+  auto& bundles = threads_[thread_index].bundles;
+  const auto bundle = bundles.find(bundle_id);
+  if (bundle == bundles.end() || std::erase(bundle->second.prefixes, prefix) == 0) return;
+  const uint32_t slot_index = bundle->second.slot_index;
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = slot_indexes_.find({prefix.address, prefix.length});
+      entry != slot_indexes_.end() && entry->second == slot_index) {
+    programs_.erase_prefix(prefix);
+    slot_indexes_.erase(entry);
+  }
+  if (!bundle->second.prefixes.empty()) return;
+  collect_drops(thread_index, slot_index);
+  free_slot_indexes_.push_back(slot_index);
+  bundles.erase(bundle);
+}
+
+void DestinationTable::set_packet_rate_limit(size_t thread_index, BundleId bundle_id, uint32_t packet_rate) {
+  const auto& bundles = threads_[thread_index].bundles;
+  if (const auto bundle = bundles.find(bundle_id); bundle != bundles.end()) {
+    set_slot_rate(programs_.get_slot(bundle->second.slot_index), packet_rate);
+  }
+}
+
+void DestinationTable::add_drops(size_t thread_index, const CoreDrops& drops) {
+  if (drops.flood_count + drops.overflow_count == 0) return;
+  CoreDrops& total =
+      threads_[thread_index].pending_drops.try_emplace(drops.bundle_id, CoreDrops{drops.bundle_id}).first->second;
+  total.flood_count += drops.flood_count;
+  total.overflow_count += drops.overflow_count;
+}
+
+void DestinationTable::collect_drops(size_t thread_index, uint32_t slot_index) {
+  core_slot& slot = programs_.get_slot(slot_index);
+  const uint64_t counts = std::atomic_ref(slot.drop_counts).exchange(0);
+  add_drops(thread_index, {BundleId{slot.bundle_id}, counts & UINT32_MAX, counts >> 32});
+}
+
+void DestinationTable::take_drops(size_t thread_index, const std::function<void(const CoreDrops&)>& handle_drops) {
+  core_thread& thread = programs_.get_thread(thread_index);
+  if (std::atomic_ref(thread.has_drops).exchange(0) != 0) {
+    for (uint32_t word_index = 0; word_index < core_slot_count / 64; ++word_index) {
+      const std::atomic_ref word(thread.dropping_slots[word_index]);
+      if (word.load(std::memory_order_relaxed) == 0) continue;
+      for (uint64_t bits = word.exchange(0); bits != 0; bits &= bits - 1) {
+        collect_drops(thread_index, 64 * word_index + std::countr_zero(bits));
+      }
+    }
+  }
+  for (const auto& [bundle_id, drops] : std::exchange(threads_[thread_index].pending_drops, {})) handle_drops(drops);
+}
+
+}  // namespace stackbond

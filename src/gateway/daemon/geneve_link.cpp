@@ -1,0 +1,148 @@
+#include <fmt/core.h>
+#include <net/if.h>
+
+#include "gateway/daemon/core_link.h"
+#include "net/route_query.h"
+#include "net/socket_calls.h"
+#include "net/udp_endpoint.h"
+#include "wire/geneve.h"
+#include "wire/ip_packet.h"
+
+namespace stackbond {
+namespace {
+
+// For each thread. A probe proves only the path of its own source port, so the path index selects the port.
+constexpr size_t source_port_count = 8;
+constexpr const char* loopback_name = "lo";
+
+// Returns the interface on which the deadline filter sees the datagrams.
+std::string find_egress_device(const GeneveLinkConfig& config) {
+  const std::string remote = config.remote_address.address.to_string();
+  RouteQuery query;
+  if (query.is_local_address(config.remote_address.address)) return loopback_name;
+  const std::optional<NextHop> next_hop = query.find_next_hop({config.local_address, config.remote_address});
+  std::array<char, IF_NAMESIZE> name{};
+  if (!next_hop || if_indextoname(next_hop->interface_index, name.data()) == nullptr) {
+    // A routing daemon may add the route later.
+    if (!config.device.empty()) return config.device;
+    throw std::runtime_error(fmt::format("there is no route to {}: set core_port.device", remote));
+  }
+  if (config.device.empty() || config.device == name.data()) return name.data();
+  throw std::runtime_error(fmt::format("the route to {} leaves through {}, not through core_port.device ({})", remote,
+                                       name.data(), config.device));
+}
+
+// One thread's sockets.
+class GeneveWriter {
+ public:
+  GeneveWriter(const GeneveLinkConfig& config, unsigned interface_index, const CorePrograms& programs,
+               size_t thread_index)
+      : remote_address_(config.remote_address) {
+    while (endpoints_.size() < source_port_count) {
+      const UdpEndpoint& endpoint =
+          endpoints_.emplace_back(UdpSocket({.local_address = {config.local_address.address, 0},
+                                             .interface_index = interface_index,
+                                             .is_fragmentation_allowed = true}));
+      // Nothing reads the socket.
+      set_socket_option(endpoint.get_socket().get_descriptor(), SOL_SOCKET, SO_RCVBUF, 0, "SO_RCVBUF");
+      programs.add_writer(endpoint.get_socket().get_descriptor(), thread_index);
+    }
+  }
+
+  void write_packets(std::span<CorePacket* const> packets, uint32_t path_index) {
+    sort_into_runs(packets);
+    UdpEndpoint& endpoint = endpoints_[path_index % endpoints_.size()];
+    UdpSender& sender = endpoint.get_sender();
+    for (const auto& [run_index, packet_index] : send_order_) {
+      CorePacket& packet = *packets[packet_index];
+      GeneveDatagram datagram{.packet = packet.packet};
+      if (packet.bundle_id != BundleId{}) datagram.position = {packet.bundle_id, packet.epoch, packet.sequence};
+      const size_t size = get_geneve_size(datagram);
+      if (!sender.has_capacity(size)) flush_queued_packets(endpoint);
+      // The outer header gets the inner DSCP, and the inner ECN field as in the normal mode of RFC 6040.
+      sender.set_traffic_class(read_traffic_class(packet.packet));
+      write_geneve_datagram(datagram, sender.append_datagram({.remote = remote_address_}, size));
+      packet.result = WriteResult::written;
+      queued_packets_.push_back(&packet);
+    }
+    flush_queued_packets(endpoint);
+  }
+
+ private:
+  // GSO needs consecutive packets of one size and traffic class. Each packet joins the first such run that does not
+  // precede an earlier packet of its bundle. The table is lossy: a collision may cost an extra run and never reorders a
+  // bundle. A probe follows all earlier packets.
+  void sort_into_runs(std::span<CorePacket* const> packets) {
+    constexpr ptrdiff_t max_searched_run_count = 64;
+    std::array<uint32_t, 1024> bundle_run_indexes{};
+    run_keys_.clear();
+    send_order_.clear();
+    for (const CorePacket* packet : packets) {
+      const size_t key = packet->packet.size() << 8 | read_traffic_class(packet->packet);
+      uint32_t& run_index = bundle_run_indexes[to_underlying(packet->bundle_id) % bundle_run_indexes.size()];
+      if (packet->bundle_id == BundleId{}) run_index = static_cast<uint32_t>(run_keys_.size());
+      const auto first_run = std::max(run_keys_.begin() + run_index,
+                                      run_keys_.end() - std::min(std::ssize(run_keys_), max_searched_run_count));
+      run_index = static_cast<uint32_t>(std::find(first_run, run_keys_.end(), key) - run_keys_.begin());
+      if (run_index == run_keys_.size()) run_keys_.push_back(key);
+      send_order_.emplace_back(run_index, send_order_.size());
+    }
+    std::ranges::sort(send_order_);
+  }
+
+  void flush_queued_packets(UdpEndpoint& endpoint) {
+    for (const uint32_t index : endpoint.flush(read_monotonic_clock()))
+      queued_packets_[index]->result = WriteResult::failed;
+    queued_packets_.clear();
+  }
+
+  SocketAddress remote_address_;
+  std::deque<UdpEndpoint> endpoints_;
+  // Each element is a run index and a packet index.
+  std::vector<std::pair<uint32_t, uint32_t>> send_order_;
+  std::vector<size_t> run_keys_;
+  std::vector<CorePacket*> queued_packets_;
+};
+
+// Exchanges packets with one Geneve peer. Upstream packets carry their bundle, epoch and sequence number.
+class GeneveLink final : public CoreLink {
+ public:
+  GeneveLink(const GeneveLinkConfig& config, const CorePrograms& programs, size_t thread_count)
+      : config_(config), programs_(programs), socket_({.local_address = config.local_address}) {
+    set_socket_option(socket_.get_descriptor(), SOL_SOCKET, SO_ATTACH_BPF,
+                      programs.get_program_descriptor(CoreProgram::receive_geneve), "SO_ATTACH_BPF");
+    const std::string device = find_egress_device(config);
+    // Several gateways may share the device.
+    const auto handle =
+        static_cast<uint32_t>(config.local_address.address.get_word(1) << 16 | config.local_address.port);
+    attach_filter(device, TcFilter::Hook::egress, handle, programs.get_program_descriptor(CoreProgram::deadline));
+    // Bound to the device, a socket cannot evade the filter when the route changes.
+    const unsigned interface_index = device == loopback_name ? 0 : if_nametoindex(device.c_str());
+    while (writers_.size() < thread_count) writers_.emplace_back(config, interface_index, programs, writers_.size());
+  }
+
+  void write_packets(size_t thread_index, std::span<CorePacket* const> packets, const WriteOptions& options) override {
+    programs_.set_deadline(thread_index, options.deadline);
+    writers_[thread_index].write_packets(packets, options.path_index);
+  }
+
+  [[nodiscard]] std::vector<IpAddress> list_addresses() const override {
+    return {config_.local_address.address, config_.remote_address.address};
+  }
+
+ private:
+  GeneveLinkConfig config_;
+  const CorePrograms& programs_;
+  // Its filter takes every datagram.
+  UdpSocket socket_;
+  std::deque<GeneveWriter> writers_;
+};
+
+}  // namespace
+
+std::unique_ptr<CoreLink> open_core_link(const GeneveLinkConfig& config, const CorePrograms& programs,
+                                         size_t thread_count) {
+  return std::make_unique<GeneveLink>(config, programs, thread_count);
+}
+
+}  // namespace stackbond

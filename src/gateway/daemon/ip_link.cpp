@@ -1,0 +1,157 @@
+#include <fmt/core.h>
+#include <ifaddrs.h>
+#include <linux/if_packet.h>
+#include <net/ethernet.h>
+#include <net/if.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <set>
+
+#include "gateway/daemon/core_link.h"
+#include "net/native_address.h"
+#include "net/route_query.h"
+#include "net/socket_calls.h"
+
+namespace stackbond {
+namespace {
+
+constexpr int packet_socket_buffer_size = 16 << 20;
+
+struct Router {
+  NextHop next_hop;
+  std::string device_name;
+  IpAddress local_address;
+  // The Ethernet address, or 0 while it is unknown.
+  std::atomic<uint64_t> link_address = 0;
+};
+
+// Unlike a route, an address exists while its link is down.
+void find_router_interface(Router& router) {
+  ifaddrs* list = nullptr;
+  check_system_call(getifaddrs(&list), "cannot list the interfaces");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
+  const IpAddress& address = router.next_hop.address;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != get_address_family(address) ||
+        (entry->ifa_flags & IFF_BROADCAST) == 0) {
+      continue;
+    }
+    router.local_address = from_native_address(entry->ifa_addr).address;
+    const IpAddress mask = from_native_address(entry->ifa_netmask).address;
+    const auto differs = [&](size_t index) {
+      return ((router.local_address.get_word(index) ^ address.get_word(index)) & mask.get_word(index)) != 0;
+    };
+    if (differs(0) || differs(1) || router.local_address == address) continue;
+    // An address may have a label, such as "eth0:1".
+    router.device_name = std::string(entry->ifa_name, std::strcspn(entry->ifa_name, ":"));
+    router.next_hop.interface_index = if_nametoindex(router.device_name.c_str());
+    return;
+  }
+  throw std::runtime_error(
+      fmt::format("core_port.routers: {} is on no Ethernet network of this host", address.to_string()));
+}
+
+// Exchanges plain IP packets with routers, without the host's routing table.
+class IpLink final : public CoreLink {
+ public:
+  IpLink(const IpLinkConfig& config, const CorePrograms& programs, size_t thread_count)
+      : programs_(programs), routers_(config.routers.size()), writers_(thread_count) {
+    std::set<std::string> device_names;
+    for (size_t index = 0; index < routers_.size(); ++index) {
+      routers_[index].next_hop.address = config.routers[index];
+      find_router_interface(routers_[index]);
+      device_names.insert(routers_[index].device_name);
+    }
+    for (size_t index = 0; index < thread_count; ++index) {
+      // With protocol 0 the socket receives nothing.
+      const int descriptor = check_system_call(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                                               "cannot open a packet socket (it needs CAP_NET_RAW)");
+      writers_[index].socket = FileDescriptor(descriptor);
+      set_buffer_sizes(descriptor, packet_socket_buffer_size);
+      programs.add_writer(descriptor, index);
+    }
+    for (const std::string& name : device_names) {
+      attach_filter(name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::deadline));
+      attach_filter(name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::receive_frame));
+    }
+  }
+
+  void write_packets(size_t thread_index, std::span<CorePacket* const> packets, const WriteOptions& options) override {
+    const Router& router = routers_[options.path_index % routers_.size()];
+    const uint64_t link_address = router.link_address.load(std::memory_order_relaxed);
+    if (link_address == 0) return;
+    sockaddr_ll ipv4_destination{.sll_family = AF_PACKET,
+                                 .sll_protocol = htons(ETHERTYPE_IP),
+                                 .sll_ifindex = static_cast<int>(router.next_hop.interface_index),
+                                 .sll_halen = ETH_ALEN};
+    boost::endian::store_big_u48(ipv4_destination.sll_addr, link_address);
+    sockaddr_ll ipv6_destination = ipv4_destination;
+    ipv6_destination.sll_protocol = htons(ETHERTYPE_IPV6);
+
+    Writer& writer = writers_[thread_index];
+    writer.vectors.resize(packets.size());
+    writer.messages.resize(packets.size());
+    for (size_t index = 0; index < packets.size(); ++index) {
+      const ByteView packet = packets[index]->packet;
+      writer.vectors[index] = {const_cast<uint8_t*>(packet.data()), packet.size()};
+      writer.messages[index].msg_hdr = {.msg_name = packet[0] >> 4 == 4 ? &ipv4_destination : &ipv6_destination,
+                                        .msg_namelen = sizeof(sockaddr_ll),
+                                        .msg_iov = &writer.vectors[index],
+                                        .msg_iovlen = 1};
+    }
+    programs_.set_deadline(thread_index, options.deadline);
+    // After a partial result, the next call starts at the rejected packet and reports its error.
+    for (size_t index = 0; index < packets.size();) {
+      const int count = sendmmsg(writer.socket.get(), &writer.messages[index], packets.size() - index, 0);
+      if (count <= 0) ++index;
+      for (int sent = 0; sent < count; ++sent) packets[index++]->result = WriteResult::written;
+    }
+  }
+
+  [[nodiscard]] std::vector<IpAddress> list_addresses() const override {
+    std::vector<IpAddress> addresses;
+    for (const Router& router : routers_)
+      addresses.insert(addresses.end(), {router.next_hop.address, router.local_address});
+    return addresses;
+  }
+
+  void refresh_state() override {
+    CoreLink::refresh_state();
+    for (Router& router : routers_) {
+      std::optional<EthernetLink> link = query_.find_link(router.next_hop);
+      if (!link) {
+        // The kernel resolves and confirms only the neighbours to which it sends itself.
+        query_.request_resolution(router.next_hop);
+        link = query_.find_link(router.next_hop);
+      }
+      const uint64_t link_address = link ? boost::endian::load_big_u48(link->destination.data()) : 0;
+      if (router.link_address.exchange(link_address) == link_address) continue;
+      spdlog::log(link ? spdlog::level::info : spdlog::level::warn,
+                  "{} the Ethernet address of a router: router={} device={}", link ? "resolved" : "lost",
+                  router.next_hop.address.to_string(), router.device_name);
+    }
+  }
+
+ private:
+  struct Writer {
+    FileDescriptor socket;
+    std::vector<iovec> vectors;
+    std::vector<mmsghdr> messages;
+  };
+
+  const CorePrograms& programs_;
+  std::vector<Router> routers_;
+  // Indexed by thread.
+  std::vector<Writer> writers_;
+  RouteQuery query_;
+};
+
+}  // namespace
+
+std::unique_ptr<CoreLink> open_core_link(const IpLinkConfig& config, const CorePrograms& programs,
+                                         size_t thread_count) {
+  return std::make_unique<IpLink>(config, programs, thread_count);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/prefetch.h"
+#include "gateway/daemon/core_programs.h"
+
+namespace stackbond {
+
+// Reads one thread's BPF ring buffer without a system call. libbpf's reader releases each record before it shows the
+// next, so it allows no batches.
+class RingReader {
+ public:
+  // Throws std::system_error.
+  RingReader(int ring_descriptor, uint32_t ring_size);
+
+  // Calls `handle_record(const ring_record&, ByteView packet)` for the next records. They are valid until
+  // release_batch(), which must precede the next call. Returns true if it has left some in the ring.
+  template <typename Handler>
+  bool read_batch(const Handler& handle_record) {
+    const uint64_t end_position = get_position(producer_pages_).load(std::memory_order_acquire);
+    const uint64_t batch_end_position = std::min(end_position, position_ + batch_size);
+    // The next batch loads while the caller handles this one.
+    const uint64_t prefetch_end_position = std::min(end_position, batch_end_position + batch_size);
+    prefetch_position_ = std::max(prefetch_position_, position_);
+    prefetch_memory(get_data(prefetch_position_), prefetch_end_position - prefetch_position_);
+    prefetch_position_ = prefetch_end_position;
+    while (position_ < batch_end_position) {
+      const uint8_t* header = get_data(position_);
+      const uint32_t size = reinterpret_cast<const std::atomic<uint32_t>*>(header)->load(std::memory_order_acquire);
+      if ((size & busy_bit) != 0) return false;
+      const auto& record = *reinterpret_cast<const ring_record*>(header + header_size);
+      handle_record(record, ByteView(header + header_size + sizeof record, record.size));
+      position_ += (header_size + size + 7) & ~7U;
+    }
+    return position_ < end_position;
+  }
+
+  void release_batch() { get_position(consumer_page_).store(position_); }
+
+ private:
+  // BPF_RINGBUF_BUSY_BIT and BPF_RINGBUF_HDR_SZ.
+  static constexpr uint32_t busy_bit = 1U << 31;
+  static constexpr uint32_t header_size = 8;
+  static constexpr size_t batch_size = size_t{32} << 10;
+
+  static std::atomic<uint64_t>& get_position(const MappedMemory& page) {
+    return *static_cast<std::atomic<uint64_t>*>(page.get());
+  }
+  [[nodiscard]] const uint8_t* get_data(uint64_t position) const {
+    return static_cast<const uint8_t*>(producer_pages_.get()) + page_size_ + (position & (ring_size_ - 1));
+  }
+
+  size_t page_size_;
+  uint32_t ring_size_;
+  MappedMemory consumer_page_;
+  // The producer's position, and then the ring twice, so that no record wraps.
+  MappedMemory producer_pages_;
+  uint64_t position_ = 0;
+  uint64_t prefetch_position_ = 0;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,47 @@
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <mutex>
+
+#include "gateway/daemon/core_link.h"
+#include "net/tun_device.h"
+
+namespace stackbond {
+namespace {
+
+// Exchanges packets with the host's routing table.
+class TunLink final : public CoreLink {
+ public:
+  TunLink(const std::string& device_name, const CorePrograms& programs) : programs_(programs), device_(device_name) {
+    attach_filter(device_name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::receive_tun));
+    attach_filter(device_name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::deadline_tun));
+    device_.bring_up(/*queue_length=*/1);
+    if (std::ifstream("/proc/sys/net/ipv4/conf/" + device_name + "/forwarding").get() == '0') {
+      spdlog::warn("no path probe returns until net.ipv4.ip_forward is 1: device={}", device_name);
+    }
+  }
+
+  void write_packets(size_t /*thread_index*/, std::span<CorePacket* const> packets,
+                     const WriteOptions& options) override {
+    const std::scoped_lock lock(mutex_);
+    programs_.set_deadline(0, options.deadline);
+    for (CorePacket* packet : packets) {
+      if (device_.write_packet(packet->packet)) packet->result = WriteResult::written;
+    }
+  }
+
+ private:
+  const CorePrograms& programs_;
+  TunDevice device_;
+  // The deadline filter cannot tell the writers of a TUN device apart.
+  std::mutex mutex_;
+};
+
+}  // namespace
+
+std::unique_ptr<CoreLink> open_core_link(const TunLinkConfig& config, const CorePrograms& programs,
+                                         size_t /*thread_count*/) {
+  return std::make_unique<TunLink>(config.device, programs);
+}
+
+}  // namespace stackbond
