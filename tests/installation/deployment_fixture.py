@@ -62,6 +62,12 @@ class DeploymentTest(unittest.TestCase):
         self.deploy_group(read_guide_blocks("deployment.md", "Publishing a DNS name")[0] if uses_dns else None)
         self.start_stream("site", "farm")
 
+    def follow_quick_start(self) -> None:
+        host_block, site_block = read_guide_blocks("quick-start.md")
+        self.core.run_script(host_block.replace("make package", "mkdir -p build/packages; mv *.deb build/packages"))
+        self.site.run_script(site_block)
+        self.assertEqual(self.read_bundles()["farm"]["state"], "active")
+
     def connect_site(self, site_name: str, subscriber_name: str, options: str = "") -> Host:
         """Repeats the guide's last step for a new site. `options` are those of `subscriber add`."""
         site = self.network.add_site(site_name)

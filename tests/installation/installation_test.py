@@ -11,10 +11,7 @@ LEDGER_DIRECTORY = "/var/lib/stackbond-ledger"
 
 class QuickStartTest(DeploymentTest):
     def test_site_reaches_the_host(self) -> None:
-        host_block, site_block = read_guide_blocks("quick-start.md")
-        self.core.run_script(host_block.replace("make package", "mkdir -p build/packages; mv *.deb build/packages"))
-        self.site.run_script(site_block)
-        self.assertEqual(self.read_bundles()["farm"]["state"], "active")
+        self.follow_quick_start()
         self.assertNotIn("ip_forward", self.core.read_log("stackbond-gateway"))
         self.assertEqual(self.list_open_ports(self.site, ["10.0.0.1"]), [])
         self.check_mistakes()

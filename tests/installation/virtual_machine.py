@@ -5,7 +5,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from virtual_network import COMMAND_TIMEOUT_S, Host
+from virtual_network import COMMAND_TIMEOUT_S, Host, wait_until
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 # The emulator and the kernel's console, by Debian architecture.
@@ -14,7 +14,8 @@ MACHINES = {"amd64": ("qemu-system-x86_64 -cpu max", "ttyS0"),
             "armhf": ("qemu-system-arm -machine virt,highmem=off -cpu cortex-a7", "ttyAMA0")}
 BOOT_MODULES = "virtio_pci virtio_net 9pnet_virtio 9p"
 
-# The root directory has only BusyBox. The host's files, and the other kernel modules, are in /host.
+# The root directory has only BusyBox. The host's files, and the other kernel modules, are in /host. The kernel's command
+# line sets `system`.
 INIT_SCRIPT = """#!/bin/busybox sh
 /bin/busybox mkdir -p /sbin /usr/bin /usr/sbin /etc /proc /sys /host /root /lib
 /bin/busybox --install -s
@@ -22,37 +23,44 @@ for module in $(cat /modules/order); do insmod /modules/$module; done
 mount -t 9p -o msize=262144,cache=mmap host /host
 mount --bind /host/root /root
 ln -s /host/mnt/lib/modules /lib/modules
-mount -t tmpfs run /host/run
 for root in / /host/; do
   mount -t proc proc ${root}proc; mount -t sysfs sys ${root}sys; mount -t devtmpfs dev ${root}dev
 done
 modprobe tun
 chmod 666 /dev/net/tun
 stty -echo
-echo exit_status=0
-while read -r command; do $command </dev/null >/root/stdout 2>/root/stderr; echo exit_status=$?; done
+run_commands() {
+  echo exit_status=0
+  while read -r command; do $command </dev/null >/root/stdout 2>/root/stderr; echo exit_status=$?; done
+}
+[ "$system" = debian ] || run_commands
+run_commands </dev/console &
+mount -t tmpfs run /host/run
+exec chroot /host /lib/systemd/systemd --unit=basic.target --show-status=no
 """
 
 
 class VirtualMachine(Host):
     """Takes over the interfaces, addresses and default routes of `host`.
 
-    With `uses_host_files`, scripts run in the host's Debian system. Otherwise they run in a BusyBox root.
+    `system` is "debian" for the host's files with a real systemd, or "busybox" for a root that has only BusyBox.
     """
 
-    def __init__(self, host: Host, architecture: str, uses_host_files: bool, memory_mib: int) -> None:
+    def __init__(self, host: Host, architecture: str, system: str, memory_mib: int) -> None:
         self.name, self.home, self.process = host.name, host.home, host.process
-        self.shell = "chroot /host env PATH=/usr/local/bin:/usr/sbin:/usr/bin bash" if uses_host_files else "sh"
-        create_initial_ramdisk(host, BUILD_DIRECTORY / f"guest-{architecture}")
+        self.shell = "chroot /host env PATH=/usr/sbin:/usr/bin bash" if system == "debian" else "sh"
+        prepare_guest_files(host, BUILD_DIRECTORY / f"guest-{architecture}")
         emulator, console = MACHINES[architecture]
         interface_options, network_script = move_interfaces_to_taps(host)
         command = host.make_command(f"""
             exec {emulator} -m {memory_mib} -smp 2 -nodefaults -nographic -serial stdio -no-reboot \
-              -kernel kernel -initrd ramdisk.cpio -append 'console={console} loglevel=1 panic=-1' \
-              -virtfs local,path=/,mount_tag=host,security_model=passthrough,multidevs=remap {interface_options}""")
+              -kernel kernel -initrd ramdisk.cpio -append 'console={console} loglevel=1 panic=-1 system={system}' \
+              -virtfs local,path=/run/guest,mount_tag=host,security_model=passthrough,multidevs=remap {interface_options}""")
         self.emulator = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.read_exit_status()
         self.run_script(network_script)
+        if system == "debian":
+            wait_until("systemd has started", lambda: self.try_script("systemctl start basic.target").returncode == 0)
 
     def stop_host(self) -> None:
         super().stop_host()
@@ -67,7 +75,8 @@ class VirtualMachine(Host):
             for line in self.emulator.stdout:
                 if "exit_status=" in line:
                     return int(line.rpartition("=")[2])
-                print(line, end="")
+                if "/root/script" not in line:
+                    print(line, end="")
         finally:
             timeout.cancel()
         raise AssertionError(f"the virtual machine {self.name} has ended")
@@ -80,10 +89,18 @@ class VirtualMachine(Host):
                                            (self.home / "stderr").read_text())
 
 
-def create_initial_ramdisk(host: Host, guest_directory: Path) -> None:
+def prepare_guest_files(host: Host, guest_directory: Path) -> None:
     (host.home / "init").write_text(INIT_SCRIPT)
     host.run_script(f"""
         mount --bind {guest_directory} /mnt
+        # The guest can change only the directories that belong to this test host.
+        mkdir -p /run/guest/{{dev,etc,mnt,proc,root,run,sys,tmp,usr,var}}
+        for path in etc mnt root usr var; do mount --rbind /$path /run/guest/$path; done
+        cp --no-dereference /bin /lib /lib64 /sbin /run/guest/
+        : > /etc/fstab
+        hostname > /etc/hostname
+        rm -rf /usr/lib/modules /etc/systemd/system/*.wants
+        ln -s /mnt/lib/modules /usr/lib/modules
         release=$(ls -v /mnt/lib/modules | tail -n 1)
         ln -s "/mnt/boot/vmlinuz-$release" kernel
         [ -e "/mnt/lib/modules/$release/modules.dep" ] || depmod --basedir /mnt "$release"

@@ -21,8 +21,10 @@ procd_close_instance() { $command >stackbond-agent.log 2>&1 & }
 
 
 class VirtualMachineTest(DeploymentTest):
-    def boot_machine(self, name: str, architecture: str, uses_host_files: bool, memory_mib: int) -> Host:
-        self.hosts[name] = VirtualMachine(self.hosts[name], architecture, uses_host_files, memory_mib)
+    def boot_machine(self, name: str, architecture: str, system: str, memory_mib: int) -> Host:
+        machine = self.hosts[name] = VirtualMachine(self.hosts[name], architecture, system, memory_mib)
+        if system == "debian":
+            self.addCleanup(machine.try_script, "journalctl --unit 'stackbond-*' --unit bird > journal.log")
         print(self.hosts[name].run_script("uname -a"), end="")
         return self.hosts[name]
 
@@ -48,7 +50,7 @@ class StaticAgentTest(VirtualMachineTest):
         self.internet.run_script("dnsmasq --no-resolv --host-record=bond.example.net,192.0.2.1,2001:db8::1")
         self.start_web_server()
         shutil.copy(self.network.package_directory / f"stackbond-agent-{architecture}.tar.gz", self.site.home)
-        self.site = self.boot_machine("site", architecture, uses_host_files=False, memory_mib=128)
+        self.site = self.boot_machine("site", architecture, "busybox", memory_mib=128)
         self.site.run_script("""echo nameserver 172.16.2.1 > /etc/resolv.conf
                                 sed -i s/192.0.2.1/bond.example.net/ stackbond-files/agent.toml""")
         block, = read_guide_blocks("site-router.md", "Small routers")
@@ -87,12 +89,33 @@ class DebianKernelTest(VirtualMachineTest):
         self.check_service(bundles)
         self.check_transfers(self.site)
 
+    def test_quick_start_under_systemd(self) -> None:
+        self.core = self.boot_machine("core-1", "amd64", "debian", memory_mib=2048)
+        self.follow_quick_start()
+        self.core.run_script("""systemctl start stackbond-backup stackbond-web
+                                curl --fail --retry 30 --retry-delay 1 --retry-connrefused http://127.0.0.1:4706/""")
+        restart_counts = self.core.run_script("systemctl show --value --property NRestarts 'stackbond-*.service'")
+        self.assertEqual(set(restart_counts.split()), {"0"})
+
+    def test_plain_ip_port_under_systemd(self) -> None:
+        self.deploy_group()
+        self.network.add_core_host("core-4")
+        self.boot_machine("core-4", "amd64", "debian", memory_mib=2048)
+        self.run_blocks(read_guide_blocks("operations.md", "Adding a host"))
+        wait_until("the new gateway is ready",
+                   lambda: [row["state"] for row in self.run_ctl("show gateways")["gateways"]] == ["ready"] * 4)
+        for name in CORE_NAMES:
+            self.run_ctl(f"drain {name}-gateway")
+        self.assertEqual(self.get_holder_name("farm"), "core-4")
+        self.start_web_server()
+        self.check_transfers(self.site)
+
     def test_geneve_router(self) -> None:
         self.network.route_through(["router-2"])
         for name in *CORE_NAMES, "router-2":
             self.hosts[name].run_script("ip link set eth0 mtu 1556")
             self.hosts["switch"].run_script(f"ip link set {name} mtu 1556")
-        self.boot_machine("router-2", "amd64", uses_host_files=True, memory_mib=512)
+        self.boot_machine("router-2", "amd64", "debian", memory_mib=512)
         plan_block, tunnel_block = read_guide_blocks("routing.md", "Geneve")
         copy_block, router_block = (re.sub(".*router-1:.*\n|router-1, ", "", block)
                                     for block in read_guide_blocks("deployment.md", "4"))
