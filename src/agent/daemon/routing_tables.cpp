@@ -54,8 +54,9 @@ int append_route(const nlmsghdr* message, void* output) {
   return MNL_CB_OK;
 }
 
-// A cellular modem's gateway is often outside the prefix of its address.
-uint8_t get_hop_flags(const KernelHop& hop) { return hop.gateway && hop.gateway->is_ipv4() ? RTNH_F_ONLINK : 0; }
+// A cellular modem's gateway is often outside the prefix of its address. Without the flag, Linux would also look for an
+// IPv6 gateway in the uplink's own table, and fail at its throw route.
+uint8_t get_hop_flags(const KernelHop& hop) { return hop.gateway ? RTNH_F_ONLINK : 0; }
 
 void add_next_hops(const std::vector<KernelHop>& hops, NetlinkRequest& request) {
   nlmsghdr* message = request.get_message();
