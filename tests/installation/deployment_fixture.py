@@ -64,7 +64,8 @@ class DeploymentTest(unittest.TestCase):
 
     def follow_quick_start(self) -> None:
         host_block, site_block = read_guide_blocks("quick-start.md")
-        self.core.run_script(host_block.replace("make package", "mkdir -p build/packages; mv *.deb build/packages"))
+        self.core.run_script("mkdir -p build/packages; mv *.deb build/packages")
+        self.core.run_script(host_block.replace("make package", ""))
         self.site.run_script(site_block)
         self.assertEqual(self.read_bundles()["farm"]["state"], "active")
 

@@ -39,6 +39,7 @@ class AnycastGuideTest(DeploymentTest):
         wait_until("both channels are up", lambda: self.read_agent_status()["state"] == "connected")
         ipv4_address, ipv6_address = self.list_addresses("farm")
         self.assertEqual(self.read_agent_status()["addresses"], [f"{ipv4_address}/32", f"{ipv6_address}/128"])
+        self.assertNotIn(" error: ", self.site.read_log("stackbond-agent"))
         self.check_installed_files()
 
         self.wait_for_standbys()

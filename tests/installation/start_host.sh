@@ -16,13 +16,15 @@ for path in /run /dev/net /var/lib/apt/lists; do mount -t tmpfs -o mode=755 empt
 mknod --mode=666 /dev/net/tun c 10 200
 rm -rf /var/lib/man-db/auto-update /etc/stackbond /var/lib/stackbond-*
 install "$(dirname "$0")/fake_systemctl.py" /usr/local/bin/systemctl
-cat >/usr/local/bin/scp <<END
+cat >/usr/local/bin/scp <<'END'
 #!/bin/sh
 # Only the form "scp [-r] SOURCE HOST:PATH".
-[ "\$1" != -r ] || shift
-exec cp -r "\$1" "$directory/\${2%%:*}/\${2#*:}"
+[ "$1" != -r ] || shift
+exec cp -r "$1" "/var/test-hosts/${2%%:*}/${2#*:}"
 END
 chmod +x /usr/local/bin/scp
+mkdir /var/test-hosts
+mount --bind "$directory" /var/test-hosts
 mount --bind "$directory/$name" /root
 hostname "$name"
 ip link set lo up

@@ -1,6 +1,7 @@
 """Runs a test host on Debian's kernel under QEMU. tools/create_sysroot.sh unpacks the kernel and BusyBox."""
 
 import json
+import re
 import subprocess
 import threading
 from pathlib import Path
@@ -14,8 +15,8 @@ MACHINES = {"amd64": ("qemu-system-x86_64 -cpu max", "ttyS0"),
             "armhf": ("qemu-system-arm -machine virt,highmem=off -cpu cortex-a7", "ttyAMA0")}
 BOOT_MODULES = "virtio_pci virtio_net 9pnet_virtio 9p"
 
-# The root directory has only BusyBox. The host's files, and the other kernel modules, are in /host. The kernel's command
-# line sets `system`.
+# The root directory has only BusyBox. The host's files, and the other kernel modules, are in /host. The kernel's
+# command line sets `system`.
 INIT_SCRIPT = """#!/bin/busybox sh
 /bin/busybox mkdir -p /sbin /usr/bin /usr/sbin /etc /proc /sys /host /root /lib
 /bin/busybox --install -s
@@ -27,8 +28,8 @@ for root in / /host/; do
   mount -t proc proc ${root}proc; mount -t sysfs sys ${root}sys; mount -t devtmpfs dev ${root}dev
 done
 modprobe tun
-chmod 666 /dev/net/tun
 stty -echo
+export PATH=/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin
 run_commands() {
   echo exit_status=0
   while read -r command; do $command </dev/null >/root/stdout 2>/root/stderr; echo exit_status=$?; done
@@ -48,28 +49,32 @@ class VirtualMachine(Host):
 
     def __init__(self, host: Host, architecture: str, system: str, memory_mib: int) -> None:
         self.name, self.home, self.process = host.name, host.home, host.process
-        self.shell = "chroot /host env PATH=/usr/sbin:/usr/bin bash" if system == "debian" else "sh"
+        self.host = host
+        self.shell = "chroot /host bash" if system == "debian" else "sh"
         prepare_guest_files(host, BUILD_DIRECTORY / f"guest-{architecture}")
         emulator, console = MACHINES[architecture]
         interface_options, network_script = move_interfaces_to_taps(host)
         command = host.make_command(f"""
             exec {emulator} -m {memory_mib} -smp 2 -nodefaults -nographic -serial stdio -no-reboot \
-              -kernel kernel -initrd ramdisk.cpio -append 'console={console} loglevel=1 panic=-1 system={system}' \
-              -virtfs local,path=/run/guest,mount_tag=host,security_model=passthrough,multidevs=remap {interface_options}""")
+              -pidfile emulator.pid -kernel kernel -initrd ramdisk.cpio \
+              -append 'console={console} loglevel=1 panic=-1 system={system}' \
+              -virtfs local,path=/run/guest,mount_tag=host,security_model=passthrough,multidevs=remap \
+              {interface_options}""")
         self.emulator = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.read_exit_status()
         self.run_script(network_script)
         if system == "debian":
             wait_until("systemd has started", lambda: self.try_script("systemctl start basic.target").returncode == 0)
+            # udev does this on a real host.
+            self.run_script("chmod a+rX /dev/net; chmod 666 /dev/net/tun")
 
     def stop_host(self) -> None:
         super().stop_host()
         self.emulator.communicate()
 
     def read_exit_status(self) -> int:
-        assert self.emulator.stdout and self.process.stdin
-        # Closing the host's input ends all its processes.
-        timeout = threading.Timer(COMMAND_TIMEOUT_S, self.process.stdin.close)
+        assert self.emulator.stdout
+        timeout = threading.Timer(COMMAND_TIMEOUT_S, self.host.run_script, ["kill $(cat emulator.pid)"])
         timeout.start()
         try:
             for line in self.emulator.stdout:
@@ -82,6 +87,10 @@ class VirtualMachine(Host):
         raise AssertionError(f"the virtual machine {self.name} has ended")
 
     def try_script(self, script: str) -> subprocess.CompletedProcess[str]:
+        # The guest shares the host's files, and apt-get takes minutes under emulation.
+        for line in re.findall(r"^apt-get .*", script, re.MULTILINE):
+            self.host.run_script(line)
+            script = script.replace(line, "systemctl daemon-reload")
         (self.home / "script").write_text(f"set -euo pipefail\ncd /root\n{script}\n")
         print(self.shell, "/root/script", file=self.emulator.stdin, flush=True)
         exit_status = self.read_exit_status()
@@ -99,7 +108,7 @@ def prepare_guest_files(host: Host, guest_directory: Path) -> None:
         cp --no-dereference /bin /lib /lib64 /sbin /run/guest/
         : > /etc/fstab
         hostname > /etc/hostname
-        rm -rf /usr/lib/modules /etc/systemd/system/*.wants
+        rm -rf /usr/local/bin/systemctl /usr/lib/modules /etc/systemd/system/*.wants
         ln -s /mnt/lib/modules /usr/lib/modules
         release=$(ls -v /mnt/lib/modules | tail -n 1)
         ln -s "/mnt/boot/vmlinuz-$release" kernel
