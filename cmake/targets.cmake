@@ -101,3 +101,22 @@ function(stackbond_use_huge_page_allocator target)
   target_sources(${target} PRIVATE ${source})
   target_link_libraries(${target} PRIVATE PkgConfig::jemalloc)
 endfunction()
+
+# Compiles NAME.bpf.c, which depends on the headers that follow, into NAME.skel.h for the sources of `target`. That
+# header embeds the programs as NAME_bpf. `gen object` removes their DWARF sections.
+function(stackbond_embed_bpf_program target name)
+  find_program(BPF_COMPILER NAMES clang-14 clang REQUIRED)
+  find_program(BPFTOOL bpftool PATHS /usr/sbin REQUIRED)
+  set(skeleton ${PROJECT_BINARY_DIR}/generated/${name}.skel.h)
+  add_custom_command(
+    OUTPUT ${skeleton}
+    COMMAND ${BPF_COMPILER} -target bpf -mcpu=v2 -O2 -g -Wall -Werror -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=
+            -I${PROJECT_SOURCE_DIR}/src -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
+            -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.c -o debug.bpf.o
+    COMMAND ${BPFTOOL} gen object ${name}.bpf.o debug.bpf.o
+    COMMAND ${BPFTOOL} gen skeleton ${name}.bpf.o name ${name}_bpf > ${skeleton}
+    DEPENDS ${name}.bpf.c ${ARGN})
+  add_custom_target(${name}_skeleton DEPENDS ${skeleton})
+  add_dependencies(generated_headers ${name}_skeleton)
+  add_dependencies(${target} ${name}_skeleton)
+endfunction()

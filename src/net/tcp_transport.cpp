@@ -8,6 +8,7 @@
 
 #include "net/native_address.h"
 #include "net/socket_calls.h"
+#include "net/tcp_timer_options.h"
 
 namespace stackbond {
 namespace {
@@ -17,6 +18,10 @@ constexpr size_t read_size = size_t{64} << 10;
 constexpr int max_read_count = 4;
 constexpr int max_accept_count = 16;
 constexpr size_t max_staged_size = size_t{64} << 10;
+// With the kernel's 200 ms, a fabric that loses a few percent stalls a trunk most of the time. An acknowledgement must
+// be delayed for less than the timeout, and each value must span two ticks of a kernel with 250 Hz.
+constexpr int delayed_ack_max_microseconds = 8000;
+constexpr int rto_min_microseconds = 12000;
 
 // Keepalives only reclaim the descriptors of vanished peers. The protocols detect failures much sooner.
 void set_stream_options(int descriptor) {
@@ -24,6 +29,11 @@ void set_stream_options(int descriptor) {
   set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1, "SO_KEEPALIVE");
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 30, "TCP_KEEPIDLE");
   set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 5, "TCP_KEEPINTVL");
+  // The first timeouts of a stream with few segments in flight do not back off.
+  set_socket_option(descriptor, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1, "TCP_THIN_LINEAR_TIMEOUTS");
+  // A kernel before 6.15 refuses these two without a TcpTimerBackport.
+  setsockopt(descriptor, IPPROTO_TCP, tcp_delayed_ack_max_option, &delayed_ack_max_microseconds, sizeof(int));
+  setsockopt(descriptor, IPPROTO_TCP, tcp_rto_min_option, &rto_min_microseconds, sizeof(int));
   // BBR paces with a timer per segment and halts the stream for 200 ms every 10 s. Without CUBIC the default stays.
   constexpr std::string_view algorithm = "cubic";
   setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());

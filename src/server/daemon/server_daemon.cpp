@@ -5,6 +5,7 @@
 #include <sys/signalfd.h>
 
 #include "ledger/etcd/etcd_store.h"
+#include "net/backport/tcp_timer_backport.h"
 #include "net/group_key_watcher.h"
 #include "net/route_announcer.h"
 #include "net/service_notifier.h"
@@ -151,6 +152,7 @@ class ServerDaemon {
 
 void run_server(ServerConfig config, int termination_descriptor) {
   const GroupKeyWatcher key_watcher(config.group_key_path, config.options.group_key);
+  const TcpTimerBackport tcp_timers;
   ServerDaemon daemon(config);
   const MonitoringService monitoring(config.file.value(), daemon.get_limit_reloader().describe_process());
   spdlog::info("{} (id {}) runs with workers = {}", config.options.name, to_underlying(config.options.server_id),
