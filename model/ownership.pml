@@ -1,4 +1,4 @@
-/* Bid, commit, fence, planned moves and session replacement for one bundle.
+/* Bid, commit, fence, moves after a stall, planned moves and session replacement for one bundle.
  *
  * No step reads a clock, and any process may stop for any time between two steps. That covers paused owners, paused
  * coordinators and delayed messages. Each WITHOUT_* macro removes one mechanism, and Spin must then find a violation.
@@ -27,16 +27,14 @@ typedef BundleRecord {
 BundleRecord ledger;
 byte evicted_incarnations;
 
-/* Each coordinator's award in progress: the epoch to commit, or 0, and whether the record still has the revision that
- * the coordinator read. */
+/* Each coordinator's award in progress: the epoch to commit, or 0. */
 byte award_epochs[COORDINATOR_COUNT];
-bool is_award_current[COORDINATOR_COUNT];
-bool has_moved;
-
-inline advance_revision() {
-  is_award_current[0] = false;
-  is_award_current[1] = false
-}
+#ifdef WITHOUT_MOVE_REVISION
+bool is_unconditional[COORDINATOR_COUNT];
+#define is_award_current(index) (is_unconditional[index] || award_epochs[index] == ledger.epoch + 1)
+#else
+#define is_award_current(index) (award_epochs[index] == ledger.epoch + 1)
+#endif
 
 /* The gateway. */
 byte fence_epoch;
@@ -84,13 +82,13 @@ inline replace_session(new_session) {
   ledger.pending_sessions = 0
 }
 
-/* The outcome of bidding is arbitrary here: any server may win, and both coordinators may award at once. */
+/* The outcome of bidding is arbitrary here: any server may win, and both coordinators may award at once. A stall may be
+ * reported at any time, rightly or wrongly, so an award does not require that the owner was evicted. */
 proctype coordinator(byte index) {
 end:
   do
-  :: d_step { award_epochs[index] == 0 && (ledger.owner == 0 || is_evicted(ledger.owner)) && ledger.epoch < MAX_EPOCH ->
-       award_epochs[index] = ledger.epoch + 1;
-       is_award_current[index] = true }
+  :: d_step { award_epochs[index] == 0 && ledger.epoch < MAX_EPOCH ->
+       award_epochs[index] = ledger.epoch + 1 }
   /* An owner accepts a pending session before it commits it, so the session can be lost. */
   :: d_step { index == 0 && ledger.pending_sessions != 0 -> ledger.pending_sessions = 0 }
   od
@@ -112,22 +110,22 @@ inline drop_bundle() {
   position = UNKNOWN_POSITION
 }
 
+/* The winner of a stall or a planned move repeats a failed compare-and-swap while the record has the awarded epoch. This
+ * step stands for the last attempt, and allows it to every winner. */
 inline commit_award(coordinator_index) {
   if
 #ifdef WITHOUT_COMPARE_AND_SWAP
   :: !is_evicted(incarnation) ->
 #else
-  :: !is_evicted(incarnation) && is_award_current[coordinator_index] ->
+  :: !is_evicted(incarnation) && is_award_current(coordinator_index) ->
 #endif
-     advance_revision();
      ledger.epoch = award_epochs[coordinator_index];
      ledger.owner = incarnation
   :: else
   fi;
   /* The result may be lost, so the server learns the outcome from a later read. */
   attempted_epoch = award_epochs[coordinator_index];
-  award_epochs[coordinator_index] = 0;
-  is_award_current[coordinator_index] = false
+  award_epochs[coordinator_index] = 0
 }
 
 inline claim_bundle() {
@@ -178,7 +176,6 @@ end:
   :: atomic { ledger.owner == incarnation && epoch == ledger.epoch && epoch < MAX_EPOCH &&
               session_count < MAX_SESSION_COUNT ->
        session_count++;
-       advance_revision();
 #ifdef WITHOUT_PENDING_SESSION
        replace_session(session_count);
        ledger.epoch++;
@@ -200,7 +197,6 @@ end:
        :: (ledger.pending_sessions & confirmed_sessions & to_bit(1)) != 0 -> replace_session(1)
        :: (ledger.pending_sessions & confirmed_sessions & to_bit(2)) != 0 -> replace_session(2)
        fi;
-       advance_revision();
        ledger.epoch++;
        install_epoch() }
 
@@ -226,17 +222,16 @@ end:
        fi;
        position++ }
 
-  /* A planned move: the owner awards the bundle from the record that it has installed, which may be stale. It keeps
-   * forwarding until it is fenced. Its award takes the slot of a coordinator. */
-  :: d_step { is_claimed && !has_moved && award_epochs[0] == 0 && epoch < MAX_EPOCH ->
-       has_moved = true;
-       award_epochs[0] = epoch + 1;
+  /* The award of a planned move comes from the record that the owner has installed, so it equals a coordinator's award
+   * that was delayed. The owner keeps forwarding until it is fenced. */
 #ifdef WITHOUT_MOVE_REVISION
-       is_award_current[0] = true
-#else
-       is_award_current[0] = (ledger.epoch == epoch)
+  :: d_step { is_claimed && award_epochs[0] == 0 && epoch < MAX_EPOCH ->
+       award_epochs[0] = epoch + 1;
+       is_unconditional[0] = true }
 #endif
-     }
+
+  /* A coordinator tells a stalled owner that it was replaced. */
+  :: d_step { epoch != 0 && ledger.epoch > epoch && ledger.owner != incarnation -> drop_bundle() }
 
   /* The failure detector may evict a healthy server. */
   :: d_step { ledger.owner == incarnation && !is_evicted(incarnation) ->

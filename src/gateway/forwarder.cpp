@@ -65,7 +65,7 @@ bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, B
   if (message.empty()) trunk.heartbeat_time = now;
   if (message.empty() || now >= trunk.answer_time + max_answer_interval) {
     trunk.answer_time = now;
-    stream.send_message({});
+    stream.send_message(message.empty() ? Bytes() : trunk::encode_signal({trunk::SignalKind::progress}));
   }
   if (const auto signal = trunk::parse_signal(message)) {
     dispatch_signal(trunk, *signal);

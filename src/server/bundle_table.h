@@ -38,6 +38,7 @@ class BundleTable {
   [[nodiscard]] bool has_due_bundles() const { return !bundles_to_poll_.empty(); }
 
   [[nodiscard]] std::vector<GatewayId> get_reachable_gateways() const;
+  [[nodiscard]] std::vector<GatewayId> get_late_gateways() const { return trunks_.list_late_shards(); }
 
  private:
   struct Entry {

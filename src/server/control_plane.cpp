@@ -253,7 +253,7 @@ class ControlPlane::Impl {
   void handle_event(uint16_t worker_index, WorkerStatus status) {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
     ownership_.set_reachable_gateways(health_.get_reachable_gateways());
-    trunks_.handle_status(health_.get_reachable_gateways(), health_.is_overloaded());
+    trunks_.handle_status(health_.list_working_gateways(), health_.is_overloaded());
   }
 
   void handle_event(uint16_t /*worker_index*/, const SiteRequestReceived& event) {

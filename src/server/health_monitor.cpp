@@ -22,6 +22,14 @@ void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus sta
   }
 }
 
+std::set<GatewayId> HealthMonitor::list_working_gateways() const {
+  std::set<GatewayId> gateway_ids = reachable_gateways_;
+  for (const WorkerState& worker : workers_) {
+    for (const GatewayId gateway_id : worker.status.late_gateways) gateway_ids.erase(gateway_id);
+  }
+  return gateway_ids;
+}
+
 bool HealthMonitor::is_overloaded() const {
   return std::ranges::any_of(
       workers_, [](const WorkerState& worker) { return worker.status.cpu_utilization >= overload_cpu_utilization; });

@@ -20,6 +20,8 @@ class HealthMonitor {
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   // Returns the gateways that every worker reaches.
   [[nodiscard]] const std::set<GatewayId>& get_reachable_gateways() const { return reachable_gateways_; }
+  // Returns those of them to which no trunk is late.
+  [[nodiscard]] std::set<GatewayId> list_working_gateways() const;
   // Returns the highest CPU or buffer utilization of any worker, from 0 to 1.
   [[nodiscard]] double get_utilization() const;
   // Returns whether a worker is short of CPU time.

@@ -25,9 +25,13 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
   is_handling_data_ = true;
   const bool is_valid = stream_.handle_data(data, [&](ByteView message) {
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
+    if (signal && signal->kind == trunk::SignalKind::progress) {
+      if (is_established_) silent_tick_count_ = 0;
+      return true;
+    }
     if (message.empty() || (signal && signal->kind == trunk::SignalKind::padding)) {
       is_established_ = is_established_ || signal.has_value();
-      is_heartbeat_answered_ = true;
+      unanswered_tick_count_ = 0;
       if (is_established_) silent_tick_count_ = 0;
       return true;
     }
@@ -45,7 +49,7 @@ bool TrunkConnection::handle_tick(TimePoint now) {
       now - last_receive_time_ > max_silence) {
     return false;
   }
-  if (is_established_ && std::exchange(is_heartbeat_answered_, false)) stream_.send_message({});
+  if (is_established_ && unanswered_tick_count_++ == 0) stream_.send_message({});
   return true;
 }
 

@@ -20,7 +20,8 @@ class TrunkConnection {
   TrunkConnection(const SocketAddress& address, const GroupKeyring& group_key, StreamTransport& transport,
                   RandomSource& random, TimePoint now);
 
-  // Passes on every message but heartbeats and padding. These two return false if the connection must be closed.
+  // Passes on every message but those about the connection itself. These two return false if the connection must be
+  // closed.
   bool handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message);
   bool handle_tick(TimePoint now);
 
@@ -39,6 +40,8 @@ class TrunkConnection {
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] bool is_handling_data() const { return is_handling_data_; }
   [[nodiscard]] bool is_reachable() const { return silent_tick_count_ <= unreachable_tick_count; }
+  // Returns whether a heartbeat waits for too long, although records may still trickle.
+  [[nodiscard]] bool is_late() const { return unanswered_tick_count_ > unreachable_tick_count; }
   // As of the latest take_flush_request().
   [[nodiscard]] size_t get_backlog_size() const { return backlog_size_; }
 
@@ -46,7 +49,8 @@ class TrunkConnection {
   bool is_handling_data_ = false;
   bool is_established_ = false;
   bool has_requested_flush_ = false;
-  bool is_heartbeat_answered_ = true;
+  // Since the latest answer to a heartbeat.
+  int unanswered_tick_count_ = 0;
   int silent_tick_count_ = 0;
   size_t backlog_size_ = 0;
   SocketAddress address_;

@@ -7,9 +7,9 @@
 namespace stackbond {
 namespace {
 
-// A trunk is unreachable only after progress_timeout.
+// A trunk counts as late only after progress_timeout.
 constexpr Duration max_stalled_time = timing::stall_timeout - timing::progress_timeout;
-// A trunk that is unreachable for less than a fifth of the time never counts as stalled.
+// A trunk that is late for less than a fifth of the time never counts as stalled.
 constexpr int stalled_time_decay_divisor = 4;
 // The control path may lose as much as the trunk does.
 constexpr Duration owner_report_interval = 2 * timing::heartbeat_interval;
@@ -20,7 +20,7 @@ static_assert(timing::progress_timeout + timing::heartbeat_interval < max_stalle
 
 }  // namespace
 
-void TrunkMonitor::handle_status(const std::set<GatewayId>& reachable_ids, bool is_overloaded) {
+void TrunkMonitor::handle_status(const std::set<GatewayId>& working_ids, bool is_overloaded) {
   const TimePoint now = context_.now;
   // A pause of this server does not count.
   const Duration elapsed = std::min(now - std::exchange(last_status_time_, now), 2 * timing::heartbeat_interval);
@@ -29,11 +29,11 @@ void TrunkMonitor::handle_status(const std::set<GatewayId>& reachable_ids, bool 
   std::set<GatewayId> stalled_ids;
   for (const auto& [gateway_id, address] : directory_.get_gateways()) {
     Trunk& trunk = trunks_[gateway_id];
-    const bool is_reachable = reachable_ids.contains(gateway_id);
-    const Duration change = is_reachable ? -elapsed / stalled_time_decay_divisor : elapsed;
+    const bool is_working = working_ids.contains(gateway_id);
+    const Duration change = is_working ? -elapsed / stalled_time_decay_divisor : elapsed;
     trunk.stalled_time = std::clamp(trunk.stalled_time + change, Duration::zero(), limit);
-    if (is_reachable) continue;
-    trunk.last_unreachable_time = now;
+    if (is_working) continue;
+    trunk.last_failure_time = now;
     if (trunk.stalled_time == limit && now - trunk.peer_report_time < timing::progress_timeout)
       stalled_ids.insert(gateway_id);
   }
@@ -50,7 +50,7 @@ void TrunkMonitor::handle_peer_heartbeat(const control::HeartbeatResponse& respo
 
 bool TrunkMonitor::is_steady(GatewayId gateway_id) const {
   const auto entry = trunks_.find(gateway_id);
-  return entry != trunks_.end() && context_.now - entry->second.last_unreachable_time >= timing::stall_timeout;
+  return entry != trunks_.end() && context_.now - entry->second.last_failure_time >= timing::stall_timeout;
 }
 
 // The first report of a bundle goes to one coordinator, and its repeats go to both, also through other servers.

@@ -18,18 +18,18 @@ class TrunkMonitor {
       : context_(context), directory_(directory), cache_(cache), messenger_(messenger), ownership_(ownership) {}
 
   // Call it with each status report of a worker.
-  void handle_status(const std::set<GatewayId>& reachable_ids, bool is_overloaded);
+  void handle_status(const std::set<GatewayId>& working_ids, bool is_overloaded);
   void handle_peer_heartbeat(const control::HeartbeatResponse& response);
-  // Returns whether the gateway has been reachable for the whole stall timeout. That is longer than the spread of the
+  // Returns whether the trunk has worked for the whole stall timeout. That is longer than the spread of the
   // times at which the servers reconnect to a gateway that has returned.
   [[nodiscard]] bool is_steady(GatewayId gateway_id) const;
 
  private:
   struct Trunk {
-    // Grows while the gateway is unreachable and shrinks more slowly otherwise, so that a trunk with only brief
+    // Grows while the trunk is late or down and shrinks more slowly otherwise, so that a trunk with only brief
     // progress counts as stalled too.
     Duration stalled_time{};
-    TimePoint last_unreachable_time = distant_past;
+    TimePoint last_failure_time = distant_past;
     // When a peer last reported the gateway as steady.
     TimePoint peer_report_time = distant_past;
   };

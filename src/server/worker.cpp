@@ -261,6 +261,7 @@ class Worker::Impl {
     next_status_time_ = now + status_interval;
     ingress_.expire_slots(now);
     status_.reachable_gateways = bundles_.get_reachable_gateways();
+    status_.late_gateways = bundles_.get_late_gateways();
     status_.buffer_bytes = pool_.get_used_bytes();
     status_.peak_buffer_bytes = pool_.get_peak_bytes();
     status_.channel_count = ingress_.size();

@@ -2,7 +2,7 @@
 
 // The records of a trunk between a worker and a gateway thread. A SecureStream message is a series of records, each an
 // 8-bit type followed by its fields. A message that starts with signal_type is one Signal. An empty message is a
-// heartbeat. The gateway sends one only when it has read from the worker, so it proves progress in both directions.
+// heartbeat. The gateway answers each one of the worker, which thereby measures the trunk's round trip.
 
 #include <variant>
 
@@ -29,7 +29,8 @@ enum class Token : uint64_t {};
 // close    From either side: the attachment and its terms have ended.
 // padding  The first message of the owner, which the gateway repeats. It fills a jumbo frame, so that no shard opens
 //          over a path that drops large packets.
-STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding);
+// progress From the gateway: the owner's records arrive, while its heartbeat waits behind them.
+STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding, progress);
 
 struct Signal {
   SignalKind kind{};

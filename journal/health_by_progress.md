@@ -1,0 +1,62 @@
+# Health by progress
+
+## Problem
+
+A server with a filtered port or an MTU mismatch answered its heartbeats, so its bundles stalled for as long as the fault
+lasted. The one rule that did look at a data path, resignation after 550 ms without the gateway, failed both ways. It
+missed a trunk that was blocked only outbound, because arriving packets counted as progress. And TCP's second
+retransmission comes after 600 ms, so 5% loss on the fabric caused 1,029 owner changes in 11 s. Figures below are
+simulated unless they say otherwise.
+
+## Who reports
+
+| Option | Result |
+|---|---|
+| A detector per fault: padded heartbeats, tunnel echoes | Not built. Each covers one path, and none covers the site's side of the router. |
+| The agent's existing resumption request, sent earlier | Not built. It costs public-key operations in exactly the moments of overload, can be replayed, and cannot tell a dead owner from a site that only sends. After a regional outage it races with the first probes. |
+| The site alone, with the owner falling silent when its trunk stalls | Measured by accident, when an owner's report could not reach either coordinator: 2.65 s, because the two timeouts add up. |
+| The site for its channels and the owner for its trunk, into one auction | Chosen: 1.15 s at worst over nine partial failures of `partial_server_failures.toml`. |
+
+A stall report is a MAC under the session secret, which the coordinator has in its record. The reply gives three things
+at once: a challenge against replays, the proof that the site's channels work in both directions, and a place for the
+refusal that an orphan never got before.
+
+The owner no longer resigns. A resignation is a ledger write by the server whose network is in doubt, and gives up the
+bundle before anybody has a slot for it. A report costs nothing if no move follows.
+
+## Wrong guesses
+
+- **The first report after 250 ms.** A geostationary site whose owner could not send directly was moved just before its
+  relayed probe was answered: a median stall of 2.47 s against under 2 s. The proof now completes after the link has
+  tried relaying, at 750 ms. Most crashes are then over before the first report too.
+- **That the old owner would hear the fence.** With a blocked trunk it does not, keeps answering keepalives, and the site
+  never looks for the new owner. The coordinator tells it.
+- **That an owner reaches one of two coordinators.** One can be the owner itself and the other the peer from which it is
+  cut off. Site requests already had a special detour for that. It became one `Relayed` message through a random member,
+  which also carries replies to an ingress server that the owner cannot reach.
+- **That a site's report is enough after a gateway's outage.** Every site then reports, and the first server to reconnect
+  would take all bundles. Bids therefore name the gateways that were lost in the last second, and the owner alone
+  judges those.
+- **That any arriving heartbeat is progress.** With 30% outbound loss a trunk trickles. Its backlog reached 5 s while the
+  gateway kept confirming that it read something. The owner now measures the heartbeat's round trip, and adds up late
+  time with a slow decay, so that brief progress does not restart the timeout.
+
+## The ledger-less coordinator
+
+A shorter eviction timeout for a server that alone loses the ledger would evict healthy servers after an outage of the
+whole ledger, since they reconnect at different times. It stays at 5 s as a clean-up. A stall auction needs no quorum at
+the coordinator, so the site's report moves the orphan after about 1 s. A bidder does not know for 1 s that it has lost
+the ledger; an award to it then costs one more second (2.5 s with six of twelve servers cut off as the owner crashed).
+
+## Demotion
+
+A server that has lost its bundles is the emptiest bidder and would win every join. Excluding it from auctions would
+refuse joins while slots are free, so it ranks last instead. Withdrawing the route unconditionally would let one cause
+that demotes all servers remove the published address, so it depends on the peers' reports. Those carry whether a peer
+is demoted and not whether it has withdrawn, which would oscillate.
+
+## One auction
+
+Joins and orphans had one state machine and planned moves another, which differed in how often an award was repeated and
+in holding the winner during the flush. Both are now parameters of `Auction`. A round that samples 32 members gave one
+`offload` server among 96 only 61 of 200 bundles. With the 16 highest seeds in every round it takes all 200.

@@ -1,0 +1,1 @@
+stackbond_add_tests(ownership stackbond_agent stackbond_server)

@@ -1,0 +1,145 @@
+// The small classes that decide when a stall counts, and that bound what stalls and requests can cause.
+
+#include <gtest/gtest.h>
+
+#include "agent/stall_reporter.h"
+#include "group/move_limiter.h"
+#include "server/control_queue.h"
+#include "server/demotion.h"
+#include "tests/support/memory_store.h"
+
+namespace stackbond {
+namespace {
+
+constexpr TimePoint origin{100s};
+
+TEST(StallReporterTest, ReportsADurationOnlyAfterRepliesToTwoRounds) {
+  StallReporter reporter;
+  EXPECT_FALSE(reporter.poll(origin, origin + 499ms));
+  const StallReporter::Round first = reporter.poll(origin, origin + 500ms).value();
+  EXPECT_TRUE(reporter.handle_reply(first.number, {7}, origin + 520ms));
+  EXPECT_TRUE(reporter.handle_reply(first.number, {8}, origin + 530ms));
+  const StallReporter::Round second = reporter.poll(origin, origin + 750ms).value();
+  EXPECT_EQ(second.report.duration_ms, 0);
+  EXPECT_TRUE(reporter.handle_reply(second.number, {9}, origin + 770ms));
+
+  const StallReport report = reporter.poll(origin, origin + 770ms).value().report;
+  EXPECT_EQ(report.duration_ms, 770);
+  EXPECT_EQ(report.challenge, 9);
+}
+
+TEST(StallReporterTest, SiteWithoutRepliesNeverReportsADurationAndSlowsDown) {
+  StallReporter reporter;
+  int round_count = 0;
+  for (TimePoint now = origin; now < origin + 13s; now += 10ms) {
+    if (const auto round = reporter.poll(origin, now)) {
+      EXPECT_EQ(round->report.duration_ms, 0);
+      ++round_count;
+    }
+  }
+  EXPECT_EQ(round_count, 20);
+}
+
+TEST(StallReporterTest, IgnoresRepliesOfAnEarlierStallOrOfNoRound) {
+  StallReporter reporter;
+  const uint32_t number = reporter.poll(origin, origin + 500ms).value().number;
+  EXPECT_FALSE(reporter.handle_reply(number + 1, {}, origin + 510ms));
+  EXPECT_FALSE(reporter.poll(no_deadline, origin + 600ms));
+  EXPECT_EQ(reporter.get_deadline(), no_deadline);
+  EXPECT_TRUE(reporter.poll(origin + 1s, origin + 1500ms));
+  EXPECT_FALSE(reporter.handle_reply(number, {}, origin + 1510ms));
+}
+
+TEST(MoveLimiterTest, BoundsTheBundlesOfAWindow) {
+  MoveLimiter limiter;
+  EXPECT_TRUE(limiter.try_admit_move(BundleId{1}, Epoch{1}, 2, origin));
+  EXPECT_TRUE(limiter.try_admit_move(BundleId{2}, Epoch{1}, 2, origin + 1s));
+  EXPECT_FALSE(limiter.try_admit_move(BundleId{3}, Epoch{1}, 2, origin + 9s));
+  EXPECT_TRUE(limiter.try_admit_move(BundleId{2}, Epoch{1}, 2, origin + 9s));
+  EXPECT_TRUE(limiter.try_admit_move(BundleId{3}, Epoch{1}, 2, origin + 10s));
+  EXPECT_FALSE(limiter.try_admit_move(BundleId{4}, Epoch{1}, 2, origin + 10s));
+}
+
+class DemotionTest : public testing::Test {
+ protected:
+  void lose_all_bundles() {
+    for (const uint32_t id : {1, 2}) demotion.handle_lost_bundle(BundleId{id}, 0);
+  }
+
+  MemoryStore store;
+  SeededRandom random{1};
+  ControlContext context{ServerId{1}, store, random, origin};
+  Demotion demotion{context};
+};
+
+TEST_F(DemotionTest, NeedsHalfOfTheBundlesWithinTenSeconds) {
+  for (uint32_t id = 1; id <= 4; ++id) demotion.handle_lost_bundle(BundleId{id}, 10 - id);
+  context.now += 10s;
+  for (uint32_t id = 5; id <= 6; ++id) demotion.handle_lost_bundle(BundleId{id}, 10 - id);
+  EXPECT_FALSE(demotion.is_demoted());
+  demotion.handle_lost_bundle(BundleId{7}, 3);
+  EXPECT_TRUE(demotion.is_demoted());
+}
+
+TEST_F(DemotionTest, OneSubscriberDemotesNoServer) {
+  for (int count = 0; count < 10; ++count) demotion.handle_lost_bundle(BundleId{1}, 0);
+  EXPECT_FALSE(demotion.is_demoted());
+}
+
+TEST_F(DemotionTest, HoldDownDoublesWhileTheFaultRecurs) {
+  for (const Duration hold_down : {5s, 10s, 20s}) {
+    lose_all_bundles();
+    context.now += hold_down - 1ms;
+    EXPECT_TRUE(demotion.is_demoted());
+    context.now += 1ms;
+    EXPECT_FALSE(demotion.is_demoted());
+  }
+  context.now += 320s;
+  lose_all_bundles();
+  context.now += 5s;
+  EXPECT_FALSE(demotion.is_demoted());
+}
+
+TEST_F(DemotionTest, RouteIsWithdrawnOnlyWhileHalfOfThePeersAreAvailable) {
+  demotion.handle_peer_heartbeat(ServerId{2}, true);
+  demotion.handle_peer_heartbeat(ServerId{3}, false);
+  EXPECT_FALSE(demotion.must_withdraw_route());
+  lose_all_bundles();
+  EXPECT_TRUE(demotion.must_withdraw_route());
+  demotion.handle_peer_heartbeat(ServerId{4}, false);
+  EXPECT_FALSE(demotion.must_withdraw_route());
+  demotion.handle_peer_heartbeat(ServerId{4}, true);
+  EXPECT_TRUE(demotion.must_withdraw_route());
+  context.now += 1s;
+  EXPECT_FALSE(demotion.must_withdraw_route());
+}
+
+class ControlQueueTest : public testing::Test {
+ protected:
+  std::deque<WorkerEvent> events;
+  ControlQueue queue{[this](WorkerEvent event) { events.push_back(std::move(event)); },
+                     [this] { return events.size(); }};
+};
+
+TEST_F(ControlQueueTest, BacklogOfOtherEventsDropsNoJoinAndASiteCannotGrowIt) {
+  for (int count = 0; count < 2000; ++count) queue.post_event(BundleClaimed{});
+  for (int count = 0; count < 2000; ++count) queue.post_event(ChannelMoved{});
+  EXPECT_EQ(events.size(), 2000);
+  EXPECT_TRUE(queue.has_room_for_join());
+  EXPECT_TRUE(queue.has_room_for_stale_data());
+}
+
+TEST_F(ControlQueueTest, StaleDataLeavesRoomForJoins) {
+  queue.post_event(WorkerStatus{});
+  while (queue.has_room_for_stale_data()) queue.post_event(SiteRequestReceived{});
+  EXPECT_EQ(events.size(), 1 + 256);
+  while (queue.has_room_for_join()) queue.post_event(SiteRequestReceived{});
+  EXPECT_EQ(events.size(), 1 + 512);
+  events.pop_front();
+  EXPECT_FALSE(queue.has_room_for_join());
+  events.pop_front();
+  EXPECT_TRUE(queue.has_room_for_join());
+}
+
+}  // namespace
+}  // namespace stackbond
