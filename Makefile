@@ -157,7 +157,9 @@ test-virtual-machines: package agent-static
 	tools/install_packages.sh demo test virtual-machines
 	for name in $(STATIC_ARCHITECTURES); do tools/create_sysroot.sh $$name guest build/guest-$$name && \
 	  cmake --build build/static-$$name --parallel $(JOBS) && $(CTEST) --test-dir build/static-$$name --parallel $(JOBS) || exit; done
-	$(SUDO) env STACKBOND_PACKAGE_DIRECTORY=build/packages /usr/bin/python3 -B tests/installation/virtual_machine_test.py
+	cmake --build build/release --parallel $(JOBS) --target geneve_device_tests tcp_timers_tests
+	$(SUDO) env STACKBOND_PACKAGE_DIRECTORY=build/packages STACKBOND_TEST_DIRECTORY=build/release/tests/bin \
+	  /usr/bin/python3 -B tests/installation/virtual_machine_test.py
 
 configure-release:
 	tools/install_packages.sh agent build

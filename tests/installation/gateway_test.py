@@ -70,7 +70,9 @@ class GatewayTrafficTest(GatewayTest):
         for address in "10.0.0.99", "fd00::1":
             self.internet.run_script(f"ping -c 1 -w 30 {address}")
             self.assertNotEqual(self.site.try_script(f"ping -c 1 -W 1 {address}").returncode, 0, address)
-        self.assertGreater(self.run_ctl("show bundle farm")["up"]["lost_packets_by_reason"]["private_destination"], 0)
+        metrics = self.core.run_script(f"""curl --silent --oauth2-bearer "$(cat /etc/stackbond/monitoring.token)" \\
+                                           http://10.0.0.{self.get_holder_name("farm")[-1]}:4705/metrics""")
+        self.assertRegex(metrics, r"\nstackbond_\w*private_destination\S* [1-9]")
 
     def check_routed_prefixes(self) -> None:
         """Expects both methods of subscribers.md to work: 198.18.0.0/28 is outside subscriber_prefixes."""

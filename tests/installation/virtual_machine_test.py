@@ -1,9 +1,11 @@
 """The tests that need Debian's kernel or another architecture. `make test-virtual-machines` runs them."""
 
 import hashlib
+import os
 import random
 import re
 import shutil
+from pathlib import Path
 
 from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
 from virtual_machine import VirtualMachine
@@ -88,6 +90,14 @@ class DebianKernelTest(VirtualMachineTest):
         self.hosts[self.get_holder_name("farm")].run_script("systemctl kill stackbond-gateway")
         self.check_service(bundles)
         self.check_transfers(self.site)
+
+    def test_bpf_programs(self) -> None:
+        names = "geneve_device_tests", "tcp_timers_tests"
+        for name in names:
+            shutil.copy(Path(os.environ["STACKBOND_TEST_DIRECTORY"], name), self.core.home)
+        machine = self.boot_machine("core-1", "amd64", "debian", memory_mib=2048)
+        for name in names:
+            machine.run_script(f"./{name}")
 
     def test_quick_start_under_systemd(self) -> None:
         self.core = self.boot_machine("core-1", "amd64", "debian", memory_mib=2048)

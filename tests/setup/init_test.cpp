@@ -27,6 +27,10 @@ class InitTest : public testing::Test {
     return read_server_config(ConfigFile(directory_ / "hosts" / host / "server.toml"));
   }
 
+  [[nodiscard]] CorePortConfig read_core_port(const std::string& host) const {
+    return read_gateway_config(ConfigFile(directory_ / "hosts" / host / "gateway.toml")).core_port;
+  }
+
   TemporaryDirectory directory_;
 };
 
@@ -58,6 +62,21 @@ TEST_F(InitTest, KeepsTheKeysWhenAHostIsAdded) {
 
   std::filesystem::remove_all(directory_ / "secrets");
   EXPECT_THAT([&] { run_init(); }, ThrowsMessage<std::runtime_error>(HasSubstr("new keys would lock out every site")));
+}
+
+TEST_F(InitTest, WritesThePlainIpPortUnlessGeneveIsNamed) {
+  run_init();
+  const IpAddress router = IpAddress::parse("10.0.0.254").value();
+  EXPECT_THAT(std::get<IpLinkConfig>(read_core_port("core-1").link).routers,
+              testing::ElementsAre(IpAddress::parse("10.0.0.253"), router));
+  EXPECT_THAT(read_core_port("core-1").private_prefixes,
+              testing::IsSupersetOf({IpPrefix::parse("10.0.0.0/24").value(), IpPrefix::parse("fd00::/64").value()}));
+
+  run_init(R"(bgp = { router_address = ["10.0.0.253", )", "geneve_device = 'eth0'\nbgp = { router_address = [");
+  const auto geneve = std::get<GeneveLinkConfig>(read_core_port("core-2").link);
+  EXPECT_EQ(geneve.local_address.to_string(), "10.0.0.2:6081");
+  EXPECT_EQ(geneve.remote_address.address, router);
+  EXPECT_THAT(read_whole_file(directory_ / "routers/10.0.0.254/geneve.ip"), HasSubstr("remote 10.0.0.2 "));
 }
 
 TEST_F(InitTest, UsesAHostsOwnLinksAtBothEnds) {

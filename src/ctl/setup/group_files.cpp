@@ -92,7 +92,7 @@ tunnel_address = "{}"
 }
 
 std::string format_core_port(const GroupPlan& plan, const HostPlan& host) {
-  if (!plan.geneve_device) return fmt::format("kind = \"tun\"\ndevice = \"{}\"\n", core_device);
+  if (!plan.bgp) return fmt::format("kind = \"tun\"\ndevice = \"{}\"\n", core_device);
   if (plan.geneve_device) {
     return fmt::format("kind = \"geneve\"\ndevice = \"{}\"\nlocal_address = \"{}\"\nremote_address = \"{}\"\n",
                        *plan.geneve_device, SocketAddress{host.links.front().host_address, geneve_port}.to_string(),
@@ -106,7 +106,7 @@ std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
   const std::string private_prefixes =
       plan.private_prefixes.empty()
           ? ""
-          : fmt::format("# private_prefixes = {}\n", format_string_array(plan.private_prefixes, &IpPrefix::to_string));
+          : fmt::format("private_prefixes = {}\n", format_string_array(plan.private_prefixes, &IpPrefix::to_string));
   return fmt::format(R"(id = {}
 name = "{}{}"
 group_key_file = "group.key"
@@ -122,7 +122,7 @@ trunk_address = "{}"
 
 // The device and its routes end with the gateway. The blackhole routes then keep packets from returning to the router.
 std::string format_gateway_routes(const GroupPlan& plan) {
-  if (plan.geneve_device) return "# Only a TUN core port needs routes on the gateway's host.\n";
+  if (plan.bgp) return "# Only a TUN core port needs routes on the gateway's host.\n";
   std::string text;
   for (const IpPrefix& prefix : plan.subscriber_prefixes) {
     text += fmt::format("route replace {0} dev {1}\nroute replace blackhole {0} metric 4096\n", prefix.to_string(),

@@ -177,7 +177,7 @@ std::string format_geneve_devices(const GroupPlan& plan) {
   std::string text;
   for (const HostPlan& host : plan.hosts) {
     if (!host.is_gateway) continue;
-    text += fmt::format("link add {} up mtu 1500 type geneve id 0 innerprotoinherit remote {} dstport {}\n",
+    text += fmt::format("link add {} up mtu 1500 type geneve id 0 innerprotoinherit tos inherit remote {} dstport {}\n",
                         get_geneve_device_name(host), host.links.front().host_address.to_string(), geneve_port);
   }
   return text;
