@@ -33,6 +33,9 @@ inline void add_simulation_commands(CLI::App& app, int& exit_status) {
   random->option_defaults()->always_capture_default();
   random->add_option("--seed", options->first_seed, "The first seed")->check(CLI::NonNegativeNumber);
   random->add_option("--count", options->count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
+  random->add_option("--seed-file", options->seed_path, "Run the seeds of this file, and accept its known failures")
+      ->check(CLI::ExistingFile)
+      ->excludes("--seed", "--count");
   random->add_option("--jobs", options->job_count, "The number of parallel processes")->check(CLI::Range(1, 1024));
   random->callback([options, &exit_status] { exit_status = simulate_random_plans(*options); });
 

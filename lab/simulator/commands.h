@@ -9,6 +9,8 @@ namespace stackbond::lab {
 struct RandomSimulationOptions {
   uint64_t first_seed = 1;
   uint64_t count = 1;
+  // If set, it replaces the consecutive seeds. docs/simulator.md has its format.
+  std::filesystem::path seed_path;
   size_t job_count = 1;
   int verbosity = 0;
 };

@@ -13,26 +13,13 @@ from audit_lab import Json, Lab, pause_processes
 
 @dataclass
 class Case:
-    """`is_planned` forbids any loss. `has_gateway_fault` permits `unconfirmed` and bounded uncounted packets.
-
-    `gateway_outage_s` is the time for which a shard may have neither a holder nor a standby.
-    """
+    """`is_planned` forbids any loss. `has_gateway_fault` permits `unconfirmed` and bounded uncounted packets."""
 
     apply: Callable[[], object]
     stall_limit_s: float = 3.0
     is_planned: bool = False
     has_gateway_fault: bool = False
     duration_s: float = 8.0
-    gateway_outage_s: float = 0
-
-
-def can_lack_takeover(faults: list[Json], time_s: float) -> bool:
-    """Returns whether a gateway is faulted at `time_s`, after faults of both gateways or of 3 of the 5 etcd members."""
-    started = [fault for fault in faults if fault["at_s"] <= time_s]
-    gateways = {fault["gateway"] for fault in started if "gateway" in fault}
-    servers = {index for fault in started for index in fault.get("servers", [])}
-    is_faulted = any("gateway" in fault and time_s < fault["at_s"] + fault["duration_s"] for fault in started)
-    return is_faulted and (len(gateways) == 2 or len(servers) >= 3)
 
 
 def build_cases(lab: Lab, bundle: Json, generator: random.Random) -> dict[str, Case]:
@@ -89,11 +76,8 @@ def build_cases(lab: Lab, bundle: Json, generator: random.Random) -> dict[str, C
         return Case(apply, stall_limit_s, has_gateway_fault=True, duration_s=11)
 
     def build_random_case() -> Case:
-        """Overlapping faults have no time limit, but traffic must resume within 3 s of the last one's end."""
         faults = [draw_fault() for _ in range(6)]
-        outage_ms = sum(can_lack_takeover(faults, time_ms / 1000) for time_ms in range(7000))
-        return Case(inject(*faults), 7 + 3, has_gateway_fault=any("gateway" in fault for fault in faults),
-                    duration_s=14, gateway_outage_s=outage_ms / 1000)
+        return Case(inject(*faults), has_gateway_fault=any("gateway" in fault for fault in faults), duration_s=14)
 
     return {
         "no_fault": Case(lambda: None, is_planned=True, duration_s=5),
@@ -109,24 +93,27 @@ def build_cases(lab: Lab, bundle: Json, generator: random.Random) -> dict[str, C
         "gateway_cut_off": build_gateway_case(inject(build_fault("gateway_partition")), 1.5),
         "owner_cut_one_way": Case(inject(build_fault("server_partition", peers="all", direction=direction))),
         "owner_cut_from_sites": Case(inject(build_fault("server_partition", peers="sites"))),
+        "owner_mtu_mismatch": Case(inject(build_fault("fabric_mtu_mismatch", servers=[owner])), 2),
+        "owner_packet_loss": Case(inject(build_fault("fabric_loss", servers=[owner], loss_percent=30)), 2),
+        "owner_data_ports_blocked": Case(inject(build_fault("port_block", servers=[owner], ports=[4700, 4702])), 2),
+        "gateway_core_link_loss": build_gateway_case(inject(build_fault("gateway_partition", peers="core")), 3),
         "owner_short_pauses": Case(lambda: pause_repeatedly(owner_pid)),
         "gateway_short_pauses": build_gateway_case(lambda: pause_repeatedly(gateway_pid), 3),
         "owner_sigkill": Case(lambda: kill_and_restart(owner_pid, "server_crash")),
         "leader_and_busiest_crash": Case(inject(build_fault("server_crash", servers="ledger_leader"),
-                                                build_fault("server_crash", offset_s, servers="most_bundles")),
-                                         3 + offset_s),
+                                                build_fault("server_crash", offset_s, servers="most_bundles"))),
         "gateway_and_owner_crash": build_gateway_case(inject(build_fault("gateway_crash", 0.35),
                                                              build_fault("server_crash", offset_s)), 3),
         "ledger_stop": Case(inject(build_fault("ledger_stop")), is_planned=True),
         "ledger_majority_pause": Case(lambda: pause_processes([lab.find_ledger_process_id(index) for index in others],
                                                               4), is_planned=True),
         "owner_crash_without_ledger": Case(inject(build_fault("ledger_stop", duration_s=2.5),
-                                                  build_fault("server_crash", 0.5, 6)), 2 + 3, duration_s=10),
+                                                  build_fault("server_crash", 0.5, 6)), duration_s=10),
         "owner_cut_from_core_without_ledger": Case(inject(build_fault("ledger_stop", duration_s=2.5),
                                                           build_fault("server_partition", 0.5, 6, peers="core")),
-                                                   2 + 3, duration_s=10),
+                                                   duration_s=10),
         "both_gateways_pause": build_gateway_case(inject(*(build_fault("gateway_pause", duration_s=2, gateway=index)
-                                                           for index in range(2))), 2 + 3),
+                                                           for index in range(2))), 3),
         "gateway_cut_one_way": build_gateway_case(inject(build_fault("gateway_partition", direction=direction)), 3),
         "gateway_cut_from_servers": build_gateway_case(inject(build_fault("gateway_partition", peers="servers")), 1.5),
         "owner_crash_in_channel_stall": Case(inject(build_fault("channel_stall", sites_percent=100,

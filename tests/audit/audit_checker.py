@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
+from audit_excuses import find_outages, find_stall_excuses, list_observed_hosts, measure_longest_part
 from audit_lab import Json
 
 # The documented 0.6 s in which the core sends to a failed gateway, plus 0.5 s if the owner fails too.
@@ -20,7 +21,8 @@ def get_increase(site: Json, *keys: str) -> int:
     return values[1] - values[0]
 
 
-def measure_stream(site: Json, direction: str) -> Json:
+def measure_stream(record: Json, site: Json, direction: str) -> Json:
+    excuses = find_stall_excuses(record["faults"], site)
     stream = site["streams"][direction]
     times = [stream["send_times"][0], *stream["arrival_times"], stream["send_times"][-1]]
     received_count = len(set(stream["arrival_numbers"]))
@@ -33,7 +35,7 @@ def measure_stream(site: Json, direction: str) -> Json:
             "queue_dropped": get_increase(site, direction, "queue_dropped_packets"),
             "kernel_dropped": get_increase(site, "device_drop_count" if direction == "up"
                                            else "shard_unattributed_packets"),
-            "stall_s": round(max(later - earlier for earlier, later in pairwise(times)), 3)}
+            "stall_s": round(max(measure_longest_part(gap, excuses) for gap in pairwise(times)), 3)}
 
 
 def check_stream(stream: Json) -> Iterator[Violation]:
@@ -49,12 +51,13 @@ def check_stream(stream: Json) -> Iterator[Violation]:
 
 
 def check_counters(record: Json, site: Json, direction: str) -> Iterator[Violation]:
-    figures = measure_stream(site, direction)
+    figures = measure_stream(record, site, direction)
     uncounted = figures["missing"] - figures["lost"] - figures["queue_dropped"]
     max_uncounted = figures["kernel_dropped"]
     if direction == "down" and record["has_gateway_fault"]:
         if failover_count := get_increase(site, "gateway_failovers"):
-            interval_s = failover_count * MAX_UNCOUNTED_INTERVAL_S + record["gateway_outage_s"]
+            outages = find_outages(record["faults"], set(list_observed_hosts(site, "gateway")))
+            interval_s = failover_count * MAX_UNCOUNTED_INTERVAL_S + sum(end - start for start, end in outages)
             max_uncounted += interval_s * site["rates"]["down"]
     conditions = {
         "uncounted_loss": uncounted > max_uncounted,
@@ -98,7 +101,7 @@ def summarize_record(record: Json) -> Json:
                      "send_lag_s": round(max(stream["max_send_lag_s"] for site in record["sites"].values()
                                              for stream in site["streams"].values()), 3)}
     for direction in ("up", "down"):
-        rows = [measure_stream(site, direction) for site in sites]
+        rows = [measure_stream(record, site, direction) for site in sites]
         summary[direction] = {key: sum(row[key] for row in rows) for key in
                               ("sent", "missing", "lost", "unconfirmed", "queue_dropped", "kernel_dropped")}
         summary[direction]["stall_s"] = max((row["stall_s"] for row in rows), default=None)

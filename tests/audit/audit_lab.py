@@ -15,6 +15,8 @@ class Lab:
     def __init__(self, program_directory: Path, state_directory: Path) -> None:
         self.program_directory = program_directory
         self.state_directory = state_directory
+        # With `at_s` as a Unix time.
+        self.applied_faults: list[Json] = []
 
     def run_lab_command(self, *arguments: str) -> None:
         subprocess.run([self.program_directory / "stackbond-lab", *arguments, "--state-directory",
@@ -50,6 +52,7 @@ class Lab:
         path = self.state_directory / f"faults-{time.monotonic_ns()}.toml"
         path.write_text("".join("[[faults]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in
                                                          fault.items()) for fault in faults))
+        self.applied_faults += [fault | {"at_s": time.time() + fault["at_s"]} for fault in faults]
         self.run_lab_command("fault", str(path))
 
     def find_ledger_process_id(self, server_index: int) -> int:

@@ -64,7 +64,13 @@ def main() -> int:
         is_detected = expected_kind in dict(check_record(record))
         missed_count += not is_detected
         print(f"{expected_kind}: {'detected' if is_detected else 'MISSED'}")
-    return int(missed_count > 0)
+    # A ledger outage excuses nothing for a site that keeps its owner.
+    record = json.loads(text)
+    delay_arrivals(record["sites"]["site-0"])
+    record["faults"] = [{"kind": "ledger_stop", "at_s": 0, "duration_s": 1e10}]
+    is_detected = "resume_time" in dict(check_record(record))
+    print(f"resume_time without a ledger: {'detected' if is_detected else 'MISSED'}")
+    return int(missed_count > 0 or not is_detected)
 
 
 if __name__ == "__main__":

@@ -67,7 +67,7 @@ def record_case(lab: Lab, name: str, target: str, before: dict[str, Json], load:
     after = lab.read_bundles()
     return {"case": name, "target": target, "fault_time": fault_time, "stall_limit_s": case.stall_limit_s,
             "is_planned": case.is_planned, "has_gateway_fault": case.has_gateway_fault,
-            "gateway_outage_s": case.gateway_outage_s,
+            "faults": [fault for fault in lab.applied_faults if fault["at_s"] >= fault_time],
             "sites": {site_name: {"address": plan.site_address, "rates": plan.packet_rates,
                                   "before": before[site_name], "after": after[site_name],
                                   "samples": [sample for sample in samples.result() if sample["name"] == site_name],
