@@ -1,11 +1,14 @@
-/* The lease of one shard. Gateway 0 holds it and gateway 1 is its standby. Either may pause between any two steps, and
- * a message or a commit's result may be delayed for any time. The clock ticks between any two steps.
+/* The lease and the handover of one shard, with the roles of ShardRole in src/gateway/shard.h. Gateway 0 starts as its
+ * holder and gateway 1 as its standby. Either may pause between any two steps, and a message or a commit's result may
+ * be delayed for any time. The clock ticks between any two steps.
  *
  * Invariant: the core receives no packet from gateway 0 after one from gateway 1. */
 
 #define LEASE 2
 #define END_TIME 7
 #define NO_TIME 255
+
+mtype = { Idle, Standby, Acquiring, Holder, Forwarding };
 
 byte clock;
 
@@ -14,9 +17,10 @@ byte holder;
 bool has_standby;
 byte revision;
 
-/* The send times of the heartbeat and the grant in flight. */
+/* The send times of the heartbeat and the grant in flight, and whether a Handover is in flight. */
 byte heartbeat = NO_TIME;
 byte grant = NO_TIME;
+bool handover;
 
 bool has_successor_written;
 
@@ -27,21 +31,26 @@ active proctype Clock() {
   od
 }
 
-active proctype Holder() {
+active proctype FirstGateway() {
+  mtype role = Holder;
   bool known_standby;
   byte known_revision;
   /* A commit that toggles has_standby: 0 none, 1 sent, 2 applied, 3 failed. */
   byte commit;
   byte commit_count;
   byte lease_end;
-  /* The kernel's deadline of a write that has passed the holder's own check, or 0. */
+  /* The kernel's deadline of the packets that have passed the holder's own check and are not yet written, or 0. */
   byte deadline;
   bool is_leased;
 end:
   do
-  :: heartbeat = clock
+  :: atomic { role == Holder -> heartbeat = clock }
   :: atomic { grant != NO_TIME -> lease_end = grant + LEASE; grant = NO_TIME }
-  :: atomic { commit == 0 && commit_count < 3 -> commit = 1; commit_count++ }
+#ifdef WITHOUT_WRITE_BEFORE_PROPOSAL
+  :: atomic { role == Holder && commit == 0 && commit_count < 3 -> commit = 1; commit_count++ }
+#else
+  :: atomic { role == Holder && commit == 0 && commit_count < 3 && deadline != NO_TIME -> commit = 1; commit_count++ }
+#endif
   :: atomic {
        commit == 1 ->
        if
@@ -51,7 +60,7 @@ end:
      }
   :: atomic { commit == 2 -> known_standby = !known_standby; known_revision++; commit = 0 }
   :: atomic {
-       deadline == 0 ->
+       role == Holder && deadline == 0 ->
 #ifdef WITHOUT_PROPOSED_STANDBY
        is_leased = known_standby;
 #else
@@ -64,36 +73,42 @@ end:
        fi;
        is_leased = false
      }
-     /* The holder has one thread, so it takes no other step before the write. */
-     atomic {
+  :: atomic {
+       deadline != 0 ->
 #ifdef WITHOUT_DEADLINE_FILTER
-       assert(deadline == 0 || !has_successor_written);
+       assert(!has_successor_written);
 #else
        assert(clock >= deadline || !has_successor_written);
 #endif
        deadline = 0
      }
+     /* A handover settles the unwritten packets. A commit may still be in flight. */
+  :: atomic { role == Holder && known_standby && deadline == 0 -> role = Forwarding; handover = true }
+  :: atomic { role != Idle && holder != 0 && deadline == 0 -> role = Idle }
   od
 }
 
-active proctype Standby() {
+active proctype SecondGateway() {
+  mtype role = Standby;
   bool is_named;
+  bool is_handed_over;
   byte known_revision;
   byte last_grant;
 end:
   do
-  :: atomic { is_named = has_standby; known_revision = revision }
-  :: atomic { heartbeat != NO_TIME -> grant = heartbeat; heartbeat = NO_TIME; last_grant = clock }
-  :: is_named && clock >= last_grant + LEASE ->
-     atomic {
+  :: atomic { role == Idle -> role = Standby; is_named = has_standby; known_revision = revision }
+  :: atomic { role == Standby -> is_named = has_standby; known_revision = revision }
+  :: atomic { role == Standby && heartbeat != NO_TIME -> grant = heartbeat; heartbeat = NO_TIME; last_grant = clock }
+  :: atomic { role == Standby && handover -> role = Acquiring; is_handed_over = true }
+  :: atomic { role == Standby && is_named && clock >= last_grant + LEASE -> role = Acquiring }
+  :: atomic {
+       role == Acquiring ->
        if
-       :: revision == known_revision -> holder = 1; has_standby = false; revision++
-       :: else
+       :: revision == known_revision -> holder = 1; has_standby = false; revision++; role = Holder
+       :: revision != known_revision && is_handed_over -> known_revision = revision
+       :: else -> role = Idle
        fi
-     };
-     if
-     :: holder == 1 -> has_successor_written = true; break
-     :: else
-     fi
+     }
+  :: role == Holder -> has_successor_written = true; break
   od
 }

@@ -135,8 +135,8 @@ std::vector<FabricHost> list_restarted_hosts(const Fault& fault, size_t server_c
   return hosts;
 }
 
-bool has_standby(const management::GatewayStatus& status) {
-  return !status.shards().empty() && std::ranges::count(status.shards(), 0, &management::ShardStatus::standby_id) == 0;
+bool is_placement_settled(const management::GatewayStatus& status) {
+  return status.is_ready() && std::ranges::all_of(status.shards(), &management::ShardStatus::has_preferred_gateways);
 }
 
 bool has_restarted(const management::Response& response) {

@@ -87,7 +87,7 @@ std::vector<FabricHost> list_restarted_hosts(const Fault& fault, size_t server_c
 // Returns whether a rolling restart may continue after the restarted process that sent `response`. A drained server
 // never becomes ready.
 bool has_restarted(const management::Response& response);
-// Returns whether the gateway serves a shard, and each of its shards has a standby.
-bool has_standby(const management::GatewayStatus& status);
+// Returns whether each of the gateway's shards has its preferred holder and standby.
+bool is_placement_settled(const management::GatewayStatus& status);
 
 }  // namespace stackbond::lab

@@ -6,13 +6,20 @@
 
 namespace stackbond::lab {
 
-void add_lab_pools(LedgerClient& client, const DeploymentOptions& options) {
-  const size_t gateway_count = options.get_gateway_count();
-  for (size_t index = 0; index < gateway_count; ++index) {
-    IpPrefix ipv4_prefix = get_ipv4_pool(index, gateway_count);
-    ipv4_prefix.length = std::max(ipv4_prefix.length, options.servers.min_pool_prefix_length);
-    add_pool(client, {ipv4_prefix, get_ipv6_pool(index), static_cast<GatewayId>(index + 1)});
+std::vector<Pool> list_lab_pools(const ServerSettings& settings, size_t gateway_count) {
+  const size_t pool_count = settings.shard_count ? 1 : gateway_count;
+  std::vector<Pool> pools;
+  for (size_t index = 0; index < pool_count; ++index) {
+    Pool& pool = pools.emplace_back(Pool{get_ipv4_pool(index, pool_count), get_ipv6_pool(index)});
+    pool.ipv4_prefix.length = std::max(pool.ipv4_prefix.length, settings.min_pool_prefix_length);
+    pool.shard_count = static_cast<uint32_t>(settings.shard_count.value_or(0));
+    if (!settings.shard_count) pool.gateway_id = static_cast<GatewayId>(index + 1);
   }
+  return pools;
+}
+
+void add_lab_pools(LedgerClient& client, const DeploymentOptions& options) {
+  for (const Pool& pool : list_lab_pools(options.servers, options.get_gateway_count())) add_pool(client, pool);
 }
 
 std::vector<Subscriber> add_lab_sites(LedgerClient& client, std::span<const Key> public_keys) {

@@ -7,7 +7,8 @@
 
 namespace stackbond::lab {
 
-// Adds one pool for each gateway.
+// Returns one pool that is divided among the shards of `settings`, or else one pool for each gateway.
+std::vector<Pool> list_lab_pools(const ServerSettings& settings, size_t gateway_count);
 void add_lab_pools(LedgerClient& client, const DeploymentOptions& options);
 // Adds the subscribers "site-0", "site-1", ... An empty ledger gives them the bundles 1, 2, ...
 std::vector<Subscriber> add_lab_sites(LedgerClient& client, std::span<const Key> public_keys);

@@ -52,7 +52,7 @@ StackGroup::StackGroup(DeploymentOptions options)
   }
   for (size_t index = 0; options_.get_gateway_count() > 1 && index < options_.get_gateway_count(); ++index) {
     const FabricHost host = get_gateway_host(index);
-    wait_until_ready(host.get_name(), [&] { return has_standby(probe_host(host).gateway()); });
+    wait_until_ready(host.get_name(), [&] { return is_placement_settled(probe_host(host).gateway()); });
   }
 }
 

@@ -72,6 +72,10 @@ ServerSettings parse_servers(const ConfigValue& table, double scale) {
   servers.worker_count = parse_optional_count(table, "workers", 1, 64);
   servers.fabric_mtu = parse_optional_count(table, "fabric_mtu", 1500, 9000).value_or(servers.fabric_mtu);
   servers.gateway_count = parse_optional_count(table, "gateways", 1, 32);
+  servers.shard_count = parse_optional_count(table, "shards", 1, 256);
+  if (servers.shard_count && !std::has_single_bit(*servers.shard_count)) {
+    table.get("shards").throw_error(fmt::format("expected a power of two, got {}", *servers.shard_count));
+  }
   if (const auto value = table.find("pool_prefix_length"))
     servers.min_pool_prefix_length = value->to_integer<uint8_t>(10, 30);
   if (const auto value = table.find("direct_return")) servers.is_direct_return_enabled = value->to_bool();

@@ -190,7 +190,9 @@ struct ServerSettings {
   size_t fabric_mtu = 9000;
   // Empty: chosen by the command.
   std::optional<size_t> gateway_count;
-  // Shrinks each gateway's IPv4 pool to this prefix length.
+  // A power of two. Empty: each gateway is the home of one shard.
+  std::optional<size_t> shard_count;
+  // Shrinks each IPv4 pool to this prefix length.
   uint8_t min_pool_prefix_length = 0;
 
   [[nodiscard]] size_t get_worker_count() const { return worker_count.value_or(1); }

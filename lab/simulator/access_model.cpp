@@ -72,10 +72,9 @@ void AccessShard::send_site_datagram(const DatagramPath& path, ByteView datagram
   route_to_server(path, datagram);
 }
 
-void AccessShard::send_core_packet(size_t site_index, ByteView packet) {
-  group_.infrastructure.events.run_exclusively([this, site_index, copy = Bytes(packet.begin(), packet.end())] {
-    group_.get_site_gateway(site_index).send_core_packet(copy);
-  });
+void AccessShard::send_core_packet(size_t /*site_index*/, ByteView packet) {
+  group_.infrastructure.events.run_exclusively(
+      [this, copy = Bytes(packet.begin(), packet.end())] { group_.core.route_packet(copy); });
 }
 
 void AccessShard::set_tcp_site_online(size_t site_index, bool is_online) {

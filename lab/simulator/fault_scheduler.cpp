@@ -159,6 +159,7 @@ void FaultScheduler::apply_effects() {
   }
   group_.infrastructure.fabric.set_blocked_pairs(effects.blocked_pairs);
   group_.infrastructure.fabric.set_filters(effects.filters);
+  group_.core.set_unannounced_gateways(effects.unannounced_gateway_indexes);
 
   LedgerModel& ledger = group_.infrastructure.ledger;
   const auto* slow = find_disturbance(DisturbanceKind::ledger_degradation, [](const Disturbance&) { return true; });

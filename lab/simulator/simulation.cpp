@@ -11,13 +11,13 @@
 namespace stackbond::lab {
 namespace {
 
-constexpr Duration startup_timeout = 10s;
+constexpr Duration startup_timeout = 15s;
 constexpr Duration readiness_interval = 200ms;
 constexpr Duration monitor_interval = 500ms;
 constexpr Duration query_timeout = 50ms;
 constexpr Duration query_check_interval = 100us;
 constexpr size_t max_gateway_query_size = 2000;
-// From a shard's commit until the core routes it to the new holder.
+// From a shard's commit until the core has followed it.
 constexpr Duration route_delay = 20ms;
 // A server must be ready, and have passed a health check, this soon after the end of a fault.
 constexpr Duration max_startup_time = 1500ms;
@@ -86,7 +86,7 @@ void Simulation::wait_until_ready() {
   }
   for (size_t index = 0; group_.gateways.size() > 1 && index < group_.gateways.size(); ++index) {
     wait_for_host(get_gateway_host(index),
-                  [](const management::Response& response) { return has_standby(response.gateway()); });
+                  [](const management::Response& response) { return is_placement_settled(response.gateway()); });
   }
 }
 
@@ -95,8 +95,7 @@ void Simulation::follow_shards() {
     ledger::ShardRecord record;
     STACKBOND_CHECK(record.ParseFromString(entry.value));
     const uint32_t shard_id = parse_key_id(entry.key).value();
-    spdlog::debug("core: shard_id={} holder_id={} standby_id={}", shard_id, record.holder_id(), record.standby_id());
-    group_.holder_indexes.at(shard_id - 1) = record.holder_id() - 1;
+    spdlog::debug("ledger: shard_id={} holder_id={} standby_id={}", shard_id, record.holder_id(), record.standby_id());
     record_shard_record(static_cast<GatewayId>(shard_id), record, get_elapsed_time(), *this);
   };
   LedgerModel& ledger = group_.infrastructure.ledger;
@@ -162,7 +161,7 @@ void Simulation::write_packets(std::span<CorePacket> packets, const WriteOptions
   for (CorePacket& packet : packets) {
     packet.result = WriteResult::written;
     if (packet.bundle_id == BundleId{}) {
-      group_.route_core_packet(packet.packet);
+      group_.core.route_packet(packet.packet);
     } else {
       access_->receive_core_packet(packet);
     }

@@ -44,8 +44,6 @@ struct SimulationPlan {
   std::vector<Disturbance> disturbances;
   // Each host draws a drift between the negative and the positive value.
   double max_clock_drift = 0;
-  // False models gateways whose kernel has no tc-BPF.
-  bool has_deadline_filter = true;
   // A crashing host closes its TCP connections, as after SIGKILL. Otherwise it is silent, as after a power loss.
   bool is_crash_announced = false;
   // If set, every site must carry its interactive flow in both directions from this time on.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "lab/deployment/lab_provisioning.h"
 #include "ledger/keys.h"
 #include "ledger/shard_notice.h"
 
@@ -11,11 +12,32 @@ namespace {
 // The first two addresses of a pool are not bound.
 constexpr uint32_t first_address_offset = 2;
 
+size_t get_gateway_count(const ServerSettings& settings) {
+  const size_t gateway_count = settings.gateway_count.value_or(min_default_gateway_count);
+  if (settings.count > max_server_count || gateway_count > max_gateway_count) {
+    throw std::invalid_argument(fmt::format("the scenario has {} servers and {} gateways; the limits are {} and {}",
+                                            settings.count, gateway_count, max_server_count, max_gateway_count));
+  }
+  return gateway_count;
+}
+
+// Returns the blocks of all pools.
+std::vector<PoolBlock> write_pools(const ServerSettings& settings, LedgerModel& ledger) {
+  std::vector<PoolBlock> blocks;
+  for (const Pool& lab_pool : list_lab_pools(settings, get_gateway_count(settings))) {
+    const ledger::PoolRecord pool = make_pool_record(lab_pool);
+    ledger.apply_transaction({.writes = {{fmt::format("{}{}", pool_prefix, blocks.size()), pool.SerializeAsString()}}});
+    std::ranges::copy(list_pool_blocks(pool), std::back_inserter(blocks));
+  }
+  return blocks;
+}
+
 }  // namespace
 
 VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
     : infrastructure(list_ledger_hosts(plan.scenario.servers.count), mix_bits(plan.scenario.seed), plan.lane_count,
                      plan.thread_count),
+      core(infrastructure.events, gateways, write_pools(plan.scenario.servers, infrastructure.ledger)),
       random_(infrastructure.seeds.draw_uint64()),
       group_key_(random_.generate_array<sizeof(Key)>()),
       identity_(KeyPair::from_private_key(random_.generate_array<sizeof(Key)>())),
@@ -24,16 +46,9 @@ VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
                         {[this](StreamId stream_id, ByteView data, TimePoint) { handle_query_data(stream_id, data); },
                          [this](StreamId stream_id, TimePoint) { finish_query(stream_id, std::nullopt); }}) {
   const ServerSettings& settings = plan.scenario.servers;
-  const size_t gateway_count = settings.gateway_count.value_or(min_default_gateway_count);
-  if (settings.count > max_server_count || gateway_count > max_gateway_count) {
-    throw std::invalid_argument(fmt::format("the scenario has {} servers and {} gateways; the limits are {} and {}",
-                                            settings.count, gateway_count, max_server_count, max_gateway_count));
-  }
   infrastructure.streams.mtu = settings.fabric_mtu;
-  for (size_t index = 0; index < gateway_count; ++index) {
-    gateways.emplace_back(infrastructure, index, group_key_, core_port, plan.max_clock_drift, plan.has_deadline_filter)
-        .set_running(true);
-    holder_indexes.push_back(index);
+  for (size_t index = 0; index < get_gateway_count(settings); ++index) {
+    gateways.emplace_back(infrastructure, index, group_key_, core_port, plan.max_clock_drift).set_running(true);
   }
   for (size_t index = 0; index < settings.count; ++index) {
     servers.emplace_back(infrastructure, index, make_server_options(plan, index), plan.max_clock_drift)
@@ -68,14 +83,15 @@ ServerOptions VirtualGroup::make_server_options(const SimulationPlan& plan, size
 }
 
 void VirtualGroup::add_subscriber(size_t site_index, const Key& public_key) {
-  const size_t gateway_index = site_index % gateways.size();
-  const auto offset = static_cast<uint32_t>(first_address_offset + site_index / gateways.size());
+  const std::vector<PoolBlock>& blocks = core.get_blocks();
+  const PoolBlock& block = blocks[site_index % blocks.size()];
+  const auto offset = static_cast<uint32_t>(first_address_offset + site_index / blocks.size());
   ledger::BundleRecord record;
   record.set_name(fmt::format("site-{}", site_index));
   record.set_public_key(to_byte_string(public_key));
-  record.set_ipv4_address(get_ipv4_pool(gateway_index, gateways.size()).address.to_ipv4() + offset);
-  record.set_ipv6_prefix(boost::endian::load_big_u64(get_ipv6_pool(gateway_index).address.bytes.data()) + offset);
-  record.set_gateway_id(static_cast<uint32_t>(gateway_index + 1));
+  record.set_ipv4_address(block.ipv4_prefix.address.to_ipv4() + offset);
+  record.set_ipv6_prefix(block.ipv6_prefix.value().address.get_word(0) + offset);
+  record.set_gateway_id(to_underlying(block.shard_id));
   write_bundle_record(site_index, record);
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "lab/simulator/core_routes.h"
 #include "lab/simulator/simulation_plan.h"
 #include "lab/simulator/virtual_process.h"
 #include "ledger/records.pb.h"
@@ -21,7 +22,7 @@ class VirtualGroup {
   // Starts every process. Gateways write to `core_port`.
   VirtualGroup(const SimulationPlan& plan, CorePort& core_port);
 
-  // Binds the next address of the site's gateway, as `stackbondctl add subscriber` does.
+  // Binds the next address of the site's shard, as `stackbondctl add subscriber` does.
   void add_subscriber(size_t site_index, const Key& public_key);
   [[nodiscard]] ledger::BundleRecord read_bundle_record(size_t site_index) const;
   void write_bundle_record(size_t site_index, const ledger::BundleRecord& record);
@@ -32,22 +33,12 @@ class VirtualGroup {
   void query_process(FabricHost host, const management::Request& request, ResponseHandler handle_response);
 
   [[nodiscard]] VirtualProcess& get_process(FabricHost host);
-  // Returns the gateway to which the core sends the site's packets.
-  [[nodiscard]] VirtualGateway& get_site_gateway(size_t site_index) {
-    return gateways[holder_indexes[site_index % gateways.size()]];
-  }
-  // The core sends `packet` to the gateway that its destination is routed to.
-  void route_core_packet(ByteView packet) {
-    if (const auto index = find_pool_index(packet, gateways.size()))
-      gateways[holder_indexes[*index]].send_core_packet(packet);
-  }
   [[nodiscard]] const Key& get_public_key() const { return identity_.public_key; }
 
   Infrastructure infrastructure;
   std::deque<VirtualServer> servers;
   std::deque<VirtualGateway> gateways;
-  // The core's route for the shard of each gateway.
-  std::vector<size_t> holder_indexes;
+  CoreRoutes core;
 
  private:
   struct Query {

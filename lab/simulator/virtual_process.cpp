@@ -4,6 +4,8 @@
 
 #include "wire/channel_header.h"
 
+#include "wire/ip_packet.h"
+
 namespace stackbond::lab {
 namespace {
 
@@ -174,7 +176,7 @@ void VirtualServer::receive_datagram(const DatagramPath& path, Bytes datagram) {
 }
 
 VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
-                               double max_clock_drift, bool has_deadline_filter)
+                               double max_clock_drift)
     : VirtualProcess(infrastructure, get_gateway_host(index), 1, max_clock_drift),
       options_{static_cast<GatewayId>(index + 1), get_host_name(get_host()), group_key, get_trunk_address(index)},
       fabric_(infrastructure.fabric),
@@ -184,8 +186,7 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
                {[this](StreamId stream_id, ByteView data, TimePoint now) {
                   gateway_->handle_stream_data(stream_id, data, now);
                 },
-                [this](StreamId stream_id, TimePoint) { gateway_->handle_stream_closed(stream_id); }}),
-      filter_(has_deadline_filter ? static_cast<DeadlineFilter*>(this) : nullptr) {
+                [this](StreamId stream_id, TimePoint) { gateway_->handle_stream_closed(stream_id); }}) {
   streams_.listen_at(options_.trunk_address);
 }
 
@@ -193,7 +194,9 @@ void VirtualGateway::send_core_packet(ByteView packet) {
   if (fabric_.draw_loss(core_host, get_host(), {.size = packet.size()})) return;
   // The core port reserves ring space for probes.
   if (thread_.is_paused() && queued_count_ >= core_queue_length && !parse_path_probe(packet)) {
-    ++dropped_count_;
+    IpAddress address = read_ip_destination(packet).value_or(IpAddress());
+    if (!address.is_ipv4()) std::fill_n(&address.bytes[8], 8, 0);
+    ++dropped_counts_[destinations_.contains(address) ? destinations_.at(address) : BundleId{}];
     return;
   }
   ++queued_count_;
@@ -222,12 +225,17 @@ void VirtualGateway::start_shutdown() {
 }
 
 void VirtualGateway::start_components() {
-  queued_count_ = dropped_count_ = 0;
-  gateway_ =
-      std::make_unique<Gateway>(options_, get_store(), streams_, static_cast<CorePort&>(*this), get_random(), filter_);
+  queued_count_ = 0;
+  dropped_counts_.clear();
+  destinations_.clear();
+  routes_ = {};
+  gateway_ = std::make_unique<Gateway>(options_, get_store(), streams_, static_cast<CorePort&>(*this), get_random());
   thread_.start([this](TimePoint now) {
+    for (const auto& [bundle_id, count] : std::exchange(dropped_counts_, {})) {
+      gateway_->count_core_drops({.bundle_id = bundle_id, .overflow_count = count});
+    }
     const TimePoint deadline = gateway_->poll(now);
-    if (dropped_count_ > 0) gateway_->add_core_port_drops(std::exchange(dropped_count_, 0));
+    if (std::optional<GatewayRoutes> routes = gateway_->take_route_change()) routes_ = std::move(*routes);
     streams_.transmit_streams();
     return deadline;
   });

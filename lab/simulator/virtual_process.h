@@ -107,23 +107,25 @@ class VirtualServer final : public VirtualProcess {
   bool is_shutting_down_ = false;
 };
 
-class VirtualGateway final : public VirtualProcess, private CorePort, private DeadlineFilter {
+class VirtualGateway final : public VirtualProcess, private CorePort {
  public:
   VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
-                 double max_clock_drift, bool has_deadline_filter);
+                 double max_clock_drift);
 
   // The queue of a paused gateway overflows.
   void send_core_packet(ByteView packet);
 
   void start_shutdown() override;
   [[nodiscard]] bool is_finished() const override { return gateway_->is_finished(); }
+  [[nodiscard]] const GatewayRoutes& get_routes() const { return routes_; }
 
  private:
   void start_components() override;
   void destroy_components() override;
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override;
-  void set_deadline(TimePoint deadline) override { deadline_ = deadline; }
-  [[nodiscard]] bool has_expired() const override { return thread_.get_local_time() >= deadline_; }
+  void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
+    destinations_[prefix.address] = bundle_id;
+  }
 
   GatewayOptions options_;
   FabricModel& fabric_;
@@ -131,10 +133,10 @@ class VirtualGateway final : public VirtualProcess, private CorePort, private De
   VirtualThread& thread_;
   StreamEndpoint streams_;
   std::unique_ptr<Gateway> gateway_;
-  DeadlineFilter* filter_;
-  TimePoint deadline_ = no_deadline;
+  GatewayRoutes routes_;
+  std::map<IpAddress, BundleId> destinations_;
   size_t queued_count_ = 0;
-  uint64_t dropped_count_ = 0;
+  std::map<BundleId, uint64_t> dropped_counts_;
 };
 
 }  // namespace stackbond::lab

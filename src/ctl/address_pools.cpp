@@ -32,15 +32,6 @@ void validate_prefix(const IpPrefix& prefix, bool is_ipv4, int max_length) {
   }
 }
 
-ledger::PoolRecord make_pool_record(const Pool& pool) {
-  ledger::PoolRecord record;
-  record.set_ipv4_prefix(pool.ipv4_prefix.to_string());
-  if (pool.ipv6_prefix) record.set_ipv6_prefix(pool.ipv6_prefix->to_string());
-  record.set_gateway_id(to_underlying(pool.gateway_id));
-  record.set_shard_count(pool.shard_count);
-  return record;
-}
-
 // Returns the number of pools, or nothing if `pool` exists.
 std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
   AddressAllocator allocator(client);
@@ -59,6 +50,15 @@ uint32_t get_capacity(const PoolBlock& block) {
   const uint64_t end_offset =
       std::min(PrefixRange(block.ipv4_prefix).size - 1, count_pool_addresses(block.ipv4_prefix, block.ipv6_prefix));
   return static_cast<uint32_t>(end_offset - first_pool_offset);
+}
+
+ledger::PoolRecord make_pool_record(const Pool& pool) {
+  ledger::PoolRecord record;
+  record.set_ipv4_prefix(pool.ipv4_prefix.to_string());
+  if (pool.ipv6_prefix) record.set_ipv6_prefix(pool.ipv6_prefix->to_string());
+  record.set_gateway_id(to_underlying(pool.gateway_id));
+  record.set_shard_count(pool.shard_count);
+  return record;
 }
 
 uint32_t choose_shard_count(const Pool& pool) {

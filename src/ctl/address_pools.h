@@ -37,6 +37,7 @@ struct PoolUsage {
 
 std::vector<PoolBlock> list_blocks(const Pool& pool);
 uint32_t get_capacity(const PoolBlock& block);
+ledger::PoolRecord make_pool_record(const Pool& pool);
 // Returns the default shard_count for the prefixes of `pool`.
 uint32_t choose_shard_count(const Pool& pool);
 // Throws std::invalid_argument unless `pool` keeps the limits above.

@@ -71,22 +71,19 @@ BundleAccount read_account(const ledger::Account& record) {
 
 }  // namespace
 
-void AccountStore::load_accounts(const WatchUpdate& snapshot, Replicator& replicator) {
-  for (const KeyValue& entry : snapshot.entries) {
-    const auto chunk_index = parse_key_id(entry.key);
-    if (chunk_index) revisions_[*chunk_index] = entry.revision;
-    ledger::AccountChunk chunk;
-    if (!chunk_index || !chunk.ParseFromString(entry.value)) {
-      spdlog::error("ignoring a malformed account record: key={}", entry.key);
-      continue;
-    }
-    replicator.get_fence().set_unattributed_count(
-        std::max(replicator.get_fence().get_unattributed_count(), chunk.unattributed_count()));
-    for (const ledger::Account& account : chunk.accounts()) {
-      replicator.import_bundle({.bundle_id = BundleId{account.bundle_id()},
-                                .sequence_error_count = account.sequence_error_count(),
-                                .account = read_account(account)});
-    }
+void AccountStore::load_chunk(const KeyValue& entry, Replicator& replicator) {
+  const auto chunk_index = parse_key_id(entry.key);
+  if (chunk_index) revisions_[*chunk_index] = entry.revision;
+  ledger::AccountChunk chunk;
+  if (!chunk_index || !chunk.ParseFromString(entry.value)) {
+    return spdlog::error("ignoring a malformed account record: key={}", entry.key);
+  }
+  EpochFence& fence = replicator.get_fence();
+  fence.set_unattributed_count(std::max(fence.get_unattributed_count(), chunk.unattributed_count()));
+  for (const ledger::Account& account : chunk.accounts()) {
+    replicator.import_bundle({.bundle_id = BundleId{account.bundle_id()},
+                              .sequence_error_count = account.sequence_error_count(),
+                              .account = read_account(account)});
   }
 }
 

@@ -10,10 +10,10 @@ namespace stackbond {
 class AccountStore {
  public:
   // The store must run no callback after the destruction of this object.
-  AccountStore(ShardContext& context, GatewayId shard_id) : context_(context), shard_id_(shard_id) {}
+  AccountStore(ShardContext& context, ShardId shard_id) : context_(context), shard_id_(shard_id) {}
 
-  // `snapshot` holds the keys of make_account_prefix().
-  void load_accounts(const WatchUpdate& snapshot, Replicator& replicator);
+  // `entry` is one key of make_account_prefix().
+  void load_chunk(const KeyValue& entry, Replicator& replicator);
   // Writes some changed accounts, on the condition that the shard's record still has `shard_revision`. With
   // `is_urgent` it writes as fast as the ledger allows.
   TimePoint poll(Replicator& replicator, Revision shard_revision, bool is_urgent);
@@ -26,7 +26,7 @@ class AccountStore {
   size_t write_chunk(uint32_t chunk_index, Replicator& replicator, Revision shard_revision);
 
   ShardContext& context_;
-  GatewayId shard_id_;
+  ShardId shard_id_;
   // By chunk index. A wrong one costs a retry.
   std::map<uint32_t, Revision> revisions_;
   std::vector<uint32_t> failed_chunk_indexes_;

@@ -17,6 +17,8 @@ void EpochFence::apply_record(BundleId bundle_id, const ledger::BundleRecord& re
     bundle.account.start_recovered_session(session_id);
   }
   const bool has_owner = record.owner_id() != 0;
+  // An owner that commits a new session keeps its term until it claims the new epoch.
+  if (has_owner && !is_initial && Incarnation{record.owner_incarnation()} == bundle.incarnation) return;
   if (epoch > bundle.epoch || (epoch == bundle.epoch && !has_owner)) {
     raise_epoch(bundle, epoch, has_owner ? Incarnation{record.owner_incarnation()} : Incarnation{});
     bundle.is_released = !has_owner && !record.is_resigned();

@@ -133,8 +133,6 @@ void Forwarder::set_trunk(FencedBundle& bundle, GatewayTrunk& trunk) {
   if (const auto entry = trunk.bundles.find(bundle.id); entry != trunk.bundles.end()) end_term(*entry->second);
   trunk.bundles.emplace(bundle.id, &bundle);
   bundle.trunk = &trunk;
-  std::optional<IpAddress>& probe_address = get_shard(bundle).probe_address;
-  if (!probe_address) probe_address = IpAddress::from_ipv4(bundle.addresses.ipv4_address);
 }
 
 void Forwarder::fence_owner(FencedBundle& bundle) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,29 +10,62 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "crypto/group_keyring.h"
-#include "gateway/deadline_filter.h"
+#include "gateway/core_port.h"
 #include "ledger/store.h"
+#include "wire/management.pb.h"
 
 namespace stackbond {
 
 struct GatewayOptions {
+  static constexpr uint16_t thread_port_offset = 100;
+
+  // Returns where this thread accepts trunks and standbys.
+  [[nodiscard]] SocketAddress get_thread_address() const {
+    const uint32_t offset = thread_index == 0 ? 0 : thread_port_offset + thread_index;
+    return {trunk_address.address, static_cast<uint16_t>(trunk_address.port + offset)};
+  }
+
   GatewayId gateway_id{};
   std::string name;
   GroupKeyring group_key;
-  // Where the gateway accepts TCP connections: trunks, standbys and management queries.
+  // The first thread's address, which also answers management queries.
   SocketAddress trunk_address;
+  // See ledger::GatewayRecord.
+  std::string host;
+  uint32_t thread_count = 1;
+  uint32_t thread_index = 0;
+  // Only reports use it.
+  std::function<int64_t(TimePoint)> convert_to_unix_ms = [](TimePoint time) { return time.time_since_epoch() / 1ms; };
 };
 
-// The protocol logic of a gateway: for each shard that it holds, it terminates trunks, fences what enters the core and
-// steers downstream packets. It is also the standby of other shards.
+// The prefixes that the core should send to a gateway. It should use a backup route only if no gateway prefers itself.
+struct GatewayRoutes {
+  std::vector<IpPrefix> preferred;
+  std::vector<IpPrefix> backup;
+
+  friend bool operator==(const GatewayRoutes&, const GatewayRoutes&) = default;
+};
+
+// A management query on its way from the first thread through all others and back. Each thread adds its shards.
+struct GatewayQuery {
+  StreamId stream_id{};
+  // Empty if the connection has closed.
+  std::optional<management::Request> request;
+  management::Response response;
+  // The bundles of the shards visited so far, or nothing once the page of a scan is complete.
+  std::optional<uint32_t> scanned_bundle_count = 0;
+};
+
+// The protocol logic of one thread of a gateway. For each of its shards that it holds, it terminates trunks, fences
+// what enters the core and steers downstream packets. It is also the standby of other shards.
 class Gateway {
  public:
   // Several times the duration of a handover.
   static constexpr Duration shutdown_timeout = 10s;
 
-  // Without a `filter`, no other gateway takes this one's shards unless it hands them over.
+  // With several threads, `pass_query` sends a query to handle_query() of the next one.
   Gateway(GatewayOptions options, Store& store, StreamTransport& streams, CorePort& core_port, RandomSource& random,
-          DeadlineFilter* filter = nullptr);
+          std::function<void(GatewayQuery)> pass_query = {});
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
   ~Gateway();
@@ -38,11 +73,10 @@ class Gateway {
   // `packets` are IP packets from the core. The cache misses of a batch overlap.
   void handle_core_packets(std::span<const ByteView> packets);
   void handle_core_packet(ByteView packet) { handle_core_packets({&packet, 1}); }
-  // The kernel has dropped up to `count` more packets from the core.
-  void add_core_port_drops(uint64_t count);
   void count_core_drops(const CoreDrops& drops);
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
+  void handle_query(GatewayQuery query);
   // Also call this after the store has run callbacks.
   TimePoint poll(TimePoint now);
 
@@ -51,8 +85,10 @@ class Gateway {
   // process, because no other process could replace it then. A later call replaces the timeout.
   void start_shutdown(TimePoint now, Duration timeout);
   [[nodiscard]] bool is_finished() const;
-  // Returns the shards whose packets the core should send to this gateway.
-  [[nodiscard]] std::vector<GatewayId> list_routed_shards() const;
+  // Returns this thread's routes if they have changed since the previous call.
+  std::optional<GatewayRoutes> take_route_change();
+  // Returns this gateway's role in the shard, such as "holder".
+  [[nodiscard]] std::string_view get_role_name(ShardId shard_id) const;
 
  private:
   class Impl;

@@ -70,7 +70,6 @@ void Replicator::import_bundle(const standby::BundleState& state) {
 
 void Replicator::start_recovery(Incarnation tenure) {
   recovered_tenure_ = tenure;
-  recovered_unattributed_count_ = fence_->get_unattributed_count();
   for (FencedBundle& bundle : fence_->get_bundles()) {
     if (std::exchange(bundle.recovered_tenure, tenure) == tenure) continue;
     bundle.trunk_token = {};
@@ -85,27 +84,29 @@ void Replicator::record_failover() {
   restart_replica();
 }
 
-void Replicator::export_read_counts(const std::function<void(const standby::DeposedCount&)>& handle_count) const {
+std::vector<standby::BundleCount> Replicator::list_read_counts() const {
+  std::vector<standby::BundleCount> counts;
   for (const FencedBundle& bundle : fence_->get_bundles()) {
-    if (const uint64_t count = count_downstream_packets(bundle); count > 0) handle_count({bundle.id, count});
+    if (bundle.read_count > 0) counts.push_back({bundle.id, count_downstream_packets(bundle)});
   }
+  return counts;
 }
 
-bool Replicator::apply_tenure_report(const standby::DeposedReport& report) {
-  if (report.tenure != recovered_tenure_) return false;
-  if (report.unattributed_count > recovered_unattributed_count_) {
-    fence_->add_unattributed_count(report.unattributed_count - recovered_unattributed_count_);
-    recovered_unattributed_count_ = report.unattributed_count;
+void Replicator::apply_loss_report(const standby::LossReport& report) {
+  for (const auto& [bundle_id, packet_count] : report.dropped_counts) {
+    FencedBundle* const bundle = fence_->find_bundle(bundle_id);
+    if (bundle == nullptr) continue;
+    bundle->read_count += packet_count;
+    bundle->record_event(GatewayEvent::unconfirmed, packet_count);
   }
-  return true;
-}
-
-void Replicator::apply_tenure_count(const standby::DeposedCount& count) {
-  FencedBundle* bundle = fence_->find_bundle(count.bundle_id);
-  if (bundle == nullptr) return;
-  const uint64_t read_count = count.packet_count + bundle->read_count;
-  const uint64_t known_count = count_downstream_packets(*bundle);
-  if (read_count > known_count) bundle->record_event(GatewayEvent::unconfirmed, read_count - known_count);
+  if (report.replaced_tenure != recovered_tenure_) return;
+  for (const auto& [bundle_id, packet_count] : report.read_counts) {
+    FencedBundle* const bundle = fence_->find_bundle(bundle_id);
+    if (bundle == nullptr) continue;
+    const uint64_t read_count = packet_count + bundle->read_count;
+    const uint64_t known_count = count_downstream_packets(*bundle);
+    if (read_count > known_count) bundle->record_event(GatewayEvent::unconfirmed, read_count - known_count);
+  }
 }
 
 }  // namespace stackbond

@@ -35,17 +35,14 @@ class Replicator {
   void record_failover();
 
   // At a holder that a takeover has replaced: how many downstream packets of each bundle the shard has read in all.
-  void export_read_counts(const std::function<void(const standby::DeposedCount&)>& handle_count) const;
-  // At its successor. The first returns whether the counts that follow are from the recovered tenure. The second counts
-  // the packets that only that tenure has read as `unconfirmed`. A repeated report adds nothing.
-  bool apply_tenure_report(const standby::DeposedReport& report);
-  void apply_tenure_count(const standby::DeposedCount& count);
+  [[nodiscard]] std::vector<standby::BundleCount> list_read_counts() const;
+  // Counts the packets that only the sender of `report` has seen as `unconfirmed`, because a report can be repeated.
+  void apply_loss_report(const standby::LossReport& report);
 
  private:
   EpochFence* fence_;
-  // The tenure of start_recovery(), or 0, and how many of its unattributed packets the fence's count includes.
+  // The tenure of start_recovery(), or 0.
   Incarnation recovered_tenure_{};
-  uint64_t recovered_unattributed_count_ = 0;
 };
 
 }  // namespace stackbond

@@ -1,179 +1,305 @@
 #include "gateway/shard.h"
 
-#include <spdlog/spdlog.h>
-
-#include "ledger/keys.h"
-
 namespace stackbond {
 namespace {
 
-// How long a draining holder without a standby waits for an offer.
-constexpr Duration standby_search_timeout = 1s;
-// After a handover both gateways announce the shard for this long, so that the core is never without a route. A router
-// may use both meanwhile, so it is well below the time for which this gateway forwards.
+// Gateways offer and acquire in the order of their ranks, so far apart.
+constexpr Duration offer_interval = 2 * standby::heartbeat_interval;
+constexpr Duration acquisition_interval = standby::lease_duration;
+// How long a new shard waits for a home gateway that has not registered.
+constexpr Duration home_start_timeout = timing::resume_limit;
+// A standby with a replica goes before a restarted holder, because it has the newer counters.
+constexpr Duration restart_delay = standby::takeover_delay + 3 * standby::heartbeat_interval;
+// How long the previous holder waits for its successor's commit while the ledger has a quorum.
+constexpr Duration handover_timeout = timing::commit_timeout + standby::lease_duration;
+// After a handover both gateways prefer themselves for this long, so that the core is never without a route. A router
+// may use both meanwhile, so it is well below the time for which the previous holder forwards.
 constexpr Duration announcement_overlap = 40ms;
+// A new holder's probes need the standby's route until the core prefers this gateway.
+constexpr Duration standby_route_overlap = timing::stall_timeout;
+// A packet that waits longer for a takeover or a handover to begin is dropped and counted.
+constexpr Duration max_packet_age = timing::stall_timeout;
 
 }  // namespace
 
-Shard::Shard(ShardContext& context, GatewayId shard_id)
-    : context_(context),
-      id_(shard_id),
-      fence_(context.forwarder.get_fence(shard_id)),
-      replicator_(context.forwarder.get_replicator(shard_id)),
-      accounts_(context, shard_id),
-      quarantine_(context.store) {
-  update_forwarder();
-}
-
-void Shard::apply_record(const KeyValue& entry) {
-  if (entry.revision > revision_) set_record(entry);
-}
-
-void Shard::set_record(const KeyValue& entry) {
-  revision_ = entry.revision;
-  if (!record_.ParseFromString(entry.value)) {
-    spdlog::error("ignoring a malformed shard record: key={}", entry.key);
-    record_.Clear();
-  }
-  update_forwarder();
-}
-
-void Shard::commit_record(const ledger::ShardRecord& record, std::vector<Transaction::Write> writes) {
-  proposed_record_ = record;
-  const std::string key = make_shard_key(id_);
-  const std::string value = record.SerializeAsString();
-  writes.push_back({key, value});
-  context_.store.commit_transaction({{{key, revision_}}, std::move(writes)}, [this, key, value, revision = revision_](
-                                                                                 const TransactionResult& result) {
-    proposed_record_.reset();
-    const KeyValue entry = result.is_applied ? KeyValue{key, value, result.revision} : result.current[0];
-    if (entry.revision > revision_ || revision == revision_) set_record(entry);
-  });
-}
-
-void Shard::set_role(Role role) {
-  role_ = role;
-  role_time_ = context_.now;
-}
-
-void Shard::reset_fence() {
-  // A deposed holder needs the addresses to count packets, and the replica overwrites the rest.
-  deposed_ ? context_.forwarder.close_shard(id_) : context_.forwarder.reset_shard(id_);
-  is_fence_complete_ = false;
+Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entry& placement)
+    : context_(context), state_{context, shard_id, placement} {
+  update_diversion();
 }
 
 TimePoint Shard::poll() {
-  last_grant_time_ = std::min(last_grant_time_, context_.now);
-  if (std::exchange(followed_revision_, revision_) != revision_) follow_record();
-  TimePoint deadline = is_held() ? poll_tenure() : no_deadline;
-  if (role_ == Role::forwarding) deadline = poll_forwarding();
-  if (role_ == Role::idle) deadline = poll_idle();
-  update_forwarder();
-  return deadline;
-}
-
-void Shard::follow_record() {
-  record_time_ = context_.now;
-  const bool is_own_tenure = tenure_ != Incarnation{} && Incarnation{record_.tenure()} == tenure_;
-  if (is_own_tenure && role_ == Role::idle) start_tenure();
-  if (deposed_ && deposed_->successor_tenure != Incarnation{record_.tenure()}) deposed_.reset();
-  if (is_own_tenure || !is_held()) return;
-  spdlog::warn("lost a shard: shard_id={} holder_id={}", to_underlying(id_), record_.holder_id());
-  ++context_.counters[GatewayCounter::shards_lost];
-  close_standby_link();
-  close_holder_link();
-  end_tenure();
-  if (is_serving()) {
-    deposed_ = {std::exchange(fence_tenure_, {}), Incarnation{record_.tenure()}, fence_.get_unattributed_count()};
-    replicator_.export_read_counts(
-        [this](const standby::DeposedCount& count) { deposed_->read_counts[count.bundle_id] = count.packet_count; });
-    reset_fence();
+  follow_ledger();
+  const bool has_unread_notices = state_.notices && state_.notices->poll();
+  std::optional<TimePoint> deadline;
+  while (!deadline) deadline = std::visit([this](auto& role) { return poll_role(role); }, role_);
+  if (has_role<IdleRole>() || has_role<StandbyRole>()) {
+    state_.core_packets.drop_packets_before(context_.now - max_packet_age);
   }
-  set_role(Role::idle);
+  if (!is_named_holder()) state_.reporter.poll(state_.record);
+  update_diversion();
+  context_.forwarder.set_probe_address(state_.id, find_probe_address());
+  return has_unread_notices ? context_.now + 1us : *deadline;
 }
 
-void Shard::update_forwarder() {
-  context_.forwarder.set_lease_deadline(id_, context_.is_stopping ? distant_past : get_lease_deadline());
-  const bool is_receiving = holder_link_ && holder_link_->is_handed_over();
-  Forwarder::PacketHandler divert_packet;
-  if ((!is_held() && !is_acquiring()) || is_receiving || context_.is_stopping) {
-    divert_packet = [this](BundleId bundle_id, ByteView packet) { divert_core_packet(bundle_id, packet); };
+void Shard::follow_ledger() {
+  state_.record.apply_entry(state_.placement.record);
+  const std::pair version(state_.record.get_revision(), context_.directory.get_version());
+  if (std::exchange(followed_version_, version) == version) return;
+  state_.change_time = context_.now;
+  state_.offer_time = plan_offer();
+  state_.acquisition_time = plan_acquisition();
+}
+
+TimePoint Shard::plan_offer() const {
+  if (state_.record.get_revision() == 0 || is_named_holder()) return no_deadline;
+  const size_t rank = state_.get_standby_rank(state_.get_self_id());
+  const GatewayId standby_id = state_.record.get_standby_id();
+  if (standby_id != GatewayId{} && rank >= state_.get_standby_rank(standby_id)) return no_deadline;
+  return context_.now + static_cast<int>(rank) * offer_interval;
+}
+
+TimePoint Shard::plan_acquisition() const {
+  const ShardDirectory& directory = context_.directory;
+  const ShardRecordCopy& record = state_.record;
+  const bool can_be_taken_over = record.get_record().is_takeover_allowed() && record.get_standby_id() != GatewayId{};
+  if (is_named_holder()) return context_.now + (can_be_taken_over ? restart_delay : 0s);
+  // An operator removes only a gateway that has stopped.
+  if (!directory.is_registered(state_.get_self_id()) || directory.is_registered(record.get_holder_id()) ||
+      (can_be_taken_over && directory.is_registered(record.get_standby_id()))) {
+    return no_deadline;
   }
-  context_.forwarder.divert_packets(id_, std::move(divert_packet));
+  const GatewayId home_id = state_.placement.home_id;
+  const bool awaits_home = record.get_revision() == 0 && home_id != GatewayId{} && !directory.is_registered(home_id);
+  const auto rank = static_cast<int>(directory.get_rank(state_.id, state_.get_self_id()));
+  return context_.now + rank * acquisition_interval + (awaits_home ? home_start_timeout : 0s);
 }
 
-void Shard::divert_core_packet(BundleId bundle_id, ByteView packet) {
-  if (holder_link_ && holder_link_->is_handed_over()) return holder_link_->queue_core_packet(bundle_id, packet);
-  if (role_ == Role::forwarding && standby_link_) return standby_link_->forward_packet(bundle_id, packet);
-  if (deposed_) ++deposed_->read_counts[bundle_id];
-  ++context_.counters[GatewayCounter::misrouted_packets];
+bool Shard::is_acquisition_due() const {
+  return context_.now >= state_.acquisition_time && !state_.record.is_committing() &&
+         (is_named_holder() || !context_.is_draining);
 }
 
-void Shard::add_core_port_drops(uint64_t count) {
-  if (is_serving()) {
-    fence_.add_unattributed_count(count);
-  } else if (role_ == Role::loading || is_acquiring()) {
-    early_drop_count_ += count;
-  } else if (role_ == Role::forwarding && standby_link_) {
-    standby_link_->add_core_port_drops(count);
-  } else if (deposed_) {
-    deposed_->unattributed_count += count;
+template <typename Role, typename... Arguments>
+std::nullopt_t Shard::set_role(Arguments... arguments) {
+  const std::string_view previous_name = get_role_name();
+  if constexpr (std::is_aggregate_v<Role>) {
+    role_.emplace<Role>(Role{std::move(arguments)...});
+  } else {
+    role_.emplace<Role>(state_, std::move(arguments)...);
   }
+  spdlog::debug("shard role: shard_id={} {} -> {}", to_underlying(state_.id), previous_name, get_role_name());
+  return std::nullopt;
 }
 
-bool Shard::handle_holder_data(StreamId stream_id, ByteView data) {
-  if (!holder_link_ || holder_link_->is_closed() || holder_link_->get_stream_id() != stream_id) return false;
-  holder_link_->handle_stream_data(data);
-  update_forwarder();
+// The fence keeps its bundles, so that packets can still be counted and a later replica costs no table updates.
+std::nullopt_t Shard::become_idle() {
+  context_.forwarder.close_shard(state_.id);
+  state_.forwarded_packets.drop_packets_before(no_deadline);
+  state_.notices.reset();
+  // Another shard may get an overlapping prefix.
+  EpochFence& fence = state_.replicator.get_fence();
+  for (FencedBundle& bundle : fence.get_bundles()) fence.set_routed_prefixes(bundle, {});
+  return set_role<IdleRole>();
+}
+
+std::optional<TimePoint> Shard::poll_role(IdleRole& /*role*/) {
+  if (is_acquisition_due()) return set_role<AcquiringRole>(nullptr);
+  const TimePoint offer_time = context_.is_draining ? no_deadline : state_.offer_time;
+  if (state_.is_named_standby() || context_.now >= offer_time) return set_role<StandbyRole>();
+  return std::min(offer_time, state_.acquisition_time > context_.now ? state_.acquisition_time : no_deadline);
+}
+
+std::optional<TimePoint> Shard::poll_role(StandbyRole& role) {
+  if (role.is_obsolete()) return become_idle();
+  if (role.is_handed_over()) return set_role<AcquiringRole>(role.take_link());
+  const TimePoint deadline = role.poll();
+  if (role.is_takeover_due() || is_acquisition_due()) return set_role<AcquiringRole>(nullptr);
+  return deadline > context_.now ? deadline : no_deadline;
+}
+
+std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
+  if (role.has_failed()) return become_idle();
+  const TimePoint deadline = role.poll();
+  if (!role.is_ready()) return deadline;
+  spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
+  return set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_outage());
+}
+
+std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
+  if (state_.record.get_tenure() != role.get_tenure()) {
+    spdlog::warn("lost a shard: shard_id={} holder_id={}", to_underlying(state_.id),
+                 to_underlying(state_.record.get_holder_id()));
+    ++context_.counters[GatewayCounter::shards_lost];
+    if (const auto link = role.take_link()) link->close();
+    context_.forwarder.close_shard(state_.id);
+    state_.reporter.record_replaced_tenure(role.get_tenure(), state_.record.get_tenure());
+    return become_idle();
+  }
+  const TimePoint deadline = role.poll();
+  if (!role.is_suspended()) return deadline;
+  // Without a connection to the standby, the terms end and this gateway acquires the shard again.
+  std::unique_ptr<StandbyLink> link = role.take_link();
+  if (!link) return become_idle();
+  link->hand_over();
+  return set_role<ForwardingRole>(std::move(link), context_.now);
+}
+
+std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
+  if (is_named_holder()) {
+    role.link->restart_idle_timeout();
+    state_.last_grant_time = context_.now;
+    state_.first_packet_time = no_deadline;
+  }
+  const TimePoint deadline = role.link->poll();
+  const TimePoint wait_start = std::max(role.start_time, context_.health.get_last_no_quorum_time());
+  if (is_named_holder() && context_.now >= wait_start + handover_timeout) role.link->close();
+  if (role.link->is_closed()) return become_idle();
+  const TimePoint overlap_end = state_.change_time + announcement_overlap;
+  return context_.now < overlap_end ? std::min(deadline, overlap_end) : deadline;
+}
+
+void Shard::update_diversion() {
+  const auto* holder = std::get_if<HolderRole>(&role_);
+  const bool should_divert = holder == nullptr || holder->has_queued_packets() || context_.is_stopping;
+  if (std::exchange(is_diverting_, should_divert) == should_divert) return;
+  const auto divert = [this](BundleId bundle_id, ByteView packet) { divert_packet(bundle_id, packet); };
+  context_.forwarder.divert_packets(state_.id, should_divert ? Forwarder::PacketHandler(divert) : nullptr);
+}
+
+void Shard::divert_packet(BundleId bundle_id, ByteView packet) {
+  // A stopping gateway's accounts must stop changing. Its successor records a failover.
+  if (context_.is_stopping) return;
+  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
+    return forwarding->link->forward_packet(bundle_id, packet);
+  }
+  state_.first_packet_time = std::min(state_.first_packet_time, context_.now);
+  state_.core_packets.add_packet(bundle_id, packet);
+}
+
+void Shard::count_dropped_packets(BundleId bundle_id, uint64_t count) {
+  if (!is_serving()) return state_.reporter.count_dropped_packets(bundle_id, count);
+  context_.forwarder.count_dropped_packets(state_.id, bundle_id, count);
+}
+
+void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_notice(bundle_id); }
+
+void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
+  if (auto* holder = std::get_if<HolderRole>(&role_)) return holder->handle_offer(stream_id, stream, offer);
+  stream.send_message(standby::encode_message<standby::HolderRecords>(standby::Refusal{}));
+}
+
+bool Shard::handle_loss_report(SecureStream& stream, const standby::LossReport& report) {
+  if (!is_serving()) return false;
+  state_.replicator.apply_loss_report(report);
+  stream.send_message({});
   return true;
 }
 
-void Shard::handle_holder_closed(StreamId stream_id) {
-  if (holder_link_ && holder_link_->get_stream_id() == stream_id) holder_link_->handle_stream_closed();
+StandbyLink* Shard::find_standby_link(StreamId stream_id) const {
+  StandbyLink* link = nullptr;
+  if (const auto* holder = std::get_if<HolderRole>(&role_)) link = holder->find_link();
+  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) link = forwarding->link.get();
+  return link != nullptr && link->get_stream_id() == stream_id ? link : nullptr;
+}
+
+bool Shard::handle_standby_message(StreamId stream_id, ByteView message) {
+  StandbyLink* const link = find_standby_link(stream_id);
+  return link != nullptr && link->handle_message(message);
 }
 
 void Shard::handle_stream_closed(StreamId stream_id) {
-  if (standby_link_ && standby_link_->get_stream_id() == stream_id) standby_link_.reset();
+  if (StandbyLink* const link = find_standby_link(stream_id)) link->handle_stream_closed();
 }
 
-bool Shard::is_routed_here() const {
-  return is_held() || (role_ == Role::forwarding &&
-                       (get_holder_id() == get_self_id() || context_.now < record_time_ + announcement_overlap));
+std::string_view Shard::get_role_name() const {
+  constexpr std::array<std::string_view, std::variant_size_v<ShardRole>> names{"idle", "standby", "acquiring", "holder",
+                                                                               "forwarding"};
+  return names[role_.index()];
+}
+
+bool Shard::has_current_fence() const {
+  return !has_role<IdleRole>() && state_.replicated_tenure == state_.record.get_tenure();
+}
+
+// A gateway that may have been replaced without knowing it leaves the preference to its successor.
+Shard::Announcement Shard::get_announcement() const {
+  using enum RoutePreference;
+  const TimePoint now = context_.now;
+  if (const auto* holder = std::get_if<HolderRole>(&role_)) {
+    return {now < holder->get_lease_deadline() ? preferred : backup,
+            now < holder->get_start_time() + standby_route_overlap};
+  }
+  if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
+    return {acquiring->is_committed() ? preferred : backup, true};
+  }
+  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
+    if (!is_named_holder() && now >= state_.change_time + announcement_overlap) return {backup};
+    return {now < forwarding->start_time + standby::lease_duration ? preferred : backup};
+  }
+  return has_role<StandbyRole>() && state_.is_named_standby() ? Announcement{backup, true} : Announcement{};
+}
+
+void Shard::append_routes(GatewayRoutes& routes) const {
+  const auto [preference, has_standby_probe_route] = get_announcement();
+  const std::vector<PoolBlock>& blocks = state_.placement.blocks;
+  if (has_standby_probe_route && !blocks.empty()) routes.backup.push_back({blocks[0].get_standby_probe_address(), 32});
+  if (preference == RoutePreference::none) return;
+  std::vector<IpPrefix>& prefixes = preference == RoutePreference::preferred ? routes.preferred : routes.backup;
+  for (const PoolBlock& block : blocks) {
+    prefixes.push_back(block.ipv4_prefix);
+    if (block.ipv6_prefix) prefixes.push_back(*block.ipv6_prefix);
+  }
+  if (state_.notices) state_.notices->append_subscriber_routes(prefixes);
+}
+
+std::optional<IpAddress> Shard::find_probe_address() const {
+  if (state_.placement.blocks.empty()) return std::nullopt;
+  const PoolBlock& block = state_.placement.blocks.front();
+  const Announcement announcement = get_announcement();
+  if (is_serving() && announcement.preference == RoutePreference::preferred) return block.get_holder_probe_address();
+  if (announcement.has_standby_probe_route) return block.get_standby_probe_address();
+  return is_serving() ? std::optional(block.get_holder_probe_address()) : std::nullopt;
 }
 
 bool Shard::is_ready() const {
-  const bool is_assigned = revision_ == 0 ? id_ == get_self_id() : get_holder_id() == get_self_id();
-  return !is_assigned || is_serving() || role_ == Role::forwarding;
+  if (is_serving() || has_role<ForwardingRole>()) return true;
+  return state_.record.get_revision() != 0 ? !is_named_holder() : context_.is_draining;
 }
 
-bool Shard::is_idle() const {
-  const bool is_needed = holder_link_ && (holder_link_->is_handed_over() || get_standby_id() == get_self_id());
-  return role_ == Role::idle && !proposed_record_ && !is_needed;
+bool Shard::is_released() const {
+  if (state_.record.is_committing()) return false;
+  const auto* standby = std::get_if<StandbyRole>(&role_);
+  return standby != nullptr ? !standby->is_connected() || !state_.is_named_standby() : has_role<IdleRole>();
 }
-
-bool Shard::is_saved() const { return !is_serving() || accounts_.is_idle(replicator_) || !context_.store.has_quorum(); }
 
 bool Shard::is_drained() const {
-  if (is_idle()) return true;
-  const bool has_candidate = standby_link_ && !standby_link_->get_grant().is_draining;
-  const bool may_get_offer = context_.registered_ids.size() > 1 &&
-                             context_.now - std::max(record_time_, context_.drain_start_time) < standby_search_timeout;
-  return role_ == Role::serving && !holder_link_ && !has_candidate && !may_get_offer;
+  const auto* holder = std::get_if<HolderRole>(&role_);
+  return holder != nullptr ? !holder->expects_handover() : is_released();
 }
 
 bool Shard::is_blocked_by_ledger() const {
-  if (role_ == Role::serving) return has_working_standby() && !standby_link_->get_grant().has_quorum;
-  if (role_ == Role::forwarding) return standby_link_ && !context_.store.has_quorum();
-  return holder_link_ && get_standby_id() == get_self_id() && holder_link_->is_standby_required();
+  if (const auto* holder = std::get_if<HolderRole>(&role_)) return holder->is_blocked_by_ledger();
+  if (const auto* standby = std::get_if<StandbyRole>(&role_)) return standby->is_required();
+  return has_role<ForwardingRole>() && !context_.store.has_quorum();
+}
+
+bool Shard::is_saved() const {
+  return !is_serving() || state_.accounts.is_idle(state_.replicator) || !context_.store.has_quorum();
 }
 
 void Shard::add_status(management::GatewayStatus& status) const {
   if (!is_serving()) return;
+  const GatewayId standby_id = state_.record.get_standby_id();
+  const ShardDirectory& directory = context_.directory;
   management::ShardStatus& shard = *status.add_shards();
-  shard.set_shard_id(to_underlying(id_));
-  shard.set_standby_id(record_.standby_id());
-  shard.set_is_takeover_allowed(record_.is_takeover_allowed());
-  shard.set_unattributed_packets(fence_.get_unattributed_count());
+  shard.set_shard_id(to_underlying(state_.id));
+  shard.set_standby_id(to_underlying(standby_id));
+  shard.set_is_takeover_allowed(state_.record.get_record().is_takeover_allowed());
+  shard.set_unattributed_packets(get_fence().get_unattributed_count());
+  shard.set_is_standby_on_same_host(directory.share_host(state_.get_self_id(), standby_id));
+  shard.set_is_core_path_down(context_.health.is_path_down());
+  shard.set_has_preferred_gateways(directory.get_rank(state_.id, state_.get_self_id()) == 0 &&
+                                   (directory.get_gateway_count() == 1 || state_.get_standby_rank(standby_id) == 0));
 }
 
 }  // namespace stackbond

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "gateway/shard_context.h"
-#include "gateway/standby_records.h"
+#include "gateway/shard_state.h"
 
 namespace stackbond {
 
@@ -9,20 +8,23 @@ namespace stackbond {
 // hand_over() it forwards the downstream packets that still arrive.
 class StandbyLink {
  public:
-  // `stream` outlives the link.
-  StandbyLink(ShardContext& context, StreamId stream_id, SecureStream& stream, GatewayId standby_id, ShardId shard_id);
+  // `stream` stays valid until handle_stream_closed().
+  StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& stream, GatewayId standby_id);
 
   // Returns false if `message` is malformed.
   bool handle_message(ByteView message);
+  void handle_stream_closed();
+  // Must not be called while a message of this connection is being handled.
+  void close();
   TimePoint poll();
 
-  // Requires a suspended shard.
+  // Sends the shard's last state and its queued packets, and closes the shard at the forwarder.
   void hand_over();
   void forward_packet(BundleId bundle_id, ByteView packet);
-  void add_core_port_drops(uint64_t count) { drop_count_ += count; }
   // Call this until the standby's commit is known, because the core's route cannot change earlier.
   void restart_idle_timeout();
 
+  [[nodiscard]] bool is_closed() const { return stream_ == nullptr; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] GatewayId get_standby_id() const { return standby_id_; }
   // All fields are false before the first grant.
@@ -30,39 +32,40 @@ class StandbyLink {
   // Returns when the latest answered heartbeat was sent.
   [[nodiscard]] TimePoint get_lease_start() const { return lease_start_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  // Returns since when no grant has been late.
+  [[nodiscard]] TimePoint get_responsive_time() const { return responsive_time_; }
 
  private:
-  void handle_record(const standby::Offer& /*offer*/) {}
+  enum class Phase : uint8_t { replicating, forwarding, finishing, finished };
+
   void handle_record(const standby::Grant& grant);
   void handle_record(const standby::RouteChanged& record);
-  void handle_record(const standby::DeposedReport& report) {
-    accepts_counts_ = replicator_.apply_tenure_report(report);
-  }
-  void handle_record(const standby::DeposedCount& count) {
-    if (accepts_counts_) replicator_.apply_tenure_count(count);
-  }
+  void handle_record(const standby::ForwardingFinished& record);
+  // They only start a connection.
+  void handle_record(const standby::Offer& /*offer*/) {}
+  void handle_record(const standby::LossReport& /*report*/) {}
   TimePoint poll_replication();
   TimePoint poll_forwarding();
   void send_bundles(size_t max_count);
 
+  ShardState& shard_;
   ShardContext& context_;
   StreamId stream_id_;
-  SecureStream& stream_;
+  // Null after the connection has closed.
+  SecureStream* stream_;
   GatewayId standby_id_;
-  ShardId shard_id_;
-  Replicator& replicator_;
   trunk::MessageWriter<standby::HolderRecords> writer_;
+  Phase phase_ = Phase::replicating;
   standby::Grant grant_;
   TimePoint start_time_;
+  TimePoint responsive_time_;
   TimePoint lease_start_ = distant_past;
   TimePoint next_heartbeat_time_ = distant_past;
   int unanswered_heartbeat_count_ = 0;
-  bool accepts_counts_ = false;
 
-  bool is_handed_over_ = false;
+  // They count as dropped if the connection closes before the successor has confirmed them.
+  std::map<BundleId, uint64_t> forwarded_counts_;
   bool has_forwarded_packet_ = false;
-  bool is_forwarding_finished_ = false;
-  uint64_t drop_count_ = 0;
   TimePoint last_activity_time_;
   TimePoint route_change_time_ = no_deadline;
 };

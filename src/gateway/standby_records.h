@@ -1,27 +1,38 @@
 #pragma once
 
-// The records between the gateway that holds a shard and its standby, in the encoding of a trunk. The standby connects.
+// The records between the gateway that holds a shard and the other gateways, in the encoding of a trunk. The other
+// gateway connects, and starts with an Offer or a LossReport.
 
-#include "base/time.h"
+#include "base/timing.h"
 #include "wire/trunk.h"
 
 namespace stackbond::standby {
 
-// The holder may write to the core until this long after it sent a Heartbeat that the standby has answered.
-inline constexpr Duration lease_duration = 500ms;
-inline constexpr Duration heartbeat_interval = 50ms;
+inline constexpr Duration heartbeat_interval = timing::heartbeat_interval;
 // Each heartbeat postpones a takeover, also one whose answer cannot reach a holder that receives nothing.
 inline constexpr int max_unanswered_heartbeat_count = 4;
+// After so much silence, the holder removes its standby from the record and the standby prepares a takeover.
+inline constexpr Duration response_timeout = max_unanswered_heartbeat_count * heartbeat_interval;
+// The holder may write to the core until this long after it sent a Heartbeat that the standby has answered. The second
+// term is for the commit that removes a failed standby.
+inline constexpr Duration lease_duration = response_timeout + timing::progress_timeout;
+// A packet that has passed the deadline filter reaches the core within this time.
+inline constexpr Duration core_port_delay = 30ms;
+// From the standby's last grant until its takeover. It allows a difference of 4% between two clock rates.
+inline constexpr Duration takeover_delay = lease_duration + lease_duration / 25 + core_port_delay;
 
-// The standby's first record.
+static_assert(takeover_delay + timing::progress_timeout < timing::stall_timeout,
+              "a takeover must restore the service before a stall moves bundles");
+
+// Asks to be the standby.
 struct Offer {
-  GatewayId shard_id{};
+  ShardId shard_id{};
   GatewayId gateway_id{};
   Incarnation tenure{};
   STACKBOND_FIELDS(shard_id, gateway_id, tenure);
 };
 
-// The standby promises not to take the shard for lease_duration.
+// The standby promises not to take the shard for lease_duration. The flags describe it; see ServiceHealth.
 struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
@@ -29,9 +40,12 @@ struct Grant {
   uint64_t record_revision = 0;
   bool has_complete_replica = false;
   bool has_quorum = false;
-  bool is_hearing_servers = false;
   bool is_draining = false;
-  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_hearing_servers, is_draining);
+  bool has_stable_path = false;
+  bool may_reach_servers = false;
+  bool is_degraded = false;
+  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_draining, has_stable_path,
+                   may_reach_servers, is_degraded);
 };
 
 // After a Handover: the core has started to send the shard's packets to the standby.
@@ -39,19 +53,21 @@ struct RouteChanged {
   STACKBOND_FIELDS();
 };
 
-// From the holder that a takeover has replaced: how many downstream packets of the bundle the shard had read in all
-// when the core's route left that holder.
-struct DeposedCount {
+struct BundleCount {
   BundleId bundle_id{};
   uint64_t packet_count = 0;
   STACKBOND_FIELDS(bundle_id, packet_count);
 };
 
-// Precedes the DeposedCount records.
-struct DeposedReport {
-  Incarnation tenure{};
-  uint64_t unattributed_count = 0;
-  STACKBOND_FIELDS(tenure, unattributed_count);
+// Downstream packets that have reached another gateway than the holder. The holder answers with an empty message.
+struct LossReport {
+  ShardId shard_id{};
+  // How many packets of each bundle the shard had read in all when a takeover replaced this tenure.
+  Incarnation replaced_tenure{};
+  std::vector<BundleCount> read_counts;
+  // What the sender has dropped while it did not hold the shard.
+  std::vector<BundleCount> dropped_counts;
+  STACKBOND_FIELDS(shard_id, replaced_tenure, read_counts, dropped_counts);
 };
 
 struct Refusal {
@@ -104,13 +120,20 @@ struct ForwardedPacket {
   STACKBOND_FIELDS(bundle_id, packet);
 };
 
+// The successor repeats it, which confirms every ForwardedPacket.
 struct ForwardingFinished {
-  // What the previous holder's kernel has dropped since the Handover.
-  uint64_t unattributed_count = 0;
-  STACKBOND_FIELDS(unattributed_count);
+  STACKBOND_FIELDS();
 };
 
-using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged, DeposedReport, DeposedCount>;
+using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished>;
 using HolderRecords = trunk::RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished>;
+
+// Returns a message that consists of `record`.
+template <typename Records, typename Record>
+Bytes encode_message(const Record& record) {
+  Bytes message = encode_to_bytes(record);
+  message.insert(message.begin(), Records::template get_type<Record>());
+  return message;
+}
 
 }  // namespace stackbond::standby

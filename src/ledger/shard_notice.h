@@ -14,6 +14,9 @@ inline std::string make_notice_prefix(ShardId shard_id) {
   return std::string(ledger_prefix) + "notices/" + std::to_string(to_underlying(shard_id)) + "/";
 }
 
+// Holds the tenure of the shard's latest acquisition.
+inline std::string make_notice_barrier_key(ShardId shard_id) { return make_notice_prefix(shard_id) + "barrier"; }
+
 // The value is the BundleRecord. A gateway writes back one with quarantined bindings, and needs less of any other.
 inline Transaction::Write make_notice(BundleId bundle_id, const ledger::BundleRecord& record) {
   ledger::BundleRecord notice;

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 namespace stackbond {
 namespace {
@@ -40,6 +41,13 @@ constexpr Duration heartbeat_interval = 100ms;
   }
 }
 
+std::vector<IpPrefix> subtract_prefixes(std::vector<IpPrefix> prefixes, const std::vector<IpPrefix>& others) {
+  std::set<std::pair<IpAddress, uint8_t>> other_keys;
+  for (const IpPrefix& other : others) other_keys.emplace(other.address, other.length);
+  std::erase_if(prefixes, [&](const IpPrefix& prefix) { return other_keys.contains({prefix.address, prefix.length}); });
+  return prefixes;
+}
+
 }  // namespace
 
 RouteAnnouncer::RouteAnnouncer(std::string device_name) : device_name_(std::move(device_name)), device_(device_name_) {
@@ -63,14 +71,19 @@ void RouteAnnouncer::start_watchdog() {
   if (watchdog_id_ == 0) run_watchdog(child_socket.get(), device_down_request);
 }
 
-TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoint now) {
+TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoint now,
+                                 const std::vector<IpPrefix>& backup_prefixes) {
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = now + heartbeat_interval;
     send_heartbeat();
   }
-  if (prefixes == announced_prefixes_) return next_heartbeat_time_;
+  if (prefixes == table_.prefixes && backup_prefixes == backup_table_.prefixes) return next_heartbeat_time_;
   try {
-    change_routes(prefixes);
+    // A prefix that changes its table stays announced.
+    add_routes(table_, prefixes);
+    add_routes(backup_table_, backup_prefixes);
+    remove_other_routes(table_, prefixes);
+    remove_other_routes(backup_table_, backup_prefixes);
   } catch (const std::system_error& error) {
     // The watchdog has just expired. The next heartbeat reads its report.
     if (error.code() != std::errc::network_down) throw;
@@ -85,22 +98,24 @@ void RouteAnnouncer::send_heartbeat() {
   }
   if (recv(watchdog_socket_.get(), &byte, 1, MSG_DONTWAIT) <= 0) return;
   spdlog::warn("the watchdog withdrew the routes after a stall of this process: device={}", device_name_);
-  announced_prefixes_.clear();
+  table_.prefixes.clear();
+  backup_table_.prefixes.clear();
   device_.bring_up(/*queue_length=*/1);
 }
 
-void RouteAnnouncer::change_routes(const std::vector<IpPrefix>& prefixes) {
-  for (const IpPrefix& prefix : announced_prefixes_) {
-    if (std::ranges::count(prefixes, prefix) > 0) continue;
-    netlink_.remove_route(device_.get_interface_index(), prefix);
-    spdlog::info("withdrew a route: prefix={}", prefix.to_string());
+void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefixes) {
+  for (const IpPrefix& prefix : subtract_prefixes(prefixes, table.prefixes)) {
+    table.netlink.add_route(device_.get_interface_index(), prefix);
+    spdlog::info("announced a route: prefix={} table={}", prefix.to_string(), table.id);
   }
-  for (const IpPrefix& prefix : prefixes) {
-    if (std::ranges::count(announced_prefixes_, prefix) > 0) continue;
-    netlink_.add_route(device_.get_interface_index(), prefix);
-    spdlog::info("announced a route: prefix={}", prefix.to_string());
+}
+
+void RouteAnnouncer::remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes) {
+  for (const IpPrefix& prefix : subtract_prefixes(table.prefixes, prefixes)) {
+    table.netlink.remove_route(device_.get_interface_index(), prefix);
+    spdlog::info("withdrew a route: prefix={} table={}", prefix.to_string(), table.id);
   }
-  announced_prefixes_ = prefixes;
+  table.prefixes = prefixes;
 }
 
 }  // namespace stackbond

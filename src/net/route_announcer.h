@@ -16,6 +16,8 @@ namespace stackbond {
 class RouteAnnouncer {
  public:
   static constexpr uint8_t routing_table_id = 147;
+  // The routing daemon announces the routes of this table with a lower preference.
+  static constexpr uint8_t backup_table_id = 148;
   static constexpr Duration watchdog_timeout = 500ms;
 
   // Forks the watchdog, so construct it before the process has allocated much memory. Throws std::system_error.
@@ -24,22 +26,30 @@ class RouteAnnouncer {
   RouteAnnouncer& operator=(const RouteAnnouncer&) = delete;
   ~RouteAnnouncer();
 
-  // Announces exactly `prefixes`, and returns the deadline of the next call. A call that changes nothing is cheap.
+  // Announces exactly these prefixes, and returns the deadline of the next call. A call that changes nothing is cheap.
   // Throws std::system_error, also if the watchdog has ended.
-  TimePoint update(const std::vector<IpPrefix>& prefixes, TimePoint now);
+  TimePoint update(const std::vector<IpPrefix>& prefixes, TimePoint now,
+                   const std::vector<IpPrefix>& backup_prefixes = {});
 
  private:
+  struct Table {
+    uint8_t id = 0;
+    Netlink netlink{id};
+    std::vector<IpPrefix> prefixes;
+  };
+
   void start_watchdog();
   void send_heartbeat();
-  void change_routes(const std::vector<IpPrefix>& prefixes);
+  void add_routes(Table& table, const std::vector<IpPrefix>& prefixes);
+  void remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes);
 
   std::string device_name_;
   TunDevice device_;
-  Netlink netlink_{routing_table_id};
+  Table table_{routing_table_id};
+  Table backup_table_{backup_table_id};
   // The watchdog has the other end. It reads heartbeats, and writes a byte each time it has removed the routes.
   FileDescriptor watchdog_socket_;
   pid_t watchdog_id_ = 0;
-  std::vector<IpPrefix> announced_prefixes_;
   TimePoint next_heartbeat_time_ = distant_past;
 };
 

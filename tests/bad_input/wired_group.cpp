@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "ledger/keys.h"
+#include "tests/support/home_pool.h"
 
 namespace stackbond {
 namespace {
@@ -44,6 +45,7 @@ WiredGroup::Server::Server(WiredGroup& group, uint16_t index)
 WiredGroup::WiredGroup()
     : gateway_({GatewayId{1}, "gateway-0", group_key, *SocketAddress::parse("10.0.1.1:4703")}, store_, gateway_streams_,
                core_port, random_) {
+  write_home_pool(store_, "100.64.0.0/29");
   ledger::BundleRecord record;
   record.set_public_key(to_byte_string(site_keys_.public_key));
   record.set_ipv4_address(subscriber_address.to_ipv4());

@@ -42,7 +42,7 @@ TEST_F(GatewayTest, LedgerFencesOwnerWithoutNewClaim) {
   TrunkPeer owner = connect_trunk(first_owner);
   owner.send_claim(1);
   commit_epoch(2, Incarnation{});
-  store_.run_callbacks();
+  run_ledger();
   EXPECT_THAT(owner.send_packet(1, 0), ElementsAre("fenced 1"));
   EXPECT_THAT(owner.send_claim(2), ElementsAre("fenced 2"));
   EXPECT_THAT(core_port_.written, IsEmpty());
@@ -53,7 +53,7 @@ TEST_F(GatewayTest, LaggingLedgerDoesNotLowerFence) {
   commit_epoch(1, Incarnation{});
   TrunkPeer owner = connect_trunk(second_owner);
   owner.send_claim(2);
-  store_.run_callbacks();
+  run_ledger();
   EXPECT_THAT(connect_trunk(first_owner).send_claim(1), ElementsAre("fenced 1"));
   EXPECT_THAT(owner.send_packet(2, 0), ElementsAre("confirmed below 1"));
 }

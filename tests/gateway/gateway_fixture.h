@@ -6,7 +6,7 @@
 #include "gateway/gateway.h"
 #include "ledger/keys.h"
 #include "ledger/shard_notice.h"
-#include "tests/support/memory_store.h"
+#include "tests/support/home_pool.h"
 #include "tests/support/stream_client.h"
 #include "wire/trunk.h"
 
@@ -100,6 +100,7 @@ class GatewayTest : public testing::Test {
   static constexpr Incarnation second_owner{102};
 
   GatewayTest() {
+    write_home_pool(store_, "100.64.0.0/16");
     start_gateway();
     run_ledger();
   }
@@ -110,11 +111,12 @@ class GatewayTest : public testing::Test {
     gateway_.emplace(GatewayOptions{GatewayId{1}, "gateway-0", group_key}, store_, streams_, core_port_, random_);
   }
 
-  // A gateway acquires its shard in several steps.
+  // A gateway acquires its shard in several steps, and reads a bounded number of notices in each poll.
   void run_ledger() {
-    for (int count = 0; count < 4; ++count) {
+    for (int count = 0; count < 8; ++count) {
       store_.run_callbacks();
-      gateway_->poll(now_);
+      while (gateway_->poll(now_) == now_ + 1us) {
+      }
     }
   }
 
@@ -123,7 +125,7 @@ class GatewayTest : public testing::Test {
     run_ledger();
   }
 
-  // The gateway sees the record after store_.run_callbacks(). An `owner` of 0 releases the bundle.
+  // The gateway sees the record after run_ledger(). An `owner` of 0 releases the bundle.
   void commit_epoch(uint32_t epoch, Incarnation owner, SessionId session_id = first_session) {
     ledger::BundleRecord record;
     record.set_ipv4_address(site_addresses.ipv4_address);

@@ -16,8 +16,7 @@ uint64_t count_missing_packets(const Report& report) {
 }
 
 uint64_t count_declared_packets(const management::BundleCounters& counters) {
-  return counters.down().lost_packets() + counters.down().queue_dropped_packets() +
-         counters.shard_unattributed_packets();
+  return counters.down().lost_packets() + counters.down().queue_dropped_packets();
 }
 
 management::BundleCounters read_counters_at_home(Simulation& simulation) {
@@ -27,9 +26,9 @@ management::BundleCounters read_counters_at_home(Simulation& simulation) {
       .at(0);
 }
 
-class DeposedHolderTest : public testing::TestWithParam<std::tuple<FaultKind, Duration>> {};
+class ReplacedHolderTest : public testing::TestWithParam<std::tuple<FaultKind, Duration>> {};
 
-TEST_P(DeposedHolderTest, ReportsEveryPacketThatTheCoreSentToIt) {
+TEST_P(ReplacedHolderTest, ReportsEveryPacketThatTheCoreSentToIt) {
   SimulationPlan plan = make_single_site_plan();
   add_fault(plan, std::get<FaultKind>(GetParam()), 2s, std::get<Duration>(GetParam()));
   Simulation simulation(plan);
@@ -40,12 +39,12 @@ TEST_P(DeposedHolderTest, ReportsEveryPacketThatTheCoreSentToIt) {
   EXPECT_EQ(count_declared_packets(counters), count_missing_packets(report));
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, DeposedHolderTest,
+INSTANTIATE_TEST_SUITE_P(Faults, ReplacedHolderTest,
                          testing::Combine(testing::Values(FaultKind::gateway_pause, FaultKind::gateway_partition),
                                           testing::Values(700ms, 3s)));
 
 // The second partition starts just before the report is due, and outlasts the connection.
-TEST(DeposedReportTest, IsRepeatedOnTheNextConnection) {
+TEST(LossReportTest, IsRepeatedOnTheNextConnection) {
   SimulationPlan plan = make_single_site_plan();
   add_fault(plan, FaultKind::gateway_pause, 2s, 1s);
   add_fault(plan, FaultKind::gateway_partition, 4400ms, 3s);

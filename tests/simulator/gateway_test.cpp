@@ -14,12 +14,22 @@ class ShardTest : public testing::Test {
     return record;
   }
 
-  static management::BundleCounters read_first_site(Simulation& simulation) {
+  static management::Response read_first_holder(Simulation& simulation) {
     const FabricHost host = get_gateway_host(read_first_shard(simulation).holder_id() - 1);
-    return simulation.query_process(host, std::array{size_t{0}})
-        .value_or(management::Response())
-        .bundle_counters()
-        .at(0);
+    return simulation.query_process(host, std::array<size_t, 4>{0, 1, 2, 3}).value_or(management::Response());
+  }
+
+  static management::BundleCounters read_first_site(Simulation& simulation) {
+    return read_first_holder(simulation).bundle_counters().at(0);
+  }
+
+  static uint64_t count_dropped_packets(Simulation& simulation) {
+    const management::Response response = read_first_holder(simulation);
+    uint64_t count = 0;
+    for (const management::BundleCounters& counters : response.bundle_counters()) {
+      count += counters.down().queue_dropped_packets() + counters.down().lost_packets();
+    }
+    return count;
   }
 
   static void expect_no_loss(const Report& report) {
@@ -91,8 +101,8 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGateway) {
   const Report report = finish_and_expect_pass(simulation);
   const management::BundleCounters counters = read_first_site(simulation);
   const Report& down = report["traffic"]["down"];
-  EXPECT_GT(counters.shard_unattributed_packets(), 100);
-  EXPECT_EQ(counters.shard_unattributed_packets(),
+  EXPECT_GT(count_dropped_packets(simulation), 100);
+  EXPECT_EQ(count_dropped_packets(simulation),
             down["offered_packets"].get<uint64_t>() - down["delivered_packets"].get<uint64_t>());
   EXPECT_EQ(counters.gateway_failovers(), 0);
 }
@@ -109,7 +119,7 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedSuccessor) {
   add_fault(plan, FaultKind::gateway_pause, commit_time, 3s).gateway_index = 1;
   Simulation simulation(plan);
   finish_and_expect_pass(simulation);
-  EXPECT_GT(read_first_site(simulation).shard_unattributed_packets(), 100);
+  EXPECT_GT(count_dropped_packets(simulation), 100);
 }
 
 // Gateway 0 has handed over its shard, and the ledger delays the successor's commit.
@@ -119,10 +129,10 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGatewayThatForwards) {
   add_fault(plan, FaultKind::gateway_pause, 3s, 2s);
   plan.scenario.duration = 15s;
   Simulation simulation(plan);
-  finish_and_expect_pass(simulation);
-  const management::BundleCounters counters = read_first_site(simulation);
-  EXPECT_GT(counters.shard_unattributed_packets(), 100);
-  EXPECT_EQ(counters.gateway_failovers(), 0);
+  const Report down = finish_and_expect_pass(simulation)["traffic"]["down"];
+  EXPECT_GT(count_dropped_packets(simulation), 100);
+  EXPECT_GE(count_dropped_packets(simulation),
+            down["offered_packets"].get<uint64_t>() - down["delivered_packets"].get<uint64_t>());
 }
 
 TEST_F(ShardTest, RestartOfEveryGatewayLosesNothing) {
@@ -301,19 +311,6 @@ TEST_F(ShardTest, LeaseNeedsNoLedger) {
 TEST_F(ShardTest, ShortPauseMovesNothingAndLosesNothing) {
   add_fault(plan, FaultKind::gateway_pause, 2s, 300ms);
   expect_no_loss(run_and_expect_pass(plan));
-}
-
-TEST_F(ShardTest, GatewayWithoutADeadlineFilterIsNotReplaced) {
-  plan.has_deadline_filter = false;
-  add_fault(plan, FaultKind::gateway_pause, 2s, 4s);
-  Simulation simulation(plan);
-  simulation.run_until(5900ms);
-  EXPECT_EQ(read_first_shard(simulation).standby_id(), 2);
-  EXPECT_EQ(read_first_shard(simulation).holder_id(), 1);
-  // Both directions of the shard's two sites stall for the whole pause, and no other promise is broken.
-  Report report = simulation.finish();
-  EXPECT_EQ(std::exchange(report["violations"]["resume_time"], 0), 4);
-  EXPECT_EQ(get_exit_status(report), 0) << format_summary(report);
 }
 
 }  // namespace

@@ -16,7 +16,6 @@ inline IpAddress make_address(const char* text) { return *IpAddress::parse(text)
 class ProvisionedGroup : public testing::Test, public WiredGroup {
  protected:
   ProvisionedGroup() {
-    add_pool(client_, {.ipv4_prefix = *IpPrefix::parse("100.64.0.0/29"), .gateway_id = GatewayId{1}});
     for (const std::string& key : {std::string(last_id_key), make_name_key("site"), make_binding_key("100.64.0.2")}) {
       store_.write_key(key, "1");
     }

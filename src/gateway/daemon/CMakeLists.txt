@@ -12,7 +12,8 @@ add_custom_command(
 add_custom_target(core_port_skeleton DEPENDS ${skeleton})
 add_dependencies(generated_headers core_port_skeleton)
 
-stackbond_add_library(gateway_daemon . stackbond_gateway stackbond_monitoring stackbond_etcd PkgConfig::bpf)
+stackbond_add_library(gateway_daemon . stackbond_gateway stackbond_monitoring stackbond_etcd stackbond_net_backport
+  PkgConfig::bpf)
 add_dependencies(stackbond_gateway_daemon core_port_skeleton)
 add_executable(stackbond-gateway main.cpp)
 target_link_libraries(stackbond-gateway PRIVATE stackbond_gateway_daemon)

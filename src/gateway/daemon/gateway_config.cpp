@@ -1,5 +1,8 @@
 #include "gateway/daemon/gateway_config.h"
 
+#include <fmt/core.h>
+
+#include "gateway/daemon/core_port_set.h"
 #include "net/config_values.h"
 
 namespace stackbond {
@@ -57,6 +60,15 @@ CorePortConfig read_core_port(const ConfigValue& root, const GatewayConfig& gate
   return config;
 }
 
+uint32_t read_thread_count(const ConfigValue& value, const GatewayOptions& options) {
+  const auto count = value.to_integer<uint32_t>(1, CorePortSet::max_thread_count);
+  const uint32_t last_port = options.trunk_address.port + GatewayOptions::thread_port_offset + count - 1;
+  if (count > 1 && last_port > UINT16_MAX) {
+    value.throw_error(fmt::format("the last thread needs the port {}: lower the port of trunk_address", last_port));
+  }
+  return count;
+}
+
 }  // namespace
 
 GatewayConfig read_gateway_config(const ConfigFile& file) {
@@ -68,6 +80,8 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.options.group_key = read_configured_keyring(root.get("group_key_file"));
   config.group_key_path = root.get("group_key_file").to_path();
   config.options.trunk_address = read_specific_address(root.get("trunk_address"));
+  if (const auto value = root.find("host")) config.options.host = read_process_name(*value);
+  if (const auto value = root.find("threads")) config.options.thread_count = read_thread_count(*value, config.options);
   config.ledger = read_etcd_options(root.get("ledger"));
   config.core_port = read_core_port(root, config);
   if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);

@@ -3,108 +3,126 @@
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
+#include <deque>
+
+#include "base/timing.h"
 #include "gateway/daemon/core_address_watcher.h"
-#include "gateway/daemon/shard_announcer.h"
-#include "ledger/etcd/etcd_store.h"
+#include "gateway/daemon/gateway_thread.h"
+#include "net/backport/tcp_timer_backport.h"
 #include "net/group_key_watcher.h"
+#include "net/route_announcer.h"
 #include "net/service_notifier.h"
-#include "net/tcp_transport.h"
 
 namespace stackbond {
 namespace {
 
-constexpr Duration batch_interval = 2ms;
-// Each worker of each server has one trunk.
-constexpr size_t max_connection_count = 16384;
-constexpr size_t max_core_packets_per_iteration = 2048;
-constexpr Duration drop_count_interval = 20ms;
+constexpr size_t query_queue_capacity = 256;
+// Stalls are counted in checks and not in time, so that a stall of the whole process is not held against a thread.
+constexpr Duration progress_check_interval = 2 * timing::heartbeat_interval;
+constexpr int64_t withdrawal_check_count = RouteAnnouncer::watchdog_timeout / progress_check_interval;
+constexpr int64_t termination_check_count = Gateway::shutdown_timeout / progress_check_interval;
 
-// The ports filter by WriteOptions::deadline.
-class MonotonicDeadline final : public DeadlineFilter {
- public:
-  void set_deadline(TimePoint deadline) override { deadline_ = deadline; }
-  [[nodiscard]] bool has_expired() const override { return read_monotonic_clock() >= deadline_; }
-
- private:
-  TimePoint deadline_ = distant_past;
-};
-
+// The main thread. It announces the routes of the threads that carry the packets.
 class GatewayDaemon {
  public:
   explicit GatewayDaemon(const GatewayConfig& config)
-      : routes_(config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device)),
-        loop_(batch_interval),
-        ports_(config.core_port, 1),
-        core_port_(ports_.get_port(0)),
-        streams_(loop_,
-                 {[this](StreamId id, ByteView data) { gateway_.handle_stream_data(id, data, read_monotonic_clock()); },
-                  [this](StreamId id) { gateway_.handle_stream_closed(id); }}),
+      : announcer_(config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device)),
+        ports_(config.core_port, config.options.thread_count),
         store_(config.ledger),
-        address_watcher_(ports_, store_),
-        gateway_(config.options, store_, streams_, core_port_, random_, &filter_) {
-    if (routes_) announcer_.emplace(*routes_, store_);
-    streams_.start_listening(config.options.trunk_address, max_connection_count);
+        address_watcher_(ports_, store_) {
+    const uint32_t thread_count = config.options.thread_count;
+    for (uint32_t index = 0; index < thread_count; ++index) query_queues_.emplace_back(query_queue_capacity);
+    for (uint32_t index = 0; index < thread_count; ++index) {
+      const GatewayThread::Connections connections{ports_.get_port(index), query_queues_[index],
+                                                   query_queues_[(index + 1) % thread_count], notifier_};
+      threads_.push_back({std::make_unique<GatewayThread>(config, index, connections)});
+    }
     loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
-    loop_.add_reader(core_port_.get_descriptor(), [this] {
-      return core_port_.read_packets(max_core_packets_per_iteration,
-                                     [this](auto packets) { gateway_.handle_core_packets(packets); });
-    });
+    loop_.add_descriptor(notifier_.get_descriptor(), [this] { notifier_.reset(); });
   }
 
   void run(int termination_descriptor) {
+    for (const ThreadSlot& slot : threads_) slot.thread->start();
     const ServiceNotifier service_notifier(loop_);
     loop_.add_descriptor(termination_descriptor, [&] { handle_termination_signal(termination_descriptor); });
-    for (TimePoint deadline = poll_and_flush(); !gateway_.is_finished(); deadline = poll_and_flush()) {
-      loop_.run_once(deadline);
+    while (!std::ranges::all_of(threads_, [](const ThreadSlot& slot) { return slot.thread->is_finished(); })) {
+      loop_.run_once(poll_threads());
     }
   }
 
  private:
+  struct ThreadSlot {
+    std::unique_ptr<GatewayThread> thread;
+    GatewayRoutes routes;
+    int64_t stalled_check_count = 0;
+
+    [[nodiscard]] bool is_stalled() const { return stalled_check_count >= withdrawal_check_count; }
+  };
+
   // A second signal ends the drain.
   void handle_termination_signal(int descriptor) {
     signalfd_siginfo signal_information{};
     if (read(descriptor, &signal_information, sizeof signal_information) <= 0) return;
-    gateway_.start_shutdown(read_monotonic_clock(),
-                            std::exchange(has_termination_signal_, true) ? 0s : Gateway::shutdown_timeout);
+    const Duration timeout = std::exchange(has_termination_signal_, true) ? 0s : Gateway::shutdown_timeout;
+    for (const ThreadSlot& slot : threads_) slot.thread->start_shutdown(timeout);
   }
 
-  TimePoint poll_and_flush() {
+  TimePoint poll_threads() {
     const TimePoint now = read_monotonic_clock();
-    if (now >= next_drop_count_time_) {
-      next_drop_count_time_ = now + drop_count_interval;
-      core_port_.take_drops([this](const CoreDrops& drops) { gateway_.count_core_drops(drops); });
+    const bool is_check_due = now >= next_check_time_;
+    if (is_check_due) next_check_time_ = now + progress_check_interval;
+    bool has_change = false;
+    for (ThreadSlot& slot : threads_) {
+      if (std::optional<GatewayRoutes> routes = slot.thread->take_route_change()) {
+        slot.routes = std::move(*routes);
+        has_change = true;
+      }
+      const bool was_stalled = slot.is_stalled();
+      if (is_check_due) slot.stalled_check_count = slot.thread->take_progress() ? 0 : slot.stalled_check_count + 1;
+      has_change = has_change || slot.is_stalled() != was_stalled;
+      // The service manager sees only the main thread's progress.
+      STACKBOND_CHECK(slot.stalled_check_count < termination_check_count);
     }
-    const TimePoint deadline = gateway_.poll(now);
-    streams_.flush();
-    return announcer_ ? std::min(deadline, announcer_->update(gateway_.list_routed_shards(), now)) : deadline;
+    if (has_change) merge_routes();
+    return announcer_ ? std::min(next_check_time_, announcer_->update(routes_.preferred, now, routes_.backup))
+                      : next_check_time_;
+  }
+
+  void merge_routes() {
+    routes_ = {};
+    for (const ThreadSlot& slot : threads_) {
+      if (slot.is_stalled()) continue;
+      std::ranges::copy(slot.routes.preferred, std::back_inserter(routes_.preferred));
+      std::ranges::copy(slot.routes.backup, std::back_inserter(routes_.backup));
+    }
   }
 
   // Null without announce_device.
-  std::unique_ptr<RouteAnnouncer> routes_;
-  std::optional<ShardAnnouncer> announcer_;
+  std::unique_ptr<RouteAnnouncer> announcer_;
+  GatewayRoutes routes_;
   bool has_termination_signal_ = false;
-  TimePoint next_drop_count_time_ = distant_past;
+  TimePoint next_check_time_ = distant_past;
   EventLoop loop_;
-  SystemRandom random_;
+  Notifier notifier_;
   CorePortSet ports_;
-  CoreInterface& core_port_;
-  MonotonicDeadline filter_;
-  TcpTransport streams_;
   EtcdStore store_;
   CoreAddressWatcher address_watcher_;
-  Gateway gateway_;
+  std::deque<GatewayQueryQueue> query_queues_;
+  std::vector<ThreadSlot> threads_;
 };
 
 }  // namespace
 
 void run_gateway(const GatewayConfig& config, int termination_descriptor) {
   const GroupKeyWatcher key_watcher(config.group_key_path, config.options.group_key);
+  const TcpTimerBackport tcp_timers;
   GatewayDaemon daemon(config);
   const auto read_config = [](const ConfigFile& file) { return ReloadedConfig{read_gateway_config(file).monitoring}; };
   const MonitoringService monitoring(config.file.value(),
                                      {config.options.trunk_address, config.options.group_key, {}, read_config});
-  spdlog::info("{} (id {}) accepts trunks on {}", config.options.name, to_underlying(config.options.gateway_id),
-               config.options.trunk_address.to_string());
+  spdlog::info("{} (id {}) accepts trunks on {} with threads = {}", config.options.name,
+               to_underlying(config.options.gateway_id), config.options.trunk_address.to_string(),
+               config.options.thread_count);
   daemon.run(termination_descriptor);
 }
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/holder_link.h"
+#include "ledger/scoped_watch.h"
+
+namespace stackbond {
+
+// This gateway commits a new tenure, and then brings the fence up to date. It grants no lease meanwhile.
+class AcquiringRole {
+ public:
+  // `predecessor` is the link over which the shard was handed over, or null.
+  AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> predecessor);
+
+  TimePoint poll();
+
+  [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
+  [[nodiscard]] bool is_committed() const { return shard_.record.get_tenure() == tenure_; }
+  // Returns whether the tenure is known not to be, or no longer to be, the current one.
+  [[nodiscard]] bool has_failed() const;
+  [[nodiscard]] bool is_ready() const { return phase_ == Phase::ready; }
+  std::unique_ptr<HolderLink> take_predecessor() { return std::move(predecessor_); }
+  // Returns the interval in which the previous holder had failed, without its end.
+  [[nodiscard]] const std::optional<ledger::ShardOutage>& get_outage() const { return outage_; }
+
+ private:
+  enum class Phase : uint8_t { committing, loading_accounts, awaiting_barrier, loading_notices, settling, ready };
+
+  void propose_tenure();
+  void start_loading();
+  // Returns whether the accounts are complete.
+  bool load_accounts();
+  void start_notice_delivery();
+
+  ShardState& shard_;
+  std::unique_ptr<HolderLink> predecessor_;
+  Incarnation previous_tenure_;
+  Incarnation tenure_;
+  ledger::ShardRecord::Source source_;
+  std::optional<ledger::ShardOutage> outage_;
+  Phase phase_ = Phase::committing;
+  TimePoint commit_time_;
+  std::optional<ScopedWatch> account_watch_;
+  // The chunks that are not yet imported, once the ledger has answered.
+  std::optional<std::vector<KeyValue>> account_chunks_;
+};
+
+}  // namespace stackbond

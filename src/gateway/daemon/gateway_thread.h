@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "gateway/daemon/core_interface.h"
+#include "gateway/daemon/gateway_config.h"
+#include "ledger/etcd/etcd_store.h"
+#include "net/message_queue.h"
+#include "net/tcp_transport.h"
+
+namespace stackbond {
+
+using GatewayQueryQueue = MessageQueue<GatewayQuery>;
+
+// Runs one Gateway with its own sockets and ledger client. The public functions are for the main thread.
+class GatewayThread {
+ public:
+  struct Connections {
+    CoreInterface& core_port;
+    // From the previous thread and to the next one.
+    GatewayQueryQueue& incoming_queries;
+    GatewayQueryQueue& outgoing_queries;
+    // Wakes the main thread after a change of the routes or of is_finished(), or after an error.
+    const Notifier& main_notifier;
+  };
+
+  // Throws std::system_error if the thread's port is in use.
+  GatewayThread(const GatewayConfig& config, uint32_t thread_index, Connections connections);
+  GatewayThread(const GatewayThread&) = delete;
+  GatewayThread& operator=(const GatewayThread&) = delete;
+  ~GatewayThread();
+
+  void start();
+  // See Gateway::start_shutdown(). A finished thread keeps passing queries until its destruction.
+  void start_shutdown(Duration timeout);
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  // Returns whether the thread has polled since the previous call.
+  bool take_progress() { return has_progress_.exchange(false); }
+  // Returns the routes if they have changed since the previous call. Rethrows an exception that has ended the thread.
+  std::optional<GatewayRoutes> take_route_change();
+
+ private:
+  void run(const std::stop_token& stop_token);
+  TimePoint poll_and_flush();
+  void read_shutdown_request();
+
+  Connections connections_;
+  uint32_t thread_index_;
+  EventLoop loop_;
+  SystemRandom random_;
+  TcpTransport streams_;
+  EtcdStore store_;
+  Gateway gateway_;
+  TimePoint next_drop_count_time_ = distant_past;
+  Notifier notifier_;
+  std::atomic<bool> is_finished_ = false;
+  std::atomic<bool> has_progress_ = false;
+  // Guards the next three members.
+  std::mutex mutex_;
+  std::optional<Duration> shutdown_timeout_;
+  std::optional<GatewayRoutes> changed_routes_;
+  std::exception_ptr error_;
+  std::jthread thread_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,84 @@
+#include "gateway/gateway_query.h"
+
+#include "gateway/fence_report.h"
+
+namespace stackbond {
+namespace {
+
+constexpr int max_query_bundle_count = 2000;
+
+void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& shards,
+                   management::GatewayStatus& status) {
+  status.set_gateway_id(to_underlying(context.options.gateway_id));
+  if (!context.directory.is_loaded()) status.set_is_ready(false);
+  if (context.is_draining) status.set_is_draining(true);
+  if (!context.is_draining) status.set_is_drained(false);
+  for (const auto& [shard_id, shard] : shards) {
+    if (!shard.is_ready()) status.set_is_ready(false);
+    if (!shard.is_released()) status.set_is_drained(false);
+    shard.add_status(status);
+  }
+  context.forwarder.fill_status(status);
+  context.counters.add_to_map(*status.mutable_counters());
+  (*status.mutable_counters())["streams_rejected"] += context.acceptor.get_rejected_count();
+}
+
+// The indexes run through the served shards in turn, and a page ends with its shard.
+void extend_scan(ShardId shard_id, const EpochFence& fence, GatewayQuery& query) {
+  management::BundleScan& scan = *query.response.mutable_scan();
+  const auto bundle_count = static_cast<uint32_t>(fence.get_bundle_count());
+  if (!query.scanned_bundle_count || bundle_count == 0) return;
+  const uint32_t first_index = std::exchange(*query.scanned_bundle_count, *query.scanned_bundle_count + bundle_count);
+  management::ScanRequest request = query.request->scan();
+  if (first_index > request.start_index()) {
+    scan.set_next_index(first_index);
+  } else if (request.start_index() - first_index < bundle_count) {
+    request.set_start_index(request.start_index() - first_index);
+    scan.set_shard_id(to_underlying(shard_id));
+    scan_fence_bundles(fence, request, scan);
+    if (scan.next_index() != 0) scan.set_next_index(first_index + scan.next_index());
+  }
+  if (scan.next_index() != 0) query.scanned_bundle_count.reset();
+}
+
+// Every thread captures, because the bundle's shard may reach this gateway later.
+void extend_capture(PacketCapture& capture, GatewayQuery& query) {
+  management::Capture& output = *query.response.mutable_capture();
+  const uint64_t dropped_count = output.dropped_count();
+  output.clear_dropped_count();
+  capture.answer_request(query.stream_id, query.request->capture(), output);
+  output.set_dropped_count(dropped_count + output.dropped_count());
+}
+
+}  // namespace
+
+std::optional<GatewayQuery> parse_gateway_query(StreamId stream_id, ByteView message) {
+  GatewayQuery query{stream_id, management::Request()};
+  if (!query.request->ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+      query.request->bundle_ids_size() > max_query_bundle_count) {
+    return std::nullopt;
+  }
+  // Any thread can clear these.
+  query.response.mutable_gateway()->set_is_ready(true);
+  query.response.mutable_gateway()->set_is_drained(true);
+  if (query.request->has_scan()) query.response.mutable_scan();
+  return query;
+}
+
+void extend_query_response(ShardContext& context, const std::map<ShardId, Shard>& shards, GatewayQuery& query) {
+  if (!query.request) return context.capture.handle_stream_closed(query.stream_id);
+  const management::Request& request = *query.request;
+  extend_status(context, shards, *query.response.mutable_gateway());
+  for (const auto& [shard_id, shard] : shards) {
+    const EpochFence& fence = shard.get_fence();
+    if (request.has_record_request() && shard.has_current_fence()) {
+      export_fence_records(fence, request.record_request(), *query.response.mutable_record_page());
+    }
+    if (!shard.is_serving()) continue;
+    for (const uint32_t id : request.bundle_ids()) add_bundle_counters(fence, BundleId{id}, query.response);
+    if (request.has_scan()) extend_scan(shard_id, fence, query);
+  }
+  if (request.has_capture()) extend_capture(context.capture, query);
+}
+
+}  // namespace stackbond

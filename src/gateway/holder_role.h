@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/holder_link.h"
+#include "gateway/standby_link.h"
+
+namespace stackbond {
+
+// This gateway serves the shard for one tenure. It keeps a standby, and decides when to hand the shard over to it.
+class HolderRole {
+ public:
+  // Opens the shard at the forwarder. `predecessor` may still forward packets. `outage` lacks its end.
+  HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<HolderLink> predecessor,
+             std::optional<ledger::ShardOutage> outage);
+
+  void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
+  TimePoint poll();
+
+  [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  [[nodiscard]] TimePoint get_lease_deadline() const;
+  [[nodiscard]] bool is_suspending() const { return suspension_deadline_ != no_deadline; }
+  // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
+  [[nodiscard]] bool is_suspended() const;
+  // Returns whether packets from the core must still wait behind queued ones.
+  [[nodiscard]] bool has_queued_packets() const;
+  // Returns whether another gateway may still take the shard of this draining one.
+  [[nodiscard]] bool expects_handover() const;
+  // Returns whether a handover waits only for the standby's ledger quorum.
+  [[nodiscard]] bool is_blocked_by_ledger() const;
+  [[nodiscard]] StandbyLink* find_link() const { return link_.get(); }
+  std::unique_ptr<StandbyLink> take_link() { return std::move(link_); }
+
+ private:
+  TimePoint release_queued_packets();
+  void record_outage();
+  void update_standby();
+  [[nodiscard]] bool should_remove_standby() const;
+  [[nodiscard]] bool should_add_standby() const;
+  void close_link();
+  [[nodiscard]] bool has_responsive_standby() const;
+  [[nodiscard]] bool has_working_standby() const;
+  [[nodiscard]] bool has_ready_successor() const;
+  // Returns why the standby would serve the shard better, or null.
+  const char* detect_failure();
+  // Returns whether a planned handover should start now.
+  bool prepare_planned_handover();
+  void start_handover(const char* reason, Duration suspension_timeout);
+
+  ShardState& shard_;
+  ShardContext& context_;
+  Incarnation tenure_;
+  TimePoint start_time_;
+  std::unique_ptr<HolderLink> predecessor_;
+  // Until the shard's record has it.
+  std::optional<ledger::ShardOutage> outage_;
+  std::unique_ptr<StandbyLink> link_;
+  TimePoint lease_start_ = distant_past;
+  // The latest commit that only tested the ledger.
+  TimePoint test_commit_time_ = distant_past;
+  TimePoint suspension_deadline_ = no_deadline;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "ledger/scoped_watch.h"
+#include "ledger/shard_layout.h"
+
+namespace stackbond {
+
+// Follows the notices of one shard, a bounded number per poll. At a standby it only keeps each bundle's latest notice.
+// The commit of a tenure also writes a barrier among the notices, and a watch reports changes in order, so a new holder
+// knows every earlier epoch once its barrier has arrived.
+class NoticeReader {
+ public:
+  struct Notice {
+    BundleId bundle_id{};
+    ledger::BundleRecord record;
+    Revision revision = 0;
+    // Earlier changes of the record may have been missed.
+    bool is_snapshot = false;
+    // It arrived before start_delivery().
+    bool is_stored = false;
+  };
+  using Handler = std::function<void(const Notice&)>;
+
+  // `blocks` are the shard's, and outlive the reader.
+  NoticeReader(Store& store, ShardId shard_id, const std::vector<PoolBlock>& blocks);
+
+  static Transaction::Write make_barrier(ShardId shard_id, Incarnation tenure);
+
+  // Returns true if work is left.
+  bool poll();
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  [[nodiscard]] bool has_barrier(Incarnation tenure) const;
+
+  // From now on poll() passes the stored notices and all later ones to `handle_notice`, each bundle's in order.
+  void start_delivery(Handler handle_notice) { handle_notice_ = std::move(handle_notice); }
+  // Delivers the stored notice of `bundle_id` at once, if there is one. Requires start_delivery().
+  void deliver_stored_notice(BundleId bundle_id);
+  [[nodiscard]] bool has_stored_notice() const { return !stored_notices_.empty(); }
+
+  // Appends the bundles' routed prefixes, and their addresses outside the shard's blocks.
+  void append_subscriber_routes(std::vector<IpPrefix>& prefixes) const;
+  // Returns whether those have changed since the previous call.
+  bool take_route_change() { return std::exchange(has_route_change_, false); }
+
+ private:
+  struct StoredNotice {
+    std::string value;
+    Revision revision = 0;
+  };
+
+  struct SubscriberRoutes {
+    SubscriberAddresses addresses;
+    std::vector<IpPrefix> routed_prefixes;
+
+    friend bool operator==(const SubscriberRoutes&, const SubscriberRoutes&) = default;
+  };
+
+  void read_entry(KeyValue entry, bool is_snapshot);
+  void update_routes(BundleId bundle_id, const ledger::BundleRecord& record);
+  [[nodiscard]] bool needs_host_route(uint32_t ipv4_address) const;
+
+  ShardId shard_id_;
+  const std::vector<PoolBlock>& blocks_;
+  // The unread updates, and the next entry of the first one.
+  std::deque<WatchUpdate> updates_;
+  size_t entry_index_ = 0;
+  bool is_loaded_ = false;
+  // The latest barrier, and the latest one whose update has been read to its end.
+  std::string read_barrier_;
+  std::string passed_barrier_;
+  absl::btree_map<BundleId, StoredNotice> stored_notices_;
+  Handler handle_notice_;
+  std::map<BundleId, SubscriberRoutes> routes_;
+  bool has_route_change_ = false;
+  ScopedWatch watch_;
+};
+
+}  // namespace stackbond

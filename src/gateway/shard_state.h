@@ -1,0 +1,47 @@
+#pragma once
+
+#include "gateway/account_store.h"
+#include "gateway/address_quarantine.h"
+#include "gateway/notice_reader.h"
+#include "gateway/packet_queue.h"
+
+namespace stackbond {
+
+// What one gateway keeps of a shard from one role to the next.
+struct ShardState {
+  [[nodiscard]] GatewayId get_self_id() const { return context.options.gateway_id; }
+  [[nodiscard]] bool is_named_standby() const { return record.get_standby_id() == get_self_id(); }
+  [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const {
+    return context.directory.get_standby_rank(id, record.get_holder_id(), gateway_id);
+  }
+  void start_reading_notices() {
+    if (!notices) notices.emplace(context.store, id, placement.blocks);
+  }
+
+  ShardContext& context;
+  ShardId id{};
+  const ShardDirectory::Entry& placement;
+  Replicator& replicator = context.forwarder.get_replicator(id);
+  ShardRecordCopy record{context.store, id};
+  // When the record or the placement last changed.
+  TimePoint change_time = context.now;
+  // From when the placement and the record let this gateway offer to be the standby, and acquire the shard without
+  // the end of a lease. Either may be no_deadline.
+  TimePoint offer_time = no_deadline;
+  TimePoint acquisition_time = no_deadline;
+  // The tenure of whose state the fence has a complete copy, or 0.
+  Incarnation replicated_tenure{};
+  // An earlier process of this gateway may have granted a lease just before this one started.
+  TimePoint last_grant_time = context.now;
+  // When the core first sent one of the shard's packets here after that grant, or no_deadline.
+  TimePoint first_packet_time = no_deadline;
+  std::optional<NoticeReader> notices;
+  AccountStore accounts{context, id};
+  AddressQuarantine quarantine{context.store};
+  LossReporter reporter{context, id};
+  // The packets that the previous holder has forwarded are older than those that the core has sent here.
+  PacketQueue forwarded_packets{context, reporter};
+  PacketQueue core_packets{context, reporter};
+};
+
+}  // namespace stackbond

@@ -1,0 +1,245 @@
+#include <gmock/gmock.h>
+
+#include "gateway/standby_records.h"
+#include "ledger/keys.h"
+#include "tests/gateway/gateway_group.h"
+
+namespace stackbond {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr uint32_t first_pool_address = 0x64400002;
+
+ledger::BundleRecord make_subscriber(uint32_t ipv4_address, uint32_t shard_id = 1) {
+  ledger::BundleRecord record;
+  record.set_ipv4_address(ipv4_address);
+  record.set_gateway_id(shard_id);
+  return record;
+}
+
+std::vector<std::string> format_prefixes(const std::vector<IpPrefix>& prefixes) {
+  std::vector<std::string> texts;
+  std::ranges::transform(prefixes, std::back_inserter(texts), &IpPrefix::to_string);
+  return texts;
+}
+
+// Gateway 1 holds the only shard, which has one subscriber, and gateway 2 is its standby.
+class ShardRoleTest : public testing::Test {
+ protected:
+  ShardRoleTest() {
+    group.add_pool("100.64.0.0/12", 1);
+    group.write_subscriber(BundleId{1}, make_subscriber(first_pool_address));
+    group.run_for(1400ms);
+    startup_transcript = group.take_transcript();
+  }
+
+  static void send_core_packets(GatewayGroup::Node& node, size_t count) {
+    const IpAddress address = IpAddress::from_ipv4(first_pool_address);
+    for (size_t index = 0; index < count; ++index) node.gateway->handle_core_packet(make_ip_packet(address, address));
+  }
+
+  uint64_t count_lost_packets(GatewayGroup::Node& node) {
+    management::Request request;
+    request.add_bundle_ids(1);
+    return group.query_gateway(node, request).bundle_counters().at(0).down().lost_packets();
+  }
+
+  Duration measure_until_serving(GatewayGroup::Node& node) {
+    const TimePoint start_time = group.now;
+    while (node.gateway->get_role_name(ShardId{1}) != "holder" && group.now < start_time + 10s) group.run_for(5ms);
+    return group.now - start_time;
+  }
+
+  GatewayGroup group;
+  GatewayGroup::Node& first = group.start_gateway(1);
+  GatewayGroup::Node& second = group.start_gateway(2);
+  std::vector<std::string> startup_transcript;
+};
+
+TEST_F(ShardRoleTest, HomeAcquiresANewShardAndTheOtherGatewayStandsBy) {
+  EXPECT_THAT(startup_transcript, UnorderedElementsAre("1 acquiring", "1 holder", "2 standby"));
+  EXPECT_EQ(group.read_shard().standby_id(), 2);
+  EXPECT_THAT(group.read_shard().outages(), IsEmpty());
+}
+
+TEST_F(ShardRoleTest, StandbyTakesOverOnlyAfterTheLeaseAndTheShardReturns) {
+  first.is_paused = true;
+  group.run_for(standby::lease_duration - standby::heartbeat_interval);
+  EXPECT_THAT(group.take_transcript(), IsEmpty());
+  group.run_for(200ms);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("2 acquiring", "2 holder"));
+  EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::REPLICA);
+  first.is_paused = false;
+  group.run_for(2s);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 standby"));
+  group.run_for(5s);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("2 forwarding", "1 acquiring", "1 holder", "2 standby"));
+  EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::HANDOVER);
+}
+
+TEST_F(ShardRoleTest, NoShardMovesWithoutALedgerQuorum) {
+  group.has_quorum = false;
+  first.is_paused = true;
+  group.run_for(3s);
+  EXPECT_THAT(group.take_transcript(), IsEmpty());
+}
+
+TEST_F(ShardRoleTest, DrainedHolderHandsOverAndBecomesIdle) {
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(3s);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 forwarding", "2 acquiring", "2 holder", "1 idle"));
+  EXPECT_EQ(first.routes, GatewayRoutes());
+  EXPECT_THAT(group.read_shard().outages(), IsEmpty());
+}
+
+TEST_F(ShardRoleTest, DrainedHolderKeepsTheShardFromAStandbyWithoutACorePath) {
+  second.has_core_link = false;
+  group.run_for(200ms);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(3s);
+  EXPECT_THAT(group.take_transcript(), IsEmpty());
+}
+
+TEST_F(ShardRoleTest, HolderWithoutACorePathYieldsUntilItsPathReturns) {
+  first.has_core_link = false;
+  group.run_for(500ms);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 forwarding", "2 acquiring", "2 holder"));
+  group.run_for(10s);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 standby"));
+  first.has_core_link = true;
+  group.run_for(1s);
+  EXPECT_EQ(group.read_shard().holder_id(), 1);
+}
+
+TEST_F(ShardRoleTest, FailureOfTheRouterMovesNothing) {
+  first.has_core_link = second.has_core_link = false;
+  group.run_for(3s);
+  EXPECT_TRUE(group.query_gateway(first, {}).gateway().shards().at(0).is_core_path_down());
+  second.has_core_link = true;
+  group.run_for(100ms);
+  first.has_core_link = true;
+  group.run_for(1s);
+  EXPECT_THAT(group.take_transcript(), IsEmpty());
+}
+
+TEST_F(ShardRoleTest, HolderAndStandbyAnnounceEveryPrefixWithTheirPreference) {
+  ledger::BundleRecord record = make_subscriber(0x64600005);
+  record.add_routed_prefixes("203.0.113.0/28");
+  group.write_subscriber(BundleId{2}, record);
+  group.run_for(50ms);
+  EXPECT_THAT(format_prefixes(first.routes.preferred),
+              UnorderedElementsAre("100.64.0.0/12", "203.0.113.0/28", "100.96.0.5/32"));
+  EXPECT_THAT(first.routes.backup, IsEmpty());
+  EXPECT_THAT(second.routes.preferred, IsEmpty());
+  EXPECT_THAT(format_prefixes(second.routes.backup),
+              UnorderedElementsAre("100.64.0.0/12", "203.0.113.0/28", "100.96.0.5/32", "100.79.255.255/32"));
+}
+
+TEST_F(ShardRoleTest, HolderLosesItsPreferenceWithItsLease) {
+  group.has_quorum = false;
+  second.is_paused = true;
+  group.run_for(600ms);
+  EXPECT_THAT(first.routes.preferred, IsEmpty());
+  EXPECT_THAT(format_prefixes(first.routes.backup), Contains("100.64.0.0/12"));
+}
+
+TEST_F(ShardRoleTest, StandbyCountsWhatArrivesBeforeItsTakeoverAndRecordsTheOutage) {
+  const int64_t crash_ms = group.now.time_since_epoch() / 1ms;
+  first.is_paused = true;
+  group.run_for(200ms);
+  send_core_packets(second, 7);
+  group.run_for(1s);
+  EXPECT_EQ(count_lost_packets(second), 7);
+  ASSERT_EQ(group.read_shard().outages_size(), 1);
+  const ledger::ShardOutage outage = group.read_shard().outages(0);
+  EXPECT_EQ(outage.gateway_id(), 1);
+  EXPECT_THAT(crash_ms - outage.start_unix_ms(), testing::AllOf(testing::Ge(0), testing::Le(50)));
+  EXPECT_NEAR(outage.end_unix_ms() - crash_ms, 200, 5);
+}
+
+TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
+  send_core_packets(second, 5);
+  group.run_for(1200ms);
+  EXPECT_EQ(count_lost_packets(first), 5);
+}
+
+TEST_F(ShardRoleTest, TakeoverTimeIsIndependentOfTheSubscriberCount) {
+  for (uint32_t id = 2; id < 20'000; ++id) {
+    group.write_subscriber(BundleId{id}, make_subscriber(first_pool_address + id));
+  }
+  group.run_for(2s);
+  first.is_paused = true;
+  EXPECT_LE(measure_until_serving(second), standby::takeover_delay + 4 * GatewayGroup::step_duration);
+}
+
+TEST_F(ShardRoleTest, RemovalOfAFailedHolderAndStandbyLetsAnotherGatewayAcquire) {
+  GatewayGroup::Node& third = group.start_gateway(3);
+  first.is_paused = second.is_paused = true;
+  group.run_for(5s);
+  EXPECT_NE(third.gateway->get_role_name(ShardId{1}), "holder");
+  for (const GatewayId id : {GatewayId{1}, GatewayId{2}}) {
+    group.store.apply_transaction({.writes = {{make_gateway_key(id), std::nullopt}}});
+  }
+  EXPECT_LT(measure_until_serving(third), 100ms);
+  EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
+}
+
+TEST(ShardGroupTest, GatewayOnAnotherHostReplacesAStandbyOnTheHoldersHost) {
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/16", 1);
+  GatewayGroup::Node& holder = group.start_gateway(1, "rack-a");
+  group.start_gateway(2, "rack-a");
+  group.run_for(1s);
+  EXPECT_EQ(group.read_shard().standby_id(), 2);
+  EXPECT_TRUE(group.query_gateway(holder, {}).gateway().shards().at(0).is_standby_on_same_host());
+  group.start_gateway(3, "rack-b");
+  group.run_for(1s);
+  EXPECT_EQ(group.read_shard().standby_id(), 3);
+  EXPECT_FALSE(group.query_gateway(holder, {}).gateway().shards().at(0).is_standby_on_same_host());
+}
+
+std::map<uint32_t, int> count_shards_by_holder(const GatewayGroup& group, uint16_t shard_count) {
+  std::map<uint32_t, int> counts;
+  for (uint16_t id = 1; id <= shard_count; ++id) ++counts[group.read_shard(id).holder_id()];
+  return counts;
+}
+
+TEST(ShardGroupTest, AddedGatewaysGetTheirShareAndAFailureSpreadsOverAllSurvivors) {
+  using testing::Pair;
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/16", 0, 16);
+  GatewayGroup::Node& first = group.start_gateway(1);
+  group.run_for(1s);
+  EXPECT_THAT(count_shards_by_holder(group, 16), ElementsAre(Pair(1, 16)));
+  for (uint16_t id = 2; id <= 4; ++id) group.start_gateway(id);
+  group.run_for(5s);
+  EXPECT_THAT(count_shards_by_holder(group, 16), ElementsAre(Pair(1, 4), Pair(2, 4), Pair(3, 4), Pair(4, 4)));
+  first.is_paused = true;
+  group.run_for(700ms);
+  EXPECT_THAT(count_shards_by_holder(group, 16),
+              UnorderedElementsAre(Pair(testing::Ne(1), 5), Pair(testing::Ne(1), 5), Pair(testing::Ne(1), 6)));
+}
+
+TEST(ShardGroupTest, FirstThreadAnswersForTheShardsOfAllThreads) {
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/16", 0, 4);
+  management::Request request;
+  for (uint32_t id = 1; id <= 4; ++id) {
+    group.write_subscriber(BundleId{id}, make_subscriber(first_pool_address + (id - 1) * 0x4000, id));
+    request.add_bundle_ids(id);
+  }
+  GatewayGroup::Node& node = group.start_gateway(1, "", 3);
+  group.run_for(100ms);
+  EXPECT_EQ(group.read_shard(2).trunk_address(), "10.0.1.1:4805");
+  const management::Response response = group.query_gateway(node, request);
+  EXPECT_TRUE(response.gateway().is_ready());
+  EXPECT_EQ(response.gateway().shards_size(), 4);
+  EXPECT_EQ(response.bundle_counters_size(), 4);
+}
+
+}  // namespace
+}  // namespace stackbond
