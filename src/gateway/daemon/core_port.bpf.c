@@ -339,12 +339,16 @@ int sb_receive_geneve(struct __sk_buff* packet) {
   } else if (segment_size == 0 || has_one_inner_packet(packet)) {
     steer_datagram(packet, sizeof(struct udphdr), size, segment_size, outer_ecn);
   } else {
-    // A batch of datagrams, which may be for different bundles.
-#pragma nounroll
-    for (__u32 index = 0; index < max_batch_datagram_count && index * segment_size < size; ++index) {
-      const __u32 remaining_size = size - index * segment_size;
-      steer_datagram(packet, sizeof(struct udphdr) + index * segment_size,
-                     remaining_size < segment_size ? remaining_size : segment_size, 0, outer_ecn);
+    // A batch of datagrams, which may be for different bundles. The verifier's search for speculative paths would not
+    // end in a loop.
+    __u64 offset = 0;
+#pragma unroll
+    for (int index = 0; index < max_batch_datagram_count; ++index) {
+      const __u32 datagram_size = size - offset < segment_size ? size - offset : segment_size;
+      steer_datagram(packet, sizeof(struct udphdr) + offset, datagram_size, 0, outer_ecn);
+      offset += segment_size;
+      barrier_var(offset);
+      if (offset >= size) break;
     }
   }
   return 0;
