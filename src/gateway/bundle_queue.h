@@ -3,11 +3,13 @@
 #include <list>
 #include <map>
 #include <memory_resource>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
 #include "gateway/round_robin.h"
+#include "multilink/ip_packet.h"
 
 namespace stackbond {
 
@@ -22,13 +24,18 @@ class BundleQueue : public ScheduledQueue {
   // Returns a packet's weight in shares and limits. A small packet takes nearly as much CPU time as a large one.
   static constexpr size_t get_cost(size_t packet_size) { return packet_size + 256; }
 
+  // A call has small packets or the code point EF.
+  static bool is_call_packet(const FlowIdentity& flow, ByteView packet) {
+    return flow.is_expedited || packet.size() <= 400;
+  }
+
   BundleQueue(FencedBundle& bundle, std::pmr::memory_resource* memory)
       : bundle_(bundle), held_packets_(memory), first_unreturned_(held_packets_.end()), flows_(memory) {}
   BundleQueue(const BundleQueue&) = delete;
   BundleQueue& operator=(const BundleQueue&) = delete;
 
   // Adds `packet` to its flow, or returns false if the flows together cost `share` and this one has its part of that.
-  bool add_flow_packet(ByteView packet, size_t share);
+  bool add_flow_packet(const FlowIdentity& identity, ByteView packet, size_t share, TimePoint now);
   // Makes every queued packet a held one. Held packets leave before those of the flows.
   void hold_packets();
   void add_held_packet(ByteView packet);
@@ -36,6 +43,10 @@ class BundleQueue : public ScheduledQueue {
   void add_returned_packet(ByteView packet);
   // Requires !empty().
   Packet take_packet();
+  // Returns the flow's oldest packet out of turn, or nothing if it has none. Requires that no packet is held.
+  std::optional<Packet> take_flow_packet(uint64_t flow_hash);
+  // Returns whether the flow's queued and recent packets, and a further one at `now`, fit a call.
+  [[nodiscard]] bool may_be_call(uint64_t flow_hash, TimePoint now) const;
 
   [[nodiscard]] FencedBundle& get_bundle() const { return bundle_; }
   [[nodiscard]] bool empty() const { return packet_count_ == 0; }
@@ -59,7 +70,11 @@ class BundleQueue : public ScheduledQueue {
     uint64_t hash;
     std::pmr::list<Packet> packets;
     size_t cost = 0;
+    TimePoint arrival_time;
+    bool has_bulk_packet = false;
   };
+
+  Packet take_packet(Flow& flow);
 
   FencedBundle& bundle_;
   std::pmr::list<Packet> held_packets_;

@@ -8,6 +8,9 @@ constexpr size_t queue_window_count = 16;
 constexpr size_t min_trunk_queue_cost = size_t{4} << 20;
 // Every bundle may queue the first flight of a few TCP connections.
 constexpr size_t min_bundle_share = size_t{32} << 10;
+// Each bundle has priority for about four voice calls.
+constexpr Duration priority_time_per_cost = 10us;
+constexpr Duration priority_burst = 200ms;
 
 bool is_held(const FencedBundle& bundle) {
   return bundle.queue != nullptr && bundle.queue->state != BundleQueue::State::scheduled;
@@ -15,18 +18,41 @@ bool is_held(const FencedBundle& bundle) {
 
 }  // namespace
 
-void DownstreamSender::queue_packet(FencedBundle& bundle, ByteView packet) {
+void DownstreamSender::queue_packet(FencedBundle& bundle, ByteView packet, TimePoint now) {
   if (is_held(bundle)) {
     if (admit_held_packet(bundle, packet)) bundle.queue->add_held_packet(packet);
-  } else if (bundle.trunk == nullptr) {
-    bundle.record_event(GatewayEvent::no_owner);
-  } else if (!add_flow_packet(bundle, packet)) {
-    ++counters_[GatewayCounter::trunk_dropped_packets];
-    bundle.record_event(GatewayEvent::queue_dropped);
+    return;
   }
+  if (bundle.trunk == nullptr) return bundle.record_event(GatewayEvent::no_owner);
+  const FlowIdentity flow = identify_flow(packet);
+  if (BundleQueue::is_call_packet(flow, packet) && send_with_priority(bundle, flow.hash, packet, now)) return;
+  if (add_flow_packet(bundle, flow, packet, now)) return;
+  ++counters_[GatewayCounter::trunk_dropped_packets];
+  bundle.record_event(GatewayEvent::queue_dropped);
 }
 
-bool DownstreamSender::add_flow_packet(FencedBundle& bundle, ByteView packet) {
+bool DownstreamSender::send_with_priority(FencedBundle& bundle, uint64_t flow_hash, ByteView packet, TimePoint now) {
+  GatewayTrunk& trunk = *bundle.trunk;
+  BundleQueue* const queue = bundle.queue;
+  if (queue != nullptr && (queue->get_held_bytes() > 0 || !queue->may_be_call(flow_hash, now))) {
+    return false;
+  }
+  // The flow's earlier packets go first, so a call that has waited once does not stay in the queue.
+  while (bundle.priority_time <= now && trunk.window.has_reserve(trunk.writer.get_appended_bytes())) {
+    const auto earlier_packet = queue != nullptr ? queue->take_flow_packet(flow_hash) : std::nullopt;
+    const ByteView next_packet = earlier_packet ? ByteView(*earlier_packet) : packet;
+    const size_t cost = BundleQueue::get_cost(next_packet.size());
+    bundle.priority_time =
+        std::max(bundle.priority_time, now - priority_burst) + static_cast<int64_t>(cost) * priority_time_per_cost;
+    hand_to_owner(bundle, next_packet);
+    if (!earlier_packet) return true;
+    trunk.queued_cost -= cost;
+    total_cost_ -= cost;
+  }
+  return false;
+}
+
+bool DownstreamSender::add_flow_packet(FencedBundle& bundle, const FlowIdentity& flow, ByteView packet, TimePoint now) {
   const size_t cost = BundleQueue::get_cost(packet.size());
   if (total_cost_ + cost > max_total_cost) return false;
   if (bundle.queue == nullptr) schedule_queue(create_queue(bundle));
@@ -36,7 +62,7 @@ bool DownstreamSender::add_flow_packet(FencedBundle& bundle, ByteView packet) {
                            ? 0
                            : std::max(min_trunk_queue_cost, queue_window_count * trunk.window.get_size());
   const size_t share = trunk.queued_cost < limit ? SIZE_MAX : std::max(min_bundle_share, limit / trunk.queue_count);
-  if (!bundle.queue->add_flow_packet(packet, share)) return false;
+  if (!bundle.queue->add_flow_packet(flow, packet, share, now)) return false;
   trunk.queued_cost += cost;
   peak_cost_ = std::max(peak_cost_, total_cost_ += cost);
   return true;

@@ -8,7 +8,8 @@
 namespace stackbond {
 
 // Hands the downstream packets of one thread to their trunks, and counts each one that it cannot hand over. A trunk
-// whose window is full is shared fairly among its bundles, and the heaviest of them lose packets on arrival.
+// whose window is full is shared fairly among its bundles, and the heaviest of them lose packets on arrival. Calls
+// pass the queues, up to a rate per bundle.
 class DownstreamSender {
  public:
   // Longer than an owner waits for its site and for its successor together.
@@ -19,12 +20,12 @@ class DownstreamSender {
 
   explicit DownstreamSender(Counters<GatewayCounter>& counters) : counters_(counters) {}
 
-  void send_packet(FencedBundle& bundle, ByteView packet) {
+  void send_packet(FencedBundle& bundle, ByteView packet, TimePoint now) {
     GatewayTrunk* const trunk = bundle.trunk;
     if (trunk != nullptr && bundle.queue == nullptr && trunk->queue_count == 0 && trunk->has_window()) [[likely]] {
       return hand_to_owner(bundle, packet);
     }
-    queue_packet(bundle, packet);
+    queue_packet(bundle, packet, now);
   }
   // Sends the queued packets that the window allows.
   void drain_trunk(GatewayTrunk& trunk);
@@ -50,8 +51,10 @@ class DownstreamSender {
     bundle.account.record_handed_to_owner();
     bundle.trunk->send_record(trunk::DownstreamPacket{bundle.id, bundle.epoch, packet});
   }
-  void queue_packet(FencedBundle& bundle, ByteView packet);
-  bool add_flow_packet(FencedBundle& bundle, ByteView packet);
+  void queue_packet(FencedBundle& bundle, ByteView packet, TimePoint now);
+  // These two return whether they have taken `packet`.
+  bool send_with_priority(FencedBundle& bundle, uint64_t flow_hash, ByteView packet, TimePoint now);
+  bool add_flow_packet(FencedBundle& bundle, const FlowIdentity& flow, ByteView packet, TimePoint now);
   // Reserves the memory for a held packet. Otherwise it counts a drop and returns false.
   bool admit_held_packet(FencedBundle& bundle, ByteView packet);
   BundleQueue& create_queue(FencedBundle& bundle);

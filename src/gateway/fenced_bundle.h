@@ -33,6 +33,8 @@ struct alignas(cache_line_size) FencedBundle {
   std::optional<SequenceNumber> expected_sequence;
   SubscriberAddresses addresses;
   BundleAccount account;
+  // Its packets may pass a full trunk's queues from this time on.
+  TimePoint priority_time = distant_past;
   // The shard's.
   ChangeLog<FencedBundle>* changes = nullptr;
   // The only incarnation that may claim `epoch`, or 0.

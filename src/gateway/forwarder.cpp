@@ -84,7 +84,6 @@ void Forwarder::remove_trunk(StreamId stream_id) {
 
 void Forwarder::handle_core_packets(std::span<const ByteView> packets) {
   for (const ByteView packet : packets) addresses_.prefetch_destination(packet);
-  counters_[GatewayCounter::core_packets_received] += packets.size();
   packet_bundles_.clear();
   for (const ByteView packet : packets) {
     const FencedBundle* bundle = packet_bundles_.emplace_back(addresses_.find_destination(packet));
@@ -95,6 +94,7 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets) {
   for (size_t index = 0; index < packets.size(); ++index) {
     const ByteView packet = packets[index];
     if (path_.handle_packet(packet)) continue;
+    ++counters_[GatewayCounter::core_packets_received];
     FencedBundle* const bundle = packet_bundles_[index];
     if (bundle == nullptr) {
       ++counters_[GatewayCounter::unknown_destination_packets];
@@ -127,7 +127,7 @@ void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView pack
       [[unlikely]] {
     downstream_.start_hold(bundle, BundleQueue::State::unclaimed, now_);
   }
-  downstream_.send_packet(bundle, packet);
+  downstream_.send_packet(bundle, packet, now_);
 }
 
 void Forwarder::count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint64_t count) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/random.h"
+#include "base/timing.h"
 #include "gateway/core_port.h"
 
 namespace stackbond {
@@ -12,16 +13,18 @@ namespace stackbond {
 // tests the write, the link, the route and its announcement at once. Without an address it proves nothing.
 class PathMonitor {
  public:
-  static constexpr Duration probe_interval = 25ms;
-  // After so many intervals without a return, writes stop and the probes try the next router.
+  static constexpr Duration probe_interval = timing::heartbeat_interval / 2;
+  // After so many intervals without a return, writes stop and further probes try the other routers.
   static constexpr int suspicion_interval_count = 3;
-  // After so many, the probes are lost.
-  static constexpr int loss_interval_count = 12;
+  // After so many, a router that returns probes replaces the current one.
+  static constexpr int switch_interval_count = timing::progress_timeout / probe_interval;
+  // After so many, the probes are lost. Until then a slow core costs only time.
+  static constexpr int loss_interval_count = timing::resume_limit / probe_interval;
 
   enum class Verdict : uint8_t { pending, confirmed, unconfirmed };
 
   PathMonitor(CorePort& core_port, RandomSource& random)
-      : core_port_(core_port), first_number_(random.generate_uint64() / 2) {}
+      : core_port_(core_port), first_search_number_(random.generate_uint64() / 2) {}
 
   // Probes also go to the last address that worked, until one for `address` has returned.
   void set_address(const std::optional<IpAddress>& address, ShardId shard_id);
@@ -32,38 +35,47 @@ class PathMonitor {
   TimePoint poll(TimePoint now);
 
   // Judges the packets that were written just before the probe `number`. That probe and the previous one must return.
-  // Ask before the next poll() after the verdict has fallen, because that forgets it.
+  // Ask after each poll(), because a later one forgets the verdict.
   [[nodiscard]] Verdict get_verdict(uint64_t number) const;
   // Returns whether packets should be written, and with which index.
   [[nodiscard]] bool is_usable() const { return silent_interval_count_ < suspicion_interval_count; }
   [[nodiscard]] uint32_t get_path_index() const { return path_index_; }
+  // Over any router.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
 
  private:
+  // A search probe has the number `first_search_number_` plus its path index.
+  static constexpr uint32_t path_index_count = 8;
+
   struct Probe {
     TimePoint send_time;
-    uint32_t path_index = 0;
     Verdict verdict = Verdict::pending;
   };
 
   [[nodiscard]] uint64_t get_next_number() const { return first_number_ + probes_.size(); }
-  void send_probe(TimePoint now);
+  void handle_interval(TimePoint now);
+  void declare_losses(TimePoint sent_before);
+  void write_probe(uint64_t number, uint32_t path_index);
 
   CorePort& core_port_;
   // The address and the shard of the next probes, and of the last ones that returned.
   std::optional<PathProbe> target_;
   std::optional<PathProbe> proven_target_;
   uint32_t path_index_ = 0;
-  // The first has the number `first_number_`.
+  uint32_t search_index_ = 0;
+  // The index of a search probe that has returned during the current silence.
+  std::optional<uint32_t> alternative_index_;
+  uint64_t first_search_number_;
+  // The probes with `path_index_`. The first has the number `first_number_`.
   std::deque<Probe> probes_;
-  uint64_t first_number_;
+  uint64_t first_number_ = first_search_number_ + path_index_count;
   bool is_probe_requested_ = false;
   TimePoint next_interval_time_ = distant_past;
   // Counted in intervals and not in time, so that a stall of this thread is not held against the path.
-  int silent_interval_count_ = loss_interval_count;
+  int silent_interval_count_ = suspicion_interval_count;
   bool has_new_return_ = false;
   TimePoint last_return_time_ = distant_past;
-  // The latest send time of a probe that has returned.
+  // The latest send time of a probe in `probes_` that has returned.
   TimePoint returned_send_time_ = distant_past;
 };
 

@@ -18,6 +18,8 @@ class TrunkWindow {
 
   // The byte counts are totals over the life of the trunk.
   [[nodiscard]] bool is_open(uint64_t written_bytes) const { return written_bytes - handled_bytes_ < size_; }
+  // Calls may exceed the window by its size.
+  [[nodiscard]] bool has_reserve(uint64_t written_bytes) const { return written_bytes - handled_bytes_ < 2 * size_; }
   // `is_limited` means that more packets wait for the window.
   void record_sent(uint64_t sent_bytes, bool is_limited, TimePoint now);
   void record_handled(uint64_t handled_bytes, TimePoint now);
