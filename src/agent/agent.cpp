@@ -4,8 +4,17 @@
 
 #include "agent/agent_state.h"
 #include "base/prefetch.h"
+#include "base/timing.h"
 
 namespace stackbond {
+namespace {
+
+// It counts from the start of the join, because a slow channel has no time to wait for the answer to its confirmation.
+constexpr Duration pending_rejoin_timeout = timing::max_channel_round_trip + timing::heartbeat_interval;
+// By then an owner that failed just after its acceptance has been evicted.
+constexpr Duration min_pending_rejoin_delay = timing::silence_timeout;
+
+}  // namespace
 
 void Agent::Impl::enqueue_packet(ByteView packet, TimePoint now) {
   if (session_) {
@@ -89,6 +98,12 @@ void Agent::Impl::start_session(const NoiseResult& result, ByteView message, Ser
   session_->keys = SessionKeys::from_handshake(result);
   session_->accepting_owner = owner;
   session_->addresses = addresses;
+  TimePoint join_start_time = now;
+  for (const Channel& channel : channels_) {
+    if (!had_session && channel.state == JoinState::joining)
+      join_start_time = std::min(join_start_time, channel.join_start_time);
+  }
+  session_->pending_rejoin_time = std::max(join_start_time + pending_rejoin_timeout, now + min_pending_rejoin_delay);
   // A refusal of the bundle no longer applies, and joined channels must confirm the session.
   for (Channel& channel : channels_) {
     if (had_session || channel.state != JoinState::joining) channel.next_send_time = now;

@@ -10,8 +10,6 @@ constexpr Duration confirmation_interval = 100ms;
 constexpr Duration rejoin_interval = 500ms;
 // After this much silence the agent also sends join requests, in case its session or its owner no longer exists.
 constexpr Duration rejoin_timeout = 2s;
-// A session without a term is pending, and is lost if its owner fails. This exceeds a geostationary round trip.
-constexpr Duration pending_rejoin_timeout = 750ms;
 constexpr Duration max_retry_delay = 300s;
 constexpr int max_timeout_backoff_exponent = 4;
 // After this many refusals for no_quorum on one channel, the delay doubles, which halves the dial rate at the end of a
@@ -134,16 +132,20 @@ TimePoint Agent::Impl::poll_confirmation(TimePoint now) {
 
 TimePoint Agent::Impl::poll_rejoin(TimePoint now) {
   const TimePoint silence_deadline =
-      session_->link.get_last_receive_time() + (session_->term ? rejoin_timeout : pending_rejoin_timeout);
+      session_->term ? session_->link.get_last_receive_time() + rejoin_timeout : session_->pending_rejoin_time;
   if (now < silence_deadline && !session_->has_unproven_keys && (session_->term || !session_->may_be_discarded)) {
     handshake_.reset();
     return next_rejoin_time_ = silence_deadline;
   }
   if (now < next_rejoin_time_) return next_rejoin_time_;
+  // The server that has lost a pending session is probably dead, and may be the one that a port selects.
+  const bool is_searching = !session_->term && now < silence_deadline + rejoin_interval;
   for (ChannelIndex index = 0; index < channels_.size(); ++index) {
-    if (channels_[index].state != JoinState::unavailable) send_join_request(index, get_open_handshake());
+    if (channels_[index].state == JoinState::unavailable) continue;
+    if (is_searching) listener_.request_new_port(index);
+    send_join_request(index, get_open_handshake());
   }
-  return next_rejoin_time_ = now + rejoin_interval;
+  return next_rejoin_time_ = now + (is_searching ? search_request_interval : rejoin_interval);
 }
 
 const NoiseInitiator& Agent::Impl::get_open_handshake() {

@@ -70,6 +70,8 @@ class Agent::Impl {
     bool may_be_discarded = false;
     // Of the pending session that this one replaced. The answers to its request may be on their way on a slow channel.
     std::unique_ptr<NoiseInitiator> replaced_handshake;
+    // A session without a term is pending, and is lost if its owner fails. From this time on the agent asks for it.
+    TimePoint pending_rejoin_time;
     std::optional<Term> term;
     ServerId owner{};
     StallReporter stall_reporter;

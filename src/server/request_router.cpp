@@ -104,7 +104,8 @@ void RequestRouter::coordinate_request(const SiteRequest& request) {
 }
 
 void RequestRouter::coordinate_stall_report(const SiteRequest& request, const ledger::BundleRecord& record) {
-  const std::optional<Duration> duration = handshaker_.answer_stall_report(request, record.session());
+  const auto known_reason = context_.has_quorum() ? std::nullopt : std::optional(RefusalReason::no_quorum);
+  const std::optional<Duration> duration = handshaker_.answer_stall_report(request, record.session(), known_reason);
   if (!duration) return;
   if (*duration >= timing::min_reported_stall + context_.overload_extension) {
     coordinator_.handle_site_stall(request);

@@ -60,6 +60,13 @@ TEST_F(AdmissionTest, FullGroupRefusesFurtherSites) {
       [&] { return count_sites_that_logged(8, "has joined") == 6 && count_sites_that_logged(8, "server_full") >= 2; }));
 }
 
+// Six servers have two bundles each, and the three that remain have three free slots in all.
+TEST_F(AdmissionTest, OrphansWithoutASlotAreToldSo) {
+  start_lab({.server_count = 6, .max_bundles = 3, .site_count = 12, .channels = {"a", "b"}});
+  for (const size_t index : {0, 1, 2}) signal_server(index, SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return count_sites_that_logged(12, "another owner was refused: server_full") >= 3; }));
+}
+
 TEST_F(AdmissionTest, ChannelRefusedByAFullServerDialsAgainElsewhere) {
   // Eight flows hash evenly to four servers in 4% of the runs, and then none is refused.
   start_lab({.server_count = 4, .server_keys = "max_channels = 2", .channels = std::vector<std::string>(8, "a")});

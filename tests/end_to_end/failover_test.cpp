@@ -99,6 +99,29 @@ INSTANTIATE_TEST_SUITE_P(Faults, OwnerFaultTest,
                                              "kind = 'server_partition', peers = 'servers', direction = 'outbound'"},
                                          OwnerFault{"no_core", "kind = 'server_partition', peers = 'core'"}));
 
+// The faults never end, and leave the owner its heartbeats.
+class PartialOwnerFaultTest : public OwnerFaultTest {};
+
+TEST_P(PartialOwnerFaultTest, BundleMovesWithoutUpstreamLoss) {
+  start_lab({.server_count = 5});
+  NumberedStream upstream = start_stream(StreamKind::upstream_udp);
+  const std::unique_ptr<Process> load_server = start_iperf_server();
+  const Process load({.arguments = {"ip", "netns", "exec", get_site_namespace(), "iperf3", "-c", core_ipv4_address,
+                                    "--bidir", "-t600", "-b2M"},
+                      .output_path = directory / "iperf-client.log"});
+  expect_owner_change([&](size_t owner_index) {
+    apply_faults({fmt::format("servers = [{}], {}", owner_index, GetParam().keys)});
+    EXPECT_TRUE(wait_until([&] { return has_logged("site-0", "owns the bundle in epoch 2"); }));
+  });
+  expect_complete_delivery(upstream);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, PartialOwnerFaultTest,
+                         testing::Values(OwnerFault{"large_packets_out",
+                                                    "kind = 'fabric_mtu_mismatch', direction = 'outbound'"},
+                                         OwnerFault{"site_and_tunnel_ports",
+                                                    "kind = 'port_block', ports = [4700, 4702], protocol = 'udp'"}));
+
 TEST_F(FailoverTest, BundleMovesWhenTheLedgerLeaderFailsWithTheOwner) {
   start_lab({.server_count = 6});
   NumberedStream upstream = start_stream(StreamKind::upstream_udp);

@@ -176,8 +176,8 @@ TEST(StallAuction, CoordinatorNeedsNoQuorumOfItsOwn) {
   expect_transcript("", {{"record epoch=1 owner=3"},
                          {"quorum lost"},
                          {"peer id=3 silent"},
-                         {"stall epoch=1", "request->2, challenge->4"},
-                         {"stall epoch=1 ms=750", "request->2, challenge->4"},
+                         {"stall epoch=1", "request->2, no_quorum->4"},
+                         {"stall epoch=1 ms=750", "request->2, no_quorum->4"},
                          {"wait ms=60", "+50 stall_award->4"}});
 }
 

@@ -1,5 +1,8 @@
 // A bundle that makes no progress moves, or its site is told why not. journal/health_by_progress.md has the design.
 
+#include <map>
+#include <set>
+
 #include "tests/simulator/test_plan.h"
 
 namespace stackbond::lab {
@@ -145,6 +148,22 @@ TEST(ProgressTest, FaultsThatNoOtherOwnerCuresMoveNothing) {
     add_faults(plan);
     EXPECT_EQ(run_and_expect_pass(plan)["sites"]["owner_changes"], 0) << name;
   }
+}
+
+// Each server has two bundles and one free slot.
+TEST(ProgressTest, OrphansWithoutASlotAreToldWithinTwoSeconds) {
+  SimulationPlan plan = make_test_plan(6, 12, 6s);
+  plan.scenario.servers.max_bundles = 3;
+  add_fault(plan, FaultKind::server_crash, 2s, std::nullopt, {0, 4, 5});
+  Simulation simulation(plan);
+  std::set<uint32_t> refused_sites;
+  simulation.set_event_observer([&](const Event& event) {
+    const auto* refusal = std::get_if<ResumptionRefused>(&event.data);
+    if (refusal != nullptr && refusal->reason == RefusalReason::server_full && event.time < 4s)
+      refused_sites.insert(event.site_index);
+  });
+  EXPECT_EQ(finish_and_expect_pass(simulation)["sites"]["owner_changes"], 3);
+  EXPECT_EQ(refused_sites.size(), 3);
 }
 
 TEST(ProgressTest, OneOffloadServerAmongManyTakesEveryBundle) {
