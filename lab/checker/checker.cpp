@@ -92,7 +92,10 @@ class SiteChecks {
     const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
     const CounterAllowance allowance{continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
                                      has_lost_power && !intervals.empty()};
-    LossBounds down = get_loss_bounds(Direction::down, allowance.is_settled, intervals, context);
+    std::vector<Interval> down_intervals =
+        find_core_link_outages(history, continuity_.get_shard(), context.plan.scenario);
+    down_intervals.insert(down_intervals.end(), intervals.begin(), intervals.end());
+    LossBounds down = get_loss_bounds(Direction::down, allowance.is_settled, down_intervals, context);
     if (has_gateway_fault) {
       const uint64_t available_count =
           counters_.down.unattributed_count - std::min(counters_.down.unattributed_count, unattributed_count);

@@ -108,6 +108,23 @@ bool is_shard_readable(const DeploymentHistory& history, GatewayId shard, Durati
          std::ranges::none_of(select_intervals(history.outages), is_recent);
 }
 
+std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, GatewayId shard,
+                                             const Scenario& scenario) {
+  std::vector<Interval> outages;
+  for (const Fault& fault : scenario.faults) {
+    const bool cuts_link =
+        fault.is_gateway_fault() && fault.peers == PartitionPeers::core && fault.direction != FaultDirection::outbound;
+    if (!cuts_link && fault.kind != FaultKind::gateway_route_loss) continue;
+    for (const Period& period : list_periods(history, shard)) {
+      const Interval interval = get_fault_interval(scenario, fault).intersect(period.interval);
+      if (period.record.holder != static_cast<GatewayId>(fault.gateway_index + 1) || interval.begin >= interval.end)
+        continue;
+      outages.push_back({interval.begin - takeover_duration, interval.end + takeover_duration});
+    }
+  }
+  return outages;
+}
+
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, GatewayId shard) {
   const std::vector<Period> periods = list_periods(history, shard);
   std::vector<Interval> outages;

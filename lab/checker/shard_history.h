@@ -17,6 +17,10 @@ std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, 
 // long enough.
 bool is_shard_readable(const DeploymentHistory& history, GatewayId shard, Duration time);
 
+// Returns the intervals in which the shard's packets reached no host, because its holder had no core link or no route.
+std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, GatewayId shard,
+                                             const Scenario& scenario);
+
 // Returns the faults of the shard's holder during which no standby could replace it.
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, GatewayId shard);
 

@@ -26,11 +26,12 @@ void Rotation::follow_announcements() {
   EventQueue& events = group_.infrastructure.events;
   events.schedule_after(announcement_interval, [this] { follow_announcements(); });
   for (size_t index = 0; index < servers_.size(); ++index) {
-    const bool accepts_channels = !servers_[index].is_available || group_.servers[index].accepts_channels();
-    if (std::exchange(servers_[index].accepts_channels, accepts_channels) == accepts_channels) continue;
-    events.schedule_after(rotation_delay, [this, index, accepts_channels] {
-      servers_[index].has_route = accepts_channels;
-      update_next_hop(index);
+    const RouteState route =
+        servers_[index].is_available ? group_.servers[index].get_route_state() : RouteState::preferred;
+    if (std::exchange(servers_[index].announced_route, route) == route) continue;
+    events.schedule_after(rotation_delay, [this, index, route] {
+      servers_[index].route = route;
+      update_next_hops();
     });
   }
 }
@@ -78,17 +79,22 @@ void Rotation::apply_change(size_t server_index, uint64_t change_count) {
   if (publication_ == Publication::dns) return;
   if (server.change_count != change_count || server.is_in_rotation == server.is_available) return;
   server.is_in_rotation = server.is_available;
-  update_next_hop(server_index);
+  update_next_hops();
   handle_change_();
 }
 
-void Rotation::update_next_hop(size_t server_index) {
-  Server& server = servers_[server_index];
-  if (!server.is_in_rotation || !server.has_route) {
-    ++server.departure_count;
-    std::erase(indexes_in_rotation_, server_index);
-  } else if (std::ranges::count(indexes_in_rotation_, server_index) == 0) {
-    indexes_in_rotation_.push_back(static_cast<uint32_t>(server_index));
+void Rotation::update_next_hops() {
+  RouteState best_route = RouteState::backup;
+  for (const Server& server : servers_) {
+    if (server.is_in_rotation) best_route = std::max(best_route, server.route);
+  }
+  for (uint32_t index = 0; index < servers_.size(); ++index) {
+    Server& server = servers_[index];
+    if (!server.is_in_rotation || server.route != best_route) {
+      server.departure_count += std::erase(indexes_in_rotation_, index);
+    } else if (std::ranges::count(indexes_in_rotation_, index) == 0) {
+      indexes_in_rotation_.push_back(index);
+    }
   }
 }
 

@@ -33,8 +33,8 @@ class Rotation {
     uint64_t change_count = 0;
     uint32_t departure_count = 0;
     // What the server announces, and what the router has learned of that.
-    bool accepts_channels = true;
-    bool has_route = true;
+    RouteState announced_route = RouteState::preferred;
+    RouteState route = RouteState::preferred;
   };
 
   struct Assignment {
@@ -48,7 +48,7 @@ class Rotation {
   };
 
   [[nodiscard]] bool is_reachable(size_t server_index) const;
-  void update_next_hop(size_t server_index);
+  void update_next_hops();
   void apply_change(size_t server_index, uint64_t change_count);
 
   VirtualGroup& group_;

@@ -72,7 +72,7 @@ class VirtualServer final : public VirtualProcess {
   void start_shutdown() override;
   [[nodiscard]] bool is_finished() const override { return control_plane_->is_finished(); }
   // Requires is_running().
-  [[nodiscard]] bool accepts_channels() const { return control_plane_->accepts_channels(); }
+  [[nodiscard]] RouteState get_route_state() const { return control_plane_->get_route_state(); }
   [[nodiscard]] bool is_shutting_down() const { return is_shutting_down_; }
   [[nodiscard]] bool is_draining() const { return is_drained || is_shutting_down_; }
 

@@ -118,12 +118,12 @@ class ControlPlane::Impl {
 
   [[nodiscard]] bool is_finished() const { return drain_.is_finished(); }
 
-  [[nodiscard]] bool accepts_channels() const {
-    // A loss that can affect every server must leave the routes, so that bundles continue and joins get a refusal.
-    const bool is_isolated =
-        has_lost_ledger_and_gateways() && context_.now - shared_loss_time_ >= timing::stall_timeout;
-    return membership_.is_member() && health_.is_healthy(context_.now) && !drain_.is_draining() && !is_isolated &&
-           !demotion_.must_withdraw_route();
+  [[nodiscard]] RouteState get_route_state() const {
+    if (!health_.is_healthy(context_.now) || drain_.is_draining()) return RouteState::withdrawn;
+    // Either loss alone can affect every server, and established bundles must then keep their routes.
+    const bool is_isolated = !context_.has_quorum() && health_.get_reachable_gateways().empty();
+    return membership_.is_member() && !is_isolated && !demotion_.must_withdraw_route() ? RouteState::preferred
+                                                                                       : RouteState::backup;
   }
 
  private:
@@ -187,7 +187,6 @@ class ControlPlane::Impl {
     response.set_request_send_time(request.send_time());
     response.set_incarnation(to_underlying(membership_.get_incarnation()));
     response.set_is_unavailable(drain_.is_draining() || demotion_.is_demoted());
-    response.set_has_lost_ledger_and_gateways(has_lost_ledger_and_gateways());
     // Peers give up bundles on this report, so only a server that could own them makes it.
     if (!can_own_bundles()) return;
     for (const GatewayId gateway_id : health_.get_reachable_gateways()) {
@@ -198,17 +197,12 @@ class ControlPlane::Impl {
   void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response) {
     failure_detector_.handle_heartbeat_response(sender, response);
     trunks_.handle_peer_heartbeat(response);
-    if (response.has_lost_ledger_and_gateways()) shared_loss_time_ = context_.now;
     demotion_.handle_peer_heartbeat(sender, !response.is_unavailable());
   }
 
   void answer_bid_request(ServerId sender, const control::BidRequest& request) {
     control::Bid& bid = *messenger_.add_message(sender).mutable_bid() = make_bid();
     bid.set_round(request.round());
-  }
-
-  [[nodiscard]] bool has_lost_ledger_and_gateways() const {
-    return !context_.has_quorum() && health_.get_reachable_gateways().empty();
   }
 
   [[nodiscard]] bool can_own_bundles() const {
@@ -335,8 +329,6 @@ class ControlPlane::Impl {
   TrunkMonitor trunks_;
   Demotion demotion_;
   LedgerIsolation ledger_isolation_;
-  // When a peer last reported has_lost_ledger_and_gateways().
-  TimePoint shared_loss_time_ = distant_past;
   QueryService queries_;
   TokenBucket log_budget_{100ms, 50};
 };
@@ -364,7 +356,7 @@ void ControlPlane::start_shutdown(Duration timeout, TimePoint now) { impl_->star
 
 bool ControlPlane::is_finished() const { return impl_->is_finished(); }
 
-bool ControlPlane::accepts_channels() const { return impl_->accepts_channels(); }
+RouteState ControlPlane::get_route_state() const { return impl_->get_route_state(); }
 
 TimePoint ControlPlane::poll(TimePoint now) { return impl_->poll(now); }
 

@@ -11,6 +11,10 @@
 
 namespace stackbond {
 
+// How a server announces its published addresses. Routers use a backup route only if no server has a preferred one. A
+// server cannot tell its own isolation from the failure of all others, and the last one must still refuse joins.
+enum class RouteState : uint8_t { withdrawn, backup, preferred };
+
 struct ControlEnvironment {
   // Sends from the control address.
   DatagramSender& control_sender;
@@ -42,8 +46,7 @@ class ControlPlane {
   void start_shutdown(Duration timeout, TimePoint now);
   // True when the process may exit after start_shutdown().
   [[nodiscard]] bool is_finished() const;
-  // True while routers should send the published addresses to this server.
-  [[nodiscard]] bool accepts_channels() const;
+  [[nodiscard]] RouteState get_route_state() const;
 
  private:
   class Impl;

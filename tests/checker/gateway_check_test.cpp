@@ -33,6 +33,17 @@ TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentToTheFailedGateway) {
   EXPECT_EQ(check_events({.lost_count = 1, .failover_count = 1}), one_uncounted);
 }
 
+TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentIntoTheHoldersDeadLink) {
+  const std::string fault = "[[faults]]\nkind = 'gateway_partition'\npeers = 'core'\nat_s = 10\nduration_s = 4\n";
+  fault_text_ = fault;
+  EXPECT_EQ(check_events({.lost_count = 1}), Violations{});
+  EXPECT_EQ(check_events(), one_uncounted);
+  move_shard(StateSource::handover);
+  EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
+  fault_text_ = fault + "direction = 'outbound'";
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+}
+
 TEST_F(GatewayCheck, ExcusesNothingUnlessTheCountersDeclareAFailover) {
   fail_gateway();
   move_shard(StateSource::replica);

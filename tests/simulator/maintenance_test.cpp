@@ -179,15 +179,15 @@ TEST_F(MaintenanceTest, ServerWithdrawsItsAddressWhileAWorkerIsStalledOrItIsIsol
   add_fault(plan, FaultKind::ledger_stop, 4s, std::nullopt);
   add_partition(plan, 6s, std::nullopt, {1}, PartitionPeers::core);
   Simulation simulation(plan);
-  const auto accepts_channels_at = [&](Duration time) {
+  const auto get_route_state_at = [&](Duration time) {
     simulation.run_until(time);
-    return simulation.get_group().servers[1].accepts_channels();
+    return simulation.get_group().servers[1].get_route_state();
   };
-  EXPECT_TRUE(accepts_channels_at(900ms));
-  EXPECT_FALSE(accepts_channels_at(1400ms));
-  EXPECT_TRUE(accepts_channels_at(3900ms));
-  EXPECT_TRUE(accepts_channels_at(5900ms));
-  EXPECT_FALSE(accepts_channels_at(6500ms));
+  EXPECT_EQ(get_route_state_at(900ms), RouteState::preferred);
+  EXPECT_EQ(get_route_state_at(1400ms), RouteState::withdrawn);
+  EXPECT_EQ(get_route_state_at(3900ms), RouteState::preferred);
+  EXPECT_EQ(get_route_state_at(5900ms), RouteState::preferred);
+  EXPECT_EQ(get_route_state_at(6500ms), RouteState::backup);
 }
 
 TEST_F(MaintenanceTest, TrafficKeysChangeAtTheDatagramLimitWithoutLoss) {

@@ -77,9 +77,9 @@ TEST(ProgressTest, ServerThatLosesItsBundlesWinsNoneAndWithdrawsItsRouteForAWhil
 
   simulation.run_until(7s);
   EXPECT_EQ(simulation.get_group().count_bundles()[5], 0);
-  EXPECT_FALSE(server.accepts_channels());
+  EXPECT_EQ(server.get_route_state(), RouteState::backup);
   simulation.run_until(9s);
-  EXPECT_TRUE(server.accepts_channels());
+  EXPECT_EQ(server.get_route_state(), RouteState::preferred);
   const Report report = finish_and_expect_pass(simulation);
   EXPECT_EQ(report["server_counters"]["stall_moves"], 8);
   EXPECT_EQ(report["eviction_count"], 0);

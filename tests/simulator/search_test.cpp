@@ -71,6 +71,8 @@ TEST(SearchTest, JoinIsRefusedWhileEveryServerLacksTheLedgerAndTheGateway) {
   add_fault(plan, FaultKind::ledger_stop, {}, 7s);
   add_fault(plan, FaultKind::gateway_crash, {}, 7s);
   EXPECT_GT(run_and_expect_pass(plan)["refusals"]["no_quorum"], 0);
+  add_fault(plan, FaultKind::server_crash, {}, 7s, {0, 1});
+  EXPECT_GT(run_and_expect_pass(plan)["refusals"]["no_quorum"], 0);
 }
 
 // Each new port of the only channel reaches an isolated server with a probability of 2 in 5.

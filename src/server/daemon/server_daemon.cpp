@@ -126,8 +126,12 @@ class ServerDaemon {
     management_streams_.flush();
     for (const auto& worker : workers_) deadline = std::min(deadline, worker->get_commands().flush(now));
     if (!announcer_) return deadline;
-    return std::min(deadline, control_plane_.accepts_channels() ? announcer_->update(published_prefixes_, now)
-                                                                : announcer_->update({}, now));
+    const std::vector<IpPrefix> no_prefixes;
+    const auto select_prefixes = [&](RouteState state) -> const auto& {
+      return control_plane_.get_route_state() == state ? published_prefixes_ : no_prefixes;
+    };
+    return std::min(
+        deadline, announcer_->update(select_prefixes(RouteState::preferred), now, select_prefixes(RouteState::backup)));
   }
 
   const ServerOptions& options_;
