@@ -37,13 +37,13 @@ class Group:
         run_program(*self.ctl_command, *arguments)
         return time.monotonic() - start_time
 
-    def time_scrape(self, name: str) -> float:
+    def time_scrape(self, name: str, path: str = "/metrics") -> float:
         monitoring = self.read_config(name)["monitoring"]
         assert isinstance(monitoring, dict)
         namespace = Path("/run/netns") / str(self.read_config("ctl")["network_namespace"])
         header = "Authorization: Bearer " + (self.directory / monitoring["token_file"]).read_text()
         return float(run_program("nsenter", f"--net={namespace}", "curl", "-sf", "--noproxy", "*", "-H", "@-",
-                                 "-o", "/dev/null", "-w", "%{time_total}", f"http://{monitoring['address']}/metrics",
+                                 "-o", "/dev/null", "-w", "%{time_total}", f"http://{monitoring['address']}{path}",
                                  input_text=header))
 
     def add_subscribers(self, count: int) -> None:
@@ -60,6 +60,7 @@ def print_latencies(group: Group) -> None:
         ("show loss", 10, lambda: group.time_ctl("show", "loss")),
         ("show bundles", 3, lambda: group.time_ctl("show", "bundles")),
         ("scrape of a server", 30, lambda: group.time_scrape("server-0")),
+        ("scrape of a server's channels", 10, lambda: group.time_scrape("server-0", "/metrics/channels")),
         ("scrape of a gateway", 30, lambda: group.time_scrape("gateway-0"))]
     for name, count, time_operation in operations:
         times_ms = [1000 * time_operation() for _ in range(count)]

@@ -95,10 +95,10 @@ groups:
           summary: "Prometheus cannot scrape {{ $labels.job }} at {{ $labels.instance }}"
 
       - alert: StackbondOwnerFailed
-        expr: sum(increase(stackbond_server_epoch_changes_total{reason="owner_failure"}[5m])) > 0
+        expr: sum(increase(stackbond_server_epoch_changes_total{reason=~"owner_failure|stall"}[5m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: Bundles have moved because their owner failed
+          summary: Bundles have moved because their owner failed or made no progress
           description: "`stackbondctl show servers` names an evicted server. A server that restarted is listed as ready."
 
       - alert: StackbondJoinsRefused
@@ -118,6 +118,25 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the {{ $labels.direction }}stream packets are lost"
           description: "`stackbondctl show loss` lists the reasons and the bundles."
+
+      # These two are problems of `stackbondctl status` too. The counters also show one that ends between two scrapes.
+      - alert: StackbondFlood
+        expr: >
+          rate(stackbond_gateway_flood_dropped_packets_total[1m]) >= 1000
+          or rate(stackbond_gateway_unknown_destination_packets_total[1m]) >= 20000
+        labels: {severity: warning, code: flood}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} drops a flood of {{ $value | humanize }} packets per second"
+          description: "`stackbondctl top --sort dropped` names a flooded subscriber."
+
+      - alert: StackbondGatewayOverloaded
+        expr: >
+          rate(stackbond_gateway_core_port_dropped_packets_total[1m])
+          + rate(stackbond_gateway_trunk_dropped_packets_total[1m]) >= 1000
+        labels: {severity: warning, code: gateway_overloaded}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} drops {{ $value | humanize }} packets per second under overload"
+          description: Check the CPU of the gateway and of the servers.
 
       - alert: StackbondSlowJoins
         expr: histogram_quantile(0.99, sum by (le) (rate(stackbond_server_join_duration_seconds_bucket[5m]))) > 0.25

@@ -10,8 +10,16 @@ scrape_configs:
   - job_name: stackbond-server
     authorization:
       credentials_file: monitoring.token
-    static_configs:
+    static_configs: &servers
       - targets: ["10.0.0.1:4704", "10.0.0.2:4704", "10.0.0.3:4704"]
+
+  # The history of `stackbondctl show bundle --from` and of the web page, which expect this interval.
+  - job_name: stackbond-channels
+    metrics_path: /metrics/channels
+    scrape_interval: 60s
+    authorization:
+      credentials_file: monitoring.token
+    static_configs: *servers
 
   - job_name: stackbond-gateway
     authorization:

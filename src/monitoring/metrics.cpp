@@ -8,6 +8,8 @@
 #include <limits>
 #include <map>
 
+#include "wire/readiness.h"
+
 namespace stackbond {
 namespace {
 
@@ -101,9 +103,9 @@ void add_direction_metrics(const management::DirectionCounters& counters, const 
 // A shard's counters move with it to another gateway. Without its label, the move would look like a burst of traffic.
 void add_shard_metrics(const management::ShardStatus& shard, const ShardTotals& totals, MetricList& metrics) {
   const prometheus::ClientMetric::Label label{"shard", std::to_string(shard.shard_id())};
-  metrics.add_gauge("stackbond_gateway_shard_protected",
-                    "For each served shard: 1 if a standby takes over on a failure.",
-                    shard.standby_id() != 0 && shard.is_takeover_allowed(), {label});
+  metrics.add_gauge(
+      "stackbond_gateway_shard_protected", "For each served shard: 1 if a standby takes over on a failure.",
+      shard.standby_id() != 0 && shard.is_takeover_allowed() && !shard.is_standby_on_same_host(), {label});
   const auto entry = totals.find(shard.shard_id());
   if (entry == totals.end()) return;
   add_direction_metrics(entry->second.down(), {label, {"direction", "down"}}, metrics);
@@ -114,7 +116,7 @@ void add_shard_metrics(const management::ShardStatus& shard, const ShardTotals& 
 }
 
 void add_gateway_metrics(const management::GatewayStatus& status, const ShardTotals& totals, MetricList& metrics) {
-  metrics.add_gauge("stackbond_gateway_ready", "1 if the gateway serves every shard that it holds.", status.is_ready());
+  metrics.add_gauge("stackbond_gateway_ready", "1 if /readyz answers 200.", !find_unreadiness_cause(status));
   metrics.add_gauge("stackbond_gateway_draining", "1 while the gateway is drained or shutting down.",
                     status.is_draining());
   metrics.add_gauge("stackbond_gateway_trunks", "Connections from the servers' workers.", status.trunk_count());

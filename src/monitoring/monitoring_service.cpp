@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "monitoring/channel_metrics.h"
 #include "monitoring/management_client.h"
 #include "monitoring/metrics.h"
 #include "net/logging.h"
@@ -54,9 +55,11 @@ void MonitoringService::apply_config(const MonitoringConfig& config) {
     http_server_->set_token(config.http->token);
   } else {
     http_server_ = std::make_unique<HttpServer>(
-        *config.http, HttpRoutes{{"/metrics", [this](const QueryParameters&) { return serve_metrics(); }},
-                                 {"/healthz", [this](const QueryParameters&) { return serve_health(); }},
-                                 {"/readyz", [this](const QueryParameters&) { return serve_readiness(); }}});
+        *config.http,
+        HttpRoutes{{"/metrics", [this](const QueryParameters&) { return serve_metrics(); }},
+                   {"/metrics/channels", [this](const QueryParameters&) { return serve_channel_metrics(); }},
+                   {"/healthz", [this](const QueryParameters&) { return serve_health(); }},
+                   {"/readyz", [this](const QueryParameters&) { return serve_readiness(); }}});
     http_server_->start();
     spdlog::info("serving metrics: address={}", config.http->address.to_string());
   }
@@ -86,6 +89,12 @@ HttpResponse MonitoringService::serve_metrics() {
   }
   return {.content_type = metrics_content_type,
           .body = format_metrics(response, totals, reloader_.is_last_reload_successful(), counter_maxima_)};
+}
+
+HttpResponse MonitoringService::serve_channel_metrics() {
+  const std::lock_guard lock(scrape_mutex_);
+  ManagementConnection connection(process_.management_address, process_.group_key, query_timeout);
+  return {.content_type = metrics_content_type, .body = scrape_channel_metrics(connection)};
 }
 
 HttpResponse MonitoringService::serve_health() const {

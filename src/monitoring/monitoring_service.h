@@ -38,8 +38,9 @@ struct MonitoredProcess {
   std::function<ReloadedConfig(const ConfigFile&)> read_config;
 };
 
-// Serves /metrics, /healthz and /readyz, and reloads the configuration at SIGHUP. It reads the process's state with
-// management queries, as stackbondctl does, so it shares no memory and no lock with the data plane.
+// Serves /metrics, /metrics/channels, /healthz and /readyz, and reloads the configuration at SIGHUP. It reads the
+// process's state with management queries, as stackbondctl does, so it shares no memory and no lock with the data
+// plane.
 class MonitoringService {
  public:
   // Throws std::runtime_error if it cannot listen.
@@ -51,6 +52,7 @@ class MonitoringService {
   void reload_config(const ConfigFile& file);
   [[nodiscard]] management::Response query_status() const;
   [[nodiscard]] HttpResponse serve_metrics();
+  [[nodiscard]] HttpResponse serve_channel_metrics();
   [[nodiscard]] HttpResponse serve_health() const;
   [[nodiscard]] HttpResponse serve_readiness() const;
 

@@ -36,6 +36,8 @@ void describe_measurements(const ChannelStatus& status, const ChannelRateMeter::
   channel.set_max_datagram_size(static_cast<uint32_t>(status.max_datagram_size));
   channel.set_sent_bytes(status.sent_bytes);
   channel.set_received_bytes(status.received_bytes);
+  channel.set_term_sent_bytes(status.own_sent_bytes);
+  channel.set_term_received_bytes(status.own_received_bytes);
   channel.set_sent_datagrams(status.sent_datagrams);
   channel.set_lost_datagrams(status.lost_datagrams);
   channel.set_is_slow(status.is_slow);

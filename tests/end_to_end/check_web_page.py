@@ -170,7 +170,28 @@ def check_outages(page: Page, lab: Lab) -> None:
         page.wait_for_text("#freshness li", "Owners and bundle states are from the ledger of")
 
 
-CHECKS = {"navigation": check_navigation, "search_and_refresh": check_search_and_refresh, "outages": check_outages}
+def check_history(page: Page, lab: Lab) -> None:
+    """Requires a Prometheus that has both channels of site-0 now, and only channel 0 six days ago."""
+    page.open_subscriber("site-0", "site-0")
+    page.driver.find_element(By.CSS_SELECTOR, "#history-range [value='7d']").click()
+    page.wait_for_text("#history-summary", "the mean over 42 min")
+    assert page.read_texts("#up_percent-history .legend span") == ["wan0", "wan1"]
+    assert len(page.read_texts("#rtt_ms-history polyline.series-0")) == 2
+    assert len(page.read_texts("#rtt_ms-history polyline.series-1")) == 1
+
+    page.driver.find_element(By.CSS_SELECTOR, "#history-range [value='custom']").click()
+    script = """const field = document.getElementById(arguments[0]);
+                field.value = arguments[1];
+                field.dispatchEvent(new Event("change", {bubbles: true}));"""
+    page.run_script(script, "history-to", "2001-01-01T00:00")
+    page.run_script(script, "history-from", "2001-01-02T00:00")
+    page.wait_for_text("#history-failure li", "from: expected a time in the past and before")
+    page.run_script(script, "history-to", "2001-01-03T00:00")
+    page.wait_for_text("#history-summary", "There is no data")
+
+
+CHECKS = {"navigation": check_navigation, "search_and_refresh": check_search_and_refresh, "outages": check_outages,
+          "history": check_history}
 
 
 def main() -> None:

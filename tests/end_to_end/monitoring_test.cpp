@@ -1,5 +1,6 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <csignal>
@@ -38,8 +39,8 @@ class MonitoringTest : public LabTest {
         .output;
   }
 
-  [[nodiscard]] std::string fetch_metrics(const std::string& address) const {
-    const std::string response = fetch_url("http://" + address + "/metrics");
+  [[nodiscard]] std::string fetch_metrics(const std::string& address, const std::string& path = "/metrics") const {
+    const std::string response = fetch_url("http://" + address + path);
     EXPECT_THAT(response, testing::EndsWith("\n 200"));
     return response.substr(0, response.rfind(' '));
   }
@@ -51,13 +52,37 @@ class MonitoringTest : public LabTest {
   }
 
   [[nodiscard]] std::unique_ptr<Process> start_prometheus() const {
-    std::filesystem::copy(monitoring_directory / "alerts.yml", directory);
+    write_text_file(directory / "alerts.yml",
+                    absl::StrReplaceAll(read_whole_file(monitoring_directory / "alerts.yml"), {{"[1m]", "[3s]"}}));
     write_text_file(directory / "prometheus.yml",
-                    absl::StrReplaceAll(read_whole_file(monitoring_directory / "prometheus.yml"), {{"15s", "500ms"}}));
+                    absl::StrReplaceAll(read_whole_file(monitoring_directory / "prometheus.yml"),
+                                        {{"15s", "500ms"}, {"60s", "500ms"}}));
     return std::make_unique<Process>(ProcessOptions{
         .arguments = make_command({"prometheus", "--config.file", directory / "prometheus.yml", "--storage.tsdb.path",
                                    directory / "prometheus", "--web.listen-address=127.0.0.1:9090"}),
         .output_path = directory / "prometheus.log"});
+  }
+
+  // Stores two hours of channel 0 of site-0 that end at `end_s`. In the first, it is up and carries 8 Mbit/s with 10%
+  // loss, through a change of its owner. In the second, it is down.
+  void store_old_history(int64_t end_s) const {
+    std::string text;
+    for (int minute = 0; minute <= 120; ++minute) {
+      const int term_minutes = std::min(minute, 60) - (minute < 30 ? 0 : 30);
+      const auto add_sample = [&](const char* name, double value) {
+        text += fmt::format(R"(stackbond_channel_{}{{instance="{}",subscriber_id="1",channel="0"}} {} {})"
+                            "\n",
+                            name, minute < 30 ? "a" : "b", value, end_s - 60 * (120 - minute));
+      };
+      add_sample("up", minute < 60 ? 1 : 0);
+      add_sample("down_bytes_total", 60e6 * term_minutes);
+      add_sample("down_datagrams_total", 1000 * term_minutes);
+      add_sample("lost_datagrams_total", 100 * term_minutes);
+      if (minute < 60) add_sample("rtt_seconds", 0.04);
+    }
+    write_text_file(directory / "history.txt", text + "# EOF\n");
+    run_checked_command(
+        {"promtool", "tsdb", "create-blocks-from", "openmetrics", directory / "history.txt", directory / "prometheus"});
   }
 
   void expect_dashboard_data() const {
@@ -112,10 +137,12 @@ TEST_F(MonitoringTest, PrometheusScrapesTheLabAndAlertsOnAnOwnerCrash) {
   start_lab({.site_count = 3});
   const std::unique_ptr<Process> web = start_web();
   const std::unique_ptr<Process> prometheus = start_prometheus();
+  const std::string channel_metrics =
+      fetch_metrics(fmt::format("10.0.0.{}:4704", get_owner_index() + 1), "/metrics/channels");
   const std::string health_metrics = fetch_metrics("127.0.0.1:4706");
   const std::string server_metrics = fetch_metrics("10.0.0.1:4704");
   const std::string gateway_metrics = fetch_metrics("10.0.1.1:4705");
-  for (const std::string& text : {server_metrics, gateway_metrics, health_metrics}) {
+  for (const std::string& text : {server_metrics, gateway_metrics, health_metrics, channel_metrics}) {
     EXPECT_THAT(run_command({"promtool", "check", "metrics"}, nullptr, text), FieldsAre(0, ""));
   }
   const std::string rules = read_whole_file(monitoring_directory / "alerts.yml");
@@ -129,7 +156,7 @@ TEST_F(MonitoringTest, PrometheusScrapesTheLabAndAlertsOnAnOwnerCrash) {
   EXPECT_THAT(fetch_url("http://10.0.0.1:4704/metrics", /*has_token=*/false), testing::EndsWith(" 401"));
   EXPECT_EQ(fetch_url("http://10.0.0.1:4704/readyz"), "ok\n 200");
   EXPECT_EQ(fetch_url("http://10.0.1.1:4705/readyz"), "ok\n 200");
-  ASSERT_TRUE(wait_until([&] { return query_prometheus("up == 1").size() == 5; }, 30s));
+  ASSERT_TRUE(wait_until([&] { return query_prometheus("up == 1").size() == 8; }, 30s));
   expect_dashboard_data();
   const std::string alert = R"(ALERTS{alertname="StackbondOwnerFailed", alertstate="firing"})";
   EXPECT_THAT(query_prometheus(alert), testing::IsEmpty());
@@ -241,6 +268,83 @@ TEST_F(MonitoringTest, DiagnosisNamesAChannelThatHasSlowedDownAndNoOther) {
   EXPECT_EQ(show_bundle().at("up").at("source_rejected_packets"), 0);
 }
 
+TEST_F(MonitoringTest, HistoryShowsLastWeekAndThePresent) {
+  start_lab({.channels = {"a", "b"}});
+  const auto show_history = [&](const std::string& from, const std::string& to) {
+    return run_command(make_command(
+        {ctl_program, "-c", directory / "ctl.toml", "--json", "show", "bundle", "site-0", "--from", from, "--to", to}));
+  };
+  EXPECT_THAT(show_history("1h", "now"),
+              FieldsAre(1, HasSubstr("from Prometheus at http://127.0.0.1:9090: no answer")));
+  EXPECT_THAT(show_history("1h", "2h"), FieldsAre(2, HasSubstr("from: expected a time in the past and before")));
+  const absl::Time end = absl::Now() - absl::Hours(24 * 6 + 12);
+  store_old_history(absl::ToUnixSeconds(end));
+  const std::unique_ptr<Process> prometheus = start_prometheus();
+  const std::unique_ptr<Process> server = start_iperf_server();
+  const std::unique_ptr<Process> download = start_download();
+  json channels;
+  ASSERT_TRUE(wait_until(
+      [&] {
+        const CommandResult result = show_history("5m", "now");
+        if (result.exit_status == 0) channels = json::parse(result.output).at("history").at("channels");
+        return channels.size() == 2 && channels[1]["down_mbps"].back() > 0 && channels[1]["rate_mbps"].back() > 0;
+      },
+      30s));
+  EXPECT_EQ(channels[1]["up_percent"].front(), nullptr);
+  EXPECT_GT(channels[1]["up_percent"].back(), 0);
+  EXPECT_GE(channels[1]["rtt_ms"].back(), 20);
+
+  const json history =
+      json::parse(show_history(absl::FormatTime(end - absl::Hours(2)), absl::FormatTime(end)).output).at("history");
+  ASSERT_EQ(history.at("times").size(), 60);
+  ASSERT_EQ(history.at("channels").size(), 1);
+  const json& channel = history.at("channels").at(0);
+  for (int index = 1; index < 29; ++index) {
+    EXPECT_EQ(channel.at("up_percent").at(index), 100);
+    // The minute between two owners' samples is not counted.
+    EXPECT_NEAR(channel.at("down_mbps").at(index), 8, index == 14 || index == 15 ? 3 : 0.1) << index;
+    EXPECT_NEAR(channel.at("loss_percent").at(index), 10, 0.1);
+    EXPECT_NEAR(channel.at("rtt_ms").at(index), 40, 0.1);
+  }
+  EXPECT_EQ(channel.at("up_percent").back(), 0);
+  EXPECT_EQ(channel.at("rtt_ms").back(), nullptr);
+  check_web_page("history");
+}
+
+TEST_F(MonitoringTest, FloodAppearsInTheStatusTheLossAndAnAlert) {
+  start_lab({.channels = {"a", "b"}});
+  const std::unique_ptr<Process> prometheus = start_prometheus();
+  ASSERT_TRUE(wait_until([&] { return !query_prometheus("stackbond_gateway_ready").empty(); }, 30s));
+  // No subscriber has this address of the site's pool.
+  const IpAddress address = IpAddress::from_ipv4(IpAddress::parse(get_site_address()).value().to_ipv4() + 5);
+  const std::string script = fmt::format(
+      "import socket\nsender = socket.socket(type=socket.SOCK_DGRAM)\nwhile True: sender.sendto(bytes(36), ('{}', 9))",
+      address.to_string());
+  const Process flood({.arguments = {"ip", "netns", "exec", get_core_namespace(), "/usr/bin/python3", "-c", script},
+                       .output_path = directory / "flood.log"});
+  EXPECT_TRUE(
+      wait_until([&] { return run_ctl({"status"}).at("problems").dump().find(R"("flood")") != std::string::npos; }));
+  EXPECT_TRUE(wait_until(
+      [&] { return !query_prometheus(R"(ALERTS{alertname="StackbondFlood", alertstate="firing"})").empty(); }));
+  const json loss = run_ctl({"show", "loss"});
+  EXPECT_GT(loss.at("gateway_drops").at(0).at("unassigned_address"), 20'000);
+}
+
+TEST_F(MonitoringTest, BundleListsTheIntervalInWhichItsGatewayWasDead) {
+  start_lab({.channels = {"a", "b"}});
+  ASSERT_TRUE(wait_until([&] { return run_ctl({"status"}).at("problems").empty(); }));
+  EXPECT_THAT(show_bundle().at("gateway_outages"), testing::IsEmpty());
+  const absl::Time time_before_crash = absl::Now();
+  apply_faults({"kind = 'gateway_crash'"});
+  ASSERT_TRUE(wait_until([&] { return !show_bundle().at("gateway_outages").empty(); }));
+  const json outage = show_bundle().at("gateway_outages").at(0);
+  EXPECT_EQ(outage.at("gateway"), "gateway-0");
+  EXPECT_GT(outage.at("duration_ms"), 0);
+  absl::Time end;
+  ASSERT_TRUE(absl::ParseTime(absl::RFC3339_full, outage.at("end").get<std::string>(), &end, nullptr));
+  EXPECT_THAT(end, testing::AllOf(testing::Gt(time_before_crash), testing::Lt(absl::Now())));
+}
+
 TEST_F(MonitoringTest, WebPageShowsTheGroupAndKeepsNamesAsText) {
   start_lab({.site_count = 2, .channels = {"a", "b"}});
   // stackbondctl would reject this name.
@@ -272,9 +376,18 @@ TEST_F(MonitoringTest, WebPageShowsProblemsAndMarksOldData) {
 TEST_F(MonitoringTest, ServersStayReadyWhileAShardIsUnserved) {
   start_lab({.server_keys = "gateways = 3"});
   ASSERT_TRUE(wait_until([&] { return run_ctl({"status"}).at("problems").empty(); }));
-  // One of the two is the other's standby.
-  const json gateways = read_topology().at("gateways");
-  for (const int index : {1, 2}) check_system_call(kill(gateways.at(index).at("pid"), SIGSTOP), "kill");
+  // The holder of a shard and its standby.
+  std::vector<pid_t> process_ids;
+  const json gateways = run_ctl({"show", "gateways"}).at("gateways");
+  for (size_t index = 0; index < gateways.size(); ++index) {
+    for (const char* key : {"shards", "standby_for"}) {
+      const json& shard_ids = gateways[index].at(key);
+      if (std::count(shard_ids.begin(), shard_ids.end(), 2) > 0)
+        process_ids.push_back(read_topology().at("gateways").at(index).at("pid"));
+    }
+  }
+  ASSERT_EQ(process_ids.size(), 2);
+  for (const pid_t id : process_ids) check_system_call(kill(id, SIGSTOP), "kill");
   ASSERT_TRUE(wait_until([&] {
     const json servers = run_ctl({"show", "servers"}).at("servers");
     return std::all_of(servers.begin(), servers.end(),
@@ -286,7 +399,7 @@ TEST_F(MonitoringTest, ServersStayReadyWhileAShardIsUnserved) {
   EXPECT_GT(status.at("capacity").at("spare_bundles"), 0);
   EXPECT_EQ(fetch_url("http://10.0.0.1:4704/readyz"), "ok\n 200");
   EXPECT_EQ(run_ctl({"drain", "server-0", "--no-wait"}).at("state"), "draining");
-  for (const int index : {1, 2}) check_system_call(kill(gateways.at(index).at("pid"), SIGCONT), "kill");
+  for (const pid_t id : process_ids) check_system_call(kill(id, SIGCONT), "kill");
 }
 
 }  // namespace

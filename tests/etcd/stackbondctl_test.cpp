@@ -64,7 +64,7 @@ TEST_F(Stackbondctl, ProvisionsAndShowsSubscriber) {
   EXPECT_EQ(bundle["state"], "offline");
   EXPECT_EQ(bundle["owner"], nullptr);
   EXPECT_EQ(bundle["channels"], json::array());
-  EXPECT_THAT(run_command("show bundle 007"), FieldsAre(0, HasSubstr("gateway 3 has never registered")));
+  EXPECT_THAT(run_command("show bundle 007"), FieldsAre(0, HasSubstr("no gateway holds the bundle's shard 3")));
   EXPECT_THAT(run_command(""), FieldsAre(0, HasSubstr("0 active, 0 orphaned, 1 offline")));
 
   EXPECT_EQ(run_json("subscriber remove 007")["subscribers"][0]["removed"], true);

@@ -7,6 +7,7 @@ tests:
     interval: 30s
     input_series:
       - {series: 'up{job="stackbond-server", instance="a"}', values: 1x40}
+      - {series: stackbond_gateway_unknown_destination_packets_total, values: 0+90000x40}
       - {series: stackbond_group_spare_bundles, values: 5x40}
       - {series: 'stackbond_problem{code="maintenance", severity="notice"}', values: 1x40}
       - {series: 'stackbond_server_epoch_changes_total{reason="planned_move"}', values: 0+10x40}
@@ -41,12 +42,15 @@ tests:
       - {series: 'stackbond_server_join_duration_seconds_bucket{le="+Inf"}', values: 0+100x40}
       - {series: 'stackbond_gateway_delivered_packets_total{direction="down"}', values: 0+1000x40}
       - {series: 'stackbond_gateway_lost_packets_total{direction="down", reason="passed"}', values: 0+20x40}
+      - {series: stackbond_gateway_flood_dropped_packets_total, values: 0+60000x40}
+      - {series: stackbond_gateway_core_port_dropped_packets_total, values: 0+20000x40}
+      - {series: stackbond_gateway_trunk_dropped_packets_total, values: 0+20000x40}
       - {series: 'stackbond_gateway_sequence_errors_total{instance="g"}', values: 0+1x40}
       - {series: 'stackbond_config_last_reload_successful{instance="a"}', values: 0x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 21}]
+        exp_samples: [{labels: "{}", value: 23}]
 
   - name: a problem alerts once, with its severity and its current message
     interval: 30s

@@ -74,6 +74,7 @@ TEST(Diagnosis, ListsContributingProblems) {
   EXPECT_EQ(list_codes({{"/down/lost_packets", 500}}), "not_limited packet_loss");
   EXPECT_EQ(list_codes({{"/up/queue_dropped_packets", 500}}), "not_limited queue_drops");
   EXPECT_EQ(list_codes({{"/up/source_rejected_packets", 1}}), "not_limited wrong_source");
+  EXPECT_EQ(list_codes({{"/up/source_rejected_packets", 5}, {"/up/delivered_packets", 10'000}}), "not_limited");
   EXPECT_EQ(list_codes({{"/epochs/2/age_s", 300}}), "not_limited frequent_epochs");
 }
 

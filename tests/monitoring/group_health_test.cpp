@@ -1,5 +1,6 @@
 #include "ctl/cli/group_health.h"
 
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include "net/files.h"
@@ -23,9 +24,10 @@ class GroupHealth : public testing::Test {
     observation_.gateways = Json::parse(R"([
         {"name": "gateway-0", "state": "ready", "shards": [1, 2, 3], "standby_for": [4]},
         {"name": "gateway-1", "state": "ready", "shards": [4], "standby_for": [1, 2, 3]}])");
-    using ShardKey = decltype(GroupView::shards)::key_type;
+    for (Json& gateway : observation_.gateways)
+      gateway.update({{"is_core_path_down", false}, {"shards_with_standby_on_same_host", Json::array()}});
     for (int id = 1; id <= 4; ++id)
-      observation_.layout.group.shards[static_cast<ShardKey>(id)].set_is_takeover_allowed(true);
+      observation_.layout.group.shards[static_cast<ShardId>(id)].set_is_takeover_allowed(true);
     observation_.layout.address_capacity = 100;
     observation_.census = {{{"active", 30}}, 30};
   }
@@ -65,6 +67,24 @@ TEST_F(GroupHealth, BlamesAnUnservedShardOnNoServer) {
                           "warning shard_unreachable: server-2 does not reach the gateway of shards 1,3",
                           "warning shard_unprotected: no standby would take over shards 1-3"));
   EXPECT_EQ(assess_group(observation_)["capacity"]["spare_bundles"], 30);
+}
+
+TEST_F(GroupHealth, ShardNeedsAPathToTheCoreAndAStandbyOnAnotherHost) {
+  observation_.gateways[0]["shards_with_standby_on_same_host"] = {2, 3};
+  EXPECT_THAT(list_problems(),
+              ElementsAre("warning shard_unprotected: the standby of shards 2-3 is on the host of the holder"));
+  observation_.gateways[1]["is_core_path_down"] = true;
+  EXPECT_EQ(assess_group(observation_)["shards"], Json::parse(R"({"total": 4, "served": 3, "protected": 1})"));
+}
+
+TEST_F(GroupHealth, TellsAFloodFromAScan) {
+  auto& rates =
+      observation_.gateway_drop_rates["gateway-0"] = {{"flood", 0}, {"unassigned_address", 3000}, {"overload", 0}};
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  rates["unassigned_address"] = 2e6;
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("flood: gateway-0 is dropping a flood")));
+  rates = {{"flood", 5e4}, {"unassigned_address", 0}, {"overload", 5e4}};
+  EXPECT_THAT(list_problems(), ElementsAre(HasSubstr("gateway_overloaded"), HasSubstr("flood")));
 }
 
 TEST_F(GroupHealth, BundlesOfSilentOwnersAreUnknown) {
@@ -111,9 +131,9 @@ TEST(ProblemCodes, HaveAnAlertUnlessTheyAreNoticesAndAreDocumented) {
   for (size_t index = 0; index < enumerator_count<ProblemCode>; ++index) {
     const auto code = static_cast<ProblemCode>(index);
     const std::string name(get_name(code));
-    EXPECT_EQ(rules.find("(stackbond_problem{code=\"" + name + '"') == std::string::npos,
-              get_severity(code) == Severity::notice)
-        << name;
+    const bool has_rule =
+        absl::StrContains(rules, "{code=\"" + name + '"') || absl::StrContains(rules, "code: " + name + '}');
+    EXPECT_EQ(has_rule, get_severity(code) != Severity::notice) << name;
     EXPECT_NE(manual.find('`' + name + '`'), std::string::npos) << name;
   }
 }

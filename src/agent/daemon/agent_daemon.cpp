@@ -10,7 +10,6 @@
 #include "agent/daemon/status_socket.h"
 #include "agent/daemon/tcp_coalescer.h"
 #include "agent/daemon/uplink.h"
-#include "base/routable_source.h"
 #include "net/service_notifier.h"
 #include "net/signals.h"
 #include "wire/handshake.h"
@@ -90,7 +89,7 @@ class AgentDaemon final : private AgentListener {
     const TimePoint now = read_monotonic_clock();
     return site_interface_.get_device().read_packets(max_packets_per_iteration, [&](ByteView packet) {
       // A larger packet means that someone has raised the MTU of the device.
-      if (packet.size() <= max_packet_size && read_routable_source(packet)) agent_.enqueue_packet(packet, now);
+      if (!packet.empty() && packet.size() <= max_packet_size) agent_.enqueue_packet(packet, now);
     });
   }
 

@@ -1,5 +1,6 @@
 #include "ctl/cli/bundle_inspection.h"
 
+#include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include "ctl/cli/diagnosis.h"
@@ -115,12 +116,32 @@ void query_gateway(const Context& context, const GroupView& group, const Subscri
   report.json["gateway"] = gateway ? Json(gateway->name) : Json();
   if (!gateway) {
     const uint32_t gateway_id = subscriber.record.gateway_id();
-    if (gateway_id != 0)
-      report.warnings.push_back(fmt::format("gateway {} has never registered in the ledger", gateway_id));
+    if (gateway_id != 0) report.warnings.push_back(fmt::format("no gateway holds the bundle's shard {}", gateway_id));
     return;
   }
   const OptionalResponse response = query_targets(context, {*gateway}, {subscriber.id}, report.warnings).front();
   if (response && !response->bundle_counters().empty()) add_gateway_counters(response->bundle_counters(0), report.json);
+}
+
+// Newest first.
+Json list_gateway_outages(const GroupView& group, const ledger::BundleRecord& record) {
+  const auto format_time = [](int64_t unix_ms) {
+    return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E3SZ", absl::FromUnixMillis(unix_ms), absl::UTCTimeZone());
+  };
+  Json rows = Json::array();
+  const ledger::ShardRecord* shard = group.find_shard(record);
+  if (shard == nullptr) return rows;
+  for (const ledger::ShardOutage& outage : shard->outages()) {
+    const bool has_start = outage.start_unix_ms() != 0;
+    const auto gateway = group.gateways.find(static_cast<GatewayId>(outage.gateway_id()));
+    rows.insert(rows.begin(),
+                Json{{"gateway",
+                      gateway != group.gateways.end() ? gateway->second.name() : std::to_string(outage.gateway_id())},
+                     {"start", has_start ? Json(format_time(outage.start_unix_ms())) : Json()},
+                     {"end", format_time(outage.end_unix_ms())},
+                     {"duration_ms", has_start ? Json(outage.end_unix_ms() - outage.start_unix_ms()) : Json()}});
+  }
+  return rows;
 }
 
 Json describe_rate_limit(uint32_t rate_kbps) { return rate_kbps == 0 ? Json() : Json(rate_kbps / 1e3); }
@@ -144,6 +165,7 @@ Report inspect_bundle(const Context& context, const GroupView& group, const Subs
                           "owner_utilization_percent"})
     json[key] = nullptr;
   json["channels"] = Json::array();
+  json["gateway_outages"] = list_gateway_outages(group, subscriber.record);
   query_gateway(context, group, subscriber, report);
   query_servers(context, group, subscriber, report);
   json["diagnosis"] = diagnose_bundle(json);

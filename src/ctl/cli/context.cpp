@@ -11,6 +11,13 @@ Config read_config(const std::filesystem::path& path) {
   if (version.to_integer() != 1) version.throw_error("expected 1");
   Config config{.ledger = read_etcd_options(root.get("ledger"))};
   if (const auto name = root.find("network_namespace")) config.network_namespace = name->to_string();
+  if (const auto url = root.find("prometheus_url")) {
+    try {
+      config.prometheus = PrometheusClient(url->to_string());
+    } catch (const std::invalid_argument& error) {
+      url->throw_error(error.what());
+    }
+  }
   if (const auto agent = root.find("agent")) {
     config.agent_server = agent->get("server").to_host_and_port();
     const ConfigValue public_key = agent->get("group_public_key");

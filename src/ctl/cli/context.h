@@ -9,6 +9,7 @@
 #include "crypto/keys.h"
 #include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
+#include "monitoring/prometheus_client.h"
 
 namespace stackbond::ctl {
 
@@ -20,6 +21,8 @@ struct Config {
   // The defaults of `subscriber config`, from the table [agent].
   std::optional<HostAndPort> agent_server;
   std::optional<Key> group_public_key;
+  // Has the history of the channels.
+  PrometheusClient prometheus{"http://127.0.0.1:9090"};
 };
 
 // Throws ConfigError.
@@ -31,6 +34,7 @@ struct Context {
       : group_key(config.group_key),
         agent_server(config.agent_server),
         group_public_key(config.group_public_key),
+        prometheus(config.prometheus),
         query_timeout(process_timeout),
         ledger_options(config.ledger),
         store(config.ledger),
@@ -39,6 +43,7 @@ struct Context {
   GroupKeyring group_key;
   std::optional<HostAndPort> agent_server;
   std::optional<Key> group_public_key;
+  PrometheusClient prometheus;
   // For one request to a server or a gateway.
   Duration query_timeout;
   EtcdOptions ledger_options;

@@ -173,16 +173,13 @@ void add_counter_findings(const Json& bundle, Json& findings) {
     const Json& counters = bundle.at(direction);
     for (const auto& [key, code, verb] :
          {std::tuple("lost_packets", "packet_loss", "were lost"),
-          std::tuple("queue_dropped_packets", "queue_drops", "were dropped in a full queue")}) {
+          std::tuple("queue_dropped_packets", "queue_drops", "were dropped in a full queue"),
+          std::tuple("source_rejected_packets", "wrong_source", "had a source address that is not the subscriber's")}) {
       const double count = get_number(counters, key);
       const double share = count / (count + get_number(counters, "delivered_packets"));
       if (count == 0 || share < high_drop_share) continue;
       findings.push_back(make_finding(code, "{:.1f}% of all {}stream packets so far {}", 100 * share, direction, verb));
     }
-  }
-  if (const double count = get_number(bundle.at("up"), "source_rejected_packets"); count > 0) {
-    findings.push_back(make_finding(
-        "wrong_source", "{:.0f} upstream packets had a source address that is not the subscriber's", count));
   }
 }
 

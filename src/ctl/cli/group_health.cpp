@@ -10,6 +10,11 @@
 namespace stackbond::ctl {
 namespace {
 
+// In packets per second. The alert StackbondFlood has the same limits. Scans of a public pool stay below the second
+// one.
+constexpr double min_flood_rate = 1000;
+constexpr double min_unassigned_flood_rate = 20'000;
+
 class ProblemList {
  public:
   void add_problem(ProblemCode code, const std::string& subject, const std::string& message) {
@@ -72,22 +77,40 @@ void assess_server(const Json& server, const std::vector<uint32_t>& served_ids, 
   }
 }
 
-// A shard is protected if a ready standby would take it over.
+void assess_gateway_drops(const GroupObservation& observation, ProblemList& problems) {
+  for (const auto& [name, rates] : observation.gateway_drop_rates) {
+    if (rates.at("flood") >= min_flood_rate || rates.at("unassigned_address") >= min_unassigned_flood_rate) {
+      problems.add_problem(ProblemCode::flood, name, name + " is dropping a flood; see `stackbondctl show loss`");
+    }
+    if (rates.at("overload") >= min_flood_rate) {
+      problems.add_problem(ProblemCode::gateway_overloaded, name,
+                           name + " drops packets that it or a server cannot take");
+    }
+  }
+}
+
+// A shard is protected if a ready standby on another host would take it over.
 Json assess_shards(const GroupObservation& observation, ProblemList& problems) {
   const Json& gateways = observation.gateways;
   std::vector<uint32_t> served_ids;
   std::vector<uint32_t> unserved_ids;
   std::vector<uint32_t> unprotected_ids;
+  std::vector<uint32_t> same_host_ids;
   for (const auto& [shard_id, shard] : observation.layout.group.shards) {
     const uint32_t id = to_underlying(shard_id);
-    const auto is_holder = [id](const Json& gateway) { return has_element(gateway["shards"], id); };
+    const auto is_holder = [id](const Json& gateway) {
+      return has_element(gateway["shards"], id) && gateway["is_core_path_down"] == false;
+    };
     const auto is_standby = [id](const Json& gateway) {
       return gateway["state"] == "ready" && has_element(gateway["standby_for"], id);
     };
-    const bool is_served = std::any_of(gateways.begin(), gateways.end(), is_holder);
+    const auto holder = std::find_if(gateways.begin(), gateways.end(), is_holder);
+    const bool is_served = holder != gateways.end();
     (is_served ? served_ids : unserved_ids).push_back(id);
     if (is_served && !(shard.is_takeover_allowed() && std::any_of(gateways.begin(), gateways.end(), is_standby))) {
       unprotected_ids.push_back(id);
+    } else if (is_served && has_element(holder->at("shards_with_standby_on_same_host"), id)) {
+      same_host_ids.push_back(id);
     }
   }
   if (!unserved_ids.empty()) {
@@ -100,15 +123,17 @@ Json assess_shards(const GroupObservation& observation, ProblemList& problems) {
     problems.add_problem(ProblemCode::shard_unprotected, "",
                          "no standby would take over " + format_shard_ids(unprotected_ids));
   }
+  if (!same_host_ids.empty()) {
+    problems.add_problem(
+        ProblemCode::shard_unprotected, "host",
+        fmt::format("the standby of {} is on the host of the holder", format_shard_ids(same_host_ids)));
+  }
   for (const Json& server : observation.servers) {
     if (server["state"] == "ready") assess_server(server, served_ids, problems);
   }
-  for (const std::string& warning : observation.layout.pool_warnings) {
-    problems.add_problem(ProblemCode::pool_without_gateway, "", warning);
-  }
   return {{"total", served_ids.size() + unserved_ids.size()},
           {"served", served_ids.size()},
-          {"protected", served_ids.size() - unprotected_ids.size()}};
+          {"protected", served_ids.size() - unprotected_ids.size() - same_host_ids.size()}};
 }
 
 Json assess_ledger(const GroupObservation& observation, ProblemList& problems) {
@@ -175,6 +200,10 @@ Json assess_group(const GroupObservation& observation) {
   health["servers"] = assess_processes(observation.servers, problems);
   health["gateways"] = assess_processes(observation.gateways, problems);
   health["shards"] = assess_shards(observation, problems);
+  assess_gateway_drops(observation, problems);
+  for (const std::string& warning : observation.layout.pool_warnings) {
+    problems.add_problem(ProblemCode::pool_without_gateway, "", warning);
+  }
   health["ledger"] = assess_ledger(observation, problems);
   health["bundles"] = count_bundles(observation);
   health["addresses"] = {{"bound", observation.census.bound_address_count},

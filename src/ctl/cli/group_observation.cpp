@@ -1,6 +1,8 @@
 #include "ctl/cli/group_observation.h"
 
 #include <future>
+#include <mutex>
+#include <thread>
 
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/provisioning_commands.h"
@@ -9,6 +11,9 @@
 
 namespace stackbond::ctl {
 namespace {
+
+// Several times as long as a gateway takes to collect the drops of its kernel.
+constexpr Duration drop_rate_interval = 100ms;
 
 // Returns nothing unless the responses cover each partition exactly once, which a change of membership can prevent.
 std::optional<Census> merge_censuses(const std::vector<OptionalResponse>& responses) {
@@ -37,6 +42,36 @@ bool probe_ledger_member(const Context& context, const std::string& endpoint) {
   return store.has_quorum();
 }
 
+// A gateway that does not answer the first query gets no second one, so that it costs only one timeout.
+void observe_gateways(const Context& context, GroupObservation& observation) {
+  const GroupView& group = observation.layout.group;
+  const std::vector<QueryTarget> targets = group.list_gateway_targets();
+  std::mutex mutex;
+  std::map<uint32_t, std::pair<management::Response, Duration>> first_responses;
+  const auto query_twice = [&](ManagementConnection& connection) {
+    management::Response first = connection.send_request({});
+    const TimePoint first_time = read_monotonic_clock();
+    std::this_thread::sleep_for(drop_rate_interval);
+    management::Response second = connection.send_request({});
+    const std::lock_guard lock(mutex);
+    first_responses[second.gateway().gateway_id()] = {std::move(first), read_monotonic_clock() - first_time};
+    return second;
+  };
+  std::vector<std::string> errors;
+  const auto responses = run_exchanges(context, targets, query_twice, errors);
+  observation.gateways = describe_gateways(group, responses, errors);
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (!responses[index]) continue;
+    const auto& [first, interval] = first_responses.at(responses[index]->gateway().gateway_id());
+    const Json first_counts = count_gateway_drops(to_sorted_json(first.gateway().counters()));
+    const Json second_counts = count_gateway_drops(observation.gateways[index]["counters"]);
+    for (const auto& entry : second_counts.items()) {
+      observation.gateway_drop_rates[targets[index].name][entry.key()] =
+          (entry.value().get<double>() - first_counts[entry.key()].get<double>()) / to_seconds(interval);
+    }
+  }
+}
+
 }  // namespace
 
 GroupLayout::GroupLayout(LedgerClient& client) : group(client), address_capacity(sum_pool_capacities(client)) {
@@ -56,17 +91,13 @@ GroupObservation observe_group(const Context& context, GroupLayout layout,
   for (const std::string& endpoint : context.ledger_options.endpoints) {
     ledger_probes[endpoint] = std::async(std::launch::async, probe_ledger_member, std::cref(context), endpoint);
   }
-  auto gateways = std::async(std::launch::async, [&] {
-    std::vector<std::string> errors;
-    const auto responses = query_targets(context, group.list_gateway_targets(), {}, errors);
-    return describe_gateways(group, responses, errors);
-  });
+  auto gateways = std::async(std::launch::async, [&] { observe_gateways(context, observation); });
   management::Request request;
   request.set_includes_census(true);
   std::vector<std::string> errors;
   const auto responses = run_exchanges(context, group.list_server_targets(), make_exchange(request), errors);
   observation.servers = describe_servers(group, responses, errors);
-  observation.gateways = gateways.get();
+  gateways.get();
   for (auto& [endpoint, probe] : ledger_probes) observation.ledger_members[endpoint] = probe.get();
   const std::optional<Census> census = merge_censuses(responses);
   observation.census = census ? *census : read_census(group);

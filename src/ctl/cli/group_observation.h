@@ -34,6 +34,8 @@ struct GroupObservation {
   // The results of describe_servers() and describe_gateways().
   Json servers = Json::array();
   Json gateways = Json::array();
+  // By gateway name: the keys of count_gateway_drops(), in packets per second.
+  std::map<std::string, std::map<std::string, double>> gateway_drop_rates;
   // Whether each endpoint answers a linearizable read.
   std::map<std::string, bool> ledger_members;
   Census census;

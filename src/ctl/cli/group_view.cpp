@@ -87,9 +87,14 @@ std::vector<QueryTarget> GroupView::list_gateway_targets() const {
   return targets;
 }
 
+const ledger::ShardRecord* GroupView::find_shard(const ledger::BundleRecord& record) const {
+  const auto shard = shards.find(static_cast<ShardId>(record.gateway_id()));
+  return shard != shards.end() ? &shard->second : nullptr;
+}
+
 std::optional<QueryTarget> GroupView::find_gateway_target(const ledger::BundleRecord& record) const {
-  const auto shard = shards.find(static_cast<GatewayId>(record.gateway_id()));
-  const auto gateway = gateways.find(static_cast<GatewayId>(shard == shards.end() ? 0 : shard->second.holder_id()));
+  const ledger::ShardRecord* shard = find_shard(record);
+  const auto gateway = gateways.find(static_cast<GatewayId>(shard == nullptr ? 0 : shard->holder_id()));
   if (gateway == gateways.end()) return std::nullopt;
   return QueryTarget{gateway->second.name(), gateway->second.trunk_address()};
 }

@@ -34,6 +34,7 @@ struct GroupView {
   // Returns the servers that are not evicted, in the order of `members`.
   [[nodiscard]] std::vector<QueryTarget> list_server_targets() const;
   [[nodiscard]] std::vector<QueryTarget> list_gateway_targets() const;
+  [[nodiscard]] const ledger::ShardRecord* find_shard(const ledger::BundleRecord& record) const;
   // Returns the gateway that serves the bundle, or nothing if there is none.
   [[nodiscard]] std::optional<QueryTarget> find_gateway_target(const ledger::BundleRecord& record) const;
 

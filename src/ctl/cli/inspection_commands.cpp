@@ -1,18 +1,26 @@
 #include "ctl/cli/inspection_commands.h"
 
+#include <absl/time/clock.h>
 #include <unistd.h>
 
 #include "ctl/cli/capture_command.h"
+#include "ctl/cli/channel_history.h"
 #include "ctl/cli/config_check.h"
 #include "ctl/cli/show_commands.h"
+#include "ctl/cli/subscriber_arguments.h"
 #include "ctl/cli/web_command.h"
 #include "net/signals.h"
 
 namespace stackbond::ctl {
 namespace {
 
+constexpr int max_history_column_count = 72;
+
 struct Arguments {
   std::string name;
+  std::optional<std::string> from;
+  std::string to = "now";
+  SubscriberPage page;
   size_t max_count = 20;
   double interval_s = 2;
   std::string sort_order = "down";
@@ -43,10 +51,21 @@ void add_show_commands(CLI::App& app, CLI::App& show, const CommandHost& host, c
   add_plain_command(show, "status", "Summarize the group, its spare capacity and its fault tolerance", run_show_status);
   add_plain_command(show, "servers", "List the servers", run_show_servers);
   add_plain_command(show, "gateways", "List the gateways", run_show_gateways);
-  add_plain_command(show, "bundles", "List each bundle's owner and epoch", run_show_bundles);
-  CLI::App* bundle = host.add_command(show, "bundle", "Show what limits a bundle, its channels and its recent epochs",
-                                      [=] { return run_show_bundle(host.connect_to_group(), arguments->name); });
+  add_page_options(*host.add_command(show, "bundles", "List each bundle's owner and epoch",
+                                     [=] { return run_show_bundles(host.connect_to_group(), arguments->page); }),
+                   arguments->page);
+  CLI::App* bundle =
+      host.add_command(show, "bundle", "Show what limits a bundle, its channels and its recent epochs", [=] {
+        const auto grid =
+            arguments->from
+                ? std::optional(make_time_grid(*arguments->from, arguments->to, max_history_column_count, absl::Now()))
+                : std::nullopt;
+        return run_show_bundle(host.connect_to_group(), arguments->name, grid);
+      });
   bundle->add_option("NAME", arguments->name, "Subscriber name")->required();
+  CLI::Option* from = bundle->add_option(
+      "--from", arguments->from, "Plot the channels' history since an RFC 3339 time, or an age such as 12h or 7d");
+  bundle->add_option("--to", arguments->to, "The end of the history")->needs(from)->capture_default_str();
   add_limit_option(*host.add_command(show, "loss", "Show the loss by reason, and the bundles that lost most",
                                      [=] { return run_show_loss(host.connect_to_group(), arguments->max_count); }),
                    *arguments);

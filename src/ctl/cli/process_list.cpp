@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "gateway/gateway_counter.h"
 #include "wire/readiness.h"
 
 namespace stackbond::ctl {
@@ -61,14 +62,20 @@ const char* get_gateway_state(const OptionalResponse& response) {
   if (!response) return "unreachable";
   const management::GatewayStatus& status = response->gateway();
   if (status.is_draining()) return status.is_drained() ? "drained" : "draining";
-  return status.is_ready() ? "ready" : "not_ready";
+  return find_unreadiness_cause(status) ? "not_ready" : "ready";
 }
 
 Json describe_gateway(GatewayId id, const GroupView& group, const OptionalResponse& response,
                       std::span<const std::string>& errors) {
   const management::GatewayStatus status = response ? response->gateway() : management::GatewayStatus();
   Json shard_ids = Json::array();
-  for (const management::ShardStatus& shard : status.shards()) shard_ids.push_back(shard.shard_id());
+  Json same_host_shard_ids = Json::array();
+  bool is_core_path_down = false;
+  for (const management::ShardStatus& shard : status.shards()) {
+    shard_ids.push_back(shard.shard_id());
+    if (shard.is_standby_on_same_host()) same_host_shard_ids.push_back(shard.shard_id());
+    is_core_path_down |= shard.is_core_path_down();
+  }
   Json standby_shard_ids = Json::array();
   for (const auto& [shard_id, shard] : group.shards) {
     if (shard.standby_id() == to_underlying(id)) standby_shard_ids.push_back(to_underlying(shard_id));
@@ -81,6 +88,8 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
   json["cause"] = find_cause(json, find_unreadiness_cause(status), errors);
   json.update(mask_unknown_values({{"shards", std::move(shard_ids)},
                                    {"standby_for", std::move(standby_shard_ids)},
+                                   {"shards_with_standby_on_same_host", std::move(same_host_shard_ids)},
+                                   {"is_core_path_down", is_core_path_down},
                                    {"trunks", status.trunk_count()},
                                    {"bundles", status.bundle_count()},
                                    {"counters", to_sorted_json(status.counters())}},
@@ -106,6 +115,17 @@ Json describe_gateways(const GroupView& group, const std::vector<OptionalRespons
   for (const auto& [id, gateway] : group.gateways)
     rows.push_back(describe_gateway(id, group, responses[rows.size()], errors));
   return rows;
+}
+
+Json count_gateway_drops(const Json& counters) {
+  const auto get_count = [&](GatewayCounter counter) {
+    return counters.value(std::string(get_name(counter)), uint64_t{0});
+  };
+  return {{"flood", get_count(GatewayCounter::flood_dropped_packets)},
+          {"unassigned_address", get_count(GatewayCounter::unknown_destination_packets)},
+          {"overload",
+           get_count(GatewayCounter::core_port_dropped_packets) + get_count(GatewayCounter::trunk_dropped_packets)},
+          {"private_destination", get_count(GatewayCounter::private_destination_packets)}};
 }
 
 }  // namespace stackbond::ctl

@@ -14,4 +14,7 @@ Json describe_servers(const GroupView& group, const std::vector<OptionalResponse
 Json describe_gateways(const GroupView& group, const std::vector<OptionalResponse>& responses,
                        std::span<const std::string> errors);
 
+// Returns the packets that a gateway has dropped since its start, by reason, from its "counters".
+Json count_gateway_drops(const Json& counters);
+
 }  // namespace stackbond::ctl

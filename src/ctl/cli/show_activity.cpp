@@ -4,6 +4,7 @@
 
 #include "ctl/cli/bundle_inspection.h"
 #include "ctl/cli/group_activity.h"
+#include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
 
 namespace stackbond::ctl {
@@ -26,17 +27,30 @@ void warn_of_missing_shards(Report& report) {
   report.warnings.push_back(fmt::format("the figures cover only {} of {} shards", measured_count, total_count));
 }
 
+Json list_gateway_drops(const Json& gateways) {
+  Json rows = Json::array();
+  for (const Json& gateway : gateways) {
+    Json& row = rows.emplace_back(Json{{"name", gateway["name"]}});
+    if (!gateway["counters"].is_null()) row.update(count_gateway_drops(gateway["counters"]));
+  }
+  return rows;
+}
+
+// A flooded bundle loses nothing, but has queue drops.
 Json list_lossy_bundles(const GroupSample& sample, size_t max_count) {
   std::vector<std::pair<BundleId, BundleTotals>> bundles(sample.bundles.begin(), sample.bundles.end());
-  std::ranges::sort(bundles, {}, [](const auto& entry) { return std::pair(~entry.second.lost_packets, entry.first); });
+  std::ranges::sort(bundles, {}, [](const auto& entry) {
+    return std::tuple(~entry.second.lost_packets, ~entry.second.queue_dropped_packets, entry.first);
+  });
   Json rows = Json::array();
   for (const auto& [bundle_id, totals] : bundles) {
-    if (rows.size() == max_count || totals.lost_packets == 0) break;
+    if (rows.size() == max_count || totals.lost_packets + totals.queue_dropped_packets == 0) break;
     const auto lost_count = static_cast<double>(totals.lost_packets);
-    rows.push_back({{"id", to_underlying(bundle_id)},
-                    {"lost_packets", totals.lost_packets},
-                    {"loss_percent", 100 * lost_count / (lost_count + static_cast<double>(totals.delivered_packets))},
-                    {"queue_dropped_packets", totals.queue_dropped_packets}});
+    rows.push_back(
+        {{"id", to_underlying(bundle_id)},
+         {"lost_packets", totals.lost_packets},
+         {"loss_percent", 100 * lost_count / std::max(1.0, lost_count + static_cast<double>(totals.delivered_packets))},
+         {"queue_dropped_packets", totals.queue_dropped_packets}});
   }
   return rows;
 }
@@ -53,10 +67,14 @@ Report run_show_loss(Context& context, size_t max_count) {
   json["measured_shards"] = sample.shard_ids.size();
   json["total_shards"] = group.shards.size();
   warn_of_missing_shards(report);
+  json["gateway_drops"] = list_gateway_drops(sample.gateways);
   json["bundles"] = list_lossy_bundles(sample, max_count);
   add_bundle_names(context.ledger, group, json["bundles"]);
   report.text =
       fmt::format("packets up: {}\npackets down: {}\n", format_direction(json["up"]), format_direction(json["down"]));
+  report.text +=
+      "\npackets that the gateways have dropped since their start:\n" +
+      format_table(json["gateway_drops"], {"name", "flood", "unassigned_address", "overload", "private_destination"});
   if (json["bundles"].empty()) return report;
   report.text +=
       '\n' + format_table(json["bundles"], {"name", "owner", "lost_packets", "loss_percent", "queue_dropped_packets"});

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "ctl/cli/bundle_inspection.h"
+#include "ctl/cli/channel_history.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
 
@@ -70,6 +71,10 @@ std::string format_bundle(const Json& bundle) {
                                 "  ");
   }
   if (!bundle["epochs"].empty()) text += '\n' + format_epoch_table(bundle["epochs"]);
+  if (!bundle["gateway_outages"].empty()) {
+    text += "\n  what the core sent to a failed gateway in these intervals is in no counter:\n" +
+            format_table(bundle["gateway_outages"], {"gateway", "start", "end", "duration_ms"}, "  ");
+  }
   return text;
 }
 
@@ -93,24 +98,26 @@ Subscriber get_subscriber(LedgerClient& client, const std::string& name) {
   return *std::move(subscriber);
 }
 
-Report run_show_bundles(Context& context) {
+Report run_show_bundles(Context& context, const SubscriberPage& page) {
   GroupView group(context.ledger);
   Report report;
   const auto responses = query_targets(context, group.list_server_targets(), {}, report.warnings);
   group.mark_unreachable_servers(describe_servers(group, responses, report.warnings));
   Json rows = Json::array();
-  for (auto& [id, record] : context.ledger.list_bundles()) {
-    if (!record.is_removed()) rows.push_back(group.describe_bundle({id, std::move(record)}));
-  }
+  for (const Subscriber& subscriber : list_subscribers(context.ledger, page))
+    rows.push_back(group.describe_bundle(subscriber));
   report.text = format_table(rows, {"name", "id", "state", "owner", "epoch", "address"});
   report.json["bundles"] = std::move(rows);
   return report;
 }
 
-Report run_show_bundle(Context& context, const std::string& name) {
+Report run_show_bundle(Context& context, const std::string& name, const std::optional<TimeGrid>& history_grid) {
   const Subscriber subscriber = get_subscriber(context.ledger, name);
   Report report = inspect_bundle(context, GroupView(context.ledger), subscriber);
   report.text = format_bundle(report.json);
+  if (!history_grid) return report;
+  report.json["history"] = read_channel_history(context.prometheus, subscriber.id, *history_grid);
+  report.text += '\n' + format_channel_history(report.json["history"], report.json["channels"]);
   return report;
 }
 

@@ -12,8 +12,9 @@ namespace stackbond::ctl {
 Report run_show_status(Context& context);
 Report run_show_servers(Context& context);
 Report run_show_gateways(Context& context);
-Report run_show_bundles(Context& context);
-Report run_show_bundle(Context& context, const std::string& name);
+Report run_show_bundles(Context& context, const SubscriberPage& page);
+// With `history_grid`, it adds the history of the channels.
+Report run_show_bundle(Context& context, const std::string& name, const std::optional<TimeGrid>& history_grid);
 // Lists at most `max_count` bundles.
 Report run_show_loss(Context& context, size_t max_count);
 

@@ -41,6 +41,7 @@ Report run_show_status(Context& context) {
   Report report{.json = assess_group(observe_group(context, GroupLayout(context.ledger), read_census))};
   report.text = format_status(report.json);
   for (const Json& problem : report.json["problems"]) report.warnings.push_back(problem["message"]);
+  if (const auto warning = find_ledger_security_warning(context.ledger_options)) report.warnings.push_back(*warning);
   return report;
 }
 

@@ -67,9 +67,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     CLI::App& list =
         add_command("list", "List the subscribers", [this] { return run_subscriber_list(get_ledger(), page_); });
     list.add_flag("--all", page_.includes_removed, "Include removed subscribers");
-    list.add_option("--limit", page_.max_count, "List at most so many")->check(CLI::Range(1, INT32_MAX));
-    list.add_option("--after", page_.previous_id, "Begin after this id, such as the last one of the previous page")
-        ->check(CLI::Range(0U, UINT32_MAX));
+    add_page_options(list, page_);
   }
 
   void add_config_command() {
@@ -162,6 +160,12 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
 };
 
 }  // namespace
+
+void add_page_options(CLI::App& command, SubscriberPage& page) {
+  command.add_option("--limit", page.max_count, "List at most so many")->check(CLI::Range(1, INT32_MAX));
+  command.add_option("--after", page.previous_id, "Begin after this id, such as the last one of the previous page")
+      ->check(CLI::Range(0U, UINT32_MAX));
+}
 
 void add_subscriber_commands(CLI::App& group, std::function<Report()>& command,
                              std::function<Context&()> connect_to_group) {

@@ -5,8 +5,12 @@
 
 #include "ctl/cli/context.h"
 #include "ctl/cli/report.h"
+#include "ctl/provisioning.h"
 
 namespace stackbond::ctl {
+
+// Adds --limit and --after.
+void add_page_options(CLI::App& command, SubscriberPage& page);
 
 // Defines the subcommands and options of `group`. The one that is parsed stores its function in `command`.
 void add_subscriber_commands(CLI::App& group, std::function<Report()>& command,

@@ -1,11 +1,13 @@
 #include "ctl/cli/web_command.h"
 
+#include <absl/time/clock.h>
 #include <fmt/core.h>
 #include <poll.h>
 
 #include <mutex>
 
 #include "ctl/cli/bundle_inspection.h"
+#include "ctl/cli/channel_history.h"
 #include "ctl/cli/group_activity.h"
 #include "ctl/cli/group_health.h"
 #include "ctl/cli/ledger_mirror.h"
@@ -23,6 +25,7 @@ constexpr Duration min_sample_interval = 1500ms;
 constexpr Duration max_rate_interval = 30s;
 constexpr size_t max_listed_bundle_count = 12;
 constexpr size_t max_search_result_count = 50;
+constexpr int max_history_point_count = 240;
 constexpr int ledger_poll_interval_ms = 100;
 
 std::string get_parameter(const QueryParameters& parameters, const std::string& name) {
@@ -76,6 +79,12 @@ class WebBackend {
 
   Json get_bundle(const std::string& id_text) {
     return inspect_bundle(context_, mirror_.get_layout().group, get_subscriber(id_text)).json;
+  }
+
+  [[nodiscard]] Json get_history(const QueryParameters& parameters) const {
+    const TimeGrid grid = make_time_grid(get_parameter(parameters, "from"), get_parameter(parameters, "to"),
+                                         max_history_point_count, absl::Now());
+    return read_channel_history(context_.prometheus, get_subscriber(get_parameter(parameters, "id")).id, grid);
   }
 
  private:
@@ -133,6 +142,8 @@ HttpRoutes make_routes(std::optional<WebBackend>& backend) {
            }},
           {"/api/health", [&](const QueryParameters&) { return make_json_response(backend->get_health()); }},
           {"/api/overview", [&](const QueryParameters&) { return make_json_response(backend->get_overview()); }},
+          {"/api/history",
+           [&](const QueryParameters& parameters) { return make_json_response(backend->get_history(parameters)); }},
           {"/api/search",
            [&](const QueryParameters& parameters) {
              return make_json_response(backend->find_subscribers(get_parameter(parameters, "text")));

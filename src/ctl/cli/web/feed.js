@@ -1,7 +1,7 @@
 // Data that the page fetches repeatedly, and its age.
 
-// Longer than the interval of any feed plus the time that the server waits for a silent process.
-const STALE_AGE_MS = 6_000;
+// Longer than the server waits for a silent process.
+const MAX_RESPONSE_TIME_MS = 4_000;
 const FETCH_TIMEOUT_MS = 15_000;
 
 const sleep = milliseconds => new Promise(resolve => setTimeout(resolve, milliseconds));
@@ -15,6 +15,7 @@ async function fetchJson(path, signal) {
 
 export class Feed {
   #controller = new AbortController();
+  #intervalMs;
   #isStopped = false;
   #updateTime = performance.now();
   #hasData = false;
@@ -22,7 +23,8 @@ export class Feed {
 
   // Passes the JSON at `path` to `render` after `delayMs`, and again `intervalMs` after each attempt.
   constructor(path, intervalMs, render, delayMs = 0) {
-    this.#pollPath(path, intervalMs, render, delayMs);
+    this.#intervalMs = intervalMs;
+    this.#pollPath(path, render, delayMs);
   }
 
   stop() {
@@ -33,12 +35,12 @@ export class Feed {
   // Returns null while the data is current. Otherwise: its age in seconds, or null without any, and the cause.
   getFailure() {
     const ageMs = performance.now() - this.#updateTime;
-    if (this.#error === null && ageMs < STALE_AGE_MS) return null;
+    if (this.#error === null && ageMs < this.#intervalMs + MAX_RESPONSE_TIME_MS) return null;
     return {ageS: this.#hasData ? ageMs / 1000 : null, cause: this.#error ?? "stackbondctl web does not answer"};
   }
 
-  async #pollPath(path, intervalMs, render, delayMs) {
-    for (await sleep(delayMs); !this.#isStopped; await sleep(intervalMs)) {
+  async #pollPath(path, render, delayMs) {
+    for (await sleep(delayMs); !this.#isStopped; await sleep(this.#intervalMs)) {
       const controller = this.#controller = new AbortController();
       const timer = setTimeout(() => controller.abort(), FETCH_TIMEOUT_MS);
       try {

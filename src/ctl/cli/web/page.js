@@ -1,15 +1,19 @@
 import {createElement, getElement, updateChildren, updateTable} from "./dom.js";
 import {Feed} from "./feed.js";
-import {Plot} from "./plot.js";
+import {LivePlot, drawPlot} from "./plot.js";
 
 const GROUP_INTERVAL_MS = 2000;
 const BUNDLE_INTERVAL_MS = 1000;
+const HISTORY_INTERVAL_MS = 60_000;
 const SEARCH_DELAY_MS = 150;
 const CHANNEL_PLOT_KEYS = ["down_mbps", "up_mbps", "rtt_ms", "loss_percent"];
+const HISTORY_PLOT_KEYS = ["up_percent", "rate_mbps", ...CHANNEL_PLOT_KEYS];
 
 // The running feeds, by the id of the element that shows each.
 const feeds = new Map();
 let health = null;
+// Of the bundle that is shown.
+let currentChannels = [];
 
 function formatNumber(value, digitCount = 0) {
   return value?.toLocaleString("en", {minimumFractionDigits: digitCount, maximumFractionDigits: digitCount}) ?? "–";
@@ -64,8 +68,10 @@ function renderWarnings() {
   for (const [id, feed] of feeds) {
     const failure = feed.getFailure();
     getElement(id).classList.toggle("stale", failure !== null);
-    if (failure !== null) failures.push(failure);
+    if (failure !== null && id !== "history-view") failures.push(failure);
   }
+  const historyFailure = feeds.get("history-view")?.getFailure();
+  updateList("history-failure", historyFailure ? [{message: historyFailure.cause}] : []);
   if (failures.length > 0) {
     const ages = failures.map(failure => failure.ageS).filter(age => age !== null);
     const ageText = ages.length > 0 ? ` The grey figures are from ${formatAge(Math.max(...ages))}.` : "";
@@ -125,6 +131,7 @@ function formatBids(change) {
 const formatChannel = channel => channel.interface ?? `channel ${channel.index}`;
 
 function renderBundle(bundle, plots) {
+  currentChannels = bundle.channels;
   const formatPlan = mbps => mbps === null ? "no rate plan" : `plan: ${formatRate(mbps)}`;
   updateChildren(getElement("bundle-title"), bundle.name, createElement("span", "from-ledger", createState(bundle.state)));
   updateChildren(getElement("bundle-summary"), [`id ${bundle.id}`, bundle.address, bundle.ipv6_prefix].filter(Boolean).join(" · "));
@@ -147,6 +154,24 @@ function renderBundle(bundle, plots) {
     textColumn("Epoch", "epoch"), {title: "Time", render: change => formatAge(change.age_s)}, textColumn("Reason", "reason"),
     textColumn("From", "previous_owner"), textColumn("To", "owner"), {title: "Best bids (seed/headroom)", render: formatBids}],
     change => `${change.epoch} ${change.reason}`);
+  getElement("outage-card").hidden = bundle.gateway_outages.length === 0;
+  updateTable("outages", bundle.gateway_outages, [
+    textColumn("Gateway", "gateway"), textColumn("Start", "start"), textColumn("End", "end"),
+    numberColumn("Duration ms", "duration_ms")], outage => outage.end);
+}
+
+function renderHistory({times, step_s: stepS, channels}) {
+  const emptyText = channels.length === 0 ? " There is no data: the bundle had no owner, or Prometheus did not scrape it." : "";
+  updateChildren(getElement("history-summary"), `Each point is the mean over ${stepS / 60} min.${emptyText}`);
+  const axis = {
+    startTime: 1000 * (times[0] - stepS), endTime: 1000 * times.at(-1),
+    formatTime: time => new Date(time).toLocaleString("en-GB", {day: "numeric", month: "short", hour: "2-digit", minute: "2-digit"})};
+  for (const key of HISTORY_PLOT_KEYS) {
+    drawPlot(getElement(`${key}-history`), channels.map(channel => ({
+      index: channel.index,
+      label: formatChannel(currentChannels.find(current => current.index === channel.index) ?? channel),
+      points: channel[key].map((value, index) => ({time: 1000 * (times[index] - stepS / 2), value}))})), axis);
+  }
 }
 
 function renderSearch(text, {match_count: matchCount, bundles}) {
@@ -176,16 +201,30 @@ function closeView(id) {
   getElement(id).hidden = true;
 }
 
+const getBundleId = () => new URLSearchParams(location.hash.slice(1)).get("bundle");
+
+function showHistory() {
+  closeView("history-view");
+  const range = getElement("history-range").value;
+  getElement("custom-range").hidden = range !== "custom";
+  const readTime = id => getElement(id).value && new Date(getElement(id).value).toISOString();
+  const [from, to] = range === "custom" ? [readTime("history-from"), readTime("history-to") || "now"] : [range, "now"];
+  if (from === "") return;
+  startFeed("history-view", `api/history?${new URLSearchParams({id: getBundleId(), from, to})}`, HISTORY_INTERVAL_MS, renderHistory);
+}
+
 function showCurrentView() {
   getElement("search").value = "";
   for (const id of ["search-view", "group-view", "bundle-view"]) closeView(id);
-  const bundleId = new URLSearchParams(location.hash.slice(1)).get("bundle");
+  getElement("history-range").value = "";
+  showHistory();
+  const bundleId = getBundleId();
   getElement("health-tiles").hidden = bundleId !== null;
   if (bundleId === null) {
-    const plot = new Plot(getElement("throughput-plot"));
+    const plot = new LivePlot(getElement("throughput-plot"));
     startFeed("group-view", "api/overview", GROUP_INTERVAL_MS, data => renderOverview(data, plot));
   } else {
-    const plots = CHANNEL_PLOT_KEYS.map(key => [key, new Plot(getElement(`${key}-plot`))]);
+    const plots = CHANNEL_PLOT_KEYS.map(key => [key, new LivePlot(getElement(`${key}-plot`))]);
     startFeed("bundle-view", `api/bundle?id=${encodeURIComponent(bundleId)}`, BUNDLE_INTERVAL_MS,
               data => renderBundle(data, plots));
   }
@@ -204,6 +243,7 @@ function searchSubscribers() {
 }
 
 getElement("search").addEventListener("input", searchSubscribers);
+getElement("history-form").addEventListener("change", showHistory);
 addEventListener("hashchange", showCurrentView);
 startFeed("health-view", "api/health", GROUP_INTERVAL_MS, renderHealth);
 setInterval(renderWarnings, 500);

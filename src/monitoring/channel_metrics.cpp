@@ -1,0 +1,52 @@
+#include "monitoring/channel_metrics.h"
+
+#include <cmath>
+
+namespace stackbond {
+namespace {
+
+// A worker describes this many bundles in less time than it takes for one batch of packets.
+constexpr int page_bundle_count = 50;
+
+}  // namespace
+
+void add_channel_metrics(const management::OwnedBundle& bundle, MetricList& metrics) {
+  for (const management::Channel& channel : bundle.channels()) {
+    const MetricList::Labels labels{{"subscriber_id", std::to_string(bundle.bundle_id())},
+                                    {"channel", std::to_string(channel.index())}};
+    const bool is_up = channel.state() == "up";
+    metrics.add_gauge("stackbond_channel_up", "1 if the channel works.", is_up, labels);
+    metrics.add_counter("stackbond_channel_down_bytes_total", "Bytes of datagrams to the site.",
+                        channel.term_sent_bytes(), labels);
+    metrics.add_counter("stackbond_channel_up_bytes_total", "Bytes of datagrams from the site.",
+                        channel.term_received_bytes(), labels);
+    metrics.add_counter("stackbond_channel_down_datagrams_total", "Datagrams to the site.", channel.sent_datagrams(),
+                        labels);
+    metrics.add_counter("stackbond_channel_lost_datagrams_total", "Datagrams to the site that got no receipt.",
+                        channel.lost_datagrams(), labels);
+    if (!is_up) continue;
+    // A value that repeats takes almost no space in the store, so the noise below 1 ms is removed.
+    metrics.add_gauge("stackbond_channel_rtt_seconds", "The round-trip time of a working channel.",
+                      std::round(channel.rtt_ms()) / 1e3, labels);
+    if (channel.rate_bits_per_second() == 0) continue;
+    metrics.add_gauge("stackbond_channel_capacity_bytes_per_second", "The estimated downstream capacity.",
+                      channel.rate_bits_per_second() / 8, labels);
+  }
+}
+
+std::string scrape_channel_metrics(ManagementConnection& connection) {
+  management::Request listing;
+  listing.set_includes_owned_bundle_ids(true);
+  const auto bundle_ids = connection.send_request(listing).owned_bundle_ids();
+  MetricList metrics;
+  for (int start = 0; start < bundle_ids.size(); start += page_bundle_count) {
+    management::Request request;
+    request.mutable_bundle_ids()->Add(bundle_ids.begin() + start,
+                                      bundle_ids.begin() + std::min(start + page_bundle_count, bundle_ids.size()));
+    const management::Response response = connection.send_request(request);
+    for (const management::OwnedBundle& bundle : response.owned_bundles()) add_channel_metrics(bundle, metrics);
+  }
+  return metrics.format_text();
+}
+
+}  // namespace stackbond
