@@ -74,11 +74,6 @@ FencedBundle* EpochFence::find_bundle(BundleId bundle_id) const {
   return entry == bundles_by_id_.end() ? nullptr : entry->second;
 }
 
-void EpochFence::add_unattributed_count(uint64_t count) {
-  unattributed_count_ += count;
-  changes_.mark_chunk(0);
-}
-
 void EpochFence::raise_epoch(FencedBundle& bundle, Epoch epoch, Incarnation incarnation) {
   fence_owner_(bundle);
   bundle.trunk_token = {};

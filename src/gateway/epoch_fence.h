@@ -38,10 +38,9 @@ class EpochFence {
   [[nodiscard]] size_t get_bundle_count() const { return bundles_.size(); }
   [[nodiscard]] ChangeLog<FencedBundle>& get_changes() { return changes_; }
 
-  // The shard's downstream packets that a kernel has dropped, so that no bundle's counter includes them.
+  // The shard's downstream packets that a kernel dropped under release 0.2.0, which knew no bundle for them.
   [[nodiscard]] uint64_t get_unattributed_count() const { return unattributed_count_; }
   void set_unattributed_count(uint64_t count) { unattributed_count_ = count; }
-  void add_unattributed_count(uint64_t count);
 
  private:
   void raise_epoch(FencedBundle& bundle, Epoch epoch, Incarnation incarnation);

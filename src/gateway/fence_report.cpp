@@ -47,7 +47,7 @@ void export_fence_records(const EpochFence& fence, const management::RecordReque
   }
 }
 
-void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, management::Response& response) {
+void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint now, management::Response& response) {
   const FencedBundle* const found = fence.find_bundle(bundle_id);
   if (found == nullptr) return;
   const FencedBundle& bundle = *found;
@@ -57,6 +57,10 @@ void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, management
   output.set_sequence_errors(bundle.sequence_error_count);
   output.set_gateway_failovers(bundle.account.get_state().gateway_counts[GatewayEvent::failover]);
   output.set_shard_unattributed_packets(fence.get_unattributed_count());
+  if (bundle.rejection_time != distant_past) {
+    output.set_rejected_source_address(bundle.rejected_source.to_string());
+    output.set_rejected_source_age_ms((now - bundle.rejection_time) / 1ms);
+  }
   fill_direction_counters(bundle.account.get_upstream_counts(), *output.mutable_up());
   PacketCounts down = bundle.account.get_downstream_counts();
   if (bundle.is_released) {

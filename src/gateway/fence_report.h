@@ -10,7 +10,7 @@ namespace stackbond {
 void export_fence_records(const EpochFence& fence, const management::RecordRequest& request,
                           management::RecordPage& page);
 // Adds nothing for an unknown bundle.
-void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, management::Response& response);
+void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint now, management::Response& response);
 void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, management::BundleScan& scan);
 
 }  // namespace stackbond

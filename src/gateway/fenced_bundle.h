@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "gateway/change_log.h"
+#include "gateway/flood_limit.h"
 #include "wire/trunk.h"
 
 namespace stackbond {
@@ -49,6 +50,13 @@ struct alignas(cache_line_size) FencedBundle {
   // In a replica: the packets in the holder's queue.
   uint64_t replica_held_count = 0;
   uint64_t sequence_error_count = 0;
+  FloodLimit flood_limit;
+  uint32_t packet_rate_limit = CorePort::max_bundle_packet_rate;
+  // The site's skipped sequence numbers take until then at the highest packet rate.
+  TimePoint skip_end_time = distant_past;
+  // Of the latest upstream packet with a wrong source address.
+  IpAddress rejected_source;
+  TimePoint rejection_time = distant_past;
 
   void mark_changed() {
     if (!ChangeLog<FencedBundle>::is_marked(*this)) [[unlikely]]

@@ -18,7 +18,8 @@ Forwarder::Shard::Shard(ShardId id, Forwarder& forwarder)
 
 Forwarder::Forwarder(CorePort& core_port, Counters<GatewayCounter>& counters, PacketCapture& capture,
                      RandomSource& random)
-    : counters_(counters),
+    : core_port_(core_port),
+      counters_(counters),
       capture_(capture),
       addresses_(core_port),
       path_(core_port, random),

@@ -75,7 +75,7 @@ class Forwarder {
   TimePoint poll(TimePoint now);
 
   // Offers an address that the core routes to this gateway because of the shard, until close_shard(). The thread probes
-  // one address: that of its oldest open shard if it has one. An open shard without an offer lends a subscriber's.
+  // one address: that of its oldest open shard if it has one.
   void set_probe_address(ShardId shard_id, std::optional<IpAddress> address) {
     get_shard(shard_id).probe_address = address;
   }
@@ -157,9 +157,10 @@ class Forwarder {
   void start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim);
   void handle_record(FencedBundle& bundle, const trunk::UpstreamPacket& packet);
   void handle_record(FencedBundle& bundle, const trunk::Skip& skip);
-  static void handle_record(FencedBundle& bundle, const trunk::Checkpoint& checkpoint);
+  void handle_record(FencedBundle& bundle, const trunk::Checkpoint& checkpoint);
   void handle_record(FencedBundle& bundle, const trunk::Hold& hold);
   void handle_record(FencedBundle& bundle, const trunk::DownstreamPacket& packet);
+  void set_packet_rate_limit(FencedBundle& bundle, uint32_t packet_rate);
   void count_sequence_error(FencedBundle& bundle);
   // Tells the owner of the bundle's current epoch that a higher one has replaced it.
   void fence_owner(FencedBundle& bundle);
@@ -173,6 +174,7 @@ class Forwarder {
   // Detaches every owner. One that has suspended gets `suspended_signal`, and the others `close`.
   void detach_owners(Shard& shard, trunk::SignalKind suspended_signal);
 
+  CorePort& core_port_;
   Counters<GatewayCounter>& counters_;
   PacketCapture& capture_;
   std::function<void(ShardId, BundleId)> prepare_claim_;

@@ -1,12 +1,30 @@
 // The part of Forwarder that applies the owners' records.
 
 #include "gateway/forwarder.h"
+#include "wire/ip_packet.h"
 
 namespace stackbond {
 namespace {
 
 // A batch has the earliest lease deadline of its packets. No packet joins it this close to its own.
 constexpr Duration lease_margin = 10ms;
+// No site sends upstream packets faster, and no gap lasts longer before it is skipped.
+constexpr Duration min_packet_interval = 1us;
+constexpr Duration max_skip_burst = 10s;
+
+// Returns whether no router may forward `packet`. A site's router sends such packets for MLD, neighbor discovery and
+// DHCP.
+bool is_link_scope_packet(ByteView packet) {
+  if (packet.size() >= ipv4_header_size && packet[0] >> 4 == 4) {
+    const uint32_t destination = boost::endian::load_big_u32(&packet[16]);
+    return destination >> 8 == 0xe00000 || destination == UINT32_MAX;
+  }
+  if (packet.size() < ipv6_header_size || packet[0] >> 4 != 6) return false;
+  const auto is_link_local = [&](size_t offset) {
+    return packet[offset] == 0xfe && (packet[offset + 1] & 0xc0) == 0x80;
+  };
+  return is_link_local(8) || is_link_local(24) || (packet[24] == 0xff && (packet[25] & 0x0f) <= 2);
+}
 
 template <typename Record>
 constexpr bool is_upstream_packet = std::is_same_v<Record, trunk::UpstreamPacket>;
@@ -133,6 +151,7 @@ void Forwarder::set_trunk(FencedBundle& bundle, GatewayTrunk& trunk) {
   if (const auto entry = trunk.bundles.find(bundle.id); entry != trunk.bundles.end()) end_term(*entry->second);
   trunk.bundles.emplace(bundle.id, &bundle);
   bundle.trunk = &trunk;
+  bundle.flood_limit.start_term(bundle.account.get_state().handed_count, now_);
 }
 
 void Forwarder::fence_owner(FencedBundle& bundle) {
@@ -145,6 +164,7 @@ void Forwarder::fence_owner(FencedBundle& bundle) {
 void Forwarder::end_term(FencedBundle& bundle) {
   if (bundle.trunk == nullptr) return;
   downstream_.leave_trunk(bundle);
+  set_packet_rate_limit(bundle, CorePort::max_bundle_packet_rate);
   std::exchange(bundle.trunk, nullptr)->bundles.erase(bundle.id);
 }
 
@@ -152,11 +172,19 @@ void Forwarder::handle_record(FencedBundle& bundle, const trunk::UpstreamPacket&
   if (packet.sequence != bundle.expected_sequence) return count_sequence_error(bundle);
   bundle.expected_sequence = packet.sequence + 1;
   capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/true, packet.packet);
-  if (has_source_address(packet.packet, bundle.addresses) || addresses_.has_routed_source(packet.packet, bundle)) {
-    upstream_.add_packet(bundle, packet, get_shard(bundle).lease_deadline);
-  } else {
-    upstream_.add_undelivered_range(bundle, {packet.sequence, packet.sequence + 1}, LossReason::source_address);
+  const SequenceRange range{packet.sequence, packet.sequence + 1};
+  if (is_link_scope_packet(packet.packet)) [[unlikely]] {
+    ++counters_[GatewayCounter::link_scope_packets];
+    return upstream_.add_undelivered_range(bundle, range, LossReason::ignored);
   }
+  if (has_source_address(packet.packet, bundle.addresses) || addresses_.has_routed_source(packet.packet, bundle)) {
+    return upstream_.add_packet(bundle, packet, get_shard(bundle).lease_deadline);
+  }
+  if (const std::optional<IpAddress> source = read_ip_source(packet.packet)) {
+    bundle.rejected_source = *source;
+    bundle.rejection_time = now_;
+  }
+  upstream_.add_undelivered_range(bundle, range, LossReason::source_address);
 }
 
 void Forwarder::handle_record(FencedBundle& bundle, const trunk::Skip& skip) {
@@ -164,11 +192,22 @@ void Forwarder::handle_record(FencedBundle& bundle, const trunk::Skip& skip) {
     return count_sequence_error(bundle);
   }
   bundle.expected_sequence = skip.range.end;
-  upstream_.add_undelivered_range(bundle, skip.range, skip.reason);
+  // The site chooses its sequence numbers, so it can skip more of them than it can have sent packets.
+  const TimePoint start_time = std::max(bundle.skip_end_time, now_ - max_skip_burst);
+  const bool is_possible = skip.range.size() <= static_cast<uint64_t>((now_ - start_time) / min_packet_interval);
+  if (is_possible) bundle.skip_end_time = start_time + static_cast<int64_t>(skip.range.size()) * min_packet_interval;
+  upstream_.add_undelivered_range(bundle, skip.range, is_possible ? skip.reason : LossReason::ignored);
 }
 
 void Forwarder::handle_record(FencedBundle& bundle, const trunk::Checkpoint& checkpoint) {
   bundle.account.apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.sent_bytes, checkpoint.report);
+  set_packet_rate_limit(bundle, bundle.flood_limit.update_limit(bundle.account.get_state().handed_count,
+                                                                checkpoint.queue_dropped_count, now_));
+}
+
+void Forwarder::set_packet_rate_limit(FencedBundle& bundle, uint32_t packet_rate) {
+  if (std::exchange(bundle.packet_rate_limit, packet_rate) == packet_rate) return;
+  core_port_.set_packet_rate_limit(bundle.id, packet_rate);
 }
 
 void Forwarder::handle_record(FencedBundle& bundle, const trunk::Hold& hold) {

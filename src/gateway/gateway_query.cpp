@@ -75,7 +75,8 @@ void extend_query_response(ShardContext& context, const std::map<ShardId, Shard>
       export_fence_records(fence, request.record_request(), *query.response.mutable_record_page());
     }
     if (!shard.is_serving()) continue;
-    for (const uint32_t id : request.bundle_ids()) add_bundle_counters(fence, BundleId{id}, query.response);
+    for (const uint32_t id : request.bundle_ids())
+      add_bundle_counters(fence, BundleId{id}, context.now, query.response);
     if (request.has_scan()) extend_scan(shard_id, fence, query);
   }
   if (request.has_capture()) extend_capture(context.capture, query);

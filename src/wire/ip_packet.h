@@ -14,14 +14,16 @@ inline constexpr size_t ipv4_checksum_offset = 10;
 inline constexpr size_t udp_checksum_offset = 6;
 inline constexpr uint8_t ip_protocol_udp = 17;
 
-// Returns nothing if `packet` does not start with an IP header.
-inline std::optional<IpAddress> read_ip_destination(ByteView packet) {
+// These return nothing if `packet` does not start with an IP header.
+inline std::optional<IpAddress> read_ip_address(ByteView packet, size_t ipv4_offset, size_t ipv6_offset) {
   if (packet.size() >= ipv4_header_size && packet[0] >> 4 == 4) {
-    return IpAddress::from_ipv4(boost::endian::load_big_u32(&packet[16]));
+    return IpAddress::from_ipv4(boost::endian::load_big_u32(&packet[ipv4_offset]));
   }
-  if (packet.size() >= ipv6_header_size && packet[0] >> 4 == 6) return IpAddress::from_bytes(packet.subspan(24, 16));
-  return std::nullopt;
+  if (packet.size() < ipv6_header_size || packet[0] >> 4 != 6) return std::nullopt;
+  return IpAddress::from_bytes(packet.subspan(ipv6_offset, 16));
 }
+inline std::optional<IpAddress> read_ip_source(ByteView packet) { return read_ip_address(packet, 12, 8); }
+inline std::optional<IpAddress> read_ip_destination(ByteView packet) { return read_ip_address(packet, 16, 24); }
 
 // Returns the DSCP and the ECN field. `packet` starts with an IP header.
 inline uint8_t read_traffic_class(ByteView packet) {

@@ -1,0 +1,120 @@
+#include "gateway/fence_report.h"
+#include "tests/gateway/forwarder_fixture.h"
+
+namespace stackbond {
+namespace {
+
+class ConfirmationTest : public ForwarderTest {
+ protected:
+  ConfirmationTest() { claim_bundle(1); }
+
+  void send_every_millisecond(Duration duration) {
+    run_for(duration, [this](int /*index*/) { send_upstream(1); });
+  }
+
+  uint64_t count_unconfirmed() { return get_account(1).get_upstream_counts().undelivered[LossReason::unconfirmed]; }
+
+  // Every packet is settled once, and only those in doubt are not counted as delivered.
+  void expect_conservation() {
+    const uint64_t delivered_count = get_account(1).get_upstream_counts().delivered;
+    EXPECT_EQ(owned_[1].settled_below, owned_[1].next_sequence);
+    EXPECT_EQ(delivered_count + count_unconfirmed(), owned_[1].next_sequence);
+    EXPECT_LE(delivered_count, core_.received[1].size());
+    EXPECT_EQ(std::ranges::adjacent_find(core_.received[1], std::greater_equal()), core_.received[1].end());
+  }
+
+  management::BundleCounters report_counters() {
+    management::Response response;
+    add_bundle_counters(forwarder_.get_fence(first_shard), BundleId{1}, now_, response);
+    return response.bundle_counters(0);
+  }
+};
+
+TEST_F(ConfirmationTest, SlowCoreDelaysTheConfirmationAndLeavesNoDoubt) {
+  core_.is_returning_probes = false;
+  send_every_millisecond(1s);
+  EXPECT_FALSE(core_.received[1].empty());
+  EXPECT_EQ(owned_[1].settled_below, 0);
+  EXPECT_EQ(get_account(1).get_upstream_counts().delivered, 0);
+  core_.is_returning_probes = true;
+  run_for(50ms);
+  expect_conservation();
+  EXPECT_EQ(count_unconfirmed(), 0);
+}
+
+class CoreOutageTest : public ConfirmationTest, public testing::WithParamInterface<int> {};
+
+TEST_P(CoreOutageTest, NoPacketThatMissedTheCoreCountsAsDelivered) {
+  send_every_millisecond(100ms);
+  core_.is_connected = false;
+  send_every_millisecond(GetParam() * 1ms);
+  core_.is_connected = true;
+  send_every_millisecond(300ms);
+  run_for(200ms);
+  expect_conservation();
+  EXPECT_LT(core_.received[1].size(), owned_[1].next_sequence);
+  // The later packets have waited for the path.
+  EXPECT_LE(count_unconfirmed(), PathMonitor::suspicion_interval_count * PathMonitor::probe_interval / 1ms + 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, CoreOutageTest, testing::Values(2, 40, 500, 6000));
+
+TEST_F(ConfirmationTest, PacketsChangeToTheRouterThatReturnsProbes) {
+  core_.failed_router = 0;
+  send_every_millisecond(500ms);
+  run_for(10ms);
+  expect_conservation();
+  EXPECT_GT(core_.received[1].size(), 400);
+}
+
+TEST_F(ConfirmationTest, ClaimWaitsForTheVerdictOnThePreviousTerm) {
+  core_.is_returning_probes = false;
+  send_every_millisecond(3ms);
+  claim_bundle(1, first_shard, 1);
+  EXPECT_EQ(owned_[1].accepted_position, std::nullopt);
+  core_.is_returning_probes = true;
+  run_for(5ms);
+  EXPECT_EQ(owned_[1].accepted_position, 3);
+}
+
+TEST_F(ConfirmationTest, HandoverWaitsForTheVerdictAndOtherwiseCountsTheDoubt) {
+  core_.is_connected = false;
+  send_every_millisecond(3ms);
+  forwarder_.suspend_shard(first_shard, now_);
+  run_for(50ms);
+  EXPECT_FALSE(forwarder_.is_suspended(first_shard));
+  EXPECT_THAT(forwarder_.finish_suspension(first_shard).trunk_tokens, testing::SizeIs(1));
+  EXPECT_EQ(count_unconfirmed(), 3);
+}
+
+TEST_F(ConfirmationTest, LinkScopePacketsAreInNoCounterOfTheBundle) {
+  for (const auto& [source, destination] :
+       {std::pair("::", "ff02::16"), std::pair("fe80::1", "ff02::2"), std::pair("0.0.0.0", "255.255.255.255"),
+        std::pair("100.64.0.1", "224.0.0.22")}) {
+    send_upstream(1, make_ip_packet(*IpAddress::parse(source), *IpAddress::parse(destination)));
+  }
+  run_for(10ms);
+  EXPECT_EQ(owned_[1].settled_below, 4);
+  EXPECT_TRUE(core_.received[1].empty());
+  EXPECT_EQ(report_counters().up().source_rejected_packets() + report_counters().up().lost_packets(), 0);
+  EXPECT_EQ(report_counters().rejected_source_address(), "");
+}
+
+TEST_F(ConfirmationTest, ReportNamesTheLatestRejectedSource) {
+  send_upstream(1, make_ip_packet(*IpAddress::parse("192.168.1.7"), get_address(0)));
+  run_for(101ms);
+  EXPECT_EQ(report_counters().rejected_source_address(), "192.168.1.7");
+  EXPECT_EQ(report_counters().rejected_source_age_ms(), 100);
+}
+
+TEST_F(ConfirmationTest, SiteCannotLoseMorePacketsThanItCanSend) {
+  constexpr SequenceNumber far_sequence = uint64_t{1} << 31;
+  send_record(trunk::Skip{BundleId{1}, Epoch{1}, {0, far_sequence}, LossReason::passed});
+  send_record(trunk::Skip{BundleId{1}, Epoch{1}, {far_sequence, far_sequence + 5000}, LossReason::passed});
+  run_for(10ms);
+  EXPECT_EQ(owned_[1].settled_below, far_sequence + 5000);
+  EXPECT_EQ(report_counters().up().lost_packets(), 5000);
+}
+
+}  // namespace
+}  // namespace stackbond

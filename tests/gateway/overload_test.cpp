@@ -1,0 +1,108 @@
+#include "tests/gateway/forwarder_fixture.h"
+
+namespace stackbond {
+namespace {
+
+// The owner reads 50 full-size packets per millisecond.
+class TrunkOverloadTest : public ForwarderTest {
+ protected:
+  static constexpr int capacity = 50;
+  static constexpr uint32_t heavy_bundle_count = 100;
+  static constexpr uint32_t light_id = heavy_bundle_count + 1;
+  static constexpr uint16_t call_port = 5060;
+
+  TrunkOverloadTest() {
+    for (uint32_t id = 1; id <= light_id; ++id) claim_bundle(id, id % 2 == 0 ? first_shard : second_shard);
+    read_bytes_per_millisecond_ = size_t{capacity} * 1511;
+  }
+
+  // Each heavy bundle has 16 downloads, and the first has a call too. The light bundle is below its fair share.
+  void offer_load(Duration duration, int percent) {
+    run_for(duration, [&](int millisecond) {
+      for (int count = 0; count < capacity * percent / 100; ++count) {
+        const uint64_t value = random_.generate_uint64();
+        send_downstream(1 + value % heavy_bundle_count, value >> 60, 1500);
+      }
+      if (millisecond % 20 == 0) send_downstream(1, call_port, 200);
+      if (millisecond % 5 == 0) send_downstream(light_id, 1, 1500);
+    });
+  }
+
+  uint64_t count_received_packets() {
+    uint64_t count = 0;
+    for (const auto& [key, flow] : flows_) count += flow.received_count;
+    return count;
+  }
+
+  uint64_t count_dropped_packets(uint32_t id) { return get_account(id).get_downstream_counts().queue_dropped; }
+};
+
+TEST_F(TrunkOverloadTest, HeaviestBundlesPayAndCallsStayFast) {
+  offer_load(500ms, 400);
+  flows_[{1, call_port}].max_delay = {};
+  const uint64_t earlier_count = count_received_packets();
+  offer_load(1s, 400);
+  EXPECT_GE(count_received_packets() - earlier_count, capacity * 1000 * 98 / 100);
+  EXPECT_LE((flows_[{1, call_port}].max_delay), 2 * TrunkWindow::target_delay);
+  run_for(1s);
+  EXPECT_EQ(count_dropped_packets(light_id), 0);
+  EXPECT_EQ((flows_[{1, call_port}].received_count), (flows_[{1, call_port}].sent_count));
+  for (uint32_t id = 1; id <= heavy_bundle_count; ++id) {
+    uint64_t missing_count = 0;
+    for (uint32_t port = 0; port < 16; ++port)
+      missing_count += flows_[{id, port}].sent_count - flows_[{id, port}].received_count;
+    EXPECT_EQ(count_dropped_packets(id), missing_count);
+  }
+}
+
+TEST_F(TrunkOverloadTest, ShortStallOfTheOwnerLosesNothing) {
+  offer_load(200ms, 70);
+  const size_t read_bytes = std::exchange(read_bytes_per_millisecond_, 0);
+  offer_load(100ms, 70);
+  read_bytes_per_millisecond_ = read_bytes;
+  offer_load(600ms, 70);
+  EXPECT_EQ(counters_[GatewayCounter::trunk_dropped_packets], 0);
+}
+
+TEST_F(TrunkOverloadTest, FloodOfSmallPacketsWithRandomPortsTakesOnlyItsShare) {
+  run_for(500ms, [&](int millisecond) {
+    for (int count = 0; count < 3 * capacity; ++count)
+      send_downstream(1, static_cast<uint16_t>(random_.generate_uint64()), 400);
+    for (int count = 0; count < capacity; ++count) send_downstream(1, 1, 1500);
+    for (uint32_t id = 2 + millisecond % 5; id <= light_id; id += 5) send_downstream(id, 1, 1500);
+  });
+  run_for(1s);
+  EXPECT_GT(count_dropped_packets(1), 0);
+  EXPECT_EQ(counters_[GatewayCounter::trunk_dropped_packets], count_dropped_packets(1));
+}
+
+TEST_F(TrunkOverloadTest, WindowGrowsForAFastOwner) {
+  offer_load(300ms, 400);
+  read_bytes_per_millisecond_ = SIZE_MAX;
+  offer_load(200ms, 800);
+  const uint64_t dropped_count = counters_[GatewayCounter::trunk_dropped_packets];
+  flows_[{2, 1}].max_delay = {};
+  offer_load(100ms, 800);
+  EXPECT_EQ(counters_[GatewayCounter::trunk_dropped_packets], dropped_count);
+  EXPECT_LE((flows_[{2, 1}].max_delay), 5ms);
+}
+
+TEST_F(TrunkOverloadTest, KernelLimitsABundleWhileItsOwnerDropsMostPackets) {
+  read_bytes_per_millisecond_ = SIZE_MAX;
+  const auto offer_and_report = [this](uint64_t total_dropped_count) {
+    run_for(500ms, [this](int /*index*/) {
+      for (int count = 0; count < 100; ++count) send_downstream(1, 1, 64);
+    });
+    send_record(trunk::Checkpoint{BundleId{1}, Epoch{1}, total_dropped_count});
+    run_for(5ms);
+  };
+  offer_and_report(1000);
+  EXPECT_EQ(core_.rate_limit, CorePort::max_bundle_packet_rate);
+  offer_and_report(1000 + 45'000);
+  EXPECT_NEAR(core_.rate_limit, 4 * 5000 / 0.505, 500);
+  offer_and_report(1000 + 45'000);
+  EXPECT_EQ(core_.rate_limit, CorePort::max_bundle_packet_rate);
+}
+
+}  // namespace
+}  // namespace stackbond
