@@ -50,11 +50,7 @@ TimePoint PathMonitor::poll(TimePoint now) {
   if (!target_) return no_deadline;
   if (std::exchange(has_new_return_, false)) last_return_time_ = now;
   // The latest obsolete probe stays, because it precedes the packets of the next.
-  const auto is_obsolete = [this](const Probe& probe) {
-    return probe.verdict != Verdict::pending && probe.send_time < returned_send_time_ - max_reordering;
-  };
-  while (probes_.size() > max_probe_count ||
-         (probes_.size() > 1 && is_obsolete(probes_[0]) && is_obsolete(probes_[1]))) {
+  while (probes_.size() > max_probe_count || (probes_.size() > 1 && probes_[1].send_time < obsolete_before_)) {
     probes_.pop_front();
     ++first_number_;
   }
@@ -64,7 +60,8 @@ TimePoint PathMonitor::poll(TimePoint now) {
     probes_.push_back({now});
   }
   if (is_interval_due) handle_interval(now);
-  declare_losses(returned_send_time_ - max_reordering);
+  obsolete_before_ = returned_send_time_ - max_reordering;
+  declare_losses(obsolete_before_);
   return next_interval_time_;
 }
 

@@ -77,6 +77,8 @@ class PathMonitor {
   TimePoint last_return_time_ = distant_past;
   // The latest send time of a probe in `probes_` that has returned.
   TimePoint returned_send_time_ = distant_past;
+  // The earlier probes had their verdicts at the latest poll().
+  TimePoint obsolete_before_ = distant_past;
 };
 
 }  // namespace stackbond
