@@ -1,4 +1,4 @@
-// Measures the rate and the CPU time of one real gateway process with its standby. It needs root.
+// Measures the rate, the delay and the CPU time of one real gateway process with its standby. It needs root.
 
 #include <fmt/core.h>
 
@@ -14,94 +14,118 @@ constexpr Duration warmup_duration = 2s;
 
 struct Sample {
   double seconds = 0;
-  double cpu_seconds = 0;
-  double core_cpu_seconds = 0;
-  double owner_cpu_seconds = 0;
-  double offered_packets = 0;
+  double process_seconds = 0;
+  double interrupt_seconds = 0;
+  double flood_packets = 0;
+  double down_offers = 0;
   double down_packets = 0;
   double down_gigabits = 0;
+  double up_offers = 0;
+  double up_packets = 0;
   double up_gigabits = 0;
 };
 
-struct LoadThreads {
-  std::vector<std::jthread> core;
-  std::vector<std::jthread> owners;
-};
-
-double sum_cpu_seconds(std::vector<std::jthread>& threads) {
-  double seconds = 0;
-  for (std::jthread& thread : threads) {
-    clockid_t clock_id{};
-    timespec time{};
-    pthread_getcpuclockid(thread.native_handle(), &clock_id);
-    clock_gettime(clock_id, &time);
-    seconds += static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-  }
-  return seconds;
-}
-
-Sample take_sample(const Deployment& deployment, const GatewayLoad& load, LoadThreads& threads) {
+Sample take_sample(const Deployment& deployment, const GatewayLoad& load) {
   return {to_seconds(read_monotonic_clock().time_since_epoch()),
           deployment.get_cpu_seconds().gateways,
-          sum_cpu_seconds(threads.core),
-          sum_cpu_seconds(threads.owners),
-          static_cast<double>(load.offered_packet_count),
+          load.interrupt_seconds,
+          static_cast<double>(load.flood_packet_count),
+          static_cast<double>(load.down.offered_count),
           static_cast<double>(load.down.packet_count),
           static_cast<double>(load.down.byte_count) * 8e-9,
-
+          static_cast<double>(load.up.offered_count),
+          static_cast<double>(load.up.packet_count),
           static_cast<double>(load.up.byte_count) * 8e-9};
 }
 
-void print_result(const Sample& first, const Sample& last) {
+// Returns the 99th percentile in milliseconds, and starts a new histogram.
+double take_delay(TrafficCounts& counts) {
+  const std::scoped_lock lock(counts.mutex);
+  return to_milliseconds(std::exchange(counts.delays, {}).get_percentile(99));
+}
+
+void print_result(const Sample& first, const Sample& last, GatewayLoad& load) {
   const auto get_rate = [&](double Sample::*field) {
     return (last.*field - first.*field) / (last.seconds - first.seconds);
   };
-  const double packet_rate = get_rate(&Sample::down_packets);
-  const auto get_packet_cost = [&](double Sample::*field) { return 1e6 * get_rate(field) / packet_rate; };
-  // The kernel receives a packet on the CPU that sent it, so work can move between the three.
   fmt::print(
-      "down {:.2f} Gbit/s ({:.1f}% of offered), up {:.2f} Gbit/s, {:.2f} cores; "
-      "us per downstream packet: gateway {:.2f}, core {:.2f}, owners {:.2f}\n",
-      get_rate(&Sample::down_gigabits), 100 * packet_rate / get_rate(&Sample::offered_packets),
-      get_rate(&Sample::up_gigabits), get_rate(&Sample::cpu_seconds), get_packet_cost(&Sample::cpu_seconds),
-      get_packet_cost(&Sample::core_cpu_seconds), get_packet_cost(&Sample::owner_cpu_seconds));
+      "down {:.2f} Gbit/s ({:.1f}% of offered, p99 {:.1f} ms), up {:.2f} Gbit/s ({:.1f}%, p99 {:.1f} ms), flood {:.2f} "
+      "Mpps\n",
+      get_rate(&Sample::down_gigabits), 100 * get_rate(&Sample::down_packets) / get_rate(&Sample::down_offers),
+      take_delay(load.down), get_rate(&Sample::up_gigabits),
+      100 * get_rate(&Sample::up_packets) / get_rate(&Sample::up_offers), take_delay(load.up),
+      get_rate(&Sample::flood_packets) * 1e-6);
+  // Geneve's receive interrupts are not measured.
+  const double core_count = get_rate(&Sample::process_seconds) + get_rate(&Sample::interrupt_seconds);
+  fmt::print("{:.2f} cores in the processes, {:.2f} in receive interrupts: {:.2f} Gbit/s per core\n",
+             get_rate(&Sample::process_seconds), get_rate(&Sample::interrupt_seconds),
+             (get_rate(&Sample::down_gigabits) + get_rate(&Sample::up_gigabits)) / core_count);
+}
+
+void print_drop_counters(const Deployment& deployment) {
+  const management::Response response = deployment.query_gateway(0);
+  for (const auto& [name, value] : response.gateway().counters()) {
+    if (value > 0 && (name.ends_with("dropped_packets") || name.starts_with("unknown")))
+      fmt::print("{}: {}\n", name, value);
+  }
 }
 
 void run_benchmark(const DeploymentOptions& deployment_options, const GatewayLoadOptions& options, Duration duration) {
   const Deployment deployment(deployment_options);
   GatewayLoad load(deployment, options);
-  LoadThreads threads;
-  for (uint32_t index = 0; index < options.owner_thread_count; ++index) {
-    threads.owners.emplace_back(
-        [&load, index](const std::stop_token& stop_token) { load.run_owners(stop_token, index); });
-  }
-  for (uint32_t index = 0; index < options.core_thread_count; ++index) {
-    threads.core.emplace_back([&load, index](const std::stop_token& stop_token) { load.run_core(stop_token, index); });
+  std::vector<std::jthread> threads;
+  const auto start_threads = [&](uint32_t count, auto run_thread) {
+    for (uint32_t index = 0; index < count; ++index) {
+      threads.emplace_back(
+          [&load, run_thread, index](const std::stop_token& token) { (load.*run_thread)(token, index); });
+    }
+  };
+  start_threads(options.owner_thread_count, &GatewayLoad::run_owners);
+  start_threads(options.core_thread_count, &GatewayLoad::run_core);
+  if (options.flood == FloodKind::subscriber || options.flood == FloodKind::unassigned) {
+    start_threads(options.flood_thread_count, &GatewayLoad::run_flood);
   }
   fmt::print(stderr, "gateway process: {}\n", deployment.get_process_id(get_gateway_host(0)));
   std::this_thread::sleep_for(warmup_duration);
   if (!load.is_claimed()) throw std::runtime_error("the gateway has not accepted every claim");
-  const Sample first = take_sample(deployment, load, threads);
+  take_delay(load.down);
+  take_delay(load.up);
+  const Sample first = take_sample(deployment, load);
   std::this_thread::sleep_for(duration);
-  print_result(first, take_sample(deployment, load, threads));
+  print_result(first, take_sample(deployment, load), load);
+  print_drop_counters(deployment);
 }
 
 int run_program(int argument_count, char** arguments) {
-  DeploymentOptions deployment{.servers = {.count = 1, .max_bundles = 1, .gateway_count = 2}};
+  DeploymentOptions deployment{
+      .servers = {.count = 1, .max_bundles = 1, .fabric_mtu = 1500, .gateway_count = 2, .shard_count = 32},
+      .core_port = CorePortKind::ip};
   GatewayLoadOptions options;
   int duration_s = 5;
+  const std::map<std::string, CorePortKind> ports{
+      {"ip", CorePortKind::ip}, {"tun", CorePortKind::tun}, {"geneve", CorePortKind::geneve}};
+  const std::map<std::string, FloodKind> floods{{"none", FloodKind::none},
+                                                {"subscriber", FloodKind::subscriber},
+                                                {"unassigned", FloodKind::unassigned},
+                                                {"upstream", FloodKind::upstream}};
   CLI::App application("Measures one gateway under the busy-hour packet mix, without servers and sites.");
+  application.add_option("--port", deployment.core_port, "The core port; ip by default")
+      ->transform(CLI::CheckedTransformer(ports));
+  application.add_option("--flood", options.flood, "Add a flood of 64-byte packets")
+      ->transform(CLI::CheckedTransformer(floods));
   application.option_defaults()->always_capture_default();
+  application.add_option("--threads", deployment.servers.gateway_thread_count, "Of the gateway")
+      ->check(CLI::Range(1, 16));
   application.add_option("--down-gbps", options.down_gbps, "The offered rate")->check(CLI::PositiveNumber);
   application.add_option("--up-ratio", options.up_packets_per_down_packet, "Upstream packets per downstream packet");
-  application.add_option("--bundles", options.bundle_count)->check(CLI::Range(1000, 1'000'000));
+  application.add_option("--bundles", options.bundle_count)->check(CLI::Range(1000, 400'000));
   application.add_option("--trunks", options.trunk_count)->check(CLI::Range(1, 1000));
   application.add_option("--core-threads", options.core_thread_count)->check(CLI::Range(1, 64));
   application.add_option("--owner-threads", options.owner_thread_count)->check(CLI::Range(1, 64));
+  application.add_option("--flood-pps", options.flood_packet_rate)->check(CLI::PositiveNumber);
+  application.add_option("--flood-threads", options.flood_thread_count)->check(CLI::Range(1, 64));
   application.add_option("--fabric-mtu", deployment.servers.fabric_mtu);
   application.add_option("--seconds", duration_s)->check(CLI::PositiveNumber);
-  application.add_flag_callback(
-      "--tun", [&] { deployment.core_port = options.core_port = CorePortKind::tun; }, "Use a TUN port, not Geneve");
   CLI11_PARSE(application, argument_count, arguments);
   run_benchmark(deployment, options, duration_s * 1s);
   return 0;

@@ -45,6 +45,9 @@ struct PacketDropped {
   uint32_t packet_id = 0;
 };
 
+// A plain IP packet reaches the core with neither an epoch nor a sequence number.
+inline constexpr Epoch unknown_epoch{UINT32_MAX};
+
 // A packet reached the core (up) or the site (down).
 struct PacketDelivered {
   Direction direction{};

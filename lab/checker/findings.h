@@ -26,7 +26,7 @@ STACKBOND_NAMED_ENUM(StallClass, owner_faulted, channel_affected, unaffected, ga
 // The others are the sums of the gateways' counters.
 STACKBOND_NAMED_ENUM(TrafficCounter, offered_bytes, delivered_bytes, measured_bytes, measured_packets, offered_packets,
                      delivered_packets, lost_packets, unconfirmed_packets, queue_dropped_packets, pending_packets,
-                     offered_interactive_packets, delivered_interactive_packets);
+                     offered_interactive_packets, delivered_interactive_packets, packets_without_epoch);
 
 // connected       Sites with a session at the end.
 // refused         Sites without one, whose latest answer was a refusal.

@@ -68,11 +68,14 @@ std::optional<MissingPacket> PacketMatcher::match_delivery(const PacketDelivered
 }
 
 std::optional<MissingPacket> UpstreamCheck::handle_delivery(const PacketDelivered& event, const CheckContext& context) {
-  if (event.epoch < highest_epoch_) {
+  if (event.epoch == unknown_epoch) {
+    ++context.findings.traffic.up[TrafficCounter::packets_without_epoch];
+  } else if (event.epoch < highest_epoch_) {
     context.report_violation(ViolationKind::epoch_order, 1, "the core received epoch {} after epoch {}",
                              to_underlying(event.epoch), to_underlying(highest_epoch_));
+  } else {
+    highest_epoch_ = event.epoch;
   }
-  highest_epoch_ = std::max(highest_epoch_, event.epoch);
   const std::optional<MissingPacket> packet = matcher_.match_delivery(event, context);
   if (packet) check_position(event, *packet, context);
   return packet;
@@ -80,7 +83,8 @@ std::optional<MissingPacket> UpstreamCheck::handle_delivery(const PacketDelivere
 
 void UpstreamCheck::check_position(const PacketDelivered& event, const MissingPacket& packet,
                                    const CheckContext& context) {
-  if (packet.session_index == MissingPacket::no_session || packet.sequence != event.sequence) {
+  if (packet.session_index == MissingPacket::no_session ||
+      (event.epoch != unknown_epoch && packet.sequence != event.sequence)) {
     context.report_violation(ViolationKind::sequence_order, 1,
                              "up packet {} reached the core as sequence {}, which the agent did not give it",
                              event.packet.id, event.sequence);

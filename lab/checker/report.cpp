@@ -168,6 +168,10 @@ Report make_report(const RunPlan& plan, const Findings& findings, const Deployme
       {"invalid_reasons", Report::array()},
       {"failures", Report::array()}};
   report["sites"].update(convert_counters(findings.sites));
+  if (findings.traffic.up[TrafficCounter::packets_without_epoch] > 0 &&
+      findings.violations[ViolationKind::epoch_order] == 0) {
+    report["violations"]["epoch_order"] = nullptr;
+  }
   if (measurements.peak_server_memory_bytes)
     report["peak_server_memory_bytes"] = *measurements.peak_server_memory_bytes;
   add_details(findings, report);
@@ -186,6 +190,10 @@ std::string format_summary(const Report& report) {
   }
   text += "\n";
   for (const auto& [kind, count] : report.at("violations").items()) {
+    if (count.is_null()) {
+      text += fmt::format("{:<25} not judged upstream: plain IP packets carry no epoch\n", kind);
+      continue;
+    }
     text += fmt::format("{:<25} {}\n", kind, count == 0 ? "ok" : fmt::format("VIOLATED {} times", count.dump()));
     for (const Report& example : report.at("violation_examples").value(kind, Report::array())) {
       text += fmt::format("    {}\n", example.get<std::string>());
@@ -200,7 +208,7 @@ std::string format_summary(const Report& report) {
 int get_exit_status(const Report& report) {
   if (!report.at("invalid_reasons").empty()) return 2;
   const bool has_violation =
-      std::ranges::any_of(report.at("violations"), [](const Report& count) { return count != 0; });
+      std::ranges::any_of(report.at("violations"), [](const Report& count) { return !count.is_null() && count != 0; });
   return has_violation || !report.at("failures").empty() ? 1 : 0;
 }
 

@@ -54,6 +54,16 @@ std::string format_optional_server_keys(const ServerSettings& settings, size_t s
   return text;
 }
 
+std::string format_core_port_keys(const DeploymentOptions& options, size_t gateway_index) {
+  if (options.core_port == CorePortKind::ip)
+    return fmt::format("kind = \"ip\"\nrouters = [\"{}\"]\n", core_host.get_address().to_string());
+  if (options.core_port == CorePortKind::tun) return fmt::format("kind = \"tun\"\ndevice = \"{}\"\n", core_device_name);
+  const DatagramPath path = get_geneve_path(options, gateway_index);
+  const std::string device = options.listed_hosts ? options.listed_hosts->core_device : "";
+  return fmt::format("kind = \"geneve\"\nlocal_address = \"{}\"\nremote_address = \"{}\"\n{}", path.local.to_string(),
+                     path.remote.to_string(), device.empty() ? "" : fmt::format("device = \"{}\"\n", device));
+}
+
 }  // namespace
 
 IpAddress get_host_address(const DeploymentOptions& options, FabricHost host) {
@@ -84,9 +94,8 @@ DatagramPath get_geneve_path(const DeploymentOptions& options, size_t gateway_in
   if (!options.listed_hosts) return {get_gateway_geneve_address(gateway_index), get_core_geneve_address(gateway_index)};
   // The ports differ, so that a gateway and its core can share a host.
   const ListedHosts& hosts = *options.listed_hosts;
-  // Gateways on two addresses of one device need a port each for their deadline filters.
-  const auto port = static_cast<uint16_t>(geneve_port + (hosts.core_device.empty() ? 0 : 2 + gateway_index));
-  return {{hosts.gateways.at(gateway_index), port}, {hosts.cores[gateway_index % hosts.cores.size()], geneve_port + 1}};
+  return {{hosts.gateways.at(gateway_index), geneve_port},
+          {hosts.cores[gateway_index % hosts.cores.size()], geneve_port + 1}};
 }
 
 std::vector<std::string> list_ledger_endpoints(const DeploymentOptions& options) {
@@ -149,18 +158,12 @@ fabric_mtu = {}
 }
 
 std::string format_gateway_config(const DeploymentOptions& options, size_t gateway_index) {
-  const std::string core_device = options.listed_hosts ? options.listed_hosts->core_device : "eth0";
-  const std::string core_port =
-      options.core_port == CorePortKind::tun
-          ? fmt::format("kind = \"tun\"\ndevice = \"{}\"\n", core_device_name)
-          : fmt::format("kind = \"geneve\"\nlocal_address = \"{}\"\nremote_address = \"{}\"\n{}",
-                        get_geneve_path(options, gateway_index).local.to_string(),
-                        get_geneve_path(options, gateway_index).remote.to_string(),
-                        core_device.empty() ? "" : fmt::format("device = \"{}\"\n", core_device));
+  const FabricHost host = get_gateway_host(gateway_index);
   return fmt::format(
-      "{}trunk_address = \"{}\"\n{}\n[core_port]\n{}", format_common_keys(get_gateway_host(gateway_index)),
-      get_management_address(options, get_gateway_host(gateway_index)).to_string(),
-      format_monitoring_table(options, get_gateway_host(gateway_index)) + format_ledger_table(options), core_port);
+      "{}host = \"{}\"\nthreads = {}\ntrunk_address = \"{}\"\n{}{}{}\n[core_port]\n{}", format_common_keys(host),
+      host.get_name(), options.servers.gateway_thread_count, get_management_address(options, host).to_string(),
+      options.listed_hosts ? "" : "announce_device = \"sbannounce0\"\n", format_monitoring_table(options, host),
+      format_ledger_table(options), format_core_port_keys(options, gateway_index));
 }
 
 std::string format_ctl_config(const DeploymentOptions& options, const std::string& network_namespace) {

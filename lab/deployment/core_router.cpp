@@ -1,67 +1,175 @@
 #include "lab/deployment/core_router.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
-#include "lab/deployment/configuration.h"
-#include "ledger/etcd/etcd_store.h"
-#include "ledger/keys.h"
+#include "net/route_announcer.h"
+#include "net/udp_sender.h"
+#include "wire/geneve.h"
 
 namespace stackbond::lab {
 namespace {
 
-constexpr Duration stop_check_interval = 50ms;
+constexpr Duration idle_interval = 50ms;
+constexpr Duration active_interval = 4ms;
+constexpr Duration reread_duration = 100ms;
+// Several hundred milliseconds of traffic, so that a thread that is late loses nothing.
+constexpr int geneve_buffer_size = 256 << 20;
+// The second byte after Geneve's base header is odd in the position option, and 0 in a probe, which has no option.
+constexpr size_t probe_selector_offset = geneve_base_header_size - 2;
+static_assert((geneve_position_option >> 8) % 2 == 1);
+
+// A router has processors of its own. Without CAP_SYS_NICE this has no effect.
+void raise_thread_priority() { setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), -15); }
 
 }  // namespace
 
-CoreRouter::CoreRouter(StackGroup& group) : CoreRouter(group.get_options(), &group.get_fabric()) {}
+CoreRouter::Peer::Peer(const NetworkNamespace& host) : tables(host, "eth0") {
+  host.run_inside([&] { monitor.emplace(InterfaceMonitor::Scope::with_routes); });
+}
 
-CoreRouter::CoreRouter(const DeploymentOptions& options, Fabric* fabric)
-    : options_(options), fabric_(fabric), holder_indexes_(options.get_gateway_count()) {
-  for (size_t index = 0; index < holder_indexes_.size(); ++index) holder_indexes_[index] = index;
+CoreRouter::CoreRouter(const DeploymentOptions& options, Fabric& fabric) : options_(options), fabric_(fabric) {
+  for (size_t index = 0; index < options.get_gateway_count(); ++index) {
+    Peer& peer = peers_.emplace_back(fabric.get_namespace(get_gateway_host(index)));
+    if (options.core_port != CorePortKind::geneve) continue;
+    const UdpOptions socket_options{.local_address = get_core_geneve_address(index),
+                                    .is_fragmentation_allowed = true,
+                                    .buffer_size = geneve_buffer_size};
+    fabric.get_namespace(core_host).run_inside(
+        [&] { peer.sockets = open_steered_sockets(socket_options, 2, probe_selector_offset); });
+  }
+  // With the other ports, the kernel of the core's namespace forwards the probes.
+  if (options.core_port == CorePortKind::geneve) {
+    probe_thread_ = std::jthread([this](const std::stop_token& stop_token) { return_probes(stop_token); });
+  }
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      try {
-        if (fabric_ == nullptr) {
-          watch_shards(stop_token);
-        } else {
-          fabric_->get_namespace(management_host).run_inside([&] { watch_shards(stop_token); });
-        }
-      } catch (const std::runtime_error& error) {
-        spdlog::warn("the core's router reads the shards again: {}", error.what());
-        std::this_thread::sleep_for(stop_check_interval);
-      }
+    try {
+      run_router(stop_token);
+    } catch (const std::runtime_error& error) {
+      const std::scoped_lock lock(mutex_);
+      failure_ = fmt::format("the core's router has failed: {}", error.what());
     }
   });
 }
 
-std::vector<ShardChange> CoreRouter::get_changes() const {
+void CoreRouter::apply_fault_effects(const FaultEffects& effects) {
   const std::scoped_lock lock(mutex_);
-  return changes_;
+  effects_ = effects;
+  fault_notifier_.notify();
 }
 
-void CoreRouter::watch_shards(const std::stop_token& stop_token) {
-  EtcdStore store({.endpoints = list_ledger_endpoints(options_)});
-  store.start_watch(std::string(shard_prefix), [this](const WatchUpdate& update) {
-    for (const KeyValue& entry : update.entries) apply_record(entry);
+std::optional<std::string> CoreRouter::find_failure() const {
+  const std::scoped_lock lock(mutex_);
+  return failure_;
+}
+
+void CoreRouter::return_probes(const std::stop_token& stop_token) const {
+  raise_thread_priority();
+  EventLoop loop;
+  UdpReceiver receiver;
+  UdpSender sender(peers_.front().sockets.front());
+  for (const Peer& peer : peers_) {
+    loop.add_descriptor(peer.sockets.front().get_descriptor(), [&] {
+      const auto table = routes_.get_table();
+      for (const ReceivedDatagram& received : receiver.receive_batch(peer.sockets.front())) {
+        const auto datagram = parse_geneve_datagram(received.payload);
+        if (const auto index = datagram ? table->find_gateway(datagram->packet) : std::nullopt) {
+          sender.send_datagram({.remote = get_gateway_geneve_address(*index)}, received.payload);
+        }
+      }
+      sender.flush();
+    });
+  }
+  while (!stop_token.stop_requested()) loop.run_once(read_monotonic_clock() + idle_interval);
+}
+
+void CoreRouter::run_router(const std::stop_token& stop_token) {
+  raise_thread_priority();
+  EventLoop loop;
+  FaultEffects effects;
+  loop.add_descriptor(fault_notifier_.get_descriptor(), [&] {
+    fault_notifier_.reset();
+    const std::scoped_lock lock(mutex_);
+    effects = effects_;
+    for (Peer& peer : peers_) peer.read_deadline = read_monotonic_clock() + bfd_timeout + reread_duration;
   });
-  while (!store.run_until([&] { return stop_token.stop_requested(); }, stop_check_interval)) {
+  for (Peer& peer : peers_) {
+    loop.add_descriptor(peer.monitor->get_descriptor(), [&peer] {
+      peer.monitor->discard_notifications();
+      peer.read_deadline = std::max(peer.read_deadline, read_monotonic_clock() + reread_duration);
+    });
+  }
+  for (Duration interval = idle_interval; !stop_token.stop_requested();) {
+    loop.run_once(read_monotonic_clock() + interval);
+    const TimePoint now = read_monotonic_clock();
+    interval = idle_interval;
+    for (size_t index = 0; index < peers_.size(); ++index) {
+      if (peers_[index].read_deadline == distant_past) continue;
+      if (now >= peers_[index].read_deadline) peers_[index].read_deadline = distant_past;
+      update_announcements(index, effects, now);
+      interval = active_interval;
+    }
+    if (interval == active_interval) install_routes(effects);
   }
 }
 
-void CoreRouter::apply_record(const KeyValue& entry) {
-  const size_t gateway_count = holder_indexes_.size();
-  const size_t shard_index = size_t{parse_key_id(entry.key).value_or(0)} - 1;
-  ledger::ShardRecord record;
-  if (shard_index >= gateway_count || !record.ParseFromString(entry.value)) return;
-  const size_t holder_index = size_t{record.holder_id()} - 1;
-  if (holder_index >= gateway_count) return;
-  if (holder_index != holder_indexes_[shard_index]) {
-    if (fabric_ != nullptr) fabric_->route_shard(shard_index, holder_index);
-    holder_indexes_[shard_index] = holder_index;
-    spdlog::info("the core routes shard {} to gateway-{}", shard_index + 1, holder_index);
+void CoreRouter::update_announcements(size_t index, const FaultEffects& effects, TimePoint now) {
+  Peer& peer = peers_[index];
+  const FabricHost host = get_gateway_host(index);
+  const bool has_link =
+      !effects.blocked_pairs.contains({core_host, host}) && !effects.blocked_pairs.contains({host, core_host});
+  peer.link_loss_time = has_link ? no_deadline : std::min(peer.link_loss_time, now);
+  if (effects.unannounced_gateway_indexes.contains(index) || peer.link_loss_time <= now - bfd_timeout) {
+    peer.announcements.clear();
+  } else if (has_link) {
+    peer.announcements.clear();
+    for (const auto& [table_id, prefix] : peer.tables.list_routes()) {
+      if (table_id != RouteAnnouncer::routing_table_id && table_id != RouteAnnouncer::routing_table_id + 1) continue;
+      uint8_t& best_table_id = peer.announcements.try_emplace({prefix.address, prefix.length}, table_id).first->second;
+      best_table_id = std::min(best_table_id, table_id);
+    }
   }
-  const std::scoped_lock lock(mutex_);
-  changes_.push_back({read_monotonic_clock(), static_cast<GatewayId>(shard_index + 1), std::move(record)});
+}
+
+GatewayRouteMap CoreRouter::select_routes() const {
+  GatewayRouteMap routes;
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    for (const auto& [prefix, table_id] : peers_[index].announcements) {
+      size_t& best_index = routes.try_emplace(prefix, index).first->second;
+      const uint8_t best_table_id = peers_[best_index].announcements.at(prefix);
+      // Among equal routes, BGP keeps the current one.
+      const auto current = selected_routes_.find(prefix);
+      const bool is_current = current != selected_routes_.end() && current->second == index;
+      if (table_id < best_table_id || (table_id == best_table_id && is_current)) best_index = index;
+    }
+  }
+  // A prefix without any route keeps its last, so that the checker can expect every packet at a gateway's host.
+  const RoutingTable announced(routes);
+  for (const auto& [prefix, index] : selected_routes_) {
+    if (!announced.find_gateway(prefix.first)) routes.emplace(prefix, index);
+  }
+  return routes;
+}
+
+void CoreRouter::install_routes(const FaultEffects& effects) {
+  const GatewayRouteMap routes = select_routes();
+  std::set<size_t> unreachable_indexes;
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    if (effects.blocked_pairs.contains({core_host, get_gateway_host(index)})) unreachable_indexes.insert(index);
+  }
+  if (routes == selected_routes_ && unreachable_indexes == unreachable_indexes_) return;
+  unreachable_indexes_ = unreachable_indexes;
+  routes_.set_table(RoutingTable(routes, unreachable_indexes));
+  GatewayRouteMap previous_routes = std::exchange(selected_routes_, routes);
+  for (const auto& [key, index] : routes) {
+    const auto previous = previous_routes.extract(key);
+    if (previous && previous.mapped() == index) continue;
+    const IpPrefix prefix{key.first, key.second};
+    spdlog::debug("the core routes {} to gateway-{}", prefix.to_string(), index);
+    if (options_.core_port != CorePortKind::geneve) fabric_.set_core_route(prefix, index);
+  }
+  if (options_.core_port == CorePortKind::geneve) return;
+  for (const auto& [key, index] : previous_routes) fabric_.set_core_route({key.first, key.second}, std::nullopt);
 }
 
 }  // namespace stackbond::lab

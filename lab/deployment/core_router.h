@@ -1,46 +1,68 @@
 #pragma once
 
-#include <atomic>
-#include <mutex>
+#include <deque>
 #include <thread>
-#include <vector>
 
-#include "lab/deployment/stack_group.h"
+#include "lab/deployment/fabric.h"
+#include "lab/deployment/routing_table.h"
+#include "net/event_loop.h"
+#include "net/udp_receiver.h"
 
 namespace stackbond::lab {
 
-struct ShardChange {
-  // When the core began to follow the record.
-  TimePoint time;
-  GatewayId shard_id{};
-  ledger::ShardRecord record;
-};
-
-// Routes each shard to the gateway that the ledger names, as a core router does with the gateways' announcements.
-// Thread-safe.
+// The core's router. It learns what each gateway announces from that host's kernel tables, as BIRD does, notices a lost
+// link or host as BFD does, and returns the gateways' path probes. Thread-safe.
 class CoreRouter {
  public:
-  // Also changes the routes of the group's fabric.
-  explicit CoreRouter(StackGroup& group);
-  // For a deployment on listed hosts. `options` must outlive the router.
-  explicit CoreRouter(const DeploymentOptions& options) : CoreRouter(options, nullptr) {}
+  // What `stackbondctl init` configures for a gateway.
+  static constexpr Duration bfd_timeout = 200ms;
 
-  // Lock-free.
-  [[nodiscard]] size_t get_holder_index(size_t shard_index) const { return holder_indexes_.at(shard_index); }
-  [[nodiscard]] std::vector<ShardChange> get_changes() const;
+  // `options` and `fabric` must outlive the router.
+  CoreRouter(const DeploymentOptions& options, Fabric& fabric);
+
+  void apply_fault_effects(const FaultEffects& effects);
+
+  [[nodiscard]] const SharedRoutingTable& get_routes() const { return routes_; }
+  // With Geneve: the socket that receives the gateway's upstream packets, and can send to every gateway.
+  [[nodiscard]] const UdpSocket& get_geneve_socket(size_t gateway_index) const {
+    return peers_.at(gateway_index).sockets.at(1);
+  }
+  [[nodiscard]] std::optional<std::string> find_failure() const;
 
  private:
-  CoreRouter(const DeploymentOptions& options, Fabric* fabric);
+  struct Peer {
+    explicit Peer(const NetworkNamespace& host);
 
-  void watch_shards(const std::stop_token& stop_token);
-  void apply_record(const KeyValue& entry);
+    std::optional<InterfaceMonitor> monitor;
+    RouteSocket tables;
+    // With Geneve: for probes, and for all other datagrams.
+    std::vector<UdpSocket> sockets;
+    // The kernel table of each prefix, as the session last reported it. The lower table is preferred.
+    std::map<PrefixKey, uint8_t> announcements;
+    // The kernel reports a device's end before it removes the routes, so the tables are read repeatedly until then.
+    TimePoint read_deadline = distant_past;
+    // When BFD's packets stopped, or no_deadline.
+    TimePoint link_loss_time = no_deadline;
+  };
+
+  void run_router(const std::stop_token& stop_token);
+  void return_probes(const std::stop_token& stop_token) const;
+  void update_announcements(size_t index, const FaultEffects& effects, TimePoint now);
+  [[nodiscard]] GatewayRouteMap select_routes() const;
+  void install_routes(const FaultEffects& effects);
 
   const DeploymentOptions& options_;
-  // Null on listed hosts.
-  Fabric* fabric_;
-  std::vector<std::atomic<size_t>> holder_indexes_;
+  Fabric& fabric_;
+  std::deque<Peer> peers_;
+  // Only the thread uses these two.
+  GatewayRouteMap selected_routes_;
+  std::set<size_t> unreachable_indexes_;
+  SharedRoutingTable routes_;
+  Notifier fault_notifier_;
   mutable std::mutex mutex_;
-  std::vector<ShardChange> changes_;
+  FaultEffects effects_;
+  std::optional<std::string> failure_;
+  std::jthread probe_thread_;
   std::jthread thread_;
 };
 

@@ -27,7 +27,7 @@ struct Deployment::State {
   explicit State(DeploymentOptions options) : group(std::move(options)) {}
 
   StackGroup group;
-  CoreRouter core_router{group};
+  ShardWatcher shards{group.get_options(), &group.get_fabric()};
   FaultInjector injector{group};
   MaintenanceRunner maintenance{group};
   RotationMonitor rotation{group, injector};
@@ -65,11 +65,9 @@ std::optional<size_t> Deployment::find_entry_server(const SocketAddress& source,
   return state_->group.get_fabric().find_entry_server(source, published_address);
 }
 
-size_t Deployment::get_holder_index(size_t shard_index) const {
-  return state_->core_router.get_holder_index(shard_index);
-}
+const CoreRouter& Deployment::get_core_router() const { return state_->group.get_core_router(); }
 
-std::vector<ShardChange> Deployment::get_shard_changes() const { return state_->core_router.get_changes(); }
+std::vector<ShardChange> Deployment::get_shard_changes() const { return state_->shards.get_changes(); }
 
 bool Deployment::is_server_unreachable(size_t server_index) const {
   return state_->rotation.is_server_unreachable(server_index);
@@ -133,6 +131,8 @@ std::vector<SocketAddress> Deployment::get_published_addresses() const {
   for (size_t index = 0; index < addresses.size(); ++index) addresses[index] = get_published_address(index);
   return addresses;
 }
+
+const DeploymentOptions& Deployment::get_options() const { return state_->group.get_options(); }
 
 size_t Deployment::get_gateway_count() const { return state_->group.get_options().get_gateway_count(); }
 

@@ -20,6 +20,7 @@
 #include "lab/deployment/deployment_options.h"
 #include "lab/deployment/fault_effects.h"
 #include "lab/deployment/network_namespace.h"
+#include "lab/deployment/shard_watcher.h"
 #include "wire/management.pb.h"
 
 namespace stackbond::lab {
@@ -58,8 +59,7 @@ class Deployment {
   // server is in rotation. One netlink request. Requires has_local_channel_addresses.
   [[nodiscard]] std::optional<size_t> find_entry_server(const SocketAddress& source,
                                                         const SocketAddress& published_address) const;
-  // Returns the index of the gateway to which the core sends the shard of gateway `shard_index`. Lock-free.
-  [[nodiscard]] size_t get_holder_index(size_t shard_index) const;
+  [[nodiscard]] const CoreRouter& get_core_router() const;
   [[nodiscard]] std::vector<ShardChange> get_shard_changes() const;
   // True while a fault drops or holds datagrams between the sites and that server in either direction. Lock-free.
   [[nodiscard]] bool is_server_unreachable(size_t server_index) const;
@@ -86,6 +86,7 @@ class Deployment {
   [[nodiscard]] const Key& get_group_public_key() const;
   // One address with ECMP; one per server with DNS.
   [[nodiscard]] std::vector<SocketAddress> get_published_addresses() const;
+  [[nodiscard]] const DeploymentOptions& get_options() const;
   [[nodiscard]] size_t get_gateway_count() const;
   [[nodiscard]] const std::filesystem::path& get_directory() const;
   [[nodiscard]] const NetworkNamespace& get_namespace(FabricHost host) const;

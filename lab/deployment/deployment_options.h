@@ -8,8 +8,6 @@
 
 namespace stackbond::lab {
 
-enum class CorePortKind { geneve, tun };
-
 // The addresses of a deployment on existing hosts, which replace those of address_plan.h.
 struct ListedHosts {
   std::vector<IpAddress> ledger_members;
@@ -17,7 +15,7 @@ struct ListedHosts {
   std::vector<IpAddress> gateways;
   // One for each gateway, or one for all.
   std::vector<IpAddress> cores;
-  // The interface by which each gateway reaches the core. Empty: no gateway takes over from a failed one.
+  // The interface by which each gateway reaches the core. Empty: that of its route.
   std::string core_device;
 };
 
@@ -27,7 +25,8 @@ struct DeploymentOptions {
   size_t default_gateway_count = min_default_gateway_count;
   CorePortKind core_port = CorePortKind::geneve;
   // True: channel_prefix is local in the sites' namespace, so a socket there can send from any of its addresses with
-  // IP_PKTINFO. False: that namespace forwards, and the caller routes channel_prefix to a device.
+  // IP_PKTINFO, and a CorePacketReceiver gets the packets for the core. False: that namespace forwards, the caller
+  // routes channel_prefix to a device, and the core's kernel answers.
   bool has_local_channel_addresses = true;
   // Receives keys, configuration files and logs. Empty: a file system in memory that ends with this process.
   std::filesystem::path directory;

@@ -12,9 +12,6 @@ constexpr MacAddress discard_mac_address{2, 0xff, 0, 0, 0, 0};
 // The only next hop while no server is in rotation, because a group cannot be empty.
 constexpr FabricHost discard_host{FabricHost::Role::management, 1};
 
-constexpr const char* all_ipv4_pools = "100.64.0.0/10";
-constexpr const char* all_ipv6_pools = "2001:db8::/35";
-
 // Server I is next hop I + 1.
 constexpr uint32_t discard_next_hop_id = 1000;
 constexpr uint32_t next_hop_group_id = 1001;
@@ -24,6 +21,7 @@ constexpr std::chrono::seconds bucket_idle_timeout{600};
 
 std::string format_ipv4(FabricHost host) { return host.get_address().to_string(); }
 std::string format_ipv6(FabricHost host) { return fmt::format("fd00::{}:{}", static_cast<int>(host.role), host.index); }
+IpAddress get_ipv6_address(FabricHost host) { return IpAddress::parse(format_ipv6(host)).value_or(IpAddress{}); }
 
 }  // namespace
 
@@ -37,6 +35,7 @@ Fabric::Fabric(const DeploymentOptions& options) : options_(options) {
   configure_servers();
   configure_sites();
   configure_core();
+  core_routes_.emplace(get_namespace(core_host), "eth0");
 }
 
 void Fabric::create_links(const std::vector<FabricHost>& hosts) {
@@ -54,9 +53,9 @@ void Fabric::create_links(const std::vector<FabricHost>& hosts) {
     get_namespace(host).set_sysctl("ipv4/udp_early_demux", "0");
     get_namespace(host).run_ip_commands(
         {fmt::format("address add {}/16 dev eth0", format_ipv4(host)), "link set eth0 up"});
-    RouteSocket& socket = route_sockets_.try_emplace(host, get_namespace(host), "eth0").first->second;
+    route_sockets_.try_emplace(host, get_namespace(host), "eth0");
     for (const FabricHost peer : hosts) {
-      if (peer != host) socket.set_neighbour(peer.get_address(), get_mac_address(peer));
+      if (peer != host) set_neighbour(host, peer, get_mac_address(peer));
     }
   }
   route_sockets_.at(sites_host).set_neighbour(discard_host.get_address(), discard_mac_address);
@@ -99,19 +98,21 @@ void Fabric::configure_sites() const {
 void Fabric::configure_core() const {
   const NetworkNamespace& core = get_namespace(core_host);
   core.configure_bulk_tcp();
+  core.set_sysctl("ipv4/ip_forward", "1");
+  core.set_sysctl("ipv6/conf/all/forwarding", "1");
   // The route to the channels serves traffic that bypasses stackbond, for comparisons.
-  core.run_ip_commands({fmt::format("address add {}/32 dev lo", core_ipv4_address),
+  core.run_ip_commands({options_.has_local_channel_addresses
+                            ? fmt::format("route add blackhole {}", core_ipv4_prefix)
+                            : fmt::format("address add {}/32 dev lo", core_ipv4_address),
                         fmt::format("address add {}/128 dev lo nodad", core_ipv6_address),
                         fmt::format("address add {}/64 dev eth0 nodad", format_ipv6(core_host)),
                         fmt::format("route add {} via {} mtu 1500", channel_prefix, format_ipv4(sites_host))});
   if (options_.core_port != CorePortKind::tun) return;
-  core.set_sysctl("ipv4/ip_forward", "1");
-  core.set_sysctl("ipv6/conf/all/forwarding", "1");
   for (size_t index = 0; index < options_.get_gateway_count(); ++index) configure_tun_gateway(index);
 }
 
-// The TUN device is persistent, so its routes survive a restart of the gateway. They take the packets of every shard
-// that come from the core, and send all others there.
+// The TUN device is persistent, so its routes survive a restart of the gateway. They take what the host
+// forwards from the core, and send all other packets there.
 void Fabric::configure_tun_gateway(size_t gateway_index) const {
   const FabricHost host = get_gateway_host(gateway_index);
   const NetworkNamespace& gateway = get_namespace(host);
@@ -122,33 +123,40 @@ void Fabric::configure_tun_gateway(size_t gateway_index) const {
                            fmt::format("address add {}/64 dev eth0 nodad", format_ipv6(host)),
                            fmt::format("route add 0.0.0.0/0 via {}", format_ipv4(core_host)),
                            fmt::format("route add ::/0 via {}", format_ipv6(core_host)),
-                           fmt::format("route add {} dev {} table 100", all_ipv4_pools, core_device_name),
-                           fmt::format("route add {} dev {} table 100", all_ipv6_pools, core_device_name),
-                           fmt::format("rule add to {} iif eth0 table 100", all_ipv4_pools)});
-  run_checked_command({"ip", "-6", "rule", "add", "to", all_ipv6_pools, "iif", "eth0", "table", "100"}, &gateway);
-  route_shard(gateway_index, gateway_index);
+                           fmt::format("route add 0.0.0.0/0 dev {} table 100", core_device_name),
+                           fmt::format("route add ::/0 dev {} table 100", core_device_name),
+                           "rule add iif eth0 table 100"});
+  run_checked_command({"ip", "-6", "rule", "add", "iif", "eth0", "table", "100"}, &gateway);
 }
 
-void Fabric::route_shard(size_t shard_index, size_t gateway_index) const {
-  if (options_.core_port != CorePortKind::tun) return;
-  const FabricHost host = get_gateway_host(gateway_index);
-  get_namespace(core_host).run_ip_commands(
-      {fmt::format("route replace {} via {} src {} mtu 1500",
-                   get_ipv4_pool(shard_index, options_.get_gateway_count()).to_string(), format_ipv4(host),
-                   core_ipv4_address),
-       fmt::format("route replace {} via {} src {} mtu 1500", get_ipv6_pool(shard_index).to_string(), format_ipv6(host),
-                   core_ipv6_address)});
+void Fabric::set_core_route(const IpPrefix& prefix, std::optional<size_t> gateway_index) {
+  if (!gateway_index) return core_routes_->remove_route(prefix);
+  const FabricHost host = get_gateway_host(*gateway_index);
+  const bool is_ipv4 = prefix.address.is_ipv4();
+  core_routes_->set_route(prefix, is_ipv4 ? host.get_address() : get_ipv6_address(host),
+                          options_.has_local_channel_addresses
+                              ? std::nullopt
+                              : IpAddress::parse(is_ipv4 ? core_ipv4_address : core_ipv6_address));
+}
+
+// Only the core and the gateways exchange IPv6 packets.
+void Fabric::set_neighbour(FabricHost host, FabricHost peer, const MacAddress& mac_address) {
+  RouteSocket& socket = route_sockets_.at(host);
+  socket.set_neighbour(peer.get_address(), mac_address);
+  if (std::minmax(host.role, peer.role) == std::minmax(FabricHost::Role::gateway, FabricHost::Role::core)) {
+    socket.set_neighbour(get_ipv6_address(peer), mac_address);
+  }
 }
 
 void Fabric::set_blocked_pairs(const HostPairs& pairs) {
   const std::scoped_lock lock(mutex_);
   for (const auto& [sender, receiver] : pairs) {
     if (blocked_pairs_.erase({sender, receiver}) == 0) {
-      route_sockets_.at(sender).set_neighbour(receiver.get_address(), discard_mac_address);
+      set_neighbour(sender, receiver, discard_mac_address);
     }
   }
   for (const auto& [sender, receiver] : blocked_pairs_) {
-    route_sockets_.at(sender).set_neighbour(receiver.get_address(), get_mac_address(receiver));
+    set_neighbour(sender, receiver, get_mac_address(receiver));
   }
   blocked_pairs_ = pairs;
 }

@@ -28,8 +28,8 @@ class Fabric {
 
   // Silently drops the packets of exactly these pairs.
   void set_blocked_pairs(const HostPairs& pairs);
-  // Sets the core's routes to the shard's pools. Does nothing with Geneve, where the generator is the core.
-  void route_shard(size_t shard_index, size_t gateway_index) const;
+  // Sets or removes a route of the core's kernel. Only one thread may call it.
+  void set_core_route(const IpPrefix& prefix, std::optional<size_t> gateway_index);
   // Sets the next hops of the published address. `is_in_rotation` has one element per server. Does nothing with DNS.
   void set_rotation(const std::vector<bool>& is_in_rotation) const;
   std::optional<size_t> find_entry_server(const SocketAddress& source, const SocketAddress& published_address);
@@ -40,6 +40,7 @@ class Fabric {
   void configure_servers() const;
   void configure_sites() const;
   void configure_core() const;
+  void set_neighbour(FabricHost host, FabricHost peer, const MacAddress& mac_address);
   void configure_tun_gateway(size_t gateway_index) const;
 
   DeploymentOptions options_;
@@ -47,6 +48,7 @@ class Fabric {
   std::mutex mutex_;
   std::map<FabricHost, RouteSocket> route_sockets_;
   HostPairs blocked_pairs_;
+  std::optional<RouteSocket> core_routes_;
   // A thread takes one for the time of a query, so that queries run in parallel.
   std::vector<RouteQuery> idle_site_queries_;
 };

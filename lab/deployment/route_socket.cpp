@@ -7,11 +7,15 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 
+#include "base/ids.h"
+#include "net/native_address.h"
+#include "net/netlink_request.h"
+
 namespace stackbond::lab {
 namespace {
 
 void put_address(nlmsghdr* message, uint16_t type, const IpAddress& address) {
-  mnl_attr_put_u32(message, type, htonl(address.to_ipv4()));
+  mnl_attr_put(message, type, address.get_bytes().size(), address.get_bytes().data());
 }
 
 }  // namespace
@@ -28,10 +32,59 @@ RouteSocket::RouteSocket(const NetworkNamespace& network_namespace, const char* 
 void RouteSocket::set_neighbour(const IpAddress& address, const MacAddress& mac_address) {
   nlmsghdr* request = start_request(RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE | NLM_F_ACK);
   *static_cast<ndmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ndmsg))) = {
-      .ndm_family = AF_INET, .ndm_ifindex = static_cast<int>(device_index_), .ndm_state = NUD_PERMANENT};
+      .ndm_family = static_cast<uint8_t>(get_address_family(address)),
+      .ndm_ifindex = static_cast<int>(device_index_),
+      .ndm_state = NUD_PERMANENT};
   put_address(request, NDA_DST, address);
   mnl_attr_put(request, NDA_LLADDR, mac_address.size(), mac_address.data());
   exchange_request();
+}
+
+nlmsghdr* RouteSocket::start_route_request(uint16_t type, uint16_t flags, const IpPrefix& prefix) {
+  nlmsghdr* request = start_request(type, flags | NLM_F_ACK);
+  *static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg))) = {
+      .rtm_family = static_cast<uint8_t>(get_address_family(prefix.address)),
+      .rtm_dst_len = prefix.length,
+      .rtm_table = RT_TABLE_MAIN,
+      .rtm_protocol = RTPROT_BGP,
+      .rtm_type = RTN_UNICAST};
+  put_address(request, RTA_DST, prefix.address);
+  return request;
+}
+
+void RouteSocket::set_route(const IpPrefix& prefix, const IpAddress& next_hop, const std::optional<IpAddress>& source) {
+  nlmsghdr* request = start_route_request(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, prefix);
+  put_address(request, RTA_GATEWAY, next_hop);
+  mnl_attr_put_u32(request, RTA_OIF, device_index_);
+  if (source) put_address(request, RTA_PREFSRC, *source);
+  nlattr* metrics = mnl_attr_nest_start(request, RTA_METRICS);
+  mnl_attr_put_u32(request, RTAX_MTU, max_packet_size);
+  mnl_attr_nest_end(request, metrics);
+  exchange_request();
+}
+
+void RouteSocket::remove_route(const IpPrefix& prefix) {
+  start_route_request(RTM_DELROUTE, 0, prefix);
+  exchange_request();
+}
+
+std::vector<std::pair<uint8_t, IpPrefix>> RouteSocket::list_routes() {
+  std::vector<std::pair<uint8_t, IpPrefix>> routes;
+  const auto add_route = [](const nlmsghdr* message, void* output) {
+    const auto& header = get_header<rtmsg>(message);
+    static_cast<decltype(routes)*>(output)->push_back(
+        {header.rtm_table, {IpAddress::from_bytes(find_attribute<rtmsg>(message, RTA_DST)), header.rtm_dst_len}});
+    return MNL_CB_OK;
+  };
+  nlmsghdr* request = start_request(RTM_GETROUTE, NLM_F_DUMP);
+  mnl_nlmsg_put_extra_header(request, sizeof(rtmsg));
+  check_system_call(mnl_socket_sendto(socket_.get(), request, request->nlmsg_len), "send a netlink request");
+  for (int status = MNL_CB_OK; status == MNL_CB_OK;) {
+    const ssize_t size = check_system_call(mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size()),
+                                           "receive a netlink reply");
+    status = check_system_call(mnl_cb_run(buffer_.data(), size, 0, 0, add_route, &routes), "list the routes");
+  }
+  return routes;
 }
 
 void RouteSocket::set_resilient_group(uint32_t group_id, std::span<const uint32_t> next_hop_ids,

@@ -15,13 +15,19 @@ struct nlmsghdr;
 
 namespace stackbond::lab {
 
-// The rtnetlink requests that are too frequent, too urgent or too large for `ip`. IPv4 only. Not thread-safe.
+// The rtnetlink requests that are too frequent, too urgent or too large for `ip`. Not thread-safe.
 class RouteSocket {
  public:
   RouteSocket(const NetworkNamespace& network_namespace, const char* device_name);
 
   // Creates or replaces a permanent neighbour entry on the device.
   void set_neighbour(const IpAddress& address, const MacAddress& mac_address);
+  // Creates or replaces a route through the device, with the MTU of a subscriber's packets. `source` is preferred for
+  // the host's own packets.
+  void set_route(const IpPrefix& prefix, const IpAddress& next_hop, const std::optional<IpAddress>& source);
+  void remove_route(const IpPrefix& prefix);
+  // Returns the table and the destination of every route.
+  std::vector<std::pair<uint8_t, IpPrefix>> list_routes();
   // Creates or replaces a resilient next-hop group with the kernel's maximum of 65,535 buckets. A new member takes over
   // only buckets that have carried no packet for `idle_timeout`.
   void set_resilient_group(uint32_t group_id, std::span<const uint32_t> next_hop_ids,
@@ -29,12 +35,13 @@ class RouteSocket {
 
  private:
   nlmsghdr* start_request(uint16_t type, uint16_t flags);
+  nlmsghdr* start_route_request(uint16_t type, uint16_t flags, const IpPrefix& prefix);
   // Sends the request in `buffer_` and returns the one reply. Throws std::system_error if it is an error.
   const nlmsghdr* exchange_request();
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
   unsigned device_index_ = 0;
-  alignas(8) std::array<char, 4096> buffer_{};
+  alignas(8) std::array<char, 32768> buffer_{};
 };
 
 }  // namespace stackbond::lab

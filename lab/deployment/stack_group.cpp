@@ -114,6 +114,7 @@ void StackGroup::wait_until_ready(const std::string& name, const std::function<b
 
 void StackGroup::apply_fault_effects(const FaultEffects& effects) {
   fabric_.set_blocked_pairs(effects.blocked_pairs);
+  core_router_.apply_fault_effects(effects);
   for (auto& [host, service] : daemons_) {
     const bool is_server = host.role == FabricHost::Role::server;
     service.set_run_state((is_server ? effects.server_states : effects.gateway_states).at(host.index));
@@ -198,6 +199,7 @@ std::vector<std::string> StackGroup::list_process_failures() const {
   };
   for (const Service& member : ledger_members_) add_failure(member);
   for (const auto& [host, service] : daemons_) add_failure(service);
+  if (auto failure = core_router_.find_failure()) failures.push_back(std::move(*failure));
   return failures;
 }
 

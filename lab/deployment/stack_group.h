@@ -7,7 +7,7 @@
 
 #include "crypto/keys.h"
 #include "ctl/ledger_client.h"
-#include "lab/deployment/fabric.h"
+#include "lab/deployment/core_router.h"
 #include "lab/deployment/service.h"
 #include "wire/management.pb.h"
 
@@ -39,6 +39,7 @@ class StackGroup {
   [[nodiscard]] const DeploymentOptions& get_options() const { return options_; }
   [[nodiscard]] const Key& get_public_key() const { return identity_.public_key; }
   [[nodiscard]] Fabric& get_fabric() { return fabric_; }
+  [[nodiscard]] const CoreRouter& get_core_router() const { return core_router_; }
 
  private:
   void write_shared_files();
@@ -53,6 +54,7 @@ class StackGroup {
   Key group_key_;
   KeyPair identity_;
   Fabric fabric_;
+  CoreRouter core_router_{options_, fabric_};
   std::deque<Service> ledger_members_;
   std::map<FabricHost, Service> daemons_;
   // Only apply_fault_effects() uses it.

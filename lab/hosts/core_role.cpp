@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "lab/deployment/configuration.h"
-#include "lab/deployment/core_router.h"
+#include "lab/deployment/shard_watcher.h"
 #include "lab/hosts/core_link.h"
 #include "lab/hosts/roles.h"
 #include "lab/hosts/run_follower.h"
@@ -27,7 +27,7 @@ class Core {
                            [this](StreamId id) { readers_.erase(id); }}),
         site_streams_(run.get_addresses(HostRole::sites).size()),
         statistics_(run.deployment.get_gateway_count()) {
-    if (has_several_gateways()) router_.emplace(run.deployment);
+    if (has_several_gateways()) shards_.emplace(run.deployment, nullptr);
     transport_.start_listening({path_.remote.address, core_link_port}, 2 * site_streams_.size());
     loop_.add_reader(socket_.get_descriptor(), [this] { return read_socket(); });
   }
@@ -90,9 +90,9 @@ class Core {
   }
 
   void send_packet(const GeneveDatagram& datagram) {
-    const size_t home_index = run_.get_home_gateway_index(datagram.packet);
-    if (home_index >= statistics_.size()) return;
-    const size_t index = router_ ? router_->get_holder_index(home_index) : home_index;
+    const size_t index = shards_ ? shards_->get_routes().get_table()->find_gateway(datagram.packet).value_or(SIZE_MAX)
+                                 : run_.options.id.index;
+    if (index >= statistics_.size()) return;
     if (!parse_path_probe(datagram.packet)) ++statistics_[index].sent_packet_count;
     const SocketAddress gateway_address = get_geneve_path(run_.deployment, index).local;
     write_geneve_datagram(datagram, sender_.append_datagram({.remote = gateway_address}, get_geneve_size(datagram)));
@@ -111,7 +111,7 @@ class Core {
   std::vector<StreamId> site_streams_;
   std::vector<CoreStatistics> statistics_;
   // Set if this core serves several gateways.
-  std::optional<CoreRouter> router_;
+  std::optional<ShardWatcher> shards_;
 };
 
 }  // namespace

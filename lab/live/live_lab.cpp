@@ -27,6 +27,13 @@ Scenario reduce_scenario(const Scenario& original) {
   return reduced;
 }
 
+CorePortKind choose_live_core_port(const ServerSettings& settings) {
+  if (settings.core_port == CorePortKind::geneve) {
+    throw std::invalid_argument("up needs servers.core_port = \"ip\" or \"tun\": its core is a plain Linux router");
+  }
+  return settings.core_port.value_or(CorePortKind::ip);
+}
+
 Json describe_hosts(const Deployment& deployment, FabricHost::Role role, size_t count) {
   Json hosts = Json::array();
   for (FabricHost host{role}; host.index < count; ++host.index) {
@@ -52,7 +59,7 @@ LiveLab::LiveLab(const Scenario& scenario, const std::filesystem::path& director
     : scenario_(reduce_scenario(scenario)),
       plans_(plan_sites(scenario_)),
       deployment_({.servers = scenario.servers,
-                   .core_port = CorePortKind::tun,
+                   .core_port = choose_live_core_port(scenario.servers),
                    .has_local_channel_addresses = false,
                    .directory = directory,
                    .namespace_prefix = namespace_prefix}) {

@@ -5,19 +5,21 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "net/event_loop.h"
+#include "wire/geneve.h"
 
 namespace stackbond::lab {
 
-// Carries Geneve datagrams from the threads that read the core's sockets to the thread that runs their sites.
+// Carries upstream packets, as Geneve datagrams, from the threads that read the core's sockets to the thread that runs
+// their sites.
 class CoreInbox {
  public:
-  static void append_to_batch(ByteView datagram, TimePoint receive_time, Bytes& batch) {
-    const size_t size = record_header_size + datagram.size();
+  static void append_to_batch(const GeneveDatagram& datagram, TimePoint receive_time, Bytes& batch) {
+    const size_t size = record_header_size + get_geneve_size(datagram);
     batch.resize(batch.size() + size);
     ByteWriter writer(MutableByteView(batch).last(size));
     writer.write(receive_time.time_since_epoch().count());
-    writer.write(static_cast<uint16_t>(datagram.size()));
-    writer.write_bytes(datagram);
+    writer.write(static_cast<uint16_t>(size - record_header_size));
+    write_geneve_datagram(datagram, writer.reserve(size - record_header_size));
   }
 
   // Thread-safe. Empties `batch`.

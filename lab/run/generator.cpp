@@ -12,7 +12,7 @@ namespace {
 // Sites and gateways have machines of their own in a real deployment. Here a generator thread that waits for a CPU
 // falls behind, and a gateway overflows its core port; both invalidate the run. Without CAP_SYS_NICE this has no
 // effect.
-void raise_priority(pid_t process_id) { setpriority(PRIO_PROCESS, static_cast<id_t>(process_id), -10); }
+void raise_priority(pid_t thread_id) { setpriority(PRIO_PROCESS, static_cast<id_t>(thread_id), -10); }
 
 std::vector<Subscriber> provision_sites(const RunPlan& plan, Deployment& deployment) {
   std::vector<Key> public_keys;
@@ -25,19 +25,21 @@ std::vector<Subscriber> provision_sites(const RunPlan& plan, Deployment& deploym
 
 Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizing& sizing,
                      const std::function<EventSink&()>& add_sink)
-    : environment_{plan,
-                   deployment,
-                   sizing,
-                   provision_sites(plan, deployment),
-                   open_core_sockets(deployment),
-                   std::deque<CoreInbox>(sizing.thread_count)} {
+    : environment_{
+          plan, deployment, sizing, provision_sites(plan, deployment), {}, std::deque<CoreInbox>(sizing.thread_count)} {
+  for (size_t index = 0; index < environment_.subscribers.size(); ++index) {
+    environment_.bundle_ids_by_address[environment_.subscribers[index].record.ipv4_address()] = get_bundle_id(index);
+  }
   for (size_t index = 0; index < sizing.thread_count; ++index) shards_.emplace_back(environment_, index, add_sink());
 }
 
 TimePoint Generator::start() {
   const auto sites_per_thread = static_cast<int64_t>(environment_.plan.sites.size() / shards_.size());
-  for (size_t index = 0; index < environment_.core_sockets.size(); ++index) {
-    raise_priority(environment_.deployment.get_process_id(get_gateway_host(index)));
+  for (size_t index = 0; index < environment_.deployment.get_gateway_count(); ++index) {
+    const pid_t process_id = environment_.deployment.get_process_id(get_gateway_host(index));
+    for (const auto& task : std::filesystem::directory_iterator("/proc/" + std::to_string(process_id) + "/task")) {
+      raise_priority(std::stoi(task.path().filename()));
+    }
   }
   const auto prepared = std::make_shared<std::latch>(std::ssize(shards_));
   std::promise<TimePoint> start_promise;
@@ -72,6 +74,12 @@ size_t Generator::get_connected_count() const {
   return count;
 }
 
+double Generator::get_interrupt_seconds() const {
+  double seconds = 0;
+  for (const Shard& shard : shards_) seconds += shard.get_interrupt_seconds();
+  return seconds;
+}
+
 Duration Generator::take_recent_lag() {
   Duration lag{};
   for (Shard& shard : shards_) lag = std::max(lag, shard.take_recent_lag());
@@ -80,15 +88,19 @@ Duration Generator::take_recent_lag() {
 
 void Generator::add_to_report(std::span<const std::optional<uint64_t>> received_counts, Report& report) const {
   std::vector<ShardStatistics> shards;
-  std::vector<CoreStatistics> cores;
-  for (const UdpSocket& socket : environment_.core_sockets) {
-    cores.push_back({.dropped_datagram_count = socket.get_receive_drop_count()});
+  const Deployment& deployment = environment_.deployment;
+  std::vector<CoreStatistics> cores(deployment.get_gateway_count());
+  for (size_t index = 0; deployment.get_options().core_port == CorePortKind::geneve && index < cores.size(); ++index) {
+    cores[index].dropped_datagram_count =
+        deployment.get_core_router().get_geneve_socket(index).get_receive_drop_count();
   }
   for (const Shard& shard : shards_) {
     shards.push_back(shard.get_statistics());
+    const std::vector<CoreStatistics> statistics = shard.get_core_statistics();
     for (size_t index = 0; index < cores.size(); ++index) {
-      cores[index].sent_packet_count += shard.get_core_statistics()[index].sent_packet_count;
-      cores[index].malformed_datagram_count += shard.get_core_statistics()[index].malformed_datagram_count;
+      cores[index].sent_packet_count += statistics[index].sent_packet_count;
+      cores[index].dropped_datagram_count += statistics[index].dropped_datagram_count;
+      cores[index].malformed_datagram_count += statistics[index].malformed_datagram_count;
     }
   }
   add_generator_figures(shards, cores, received_counts, report);

@@ -24,6 +24,8 @@ class Generator {
   void stop();
 
   [[nodiscard]] size_t get_connected_count() const;
+  // Returns the sum of CoreSender::get_interrupt_seconds().
+  [[nodiscard]] double get_interrupt_seconds() const;
   // Returns the highest lag of any thread since the previous call.
   Duration take_recent_lag();
 

@@ -57,7 +57,7 @@ void add_generator_figures(std::span<const ShardStatistics> shards, std::span<co
   uint64_t malformed_count = 0;
   for (size_t index = 0; index < cores.size(); ++index) {
     if (const uint64_t count = cores[index].dropped_datagram_count; count > 0) {
-      reasons.push_back(fmt::format("the core's socket dropped {} datagrams from gateway-{}", count, index));
+      reasons.push_back(fmt::format("a socket of the core dropped {} upstream datagrams", count));
     }
     const uint64_t sent_count = cores[index].sent_packet_count;
     if (const uint64_t received_count = received_counts[index].value_or(sent_count); received_count < sent_count) {
@@ -68,7 +68,7 @@ void add_generator_figures(std::span<const ShardStatistics> shards, std::span<co
   }
   if (malformed_count > 0) {
     report["failures"].push_back(
-        fmt::format("the core received {} datagrams without the position of a bundle", malformed_count));
+        fmt::format("the core received {} datagrams that belong to no bundle", malformed_count));
   }
 }
 

@@ -56,6 +56,8 @@ struct CpuUse {
   CpuSeconds processes;
   // Of the deployment's CPU set, if it has one.
   double busy_seconds = 0;
+  // The gateways' receive interrupts, which run on the generator's threads.
+  double interrupt_seconds = 0;
 };
 
 // Waits for the end of the drain, and returns the CPU time between the warm-up and the end of the traffic.
@@ -65,15 +67,29 @@ CpuUse wait_for_drain(const RunPlan& plan, const Deployment& deployment, const C
   progress.wait_until(plan.scenario.warmup);
   const CpuSeconds before = deployment.get_cpu_seconds();
   const double busy_before = read_busy_seconds(deployment_cpus);
+  const double interrupts_before = generator.get_interrupt_seconds();
   progress.wait_until(plan.scenario.duration);
+  const double interrupts_after = generator.get_interrupt_seconds();
   const CpuSeconds after = deployment.get_cpu_seconds();
   const double busy_after = read_busy_seconds(deployment_cpus);
   progress.wait_until(plan.scenario.duration + drain_duration);
   return {{after.servers - before.servers, after.gateways - before.gateways, after.ledger - before.ledger},
-          busy_after - busy_before};
+          busy_after - busy_before,
+          interrupts_after - interrupts_before};
+}
+
+// Geneve shows the checker more, so a run uses it unless the fabric would fragment it.
+CorePortKind choose_core_port(const ServerSettings& settings) {
+  if (settings.core_port == CorePortKind::tun) {
+    throw std::invalid_argument(
+        "run needs servers.core_port = \"ip\" or \"geneve\": a TUN gateway's host changes the packets' TTL");
+  }
+  constexpr size_t min_geneve_mtu = max_packet_size + geneve_position_header_size + ipv4_and_udp_header_size;
+  return settings.core_port.value_or(settings.fabric_mtu < min_geneve_mtu ? CorePortKind::ip : CorePortKind::geneve);
 }
 
 Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* history) {
+  const CorePortKind core_port = choose_core_port(plan.scenario.servers);
   const CpuList cpus = list_usable_cpus();
   RunSizing sizing = choose_sizing(plan, cpus.size());
   sizing.thread_count = std::min(options.thread_count.value_or(sizing.thread_count), plan.sites.size());
@@ -93,6 +109,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   spdlog::info("starting {} servers for {} sites", plan.scenario.servers.count, plan.sites.size());
   Deployment deployment({.servers = servers,
                          .default_gateway_count = std::max(sizing.gateway_count, min_default_gateway_count),
+                         .core_port = core_port,
                          .directory = options.state_directory});
   Generator generator(plan, deployment, sizing, add_sink);
   spdlog::info("running with workers={}, gateways={} and generator threads={}", sizing.worker_count,
@@ -102,7 +119,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   DatagramFlood flood(plan.scenario, deployment, start_time);
   Observer observer(plan, deployment, start_time, add_sink());
 
-  const auto [cpu_seconds, busy_seconds] =
+  const auto [cpu_seconds, busy_seconds, interrupt_seconds] =
       wait_for_drain(plan, deployment, sizing.cpu_sets.deployment, generator, start_time);
   observer.read_gateways();
   std::this_thread::sleep_for(stop_delay);
@@ -111,10 +128,13 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   observer.record_observations();
 
   DeploymentMeasurements measurements = observer.get_measurements();
-  measurements.cpu_seconds = std::max(cpu_seconds.get_total(), options.isolates_cpus ? busy_seconds : 0);
+  measurements.cpu_seconds =
+      std::max(cpu_seconds.get_total(), options.isolates_cpus ? busy_seconds : 0) + interrupt_seconds;
   Report report = make_report(plan, checker.finish(), measurements);
   report["cpu_seconds"] = {
       {"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
+  report["core_port"] = get_name(core_port);
+  if (core_port != CorePortKind::geneve) report["cpu_seconds"]["gateway_interrupts"] = interrupt_seconds;
   if (options.isolates_cpus) report["cpu_seconds"]["cpu_set"] = busy_seconds;
   observer.add_to_report(report);
   flood.add_to_report(report);

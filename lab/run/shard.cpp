@@ -1,8 +1,7 @@
 #include "lab/run/shard.h"
 
 #include "base/prefetch.h"
-#include "wire/geneve.h"
-#include "wire/path_probe.h"
+#include "lab/workload/packets.h"
 
 namespace stackbond::lab {
 namespace {
@@ -32,16 +31,6 @@ bool can_shards_move(const Scenario& scenario) {
 
 }  // namespace
 
-std::vector<UdpSocket> open_core_sockets(const Deployment& deployment) {
-  std::vector<UdpSocket> sockets;
-  for (size_t index = 0; index < deployment.get_gateway_count(); ++index) {
-    sockets.push_back(
-        open_socket_inside(deployment.get_namespace(core_host),
-                           {.local_address = get_core_geneve_address(index), .is_fragmentation_allowed = true}));
-  }
-  return sockets;
-}
-
 Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
     : WorkloadLoop(environment.plan,
                    {.group_public_key = environment.deployment.get_group_public_key(),
@@ -58,24 +47,27 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
            .has_per_datagram_address = true})),
       frame_socket_(open_frame_socket(environment.deployment.get_namespace(sites_host))),
       site_sender_(site_socket_, {.frame_socket = frame_socket_.get()}),
-      inbox_batches_(environment.sizing.thread_count) {
+      core_sender_(environment.deployment),
+      inbox_batches_(environment.sizing.thread_count),
+      core_statistics_(environment.deployment.get_gateway_count()) {
   const size_t thread_count = environment.sizing.thread_count;
   get_loop().add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
   get_loop().add_descriptor(environment.inboxes[index].get_descriptor(), [this] { read_inbox(); });
-  if (can_shards_move(environment.plan.scenario)) previous_gateway_receiver_.emplace();
-  for (const UdpSocket& socket : environment.core_sockets) {
-    holder_indexes_.push_back(core_senders_.size());
-    if ((previous_gateway_receiver_ ? 0 : core_senders_.size() % thread_count) == index) {
-      get_loop().add_descriptor(socket.get_descriptor(),
-                                [this, gateway_index = core_senders_.size()] { read_core_socket(gateway_index); });
-    }
-    core_senders_.emplace_back(
-        socket, UdpSenderOptions{environment.plan.scenario.servers.fabric_mtu - ipv4_and_udp_header_size});
+  if (environment.deployment.get_options().core_port != CorePortKind::geneve) {
+    get_loop().add_descriptor(core_receiver_.emplace(environment.deployment).get_descriptor(),
+                              [this] { read_core_packets(); });
+  } else if (can_shards_move(environment.plan.scenario)) {
+    previous_gateway_receiver_.emplace();
+    source_indexes_.resize(environment.plan.sites.size());
   }
-  core_statistics_.resize(core_senders_.size());
-  source_indexes_ = holder_indexes_;
-  for (const Subscriber& subscriber : environment.subscribers) {
-    gateway_indexes_.push_back(static_cast<uint8_t>(subscriber.record.gateway_id() - 1));
+  for (size_t gateway_index = 0; !core_receiver_ && gateway_index < core_statistics_.size(); ++gateway_index) {
+    if ((previous_gateway_receiver_ ? 0 : gateway_index % thread_count) != index) continue;
+    get_loop().add_descriptor(
+        environment.deployment.get_core_router().get_geneve_socket(gateway_index).get_descriptor(),
+        [this, gateway_index] {
+          read_core_datagrams(gateway_index, receiver_);
+          post_inbox_batches();
+        });
   }
   for (size_t site_index = index; site_index < environment.plan.sites.size(); site_index += thread_count) {
     add_tcp_site(site_index,
@@ -84,11 +76,7 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
 }
 
 void Shard::flush_output() {
-  for (UdpSender& sender : core_senders_) sender.flush();
-  // The routes change only between two flushes, so that a previous gateway receives its packets first.
-  for (size_t index = 0; index < holder_indexes_.size(); ++index) {
-    holder_indexes_[index] = environment_.deployment.get_holder_index(index);
-  }
+  core_sender_.flush();
   site_sender_.flush();
 }
 
@@ -106,15 +94,10 @@ void Shard::read_site_socket() {
 // Empties the socket, so that a backlog in it shows as lag of the timers.
 void Shard::read_core_datagrams(size_t gateway_index, UdpReceiver& receiver) {
   const bool follows_moves = previous_gateway_receiver_ && &receiver == &receiver_;
-  receiver.receive_batches(environment_.core_sockets[gateway_index], SIZE_MAX, [&](auto datagrams, TimePoint now) {
+  const UdpSocket& socket = environment_.deployment.get_core_router().get_geneve_socket(gateway_index);
+  receiver.receive_batches(socket, SIZE_MAX, [&](auto datagrams, TimePoint now) {
     for (const ReceivedDatagram& datagram : datagrams) {
       const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram.payload);
-      if (geneve && !geneve->position && parse_path_probe(geneve->packet)) {
-        if (const auto index = find_pool_index(geneve->packet, holder_indexes_.size())) {
-          send_to_gateway(holder_indexes_[*index], geneve->packet);
-        }
-        continue;
-      }
       const size_t site_index =
           geneve && geneve->position ? size_t{to_underlying(geneve->position->bundle_id)} - 1 : SIZE_MAX;
       if (site_index >= environment_.plan.sites.size()) {
@@ -122,17 +105,36 @@ void Shard::read_core_datagrams(size_t gateway_index, UdpReceiver& receiver) {
         continue;
       }
       // What the shard's previous gateway sent has arrived earlier, but may still wait in its socket.
-      if (follows_moves && source_indexes_[gateway_indexes_[site_index]] != gateway_index) {
-        read_core_datagrams(std::exchange(source_indexes_[gateway_indexes_[site_index]], gateway_index),
-                            *previous_gateway_receiver_);
+      if (follows_moves) {
+        const auto previous_index = std::exchange(source_indexes_[site_index], static_cast<uint8_t>(gateway_index));
+        if (previous_index && *previous_index != gateway_index)
+          read_core_datagrams(*previous_index, *previous_gateway_receiver_);
       }
-      CoreInbox::append_to_batch(datagram.payload, now, inbox_batches_[site_index % inbox_batches_.size()]);
+      CoreInbox::append_to_batch(*geneve, now, inbox_batches_[site_index % inbox_batches_.size()]);
     }
   });
 }
 
-void Shard::read_core_socket(size_t gateway_index) {
-  read_core_datagrams(gateway_index, receiver_);
+void Shard::read_core_packets() {
+  for (auto packets = core_receiver_->receive_batch(); !packets.empty(); packets = core_receiver_->receive_batch()) {
+    const TimePoint now = read_monotonic_clock();
+    for (const ByteView packet : packets) {
+      const auto& bundle_ids = environment_.bundle_ids_by_address;
+      const auto entry = packet.size() < min_packet_size
+                             ? bundle_ids.end()
+                             : bundle_ids.find(read_udp_packet_fields(Direction::up, packet).site_address);
+      if (entry == bundle_ids.end()) {
+        ++core_statistics_.front().malformed_datagram_count;
+        continue;
+      }
+      CoreInbox::append_to_batch({GenevePosition{entry->second, unknown_epoch}, packet}, now,
+                                 inbox_batches_[(to_underlying(entry->second) - 1) % inbox_batches_.size()]);
+    }
+  }
+  post_inbox_batches();
+}
+
+void Shard::post_inbox_batches() {
   for (size_t index = 0; index < inbox_batches_.size(); ++index)
     environment_.inboxes[index].post_batch(inbox_batches_[index]);
 }
@@ -152,16 +154,14 @@ void Shard::send_site_datagram(const DatagramPath& path, ByteView datagram) {
   site_sender_.send_datagram(path, datagram);
 }
 
-void Shard::send_core_packet(size_t site_index, ByteView packet) {
-  send_to_gateway(holder_indexes_[gateway_indexes_[site_index]], packet);
-}
+void Shard::send_core_packet(size_t /*site_index*/, ByteView packet) { core_sender_.send_packet(packet); }
 
-void Shard::send_to_gateway(size_t gateway_index, ByteView packet) {
-  if (!parse_path_probe(packet)) ++core_statistics_.at(gateway_index).sent_packet_count;
-  const GeneveDatagram datagram{.packet = packet};
-  write_geneve_datagram(
-      datagram, core_senders_[gateway_index].append_datagram({.remote = get_gateway_geneve_address(gateway_index)},
-                                                             get_geneve_size(datagram)));
+std::vector<CoreStatistics> Shard::get_core_statistics() const {
+  std::vector<CoreStatistics> statistics = core_statistics_;
+  for (size_t index = 0; index < statistics.size(); ++index)
+    statistics[index].sent_packet_count = core_sender_.get_sent_counts()[index];
+  if (core_receiver_) statistics.front().dropped_datagram_count = core_receiver_->take_drop_count();
+  return statistics;
 }
 
 ShardStatistics Shard::get_statistics() const {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "lab/deployment/deployment.h"
+#include "lab/deployment/core_sockets.h"
 #include "lab/run/core_inbox.h"
 #include "lab/run/generator_report.h"
 #include "lab/run/sizing.h"
@@ -19,8 +19,7 @@ struct ShardEnvironment {
   RunSizing sizing;
   // Indexed by site.
   std::vector<Subscriber> subscribers;
-  // Indexed by gateway. Any thread sends; the thread with the gateway's index modulo the thread count receives.
-  std::vector<UdpSocket> core_sockets;
+  absl::flat_hash_map<uint32_t, BundleId> bundle_ids_by_address;
   // Indexed by thread.
   std::deque<CoreInbox> inboxes;
 };
@@ -32,7 +31,9 @@ class Shard final : public WorkloadLoop {
 
   // Call these two after the thread has ended. The second result is indexed by gateway.
   [[nodiscard]] ShardStatistics get_statistics() const;
-  [[nodiscard]] const std::vector<CoreStatistics>& get_core_statistics() const { return core_statistics_; }
+  [[nodiscard]] std::vector<CoreStatistics> get_core_statistics() const;
+  // Thread-safe.
+  [[nodiscard]] double get_interrupt_seconds() const { return core_sender_.get_interrupt_seconds(); }
 
  private:
   void send_site_datagram(const DatagramPath& path, ByteView datagram) override;
@@ -40,9 +41,9 @@ class Shard final : public WorkloadLoop {
   void flush_output() override;
 
   void read_core_datagrams(size_t gateway_index, UdpReceiver& receiver);
-  void send_to_gateway(size_t gateway_index, ByteView packet);
   void read_site_socket();
-  void read_core_socket(size_t gateway_index);
+  void read_core_packets();
+  void post_inbox_batches();
   void read_inbox();
 
   ShardEnvironment& environment_;
@@ -51,14 +52,12 @@ class Shard final : public WorkloadLoop {
   UdpSocket site_socket_;
   std::unique_ptr<FrameSocket> frame_socket_;
   UdpSender site_sender_;
-  // Indexed by gateway.
-  std::deque<UdpSender> core_senders_;
-  // Indexed by site: its home gateway.
-  std::vector<uint8_t> gateway_indexes_;
-  // Indexed by home gateway: where its packets go, and where the latest one came from.
-  std::vector<size_t> holder_indexes_;
-  std::vector<size_t> source_indexes_;
-  // Exists if a fault can move a gateway's bundles. Thread 0 then reads every core socket, to keep the order of
+  CoreSender core_sender_;
+  // Without Geneve.
+  std::optional<CorePacketReceiver> core_receiver_;
+  // Indexed by site: the gateway of its latest Geneve datagram.
+  std::vector<std::optional<uint8_t>> source_indexes_;
+  // Exists if a fault can move a gateway's bundles. Thread 0 then reads every Geneve socket, to keep the order of
   // arrival.
   std::optional<UdpReceiver> previous_gateway_receiver_;
   // Indexed by thread.
@@ -66,8 +65,5 @@ class Shard final : public WorkloadLoop {
   ShardStatistics statistics_;
   std::vector<CoreStatistics> core_statistics_;
 };
-
-// Opens the core's socket for each gateway.
-std::vector<UdpSocket> open_core_sockets(const Deployment& deployment);
 
 }  // namespace stackbond::lab

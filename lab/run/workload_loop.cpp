@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "lab/deployment/core_sockets.h"
+
 namespace stackbond::lab {
 namespace {
 
@@ -18,12 +20,6 @@ constexpr size_t heap_size_per_site = size_t{96} << 10;
 void prefault_heap(size_t size) {
   constexpr size_t block_size = size_t{1} << 20;
   const std::vector<Bytes> blocks(size / block_size, Bytes(block_size, 1));
-}
-
-double read_thread_cpu_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
 
 }  // namespace

@@ -69,6 +69,9 @@ ServerSettings parse_servers(const ConfigValue& table, double scale) {
   servers.max_channels = parse_optional_count(table, "max_channels", 1, max_count);
   servers.max_buffer_mib = parse_optional_count(table, "max_buffer_mib", 1, 1 << 20);
   servers.cpu_count = parse_optional_count(table, "cpus", 1, 1024);
+  if (const auto value = table.find("core_port"))
+    servers.core_port = value->to_choice<CorePortKind>({"ip", "tun", "geneve"});
+  servers.gateway_thread_count = parse_optional_count(table, "gateway_threads", 1, 16).value_or(1);
   servers.worker_count = parse_optional_count(table, "workers", 1, 64);
   servers.fabric_mtu = parse_optional_count(table, "fabric_mtu", 1500, 9000).value_or(servers.fabric_mtu);
   servers.gateway_count = parse_optional_count(table, "gateways", 1, 32);

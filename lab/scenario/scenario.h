@@ -173,6 +173,8 @@ STACKBOND_NAMED_ENUM(Publication, ecmp, dns);
 // The fewest gateways that a command chooses, so that every shard has a standby.
 inline constexpr size_t min_default_gateway_count = 2;
 
+STACKBOND_NAMED_ENUM(CorePortKind, ip, tun, geneve);
+
 struct ServerSettings {
   size_t count = 0;
   size_t max_bundles = 0;
@@ -188,6 +190,9 @@ struct ServerSettings {
   bool is_direct_return_enabled = true;
   Publication publication = Publication::ecmp;
   size_t fabric_mtu = 9000;
+  size_t gateway_thread_count = 1;
+  // Empty: chosen by the command.
+  std::optional<CorePortKind> core_port;
   // Empty: chosen by the command.
   std::optional<size_t> gateway_count;
   // A power of two. Empty: each gateway is the home of one shard.

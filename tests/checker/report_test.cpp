@@ -33,6 +33,22 @@ TEST_F(ReportTest, HasNullForWhatDoesNotApply) {
   EXPECT_EQ(get_exit_status(report), 2);
 }
 
+TEST_F(ReportTest, JudgesPlainIpPacketsByTheAgentsNumbersAndHasNullForTheirEpochs) {
+  send_upstream(3);
+  time_ += 1s;
+  const auto deliver_plain_packet = [&](uint32_t id) {
+    record_event(PacketDelivered{Direction::up, make_packet(id), unknown_epoch});
+  };
+  deliver_plain_packet(0);
+  deliver_plain_packet(2);
+  EXPECT_EQ(check_events({}, {.delivered_count = 2, .lost_count = 1}), Violations{});
+  const Report report = make_report(make_sample_plan(), findings_, {});
+  EXPECT_TRUE(report.at("violations").at("epoch_order").is_null());
+  EXPECT_EQ(get_exit_status(report), 0);
+  deliver_plain_packet(1);
+  EXPECT_EQ(check_events({}, {.delivered_count = 3}), (Violations{{"sequence_order", 1}}));
+}
+
 TEST_F(ReportTest, GivesTheSameVerdictFromAHistoryFile) {
   const TemporaryDirectory directory;
   const std::filesystem::path scenario_path = directory / "scenario.toml";

@@ -49,17 +49,6 @@ class SubscriberTest : public LabTest {
     return run_command({"ip", "netns", "exec", network_namespace, "ping", "-c1", "-W1", address}).exit_status == 0;
   }
 
-  // Routes `prefix` in the core and at the gateways as the site's own address is routed.
-  void route_like_site(const std::string& prefix) const {
-    const json gateways = read_topology().at("gateways");
-    for (const json& gateway : gateways) {
-      run_in_namespace(gateway.at("namespace"), {"ip", "route", "add", prefix, "dev", core_device_name});
-    }
-    const std::string core = get_core_namespace();
-    const json route = json::parse(run_in_namespace(core, {"ip", "-j", "route", "get", get_site_address()})).at(0);
-    run_in_namespace(core, {"ip", "route", "add", prefix, "via", route.at("gateway"), "src", core_ipv4_address});
-  }
-
   [[nodiscard]] std::unique_ptr<Process> start_in_namespace(const std::string& name, std::vector<std::string> arguments,
                                                             const std::string& log_name) const {
     arguments.insert(arguments.begin(), {"ip", "netns", "exec", name});
@@ -108,7 +97,6 @@ TEST_F(SubscriberTest, RoutedPrefixAndNewKeyApplyWithoutANewEpoch) {
   start_lab({});
   const json epoch = show_bundle().at("epoch");
   NumberedStream stream = start_stream(StreamKind::upstream_udp);
-  route_like_site("203.0.113.0/28");
   run_in_namespace(get_site_namespace(), {"ip", "address", "add", "203.0.113.9/32", "dev", "lo"});
   EXPECT_FALSE(can_ping(get_core_namespace(), "203.0.113.9"));
   run_subscriber_command({"set", "site-0", "--routed-prefixes", "203.0.113.0/28"});

@@ -1,3 +1,4 @@
 add_test(NAME run.MixedFaults COMMAND stackbond-lab run ${CMAKE_CURRENT_SOURCE_DIR}/mixed_faults.toml)
 add_test(NAME run.DrainWithoutLedger COMMAND stackbond-lab run ${CMAKE_CURRENT_SOURCE_DIR}/drain_without_ledger.toml)
-set_tests_properties(run.MixedFaults run.DrainWithoutLedger PROPERTIES LABELS end_to_end)
+add_test(NAME run.PlainIpCore COMMAND stackbond-lab run ${CMAKE_CURRENT_SOURCE_DIR}/plain_ip_core.toml)
+set_tests_properties(run.PlainIpCore run.MixedFaults run.DrainWithoutLedger PROPERTIES LABELS end_to_end)

@@ -22,7 +22,7 @@ static const __u64 burst_ns = 20000000;
 // While a ring is nearly full, each bundle gets 1,000 packets per second, so the heaviest lose and sparse flows do not.
 static const __u32 congested_interval_ns = 1000000;
 
-enum { max_record_size = 0xffff, max_segment_size = 0x3fff, max_batch_datagram_count = 128 };
+enum { max_record_size = 0xffff, max_segment_size = 0x3fff, max_batch_datagram_count = 128, group_datagram_count = 16 };
 enum { ecn_not_capable, ecn_capable_1, ecn_capable_0, ecn_congested };
 // `foreign` means an address outside the pools that no bundle has, or a malformed packet.
 enum verdict { verdict_taken, verdict_multicast, verdict_unassigned, verdict_foreign };
@@ -310,6 +310,20 @@ __noinline int steer_datagram(struct __sk_buff* packet, __u32 offset, __u32 size
   return 0;
 }
 
+// The verifier's search for speculative paths would not end in a loop, and one unrolled loop over a whole batch exceeds
+// the 20 KiB that Linux 6.1 allows a socket's filter.
+__noinline int steer_datagram_group(struct __sk_buff* packet, __u64 offset, __u32 segment_size, __u32 outer_ecn) {
+  const __u64 end = packet->len;
+#pragma unroll
+  for (int index = 0; index < group_datagram_count; ++index) {
+    barrier_var(offset);
+    if (offset >= end) break;
+    steer_datagram(packet, offset, end - offset < segment_size ? end - offset : segment_size, 0, outer_ecn);
+    offset += segment_size;
+  }
+  return 0;
+}
+
 // True if the first inner packet fills the datagram. Over a virtual link, a tunnel device sends one for many TCP
 // segments.
 static __always_inline int has_one_inner_packet(struct __sk_buff* packet) {
@@ -339,16 +353,10 @@ int sb_receive_geneve(struct __sk_buff* packet) {
   } else if (segment_size == 0 || has_one_inner_packet(packet)) {
     steer_datagram(packet, sizeof(struct udphdr), size, segment_size, outer_ecn);
   } else {
-    // A batch of datagrams, which may be for different bundles. The verifier's search for speculative paths would not
-    // end in a loop.
-    __u64 offset = 0;
+    // A batch of datagrams, which may be for different bundles.
 #pragma unroll
-    for (int index = 0; index < max_batch_datagram_count; ++index) {
-      const __u32 datagram_size = size - offset < segment_size ? size - offset : segment_size;
-      steer_datagram(packet, sizeof(struct udphdr) + offset, datagram_size, 0, outer_ecn);
-      offset += segment_size;
-      barrier_var(offset);
-      if (offset >= size) break;
+    for (int index = 0; index < max_batch_datagram_count; index += group_datagram_count) {
+      steer_datagram_group(packet, sizeof(struct udphdr) + index * segment_size, segment_size, outer_ecn);
     }
   }
   return 0;

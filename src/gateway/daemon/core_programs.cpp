@@ -63,7 +63,7 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddr
   object_->rodata->first_probe_token = first_probe_token_;
   std::memcpy(object_->rodata->geneve_peer, geneve_peer.get_bytes().data(), geneve_peer.get_bytes().size());
   bpf_map__set_max_entries(object_->maps.threads, static_cast<uint32_t>(thread_count));
-  bpf_map__set_inner_map_fd(object_->maps.rings, dup(rings_.at(0).get()));
+  bpf_map__set_inner_map_fd(object_->maps.rings, rings_.at(0).get());
   // Its verification takes the longest.
   bpf_program__set_autoload(object_->progs.sb_receive_geneve, geneve_peer != IpAddress{});
   libbpf_set_print(log_libbpf_message);

@@ -1,0 +1,148 @@
+#include "lab/deployment/core_sockets.h"
+
+#include <linux/filter.h>
+#include <net/ethernet.h>
+#include <net/if.h>
+
+#include "lab/deployment/fabric.h"
+#include "net/socket_calls.h"
+#include "wire/geneve.h"
+
+namespace stackbond::lab {
+namespace {
+
+// Several hundred milliseconds of traffic, so that a thread that is late loses nothing.
+constexpr int packet_socket_buffer_size = 256 << 20;
+constexpr size_t max_frame_count = 128;
+
+// Returns a socket that receives nothing, and the address of the core's interface.
+std::pair<FileDescriptor, sockaddr_ll> open_core_packet_socket(const Deployment& deployment) {
+  FileDescriptor descriptor;
+  sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETHERTYPE_IP), .sll_halen = ETH_ALEN};
+  deployment.get_namespace(core_host).run_inside([&] {
+    descriptor = FileDescriptor(check_system_call(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                                                  "cannot open a packet socket"));
+    address.sll_ifindex = static_cast<int>(if_nametoindex("eth0"));
+  });
+  set_buffer_sizes(descriptor.get(), packet_socket_buffer_size);
+  return {std::move(descriptor), address};
+}
+
+void attach_socket_program(int descriptor, int level, int option, std::vector<sock_filter> instructions) {
+  const sock_fprog program{static_cast<uint16_t>(instructions.size()), instructions.data()};
+  check_system_call(setsockopt(descriptor, level, option, &program, sizeof program),
+                    "cannot attach a program to a packet socket");
+}
+
+sock_filter load_ip_header_word(int offset) {
+  return {.code = BPF_LD | BPF_W | BPF_ABS, .k = static_cast<uint32_t>(SKF_NET_OFF + offset)};
+}
+
+}  // namespace
+
+double read_thread_cpu_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
+CoreSender::CoreSender(const Deployment& deployment)
+    : routes_(deployment.get_core_router().get_routes()),
+      table_(routes_.get_table()),
+      sent_counts_(deployment.get_gateway_count()) {
+  const DeploymentOptions& options = deployment.get_options();
+  if (options.core_port == CorePortKind::geneve) {
+    while (geneve_senders_.size() < sent_counts_.size()) {
+      geneve_senders_.emplace_back(deployment.get_core_router().get_geneve_socket(geneve_senders_.size()),
+                                   UdpSenderOptions{options.servers.fabric_mtu - ipv4_and_udp_header_size});
+    }
+    return;
+  }
+  auto [descriptor, address] = open_core_packet_socket(deployment);
+  packet_socket_ = std::move(descriptor);
+  for (size_t index = 0; index < sent_counts_.size(); ++index) {
+    std::ranges::copy(get_mac_address(get_gateway_host(index)), address.sll_addr);
+    gateway_addresses_.push_back(address);
+  }
+  // Messages point into these.
+  buffer_.reserve(max_frame_count * max_packet_size);
+  vectors_.reserve(max_frame_count);
+}
+
+void CoreSender::send_packet(ByteView packet) {
+  const std::optional<size_t> index = table_->find_gateway(packet);
+  if (!index || !table_->is_reachable(*index)) return;
+  ++sent_counts_[*index];
+  if (!geneve_senders_.empty()) {
+    const GeneveDatagram datagram{.packet = packet};
+    return write_geneve_datagram(datagram,
+                                 geneve_senders_[*index].append_datagram({.remote = get_gateway_geneve_address(*index)},
+                                                                         get_geneve_size(datagram)));
+  }
+  if (messages_.size() == max_frame_count || buffer_.size() + packet.size() > buffer_.capacity()) send_frames();
+  vectors_.push_back({&*buffer_.insert(buffer_.end(), packet.begin(), packet.end()), packet.size()});
+  messages_.push_back({.msg_hdr = {.msg_name = &gateway_addresses_[*index],
+                                   .msg_namelen = sizeof(sockaddr_ll),
+                                   .msg_iov = &vectors_.back(),
+                                   .msg_iovlen = 1}});
+}
+
+// A packet that the kernel refuses is in sent_counts_ and reaches no gateway, which makes the run invalid.
+void CoreSender::send_frames() {
+  const double start_seconds = read_thread_cpu_seconds();
+  for (size_t index = 0; index < messages_.size();) {
+    index += std::max(sendmmsg(packet_socket_.get(), &messages_[index], messages_.size() - index, 0), 1);
+  }
+  interrupt_seconds_ += read_thread_cpu_seconds() - start_seconds;
+  buffer_.clear();
+  vectors_.clear();
+  messages_.clear();
+}
+
+void CoreSender::flush() {
+  for (UdpSender& sender : geneve_senders_) sender.flush();
+  if (!messages_.empty()) send_frames();
+  table_ = routes_.get_table();
+}
+
+CorePacketReceiver::CorePacketReceiver(const Deployment& deployment) {
+  constexpr int source_offset = 12;
+  constexpr int destination_offset = 16;
+  constexpr int fanout_group_id = 1;
+  auto [descriptor, address] = open_core_packet_socket(deployment);
+  socket_ = std::move(descriptor);
+  const IpPrefix prefix = IpPrefix::parse(core_ipv4_prefix).value_or(IpPrefix{});
+  attach_socket_program(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER,
+                        {load_ip_header_word(destination_offset),
+                         {.code = BPF_ALU | BPF_AND | BPF_K, .k = UINT32_MAX << (32 - prefix.length)},
+                         {.code = BPF_JMP | BPF_JEQ | BPF_K, .jf = 1, .k = prefix.address.to_ipv4()},
+                         {.code = BPF_RET | BPF_K, .k = UINT16_MAX},
+                         {.code = BPF_RET | BPF_K, .k = 0}});
+  check_system_call(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                    "cannot bind a packet socket");
+  set_socket_option(socket_.get(), SOL_PACKET, PACKET_FANOUT, PACKET_FANOUT_CBPF << 16 | fanout_group_id,
+                    "PACKET_FANOUT");
+  attach_socket_program(socket_.get(), SOL_PACKET, PACKET_FANOUT_DATA,
+                        {load_ip_header_word(source_offset), {.code = BPF_RET | BPF_A}});
+  for (size_t index = 0; index < batch_size; ++index) {
+    vectors_[index] = {&buffer_[index * max_packet_size], max_packet_size};
+    messages_[index].msg_hdr = {.msg_iov = &vectors_[index], .msg_iovlen = 1};
+  }
+}
+
+std::span<const ByteView> CorePacketReceiver::receive_batch() {
+  packets_.clear();
+  const int count = recvmmsg(socket_.get(), messages_.data(), messages_.size(), 0, nullptr);
+  for (int index = 0; index < count; ++index)
+    packets_.emplace_back(&buffer_[index * max_packet_size], messages_[index].msg_len);
+  return packets_;
+}
+
+uint64_t CorePacketReceiver::take_drop_count() const {
+  tpacket_stats statistics{};
+  socklen_t size = sizeof statistics;
+  getsockopt(socket_.get(), SOL_PACKET, PACKET_STATISTICS, &statistics, &size);
+  return statistics.tp_drops;
+}
+
+}  // namespace stackbond::lab
