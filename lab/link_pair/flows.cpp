@@ -8,7 +8,8 @@ namespace {
 constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;
 constexpr uint8_t expedited_traffic_class = 46 << 2;
-constexpr size_t stamp_offset = 24;
+// After the UDP ports, or as the last 16 bytes of a TCP header with options.
+size_t get_stamp_offset(uint8_t protocol) { return protocol == tcp_protocol ? 36 : 24; }
 constexpr uint16_t quic_port = 443;
 constexpr size_t quic_packet_size = 1280;
 // About the same for both transports.
@@ -25,10 +26,13 @@ struct Stamp {
 };
 
 Bytes make_packet(size_t size, uint8_t protocol, uint16_t port, Stamp stamp) {
+  const size_t stamp_offset = get_stamp_offset(protocol);
   Bytes packet(size, static_cast<uint8_t>(stamp.index));
   std::fill_n(packet.begin(), stamp_offset, 0);
   packet[0] = 0x45;
   packet[9] = protocol;
+  // The length of the TCP header in words.
+  if (protocol == tcp_protocol) packet[32] = 8 << 4;
   boost::endian::store_big_u16(&packet[20], port);
   std::memcpy(&packet[stamp_offset], &stamp, sizeof stamp);
   // Makes a fragment that lands at a wrong offset change the content.
@@ -48,7 +52,7 @@ Bytes make_segment(size_t size, Transport transport, uint16_t port, Stamp stamp)
 
 Stamp read_stamp(ByteView packet) {
   Stamp stamp;
-  std::memcpy(static_cast<void*>(&stamp), &packet[stamp_offset], sizeof stamp);
+  std::memcpy(static_cast<void*>(&stamp), &packet[get_stamp_offset(packet[9])], sizeof stamp);
   return stamp;
 }
 

@@ -71,7 +71,7 @@ void DataSender::run_maintenance(bool is_peer_silent, TimePoint now) {
   if (outage_end_time_ != distant_past && (has_recovered || now - last_silence_time_ > max_queue_delay))
     queue.drop_older_than(now - max_queue_delay);
   if (queue.has_responsive_load()) {
-    const Schedule schedule = update_schedule(now);
+    const Schedule schedule = update_schedule(now, /*needs_steady_delay=*/true);
     if (!schedule.assignments.empty()) queue.set_delay_floor_limits(get_delay_floor_limits(schedule, scheduling_));
   }
   queue.run_maintenance(now);
@@ -90,15 +90,15 @@ void DataSender::sample_unused_channels(TimePoint now) {
   }
 }
 
-Schedule DataSender::update_schedule(TimePoint now) {
+Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
   boost::container::static_vector<ChannelSnapshot, max_channel_count> snapshots;
   for (const auto& channel : channels_) {
     if (is_usable_or_in_grace(*channel, now)) snapshots.push_back(make_snapshot(*channel, now));
   }
   const FlowQueue& queue = source_.get_queue();
-  Schedule schedule =
-      make_schedule({snapshots.data(), snapshots.size()},
-                    {scheduling_, queue.prefers_steady_channels(), queue.get_bytes_beside_call()}, classes_);
+  Schedule schedule = make_schedule(
+      {snapshots.data(), snapshots.size()},
+      {scheduling_, queue.prefers_steady_channels(), needs_steady_delay, queue.get_bytes_beside_call()}, classes_);
   classes_ = schedule.classes;
   for (const auto& channel : channels_) {
     channel->is_slow = (classes_.slow & get_channel_bit(channel->index)) != 0;
@@ -114,7 +114,7 @@ TimePoint DataSender::send_data(TimePoint now) {
   const bool is_due = has_work && now >= batch_time;
   if (is_due) {
     if (send_on_light_route(now)) return source_.get_release_time();
-    if (const Schedule schedule = update_schedule(now); !schedule.assignments.empty())
+    if (const Schedule schedule = update_schedule(now, needs_steady_delay()); !schedule.assignments.empty())
       return send_by_schedule(schedule, now);
   }
   outage_start_time_ = is_due ? std::min(outage_start_time_, now) : no_deadline;
@@ -134,6 +134,7 @@ bool DataSender::collect_work() {
 }
 
 TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) {
+  const bool has_steady_delay = needs_steady_delay();
   const PacketSource::Context context =
       prepare_queue(get_channel(schedule.assignments.front()).sender, schedule.queue_limits, now);
   for (const Assignment& assignment : schedule.assignments) {
@@ -149,14 +150,15 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
     if (is_waiting) channels_.wake_channel(channel.index);
     deadline = std::min(deadline, channel.sender.set_waiting(is_waiting, now));
   }
-  if (is_queue_drained()) set_light_route(schedule);
+  if (is_queue_drained()) set_light_route(schedule, has_steady_delay);
   return deadline;
 }
 
 bool DataSender::send_on_light_route(TimePoint now) {
   if (!light_route_) return false;
   Channel& channel = *light_route_->channel;
-  if (channel.is_usable() && !channel.is_slow && channel.sender.is_ready(now) && source_.has_head_data() &&
+  if (needs_steady_delay() == light_route_->needs_steady_delay && channel.is_usable() && !channel.is_slow &&
+      channel.sender.is_ready(now) && source_.has_head_data() &&
       channel.sender.get_expected_delay(now) <= light_route_->max_delay &&
       source_.get_queue().prefers_steady_channels() == light_route_->prefers_steady_channels) {
     send_burst(channel, 0, prepare_queue(channel.sender, light_route_->queue_limits, now));
@@ -166,7 +168,7 @@ bool DataSender::send_on_light_route(TimePoint now) {
   return false;
 }
 
-void DataSender::set_light_route(const Schedule& schedule) {
+void DataSender::set_light_route(const Schedule& schedule, bool has_steady_delay) {
   // The recovery of a channel changes the schedule, and a duplicate or a partial packet needs another channel.
   const bool has_other_work = std::ranges::any_of(channels_, [](const auto& channel) {
     return channel->partial || (channel->is_active() && !channel->is_usable());
@@ -177,7 +179,7 @@ void DataSender::set_light_route(const Schedule& schedule) {
   if (schedule.assignments.size() > 1)
     max_delay = std::clamp(schedule.assignments[1].channel.delay, first.channel.delay, max_delay);
   light_route_ = {&get_channel(first), max_delay + light_route_hysteresis, schedule.queue_limits,
-                  source_.get_queue().prefers_steady_channels()};
+                  source_.get_queue().prefers_steady_channels(), has_steady_delay};
 }
 
 PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, const QueueLimits& limits,

@@ -40,7 +40,7 @@ class DataSender {
   void run_maintenance(bool is_peer_silent, TimePoint now);
 
   // Makes a schedule from the channels' current state, and gives them their classes.
-  Schedule update_schedule(TimePoint now);
+  Schedule update_schedule(TimePoint now, bool needs_steady_delay = false);
   [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
   [[nodiscard]] PacketSource& get_source() { return source_; }
   [[nodiscard]] const PacketSource& get_source() const { return source_; }
@@ -54,19 +54,24 @@ class DataSender {
     Duration max_delay{};
     QueueLimits queue_limits;
     bool prefers_steady_channels = false;
+    bool needs_steady_delay = false;
   };
 
   [[nodiscard]] Channel& get_channel(const Assignment& assignment) const {
     return *channels_.find_channel(assignment.channel.index);
   }
   [[nodiscard]] bool is_queue_drained() const { return !source_.has_head_data() && source_.get_queue().empty(); }
+  // A repair takes the fastest channel, because every flow waits for it.
+  [[nodiscard]] bool needs_steady_delay() const {
+    return source_.get_queue().has_timed_packet() && !source_.get_buffer().has_pending();
+  }
   void sample_unused_channels(TimePoint now);
   // Returns whether a channel has begun a packet or may begin one.
   bool collect_work();
   TimePoint send_by_schedule(const Schedule& schedule, TimePoint now);
   // Returns whether that has drained the queue.
   bool send_on_light_route(TimePoint now);
-  void set_light_route(const Schedule& schedule);
+  void set_light_route(const Schedule& schedule, bool has_steady_delay);
   PacketSource::Context prepare_queue(const ChannelSender& fastest, const QueueLimits& limits, TimePoint now);
   bool has_data(const Channel& channel, size_t threshold_bytes);
   void send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context);

@@ -10,19 +10,15 @@ constexpr int32_t quantum = max_packet_size;
 // Bounds the work per packet when there are many flows.
 constexpr size_t max_searched_flow_count = 32;
 constexpr Duration flow_timeout = 1s;
-// Calls and games send at most one packet in this time.
-constexpr Duration min_sparse_gap = 7ms;
 constexpr size_t heavy_share_divisor = 16;
 // A held flow resumes with a burst of this length.
 constexpr Duration release_granularity = 2ms;
 // Multiplies the target while the queue is below QueueLimits::target_bytes.
 constexpr int short_queue_factor = 3;
 constexpr size_t dominance_ratio = 2;
-// A short TCP or QUIC transfer takes a fixed number of round trips, so its first packets are never held back.
-constexpr uint64_t slow_start_packet_count = 1000;
-// A flow that has sent this many packets, one of them this large, is a transfer. Calls and games send smaller ones.
-constexpr uint64_t min_transfer_packet_count = 8;
-constexpr size_t min_transfer_packet_size = 1260;
+// While other flows wait, calls may send this many times as many bytes, and this much at once.
+constexpr int32_t call_weight = 2;
+constexpr int32_t max_call_credit = 4 * quantum;
 
 }  // namespace
 
@@ -44,15 +40,9 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   stored->enqueue_time = now;
   copy_bytes(packet, stored->get_storage());
 
-  if (identity.is_responsive) {
-    if (flow.responsive_packet_count++ == 0) flow.first_responsive_time = now;
-    ++flow.recent_packet_count;
-    flow.recent_bytes += packet.size();
-    if (flow.delay_floor) flow.delay_floor->add_arrival(now - flow.last_enqueue_time, flow.packets.size(), now);
-  }
-  classify_arrival(flow, packet.size(), now);
-  if (identity.is_expedited) expedited_lifetime_ = 2;
-  if (flow.is_sparse && !flow.has_large_packet && !identity.is_responsive) call_lifetime_ = 2;
+  stored->is_timed = identity.is_timed;
+  timed_packet_count_ += identity.is_timed ? 1 : 0;
+  classify_arrival(flow, identity, packet.size(), now);
   if (flow.packets.empty()) ++backlogged_flow_count_;
   flow.packets.push_back(std::move(stored));
   flow.bytes += packet.size();
@@ -62,18 +52,44 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   if (!flow.is_scheduled) {
     flow.is_scheduled = true;
     flow.deficit = quantum;
-    new_flows_.push_back(index);
+    (has_priority(flow) ? call_flows_ : new_flows_).push_back(index);
   }
 }
 
 FlowQueue::Dequeued FlowQueue::dequeue(const QueueLimits& limits, TimePoint now) {
+  if (Dequeued call = call_credit_ > 0 ? dequeue_call(limits, now) : Dequeued(); call.packet) return call;
+  Dequeued dequeued = dequeue_by_deficit(limits, now);
+  if (!dequeued.packet) {
+    // Nothing else waits, so a call takes nobody's share.
+    call_credit_ = max_call_credit;
+    return dequeue_call(limits, now);
+  }
+  call_credit_ = std::min(call_credit_ + call_weight * dequeued.packet->size, max_call_credit);
+  return dequeued;
+}
+
+FlowQueue::Dequeued FlowQueue::dequeue_call(const QueueLimits& limits, TimePoint now) {
+  while (!call_flows_.empty()) {
+    const FlowIndex index = call_flows_.pop_front();
+    Flow& flow = flows_[index];
+    PacketPtr packet = pop_managed_packet(flow, limits, now);
+    flow.is_scheduled = !flow.packets.empty();
+    if (flow.is_scheduled) (has_priority(flow) ? call_flows_ : new_flows_).push_back(index);
+    if (!packet) continue;
+    call_credit_ -= packet->size;
+    return {std::move(packet), flow.is_sparse};
+  }
+  return {};
+}
+
+FlowQueue::Dequeued FlowQueue::dequeue_by_deficit(const QueueLimits& limits, TimePoint now) {
   while (!empty() && !(new_flows_.empty() && old_flows_.empty())) {
     const bool is_new = !new_flows_.empty();
     RingBuffer<FlowIndex>& list = is_new ? new_flows_ : old_flows_;
     Flow& flow = flows_[list.front()];
     if (flow.deficit <= 0) {
       flow.deficit += quantum;
-      old_flows_.push_back(list.pop_front());
+      (has_priority(flow) ? call_flows_ : old_flows_).push_back(list.pop_front());
     } else if (get_release_time(flow, now) > now) {
       hold_flow(list.pop_front(), now);
     } else if (PacketPtr packet = pop_managed_packet(flow, limits, now)) {
@@ -150,13 +166,13 @@ void FlowQueue::run_maintenance(TimePoint now) {
   if (expedited_lifetime_ > 0) --expedited_lifetime_;
   if (call_lifetime_ > 0) --call_lifetime_;
   if (empty()) {
-    for (auto* list : {&new_flows_, &old_flows_}) {
+    for (auto* list : {&call_flows_, &new_flows_, &old_flows_}) {
       while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;
     }
   }
   for (size_t index = 0; index < flows_.size(); ++index) {
     Flow& flow = flows_[index];
-    if (!flow.is_allocated || flow.is_scheduled || now - flow.last_enqueue_time < flow_timeout) continue;
+    if (!flow.is_allocated || flow.is_scheduled || now - flow.profile.get_last_time() < flow_timeout) continue;
     flow_indexes_.erase(flow.key);
     flow = Flow();
     free_flows_.push_back(static_cast<FlowIndex>(index));
@@ -183,16 +199,20 @@ FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
   return entry->second;
 }
 
-void FlowQueue::classify_arrival(Flow& flow, size_t size, TimePoint now) {
-  const Duration gap = std::min(now - flow.last_enqueue_time, initial_mean_gap);
-  flow.last_enqueue_time = now;
-  flow.mean_gap += (gap - flow.mean_gap) / 16;
-  flow.is_sparse = flow.packets.empty() && std::min(gap, flow.mean_gap) >= min_sparse_gap;
-  ++flow.packet_count;
-  flow.has_large_packet = flow.has_large_packet || size >= min_transfer_packet_size;
-  const bool is_transfer = flow.has_large_packet && flow.packet_count > min_transfer_packet_count;
-  is_in_slow_start_ = flow.responsive_packet_count > 0 && flow.responsive_packet_count < slow_start_packet_count;
-  if ((is_transfer || flow.mean_gap < min_sparse_gap) && !is_in_slow_start_) {
+void FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, size_t size, TimePoint now) {
+  FlowProfile& profile = flow.profile;
+  if (identity.is_responsive) {
+    if (!profile.is_responsive()) flow.first_responsive_time = now;
+    ++flow.recent_packet_count;
+    flow.recent_bytes += size;
+    if (flow.delay_floor) flow.delay_floor->add_arrival(now - profile.get_last_time(), flow.packets.size(), now);
+  }
+  profile.add_packet(identity, size, now);
+  flow.is_sparse = flow.packets.empty() && profile.is_sparse();
+  is_in_slow_start_ = profile.is_in_slow_start();
+  if (identity.is_expedited) expedited_lifetime_ = 2;
+  if ((flow.is_sparse && profile.is_call()) || profile.is_tunnel_with_call()) call_lifetime_ = 2;
+  if (profile.is_bulk()) {
     batch_timer_.add_bulk_packet(direct_bytes_, empty(), now);
   } else {
     batch_timer_.add_urgent_packet();
@@ -255,7 +275,7 @@ FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
   if (direct_bytes_ <= get_flow_lead(lead_bytes)) return nullptr;
   for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count, ++search_position_) {
     Flow& flow = flows_[search_position_ % flows_.size()];
-    if (flow.preload_index < flow.packets.size() &&
+    if (flow.preload_index < flow.packets.size() && !flow.profile.is_tunnel_with_call() &&
         flow.direct_bytes - flow.packets.back()->size >= get_flow_lead(lead_bytes)) {
       return &flow;
     }
@@ -264,7 +284,9 @@ FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
 }
 
 PacketPtr FlowQueue::pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now) {
-  const Duration target = bytes_ < limits.target_bytes ? limits.target * short_queue_factor : limits.target;
+  Duration target = bytes_ < limits.target_bytes ? limits.target * short_queue_factor : limits.target;
+  // The call waits behind the rest of its tunnel.
+  if (flow.profile.is_tunnel_with_call()) target = min_queue_target;
   while (!flow.packets.empty()) {
     const Duration sojourn = now - flow.packets.front()->enqueue_time;
     const QueueVerdict verdict = flow.manager.judge_packet(sojourn, flow.bytes, target, now);
@@ -287,6 +309,7 @@ PacketPtr FlowQueue::pop_packet(Flow& flow) {
     --flow.preload_index;
     flow.direct_bytes_before_preload_index -= direct_size;
   }
+  timed_packet_count_ -= packet->is_timed ? 1 : 0;
   flow.bytes -= packet->size;
   flow.direct_bytes -= direct_size;
   bytes_ -= packet->size;

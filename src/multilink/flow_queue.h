@@ -8,6 +8,7 @@
 
 #include "multilink/batch_timer.h"
 #include "multilink/delay_floor.h"
+#include "multilink/flow_profile.h"
 #include "multilink/link_options.h"
 #include "multilink/packet_pool.h"
 #include "multilink/queue_manager.h"
@@ -25,8 +26,8 @@ class FlowQueueListener {
   virtual PayloadStatus get_preload_status(const Packet& packet) = 0;
 };
 
-// The packets that have no sequence number yet. Flows are served by deficit round robin, and a flow that was empty
-// goes first, as in RFC 8290.
+// The packets that have no sequence number yet. Calls go first, up to two thirds of the bytes. The other flows are
+// served by deficit round robin, and one that was empty goes first, as in RFC 8290.
 class FlowQueue {
  public:
   struct Dequeued {
@@ -80,6 +81,8 @@ class FlowQueue {
   [[nodiscard]] bool prefers_steady_channels() const {
     return expedited_lifetime_ > 0 || (call_lifetime_ > 0 && bytes_ > direct_bytes_);
   }
+  // Returns whether a packet with FlowIdentity::is_timed waits.
+  [[nodiscard]] bool has_timed_packet() const { return timed_packet_count_ > 0; }
   // Returns the size of the queued packets while there is a call, and otherwise 0.
   [[nodiscard]] size_t get_bytes_beside_call() const { return call_lifetime_ > 0 ? bytes_ : 0; }
   // Returns the size of the packets that are not preloaded.
@@ -88,39 +91,36 @@ class FlowQueue {
  private:
   using FlowIndex = uint16_t;
 
-  // High enough that a flow counts as dense only after a few dozen packets.
-  static constexpr Duration initial_mean_gap = 100ms;
-
   struct Flow {
     RingBuffer<PacketPtr> packets;
     QueueManager manager;
-    TimePoint last_enqueue_time = distant_past;
-    // The moving average of the time between packets.
-    Duration mean_gap = initial_mean_gap;
+    FlowProfile profile;
     size_t bytes = 0;
     size_t direct_bytes = 0;
     // No packet from this index on is preloaded.
     size_t preload_index = 0;
     size_t direct_bytes_before_preload_index = 0;
-    uint64_t packet_count = 0;
     // Set while the flow is a large part of a high responsive load.
     std::unique_ptr<DelayFloor> delay_floor;
     // These count packets with FlowIdentity::is_responsive. "Recent" is since the last maintenance.
-    uint64_t responsive_packet_count = 0;
     TimePoint first_responsive_time;
     size_t recent_bytes = 0;
     uint32_t recent_packet_count = 0;
     int32_t deficit = 0;
     uint16_t key = 0;
     bool is_allocated = false;
-    bool has_large_packet = false;
-    // The flow is in new_flows_, old_flows_ or held_flows_.
+    // The flow is in call_flows_, new_flows_, old_flows_ or held_flows_.
     bool is_scheduled = false;
     bool is_sparse = false;
   };
 
+  [[nodiscard]] bool has_priority(const Flow& flow) const {
+    return discipline_ == QueueDiscipline::fair && flow.profile.is_call();
+  }
   FlowIndex get_flow_index(uint16_t key);
-  void classify_arrival(Flow& flow, size_t size, TimePoint now);
+  void classify_arrival(Flow& flow, const FlowIdentity& identity, size_t size, TimePoint now);
+  Dequeued dequeue_call(const QueueLimits& limits, TimePoint now);
+  Dequeued dequeue_by_deficit(const QueueLimits& limits, TimePoint now);
   void update_delay_floors(TimePoint now);
   [[nodiscard]] TimePoint get_release_time(const Flow& flow, TimePoint now) const;
   void hold_flow(FlowIndex index, TimePoint now);
@@ -143,6 +143,7 @@ class FlowQueue {
   std::vector<Flow> flows_;
   absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;
   RingBuffer<FlowIndex> free_flows_;
+  RingBuffer<FlowIndex> call_flows_;
   RingBuffer<FlowIndex> new_flows_;
   RingBuffer<FlowIndex> old_flows_;
   RingBuffer<FlowIndex> held_flows_;
@@ -152,6 +153,9 @@ class FlowQueue {
   // Where the searches over flows_ continue.
   size_t search_position_ = 0;
   size_t backlogged_flow_count_ = 0;
+  size_t timed_packet_count_ = 0;
+  // Calls go first while this is positive. They spend it, and the other flows' packets restore it.
+  int32_t call_credit_ = 1;
 
   size_t bytes_ = 0;
   size_t direct_bytes_ = 0;

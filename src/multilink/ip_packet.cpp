@@ -20,6 +20,16 @@ constexpr uint8_t expedited_code_point = 46;
 bool is_ipv4(ByteView packet) { return packet.size() >= ipv4_header_size && packet[0] >> 4 == 4; }
 bool is_ipv6(ByteView packet) { return packet.size() >= ipv6_header_size && packet[0] >> 4 == 6; }
 
+bool is_timed_segment(uint8_t protocol, ByteView segment) {
+  // QUIC hides its frames, and its acknowledgements are shorter than this.
+  constexpr size_t min_quic_data_size = 100;
+  constexpr size_t tcp_header_size = 20;
+  constexpr uint8_t syn_flag = 2;
+  if (protocol != tcp_protocol) return segment.size() >= min_quic_data_size;
+  return segment.size() >= tcp_header_size &&
+         ((segment[13] & syn_flag) != 0 || segment.size() > size_t{4} * (segment[12] >> 4));
+}
+
 FlowIdentity hash_flow(uint8_t traffic_class, ByteView addresses, uint8_t protocol, ByteView transport_header) {
   uint64_t hash = uint64_t{protocol} << 32;
   bool is_responsive = protocol == tcp_protocol;
@@ -30,7 +40,10 @@ FlowIdentity hash_flow(uint8_t traffic_class, ByteView addresses, uint8_t protoc
   }
   for (size_t offset = 0; offset < addresses.size(); offset += 8)
     hash = mix_bits(hash) ^ load_big_u64(&addresses[offset]);
-  return {mix_bits(hash), is_responsive, traffic_class >> 2 == expedited_code_point};
+  return {.hash = mix_bits(hash),
+          .is_responsive = is_responsive,
+          .is_timed = is_responsive && is_timed_segment(protocol, transport_header),
+          .is_expedited = traffic_class >> 2 == expedited_code_point};
 }
 
 }  // namespace

@@ -47,6 +47,8 @@ struct Packet {
   uint16_t capacity = 0;
   // Sender: the packet was given to a slow channel before it had a sequence number.
   bool is_preloaded = false;
+  // Sender: FlowIdentity::is_timed.
+  bool is_timed = false;
   FragmentSet fragments;
 
   [[nodiscard]] MutableByteView get_storage() { return {reinterpret_cast<uint8_t*>(this + 1), capacity}; }

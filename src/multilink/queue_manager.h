@@ -9,6 +9,8 @@ namespace stackbond {
 
 enum class QueueVerdict { send, signal_congestion, drop };
 
+inline constexpr Duration min_queue_target = 25ms;
+
 // What a link's queue may hold without a congestion signal.
 struct QueueLimits {
   // The queueing delay that a bulk flow needs to keep all channels busy.

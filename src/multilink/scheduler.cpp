@@ -1,5 +1,8 @@
 #include "multilink/scheduler.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "multilink/delay_estimator.h"
 #include "multilink/sent_log.h"
 
@@ -27,8 +30,15 @@ constexpr double min_covering_share = 0.2;
 constexpr Duration min_covered_skew = 8ms;
 // A channel is replaceable if the faster ones have this many times its capacity.
 constexpr double replacement_ratio = 4;
+// A channel becomes dominant with the first multiple of the faster ones' capacity, until it has less than the second.
+constexpr double dominance_entry_ratio = 2;
+constexpr double dominance_exit_ratio = 1.5;
+// A channel that has never been full counts with at least this many bytes per second.
+constexpr double presumed_capacity = 2.5e6;
+// Within this skew it is also presumed to be dominant, unless the faster ones have carried `presumed_capacity` times
+// dominance_entry_ratio. A wrong presumption costs one flow this delay, and a missing one most of its throughput.
+constexpr Duration max_presumed_skew = 28ms;
 constexpr Duration lead_margin = 15ms;
-constexpr Duration min_queue_target = 25ms;
 // Added to the queue target while a channel's rate is still rising fast.
 constexpr Duration ramp_allowance = 250ms;
 // A load above this share of the fastest channel's capacity will soon need a second channel.
@@ -51,10 +61,12 @@ Duration get_lead_time(const ChannelSnapshot& channel) {
   return channel.feedback_delay + get_receipt_delay(ReceiptMode::normal) + lead_margin;
 }
 
-// Returns how long `faster` should need for its share of the backlog before `assignment` is used.
-Duration get_threshold_time(const Assignment& assignment, const ChannelSnapshot& faster, Scheduling scheduling) {
+// Returns how long `faster` should need for its share of the backlog before `assignment` is used. No
+// packet is delivered sooner than those on the `first` channel.
+Duration get_threshold_time(const Assignment& assignment, const ChannelSnapshot& faster, const ChannelSnapshot& first,
+                            Scheduling scheduling) {
   const ChannelSnapshot& channel = assignment.channel;
-  const Duration skew = std::max(channel.delay - faster.delay, Duration::zero());
+  const Duration skew = std::max(channel.delay - std::max(faster.delay, first.delay), Duration::zero());
   const Duration policy_time = channel.policy > faster.policy ? metered_backlog_time : 0ms;
   if (!assignment.is_slow)
     return scale_duration(skew, channel.is_in_use ? stop_skew_fraction : start_skew_fraction) + policy_time;
@@ -65,6 +77,10 @@ double get_total_capacity(const Schedule& schedule) {
   double capacity = 0;
   for (const Assignment& assignment : schedule.assignments) capacity += assignment.channel.capacity;
   return capacity;
+}
+
+double get_presumed_capacity(const ChannelSnapshot& channel) {
+  return channel.is_starting ? std::max(channel.capacity, presumed_capacity) : channel.capacity;
 }
 
 // Late binding sends every lost or late payload on the channels that are not slow, and a bulk flow waits for those. If
@@ -96,7 +112,8 @@ void mark_variable_channels(Schedule& schedule, ChannelPolicy primary_policy) {
 
 // A call has the delay of the slowest channel that carries the head of the queue. Late binding on a channel costs the
 // other flows nothing if they wait for longer than its lead time anyway. Two channels keep the head and the receipts,
-// so that one of them can fail. The assignments are in order of delay.
+// so that one of them can fail. A channel that adds little is not worth its delay at any backlog. The assignments are
+// in order of delay.
 void mark_covered_channels(Schedule& schedule, ChannelPolicy primary_policy, size_t backlog_bytes) {
   const double total_capacity = get_total_capacity(schedule);
   const double backlog_seconds = static_cast<double>(backlog_bytes) / total_capacity;
@@ -106,14 +123,40 @@ void mark_covered_channels(Schedule& schedule, ChannelPolicy primary_policy, siz
   for (auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
     if (is_slow || channel.policy != primary_policy) continue;
     const bool was_slow = contains_channel(schedule.classes.slow, channel);
-    is_slow = head_count >= 2 && head_capacity > min_covering_share * total_capacity &&
-              channel.delay - head_delay > (was_slow ? 0ms : min_covered_skew) &&
-              backlog_seconds > (was_slow ? cover_exit_share : cover_entry_share) * to_seconds(get_lead_time(channel));
+    const bool is_covered =
+        head_count >= 2 && head_capacity > min_covering_share * total_capacity &&
+        backlog_seconds > (was_slow ? cover_exit_share : cover_entry_share) * to_seconds(get_lead_time(channel));
+    const bool adds_little = head_capacity > replacement_ratio * get_presumed_capacity(channel);
+    is_slow = (is_covered || adds_little) && channel.delay - head_delay > (was_slow ? 0ms : min_covered_skew);
     if (is_slow) continue;
     head_capacity += channel.capacity;
     head_delay = channel.delay;
     ++head_count;
   }
+}
+
+// TCP and QUIC size their windows by the lowest round trip that they have seen, and take a higher one for a queue. If
+// a slower channel will carry most of a transfer, the transfer must therefore see that channel's delay from its start.
+// That channel goes first, and what the faster ones carry waits for it at the receiver anyway.
+void prefer_dominant_channel(Schedule& schedule) {
+  auto& assignments = schedule.assignments;
+  const ChannelSnapshot& fastest = assignments.front().channel;
+  const ChannelMask previous = std::exchange(schedule.classes.dominant, 0);
+  auto dominant = assignments.begin();
+  double faster_capacity = 0;
+  double faster_load = 0;
+  for (auto assignment = assignments.begin(); assignment != assignments.end(); ++assignment) {
+    const ChannelSnapshot& channel = assignment->channel;
+    if (assignment->is_slow || channel.policy != fastest.policy) break;
+    const double ratio = contains_channel(previous, channel) ? dominance_exit_ratio : dominance_entry_ratio;
+    const bool is_presumed = channel.is_starting && channel.delay - fastest.delay < max_presumed_skew &&
+                             faster_load < dominance_entry_ratio * presumed_capacity;
+    if (is_presumed || channel.capacity > ratio * faster_capacity) dominant = assignment;
+    faster_capacity += get_presumed_capacity(channel);
+    faster_load += channel.capacity;
+  }
+  set_membership(schedule.classes.dominant, dominant->channel, true);
+  std::rotate(assignments.begin(), dominant, dominant + 1);
 }
 
 void set_thresholds(Schedule& schedule, Scheduling scheduling) {
@@ -125,13 +168,14 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling) {
     const ChannelSnapshot& channel = assignment.channel;
     Duration threshold_time{};
     for (const Assignment* faster = schedule.assignments.data(); faster != &assignment && !faster->is_slow; ++faster) {
-      const Duration time = get_threshold_time(assignment, faster->channel, scheduling);
+      const Duration time =
+          get_threshold_time(assignment, faster->channel, schedule.assignments.front().channel, scheduling);
       threshold_time = std::max(threshold_time, time);
       const double bytes = faster->channel.capacity * to_seconds(time);
       assignment.threshold_bytes = std::max(assignment.threshold_bytes + static_cast<size_t>(bytes), max_packet_size);
     }
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
-    if (!assignment.is_slow) head_feedback_delay = channel.feedback_delay;
+    if (!assignment.is_slow) head_feedback_delay = std::max(head_feedback_delay, channel.feedback_delay);
     limits.target = std::max(limits.target, min_queue_target + threshold_time * 3 / 2 + head_feedback_delay / 2);
     // A channel that its queue has made slow keeps this class, since the stream still waits for that queue.
     if (!assignment.is_slow)
@@ -160,10 +204,9 @@ void add_floor_steps(DelayFloorLimits& limits, const Schedule& schedule, Schedul
 
 DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling) {
   const ChannelSnapshot& first = schedule.assignments.front().channel;
-  DelayFloorLimits limits{.rtt = Duration::max(), .heavy_rate = heavy_load_share * first.capacity};
+  DelayFloorLimits limits{.rtt = first.base_feedback_delay, .heavy_rate = heavy_load_share * first.capacity};
   for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
     if (is_slow) break;
-    limits.rtt = std::min(limits.rtt, channel.base_feedback_delay);
     limits.skew_floor = std::max(limits.skew_floor, (channel.delay - first.delay) / 2);
     // BBR's window covers two of its lowest round trips.
     if (channel.delay - first.delay >= limits.rtt) continue;
@@ -207,6 +250,7 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
   });
   const Assignment& first = schedule.assignments.front();
   if (first.is_slow || first.channel.policy != primary_policy) return {.classes = schedule.classes};
+  if (queue.needs_steady_delay) prefer_dominant_channel(schedule);
   set_thresholds(schedule, queue.scheduling);
   return schedule;
 }

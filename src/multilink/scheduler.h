@@ -40,12 +40,16 @@ struct ChannelClasses {
   ChannelMask slow = 0;
   // The channels whose load the faster ones could easily carry.
   ChannelMask replaceable = 0;
+  // The channel that goes first for QueueSummary::needs_steady_delay.
+  ChannelMask dominant = 0;
 };
 
 // What the queue knows about calls and other sparse flows.
 struct QueueSummary {
   Scheduling scheduling = Scheduling::late_binding;
   bool prefers_steady_channels = false;
+  // The next packets include one by which its sender measures the round trip.
+  bool needs_steady_delay = false;
   // The size of the queue, or 0 without a call.
   size_t bytes_beside_call = 0;
 };
