@@ -8,8 +8,7 @@ namespace {
 constexpr uint8_t tcp_protocol = 6;
 constexpr uint8_t udp_protocol = 17;
 constexpr uint8_t expedited_traffic_class = 46 << 2;
-// After the UDP ports, or as the last 16 bytes of a TCP header with options.
-size_t get_stamp_offset(uint8_t protocol) { return protocol == tcp_protocol ? 36 : 24; }
+constexpr size_t stamp_offset = 24;
 constexpr uint16_t quic_port = 443;
 constexpr size_t quic_packet_size = 1280;
 // About the same for both transports.
@@ -25,18 +24,22 @@ struct Stamp {
   uint32_t lost_count = 0;
 };
 
+// A TCP segment keeps the end of its stamp in the options, so that its header length and its flags are valid.
+size_t get_stamp_end_offset(uint8_t protocol) {
+  return protocol == tcp_protocol ? 40 : stamp_offset + sizeof(TimePoint);
+}
+
 Bytes make_packet(size_t size, uint8_t protocol, uint16_t port, Stamp stamp) {
-  const size_t stamp_offset = get_stamp_offset(protocol);
   Bytes packet(size, static_cast<uint8_t>(stamp.index));
   std::fill_n(packet.begin(), stamp_offset, 0);
   packet[0] = 0x45;
   packet[9] = protocol;
-  // The length of the TCP header in words.
-  if (protocol == tcp_protocol) packet[32] = 8 << 4;
   boost::endian::store_big_u16(&packet[20], port);
-  std::memcpy(&packet[stamp_offset], &stamp, sizeof stamp);
   // Makes a fragment that lands at a wrong offset change the content.
   for (size_t offset = stamp_offset + sizeof stamp; offset < size; offset += 16) packet[offset] ^= offset / 16;
+  if (protocol == tcp_protocol) boost::endian::store_big_u16(&packet[32], (ack_size - 20) / 4 << 12);
+  std::memcpy(&packet[stamp_offset], &stamp.time, sizeof stamp.time);
+  boost::endian::store_big_u64(&packet[get_stamp_end_offset(protocol)], uint64_t{stamp.index} << 32 | stamp.lost_count);
   return packet;
 }
 
@@ -52,7 +55,9 @@ Bytes make_segment(size_t size, Transport transport, uint16_t port, Stamp stamp)
 
 Stamp read_stamp(ByteView packet) {
   Stamp stamp;
-  std::memcpy(static_cast<void*>(&stamp), &packet[get_stamp_offset(packet[9])], sizeof stamp);
+  std::memcpy(static_cast<void*>(&stamp.time), &packet[stamp_offset], sizeof stamp.time);
+  stamp.index = boost::endian::load_big_u32(&packet[get_stamp_end_offset(packet[9])]);
+  stamp.lost_count = boost::endian::load_big_u32(&packet[get_stamp_end_offset(packet[9]) + 4]);
   return stamp;
 }
 

@@ -40,7 +40,10 @@ class LinkPair::End final : public LinkListener {
     return pair_.now_ + agent_clock_offset + Duration(static_cast<int64_t>(drift_us));
   }
 
+  [[nodiscard]] TimePoint get_poll_time() const { return std::max(deadline, earliest_poll_time_); }
+
   void poll() {
+    earliest_poll_time_ = pair_.now_ + pair_.options_.min_poll_interval;
     deadline = no_deadline;
     if (!link) return;
     const TimePoint local_time = get_local_time();
@@ -151,6 +154,7 @@ class LinkPair::End final : public LinkListener {
   Side side_;
   std::vector<std::pair<ChannelIndex, Bytes>> outgoing_;
   std::vector<SequenceRange> undelivered_;
+  TimePoint earliest_poll_time_ = distant_past;
   size_t burst_size_ = 0;
   bool is_acknowledgement_scheduled_ = false;
 };
@@ -174,11 +178,12 @@ LinkPair::~LinkPair() = default;
 void LinkPair::run_for(Duration duration) {
   const TimePoint end_time = now_ + duration;
   while (true) {
-    End& end = ends_[0]->deadline <= ends_[1]->deadline ? *ends_[0] : *ends_[1];
+    End& end = ends_[0]->get_poll_time() <= ends_[1]->get_poll_time() ? *ends_[0] : *ends_[1];
+    const TimePoint poll_time = end.get_poll_time();
     const TimePoint action_time = actions_.empty() ? no_deadline : actions_.begin()->first;
-    if (std::min(action_time, end.deadline) > end_time) break;
-    now_ = std::max(now_, std::min(action_time, end.deadline));
-    if (action_time <= end.deadline) {
+    if (std::min(action_time, poll_time) > end_time) break;
+    now_ = std::max(now_, std::min(action_time, poll_time));
+    if (action_time <= poll_time) {
       actions_.extract(actions_.begin()).mapped()();
     } else {
       end.poll();

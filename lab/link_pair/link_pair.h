@@ -30,6 +30,8 @@ struct LinkPairOptions {
   PacketPool* shared_owner_pool = nullptr;
   // How much faster the agent's clock runs.
   double clock_drift_ppm = 0;
+  // A busy daemon wakes no more often than this.
+  Duration min_poll_interval{};
   uint64_t seed = 1;
 };
 

@@ -24,6 +24,17 @@ Path::Path(PathOptions initial_options, uint64_t seed)
       seed_(seed),
       queue_capacity_(std::max(options.rate_mbps * 125'000 * to_seconds(options.queue_duration), 1500.0)) {}
 
+bool Path::pass_policer(size_t size, TimePoint time) {
+  if (options.policer_mbps == 0) return true;
+  const double byte_time_us = 8 / options.policer_mbps;
+  const double now_us = to_microseconds(time);
+  const double empty_time_us = std::max(policer_empty_time_us_, now_us - options.policer_burst_bytes * byte_time_us) +
+                               static_cast<double>(size) * byte_time_us;
+  if (empty_time_us > now_us) return false;
+  policer_empty_time_us_ = empty_time_us;
+  return true;
+}
+
 std::optional<TimePoint> Path::transmit(size_t size, TimePoint now) {
   for (; !queue_.empty() && queue_.front().departure_time <= now; queue_.pop_front())
     queued_bytes_ -= queue_.front().size;
@@ -31,7 +42,7 @@ std::optional<TimePoint> Path::transmit(size_t size, TimePoint now) {
   const TimePoint departure_time = get_departure_time(size, now);
   queue_.push_back({departure_time, size});
   queued_bytes_ += size;
-  if (draw_loss() || is_in_outage(options, departure_time)) return std::nullopt;
+  if (draw_loss() || is_in_outage(options, departure_time) || !pass_policer(size, departure_time)) return std::nullopt;
 
   Duration delay = options.delay;
   if (!options.delay_trace.empty()) {

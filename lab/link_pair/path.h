@@ -32,6 +32,9 @@ struct PathOptions {
   Duration outage_duration{};
   // The rate is drawn anew each second, uniformly within this share above and below rate_mbps.
   double rate_variation_percent = 0;
+  // A token bucket after the queue drops what exceeds this rate. 0 disables it.
+  double policer_mbps = 0;
+  double policer_burst_bytes = 100'000;
   // If not empty, replaces the rate: each element is a time, in milliseconds, at which 1,500 bytes can leave.
   std::vector<int64_t> capacity_trace;
   // If not empty, replaces the delay: one value in milliseconds for each 10 ms.
@@ -59,6 +62,7 @@ class Path {
 
   TimePoint get_departure_time(size_t size, TimePoint now);
   double get_traced_departure(size_t size, double start_us);
+  bool pass_policer(size_t size, TimePoint time);
   bool draw_loss();
   double draw_uniform() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
 
@@ -69,6 +73,8 @@ class Path {
   size_t queued_bytes_ = 0;
   double idle_time_us_ = 0;
   TimePoint last_arrival_time_ = distant_past;
+  // The time at which the policer's bucket was or will be empty.
+  double policer_empty_time_us_ = -1e9;
   size_t trace_index_ = 0;
   size_t trace_credit_ = 0;
   bool is_dropping_ = false;

@@ -8,11 +8,6 @@ namespace {
 constexpr size_t source_address_offset = 12;
 constexpr size_t destination_address_offset = 16;
 constexpr size_t port_offset = 20;
-// A CubicFlow keeps its state in the TCP header, where the workload writes the packet's identifier. It travels in the
-// payload instead.
-constexpr size_t state_offset = 24;
-constexpr size_t payload_offset = 40;
-constexpr size_t state_size = payload_offset - state_offset;
 
 }  // namespace
 
@@ -29,12 +24,10 @@ void BulkTcpModel::set_online(bool is_online) {
 
 void BulkTcpModel::deliver_packet(ByteView packet) {
   environment_.thread.post_step(
-      {}, StepKind::datagram,
-      [this, copy = Bytes(packet.begin(), packet.end())](TimePoint) mutable { receive_packet(std::move(copy)); });
+      {}, StepKind::datagram, [this, copy = Bytes(packet.begin(), packet.end())](TimePoint) { receive_packet(copy); });
 }
 
-void BulkTcpModel::receive_packet(Bytes packet) {
-  std::copy_n(&packet[payload_offset], state_size, &packet[state_offset]);
+void BulkTcpModel::receive_packet(ByteView packet) {
   const Flow& flow = flows_.at(boost::endian::load_big_u16(&packet[port_offset]));
   flow.handle_packet(packet);
   Connection& connection = connections_[flow.connection_index];
@@ -54,8 +47,6 @@ void BulkTcpModel::send_packet(Side sender, ByteView packet) {
   static const uint32_t core_address = IpAddress::parse(core_ipv4_address).value().to_ipv4();
   const bool is_up = sender == Side::agent;
   Bytes copy(packet.begin(), packet.end());
-  copy.resize(std::max(copy.size(), payload_offset + state_size));
-  std::copy_n(&copy[state_offset], state_size, &copy[payload_offset]);
   boost::endian::store_big_u32(&copy[source_address_offset], is_up ? site_address_ : core_address);
   boost::endian::store_big_u32(&copy[destination_address_offset], is_up ? core_address : site_address_);
   // The data of a connection has the even port.

@@ -49,7 +49,7 @@ class BulkTcpModel final : private FlowNetwork {
   void schedule_action(TimePoint time, std::function<void()> action) override;
   void send_packet(Side sender, ByteView packet) override;
   uint16_t add_flow(PacketHandler handler) override;
-  void receive_packet(Bytes packet);
+  void receive_packet(ByteView packet);
 
   Environment environment_;
   size_t site_index_;

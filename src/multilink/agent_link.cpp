@@ -13,10 +13,10 @@ void AgentLink::start_term(const TermParameters& parameters, TimePoint now) {
   if (has_term()) get_sender().expect_backlog(now);
   Connection::start_term(parameters, now);
   path_manager_.start_term();
+  apply_rate_plan();
   report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
   retained_ = get_sender().get_source().get_buffer().get_range();
   settings_version_ = 0;
-  if (!channel_report_.empty()) channel_report_change_time_ = now;
   change_settings(now);
 }
 
@@ -48,17 +48,18 @@ void AgentLink::request_probe(ChannelIndex index) {
   request_poll();
 }
 
-// The report is not urgent, so it waits for the settings and is simply repeated until one copy has arrived.
 void AgentLink::run_maintenance(TimePoint now) {
-  if (const ByteView report = get_listener().get_channel_report(); !std::ranges::equal(report, channel_report_)) {
-    channel_report_.assign(report.begin(), report.end());
-    ++channel_report_version_;
-    channel_report_change_time_ = now;
-  }
-  if (channel_report_change_time_ != no_deadline && settings_state_ == SettingsState::confirmed) {
-    send_channel_report({channel_report_version_, channel_report_}, now);
-  }
+  get_attachments().set_value(get_listener().get_channel_report(), now);
+  // The settings fill much of each datagram until then.
+  if (settings_state_ == SettingsState::confirmed) send_attachment(now);
   Connection::run_maintenance(now);
+}
+
+// The owner polices the plan without regard to flows. Just below its rate, the excess waits in the flow queue instead.
+void AgentLink::apply_rate_plan() {
+  ByteReader reader(get_attachments().get_peer_value());
+  const auto kilobits_per_second = reader.read<uint32_t>();
+  set_rate_limit(reader.is_valid() ? kilobits_per_second - kilobits_per_second / 256 : 0);
 }
 
 void AgentLink::change_settings(TimePoint now) {
@@ -71,6 +72,7 @@ void AgentLink::change_settings(TimePoint now) {
 
 void AgentLink::apply_role_frames(const Frames& frames, TimePoint /*now*/) {
   if (frames.acknowledgement) apply_acknowledgement(*frames.acknowledgement);
+  if (frames.attachment) apply_rate_plan();
   if (frames.hints) hints_ = *frames.hints;
   if (frames.probe_request != 0) path_manager_.handle_probe_request(frames.probe_request);
 }
@@ -142,13 +144,12 @@ void AgentLink::skip_packets(SequenceRange range, LossReason reason) {
 void AgentLink::confirm_state(uint8_t state_items, TimePoint send_time) {
   if (contains_item(state_items, StateItem::settings) && send_time > settings_change_time_)
     settings_state_ = SettingsState::confirmed;
-  if (contains_item(state_items, StateItem::channel_report) && send_time >= channel_report_change_time_)
-    channel_report_change_time_ = no_deadline;
+  Connection::confirm_state(state_items, send_time);
 }
 
 void AgentLink::repair_state(uint8_t state_items) {
   if (settings_state_ == SettingsState::confirmed) state_items &= ~get_item_bit(StateItem::settings);
-  Connection::repair_state(state_items & ~get_item_bit(StateItem::channel_report));
+  Connection::repair_state(state_items);
 }
 
 }  // namespace stackbond

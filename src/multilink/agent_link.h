@@ -41,6 +41,7 @@ class AgentLink final : public Connection {
   void confirm_state(uint8_t state_items, TimePoint send_time) override;
   void repair_state(uint8_t state_items) override;
 
+  void apply_rate_plan();
   void change_settings(TimePoint now);
   void apply_acknowledgement(const AcknowledgementFrame& acknowledgement);
   [[nodiscard]] SiteReport make_report() const;
@@ -56,10 +57,6 @@ class AgentLink final : public Connection {
   SequenceRange retained_;
   // What the latest owner has measured.
   HintsFrame hints_;
-  Bytes channel_report_;
-  uint64_t channel_report_version_ = 0;
-  // Since when the owner lacks the report, or no_deadline.
-  TimePoint channel_report_change_time_ = no_deadline;
 };
 
 }  // namespace stackbond

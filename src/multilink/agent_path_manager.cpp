@@ -22,7 +22,7 @@ constexpr Duration long_failure_time = 500ms;
 // channel's first probe is overdue.
 constexpr Duration opening_probe_interval = 200ms;
 constexpr Duration opening_time = 2 * opening_probe_interval;
-constexpr Duration one_way_port_timeout = 3s;
+constexpr Duration one_way_port_timeout = 2s;
 
 static_assert(nat_keepalive_interval < channel_live_timeout);
 

@@ -25,6 +25,9 @@ constexpr Duration stall_cost = 15ms;
 constexpr Duration max_penalty = 1s;
 constexpr Duration penalty_half_life = 1s;
 constexpr Duration queue_half_life = 200ms;
+// A full datagram at 0.3 Mbit/s, and its receipt.
+constexpr Duration max_thin_line_receipt_gap = 40ms + get_receipt_delay(ReceiptMode::normal) + timeout_margin;
+constexpr Duration min_foreign_queue = 15ms;
 constexpr Duration max_stale_delay = 250ms;
 
 double get_decay(Duration elapsed, Duration half_life) {
@@ -43,7 +46,7 @@ void ChannelSender::start_term() {
   controller_.start_term();
   mtu_prober_.cancel_probes();
   penalty_ = {};
-  is_stalled_ = false;
+  is_stalled_ = has_foreign_queue_ = false;
 }
 
 void ChannelSender::assume_path(Duration rtt, PathHint hint) {
@@ -78,7 +81,9 @@ TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now) {
 }
 
 ReceiptMode ChannelSender::select_receipt_mode(TimePoint now) {
-  if (is_waiting_ && controller_.is_accelerating() && now - last_immediate_time_ >= immediate_receipt_interval) {
+  const bool needs_window = log_.get_in_flight_bytes() > controller_.get_max_window(get_base_feedback_delay()) / 2;
+  if ((needs_window || (is_waiting_ && controller_.is_accelerating())) &&
+      now - last_immediate_time_ >= immediate_receipt_interval) {
     last_immediate_time_ = now;
     return ReceiptMode::immediate;
   }
@@ -98,6 +103,7 @@ uint64_t ChannelSender::add_datagram(SentDatagram datagram, std::span<const Piec
                          controller_.get_pacing_rate(carries_slow_start_, now);
   next_send_time_ = std::max(next_send_time_, now - timer_slack) + Duration(std::lround(seconds * 1e6));
   datagram.burst_time = std::max(next_send_time_ - now, Duration::zero());
+  datagram.is_light = log_.get_in_flight_bytes() <= 2 * max_packet_size && !is_stalled_;
   datagram.is_limited = is_burst_limited_ && !pieces.empty();
   const uint64_t number = log_.get_next_number();
   log_.add_datagram(datagram, pieces);
@@ -128,7 +134,11 @@ bool ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer
 }
 
 TimePoint ChannelSender::get_deadline() const {
-  return log_.get_in_flight_bytes() == 0 ? no_deadline : log_.get_deadline(get_probe_timeout(), get_data_timeout());
+  if (log_.get_in_flight_bytes() == 0) return no_deadline;
+  const TimePoint deadline = log_.get_deadline(get_probe_timeout(), get_data_timeout());
+  // How long a burst takes on a channel of unknown rate is unknown too, so none is overdue while receipts arrive.
+  if (controller_.is_measured() || is_stalled_) return deadline;
+  return std::max(deadline, last_sample_time_ + max_thin_line_receipt_gap);
 }
 
 void ChannelSender::handle_timeout(TimePoint now) {
@@ -145,8 +155,12 @@ Duration ChannelSender::get_expected_delay(TimePoint now) const {
 
 Duration ChannelSender::get_failure_cost(TimePoint now) const {
   if (loss_fraction_ <= 0.02) return get_penalty(now);
-  return get_penalty(now) +
-         scale_duration(loss_cost, loss_fraction_ * get_decay(now - last_sample_time_, 4 * penalty_half_life));
+  return get_penalty(now) + scale_duration(loss_cost, get_recent_loss_fraction(now));
+}
+
+double ChannelSender::get_recent_loss_fraction(TimePoint now) const {
+  if (loss_fraction_ == 0 || last_sample_time_ == distant_past) return loss_fraction_;
+  return loss_fraction_ * get_decay(now - last_sample_time_, 4 * penalty_half_life);
 }
 
 Duration ChannelSender::get_feedback_delay(TimePoint now) const {
@@ -169,13 +183,14 @@ size_t ChannelSender::get_window(TimePoint now) const {
   const Duration flight_time = get_base_feedback_delay() + 2 * return_delay_.get_deviation() +
                                controller_.get_tolerated_delay() + get_receipt_delay(ReceiptMode::normal) +
                                timeout_margin;
-  return static_cast<size_t>(controller_.get_window_rate(now) * to_seconds(flight_time)) + 2 * max_packet_size;
+  return std::min(static_cast<size_t>(controller_.get_window_rate(now) * to_seconds(flight_time)) + 2 * max_packet_size,
+                  controller_.get_max_window(get_base_feedback_delay()));
 }
 
 Duration ChannelSender::get_forward_delay(TimePoint now) const {
   const Duration idle_time = now - last_sample_time_ - queue_half_life / 2;
-  if (!is_confirmed() || idle_time <= Duration::zero()) return forward_delay_.get_mean();
-  // The queue of an unused channel drains.
+  if (!is_confirmed() || idle_time <= Duration::zero() || has_foreign_queue_) return forward_delay_.get_mean();
+  // The link's own queue drains while the channel is unused.
   const Duration base = base_delay_.get_minimum();
   if (idle_time > 10 * queue_half_life) return base;
   return base + scale_duration(forward_delay_.get_mean() - base, get_decay(idle_time, queue_half_life));
@@ -222,11 +237,15 @@ void ChannelSender::handle_result(const SentDatagram& datagram, bool is_delivere
 
 void ChannelSender::handle_arrival(const SentDatagram& datagram, TimePoint arrival_time, TimePoint now) {
   const Duration delay = arrival_time - datagram.send_time;
-  if (now - last_sample_time_ > 4 * penalty_half_life) loss_fraction_ /= 2;
+  if (now - last_sample_time_ > queue_half_life) loss_fraction_ = get_recent_loss_fraction(now);
   last_sample_time_ = now;
   // The datagrams that a stall held back say nothing about the delay after it.
   if (!is_stalled_ || datagram.is_probe || !is_confirmed()) forward_delay_.add_sample(delay);
   base_delay_.add_sample(delay, now);
+  // A queue that a light load finds is due to traffic outside the bundle, so only a later sample shows its end.
+  const bool has_queue = delay - base_delay_.get_minimum() > controller_.get_tolerated_delay() + min_foreign_queue;
+  if (has_foreign_queue_ && !has_queue) forward_delay_.assume_mean(delay);
+  has_foreign_queue_ = has_queue && (has_foreign_queue_ || datagram.is_light);
 
   sample_.send_time = datagram.send_time;
   sample_.arrival_time = arrival_time;

@@ -36,7 +36,7 @@ class ChannelSender {
   // A timestamp of the peer took `delay` on this channel.
   void add_reverse_delay(Duration delay) { reverse_delay_.add_sample(delay); }
 
-  // Faster channels could easily carry what this one does, so a long queue on it counts as a stall.
+  // Other channels could easily carry what this one does, so a long queue on it counts as a stall.
   void set_replaceable(bool is_replaceable) { is_replaceable_ = is_replaceable; }
   [[nodiscard]] TimePoint get_deadline() const;
   // Marks the channel as stalled and requests the repair of everything in flight on it.
@@ -47,6 +47,8 @@ class ChannelSender {
   }
 
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  // Returns whether the latest sample has waited behind traffic that is not the link's.
+  [[nodiscard]] bool has_foreign_queue() const { return has_foreign_queue_; }
   [[nodiscard]] bool is_idle() const { return log_.get_in_flight_bytes() == 0 && !is_waiting_ && !is_stalled_; }
   [[nodiscard]] bool has_delay() const { return forward_delay_.is_known(); }
   // Returns whether a receipt has confirmed a datagram in this term.
@@ -74,6 +76,8 @@ class ChannelSender {
   [[nodiscard]] size_t get_window(TimePoint now) const;
   [[nodiscard]] bool has_window(TimePoint now) const { return log_.get_in_flight_bytes() < get_window(now); }
   [[nodiscard]] Duration get_forward_delay(TimePoint now) const;
+  // Falls while the channel is unused.
+  [[nodiscard]] double get_recent_loss_fraction(TimePoint now) const;
   [[nodiscard]] Duration get_data_timeout() const;
   void handle_result(const SentDatagram& datagram, bool is_delivered, TimePoint now);
   void handle_arrival(const SentDatagram& datagram, TimePoint arrival_time, TimePoint now);
@@ -100,6 +104,7 @@ class ChannelSender {
   bool is_stalled_ = false;
   bool is_waiting_ = false;
   bool is_replaceable_ = false;
+  bool has_foreign_queue_ = false;
   bool is_burst_limited_ = false;
   bool carries_slow_start_ = false;
 };

@@ -48,6 +48,7 @@ void Connection::start_term(const TermParameters& parameters, TimePoint now) {
   cipher_.emplace(parameters);
   state_timers_ = {};
   peer_clock_ = {};
+  attachments_.start_term(now);
   newest_peer_time_ = next_floor_time_ = distant_past;
   announced_payload_floor_ = 0;
   request_poll();
@@ -103,6 +104,7 @@ ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView 
   channel.needs_answer = channel.needs_answer || frames.flags.is_probe;
   receiver_.record_arrival(channel, datagram.size(), now);
   paths_.handle_arrival(channel, header);
+  if (frames.attachment) attachments_.apply_frame(*frames.attachment);
   apply_role_frames(frames, now);
   if (frames.receipt && apply_receipt(channel, *frames.receipt, frames.flags, now)) paths_.handle_progress(header, now);
   receiver_.apply_frames(channel, number, frames, now);
@@ -276,13 +278,17 @@ TimePoint Connection::send_link_control(TimePoint now) {
   return get_deadline();
 }
 
-void Connection::send_channel_report(const ChannelReportFrame& frame, TimePoint now) {
-  Channel* const channel = select_control_channel(now);
+void Connection::confirm_state(uint8_t state_items, TimePoint send_time) {
+  if (contains_item(state_items, StateItem::attachment)) attachments_.confirm_frame(send_time);
+}
+
+void Connection::send_attachment(TimePoint now) {
+  Channel* const channel = attachments_.is_confirmed() ? nullptr : select_control_channel(now);
   if (channel == nullptr) return;
   OutgoingDatagram datagram(MtuProber::min_size);
   write_common_frames(datagram);
-  write_frame(frame, datagram.writer);
-  datagram.state_items |= get_item_bit(StateItem::channel_report);
+  write_frame(attachments_.make_frame(), datagram.writer);
+  datagram.state_items |= get_item_bit(StateItem::attachment);
   datagram.request_receipt(ReceiptMode::lazy);
   send_datagram(*channel, datagram, now);
 }

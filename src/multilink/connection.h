@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "multilink/attachment.h"
 #include "multilink/data_receiver.h"
 #include "multilink/data_sender.h"
 #include "multilink/link.h"
@@ -82,8 +83,10 @@ class Connection : protected ReassemblerListener,
 
   void deliver_packet(SequenceNumber sequence, ByteView packet) override { listener_.deliver_packet(sequence, packet); }
   void skip_packets(SequenceRange range, LossReason reason) override { listener_.skip_packets(range, reason); }
-  void confirm_state(uint8_t /*state_items*/, TimePoint /*send_time*/) override {}
-  void repair_state(uint8_t state_items) override { state_timers_.mark_lost(state_items); }
+  void confirm_state(uint8_t state_items, TimePoint send_time) override;
+  void repair_state(uint8_t state_items) override {
+    state_timers_.mark_lost(state_items & ~get_item_bit(StateItem::attachment));
+  }
 
   void start_term(const TermParameters& parameters, TimePoint now);
   [[nodiscard]] bool has_term() const { return cipher_.has_value(); }
@@ -100,14 +103,16 @@ class Connection : protected ReassemblerListener,
   [[nodiscard]] bool is_peer_clock_set() const { return newest_peer_time_ != distant_past; }
   // Sends the receipt, the state and the probe request if one of them is due, and returns their next deadline.
   TimePoint send_link_control(TimePoint now);
-  // Sends `frame` in a datagram of its own, if a channel is usable.
-  void send_channel_report(const ChannelReportFrame& frame, TimePoint now);
+  // Sends the attachment in a datagram of its own, if the peer lacks it and a channel is usable.
+  void send_attachment(TimePoint now);
   [[nodiscard]] SettingsFrame make_settings(const HintsFrame& hints) const;
   void set_options(const LinkOptions& options);
 
   [[nodiscard]] const LinkOptions& get_options() const { return options_; }
   [[nodiscard]] LinkListener& get_listener() const { return listener_; }
   [[nodiscard]] StateTimers& get_state_timers() { return state_timers_; }
+  [[nodiscard]] AttachmentExchange& get_attachments() { return attachments_; }
+  [[nodiscard]] const AttachmentExchange& get_attachments() const { return attachments_; }
   [[nodiscard]] ChannelSet& get_channels() { return channels_; }
   [[nodiscard]] const ChannelSet& get_channels() const { return channels_; }
   [[nodiscard]] DataSender& get_sender() { return sender_; }
@@ -160,6 +165,7 @@ class Connection : protected ReassemblerListener,
   size_t min_datagram_size_;
   LinkOptions options_;
   bool uses_second_control_channel_ = false;
+  AttachmentExchange attachments_;
 };
 
 }  // namespace stackbond

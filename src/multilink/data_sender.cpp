@@ -81,6 +81,7 @@ void DataSender::run_maintenance(bool is_peer_silent, TimePoint now) {
 // An unused channel keeps its latest delay samples. One that came late would keep the load off it for ever.
 void DataSender::sample_unused_channels(TimePoint now) {
   for (const auto& channel : channels_) {
+    if (channel->sender.has_foreign_queue()) channel->idle_sample_count = 0;
     if (now - channel->last_send_time < min_sample_interval * (1 << channel->idle_sample_count) / 2 ||
         channel->policy != ChannelPolicy::normal || !channel->is_usable())
       continue;

@@ -22,6 +22,8 @@ class DelayEstimator {
     is_known_ = true;
   }
 
+  void assume_mean(Duration delay) { mean_ = delay; }
+
   void add_sample(Duration delay) {
     if (has_sample_) {
       deviation_ += (std::chrono::abs(delay - mean_) - deviation_) / 8;

@@ -61,6 +61,10 @@ FlowIdentity identify_flow(ByteView packet) {
   return hash_flow(packet[1], packet.subspan(12, 8), packet[9], is_fragment ? ByteView() : packet.subspan(header_size));
 }
 
+bool is_tcp_segment(ByteView packet) {
+  return is_ipv6(packet) ? packet[6] == tcp_protocol : is_ipv4(packet) && packet[9] == tcp_protocol;
+}
+
 bool mark_congestion(MutableByteView packet) {
   if (is_ipv6(packet) && (packet[1] & 0x30) != 0) {
     packet[1] |= 0x30;

@@ -17,6 +17,8 @@ struct FlowIdentity {
 
 FlowIdentity identify_flow(ByteView packet);
 
+bool is_tcp_segment(ByteView packet);
+
 // Sets the ECN field to Congestion Experienced. Returns false and changes nothing if `packet` is not ECN-capable.
 bool mark_congestion(MutableByteView packet);
 

@@ -1,5 +1,7 @@
 #include "multilink/owner_link.h"
 
+#include "wire/codec.h"
+
 namespace stackbond {
 namespace {
 
@@ -33,6 +35,10 @@ void OwnerLink::request_probe(ChannelIndex index) {
   request_poll();
 }
 
+void OwnerLink::announce_rate_limit(uint32_t kilobits_per_second, TimePoint now) {
+  get_attachments().set_value(kilobits_per_second == 0 ? Bytes() : encode_to_bytes(kilobits_per_second), now);
+}
+
 void OwnerLink::acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered,
                                     TimePoint now) {
   if (settled_below < settled_below_) return;
@@ -45,10 +51,6 @@ void OwnerLink::apply_role_frames(const Frames& frames, TimePoint now) {
   if (frames.settings) apply_settings(*frames.settings, now);
   if (frames.usage) apply_usage(*frames.usage);
   if (frames.report) apply_report(*frames.report, now);
-  if (const auto& frame = frames.channel_report; frame && frame->version > channel_report_version_) {
-    channel_report_version_ = frame->version;
-    channel_report_.assign(frame->report.begin(), frame->report.end());
-  }
 }
 
 void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
@@ -145,6 +147,7 @@ void OwnerLink::run_maintenance(TimePoint now) {
   if (now - get_last_receive_time() > maintenance_interval)
     get_sender().get_source().get_queue().drop_older_than(now - owner_queue_timeout);
   update_hints(now);
+  send_attachment(now);
   if (now >= next_expiry_check_time_) {
     next_expiry_check_time_ = now + stored_data_timeout;
     Reassembler& reassembler = get_receiver().get_reassembler();

@@ -19,6 +19,8 @@ class OwnerLink final : public Connection {
   void open_channel(ChannelIndex index, TimePoint now) { set_channel_open(get_channel(index, now)); }
   // Asks the agent to probe a channel whose failure it would otherwise notice only when it next uses it.
   void request_probe(ChannelIndex index);
+  // Tells the agent, within about a second, the rate at which its packets are policed. 0 means no limit.
+  void announce_rate_limit(uint32_t kilobits_per_second, TimePoint now);
 
   // The gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all ranges that
   // did not reach the core and that the agent may not have seen. The link acknowledges nothing beyond this.
@@ -29,7 +31,7 @@ class OwnerLink final : public Connection {
   // delivered. A new term frees it, and the agent then sends again what it still has.
   [[nodiscard]] bool has_expired_data() const { return has_expired_data_; }
   // The input of parse_channel_report(). It is empty until the agent has sent one.
-  [[nodiscard]] ByteView get_channel_report() const { return channel_report_; }
+  [[nodiscard]] ByteView get_channel_report() const { return get_attachments().get_peer_value(); }
 
   // For a handover. start_flush() takes the packets that have no sequence number out of the link, in the order of each
   // flow and with their enqueue times, and asks for the receipts of the others. is_flushed() tells when the agent has
@@ -72,8 +74,6 @@ class OwnerLink final : public Connection {
   TimePoint next_expiry_check_time_ = distant_past;
   // What the agent has been told.
   HintsFrame hints_;
-  Bytes channel_report_;
-  uint64_t channel_report_version_ = 0;
 };
 
 }  // namespace stackbond

@@ -29,6 +29,11 @@ constexpr Duration min_correction_span = 40ms;
 // A sender in slow start takes any pacing delay for saturation, and then grows only slowly. Its own window limits what
 // this rate can put into the queue of a slower channel.
 constexpr double slow_start_rate = 5e6;
+// The first window holds this much per `initial_window_time` of feedback delay, and then grows faster than slow start.
+// A larger one would overflow the buffer of a thin line before its first receipt.
+constexpr size_t initial_window = 7 * max_packet_size;
+constexpr Duration initial_window_time = 40ms;
+constexpr size_t startup_window_gain = 4;
 constexpr Duration min_pulse_feedback_delay = 450ms;
 constexpr Duration pulse_duration = 100ms;
 // The standing queue grows by this much per unit of variation above that of a constant channel.
@@ -46,6 +51,7 @@ constexpr Duration refill_time = 30ms;
 void RateController::add_sample(const DeliverySample& sample, Duration feedback_delay, TimePoint now) {
   feedback_delay_ = feedback_delay;
   update_delays(sample);
+  if (is_starting()) grow_startup_window(sample.delivered_bytes, now);
   // An interval that includes idle time would understate the rate.
   if (interval_ && sample.send_time - interval_->send_time < 1s) {
     interval_->delivered_bytes += sample.delivered_bytes;
@@ -60,6 +66,15 @@ void RateController::add_sample(const DeliverySample& sample, Duration feedback_
   interval_ = Interval{sample.send_time, sample.arrival_time};
 }
 
+void RateController::grow_startup_window(size_t delivered_bytes, TimePoint now) {
+  if (now - round_start_time_ > feedback_delay_) {
+    round_start_time_ = now;
+    round_bytes_ = 0;
+  }
+  if (queue_delay_ <= get_queue_limit()) round_bytes_ += delivered_bytes;
+  max_round_bytes_ = std::max(max_round_bytes_, round_bytes_);
+}
+
 // Whole intervals would take such a channel over 500 ms to converge, during which its queue overflows.
 void RateController::correct_initial_capacity(Duration arrival_span) {
   if (is_measured_ || arrival_span < min_correction_span || queue_delay_ <= get_queue_limit() + arrival_span) return;
@@ -69,21 +84,34 @@ void RateController::correct_initial_capacity(Duration arrival_span) {
 
 void RateController::start_term() {
   interval_.reset();
+  policer_.interrupt_series();
   empty_delay_.reset();
   drain_ = {};
+  if (phase_ == Phase::draining) phase_ = Phase::probing;
 }
 
 void RateController::assume_capacity(double capacity) {
   capacity_ = std::clamp(capacity, min_capacity, max_capacity);
   gain_ = max_cruise_gain;
-  is_starting_ = false;
+  if (is_starting()) phase_ = Phase::probing;
   is_measured_ = true;
 }
 
 double RateController::get_pacing_rate(bool carries_slow_start, TimePoint now) const {
-  if (is_starting_ && carries_slow_start) return std::max(capacity_ * gain_, slow_start_rate);
-  if (now >= pulse_end_time_ && is_accelerating()) return capacity_;
-  return capacity_ * (now < drain_.end_time ? drain_gain : gain_ + refill_gain_);
+  double rate = capacity_ * (now < drain_.end_time ? drain_gain : gain_ + refill_gain_);
+  if (is_starting() && carries_slow_start) {
+    rate = std::max(capacity_ * gain_, slow_start_rate);
+  } else if (now >= pulse_end_time_ && is_accelerating()) {
+    rate = capacity_;
+  }
+  return std::min(rate, policer_.get_rate_limit(now));
+}
+
+size_t RateController::get_max_window(Duration feedback_delay) const {
+  if (!is_starting()) return SIZE_MAX;
+  const auto first_window = static_cast<size_t>(initial_window * std::max(feedback_delay, initial_window_time).count() /
+                                                initial_window_time.count());
+  return first_window + startup_window_gain * max_round_bytes_;
 }
 
 double RateController::get_window_rate(TimePoint now) const {
@@ -97,7 +125,7 @@ void RateController::update_delays(const DeliverySample& sample) {
     empty_delay_ = sample.base_delay + noise_;
     previous_delay_ = sample.delay;
   }
-  if (!drain_.is_evaluated) {
+  if (phase_ == Phase::draining) {
     evaluate_drain(sample);
   } else if (!is_accelerating() || sample.limited_bytes == 0) {
     jitter_ += (std::min(std::chrono::abs(sample.delay - previous_delay_), max_jitter_sample) - jitter_) / 16;
@@ -113,7 +141,7 @@ void RateController::update_delays(const DeliverySample& sample) {
 void RateController::evaluate_drain(const DeliverySample& sample) {
   if (sample.send_time <= drain_.start_time) drain_.start_delay = sample.delay;
   if (sample.send_time < drain_.end_time) return;
-  drain_.is_evaluated = true;
+  phase_ = Phase::probing;
   if (drain_.is_partial) return;
   drain_.has_emptied_queue = drain_.start_delay - sample.delay < drain_.amount * 2 / 3;
   if (sample.delay < *empty_delay_) {
@@ -123,7 +151,7 @@ void RateController::evaluate_drain(const DeliverySample& sample) {
   }
 }
 
-void RateController::start_drain(Duration delay, TimePoint now) {
+void RateController::plan_drain(Duration delay, TimePoint now) {
   // The queue has grown further while this sample was under way.
   const Duration growth = scale_duration(std::min(feedback_delay_, now - gain_time_), std::min(gain_ - 1, 0.1));
   const Duration margin = drain_margin + (drain_.has_emptied_queue ? 0ms : noise_ / 2);
@@ -135,55 +163,81 @@ void RateController::start_drain(Duration delay, TimePoint now) {
             .end_time = now + scale_duration(amount, 1 / (1 - drain_gain)),
             .amount = amount,
             .start_delay = delay,
-            .is_evaluated = false,
             .is_partial = is_partial};
-  reset_gain(drain_.end_time);
 }
 
 void RateController::finish_interval(const DeliverySample& sample, TimePoint now) {
-  const auto sent_bytes = static_cast<double>(interval_->delivered_bytes + interval_->lost_bytes);
+  const bool was_lossy = loss_fraction_ > congestion_loss_fraction;
+  const Measurement measurement = measure_interval(sample);
+  const auto delivered_bytes = static_cast<double>(interval_->delivered_bytes);
   const auto lost_bytes = static_cast<double>(interval_->lost_bytes);
-  const double carried_bytes = sent_bytes - std::max(0.0, lost_bytes - random_loss_fraction * sent_bytes);
-  const Duration arrival_span = sample.arrival_time - interval_->arrival_time;
-  const Duration send_span = sample.send_time - interval_->send_time;
-  loss_fraction_ += (lost_bytes / sent_bytes - loss_fraction_) * std::min(sent_bytes / 100'000, 1.0);
-
-  const bool is_limited = static_cast<double>(interval_->limited_bytes) > 0.75 * sent_bytes;
-  const bool is_in_drain = sample.send_time > drain_.start_time && interval_->send_time < drain_.end_time;
-  const bool is_lossy = loss_fraction_ > congestion_loss_fraction;
-  const bool has_queue = queue_delay_ > get_queue_limit();
-  // The newest datagram waited for queue_delay_, so the channel was transmitting throughout the interval.
-  const bool has_long_queue = queue_delay_ > get_queue_limit() + arrival_span;
-  // A short buffer overflows before its queue is long, also in the bursts of a sender that is not held back.
-  const bool has_overflowed = is_lossy && has_queue;
-  // Below the capacity, the arrival rate only repeats the sending rate. Taking it for the capacity would lower the
-  // sending rate further.
-  const bool is_saturated = has_long_queue || has_overflowed ||
-                            (is_limited && !is_in_drain && (queue_delay_ > get_queue_limit() / 3 || is_lossy));
-
-  if (is_saturated && (has_queue || is_lossy || !is_accelerating())) {
-    const double rate = std::min(carried_bytes / to_seconds(arrival_span),
-                                 2 * std::max(capacity_ * gain_, is_starting_ ? slow_start_rate : 0));
-    if (gain_ <= max_cruise_gain)
-      variation_ += (std::min(std::abs(rate / capacity_ - 1), 0.5) - variation_) / variation_sample_count;
-    capacity_ += (rate - capacity_) * (has_long_queue || has_overflowed || gain_ > max_cruise_gain ? 0.6 : 0.25);
-    is_measured_ = true;
-  } else if (const double rate = carried_bytes / to_seconds(std::max(arrival_span, send_span)); rate > capacity_) {
-    capacity_ += (rate - capacity_) * (gain_ > max_cruise_gain ? 1 : 0.5);
-    is_measured_ = true;
+  if (measurement.has_queue && phase_ == Phase::draining) {
+    policer_.interrupt_series();
+  } else {
+    policer_.add_interval({delivered_bytes, lost_bytes, interval_->send_time, sample.arrival_time}, capacity_ / 4, now);
   }
-  capacity_ = std::clamp(capacity_, min_capacity, max_capacity);
-
+  // A short outage loses most of one interval, whereas a lower capacity also loses the next.
+  if (was_lossy || lost_bytes < delivered_bytes || measurement.has_long_queue) update_capacity(measurement);
+  capacity_ = std::clamp(std::min(capacity_, policer_.get_rate_limit(now)), min_capacity, max_capacity);
   schedule_pulse(now);
   const Duration standing_queue = get_standing_queue();
   const Duration missing_queue = std::clamp(standing_queue - queue_delay_, Duration::zero(), standing_queue);
-  refill_gain_ = is_lossy ? 0 : to_seconds(missing_queue) / to_seconds(refill_time + 2 * feedback_delay_);
-  if (queue_delay_ > get_drain_threshold() && drain_.is_evaluated && (is_limited || has_long_queue)) {
-    start_drain(sample.delay, now);
-  } else if (is_lossy || (has_queue && is_saturated && standing_queue > 0ms && drain_.is_evaluated)) {
+  refill_gain_ = measurement.is_lossy ? 0 : to_seconds(missing_queue) / to_seconds(refill_time + 2 * feedback_delay_);
+  update_phase(measurement, sample.delay, now);
+}
+
+RateController::Measurement RateController::measure_interval(const DeliverySample& sample) {
+  const auto sent_bytes = static_cast<double>(interval_->delivered_bytes + interval_->lost_bytes);
+  const auto lost_bytes = static_cast<double>(interval_->lost_bytes);
+  loss_fraction_ += (lost_bytes / sent_bytes - loss_fraction_) * std::min(sent_bytes / 100'000, 1.0);
+  const Duration arrival_span = sample.arrival_time - interval_->arrival_time;
+  Measurement result{.carried_bytes = sent_bytes - std::max(0.0, lost_bytes - random_loss_fraction * sent_bytes),
+                     .arrival_span = arrival_span,
+                     .send_span = sample.send_time - interval_->send_time,
+                     .is_limited = static_cast<double>(interval_->limited_bytes) > 0.75 * sent_bytes,
+                     .is_lossy = loss_fraction_ > congestion_loss_fraction,
+                     .has_queue = queue_delay_ > get_queue_limit()};
+  result.has_long_queue = queue_delay_ > get_queue_limit() + arrival_span;
+  const bool is_in_drain = sample.send_time > drain_.start_time && interval_->send_time < drain_.end_time;
+  // Below the capacity, the arrival rate only repeats the sending rate. Taking it for the capacity would lower the
+  // sending rate further. A short buffer overflows before its queue is long, even if the sender is not held back.
+  result.is_saturated =
+      result.has_long_queue || (result.is_lossy && result.has_queue) ||
+      (result.is_limited && !is_in_drain && (queue_delay_ > get_queue_limit() / 3 || result.is_lossy));
+  return result;
+}
+
+void RateController::update_capacity(const Measurement& measurement) {
+  const auto& [carried_bytes, arrival_span, send_span, is_limited, is_lossy, has_queue, has_long_queue, is_saturated] =
+      measurement;
+  const bool is_cruising = gain_ <= max_cruise_gain;
+  if (is_saturated && (has_queue || is_lossy || !is_accelerating())) {
+    const double rate = std::min(carried_bytes / to_seconds(arrival_span),
+                                 2 * std::max(capacity_ * gain_, is_starting() ? slow_start_rate : 0));
+    if (is_cruising)
+      variation_ += (std::min(std::abs(rate / capacity_ - 1), 0.5) - variation_) / variation_sample_count;
+    const double weight = has_long_queue || (is_lossy && has_queue) || !is_cruising ? 0.6 : 0.25;
+    capacity_ += (rate - capacity_) * (is_measured_ ? weight : 1);
+    is_measured_ = true;
+  } else if (const double rate = carried_bytes / to_seconds(std::max(arrival_span, send_span)); rate > capacity_) {
+    capacity_ += (rate - capacity_) * (is_cruising ? 0.5 : 1);
+    is_measured_ = true;
+  }
+}
+
+void RateController::update_phase(const Measurement& measurement, Duration delay, TimePoint now) {
+  const bool is_draining = phase_ == Phase::draining;
+  const bool has_standing_queue = measurement.has_queue && measurement.is_saturated && get_standing_queue() > 0ms;
+  if (!is_draining && queue_delay_ > get_drain_threshold() && (measurement.is_limited || measurement.has_long_queue)) {
+    phase_ = Phase::draining;
+    plan_drain(delay, now);
+    reset_gain(drain_.end_time);
+  } else if (measurement.is_lossy || capacity_ >= policer_.get_rate_limit(now) ||
+             (!is_draining && has_standing_queue)) {
+    if (!is_draining) phase_ = Phase::probing;
     reset_gain(now);
-  } else if (is_limited && !has_queue && interval_->send_time >= gain_time_) {
-    raise_gain(send_span, now);
+  } else if (measurement.is_limited && !measurement.has_queue && interval_->send_time >= gain_time_) {
+    raise_gain(measurement.send_span, now);
   }
 }
 
@@ -206,7 +260,6 @@ void RateController::raise_gain(Duration send_span, TimePoint now) {
 }
 
 void RateController::reset_gain(TimePoint now) {
-  is_starting_ = false;
   // A saturated channel reaches the queue limit after about this long.
   const Duration cycle_time = 150ms + feedback_delay_;
   gain_ = std::clamp(1 + to_seconds(get_queue_limit()) / to_seconds(cycle_time), min_gain, max_cruise_gain);

@@ -3,7 +3,9 @@
 #include <cstddef>
 #include <optional>
 
+#include "base/ids.h"
 #include "base/time.h"
+#include "multilink/policer_detector.h"
 
 namespace stackbond {
 
@@ -29,6 +31,11 @@ struct DeliverySample {
 // the capacity rises. Rates are in bytes per second.
 class RateController {
  public:
+  //   starting  The channel has never been full, so the capacity is a lower bound, and the window grows as in slow
+  //   start. probing   The rate is above the capacity, by a gain that rises while no queue forms. draining  The rate is
+  //   reduced until Drain::end_time. The phase lasts until a later datagram has been measured.
+  enum class Phase : uint8_t { starting, probing, draining };
+
   // `feedback_delay` is the time from sending a datagram to its receipt, without queueing.
   void add_sample(const DeliverySample& sample, Duration feedback_delay, TimePoint now);
   // Discards the current measurement, which a stall has invalidated.
@@ -37,7 +44,10 @@ class RateController {
   void start_term();
   void assume_capacity(double capacity);
 
+  [[nodiscard]] Phase get_phase() const { return phase_; }
   [[nodiscard]] double get_capacity() const { return capacity_; }
+  // Returns the most bytes that may be in flight, apart from the limit that get_window_rate() sets.
+  [[nodiscard]] size_t get_max_window(Duration feedback_delay) const;
   // `carries_slow_start` means that the data comes from a sender whose own window is still small.
   [[nodiscard]] double get_pacing_rate(bool carries_slow_start, TimePoint now) const;
   // Returns the rate that sizes the window.
@@ -49,7 +59,7 @@ class RateController {
   // Returns whether the capacity or the delay of the saturated channel changes from one measurement to the next.
   [[nodiscard]] bool is_variable() const;
   // Returns whether get_capacity() is only a lower bound, because the channel has never been full.
-  [[nodiscard]] bool is_starting() const { return is_starting_; }
+  [[nodiscard]] bool is_starting() const { return phase_ == Phase::starting; }
   // Returns whether get_capacity() is more than the initial guess.
   [[nodiscard]] bool is_measured() const { return is_measured_; }
 
@@ -70,18 +80,36 @@ class RateController {
     Duration amount{};
     // The delay of the last datagram before it.
     Duration start_delay{};
-    bool is_evaluated = true;
     // The delay fell by less than `amount`, so no queue was left.
     bool has_emptied_queue = true;
     // It leaves the standing queue, so it says nothing about the delay without a queue.
     bool is_partial = false;
   };
 
+  // What one interval says about the channel.
+  struct Measurement {
+    double carried_bytes = 0;
+    Duration arrival_span{};
+    Duration send_span{};
+    // The controller held back data for most of the interval.
+    bool is_limited = false;
+    bool is_lossy = false;
+    bool has_queue = false;
+    // The channel was transmitting throughout the interval.
+    bool has_long_queue = false;
+    bool is_saturated = false;
+  };
+
+  void grow_startup_window(size_t delivered_bytes, TimePoint now);
   void correct_initial_capacity(Duration arrival_span);
   void update_delays(const DeliverySample& sample);
   void evaluate_drain(const DeliverySample& sample);
-  void start_drain(Duration delay, TimePoint now);
   void finish_interval(const DeliverySample& sample, TimePoint now);
+  Measurement measure_interval(const DeliverySample& sample);
+  void update_capacity(const Measurement& measurement);
+  // Makes the transitions that a measurement causes.
+  void update_phase(const Measurement& measurement, Duration delay, TimePoint now);
+  void plan_drain(Duration delay, TimePoint now);
   void schedule_pulse(TimePoint now);
   void raise_gain(Duration send_span, TimePoint now);
   void reset_gain(TimePoint now);
@@ -114,8 +142,12 @@ class RateController {
   std::optional<Interval> interval_;
   Drain drain_;
   bool is_measured_ = false;
-  // The channel has never been saturated, and its capacity is not assumed.
-  bool is_starting_ = true;
+  Phase phase_ = Phase::starting;
+  // In Phase::starting: what has arrived without a queue in the current and in the best round trip.
+  TimePoint round_start_time_ = distant_past;
+  size_t round_bytes_ = 0;
+  size_t max_round_bytes_ = 0;
+  PolicerDetector policer_;
 };
 
 }  // namespace stackbond

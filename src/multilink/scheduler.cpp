@@ -28,7 +28,7 @@ constexpr double cover_exit_share = 1;
 // The channels that carry the head of the queue in its place have this share of the capacity, and this much less delay.
 constexpr double min_covering_share = 0.2;
 constexpr Duration min_covered_skew = 8ms;
-// A channel is replaceable if the faster ones have this many times its capacity.
+// A channel is replaceable if the others have this many times its capacity.
 constexpr double replacement_ratio = 4;
 // A channel becomes dominant with the first multiple of the faster ones' capacity, until it has less than the second.
 constexpr double dominance_entry_ratio = 2;
@@ -159,6 +159,20 @@ void prefer_dominant_channel(Schedule& schedule) {
   std::rotate(assignments.begin(), dominant, dominant + 1);
 }
 
+// This includes a channel that only its queue has made slow, since the stream still waits for that queue. The
+// assignments are in order of preference.
+void mark_replaceable_channels(Schedule& schedule) {
+  double head_capacity = 0;
+  for (const Assignment& assignment : schedule.assignments)
+    head_capacity += assignment.is_slow ? 0 : assignment.channel.capacity;
+  for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
+    const Duration base_skew = channel.base_feedback_delay - schedule.assignments.front().channel.base_feedback_delay;
+    const double other_capacity = head_capacity - (is_slow ? 0 : channel.capacity);
+    set_membership(schedule.classes.replaceable, channel,
+                   (!is_slow || base_skew < slow_exit_skew) && other_capacity > replacement_ratio * channel.capacity);
+  }
+}
+
 void set_thresholds(Schedule& schedule, Scheduling scheduling) {
   bool is_ramping = false;
   double capacity = 0;
@@ -171,15 +185,12 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling) {
       const Duration time =
           get_threshold_time(assignment, faster->channel, schedule.assignments.front().channel, scheduling);
       threshold_time = std::max(threshold_time, time);
-      const double bytes = faster->channel.capacity * to_seconds(time);
+      const double bytes = get_presumed_capacity(faster->channel) * to_seconds(time);
       assignment.threshold_bytes = std::max(assignment.threshold_bytes + static_cast<size_t>(bytes), max_packet_size);
     }
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
     if (!assignment.is_slow) head_feedback_delay = std::max(head_feedback_delay, channel.feedback_delay);
     limits.target = std::max(limits.target, min_queue_target + threshold_time * 3 / 2 + head_feedback_delay / 2);
-    // A channel that its queue has made slow keeps this class, since the stream still waits for that queue.
-    if (!assignment.is_slow)
-      set_membership(schedule.classes.replaceable, channel, capacity > replacement_ratio * channel.capacity);
     capacity += channel.capacity;
     is_ramping = is_ramping || channel.is_accelerating;
   }
@@ -250,6 +261,7 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
   });
   const Assignment& first = schedule.assignments.front();
   if (first.is_slow || first.channel.policy != primary_policy) return {.classes = schedule.classes};
+  mark_replaceable_channels(schedule);
   if (queue.needs_steady_delay) prefer_dominant_channel(schedule);
   set_thresholds(schedule, queue.scheduling);
   return schedule;

@@ -38,7 +38,7 @@ struct ChannelSnapshot {
 struct ChannelClasses {
   // The channels that do not carry the head of the queue.
   ChannelMask slow = 0;
-  // The channels whose load the faster ones could easily carry.
+  // The channels whose load the others could easily carry.
   ChannelMask replaceable = 0;
   // The channel that goes first for QueueSummary::needs_steady_delay.
   ChannelMask dominant = 0;

@@ -24,6 +24,8 @@ struct SentDatagram {
   bool is_mtu_probe = false;
   // The rate controller was holding back more data.
   bool is_limited = false;
+  // Too little was in flight to make it wait.
+  bool is_light = false;
 };
 
 class SentLogListener {

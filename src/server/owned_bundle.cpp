@@ -12,10 +12,12 @@ constexpr Duration idle_event_interval = 2s;
 
 }  // namespace
 
-void OwnedBundle::set_rate_plan(RatePlan plan) {
+void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
   upstream_limiter_.set_rate(plan.up_kbps);
-  down_rate_kbps_ = plan.down_kbps;
-  if (link_) link_->set_rate_limit(down_rate_kbps_);
+  rate_plan_ = plan;
+  if (!link_) return;
+  link_->set_rate_limit(plan.down_kbps);
+  link_->announce_rate_limit(plan.up_kbps, now);
 }
 
 void OwnedBundle::send_claim() {
@@ -57,7 +59,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                                   .receive_key = announcement.derive_upstream_key(get_session_secret()),
                                   .first_receive_sequence = account_->get_position()};
   link_.emplace(environment_.options.link, parameters, environment_.pool, static_cast<LinkListener&>(*this), now);
-  link_->set_rate_limit(down_rate_kbps_);
+  set_rate_plan(rate_plan_, now);
   rate_meter_.emplace(now);
   acknowledge_packets(now);
   Bytes sealed_announcement = seal_announcement(announcement, get_session_secret());

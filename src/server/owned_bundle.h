@@ -49,8 +49,8 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] const Key& get_session_secret() const { return installation_.session_secret; }
   [[nodiscard]] bool has_term(const ChannelHeader& header) const { return link_ && header.matches_term(term_); }
 
-  // Shapes downstream packets and polices upstream ones.
-  void set_rate_plan(RatePlan plan);
+  // Shapes downstream packets and polices upstream ones, which the agent is asked to shape.
+  void set_rate_plan(RatePlan plan, TimePoint now);
 
   // Asks the gateway for a new term. Requires a connected trunk.
   void send_claim();
@@ -142,7 +142,7 @@ class OwnedBundle final : private LinkListener {
   std::optional<BundleAccount> account_;
   InstallBundle installation_;
   uint32_t claim_count_ = 0;
-  uint32_t down_rate_kbps_ = 0;
+  RatePlan rate_plan_;
   TimePoint term_start_time_;
   TimePoint flush_deadline_;
   std::optional<ChannelRateMeter> rate_meter_;

@@ -86,8 +86,8 @@ class Worker::Impl {
     bundles_.request_poll(command.bundle_id);
   }
 
-  void handle_command(const SetRatePlan& command, TimePoint /*now*/) {
-    if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->set_rate_plan(command.plan);
+  void handle_command(const SetRatePlan& command, TimePoint now) {
+    if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->set_rate_plan(command.plan, now);
     bundles_.request_poll(command.bundle_id);
   }
 

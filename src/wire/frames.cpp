@@ -23,7 +23,7 @@ enum class FrameType : uint8_t {
 };
 
 // Follows the type of padding, whose other bytes are 0.
-constexpr uint8_t channel_report_marker = 1;
+constexpr uint8_t attachment_marker = 1;
 
 // A fragment's type byte is fragment_type plus the three bits below it.
 constexpr uint8_t fragment_type = 0x10;
@@ -191,8 +191,8 @@ UsageFrame read_usage(ByteReader& reader) {
 }
 
 void read_padding(ByteReader& reader, Frames& frames) {
-  if (reader.get_remaining_size() > 0 && reader.read<uint8_t>() == channel_report_marker) {
-    frames.channel_report = {read_varint(reader), reader.read_bytes(read_varint(reader, max_channel_report_size))};
+  if (reader.get_remaining_size() > 0 && reader.read<uint8_t>() == attachment_marker) {
+    frames.attachment = {read_varint(reader), reader.read_bytes(read_varint(reader, max_channel_report_size))};
   }
   reader.read_remaining();
 }
@@ -357,12 +357,12 @@ void write_frame(const UsageFrame& frame, ByteWriter& writer) {
   }
 }
 
-void write_frame(const ChannelReportFrame& frame, ByteWriter& writer) {
+void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
   writer.write(FrameType::padding);
-  writer.write(channel_report_marker);
+  writer.write(attachment_marker);
   write_varint(frame.version, writer);
-  write_varint(frame.report.size(), writer);
-  writer.write_bytes(frame.report);
+  write_varint(frame.value.size(), writer);
+  writer.write_bytes(frame.value);
 }
 
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer) {

@@ -143,11 +143,11 @@ struct UsageFrame {
 };
 
 // The last frame of a datagram. Release 0.2.0 takes it for padding.
-struct ChannelReportFrame {
+struct AttachmentFrame {
   // Rises with each change, so that a reordered frame is ignored.
   uint64_t version = 0;
-  // From encode_channel_report().
-  ByteView report;
+  // From an agent, the result of encode_channel_report(). From an owner, the upstream rate limit in kbit/s.
+  ByteView value;
 };
 
 struct Frames {
@@ -158,7 +158,7 @@ struct Frames {
   std::optional<SettingsFrame> settings;
   std::optional<HintsFrame> hints;
   std::optional<UsageFrame> usage;
-  std::optional<ChannelReportFrame> channel_report;
+  std::optional<AttachmentFrame> attachment;
   // The sender will not send or repair any lower sequence number.
   std::optional<TruncatedNumber> floor;
   // The sender will not bind any lower payload identifier.
@@ -181,7 +181,7 @@ void write_frame(const SiteReport& report, ByteWriter& writer);
 void write_frame(const SettingsFrame& frame, ByteWriter& writer);
 void write_frame(const HintsFrame& frame, ByteWriter& writer);
 void write_frame(const UsageFrame& frame, ByteWriter& writer);
-void write_frame(const ChannelReportFrame& frame, ByteWriter& writer);
+void write_frame(const AttachmentFrame& frame, ByteWriter& writer);
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_payload_floor_frame(TruncatedNumber floor, ByteWriter& writer);
 void write_probe_request_frame(ChannelMask channels, ByteWriter& writer);

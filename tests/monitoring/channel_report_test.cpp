@@ -29,12 +29,12 @@ TEST(ChannelReport, FrameStartsLikePaddingAndMayBePadded) {
   Bytes buffer(1000);
   ByteWriter writer(buffer);
   writer.write(encode_flags({}));
-  write_frame(ChannelReportFrame{300, report}, writer);
+  write_frame(AttachmentFrame{300, report}, writer);
   write_padding(9, writer);
   EXPECT_EQ(buffer[1], 0);
   Frames frames;
   ASSERT_TRUE(parse_frames(writer.get_written(), frames));
-  EXPECT_THAT(frames.channel_report, testing::Optional(testing::FieldsAre(300, testing::ElementsAreArray(report))));
+  EXPECT_THAT(frames.attachment, testing::Optional(testing::FieldsAre(300, testing::ElementsAreArray(report))));
   EXPECT_FALSE(parse_frames(writer.get_written().first(100), frames));
 }
 

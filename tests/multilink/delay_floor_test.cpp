@@ -199,10 +199,9 @@ class BbrTest : public LinkPairTest {
   std::optional<BbrFlow> flow;
 };
 
-TEST_P(BbrTest, MatchesASlowChannelThatHasMostOfTheCapacity) {
-  const ChannelModel satellite = make_geo_channel(12, 2, 250ms);
-  const double single_goodput = measure_bbr({satellite});
-  EXPECT_GT(measure_bbr({make_dsl_channel(3, 1), satellite}), 0.95 * single_goodput);
+TEST_P(BbrTest, FillsASlowChannelThatHasMostOfTheCapacity) {
+  const std::vector channels{make_dsl_channel(3, 1), make_geo_channel(12, 2, 250ms)};
+  EXPECT_GT(measure_bbr(channels), 0.8 * get_goodput_ceiling(channels, Side::owner));
 }
 
 INSTANTIATE_TEST_SUITE_P(Directions, BbrTest, testing::ValuesIn(both_sides), name_direction);

@@ -4,6 +4,7 @@
 #include <sys/signalfd.h>
 
 #include "agent/daemon/agent_status.h"
+#include "agent/daemon/delivery_pacer.h"
 #include "agent/daemon/policy_routing.h"
 #include "agent/daemon/server_resolver.h"
 #include "agent/daemon/site_interface.h"
@@ -114,6 +115,7 @@ class AgentDaemon final : private AgentListener {
     // The keepalives wake the loop often enough for this.
     if (now >= next_report_time_) report_channels(now);
     TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
+    deadline = std::min(deadline, pacer_.poll(now));
     coalescer_.flush();
     for (Uplink& uplink : uplinks_) deadline = std::min(deadline, uplink.flush(now));
     return deadline;
@@ -125,7 +127,7 @@ class AgentDaemon final : private AgentListener {
 
   void deliver_packet(SequenceNumber /*sequence*/, ByteView packet) override {
     ++session_status_.delivered_packet_count;
-    coalescer_.add_packet(packet);
+    pacer_.add_packet(packet, read_monotonic_clock());
   }
 
   void skip_packets(SequenceRange range, LossReason reason) override {
@@ -200,6 +202,7 @@ class AgentDaemon final : private AgentListener {
   TimePoint next_report_time_ = distant_past;
   std::optional<RefusalReason> logged_refusal_;
   PacketPool pool_;
+  DeliveryPacer pacer_{pool_, std::bind_front(&TcpCoalescer::add_packet, &coalescer_)};
   Agent agent_;
   SessionStatus session_status_;
   StatusSocket status_socket_;

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+#include "wire/frames.h"
+
+namespace stackbond {
+
+// A value that each end of a link tells the other, and that rarely changes. It is not urgent, so the sender simply
+// repeats it until one copy has arrived.
+class AttachmentExchange {
+ public:
+  // The peer of the new term knows nothing, and has said nothing.
+  void start_term(TimePoint now) {
+    if (!own_value_.empty()) change_time_ = now;
+    peer_value_.clear();
+    peer_version_ = 0;
+  }
+
+  void set_value(ByteView value, TimePoint now) {
+    if (std::ranges::equal(value, own_value_)) return;
+    own_value_.assign(value.begin(), value.end());
+    ++own_version_;
+    change_time_ = now;
+  }
+
+  [[nodiscard]] bool is_confirmed() const { return change_time_ == no_deadline; }
+  [[nodiscard]] AttachmentFrame make_frame() const { return {own_version_, own_value_}; }
+  // The frame that was sent at `send_time` has arrived.
+  void confirm_frame(TimePoint send_time) {
+    if (send_time >= change_time_) change_time_ = no_deadline;
+  }
+
+  void apply_frame(const AttachmentFrame& frame) {
+    if (frame.version <= peer_version_) return;
+    peer_version_ = frame.version;
+    peer_value_.assign(frame.value.begin(), frame.value.end());
+  }
+
+  // It is empty until the peer has sent one.
+  [[nodiscard]] ByteView get_peer_value() const { return peer_value_; }
+
+ private:
+  Bytes own_value_;
+  Bytes peer_value_;
+  uint64_t own_version_ = 0;
+  uint64_t peer_version_ = 0;
+  // Since when the peer lacks own_value_, or no_deadline.
+  TimePoint change_time_ = no_deadline;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,61 @@
+#include "multilink/policer_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/ids.h"
+
+namespace stackbond {
+namespace {
+
+constexpr double min_excess_loss_fraction = 0.02;
+constexpr double heavy_loss_fraction = 0.1;
+// A single burst of random losses makes no series.
+constexpr int min_loss_interval_count = 2;
+constexpr double min_lost_bytes = 8 * max_packet_size;
+constexpr Duration min_series_duration = 100ms;
+constexpr Duration max_series_duration = 1s;
+// The margin lets the policer's bucket fill again.
+constexpr double limit_share = 0.98;
+// Each end of a limit costs a series of losses if the policer is still there, so a confirmed limit lasts longer.
+constexpr Duration min_limit_duration = 4s;
+constexpr Duration max_limit_duration = 32s;
+constexpr double random_loss_memory_count = 512;
+
+}  // namespace
+
+void PolicerDetector::add_interval(const Interval& interval, double min_rate, TimePoint now) {
+  if (interval.send_time < limit_start_time_) return;
+  const double loss_fraction = interval.lost_bytes / (interval.delivered_bytes + interval.lost_bytes);
+  random_loss_fraction_ +=
+      (std::min(loss_fraction, 2 * random_loss_fraction_) - random_loss_fraction_) / random_loss_memory_count;
+  const Duration duration = interval.arrival_time - series_.start_time;
+  if (duration > max_series_duration) {
+    if (interval.lost_bytes > 0) series_ = {.start_time = interval.arrival_time};
+    return;
+  }
+  series_.delivered_bytes += static_cast<float>(interval.delivered_bytes);
+  series_.lost_bytes += static_cast<float>(interval.lost_bytes);
+  if (interval.lost_bytes == 0 || ++series_.loss_interval_count < min_loss_interval_count ||
+      series_.lost_bytes < min_lost_bytes || duration < min_series_duration)
+    return;
+
+  const Series series = std::exchange(series_, {.start_time = interval.arrival_time});
+  const double series_loss_fraction = series.lost_bytes / (series.delivered_bytes + series.lost_bytes);
+  const double rate = series.delivered_bytes / to_seconds(duration);
+  if (series_loss_fraction <= 2 * random_loss_fraction_ + min_excess_loss_fraction) return;
+  if (now < limit_end_time_) {
+    random_loss_fraction_ = series_loss_fraction;
+    limit_end_time_ = distant_past;
+    return;
+  }
+  if (rate < min_rate && series_loss_fraction < heavy_loss_fraction) return;
+  series_ = {};
+  const bool is_confirmed = now < limit_end_time_ + release_duration;
+  const Duration previous_duration = is_confirmed ? limit_end_time_ - limit_start_time_ : 0ms;
+  rate_limit_ = limit_share * rate;
+  limit_start_time_ = now;
+  limit_end_time_ = now + std::clamp(4 * previous_duration, min_limit_duration, max_limit_duration);
+}
+
+}  // namespace stackbond
