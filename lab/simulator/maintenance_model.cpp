@@ -14,8 +14,9 @@ constexpr Duration restart_check_interval = 50ms;
 
 }  // namespace
 
-MaintenanceModel::MaintenanceModel(const Scenario& scenario, VirtualGroup& group, TimePoint origin, Callbacks callbacks)
-    : group_(group), events_(group.infrastructure.events), callbacks_(std::move(callbacks)) {
+MaintenanceModel::MaintenanceModel(const Scenario& scenario, VirtualGroup& group, TimePoint origin,
+                                   std::function<void()> handle_change)
+    : group_(group), events_(group.infrastructure.events), handle_change_(std::move(handle_change)) {
   for (const Fault& fault : scenario.faults) {
     if (fault.kind == FaultKind::rebalance) events_.schedule_at(origin + fault.start, [this] { start_rebalance(); });
     if (fault.kind != FaultKind::rolling_restart) continue;
@@ -46,7 +47,7 @@ void MaintenanceModel::start_shutdown() {
   VirtualProcess& process = group_.get_process(pending_hosts_.front());
   spdlog::info("restarting {}", get_host_name(process.get_host()));
   process.start_shutdown();
-  callbacks_.handle_change();
+  handle_change_();
   wait_for_exit(process.get_start_count());
 }
 
@@ -59,7 +60,7 @@ void MaintenanceModel::wait_for_exit(uint64_t start_count) {
   }
   process.set_running(false);
   process.set_running(true);
-  callbacks_.handle_change();
+  handle_change_();
   wait_until_ready();
 }
 
@@ -70,10 +71,9 @@ void MaintenanceModel::wait_until_ready() {
     if (query_index == query_count_) wait_until_ready();
   });
   if (!group_.get_process(host).is_running()) return;
-  group_.query_process(host, {}, [this, host, query_index](const std::optional<management::Response>& response) {
+  group_.query_process(host, {}, [this, query_index](const std::optional<management::Response>& response) {
     if (query_index != query_count_ || !response || !has_restarted(*response)) return;
     ++query_count_;
-    if (response->server().is_ready()) callbacks_.handle_server_ready(host.index);
     events_.schedule_after({}, [this] {
       pending_hosts_.pop_front();
       start_shutdown();

@@ -10,14 +10,9 @@ namespace stackbond::lab {
 // The operator of a simulation: runs the plan's rolling restarts, one at a time, and its rebalances.
 class MaintenanceModel {
  public:
-  struct Callbacks {
-    // A process has begun to shut down, or has restarted.
-    std::function<void()> handle_change;
-    std::function<void(size_t server_index)> handle_server_ready;
-  };
-
-  // `origin` is time 0 of the run.
-  MaintenanceModel(const Scenario& scenario, VirtualGroup& group, TimePoint origin, Callbacks callbacks);
+  // `handle_change` is called after a process has begun to stop, and after it has restarted.
+  MaintenanceModel(const Scenario& scenario, VirtualGroup& group, TimePoint origin,
+                   std::function<void()> handle_change);
 
   [[nodiscard]] size_t get_pending_restart_count() const { return pending_hosts_.size(); }
 
@@ -29,7 +24,7 @@ class MaintenanceModel {
 
   VirtualGroup& group_;
   EventQueue& events_;
-  Callbacks callbacks_;
+  std::function<void()> handle_change_;
   // The first one is restarting.
   std::deque<FabricHost> pending_hosts_;
   // Identifies the latest readiness query.

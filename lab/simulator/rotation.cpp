@@ -5,7 +5,7 @@
 namespace stackbond::lab {
 namespace {
 
-constexpr Duration announcement_interval = 100ms;
+constexpr Duration announcement_interval = 20ms;
 
 }  // namespace
 
@@ -20,14 +20,14 @@ Rotation::Rotation(VirtualGroup& group, Publication publication, uint64_t seed, 
   std::iota(indexes_in_rotation_.begin(), indexes_in_rotation_.end(), 0);
 }
 
-// The route of a server that is out of the rotation for another reason counts as announced.
 void Rotation::follow_announcements() {
   if (publication_ == Publication::dns) return;
   EventQueue& events = group_.infrastructure.events;
   events.schedule_after(announcement_interval, [this] { follow_announcements(); });
   for (size_t index = 0; index < servers_.size(); ++index) {
-    const RouteState route =
-        servers_[index].is_available ? group_.servers[index].get_route_state() : RouteState::preferred;
+    VirtualServer& server = group_.servers[index];
+    const bool is_announcing = server.is_running() && !server.get_thread(0).is_paused();
+    const RouteState route = is_announcing ? server.get_route_state() : RouteState::withdrawn;
     if (std::exchange(servers_[index].announced_route, route) == route) continue;
     events.schedule_after(rotation_delay, [this, index, route] {
       servers_[index].route = route;
@@ -61,17 +61,11 @@ bool Rotation::is_reachable(size_t server_index) const {
 void Rotation::update_availability() {
   for (size_t index = 0; index < servers_.size(); ++index) {
     Server& server = servers_[index];
-    const bool is_available = is_reachable(index) && !group_.servers[index].is_draining() &&
-                              server.ready_start_count == group_.servers[index].get_start_count();
+    const bool is_available = is_reachable(index) && !group_.servers[index].is_draining();
     if (std::exchange(server.is_available, is_available) == is_available) continue;
     group_.infrastructure.events.schedule_after(
         rotation_delay, [this, index, change_count = ++server.change_count] { apply_change(index, change_count); });
   }
-}
-
-void Rotation::handle_server_ready(size_t server_index) {
-  const uint64_t start_count = group_.servers[server_index].get_start_count();
-  if (std::exchange(servers_[server_index].ready_start_count, start_count) != start_count) update_availability();
 }
 
 void Rotation::apply_change(size_t server_index, uint64_t change_count) {

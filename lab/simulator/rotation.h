@@ -21,12 +21,9 @@ class Rotation {
   void follow_announcements();
   // Call it after any change to the servers or the fabric.
   void update_availability();
-  // A server that has restarted returns to the rotation only after it has reported that it is ready.
-  void handle_server_ready(size_t server_index);
 
  private:
   struct Server {
-    uint64_t ready_start_count = 1;
     bool is_available = true;
     bool is_in_rotation = true;
     // Identifies the latest change of is_available.

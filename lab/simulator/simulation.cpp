@@ -19,8 +19,6 @@ constexpr Duration query_check_interval = 100us;
 constexpr size_t max_gateway_query_size = 2000;
 // From a shard's commit until the core has followed it.
 constexpr Duration route_delay = 20ms;
-// A server must be ready, and have passed a health check, this soon after the end of a fault.
-constexpr Duration max_startup_time = 1500ms;
 
 }  // namespace
 
@@ -41,9 +39,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   follow_shards();
   configure_trace(verbosity, [this] { return get_elapsed_time(); });
   faults_.emplace(plan_, group_, origin_, [this] { handle_group_change(); });
-  maintenance_.emplace(plan_.scenario, group_, origin_,
-                       MaintenanceModel::Callbacks{[this] { handle_group_change(); },
-                                                   [this](size_t index) { rotation_.handle_server_ready(index); }});
+  maintenance_.emplace(plan_.scenario, group_, origin_, [this] { handle_group_change(); });
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
   monitor_servers();
   rotation_.follow_announcements();
@@ -106,15 +102,12 @@ void Simulation::follow_shards() {
 }
 
 void Simulation::handle_group_change() {
-  last_change_time_ = get_elapsed_time();
   rotation_.update_availability();
   record_state();
 }
 
 void Simulation::record_state() {
   DeploymentState& state = states_.emplace_back(faults_->get_state());
-  // A server that enters the rotation later than this has been slow, which excuses nothing.
-  state.time = std::min(state.time, last_change_time_ + max_startup_time + rotation_delay);
   for (const VirtualServer& server : group_.servers) {
     if (server.is_shutting_down()) state.stopping_daemons.insert(server.get_host());
     if (!rotation_.is_in_rotation(server.get_host().index))
@@ -190,7 +183,6 @@ void Simulation::monitor_servers() {
 void Simulation::record_server_status(size_t server_index, const management::Response& response) {
   record_server_response(static_cast<ServerId>(server_index + 1), response, get_elapsed_time(), *this);
   server_statuses_[{server_index, group_.servers[server_index].get_start_count()}] = response.server();
-  if (response.server().is_ready()) rotation_.handle_server_ready(server_index);
 }
 
 void Simulation::read_gateway_counters(size_t gateway_index) {

@@ -63,7 +63,6 @@ class Simulation final : private CorePort, private EventSink {
   std::optional<FaultScheduler> faults_;
   std::optional<MaintenanceModel> maintenance_;
   std::optional<AccessModel> access_;
-  Duration last_change_time_{};
   std::vector<DeploymentState> states_;
   // The latest status of each server process, by server index and start count.
   std::map<std::pair<size_t, uint64_t>, management::ServerStatus> server_statuses_;

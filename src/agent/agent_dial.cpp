@@ -30,10 +30,14 @@ constexpr Duration late_port_timeout = 300ms;
 // A request that is sent this late leaves a geostationary channel no time to wait for the group.
 constexpr Duration urgent_request_delay = 150ms;
 
-// The first seven requests fit into the 1 s join limit after a geostationary round trip. The later ones take 5.5
-// kbit/s, so that they do not fill the queue of a slow channel. In a term, the link's probes repeat the join too.
+// A request until this time is answered within the join limit on a geostationary channel.
+constexpr Duration last_timely_request_time = 340ms;
+
+// The later requests take 5.5 kbit/s, so that they do not fill the queue of a slow channel. In a term, the link's
+// probes repeat the join too.
 Duration get_request_interval(Duration elapsed, bool has_term) {
-  if (elapsed < 300ms && !has_term) return 50ms;
+  if (elapsed < first_port_timeout && !has_term) return 50ms;
+  if (elapsed < last_timely_request_time && !has_term) return 40ms;
   return elapsed < 700ms ? 100ms : 250ms;
 }
 
@@ -89,7 +93,11 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   const bool is_new_join = channel.state == JoinState::waiting;
   if (channel.state != JoinState::joined && now >= channel.port_deadline) {
     listener_.request_new_port(index);
-    channel.port_deadline = now + (now - channel.join_start_time < timing::join_limit ? 0s : late_port_timeout);
+    const Duration elapsed = now - channel.join_start_time;
+    channel.port_deadline = now + (elapsed < timing::join_limit ? 0s : late_port_timeout);
+    // The receipt of a probe returns on the fastest channel, so it can still be in time.
+    if (has_term && elapsed > last_timely_request_time && elapsed < timing::join_limit)
+      session_->link.request_probe(index);
   }
   if (is_new_join) {
     channel.state = JoinState::joining;

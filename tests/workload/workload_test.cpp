@@ -167,9 +167,9 @@ TEST_F(UnansweredSite, RepeatsItsRequestsNoFasterThanASlowChannelCarriesThem) {
 }
 
 // A geostationary round trip leaves 350 ms of the join limit.
-TEST_F(UnansweredSite, TriesSixServersPerChannelWithin350Milliseconds) {
+TEST_F(UnansweredSite, TriesEightServersPerChannelWithin350Milliseconds) {
   run_site("[[faults]]\nkind = 'channel_blackhole'\nat_s = 0\nsites_percent = 100\nprofile = 'satellite'", 1360ms);
-  EXPECT_EQ(sources_.size(), 2 * 6);
+  EXPECT_EQ(sources_.size(), 2 * 8);
 }
 
 // A flooded server answers only a source that repeats its request.
