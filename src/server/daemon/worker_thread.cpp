@@ -14,10 +14,11 @@ constexpr Duration batch_interval = 2ms;
 constexpr size_t queue_capacity = 8192;
 // A worker reads its sites' datagrams before it sends more. They carry the receipts, without which it would repair and
 // probe in vain, and one poll answers everything that a bundle has received. Only a flood reaches this budget, which
-// takes about 10 ms.
-constexpr size_t max_datagrams_per_read = 4096;
-// Downstream packets and commands wait for at most this many polls, so an overload queues at the gateways.
-constexpr int max_polls_per_iteration = 8;
+// takes about 5 ms.
+constexpr size_t max_datagrams_per_read = 2048;
+// Trunks and commands wait while the bundles have work left, so an overload queues at the gateways. This bound keeps
+// the trunks' heartbeats and the calls on time.
+constexpr Duration max_backlog_duration = 8ms;
 constexpr size_t max_commands_per_iteration = 128;
 
 UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSocket* frame_socket) {
@@ -134,8 +135,9 @@ void WorkerThread::add_descriptors() {
 void WorkerThread::run(uint16_t worker_index) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index).c_str());
   while (is_running_) {
+    const TimePoint end_time = read_monotonic_clock() + max_backlog_duration;
     TimePoint deadline = poll_and_flush();
-    for (int count = 1; count < max_polls_per_iteration && worker_.has_backlog(); ++count) {
+    while (worker_.has_backlog() && read_monotonic_clock() < end_time) {
       for (const UdpEndpoint& endpoint : site_endpoints_) read_site_datagrams(endpoint);
       read_tunnel_datagrams();
       deadline = poll_and_flush();
