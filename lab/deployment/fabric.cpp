@@ -101,12 +101,18 @@ void Fabric::configure_core() const {
   core.set_sysctl("ipv4/ip_forward", "1");
   core.set_sysctl("ipv6/conf/all/forwarding", "1");
   // The route to the channels serves traffic that bypasses stackbond, for comparisons.
-  core.run_ip_commands({options_.has_local_channel_addresses
-                            ? fmt::format("route add blackhole {}", core_ipv4_prefix)
-                            : fmt::format("address add {}/32 dev lo", core_ipv4_address),
+  core.run_ip_commands({fmt::format("address add {}/32 dev lo", core_ipv4_address),
                         fmt::format("address add {}/128 dev lo nodad", core_ipv6_address),
                         fmt::format("address add {}/64 dev eth0 nodad", format_ipv6(core_host)),
                         fmt::format("route add {} via {} mtu 1500", channel_prefix, format_ipv4(sites_host))});
+  if (options_.has_local_channel_addresses && options_.core_port != CorePortKind::geneve) {
+    // The core's IP layer, which runs on the gateway's CPU, ignores a frame for another host. A packet socket does not.
+    run_checked_command(
+        {"nft", "-f", "-"}, &core,
+        fmt::format("table netdev core {{\nchain arrival {{\ntype filter hook ingress device eth0 priority 1\n"
+                    "ip daddr {} meta pkttype set other\n}}\n}}\n",
+                    core_ipv4_prefix));
+  }
   if (options_.core_port != CorePortKind::tun) return;
   for (size_t index = 0; index < options_.get_gateway_count(); ++index) configure_tun_gateway(index);
 }
@@ -134,9 +140,7 @@ void Fabric::set_core_route(const IpPrefix& prefix, std::optional<size_t> gatewa
   const FabricHost host = get_gateway_host(*gateway_index);
   const bool is_ipv4 = prefix.address.is_ipv4();
   core_routes_->set_route(prefix, is_ipv4 ? host.get_address() : get_ipv6_address(host),
-                          options_.has_local_channel_addresses
-                              ? std::nullopt
-                              : IpAddress::parse(is_ipv4 ? core_ipv4_address : core_ipv6_address));
+                          IpAddress::parse(is_ipv4 ? core_ipv4_address : core_ipv6_address));
 }
 
 // Only the core and the gateways exchange IPv6 packets.

@@ -141,10 +141,11 @@ TEST_P(RoutedPortTest, ReturnsAProbeToItsThread) {
   }
 }
 
-TEST_P(RoutedPortTest, PassesUpTheProbeOfAnotherGateway) {
-  const PathProbe probe{parse_prefix("100.64.0.0/32").address, 1, /*shard_id=*/3, 7};
+TEST_P(RoutedPortTest, DropsAProbeWithAnotherToken) {
+  const PathProbe probe{parse_prefix("100.64.0.0/32").address, 1, 3, 7};
   write_packet(encode_path_probe(probe));
-  EXPECT_EQ(parse_path_probe(read_packets(1, 1).at(0)), probe);
+  EXPECT_THAT(read_packets(1), testing::IsEmpty());
+  EXPECT_EQ(drops_[0].flood_count, 1);
 }
 
 TEST_P(RoutedPortTest, DropsWhatIsWrittenAfterTheDeadline) {

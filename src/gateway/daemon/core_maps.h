@@ -8,7 +8,7 @@
 
 enum {
   max_core_thread_count = 64,
-  // Slot 0 is not a bundle's: it stands for the pools' unassigned addresses, and polices other gateways' probes.
+  // Slot 0 is not a bundle's: it stands for the pools' unassigned addresses.
   core_slot_count = 1 << 19,
   max_core_prefix_count = 1 << 18,
   core_probe_port = 4707,

@@ -92,7 +92,6 @@ union ip_header {
 struct probe_header {
   struct udphdr udp;
   __be64 token;
-  __be32 shard_id;
 };
 
 // Without CAP_PERFMON, Linux 6.1 refuses a short write to a stack word that has held a register. So this writes a
@@ -220,19 +219,13 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   if (!slot) return verdict_foreign;
 
   union record_word record = {.fields = {.bundle_id = slot->bundle_id, .size = size, .segment_size = segment_size}};
-  __u32 thread_index = slot->thread_index;
+  const __u32 thread_index = slot->thread_index;
   struct probe_header probe = {};
-  const int is_probe = read_probe(packet, offset, &header, &probe);
-  if (is_probe && bpf_be64_to_cpu(probe.token) - first_probe_token < thread_count) {
+  if (read_probe(packet, offset, &header, &probe) && bpf_be64_to_cpu(probe.token) - first_probe_token < thread_count) {
     copy_to_ring(packet, bpf_be64_to_cpu(probe.token) - first_probe_token, offset, record.bits);
     return verdict_taken;
   }
-  if (slot_index == 0) {
-    if (!entry) return verdict_foreign;
-    if (!is_probe) return verdict_unassigned;
-    // A previous holder forwards its successor's probes until the route changes.
-    thread_index = bpf_ntohl(probe.shard_id) % thread_count;
-  }
+  if (slot_index == 0) return entry ? verdict_unassigned : verdict_foreign;
 
   void* ring = find_element(&rings, thread_index);
   if (!ring) return verdict_unassigned;

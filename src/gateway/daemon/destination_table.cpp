@@ -8,8 +8,6 @@
 namespace stackbond {
 namespace {
 
-// Each other gateway sends some tens per second and thread.
-constexpr uint32_t max_foreign_probe_rate = 20'000;
 // Fewer free slots than this wait while unused ones exist.
 constexpr size_t min_free_slot_count = 1024;
 
@@ -25,9 +23,7 @@ void log_full_table(const IpPrefix& prefix) {
 }  // namespace
 
 DestinationTable::DestinationTable(const CorePrograms& programs, size_t thread_count)
-    : programs_(programs), threads_(thread_count) {
-  set_slot_rate(programs.get_slot(0), max_foreign_probe_rate);
-}
+    : programs_(programs), threads_(thread_count) {}
 
 void DestinationTable::add_pool(const IpPrefix& prefix) {
   const std::scoped_lock lock(mutex_);
