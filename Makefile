@@ -12,7 +12,7 @@ PREFIX ?= /usr/local
 
 SCENARIO_DIRECTORY ?= ../shared/scenarios
 PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbondctl stackbond-lab
-SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h')
+SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h' -o -name '*.c')
 PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py) bench/scale_runs
 SHELL_SOURCES = .ci/run $(wildcard tools/*.sh model/*.sh packaging/*.sh packaging/debian/*.in packaging/openwrt/* tests/*/*.sh)
 SUDO = $(shell [ "$$(id -u)" = 0 ] || command -v sudo)
