@@ -40,6 +40,12 @@ bundle before anybody has a slot for it. A report costs nothing if no move follo
 - **That any arriving heartbeat is progress.** With 30% outbound loss a trunk trickles. Its backlog reached 5 s while the
   gateway kept confirming that it read something. The owner now measures the heartbeat's round trip, and adds up late
   time with a slow decay, so that brief progress does not restart the timeout.
+- **That the round trip shows a slow trunk downstream too.** The gateway's window keeps it short. On real processes, 15% loss
+  at an owner of 1,700 bundles left sites without a packet for 3.5 s while every heartbeat was prompt. The gateway now answers
+  `starved` while one round of its fair queue takes over 300 ms. Queue length or drops would have been simpler, but
+  ordinary overload has both, whereas its rounds stay short.
+- **That CPU time shows overload.** Three workers on one CPU each show 33%. The guard uses the share of the time in which
+  the thread was not waiting.
 
 ## The ledger-less coordinator
 

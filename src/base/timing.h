@@ -25,7 +25,7 @@ inline constexpr Duration commit_timeout = 20 * heartbeat_interval;
 inline constexpr Duration stall_timeout = resume_limit / 3;
 // Reports of such a stall are repeated at this interval.
 inline constexpr Duration stall_report_interval = stall_timeout / 4;
-// An agent notices a stall about one report interval late, so its report counts from this duration on.
+// A stall is reported from this duration on, which leaves one interval for noticing it and for the move.
 inline constexpr Duration min_reported_stall = stall_timeout - stall_report_interval;
 // Under overload, silence_timeout and stall_timeout grow by at most this.
 inline constexpr Duration max_overload_extension = resume_limit / 2;

@@ -92,6 +92,7 @@ void DownstreamSender::drain_trunk(GatewayTrunk& trunk) {
     trunk.queued_cost += queue->get_flow_cost();
     const size_t cost = BundleQueue::get_cost(packet.size());
     queue->deficit -= static_cast<int64_t>(cost);
+    trunk.round_remaining_cost -= static_cast<int64_t>(cost);
     total_cost_ -= cost;
     queue->get_bundle().mark_changed();
     hand_to_owner(queue->get_bundle(), packet);

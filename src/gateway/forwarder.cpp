@@ -63,10 +63,12 @@ void Forwarder::reset_shard(ShardId shard_id) {
 bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now) {
   now_ = last_trunk_message_time_ = now;
   GatewayTrunk& trunk = trunks_.try_emplace(stream_id, stream_id, stream, now).first->second;
-  if (message.empty()) trunk.heartbeat_time = now;
-  if (message.empty() || now >= trunk.answer_time + max_answer_interval) {
+  if (message.empty()) {
+    trunk.heartbeat_time = trunk.answer_time = now;
+    trunk.answer_heartbeat(now);
+  } else if (now >= trunk.answer_time + max_answer_interval) {
     trunk.answer_time = now;
-    stream.send_message(message.empty() ? Bytes() : trunk::encode_signal({trunk::SignalKind::progress}));
+    stream.send_message(trunk::encode_signal({trunk::SignalKind::progress}));
   }
   if (const auto signal = trunk::parse_signal(message)) {
     dispatch_signal(trunk, *signal);

@@ -25,6 +25,16 @@ struct GatewayTrunk {
 
   [[nodiscard]] bool has_window() const { return window.is_open(writer.get_appended_bytes()); }
 
+  void answer_heartbeat(TimePoint now) {
+    if (queue_count == 0 || round_remaining_cost <= 0) {
+      round_start_time = now;
+      round_remaining_cost = std::min(static_cast<int64_t>(queued_cost),
+                                      static_cast<int64_t>(queue_count) * RoundRobin<BundleQueue>::quantum);
+    }
+    const bool is_starved = now - round_start_time > trunk::silence_timeout;
+    stream.send_message(is_starved ? trunk::encode_signal({trunk::SignalKind::starved}) : Bytes());
+  }
+
   StreamId stream_id;
   SecureStream& stream;
   trunk::MessageWriter<trunk::GatewayRecords> writer;
@@ -33,6 +43,9 @@ struct GatewayTrunk {
   RoundRobin<BundleQueue> rotation;
   size_t queue_count = 0;
   size_t queued_cost = 0;
+  // What one round of the rotation has left to send, and when that round began.
+  int64_t round_remaining_cost = 0;
+  TimePoint round_start_time;
   // The bundles whose current term is on this trunk.
   absl::flat_hash_map<BundleId, FencedBundle*> bundles;
   // The latest heartbeat from the owner, and the latest one to it.

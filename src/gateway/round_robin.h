@@ -18,6 +18,9 @@ using QueueList = boost::intrusive::list<Queue, boost::intrusive::constant_time_
 template <typename Queue>
 class RoundRobin {
  public:
+  // About two full-size packets.
+  static constexpr int64_t quantum = 3500;
+
   void add_queue(Queue& queue) {
     queue.deficit = quantum;
     new_queues_.push_back(queue);
@@ -45,9 +48,6 @@ class RoundRobin {
   [[nodiscard]] bool empty() const { return new_queues_.empty() && old_queues_.empty(); }
 
  private:
-  // About two full-size packets.
-  static constexpr int64_t quantum = 3500;
-
   QueueList<Queue> new_queues_;
   QueueList<Queue> old_queues_;
 };

@@ -69,6 +69,7 @@ void EventLoop::wait_for_batch() {
 }
 
 size_t EventLoop::run_once(TimePoint deadline) {
+  const TimePoint wait_start_time = read_monotonic_clock();
   wait_for_batch();
   std::array<epoll_event, max_event_count> events;
   const timespec timeout = deferred_calls_.empty() ? get_timeout(deadline) : timespec{};
@@ -76,6 +77,7 @@ size_t EventLoop::run_once(TimePoint deadline) {
   // SIGSTOP and SIGCONT interrupt the wait. What arrived in between must be read before the caller runs its timers.
   while (event_count < 0 && errno == EINTR) event_count = epoll_wait(epoll_.get(), events.data(), max_event_count, 0);
   check_system_call(event_count, "epoll_pwait2 failed (it needs Linux 5.11 or later)");
+  idle_time_ += read_monotonic_clock() - wait_start_time;
   if (event_count == max_event_count) report_backlog();
 
   for (const epoll_event& event : std::span(events).first(event_count)) {

@@ -36,6 +36,8 @@ class EventLoop {
 
   // Lets the next iteration start without a batching delay. For a handler that stopped at its work limit.
   void report_backlog() { has_backlog_ = true; }
+  // Returns the total time for which run_once() has waited.
+  [[nodiscard]] Duration get_idle_time() const { return idle_time_; }
 
   // Waits until a descriptor is ready or `deadline` has passed, and calls the handlers. Returns the number of ready
   // descriptors.
@@ -54,6 +56,7 @@ class EventLoop {
   FileDescriptor epoll_;
   IterationPacer pacer_;
   bool has_backlog_ = false;
+  Duration idle_time_{};
   // Indexed by descriptor.
   std::vector<std::unique_ptr<Registration>> registrations_;
   // Kept until the end of the iteration, because its events may still point to them.

@@ -187,6 +187,7 @@ class ControlPlane::Impl {
     response.set_request_send_time(request.send_time());
     response.set_incarnation(to_underlying(membership_.get_incarnation()));
     response.set_is_unavailable(drain_.is_draining() || demotion_.is_demoted());
+    response.set_has_ingress_traffic(context_.now - health_.get_last_ingress_time() < timing::stall_timeout);
     // Peers give up bundles on this report, so only a server that could own them makes it.
     if (!can_own_bundles()) return;
     for (const GatewayId gateway_id : health_.get_reachable_gateways()) {
@@ -197,7 +198,7 @@ class ControlPlane::Impl {
   void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response) {
     failure_detector_.handle_heartbeat_response(sender, response);
     trunks_.handle_peer_heartbeat(response);
-    demotion_.handle_peer_heartbeat(sender, !response.is_unavailable());
+    demotion_.handle_peer_heartbeat(sender, response);
   }
 
   void answer_bid_request(ServerId sender, const control::BidRequest& request) {

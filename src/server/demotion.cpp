@@ -35,19 +35,24 @@ void Demotion::handle_lost_bundle(BundleId bundle_id, size_t owned_count) {
   lost_ids_.clear();
 }
 
-void Demotion::handle_peer_heartbeat(ServerId sender, bool is_available) {
-  peers_[sender] = {context_.now, is_available};
+void Demotion::handle_peer_heartbeat(ServerId sender, const control::HeartbeatResponse& response) {
+  peers_[sender] = {context_.now, !response.is_unavailable(), response.has_ingress_traffic()};
   std::erase_if(peers_,
                 [this](const auto& entry) { return context_.now - entry.second.report_time >= timing::stall_timeout; });
 }
 
-// A cause that demotes most servers must not take the published address out of the network.
+// Neither a cause that demotes most servers nor a peer that the sites cannot reach may take the published address out
+// of the network.
 bool Demotion::must_withdraw_route() const {
   if (!is_demoted()) return false;
-  const size_t available_count = std::ranges::count_if(peers_, [this](const auto& entry) {
-    return entry.second.is_available && context_.now - entry.second.report_time < timing::stall_timeout;
-  });
-  return available_count > 0 && 2 * available_count >= peers_.size();
+  size_t available_count = 0;
+  bool has_other_ingress = false;
+  for (const auto& [server_id, peer] : peers_) {
+    if (!peer.is_available || context_.now - peer.report_time >= timing::stall_timeout) continue;
+    ++available_count;
+    has_other_ingress = has_other_ingress || peer.has_ingress_traffic;
+  }
+  return has_other_ingress && 2 * available_count >= peers_.size();
 }
 
 }  // namespace stackbond

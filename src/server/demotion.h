@@ -4,6 +4,7 @@
 #include <set>
 
 #include "group/control_context.h"
+#include "wire/control.pb.h"
 
 namespace stackbond {
 
@@ -15,7 +16,7 @@ class Demotion {
 
   // `owned_count` is the number of bundles that this server still has.
   void handle_lost_bundle(BundleId bundle_id, size_t owned_count);
-  void handle_peer_heartbeat(ServerId sender, bool is_available);
+  void handle_peer_heartbeat(ServerId sender, const control::HeartbeatResponse& response);
 
   [[nodiscard]] bool is_demoted() const { return context_.now < end_time_; }
   [[nodiscard]] bool must_withdraw_route() const;
@@ -24,6 +25,7 @@ class Demotion {
   struct Peer {
     TimePoint report_time;
     bool is_available = false;
+    bool has_ingress_traffic = false;
   };
 
   ControlContext& context_;

@@ -12,6 +12,8 @@ constexpr double overload_cpu_utilization = 0.9;
 }  // namespace
 
 void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus status, TimePoint now) {
+  constexpr WorkerCounter counter = WorkerCounter::site_datagrams_received;
+  if (status.counters[counter] != workers_.at(worker_index).status.counters[counter]) last_ingress_time_ = now;
   workers_.at(worker_index) = {std::move(status), now};
   reachable_gateways_.clear();
   for (const GatewayId gateway_id : workers_[0].status.reachable_gateways) {

@@ -26,6 +26,8 @@ class HealthMonitor {
   [[nodiscard]] double get_utilization() const;
   // Returns whether a worker is short of CPU time.
   [[nodiscard]] bool is_overloaded() const;
+  // Returns when a worker last reported a new datagram from a site.
+  [[nodiscard]] TimePoint get_last_ingress_time() const { return last_ingress_time_; }
   [[nodiscard]] size_t get_channel_count() const;
   // Returns the number of datagrams that this server has received from sites or relayed to them.
   [[nodiscard]] uint64_t get_ingress_datagram_count() const;
@@ -40,6 +42,7 @@ class HealthMonitor {
   const ServerOptions& options_;
   std::vector<WorkerState> workers_;
   std::set<GatewayId> reachable_gateways_;
+  TimePoint last_ingress_time_ = distant_past;
 };
 
 }  // namespace stackbond

@@ -94,6 +94,7 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
       return true;
     case trunk::SignalKind::padding:
     case trunk::SignalKind::progress:
+    case trunk::SignalKind::starved:
       break;
   }
   return false;

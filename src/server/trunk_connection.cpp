@@ -29,8 +29,11 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
       if (is_established_) silent_tick_count_ = 0;
       return true;
     }
-    if (message.empty() || (signal && signal->kind == trunk::SignalKind::padding)) {
-      is_established_ = is_established_ || signal.has_value();
+    const bool is_padding = signal && signal->kind == trunk::SignalKind::padding;
+    const bool is_starved = signal && signal->kind == trunk::SignalKind::starved;
+    if (message.empty() || is_padding || is_starved) {
+      is_established_ = is_established_ || is_padding;
+      is_starved_ = is_starved;
       unanswered_tick_count_ = 0;
       if (is_established_) silent_tick_count_ = 0;
       return true;

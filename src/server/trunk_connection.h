@@ -40,14 +40,15 @@ class TrunkConnection {
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] bool is_handling_data() const { return is_handling_data_; }
   [[nodiscard]] bool is_reachable() const { return silent_tick_count_ <= unreachable_tick_count; }
-  // Returns whether a heartbeat waits for too long, although records may still trickle.
-  [[nodiscard]] bool is_late() const { return unanswered_tick_count_ > unreachable_tick_count; }
+  // Returns whether a heartbeat or the bundles at the gateway wait for too long, although records may still trickle.
+  [[nodiscard]] bool is_late() const { return is_starved_ || unanswered_tick_count_ > unreachable_tick_count; }
   // As of the latest take_flush_request().
   [[nodiscard]] size_t get_backlog_size() const { return backlog_size_; }
 
  private:
   bool is_handling_data_ = false;
   bool is_established_ = false;
+  bool is_starved_ = false;
   bool has_requested_flush_ = false;
   // Since the latest answer to a heartbeat.
   int unanswered_tick_count_ = 0;

@@ -8,14 +8,15 @@ namespace stackbond {
 namespace {
 
 // A trunk counts as late only after progress_timeout.
-constexpr Duration max_stalled_time = timing::stall_timeout - timing::progress_timeout;
+constexpr Duration max_stalled_time = timing::min_reported_stall - timing::progress_timeout;
 // A trunk that is late for less than a fifth of the time never counts as stalled.
 constexpr int stalled_time_decay_divisor = 4;
 // The control path may lose as much as the trunk does.
 constexpr Duration owner_report_interval = 2 * timing::heartbeat_interval;
+constexpr Duration peer_report_lifetime = 4 * timing::heartbeat_interval;
 
 static_assert(owner_report_interval <= timing::stall_report_interval);
-static_assert(timing::progress_timeout + timing::heartbeat_interval < max_stalled_time,
+static_assert(peer_report_lifetime + 4 * timing::heartbeat_interval < max_stalled_time,
               "the peers' reports of a gateway that fails for every server must expire first");
 
 }  // namespace
@@ -34,7 +35,7 @@ void TrunkMonitor::handle_status(const std::set<GatewayId>& working_ids, bool is
     trunk.stalled_time = std::clamp(trunk.stalled_time + change, Duration::zero(), limit);
     if (is_working) continue;
     trunk.last_failure_time = now;
-    if (trunk.stalled_time == limit && now - trunk.peer_report_time < timing::progress_timeout)
+    if (trunk.stalled_time == limit && now - trunk.peer_report_time < peer_report_lifetime)
       stalled_ids.insert(gateway_id);
   }
   if (!stalled_ids.empty() && !is_overloaded && now - last_report_time_ >= owner_report_interval)

@@ -43,7 +43,7 @@ class Worker {
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id, TimePoint now);
   void handle_command(WorkerCommand command, TimePoint now);
-  // Reports the thread's recent CPU use, from 0 to 1.
+  // Reports the share of the recent time for which the thread had work, from 0 to 1.
   void set_cpu_utilization(double utilization);
   // Does a bounded amount of work. has_backlog() tells whether some is left.
   TimePoint poll(TimePoint now);

@@ -92,7 +92,7 @@ STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded
 // Sent periodically. It also proves that the worker makes progress.
 struct WorkerStatus {
   std::vector<GatewayId> reachable_gateways;
-  // Their trunks have a round trip of over timing::progress_timeout.
+  // Their trunks delay packets by over timing::progress_timeout.
   std::vector<GatewayId> late_gateways;
   double cpu_utilization = 0;
   size_t buffer_bytes = 0;

@@ -30,7 +30,8 @@ enum class Token : uint64_t {};
 // padding  The first message of the owner, which the gateway repeats. It fills a jumbo frame, so that no shard opens
 //          over a path that drops large packets.
 // progress From the gateway: the owner's records arrive, while its heartbeat waits behind them.
-STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding, progress);
+// starved  Answers a heartbeat while the trunk is too slow to give each bundle's queue a turn.
+STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding, progress, starved);
 
 struct Signal {
   SignalKind kind{};

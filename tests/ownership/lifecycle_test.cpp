@@ -185,7 +185,7 @@ TEST(Moving, DoesNotStartWithoutASuitableBidder) {
 
 TEST(StalledTrunk, OwnerReportsUntilItIsReplaced) {
   expect_owner_transcript({{"worker trunk=0"},
-                           {"wait ms=790", "+700 stalled->2"},
+                           {"wait ms=540", "+450 stalled->2"},
                            {"receive from=2 replaced epoch=1"},
                            {"data", "announcement->4"},
                            {"receive from=2 replaced epoch=2", "remove"},
@@ -194,15 +194,19 @@ TEST(StalledTrunk, OwnerReportsUntilItIsReplaced) {
 
 TEST(StalledTrunk, ShortStallsCountOnlyIfTheyAreFrequent) {
   expect_owner_transcript({{"worker trunk=0"},
-                           {"wait ms=500"},
+                           {"wait ms=300"},
                            {"worker trunk=1"},
                            {"wait ms=2000"},
                            {"worker trunk=0"},
-                           {"wait ms=500"},
+                           {"wait ms=300"},
                            {"worker trunk=1"},
                            {"wait ms=200"},
                            {"worker trunk=0"},
-                           {"wait ms=300", "+250 stalled->2"}});
+                           {"wait ms=250", "+200 stalled->2"}});
+}
+
+TEST(StalledTrunk, LateTrunkIsStalled) {
+  expect_owner_transcript({{"worker late"}, {"wait ms=500", "+450 stalled->2"}});
 }
 
 TEST(StalledTrunk, FailureOfTheGatewayIsNoStall) {

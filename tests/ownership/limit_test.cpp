@@ -66,6 +66,13 @@ class DemotionTest : public testing::Test {
     for (const uint32_t id : {1, 2}) demotion.handle_lost_bundle(BundleId{id}, 0);
   }
 
+  void report_peer(uint16_t id, bool is_available, bool has_ingress_traffic = true) {
+    control::HeartbeatResponse response;
+    response.set_is_unavailable(!is_available);
+    response.set_has_ingress_traffic(has_ingress_traffic);
+    demotion.handle_peer_heartbeat(ServerId{id}, response);
+  }
+
   MemoryStore store;
   SeededRandom random{1};
   ControlContext context{ServerId{1}, store, random, origin};
@@ -101,16 +108,22 @@ TEST_F(DemotionTest, HoldDownDoublesWhileTheFaultRecurs) {
 }
 
 TEST_F(DemotionTest, RouteIsWithdrawnOnlyWhileHalfOfThePeersAreAvailable) {
-  demotion.handle_peer_heartbeat(ServerId{2}, true);
-  demotion.handle_peer_heartbeat(ServerId{3}, false);
+  report_peer(2, /*is_available=*/true);
+  report_peer(3, /*is_available=*/false);
   EXPECT_FALSE(demotion.must_withdraw_route());
   lose_all_bundles();
   EXPECT_TRUE(demotion.must_withdraw_route());
-  demotion.handle_peer_heartbeat(ServerId{4}, false);
+  report_peer(4, /*is_available=*/false);
   EXPECT_FALSE(demotion.must_withdraw_route());
-  demotion.handle_peer_heartbeat(ServerId{4}, true);
+  report_peer(4, /*is_available=*/true);
   EXPECT_TRUE(demotion.must_withdraw_route());
   context.now += 1s;
+  EXPECT_FALSE(demotion.must_withdraw_route());
+}
+
+TEST_F(DemotionTest, RouteStaysWhileNoSiteReachesAnAvailablePeer) {
+  lose_all_bundles();
+  report_peer(2, /*is_available=*/true, /*has_ingress_traffic=*/false);
   EXPECT_FALSE(demotion.must_withdraw_route());
 }
 

@@ -186,7 +186,7 @@ class Transcript {
   // quorum [lost]
   void set_quorum(const Arguments& arguments) { store_.is_available = !arguments.has("lost"); }
 
-  // worker claimed|fenced|idle|flushed | worker [trunk=0|1] [cpu=PERCENT]
+  // worker claimed|fenced|idle|flushed | worker [trunk=0|1] [late] [cpu=PERCENT]
   void control_worker(const Arguments& arguments) {
     if (arguments.has("claimed")) {
       post_event(BundleClaimed{bundle_id_, installed_epoch_, seal_announcement({.bundle_id = bundle_id_}, {})});
@@ -195,6 +195,7 @@ class Transcript {
     if (arguments.has("idle")) post_event(BundleIdle{bundle_id_, installed_epoch_});
     if (arguments.has("flushed")) post_event(BundleFlushed{bundle_id_, installed_epoch_, {1}});
     if (arguments.has("trunk")) status_.reachable_gateways.assign(arguments.get_number("trunk"), only_gateway_id);
+    if (arguments.has("late")) status_.late_gateways = {only_gateway_id};
     if (arguments.has("cpu")) status_.cpu_utilization = arguments.get_number("cpu") / 100.0;
   }
 
@@ -440,9 +441,10 @@ class Transcript {
 
 void expect_transcript(std::string_view configuration, const std::vector<TranscriptStep>& steps) {
   Transcript transcript{Arguments(configuration)};
+  std::string history;
   for (const TranscriptStep& step : steps) {
-    const testing::ScopedTrace trace(step.location.file_name(), static_cast<int>(step.location.line()), step.command);
-    ASSERT_EQ(transcript.run_command(step.command), step.expected_outputs);
+    history += "\n  " + step.command;
+    ASSERT_EQ(transcript.run_command(step.command), step.expected_outputs) << "after these commands:" << history;
   }
 }
 

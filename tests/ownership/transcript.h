@@ -7,7 +7,6 @@
 // output that follows its command by some time starts with that time, as in "+50 award->3". Heartbeats, bid requests
 // and acknowledgements are answered automatically and are no outputs.
 
-#include <source_location>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,13 +14,11 @@
 namespace stackbond {
 
 struct TranscriptStep {
-  TranscriptStep(std::string_view command_text, std::string_view expected_text = {},
-                 std::source_location step_location = std::source_location::current())
-      : command(command_text), expected_outputs(expected_text), location(step_location) {}
+  TranscriptStep(std::string_view command_text, std::string_view expected_text = {})
+      : command(command_text), expected_outputs(expected_text) {}
 
   std::string command;
   std::string expected_outputs;
-  std::source_location location;
 };
 
 void expect_transcript(std::string_view configuration, const std::vector<TranscriptStep>& steps);

@@ -27,12 +27,6 @@ UdpSenderOptions get_tunnel_sender_options(const ServerOptions& options, FrameSo
           .frame_socket = frame_socket};
 }
 
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec / 1000 * 1us;
-}
-
 }  // namespace
 
 std::unique_ptr<FrameSocket> open_frame_socket(const ServerOptions& options) {
@@ -160,10 +154,10 @@ TimePoint WorkerThread::poll_and_flush() {
 void WorkerThread::measure_cpu_utilization(TimePoint now) {
   constexpr Duration sample_interval = 250ms;
   if (now - cpu_sample_time_ < sample_interval) return;
-  const Duration cpu_time = read_thread_cpu_time();
-  const Duration used_time = cpu_time - std::exchange(sampled_cpu_time_, cpu_time);
+  // Unlike CPU time, this also shows a thread that shares its CPU and cannot keep up.
+  const Duration idle_time = loop_.get_idle_time() - std::exchange(sampled_idle_time_, loop_.get_idle_time());
   const Duration elapsed_time = now - std::exchange(cpu_sample_time_, now);
-  worker_.set_cpu_utilization(std::min(1.0, to_seconds(used_time) / to_seconds(elapsed_time)));
+  worker_.set_cpu_utilization(std::max(0.0, 1 - to_seconds(idle_time) / to_seconds(elapsed_time)));
 }
 
 }  // namespace stackbond

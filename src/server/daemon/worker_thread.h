@@ -59,7 +59,7 @@ class WorkerThread final : private DatagramSender {
   SystemRandom random_;
   Worker worker_;
   TimePoint cpu_sample_time_ = read_monotonic_clock();
-  Duration sampled_cpu_time_{};
+  Duration sampled_idle_time_{};
   Notifier stop_notifier_;
   bool is_running_ = true;
   std::thread thread_;
