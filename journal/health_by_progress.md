@@ -45,7 +45,8 @@ bundle before anybody has a slot for it. A report costs nothing if no move follo
   `starved` while one round of its fair queue takes over 300 ms. Queue length or drops would have been simpler, but
   ordinary overload has both, whereas its rounds stay short.
 - **That CPU time shows overload.** Three workers on one CPU each show 33%. The guard uses the share of the time in which
-  the thread was not waiting.
+  the thread was not waiting. Even so, one real run at five times the capacity, on CPUs shared with other labs, moved all 334
+  bundles of one server. The guard now holds for a second, and an overloaded peer also keeps a late trunk from counting.
 
 ## The ledger-less coordinator
 

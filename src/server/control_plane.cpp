@@ -188,6 +188,7 @@ class ControlPlane::Impl {
     response.set_incarnation(to_underlying(membership_.get_incarnation()));
     response.set_is_unavailable(drain_.is_draining() || demotion_.is_demoted());
     response.set_has_ingress_traffic(context_.now - health_.get_last_ingress_time() < timing::stall_timeout);
+    response.set_is_overloaded(health_.is_overloaded(context_.now));
     // Peers give up bundles on this report, so only a server that could own them makes it.
     if (!can_own_bundles()) return;
     for (const GatewayId gateway_id : health_.get_reachable_gateways()) {
@@ -222,7 +223,7 @@ class ControlPlane::Impl {
     bid.set_bundle_count(ownership_.get_bundle_count());
     bid.set_utilization_percent(static_cast<uint32_t>(100 * health_.get_utilization()));
     bid.set_is_demoted(demotion_.is_demoted());
-    bid.set_is_overloaded(health_.is_overloaded());
+    bid.set_is_overloaded(health_.is_overloaded(context_.now));
     for (const auto& [gateway_id, address] : directory_.get_gateways()) {
       if (!trunks_.is_steady(gateway_id)) bid.add_unsteady_gateway_ids(to_underlying(gateway_id));
     }
@@ -248,7 +249,7 @@ class ControlPlane::Impl {
   void handle_event(uint16_t worker_index, WorkerStatus status) {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
     ownership_.set_reachable_gateways(health_.get_reachable_gateways());
-    trunks_.handle_status(health_.list_working_gateways(), health_.is_overloaded());
+    trunks_.handle_status(health_);
   }
 
   void handle_event(uint16_t /*worker_index*/, const SiteRequestReceived& event) {

@@ -14,6 +14,7 @@ constexpr double overload_cpu_utilization = 0.9;
 void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus status, TimePoint now) {
   constexpr WorkerCounter counter = WorkerCounter::site_datagrams_received;
   if (status.counters[counter] != workers_.at(worker_index).status.counters[counter]) last_ingress_time_ = now;
+  if (status.cpu_utilization >= overload_cpu_utilization) last_overload_time_ = now;
   workers_.at(worker_index) = {std::move(status), now};
   reachable_gateways_.clear();
   for (const GatewayId gateway_id : workers_[0].status.reachable_gateways) {
@@ -32,10 +33,7 @@ std::set<GatewayId> HealthMonitor::list_working_gateways() const {
   return gateway_ids;
 }
 
-bool HealthMonitor::is_overloaded() const {
-  return std::ranges::any_of(
-      workers_, [](const WorkerState& worker) { return worker.status.cpu_utilization >= overload_cpu_utilization; });
-}
+bool HealthMonitor::is_overloaded(TimePoint now) const { return now - last_overload_time_ < timing::stall_timeout; }
 
 bool HealthMonitor::is_healthy(TimePoint now) const {
   return std::ranges::all_of(

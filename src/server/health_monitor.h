@@ -24,8 +24,8 @@ class HealthMonitor {
   [[nodiscard]] std::set<GatewayId> list_working_gateways() const;
   // Returns the highest CPU or buffer utilization of any worker, from 0 to 1.
   [[nodiscard]] double get_utilization() const;
-  // Returns whether a worker is short of CPU time.
-  [[nodiscard]] bool is_overloaded() const;
+  // Returns whether a worker has recently been short of CPU time.
+  [[nodiscard]] bool is_overloaded(TimePoint now) const;
   // Returns when a worker last reported a new datagram from a site.
   [[nodiscard]] TimePoint get_last_ingress_time() const { return last_ingress_time_; }
   [[nodiscard]] size_t get_channel_count() const;
@@ -43,6 +43,7 @@ class HealthMonitor {
   std::vector<WorkerState> workers_;
   std::set<GatewayId> reachable_gateways_;
   TimePoint last_ingress_time_ = distant_past;
+  TimePoint last_overload_time_ = distant_past;
 };
 
 }  // namespace stackbond

@@ -21,8 +21,12 @@ static_assert(peer_report_lifetime + 4 * timing::heartbeat_interval < max_stalle
 
 }  // namespace
 
-void TrunkMonitor::handle_status(const std::set<GatewayId>& working_ids, bool is_overloaded) {
+void TrunkMonitor::handle_status(const HealthMonitor& health) {
   const TimePoint now = context_.now;
+  // In an overloaded group the trunks are late by turns, and only one that is down counts.
+  const bool is_peer_overloaded = now - peer_overload_time_ < peer_report_lifetime;
+  const std::set<GatewayId> working_ids =
+      is_peer_overloaded ? health.get_reachable_gateways() : health.list_working_gateways();
   // A pause of this server does not count.
   const Duration elapsed = std::min(now - std::exchange(last_status_time_, now), 2 * timing::heartbeat_interval);
   const Duration limit = max_stalled_time + context_.overload_extension;
@@ -38,11 +42,12 @@ void TrunkMonitor::handle_status(const std::set<GatewayId>& working_ids, bool is
     if (trunk.stalled_time == limit && now - trunk.peer_report_time < peer_report_lifetime)
       stalled_ids.insert(gateway_id);
   }
-  if (!stalled_ids.empty() && !is_overloaded && now - last_report_time_ >= owner_report_interval)
+  if (!stalled_ids.empty() && !health.is_overloaded(now) && now - last_report_time_ >= owner_report_interval)
     send_reports(stalled_ids);
 }
 
 void TrunkMonitor::handle_peer_heartbeat(const control::HeartbeatResponse& response) {
+  if (response.is_overloaded()) peer_overload_time_ = context_.now;
   for (const uint32_t gateway_id : response.gateway_ids()) {
     const auto entry = trunks_.find(static_cast<GatewayId>(gateway_id));
     if (entry != trunks_.end()) entry->second.peer_report_time = context_.now;

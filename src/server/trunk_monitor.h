@@ -5,6 +5,7 @@
 
 #include "group/messenger.h"
 #include "group/partition_cache.h"
+#include "server/health_monitor.h"
 #include "server/ownership.h"
 
 namespace stackbond {
@@ -18,7 +19,7 @@ class TrunkMonitor {
       : context_(context), directory_(directory), cache_(cache), messenger_(messenger), ownership_(ownership) {}
 
   // Call it with each status report of a worker.
-  void handle_status(const std::set<GatewayId>& working_ids, bool is_overloaded);
+  void handle_status(const HealthMonitor& health);
   void handle_peer_heartbeat(const control::HeartbeatResponse& response);
   // Returns whether the trunk has worked for the whole stall timeout. That is longer than the spread of the
   // times at which the servers reconnect to a gateway that has returned.
@@ -44,6 +45,7 @@ class TrunkMonitor {
   std::map<GatewayId, Trunk> trunks_;
   TimePoint last_status_time_ = distant_past;
   TimePoint last_report_time_ = distant_past;
+  TimePoint peer_overload_time_ = distant_past;
 };
 
 }  // namespace stackbond

@@ -209,6 +209,15 @@ TEST(StalledTrunk, LateTrunkIsStalled) {
   expect_owner_transcript({{"worker late"}, {"wait ms=500", "+450 stalled->2"}});
 }
 
+TEST(StalledTrunk, BesideAnOverloadedPeerOnlyATrunkThatIsDownIsStalled) {
+  expect_owner_transcript({{"peer id=3 is_overloaded=true"},
+                           {"wait ms=50"},
+                           {"worker late"},
+                           {"wait ms=3000"},
+                           {"worker trunk=0"},
+                           {"wait ms=500", "+450 stalled->2"}});
+}
+
 TEST(StalledTrunk, FailureOfTheGatewayIsNoStall) {
   expect_owner_transcript({{"worker trunk=0"},
                            {"peer id=2 no_gateway"},

@@ -370,6 +370,7 @@ class Transcript {
       control::HeartbeatResponse& response = *answer.mutable_heartbeat_response();
       response.set_request_send_time(message.heartbeat_request().send_time());
       response.set_incarnation(peer_id);
+      response.set_is_overloaded(peer.bid.is_overloaded());
       *response.mutable_gateway_ids() = peer.bid.gateway_ids();
     } else if (message.has_bid_request() && !peer.is_silent) {
       *answer.mutable_bid() = peer.bid;
