@@ -10,6 +10,7 @@ namespace {
 
 // With this delay each way, a round trip reaches the ledger's election timeout.
 constexpr Duration min_failed_delay = 100ms;
+constexpr Duration drain_retry_interval = 50ms;
 
 bool is_link_failed(Duration max_delay, double loss_probability) {
   return max_delay >= min_failed_delay || loss_probability >= min_failed_loss_probability;
@@ -146,14 +147,8 @@ FaultEffects FaultScheduler::combine_effects() const {
 
 void FaultScheduler::apply_effects() {
   const FaultEffects effects = combine_effects();
-  for (VirtualServer& server : group_.servers) {
+  for (VirtualServer& server : group_.servers)
     apply_host_effects(server, effects.server_states[server.get_host().index]);
-    const bool is_drained = effects.drained_server_indexes.contains(server.get_host().index);
-    if (std::exchange(server.is_drained, is_drained) == is_drained) continue;
-    const std::string key = make_drain_key(static_cast<ServerId>(server.get_host().index + 1));
-    group_.infrastructure.ledger.apply_transaction(
-        {.writes = {{key, is_drained ? std::optional(std::string()) : std::nullopt}}});
-  }
   for (VirtualGateway& gateway : group_.gateways) {
     apply_host_effects(gateway, effects.gateway_states[gateway.get_host().index]);
   }
@@ -166,7 +161,30 @@ void FaultScheduler::apply_effects() {
   ledger.degradation = slow != nullptr ? slow->ledger_degradation : LedgerDegradation{};
   ledger.is_stopped = effects.is_ledger_stopped;
   ledger.update_leader();
+  apply_drains();
   handle_change_();
+}
+
+// The operator's command waits for a quorum. Returns true if a server's drain has begun or ended.
+bool FaultScheduler::apply_drains() {
+  const std::set<size_t> drained_indexes = combine_effects().drained_server_indexes;
+  LedgerModel& ledger = group_.infrastructure.ledger;
+  bool has_change = false;
+  for (VirtualServer& server : group_.servers) {
+    const bool is_drained = drained_indexes.contains(server.get_host().index);
+    if (server.is_drained == is_drained) continue;
+    if (!ledger.get_leader_host_index()) {
+      events_.schedule_after(drain_retry_interval, [this] {
+        if (apply_drains()) handle_change_();
+      });
+      break;
+    }
+    server.is_drained = is_drained;
+    has_change = true;
+    const std::string key = make_drain_key(static_cast<ServerId>(server.get_host().index + 1));
+    ledger.apply_transaction({.writes = {{key, is_drained ? std::optional(std::string()) : std::nullopt}}});
+  }
+  return has_change;
 }
 
 void FaultScheduler::apply_host_effects(VirtualProcess& process, RunState state) {

@@ -28,6 +28,7 @@ class FaultScheduler {
   [[nodiscard]] std::vector<ServerCandidate> collect_candidates() const;
   [[nodiscard]] FaultEffects combine_effects() const;
   void apply_effects();
+  bool apply_drains();
   void apply_host_effects(VirtualProcess& process, RunState state);
   // Returns the first active disturbance of `kind` that satisfies `predicate`, or null.
   template <typename Predicate>

@@ -8,7 +8,10 @@ constexpr size_t socket_buffer_size = size_t{1} << 20;
 constexpr size_t max_window = 10;
 constexpr size_t min_recovery_window = 2;
 constexpr Duration initial_connect_timeout = 1s;
-constexpr Duration initial_retransmission_timeout = 200ms;
+// TcpTransport sets a minimum of 12 ms, to which the kernel adds up to one tick. It also sets TCP_THIN_LINEAR_TIMEOUTS.
+constexpr Duration initial_retransmission_timeout = 16ms;
+constexpr size_t max_thin_segment_count = 3;
+constexpr size_t max_linear_timeout_count = 6;
 // One write in this many arrives in two reads.
 constexpr size_t split_period = 16;
 
@@ -30,6 +33,7 @@ struct StreamEndpoint::Socket {
   size_t unacknowledged_segment_count = 0;
   TimePoint first_unacknowledged_time;
   Duration timeout = initial_retransmission_timeout;
+  size_t consecutive_timeout_count = 0;
   size_t window = max_window;
   // The first segment was lost. A timer's callback carries retransmission_count, and a stale one does nothing.
   bool is_waiting_for_timeout = false;
@@ -111,6 +115,7 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
       }
       socket.unacknowledged_segment_count = is_acknowledged ? 0 : socket.unacknowledged_segment_count + 1;
       socket.timeout = initial_retransmission_timeout;
+      socket.consecutive_timeout_count = 0;
       if (is_acknowledged) socket.window = std::min(socket.window + 1, max_window);
       transmit_first_segment(side);
     }
@@ -150,7 +155,7 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
     retransmit_after(side, socket.timeout, 1);
   }
 
-  // A `window` of 1 stands for a timeout, which doubles the next one.
+  // A `window` of 1 stands for a timeout.
   void retransmit_after(size_t side, Duration delay, size_t window) {
     network_.events.schedule_after(
         delay, [self = shared_from_this(), side, window, count = sockets[side].retransmission_count] {
@@ -159,9 +164,14 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
           ++socket.retransmission_count;
           socket.is_waiting_for_timeout = false;
           socket.window = window;
-          if (window == 1) socket.timeout *= 2;
+          if (window == 1) self->back_off(socket);
           self->transmit_segments(side);
         });
+  }
+
+  void back_off(Socket& socket) const {
+    const bool is_thin = is_established_ && socket.segments.size() <= max_thin_segment_count;
+    if (++socket.consecutive_timeout_count > max_linear_timeout_count || !is_thin) socket.timeout *= 2;
   }
 
   void accept_connection() {

@@ -21,11 +21,11 @@ constexpr Duration min_search_silence = 500ms;
 constexpr Duration max_search_silence = 5s;
 constexpr Duration search_request_interval = 120ms;
 
-// The port selects the server, which may have failed. A geostationary channel cannot wait to find that out, so until
-// the join limit each repeat leaves from a new port. A flooded server answers only a source that repeats its request,
-// so the first port and those after the limit carry two.
+// The port selects the server, which may have failed. A geostationary channel cannot wait to find that out, so each
+// repeat leaves from a new port. A flooded server answers only a source that repeats its request, so the first port of
+// each second carries two.
 constexpr Duration first_port_timeout = 75ms;
-constexpr Duration late_port_timeout = 300ms;
+constexpr Duration late_request_interval = 250ms;
 
 // A request that is sent this late leaves a geostationary channel no time to wait for the group.
 constexpr Duration urgent_request_delay = 150ms;
@@ -38,7 +38,7 @@ constexpr Duration last_timely_request_time = 340ms;
 Duration get_request_interval(Duration elapsed, bool has_term) {
   if (elapsed < first_port_timeout && !has_term) return 50ms;
   if (elapsed < last_timely_request_time && !has_term) return 40ms;
-  return elapsed < 700ms ? 100ms : 250ms;
+  return elapsed < 700ms ? 100ms : late_request_interval;
 }
 
 }  // namespace
@@ -94,7 +94,9 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   if (channel.state != JoinState::joined && now >= channel.port_deadline) {
     listener_.request_new_port(index);
     const Duration elapsed = now - channel.join_start_time;
-    channel.port_deadline = now + (elapsed < timing::join_limit ? 0s : late_port_timeout);
+    channel.port_deadline = now + (elapsed >= timing::join_limit && elapsed % timing::join_limit < late_request_interval
+                                       ? late_request_interval + first_port_timeout
+                                       : 0s);
     // The receipt of a probe returns on the fastest channel, so it can still be in time.
     if (has_term && elapsed > last_timely_request_time && elapsed < timing::join_limit)
       session_->link.request_probe(index);

@@ -107,7 +107,7 @@ TEST_F(ModelTest, StreamRepairsATailLossByTimeoutAndAnyOtherInARoundTrip) {
   EXPECT_EQ(received_size, 3);
 
   lose_segment();
-  run_for(199ms);
+  run_for(15ms);
   EXPECT_EQ(received_size, 3);
   run_for(2ms);
   EXPECT_EQ(received_size, 4);

@@ -173,12 +173,9 @@ TEST_F(UnansweredSite, TriesEightServersPerChannelWithin350Milliseconds) {
 }
 
 // A flooded server answers only a source that repeats its request.
-TEST_F(UnansweredSite, KeepsRepeatingFromOnePortAfterTheJoinLimit) {
-  run_site("", 10s);
-  for (const auto& [address, source] : sources_) {
-    const auto [first_time, count] = source;
-    EXPECT_TRUE(first_time < 2500ms || first_time > 9s || count >= 2) << to_seconds(first_time);
-  }
+TEST_F(UnansweredSite, RepeatsARequestFromOnePortInEachSecond) {
+  run_site("", 10900ms);
+  EXPECT_EQ(std::ranges::count_if(sources_, [](const auto& source) { return source.second.second > 1; }), 3 * 10);
 }
 
 TEST_F(UnansweredSite, CancelsAPendingDialWhenItLosesPower) {
