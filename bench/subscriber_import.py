@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times stackbondctl's import, repeated import, listing and export against a new etcd cluster on loopback."""
+"""Times stackbondctl's import, listing, changes, backup and address history against a new etcd cluster on loopback."""
 
 import argparse
 import base64
@@ -50,7 +50,11 @@ def write_subscribers(path: Path, count: int) -> None:
             file.write(f"site-{index},{create_key()},100,20,{prefix}\n")
 
 
-def measure_commands(program: Path, directory: Path, count: int, member_count: int) -> None:
+def write_addresses(path: Path, count: int, first_address: ipaddress.IPv4Address) -> None:
+    path.write_text("name,address\n" + "".join(f"site-{index},{first_address + index}\n" for index in range(count)))
+
+
+def measure_commands(program: Path, directory: Path, count: int, member_count: int, renumbering_count: int) -> None:
     def run_command(*arguments: str) -> float:
         start_time = time.monotonic()
         subprocess.run([program, "--config", "ctl.toml", *arguments], cwd=directory, check=True,
@@ -68,7 +72,17 @@ def measure_commands(program: Path, directory: Path, count: int, member_count: i
                     "set": ["set", "site-1", "--down-mbps", "50"], "add": ["add", "one", "--public-key", create_key()],
                     "add with prefix": ["add", "two", "--public-key", create_key(), "--routed-prefixes", "10.0.0.0/28"]}
         results = [f"{name} {run_command('subscriber', *arguments):.2f} s" for name, arguments in commands.items()]
-        results.append(f"backup {run_command('ledger', 'backup', 'backup'):.2f} s")
+        import_end_time = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+        first_address = ipaddress.IPv4Address("100.64.0.16")
+        for index in range(1, 1 + renumbering_count):
+            write_addresses(directory / "sites.csv", count, first_address + index * count)
+            run_command("subscriber", "import", "sites.csv")
+        commands = {"lookup": ["address", "history", str(first_address + count // 2), "--at", import_end_time],
+                    "IPv6 lookup": ["address", "history", "2001:db8:0:100::1"], "prune": ["history", "prune"],
+                    "backup": ["ledger", "backup", "backup"]}
+        results += [f"{name} {run_command(*arguments):.2f} s" for name, arguments in commands.items()]
+        for name in "backup", "m0/member/snap/db":
+            results.append(f"{name} has {(directory / name).stat().st_size >> 20} MiB")
         print(f"{count} subscribers: {', '.join(results)}", flush=True)
 
 
@@ -76,11 +90,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("counts", type=int, nargs="*", default=[40_000, 400_000])
     parser.add_argument("--members", type=int, default=3)
+    parser.add_argument("--renumberings", type=int, default=0, help="each adds one past binding per subscriber")
     parser.add_argument("--program", type=Path, default=Path(__file__).parent / "../build/release/bin/stackbondctl")
     arguments = parser.parse_args()
     for count in arguments.counts:
         with tempfile.TemporaryDirectory() as directory:
-            measure_commands(arguments.program.resolve(), Path(directory), count, arguments.members)
+            measure_commands(arguments.program.resolve(), Path(directory), count, arguments.members,
+                             arguments.renumberings)
 
 
 if __name__ == "__main__":

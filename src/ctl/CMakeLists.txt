@@ -1,4 +1,3 @@
-stackbond_add_proto_library(provisioning_proto ctl/provisioning.proto)
-stackbond_add_library(ctl . stackbond_provisioning_proto csv stackbond_etcd stackbond_group stackbond_monitoring)
+stackbond_add_library(ctl . csv stackbond_etcd stackbond_group stackbond_monitoring)
 add_subdirectory(setup)
 add_subdirectory(cli)

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "ctl/provisioning.pb.h"
 #include "ctl/provisioning_keys.h"
+#include "ledger/provisioning.pb.h"
 
 namespace stackbond {
 namespace {

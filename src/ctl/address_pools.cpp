@@ -84,13 +84,17 @@ void validate_pool(const Pool& pool) {
 // Pool keys are consecutive, so creating the next one proves that no pool was added since the overlap check.
 void add_pool(LedgerClient& client, const Pool& pool) {
   validate_pool(pool);
+  std::vector<std::string> details{"ipv4_prefix=" + pool.ipv4_prefix.to_string()};
+  if (pool.ipv6_prefix) details.push_back("ipv6_prefix=" + pool.ipv6_prefix->to_string());
   for (int attempt_count = 0; check_new_pool(client, pool); ++attempt_count) {
     const Transaction::Condition lock = take_route_lock(client, attempt_count);
     const std::optional<size_t> pool_count = check_new_pool(client, pool);
     if (!pool_count) return;
     const std::string key = fmt::format("{}{}", pool_prefix, *pool_count);
-    const Transaction transaction{.conditions = {{key, 0}, lock},
-                                  .writes = {{key, make_pool_record(pool).SerializeAsString()}}};
+    const Transaction transaction{
+        .conditions = {{key, 0}, lock},
+        .writes = {{key, make_pool_record(pool).SerializeAsString()},
+                   make_audit_write(pool_subject, "add pool", details, client.create_stamp())}};
     if (client.commit_transactions({transaction}).front().is_applied) return;
   }
 }

@@ -1,7 +1,11 @@
 #include "ctl/ledger_client.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
+#include <pwd.h>
+#include <sys/utsname.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <memory>
@@ -13,6 +17,16 @@
 namespace stackbond {
 namespace {
 
+std::string describe_actor() {
+  constexpr size_t max_name_size = 64;
+  const passwd* const user = getpwuid(getuid());
+  std::string name = user != nullptr ? user->pw_name : std::to_string(getuid());
+  if (const char* sudo_user = std::getenv("SUDO_USER")) name = fmt::format("{} as {}", sudo_user, name);
+  utsname system{};
+  uname(&system);
+  return absl::CHexEscape(name.substr(0, max_name_size) + "@" + static_cast<const char*>(system.nodename));
+}
+
 template <typename Id, typename Record>
 std::map<Id, Record> list_records(LedgerClient& client, std::string_view prefix) {
   std::map<Id, Record> records;
@@ -23,6 +37,11 @@ std::map<Id, Record> list_records(LedgerClient& client, std::string_view prefix)
 }
 
 }  // namespace
+
+ChangeStamp create_change_stamp() {
+  static const std::string actor = describe_actor();
+  return {read_wall_clock(), actor};
+}
 
 LedgerClient::LedgerClient(Store& store, WaitFunction wait_until) : store_(store), wait_until_(std::move(wait_until)) {}
 

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "ledger/history_records.h"
 #include "ledger/records.pb.h"
 #include "ledger/store.h"
 
@@ -23,6 +24,9 @@ Record parse_ledger_record(const KeyValue& entry) {
     throw std::runtime_error("ledger key " + entry.key + " holds no valid record");
   return record;
 }
+
+// Returns the current time, and the user and the host of this process.
+ChangeStamp create_change_stamp();
 
 // Blocking access to a Store. Every function throws std::runtime_error on a timeout or a record that does not parse.
 class LedgerClient {
@@ -49,6 +53,9 @@ class LedgerClient {
   std::vector<KeyValue> read_keys(const std::vector<std::string>& keys);
   // Commits `transactions` concurrently and returns their results in order.
   std::vector<TransactionResult> commit_transactions(const std::vector<Transaction>& transactions);
+
+  // Returns the time and the actor of a change. A test may replace it.
+  std::function<ChangeStamp()> create_stamp = create_change_stamp;
 
  private:
   Store& store_;

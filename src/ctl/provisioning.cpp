@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <span>
 
 #include "ctl/error_list.h"
 #include "ctl/provisioning_keys.h"
@@ -75,6 +76,12 @@ uint32_t reserve_identifiers(LedgerClient& client, size_t count) {
 void add_write(Transaction& transaction, const std::string& key, Revision expected_revision, std::string value) {
   transaction.conditions.push_back({key, expected_revision});
   transaction.writes.push_back({key, std::move(value)});
+}
+
+void add_history(Transaction& transaction, const Subscriber& subscriber, const ledger::BundleRecord& previous,
+                 const ChangeStamp& stamp) {
+  std::ranges::move(make_history_writes(subscriber.id, previous, subscriber.record, stamp),
+                    std::back_inserter(transaction.writes));
 }
 
 // One change, over as many attempts as it takes.
@@ -160,7 +167,8 @@ void assign_identifiers(LedgerClient& client, std::vector<Task>& tasks) {
 }
 
 // Returns nothing if the ledger already holds the task's result.
-std::optional<Transaction> make_transaction(const Task& task, const Transaction::Condition& route_lock) {
+std::optional<Transaction> make_transaction(const Task& task, const Transaction::Condition& route_lock,
+                                            const ChangeStamp& stamp) {
   std::string value = task.result->record.SerializeAsString();
   if (value == task.stored.subscriber.record.SerializeAsString()) return std::nullopt;
   Transaction transaction;
@@ -169,23 +177,24 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
   for (const std::string& binding : task.new_bindings) add_write(transaction, make_binding_key(binding), 0, id_text);
   add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
+  add_history(transaction, *task.result, task.stored.subscriber.record, stamp);
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
   return transaction;
 }
 
-// Returns the tasks that need another attempt.
-std::vector<Task> commit_tasks(LedgerClient& client, std::vector<Task>& tasks, const Transaction::Condition& route_lock,
-                               ChangeResult& result) {
+// Appends the tasks that need another attempt to `remaining`.
+void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction::Condition& route_lock,
+                  ChangeResult& result, std::vector<Task>& remaining) {
+  const ChangeStamp stamp = client.create_stamp();
   std::vector<Transaction> transactions;
   std::vector<Task*> attempted;
   for (Task& task : tasks) {
-    if (std::optional<Transaction> transaction = make_transaction(task, route_lock)) {
+    if (std::optional<Transaction> transaction = make_transaction(task, route_lock, stamp)) {
       transactions.push_back(std::move(*transaction));
       attempted.push_back(&task);
     }
   }
   const std::vector<TransactionResult> results = client.commit_transactions(transactions);
-  std::vector<Task> remaining;
   for (size_t index = 0; index < results.size(); ++index) {
     if (results[index].is_applied) {
       ++(attempted[index]->is_addition() ? result.added_count : result.changed_count);
@@ -193,6 +202,17 @@ std::vector<Task> commit_tasks(LedgerClient& client, std::vector<Task>& tasks, c
       remaining.push_back(std::move(*attempted[index]));
     }
   }
+}
+
+// Returns the tasks that need another attempt.
+std::vector<Task> commit_tasks(LedgerClient& client, std::span<Task> tasks, const Transaction::Condition& route_lock,
+                               ChangeResult& result) {
+  // A chunk has one time in the history, so it must commit within a fraction of a second.
+  constexpr size_t max_chunk_size = 2048;
+  std::vector<Task> remaining;
+  for (size_t index = 0; index < tasks.size(); index += max_chunk_size)
+    commit_chunk(client, tasks.subspan(index, std::min(max_chunk_size, tasks.size() - index)), route_lock, result,
+                 remaining);
   return remaining;
 }
 
@@ -259,10 +279,11 @@ Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {
   auto [subscriber, name_revision, revision] = read_subscriber(client, name);
   if (revision == 0) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
   ledger::BundleRecord& record = subscriber.record;
-  while (mark_removed(record)) {
+  for (ledger::BundleRecord previous = record; mark_removed(record); previous = record) {
     Transaction transaction;
     add_write(transaction, make_bundle_key(subscriber.id), revision, record.SerializeAsString());
     transaction.writes.push_back(make_notice(subscriber.id, record));
+    add_history(transaction, subscriber, previous, client.create_stamp());
     const TransactionResult result = client.commit_transactions({transaction}).front();
     if (result.is_applied) break;
     record = parse_ledger_record<ledger::BundleRecord>(result.current.front());

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "ledger/subscriber_record.h"
+
 namespace stackbond {
 namespace {
 
@@ -12,25 +14,11 @@ constexpr int max_quarantined_count = 64;
 
 std::string format_address(uint32_t ipv4_address) { return IpAddress::from_ipv4(ipv4_address).to_string(); }
 
-// The gateway drops the owner when it sees the higher epoch, and no server auctions the bundle until its site dials.
-void fence_owner(ledger::BundleRecord& record) {
-  record.set_epoch(record.epoch() + 1);
-  record.clear_owner_id();
-  record.clear_owner_incarnation();
-  record.clear_is_resigned();
-  record.clear_has_unapplied_change();
-}
-
-void end_sessions(ledger::BundleRecord& record) {
-  fence_owner(record);
-  record.clear_session();
-  record.clear_pending_sessions();
-}
-
 }  // namespace
 
 void RecordEditor::apply_settings() {
   apply_keys();
+  if (change_.enrolment) *record_.mutable_enrolment() = *change_.enrolment;
   const uint32_t down_rate = change_.down_rate_kbps.value_or(record_.down_rate_kbps());
   const uint32_t up_rate = change_.up_rate_kbps.value_or(record_.up_rate_kbps());
   if (down_rate != record_.down_rate_kbps() || up_rate != record_.up_rate_kbps()) notify_owner();
@@ -45,9 +33,9 @@ void RecordEditor::apply_keys() {
   const std::string key = change_.public_key ? to_byte_string(*change_.public_key) : record_.public_key();
   const std::string next_key = change_.next_public_key ? to_byte_string(*change_.next_public_key) : "";
   if (id_ == BundleId{}) {
-    if (key.empty()) {
-      throw std::runtime_error(
-          fmt::format("no subscriber is named {}, and adding one needs a public key", change_.name));
+    if (key.empty() && !change_.may_lack_key) {
+      throw std::runtime_error(fmt::format("no subscriber is named {}, and adding one needs {}", change_.name,
+                                           change_.enrolment ? "--add" : "a public key"));
     }
     record_.set_name(change_.name);
     record_.set_public_key(key);

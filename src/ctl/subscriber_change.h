@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "crypto/keys.h"
+#include "ledger/records.pb.h"
 
 namespace stackbond {
 
@@ -28,6 +29,10 @@ struct SubscriberChange {
   std::optional<uint32_t> down_rate_kbps;
   std::optional<uint32_t> up_rate_kbps;
   std::optional<bool> is_suspended;
+  // Replaces any earlier token.
+  std::optional<ledger::Enrolment> enrolment;
+  // A new subscriber is added although the change has no public_key.
+  bool may_lack_key = false;
   // Where the change was read, such as "sites.csv:7". It begins error messages.
   std::string origin;
 };

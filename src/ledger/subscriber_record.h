@@ -24,6 +24,21 @@ inline std::string make_binding_key(const std::string& binding) {
 // Returns whether no server may own the bundle.
 inline bool is_disabled(const ledger::BundleRecord& record) { return record.is_removed() || record.is_suspended(); }
 
+// The gateway drops the owner when it sees the higher epoch, and no server auctions the bundle until its site dials.
+inline void fence_owner(ledger::BundleRecord& record) {
+  record.set_epoch(record.epoch() + 1);
+  record.clear_owner_id();
+  record.clear_owner_incarnation();
+  record.clear_is_resigned();
+  record.clear_has_unapplied_change();
+}
+
+inline void end_sessions(ledger::BundleRecord& record) {
+  fence_owner(record);
+  record.clear_session();
+  record.clear_pending_sessions();
+}
+
 // Returns whether `request_id` is that of an earlier session, so that its request is a replay.
 inline bool is_retired(const ledger::BundleRecord& record, uint64_t request_id) {
   return std::ranges::count(record.retired_request_ids(), request_id) > 0;

@@ -65,10 +65,13 @@ int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& p
     status->add_option("DEVICE", flags.status_device, "The device of its configuration, unless that is the default");
     status->add_flag("--json", flags.is_json_status, "Print JSON");
   }
+  if (program.add_commands) program.add_commands(parser);
+  parser.require_subcommand(0, 1);
   try {
     parser.parse(argument_count, arguments);
     if (!parser.get_subcommands().empty()) {
-      fmt::print("{}", program.query_status(flags.status_device, flags.is_json_status));
+      if (parser.got_subcommand("status"))
+        fmt::print("{}", program.query_status(flags.status_device, flags.is_json_status));
       return 0;
     }
     if (flags.config_path.empty()) throw CLI::RequiredError("--config");

@@ -6,6 +6,10 @@
 
 #include "base/config_file.h"
 
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+}
+
 namespace stackbond {
 
 // Runs until `termination_descriptor` is readable.
@@ -18,6 +22,8 @@ struct DaemonProgram {
   std::function<DaemonFunction(const ConfigFile&)> load_config;
   // If set, the program has the command `status [DEVICE] [--json]`, which prints the result.
   std::function<std::string(const std::optional<std::string>& device, bool is_json)> query_status;
+  // May add further commands, whose callbacks run during the parsing.
+  std::function<void(CLI::App&)> add_commands;
 };
 
 // Raises the soft limit on open descriptors to the hard limit.

@@ -9,6 +9,7 @@
 #include "server/change_notifier.h"
 #include "server/demotion.h"
 #include "server/drain_controller.h"
+#include "server/enrolment_service.h"
 #include "server/health_monitor.h"
 #include "server/join_tracker.h"
 #include "server/query_service.h"
@@ -54,6 +55,7 @@ class ControlPlane::Impl {
             {[this](ServerId owner_id, const SiteRequest& request) { router_.forward_request(owner_id, request); },
              [this](const SiteRequest& request, RefusalReason reason) { router_.refuse_request(request, reason); }}),
         handshaker_(context_, options, messenger_),
+        enrolments_(context_, options, handshaker_, std::move(environment.read_wall_clock)),
         ownership_(
             context_, membership_, messenger_, handshaker_,
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
@@ -260,6 +262,8 @@ class ControlPlane::Impl {
     auto request = parse_site_request(std::move(message));
     if (!request) {
       ++context_.drops[DropReason::malformed];
+    } else if (request->is_join() && request->header.owner == enrolment_marker) {
+      enrolments_.handle_request(*request);
     } else if (event.is_ingress_full) {
       handshaker_.refuse_join(*request, RefusalReason::channel_limit);
     } else if (!request->is_join() || join_tracker_.track_request(*request)) {
@@ -321,6 +325,7 @@ class ControlPlane::Impl {
   PartitionCache cache_;
   Coordinator coordinator_;
   Handshaker handshaker_;
+  EnrolmentService enrolments_;
   Ownership ownership_;
   RequestRouter router_;
   JoinTracker join_tracker_;

@@ -5,6 +5,7 @@
 
 #include "base/io.h"
 #include "base/random.h"
+#include "ledger/history_records.h"
 #include "ledger/store.h"
 #include "server/server_options.h"
 #include "server/worker_messages.h"
@@ -24,6 +25,8 @@ struct ControlEnvironment {
   RandomSource& random;
   // Passes a command to Worker::handle_command(), in order and without loss or blocking.
   std::function<void(uint16_t worker_index, WorkerCommand)> post_command;
+  // Only for the expiry and the audit record of an enrolment.
+  std::function<WallTime()> read_wall_clock = stackbond::read_wall_clock;
 };
 
 // The control thread of a server: membership, auctions, ledger commits, handshakes and management queries.

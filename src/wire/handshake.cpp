@@ -135,6 +135,11 @@ Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise
   return seal_datagram(add_cookie(header, cookie), noise_message, group_public_key, join_request_label);
 }
 
+Bytes make_enrolment_request(BundleId bundle_id, ByteView noise_message, const Key& group_public_key, Cookie cookie) {
+  const ChannelHeader header{.type = DatagramType::join_request, .owner = enrolment_marker, .bundle_id = bundle_id};
+  return seal_datagram(add_cookie(header, cookie), noise_message, group_public_key, join_request_label);
+}
+
 bool verify_join_request(ByteView datagram, const Key& group_public_key) {
   return has_valid_mac(datagram, group_public_key, join_request_label);
 }

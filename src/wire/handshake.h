@@ -72,6 +72,9 @@ Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise
                         Cookie cookie = {}, bool is_urgent = false);
 // An urgent request is a late repeat. It uses the relay bit, because every join response is relayed.
 inline bool is_urgent_request(const ChannelHeader& header) { return header.requests_relay; }
+// A join request that asks for an enrolment (enrolment.h). It has this value in the owner field.
+inline constexpr ServerId enrolment_marker{UINT16_MAX};
+Bytes make_enrolment_request(BundleId bundle_id, ByteView noise_message, const Key& group_public_key, Cookie cookie);
 // In these three, `datagram` has join_request_size bytes.
 bool verify_join_request(ByteView datagram, const Key& group_public_key);
 ByteView get_noise_message(ByteView datagram);

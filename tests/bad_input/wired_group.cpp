@@ -145,6 +145,7 @@ void WiredGroup::transmit_datagrams(Server& server) {
   for (auto& [path, bytes] : server.site_sender.take_datagrams()) {
     if (path.remote == injection_address) {
       reflected_size += bytes.size();
+      handle_reflected_datagram(bytes);
     } else {
       history.push_back({Port::agent, size_t{path.remote.port} - first_site_port, std::move(bytes)});
     }

@@ -78,6 +78,7 @@ class WiredGroup : protected AgentListener {
   void run_server(Server& server);
   void transmit_datagrams(Server& server);
   virtual void deliver_datagram(const RecordedDatagram& datagram, const SocketAddress& source_address);
+  virtual void handle_reflected_datagram(ByteView /*datagram*/) {}
   management::Response query_server(Server& server);
 
   TimePoint now_{1s};

@@ -60,6 +60,9 @@ class ReleaseTest(unittest.TestCase):
                 option = "--routed-prefixes" if "/" in binding else "--address"
                 result = self.group.core.try_script(f"stackbondctl {command.strip()} {option} {binding}")
                 self.assertIn(f"the subscriber with id {row['id']}", result.stderr)
+                interval, = self.group.run_ctl(f"address history {binding}")["bindings"]
+                self.assertEqual((interval["name"], interval["start"], interval["end"]),
+                                 (row["name"], "unknown", "unknown" if binding in row["quarantined"] else None))
         new_subscriber, = self.group.run_ctl(command)["subscribers"]
         self.assertGreater(new_subscriber["id"], max(row["id"] for row in subscribers))
 

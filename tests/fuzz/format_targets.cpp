@@ -20,6 +20,7 @@
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/buffered_io.h"
 #include "tests/support/temporary_directory.h"
+#include "wire/enrolment.h"
 #include "wire/geneve.h"
 
 namespace stackbond {
@@ -78,6 +79,21 @@ std::vector<Bytes> make_csv_seeds() {
       to_bytes(fmt::format("\xef\xbb\xbfName,public_key,address,routed_prefixes,down_mbps,up_mbps,suspended\r\n"
                            "a,{},10.0.0.2,\"192.0.2.0/28, 2001:db8::/56\",2.5,unlimited,yes\r\n,,\r\n",
                            encode_key({9})))};
+}
+
+const EnrolmentToken seed_token{BundleId{1}, {2}, KeyPair::from_private_key({3}).public_key, {"a.test", 4700}};
+
+// The input is a token, and a reply to a site that enrols.
+void run_enrolment_input(ByteView input) {
+  if (const auto token = EnrolmentToken::parse(to_byte_string(input)))
+    STACKBOND_CHECK(EnrolmentToken::parse(token->to_string()).value().secret == token->secret);
+  SeededRandom random(1);
+  STACKBOND_CHECK(!EnrolmentRequest(seed_token, KeyPair::from_private_key({4}), random).handle_datagram(input));
+}
+
+std::vector<Bytes> make_enrolment_seeds() {
+  return {to_bytes(seed_token.to_string()), make_datagram({.type = DatagramType::cookie_challenge}, Bytes(8)),
+          make_datagram({.type = DatagramType::join_response}, Bytes(noise_response_overhead + 1))};
 }
 
 // The directory of the configuration files, which holds the one key file that they may name.
@@ -144,6 +160,7 @@ std::vector<Bytes> make_lab_seeds() {
 std::vector<FuzzTarget> list_format_targets() {
   return {{"ip_packet", run_packet_input, make_packet_seeds},
           {"subscriber_csv", run_csv_input, make_csv_seeds},
+          {"enrolment", run_enrolment_input, make_enrolment_seeds},
           {"configuration", run_config_input, make_config_seeds},
           {"lab_files", run_lab_input, make_lab_seeds}};
 }

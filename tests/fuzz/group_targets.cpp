@@ -23,6 +23,9 @@ class FuzzedGroup final : public WiredGroup {
     inject_datagram({port, 0,
                      make_join_request(header->bundle_id, header->channel, get_noise_message(input),
                                        identity_.public_key, get_cookie(*header))});
+    inject_datagram({port, 0,
+                     make_enrolment_request(header->bundle_id, get_noise_message(input), identity_.public_key,
+                                            get_cookie(*header))});
   }
 
   // Sends the input to each server as it is, and then in an envelope of the other server.

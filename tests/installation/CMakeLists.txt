@@ -7,3 +7,7 @@ foreach(name QuickStartTest AnycastGuideTest SiteRouterTest DnsGuideTest LedgerM
   set_tests_properties(Installation.${name} PROPERTIES LABELS installation_end_to_end FIXTURES_REQUIRED packages
     ENVIRONMENT STACKBOND_PACKAGE_DIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/packages)
 endforeach()
+
+add_test(NAME Installation.EnrolmentTest COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/enrolment_test.py)
+set_tests_properties(Installation.EnrolmentTest PROPERTIES LABELS installation_end_to_end FIXTURES_REQUIRED packages
+  ENVIRONMENT STACKBOND_PACKAGE_DIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/packages)

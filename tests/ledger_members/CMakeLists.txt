@@ -12,3 +12,4 @@ stackbond_add_local_group_tests(member_test
   FailingEtcdTest.test_unknown_flag FailingEtcdTest.test_port_in_use FailingEtcdTest.test_other_releases
   FailingEtcdTest.test_damaged_data)
 stackbond_add_local_group_tests(idle_connection_test IdleConnectionTest.test_every_port)
+stackbond_add_local_group_tests(history_test AddressHistoryTest.test_lookup_survives_a_restore)

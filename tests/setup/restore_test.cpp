@@ -54,7 +54,7 @@ class RestoreTest : public testing::Test {
     cached.set_revision(revision);
   }
 
-  void reconcile(std::chrono::sys_seconds now = unset_clock) { result_ = reconcile_backup(backup_, knowledge_, now); }
+  void reconcile(std::chrono::sys_seconds now = unset_clock) { result_ = reconcile_backup(backup_, knowledge_, {now}); }
 
   ledger::BundleRecord get_record(uint32_t id) const {
     return parse_ledger_record<ledger::BundleRecord>({.value = result_.contents.at(make_bundle_key(BundleId{id}))});

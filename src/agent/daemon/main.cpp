@@ -1,6 +1,7 @@
 #include <malloc.h>
 
 #include "agent/daemon/agent_daemon.h"
+#include "agent/daemon/enrolment_command.h"
 #include "agent/daemon/status_socket.h"
 #include "net/daemon_main.h"
 
@@ -17,5 +18,5 @@ int main(int argument_count, char** arguments) {
   return stackbond::run_daemon_main(
       argument_count, arguments,
       {"stackbond-agent", "Bonds the uplinks of a site into one connection to a stackbond group.", load_config,
-       query_status});
+       query_status, stackbond::add_enrolment_command});
 }

@@ -7,6 +7,7 @@
 #include "base/config_file.h"
 #include "ctl/cli/gateway_drain.h"
 #include "ctl/cli/group_key_commands.h"
+#include "ctl/cli/history_commands.h"
 #include "ctl/cli/inspection_commands.h"
 #include "ctl/cli/ledger_commands.h"
 #include "ctl/cli/maintenance_commands.h"
@@ -48,9 +49,12 @@ class CommandLine {
                             std::bind_front(&CommandLine::connect_to_group, this));
     add_server_commands(add_group("server", "Manage the list of servers"));
     add_gateway_commands(add_group("gateway", "Manage gateways"));
-    add_inspection_commands(app_, add_group("show", "Inspect the running group"),
-                            {std::bind_front(&CommandLine::add_command, this),
-                             std::bind_front(&CommandLine::connect_to_group, this), config_path_, prints_json_});
+    const CommandHost host{std::bind_front(&CommandLine::add_command, this),
+                           std::bind_front(&CommandLine::connect_to_group, this), config_path_, prints_json_};
+    CLI::App& address_group = add_group("address", "Look up addresses");
+    add_history_commands(address_group, add_group("history", "Read and prune the record of provisioning changes"),
+                         host);
+    add_inspection_commands(app_, add_group("show", "Inspect the running group"), host);
     add_maintenance_commands();
   }
 

@@ -1,58 +1,12 @@
 #include "ctl/cli/setup_commands.h"
 
-#include <absl/strings/escaping.h>
-#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 #include "ctl/cli/config_check.h"
-#include "ctl/setup/cluster_creation.h"
 #include "ctl/setup/group_files.h"
-#include "ctl/setup/group_survey.h"
-#include "ledger/keys.h"
-#include "monitoring/management_client.h"
 
 namespace stackbond::ctl {
 namespace {
-
-std::chrono::sys_seconds read_wall_clock() {
-  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-}
-
-template <typename Address>
-std::set<Address> parse_addresses(const std::vector<std::string>& texts, const char* expected_form) {
-  std::set<Address> addresses;
-  for (const std::string& text : texts) {
-    const std::optional<Address> address = Address::parse(text);
-    if (!address)
-      throw std::invalid_argument(
-          fmt::format(R"(invalid address "{}": expected {})", absl::CHexEscape(text), expected_form));
-    addresses.insert(*address);
-  }
-  return addresses;
-}
-
-SurveyOptions make_survey_options(const GroupAccess& access, const RestoreArguments& arguments) {
-  const auto stopped_hosts = parse_addresses<IpAddress>(arguments.stopped_hosts, "an IP address");
-  const auto connect = [&access, stopped_hosts](const SocketAddress& address) {
-    // A process that should run gets the longer timeout, because its silence ends the restore.
-    const Duration timeout = stopped_hosts.contains(address.address) ? access.query_timeout : access.ledger_timeout;
-    const auto connection = std::make_shared<ManagementConnection>(address, access.config.group_key, timeout);
-    return [connection](const management::Request& request) { return connection->send_request(request); };
-  };
-  return {parse_addresses<SocketAddress>(arguments.extra_addresses, "IP_ADDRESS:PORT"), stopped_hosts, connect};
-}
-
-Json describe_etcd_status(const etcd_cluster::StatusResponse& status) {
-  const bool is_leader = status.leader_id() == status.header().member_id();
-  const char* role = status.leader_id() == 0 ? "no_leader"
-                     : status.is_learner()   ? "learner"
-                     : is_leader             ? "leader"
-                                             : "follower";
-  return {{"role", role},
-          {"version", status.version()},
-          {"raft_index", status.raft_index()},
-          {"database_mib", static_cast<double>(status.database_size()) / (1 << 20)}};
-}
 
 // The plan's settings may name a file that only the host has, so an error is a warning.
 void check_written_config(const std::filesystem::path& path, std::vector<std::string>& warnings) {
@@ -92,89 +46,6 @@ Report run_init(const std::filesystem::path& plan_path, const std::filesystem::p
         "a server's, a gateway's, a ledger member's or a router's");
   }
   return report;
-}
-
-Report run_ledger_bootstrap(const GroupAccess& access) {
-  ClusterCreation creation(access.config.ledger, access.ledger_timeout);
-  if (!creation.has_cluster(supervisor::OPEN)) {
-    if (creation.has_cluster(supervisor::RESTORING)) throw std::runtime_error("a restore was interrupted: repeat it");
-    creation.stage_cluster(supervisor::BOOTSTRAPPING);
-    creation.open_cluster({});
-  }
-  return run_ledger_status(access);
-}
-
-Report run_ledger_status(const GroupAccess& access) {
-  supervisor::MemberClient client(access.config.ledger);
-  const auto supervisors = client.call_supervisors({}, access.query_timeout);
-  const auto etcd_statuses = client.query_etcd_statuses(access.query_timeout);
-  Report report;
-  Json rows = Json::array();
-  for (const std::string& endpoint : access.config.ledger.endpoints) {
-    const auto entry = supervisors.find(endpoint);
-    const auto status = etcd_statuses.find(endpoint);
-    const std::string state = entry != supervisors.end()      ? entry->second.state()
-                              : status != etcd_statuses.end() ? "unsupervised"
-                                                              : "unreachable";
-    Json& row = rows.emplace_back(Json{{"endpoint", endpoint}, {"state", state}});
-    if (status == etcd_statuses.end()) {
-      report.warnings.push_back(
-          state == "empty" ? endpoint + " has no data: run `ledger bootstrap` for a new group, or `ledger restore`"
-                           : "etcd at " + client.describe_failure(endpoint, supervisor::Port::client));
-      continue;
-    }
-    row.update(describe_etcd_status(status->second));
-    for (const std::string& error : status->second.errors())
-      report.warnings.push_back(fmt::format("{}: {}", endpoint, error));
-  }
-  report.json = {{"members", rows}};
-  report.text = format_table(rows, {"endpoint", "state", "role", "version", "raft_index", "database_mib"});
-  return report;
-}
-
-Report run_ledger_backup(Context& context, const std::filesystem::path& path) {
-  Backup backup{.creation_time = read_wall_clock()};
-  for (KeyValue& entry : context.ledger.read_prefix(std::string(ledger_prefix)))
-    backup.contents[entry.key] = std::move(entry.value);
-  write_backup_file(path, backup);
-  return {{{"path", path.string()}, {"key_count", backup.contents.size()}},
-          fmt::format("wrote {} keys to {}\n", backup.contents.size(), path.string())};
-}
-
-Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arguments) {
-  const SurveyOptions survey_options = make_survey_options(access, arguments);
-  Backup backup = read_backup_file(arguments.path);
-  ClusterCreation creation(access.config.ledger, access.ledger_timeout);
-  if (supervisor::MemberClient(access.config.ledger).has_quorum()) {
-    throw std::runtime_error("the ledger has a quorum, and is newer than any backup");
-  }
-  // A silent process is found before anything is changed, but the records are read only after the last commit.
-  check_group_reachable(backup.contents, survey_options);
-  creation.stage_cluster(supervisor::RESTORING);
-  const GroupKnowledge knowledge = survey_group(backup.contents, survey_options);
-  Reconciliation result = reconcile_backup(std::move(backup.contents), knowledge, read_wall_clock());
-  creation.open_cluster(result.contents);
-  if (!knowledge.is_complete) {
-    result.warnings.emplace_back("not every server and gateway took part, so changes since the backup may be missing");
-  }
-  return {
-      {{"subscriber_count", result.subscriber_count},
-       {"recovered_count", result.recovered_count},
-       {"is_complete", knowledge.is_complete}},
-      fmt::format("restored {} subscribers: the backup of {:%F %T} UTC, and {} newer ones from the running servers\n",
-                  result.subscriber_count, fmt::gmtime(std::chrono::system_clock::to_time_t(backup.creation_time)),
-                  result.recovered_count),
-      std::move(result.warnings)};
-}
-
-Report run_ledger_remove_member(const GroupAccess& access, const std::string& endpoint) {
-  if (std::ranges::count(access.config.ledger.endpoints, endpoint) > 0) {
-    throw std::invalid_argument(fmt::format("{} is still in ledger.endpoints of the configuration", endpoint));
-  }
-  if (!supervisor::MemberClient(access.config.ledger).remove_member(endpoint)) {
-    throw std::runtime_error(fmt::format("the ledger has no member at {}", endpoint));
-  }
-  return {{{"removed", endpoint}}, fmt::format("removed {}\n", endpoint)};
 }
 
 }  // namespace stackbond::ctl

@@ -82,11 +82,28 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
                       "What the site sends through the bundle; the default is everything");
     config.add_option("--private-key-file", agent_.private_key_file, "The key's path on the site")
         ->capture_default_str();
-    config.add_option("--server", server_, "The published HOST:PORT; the default is from [agent]");
-    add_parsed_option(config, "--group-public-key", group_public_key_, parse_public_key, "The default is from [agent]");
+    add_group_options(config);
+  }
+
+  void add_token_command() {
+    CLI::App& token =
+        add_command("token", "Print one-time tokens with which sites enrol", [this] { return print_tokens(); });
+    CLI::Option* names = token.add_option("NAME", names_, "Subscriber names");
+    token.add_option("--file", path_, "File with one name per line")->excludes(names);
+    token.add_flag("--add", change_.may_lack_key, "Add the subscribers that do not exist");
+    token.add_option("--valid-days", valid_day_count_, "Days until the tokens expire")
+        ->check(CLI::Range(1, 3650))
+        ->capture_default_str();
+    add_group_options(token);
   }
 
  private:
+  void add_group_options(CLI::App& command) {
+    command.add_option("--server", server_, "The published HOST:PORT; the default is from [agent]");
+    add_parsed_option(command, "--group-public-key", group_public_key_, parse_public_key,
+                      "The default is from [agent]");
+  }
+
   CLI::App& add_command(const char* name, const char* description, const std::function<Report()>& command) {
     return *group_.add_subcommand(name, description)->callback([self = shared_from_this(), command] {
       self->command_ = command;
@@ -134,6 +151,23 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
       throw std::invalid_argument(fmt::format("--interface may be given at most {} times", max_channel_count));
     }
     Context& context = connect_to_group_();
+    apply_group_options(context);
+    return run_subscriber_config(context.ledger, change_.name, agent_);
+  }
+
+  Report print_tokens() {
+    std::vector<SubscriberChange> changes = path_.empty() ? std::vector<SubscriberChange>() : read_name_file(path_);
+    for (const std::string& name : names_) changes.push_back({name});
+    if (changes.empty()) throw std::invalid_argument("expected NAME, or --file FILE with at least one name");
+    for (SubscriberChange& change : changes) change.may_lack_key = change_.may_lack_key;
+    Context& context = connect_to_group_();
+    apply_group_options(context);
+    return run_subscriber_token(context.ledger, std::move(changes),
+                                {.group_public_key = agent_.group_public_key, .server = agent_.server},
+                                std::chrono::days(valid_day_count_));
+  }
+
+  void apply_group_options(const Context& context) {
     const auto server = server_.empty() ? context.agent_server : HostAndPort::parse(server_);
     const auto group_public_key = group_public_key_ ? group_public_key_ : context.group_public_key;
     if (!server || !group_public_key) {
@@ -142,7 +176,6 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     }
     agent_.server = *server;
     agent_.group_public_key = *group_public_key;
-    return run_subscriber_config(context.ledger, change_.name, agent_);
   }
 
   LedgerClient& get_ledger() { return connect_to_group_().ledger; }
@@ -152,6 +185,8 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
   std::function<Context&()> connect_to_group_;
   SubscriberChange change_;
   std::string path_;
+  std::vector<std::string> names_;
+  int valid_day_count_ = 30;
   CsvOptions csv_options_;
   SubscriberPage page_;
   AgentConfigValues agent_{.routes = parse_prefix_list("0.0.0.0/0 ::/0")};
@@ -173,6 +208,7 @@ void add_subscriber_commands(CLI::App& group, std::function<Report()>& command,
   command_line->add_change_commands();
   command_line->add_file_commands();
   command_line->add_config_command();
+  command_line->add_token_command();
 }
 
 }  // namespace stackbond::ctl

@@ -1,11 +1,13 @@
 #include "ctl/cli/subscriber_commands.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include "base/bounded_file.h"
 #include "ctl/cli/provisioning_commands.h"
+#include "ctl/csv.h"
 #include "ctl/error_list.h"
 #include "ctl/subscriber_csv.h"
 
@@ -17,6 +19,8 @@ Json describe_rate(uint32_t kbps) { return kbps == 0 ? Json() : Json(kbps / 1000
 Json describe_settings(const Subscriber& subscriber) {
   const ledger::BundleRecord& record = subscriber.record;
   Json row = describe_subscriber(subscriber);
+  // Growing an ordered object copies its members.
+  row.get_ref<Json::object_t&>().reserve(16);
   row["public_key"] = absl::Base64Escape(record.public_key());
   row["next_public_key"] =
       record.next_public_key().empty() ? Json() : Json(absl::Base64Escape(record.next_public_key()));
@@ -33,6 +37,7 @@ Json describe_settings(const Subscriber& subscriber) {
 std::string format_notes(const ledger::BundleRecord& record) {
   std::vector<std::string> notes;
   if (record.is_removed() || record.is_suspended()) notes.emplace_back(record.is_removed() ? "removed" : "suspended");
+  if (record.has_enrolment() && !record.enrolment().is_used()) notes.emplace_back("unused token");
   if (!record.next_public_key().empty()) notes.emplace_back("key rotation in progress");
   if (!record.routed_prefixes().empty())
     notes.push_back(fmt::format("routed {}", fmt::join(record.routed_prefixes(), " ")));
@@ -124,6 +129,42 @@ Report run_subscriber_list(LedgerClient& client, const SubscriberPage& page) {
 Report run_subscriber_export(LedgerClient& client, char separator) {
   std::string text = format_subscriber_csv(list_subscribers(client, {}), separator);
   return {{{"csv", text}}, text};
+}
+
+std::vector<SubscriberChange> read_name_file(const std::string& path) {
+  std::istringstream file = read_input_file(path);
+  std::vector<SubscriberChange> changes;
+  std::string line;
+  for (size_t line_number = 1; std::getline(file, line); ++line_number) {
+    absl::StripAsciiWhitespace(&line);
+    if (line.empty() || line.starts_with('#')) continue;
+    changes.push_back({.name = line, .origin = fmt::format("{}:{}", path, line_number)});
+  }
+  return changes;
+}
+
+Report run_subscriber_token(LedgerClient& client, std::vector<SubscriberChange> changes, EnrolmentToken token,
+                            Duration validity) {
+  const WallTime expiry_time = client.create_stamp().time + validity;
+  std::vector<EnrolmentSecret> secrets;
+  for (SubscriberChange& change : changes) {
+    secrets.push_back(SystemRandom().generate_array<sizeof(EnrolmentSecret)>());
+    change.enrolment.emplace().set_secret_hash(to_byte_string(hash_enrolment_secret(secrets.back())));
+    change.enrolment->set_expiry_time(to_stored_time(expiry_time));
+  }
+  const std::vector<Subscriber> subscribers = apply_changes(client, changes).subscribers;
+  const std::string expiry_text = format_wall_time(expiry_time);
+  Report report{{{"tokens", Json::array()}},
+                format_csv_row({"name", "token", "expiry"}, ','),
+                make_address_warnings(subscribers)};
+  for (size_t index = 0; index < subscribers.size(); ++index) {
+    token.subscriber_id = subscribers[index].id;
+    token.secret = secrets[index];
+    const CsvRow row{changes[index].name, token.to_string(), expiry_text};
+    report.json["tokens"].push_back({{"name", row[0]}, {"token", row[1]}, {"expiry", row[2]}});
+    report.text += format_csv_row(row, ',');
+  }
+  return report;
 }
 
 Report run_subscriber_config(LedgerClient& client, const std::string& name, AgentConfigValues values) {

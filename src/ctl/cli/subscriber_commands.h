@@ -5,10 +5,11 @@
 #include <sstream>
 #include <vector>
 
-#include "ctl/agent_config_text.h"
+#include "agent/daemon/agent_config_text.h"
 #include "ctl/cli/context.h"
 #include "ctl/cli/report.h"
 #include "ctl/provisioning.h"
+#include "wire/enrolment.h"
 
 namespace stackbond::ctl {
 
@@ -25,6 +26,11 @@ Report run_subscriber_list(LedgerClient& client, const SubscriberPage& page);
 Report run_subscriber_export(LedgerClient& client, char separator);
 // Throws std::runtime_error unless every gateway answers.
 Report run_subscriber_usage(Context& context, char separator);
+// Reads one name per line, with the same exceptions as read_subscriber_file().
+std::vector<SubscriberChange> read_name_file(const std::string& path);
+// Gives each subscriber a new one-time token. `token` needs no subscriber_id and no secret.
+Report run_subscriber_token(LedgerClient& client, std::vector<SubscriberChange> changes, EnrolmentToken token,
+                            Duration validity);
 // `values` needs no subscriber_id.
 Report run_subscriber_config(LedgerClient& client, const std::string& name, AgentConfigValues values);
 

@@ -16,7 +16,15 @@ void store_contents(const EtcdOptions& options, const LedgerContents& contents, 
   EtcdStore store(options);
   LedgerClient client(store, timeout);
   std::vector<Transaction> transactions;
-  for (const auto& [key, value] : contents) transactions.push_back({{{key, 0}}, {{key, value}}});
+  // Several keys share a transaction and its condition, which costs etcd as much as a write.
+  constexpr size_t max_write_count = 32;
+  constexpr size_t max_shared_value_size = 1024;
+  for (const auto& [key, value] : contents) {
+    if (transactions.empty() || transactions.back().writes.size() == max_write_count ||
+        value.size() > max_shared_value_size)
+      transactions.push_back({{{key, 0}}});
+    transactions.back().writes.push_back({key, value});
+  }
   client.commit_transactions(transactions);
   LedgerContents stored;
   for (KeyValue& entry : client.read_prefix(std::string(ledger_prefix))) stored[entry.key] = std::move(entry.value);

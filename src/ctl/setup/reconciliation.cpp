@@ -32,7 +32,8 @@ struct MergedRecord {
   Source source = Source::backup;
   Revision revision = 0;
   uint32_t highest_epoch = 0;
-  bool is_in_backup = false;
+  // Empty for a newer subscriber.
+  ledger::BundleRecord backup_record;
 };
 
 LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix) {
@@ -61,7 +62,7 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, co
   std::map<uint32_t, MergedRecord> records;
   for (const auto& [key, value] : bundle_entries) {
     const auto record = parse_ledger_record<ledger::BundleRecord>({key, value});
-    records[parse_key_id(key).value()] = {.record = record, .highest_epoch = record.epoch(), .is_in_backup = true};
+    records[parse_key_id(key).value()] = {.record = record, .highest_epoch = record.epoch(), .backup_record = record};
   }
   for (const management::CachedRecord& cached : knowledge.records) {
     const KeyValue entry{make_bundle_key(BundleId{cached.bundle_id()}), cached.record()};
@@ -165,8 +166,7 @@ void match_pools(std::vector<MergedRecord>& records, Reconciliation& result) {
 
 }  // namespace
 
-Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge,
-                                std::chrono::sys_seconds now) {
+Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp) {
   std::vector<MergedRecord> records = merge_records(extract_prefix(contents, bundle_prefix), knowledge);
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
@@ -175,14 +175,14 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   evict_members(contents);
   restore_shards(knowledge, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
-  const auto min_epoch = static_cast<uint32_t>(std::clamp<int64_t>((now - epoch_origin).count(), 0, INT32_MAX));
+  const auto min_epoch = static_cast<uint32_t>(std::clamp<int64_t>((stamp.time - epoch_origin) / 1s, 0, INT32_MAX));
   for (MergedRecord& merged : records) {
     if (merged.record.name().empty()) {
       merged.record.set_name(fmt::format("recovered-{}", to_underlying(merged.id)));
       result.warnings.push_back(fmt::format(
           "only a gateway knew subscriber {}: it keeps its address, and cannot join until it has a public key",
           merged.record.name()));
-    } else if (!merged.is_in_backup) {
+    } else if (merged.backup_record.name().empty()) {
       ++result.recovered_count;
     }
     release_bundle(merged, min_epoch);
@@ -195,7 +195,12 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     result.contents[make_bundle_key(merged.id)] = merged.record.SerializeAsString();
     const Transaction::Write notice = make_notice(merged.id, merged.record);
     result.contents[notice.key] = notice.value.value_or("");
+    for (const auto& [key, value] : make_history_writes(merged.id, merged.backup_record, merged.record, stamp))
+      result.contents[key] = value.value_or("");
   }
+  const auto [key, value] =
+      make_audit_write(restore_subject, "restore", {"backup_time=" + format_wall_time(stamp.earliest_time)}, stamp);
+  result.contents[key] = value.value_or("");
   return result;
 }
 

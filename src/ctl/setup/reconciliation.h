@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "ctl/setup/backup_file.h"
+#include "ledger/history_records.h"
 #include "ledger/records.pb.h"
 #include "wire/management.pb.h"
 
@@ -30,7 +31,7 @@ struct Reconciliation {
 };
 
 // Returns a ledger in which no bundle has an owner, every epoch is above all earlier ones, and every address that a
-// process knew is bound. `now` is the wall-clock time.
-Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, std::chrono::sys_seconds now);
+// process knew is bound. The earliest_time of `stamp` is that of the backup.
+Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp);
 
 }  // namespace stackbond

@@ -1,4 +1,4 @@
-#include "ctl/agent_config_text.h"
+#include "agent/daemon/agent_config_text.h"
 
 #include <fmt/ranges.h>
 #include <toml++/toml.h>

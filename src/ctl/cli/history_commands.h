@@ -1,0 +1,10 @@
+#pragma once
+
+#include "ctl/cli/inspection_commands.h"
+
+namespace stackbond::ctl {
+
+// Adds `address history` to `address_group`, and `history list` and `history prune` to `history_group`.
+void add_history_commands(CLI::App& address_group, CLI::App& history_group, const CommandHost& host);
+
+}  // namespace stackbond::ctl

@@ -1,0 +1,221 @@
+#include "ctl/history.h"
+
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "ctl/address_pools.h"
+#include "ctl/provisioning_keys.h"
+#include "ctl/subscriber_change.h"
+
+namespace stackbond {
+namespace {
+
+using IntervalsByBinding = std::map<std::string, std::vector<BindingInterval>>;
+
+IpPrefix parse_binding(const std::string& binding) {
+  const std::optional<IpPrefix> prefix = IpPrefix::parse(is_routed_prefix(binding) ? binding : binding + "/32");
+  if (!prefix) throw std::runtime_error(fmt::format("the ledger has the malformed binding {}", quote_input(binding)));
+  return *prefix;
+}
+
+// An interval has no end until a later event gives it one. An event can be missing, because release 0.2.0 wrote
+// none; the events of other subscribers then bound its time.
+void apply_event(const KeyValue& entry, const std::string& binding, std::vector<BindingInterval>& intervals) {
+  const auto event = parse_ledger_record<provisioning::BindingEvent>(entry);
+  const BundleId id{event.subscriber_id()};
+  const TimeBounds time{to_wall_time(event.earliest_time() != 0 ? event.earliest_time() : event.time()),
+                        to_wall_time(event.time())};
+  const auto is_ended_by_event = [&](const BindingInterval& interval) {
+    return !event.is_start() && interval.subscriber_id == id && (!interval.end || !interval.end->is_exact());
+  };
+  const auto open_interval = std::find_if(intervals.rbegin(), intervals.rend(), is_ended_by_event);
+  if (open_interval != intervals.rend() && open_interval->keys.size() == 1) {
+    open_interval->end = time;
+    return open_interval->keys.push_back({entry.key, entry.revision});
+  }
+  BindingInterval interval{binding, {}, id, event.subscriber_name(), time, {}, {{entry.key, entry.revision}}};
+  if (!intervals.empty() && !intervals.back().end)
+    intervals.back().end = {intervals.back().start.earliest, time.latest};
+  if (!event.is_start()) {
+    interval.start = {intervals.empty() ? WallTime::min() : intervals.back().end->earliest, time.latest};
+    interval.end = time;
+  }
+  intervals.push_back(std::move(interval));
+}
+
+IntervalsByBinding read_intervals(LedgerClient& client, const std::vector<std::string>& text_prefixes) {
+  IntervalsByBinding intervals;
+  for (const KeyValue& entry : client.read_prefixes(binding_history_prefix, text_prefixes)) {
+    const size_t start = binding_history_prefix.size();
+    const std::string binding = entry.key.substr(start, entry.key.find('@') - start);
+    apply_event(entry, binding, intervals[binding]);
+  }
+  return intervals;
+}
+
+// `id` is 0 if nobody has the binding. Otherwise `record` has it, or has it in quarantine.
+void apply_current_holder(const std::string& binding, BundleId id, const ledger::BundleRecord& record, WallTime now,
+                          std::vector<BindingInterval>& intervals) {
+  const bool is_active = std::ranges::count(list_active_bindings(record), binding) > 0;
+  WallTime earliest_start = WallTime::min();
+  if (!intervals.empty()) {
+    BindingInterval& last = intervals.back();
+    if (!last.end && is_active && last.subscriber_id == id) return;
+    if (!last.end) last.end = {last.start.earliest, now};
+    if (!is_active && last.subscriber_id == id) return;
+    earliest_start = last.end->earliest;
+  }
+  if (id == BundleId{}) return;
+  const TimeBounds unknown_time{earliest_start, now};
+  intervals.push_back(
+      {binding, {}, id, record.name(), unknown_time, is_active ? std::nullopt : std::optional(unknown_time)});
+}
+
+std::vector<BindingInterval> read_overlapping_intervals(LedgerClient& client, const IpPrefix& prefix) {
+  const auto is_overlapping = [&](const std::string& binding) {
+    return PrefixRange(parse_binding(binding)).overlaps(PrefixRange(prefix));
+  };
+  const std::vector<std::string> text_prefixes = list_overlap_text_prefixes(prefix);
+  IntervalsByBinding intervals = read_intervals(client, text_prefixes);
+  std::erase_if(intervals, [&](const auto& entry) { return !is_overlapping(entry.first); });
+  // By binding, the index of its holder's key.
+  std::map<std::string, size_t> holder_indexes;
+  std::vector<std::string> holder_keys;
+  for (const std::string_view base : {address_prefix, route_prefix}) {
+    for (const KeyValue& entry : client.read_prefixes(base, text_prefixes)) {
+      const std::string binding = entry.key.substr(base.size());
+      if (!is_overlapping(binding)) continue;
+      intervals.try_emplace(binding);
+      holder_indexes[binding] = holder_keys.size();
+      holder_keys.push_back(make_bundle_key(BundleId{parse_key_id(entry.value).value_or(0)}));
+    }
+  }
+  const std::vector<KeyValue> holders = client.read_keys(holder_keys);
+  const WallTime now = client.create_stamp().time;
+  std::vector<BindingInterval> result;
+  for (auto& [binding, binding_intervals] : intervals) {
+    const KeyValue holder = holder_indexes.contains(binding) ? holders[holder_indexes[binding]] : KeyValue();
+    apply_current_holder(binding, BundleId{parse_key_id(holder.key).value_or(0)},
+                         parse_ledger_record<ledger::BundleRecord>(holder), now, binding_intervals);
+    std::ranges::move(binding_intervals, std::back_inserter(result));
+  }
+  return result;
+}
+
+// Returns the IPv4 addresses of `pool` whose /64s overlap `prefix`.
+std::optional<IpPrefix> map_to_ipv4(const Pool& pool, const IpPrefix& prefix) {
+  if (!pool.ipv6_prefix || !PrefixRange(*pool.ipv6_prefix).overlaps(PrefixRange(prefix))) return std::nullopt;
+  const int length = std::max(prefix.length, pool.ipv6_prefix->length);
+  const uint64_t offset = prefix.length < length ? 0 : PrefixRange(prefix).first - PrefixRange(*pool.ipv6_prefix).first;
+  if (offset >= PrefixRange(pool.ipv4_prefix).size) return std::nullopt;
+  return IpPrefix{IpAddress::from_ipv4(pool.ipv4_prefix.address.to_ipv4() + static_cast<uint32_t>(offset)),
+                  static_cast<uint8_t>(std::max<int>(length - 32, pool.ipv4_prefix.length))};
+}
+
+std::optional<IpPrefix> find_ipv6_prefix(const std::vector<Pool>& pools, const std::string& binding) {
+  const PrefixRange range(parse_binding(binding));
+  for (const Pool& pool : pools) {
+    if (!pool.ipv6_prefix || !PrefixRange(pool.ipv4_prefix).overlaps(range)) continue;
+    IpPrefix prefix{.length = 64};
+    boost::endian::store_big_u64(prefix.address.bytes.data(), PrefixRange(*pool.ipv6_prefix).first + range.first -
+                                                                  PrefixRange(pool.ipv4_prefix).first);
+    return prefix;
+  }
+  return std::nullopt;
+}
+
+// Returns the time before which the history may be deleted, or nothing if an earlier run has done so.
+std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<uint32_t> day_count) {
+  while (true) {
+    const KeyValue entry = client.read_keys({std::string(history_retention_key)}).front();
+    auto retention = parse_ledger_record<provisioning::HistoryRetention>(entry);
+    const ChangeStamp stamp = client.create_stamp();
+    Transaction transaction{{{entry.key, entry.revision}}};
+    if (day_count && *day_count != retention.day_count()) {
+      retention.set_day_count(*day_count);
+      transaction.writes.push_back(
+          make_audit_write(retention_subject, "set retention", {fmt::format("days={}", *day_count)}, stamp));
+    }
+    const WallTime horizon =
+        std::chrono::floor<std::chrono::days>(stamp.time) -
+        std::chrono::days(retention.day_count() != 0 ? retention.day_count() : default_retention_day_count);
+    if (!day_count && to_stored_time(horizon) <= retention.pruned_time()) return std::nullopt;
+    retention.set_pruned_time(std::max(retention.pruned_time(), to_stored_time(horizon)));
+    transaction.writes.push_back({entry.key, retention.SerializeAsString()});
+    if (client.commit_transactions({transaction}).front().is_applied) return horizon;
+  }
+}
+
+}  // namespace
+
+std::vector<BindingInterval> read_address_history(LedgerClient& client, IpPrefix prefix) {
+  prefix = truncate_prefix(prefix, std::min<int>(prefix.length, 64));
+  validate_routed_prefix(prefix);
+  const std::vector<Pool> pools = read_pools(client);
+  std::vector<BindingInterval> intervals = read_overlapping_intervals(client, prefix);
+  for (const Pool& pool : pools) {
+    if (const std::optional<IpPrefix> addresses = map_to_ipv4(pool, prefix))
+      std::ranges::move(read_overlapping_intervals(client, *addresses), std::back_inserter(intervals));
+  }
+  for (BindingInterval& interval : intervals) {
+    if (!is_routed_prefix(interval.binding)) interval.ipv6_prefix = find_ipv6_prefix(pools, interval.binding);
+  }
+  std::ranges::stable_sort(
+      intervals, {}, [](const BindingInterval& interval) { return PrefixRange(parse_binding(interval.binding)); });
+  return intervals;
+}
+
+std::vector<provisioning::AuditRecord> read_audit_log(LedgerClient& client, std::string_view subject) {
+  std::vector<provisioning::AuditRecord> records;
+  for (const KeyValue& entry : client.read_prefixes(audit_prefix, {subject.empty() ? "" : std::string(subject) + "/"}))
+    records.push_back(parse_ledger_record<provisioning::AuditRecord>(entry));
+  std::ranges::sort(records, {}, [](const auto& record) { return std::pair(record.time(), record.subscriber_id()); });
+  return records;
+}
+
+provisioning::HistoryRetention read_history_retention(LedgerClient& client) {
+  auto retention = parse_ledger_record<provisioning::HistoryRetention>(
+      client.read_keys({std::string(history_retention_key)}).front());
+  if (retention.day_count() == 0) retention.set_day_count(default_retention_day_count);
+  return retention;
+}
+
+size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count) {
+  const std::optional<WallTime> horizon = advance_retention(client, day_count);
+  if (!horizon) return 0;
+  std::vector<Transaction> deletions;
+  const auto delete_keys = [&](const std::vector<Transaction::Condition>& keys) {
+    Transaction& deletion = deletions.emplace_back(Transaction{keys});
+    for (const Transaction::Condition& key : keys) deletion.writes.push_back({key.key, std::nullopt});
+  };
+  for (const auto& [binding, intervals] : read_intervals(client, {""})) {
+    for (const BindingInterval& interval : intervals) {
+      if (interval.end && interval.end->latest < horizon) delete_keys(interval.keys);
+    }
+  }
+  for (const KeyValue& entry : client.read_prefix(std::string(audit_prefix))) {
+    if (to_wall_time(parse_ledger_record<provisioning::AuditRecord>(entry).time()) < horizon)
+      delete_keys({{entry.key, entry.revision}});
+  }
+  client.commit_transactions(deletions);
+  return deletions.size();
+}
+
+WallTime parse_wall_time(const std::string& text) {
+  absl::Time time;
+  const bool is_valid = absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) && time >= absl::UnixEpoch() &&
+                        absl::ToCivilYear(time, absl::UTCTimeZone()).year() <= 9999;
+  if (!is_valid) {
+    throw std::invalid_argument(
+        fmt::format("invalid time {}: expected RFC 3339 with a time zone, such as 2026-03-01T18:30:00Z or "
+                    "2026-03-01T19:30:00+01:00",
+                    quote_input(text)));
+  }
+  return to_wall_time(absl::ToUnixMicros(time));
+}
+
+}  // namespace stackbond
