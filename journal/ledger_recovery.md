@@ -92,6 +92,12 @@ No etcd newer than 3.4.23 was available to test.
 
 ## What went wrong
 
+- A restore kept the backup's counters although a gateway had later ones, so a bill could become negative. It now takes
+  the highest copy of each account, and asks the gateways again just before the cluster opens. The first version still
+  gave 0: the restored shard had the tenure 0, which a restarted standby took for that of its empty replica.
+- `ledger restore` failed in one of about 60 test runs, when it began before the supervisors listened. gRPC retries a
+  failed connection only while something polls, and calls on a failed channel end without polling. Such a channel is now
+  replaced.
 - The supervisor first called itself a voter when the cluster listed it as one. That is also true of a member whose etcd
   crashes on a damaged log. It now needs a linearizable read from its own etcd.
 - The backup names the gateway that held each shard then. That one may be gone, or another may still serve the shard. The

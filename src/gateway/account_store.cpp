@@ -71,6 +71,15 @@ BundleAccount read_account(const ledger::Account& record) {
 
 }  // namespace
 
+ledger::Account make_account_record(const standby::BundleState& state) {
+  static_assert(ChangeLog<FencedBundle>::chunk_size == account_chunk_size);
+  ledger::Account account;
+  account.set_bundle_id(to_underlying(state.bundle_id));
+  account.set_sequence_error_count(state.sequence_error_count);
+  write_account(state.account.get_state(), account);
+  return account;
+}
+
 void AccountStore::load_chunk(const KeyValue& entry, Replicator& replicator) {
   const auto chunk_index = parse_key_id(entry.key);
   if (chunk_index) revisions_[*chunk_index] = entry.revision;
@@ -104,12 +113,8 @@ TimePoint AccountStore::poll(Replicator& replicator, Revision shard_revision, bo
 size_t AccountStore::write_chunk(uint32_t chunk_index, Replicator& replicator, Revision shard_revision) {
   ledger::AccountChunk chunk;
   chunk.set_unattributed_count(replicator.get_fence().get_unattributed_count());
-  replicator.export_chunk(chunk_index, [&](const standby::BundleState& state) {
-    ledger::Account& account = *chunk.add_accounts();
-    account.set_bundle_id(to_underlying(state.bundle_id));
-    account.set_sequence_error_count(state.sequence_error_count);
-    write_account(state.account.get_state(), account);
-  });
+  replicator.export_chunk(
+      chunk_index, [&](const standby::BundleState& state) { *chunk.add_accounts() = make_account_record(state); });
   if (chunk.ByteSizeLong() == 0) return 0;
   const std::string key = make_account_prefix(shard_id_) + std::to_string(chunk_index);
   ++commit_count_;

@@ -6,6 +6,8 @@
 
 namespace stackbond {
 
+ledger::Account make_account_record(const standby::BundleState& state);
+
 // Keeps a shard's accounts in the ledger, so that they outlive the failure of the holder and the standby together.
 class AccountStore {
  public:

@@ -1,5 +1,6 @@
 #include "gateway/fence_report.h"
 
+#include "gateway/account_store.h"
 #include "ledger/record_page.h"
 
 namespace stackbond {
@@ -43,7 +44,12 @@ void export_fence_records(const EpochFence& fence, const management::RecordReque
     record.set_epoch(to_underlying(bundle.epoch));
     record.set_ipv4_address(bundle.addresses.ipv4_address);
     record.set_ipv6_prefix(bundle.addresses.ipv6_prefix);
-    writer.add_record(bundle.id, record, 0);
+    management::CachedRecord& entry = writer.add_record(bundle.id, record, 0);
+    entry.set_shard_id(to_underlying(fence.get_shard_id()));
+    if (bundle.account.is_empty()) continue;
+    const standby::BundleState state{
+        .bundle_id = bundle.id, .sequence_error_count = bundle.sequence_error_count, .account = bundle.account};
+    entry.set_account(make_account_record(state).SerializeAsString());
   }
 }
 

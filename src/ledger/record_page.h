@@ -22,11 +22,12 @@ class RecordPageWriter {
     return false;
   }
 
-  void add_record(BundleId bundle_id, const ledger::BundleRecord& record, Revision revision) {
+  management::CachedRecord& add_record(BundleId bundle_id, const ledger::BundleRecord& record, Revision revision) {
     management::CachedRecord& entry = *page_.add_records();
     entry.set_bundle_id(to_underlying(bundle_id));
     entry.set_record(record.SerializeAsString());
     entry.set_revision(revision);
+    return entry;
   }
 
  private:

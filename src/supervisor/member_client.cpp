@@ -75,8 +75,11 @@ class MemberClient::Connections {
   Connection& get_connection(const std::string& address) {
     Connection& connection = connections_[address];
     const TimePoint now = read_monotonic_clock();
-    if (now - connection.last_response_time >= reconnect_timeout)
-      connection = {etcd::create_channel(address, credentials_, /*reconnect_delay=*/100ms), now};
+    // A call on a failed channel ends at once, so nothing would poll gRPC's own reconnection to its end.
+    if (now - connection.last_response_time >= reconnect_timeout ||
+        connection.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
+      connection = {etcd::create_channel(address, credentials_), now};
+    }
     return connection;
   }
 

@@ -183,6 +183,10 @@ class LedgerRestoreTest(DeploymentTest):
         self.site.run_script("systemctl restart stackbond-agent")
         self.streams[0].wait_for_delivery()
         bundles = self.read_bundles()
+        for name in "site", "site-2":
+            self.hosts[name].run_script(f"ping -c 200 -i 0.005 -s 1000 -w 60 {INTERNET_ADDRESS}")
+        usage = self.run_ctl("subscriber usage")["usage"]
+        self.assertGreater(min(row["down_bytes"] for row in usage[:2]), 100_000)
 
         self.network.run_on_hosts(CORE_NAMES, f"systemctl kill stackbond-ledger; rm -r {LEDGER_DIRECTORY}")
         self.network.run_on_hosts(CORE_NAMES, "systemctl start stackbond-ledger")
@@ -196,6 +200,9 @@ class LedgerRestoreTest(DeploymentTest):
             wait_until(f"{name} has an owner", lambda: self.read_bundles()[name]["state"] == "active")
             self.assertGreater(self.read_bundles()[name]["epoch"], bundles[name]["epoch"])
         self.check_service(bundles)
+        for earlier, row in zip(usage, self.run_ctl("subscriber usage")["usage"], strict=True):
+            for key in "down_bytes", "up_bytes", "down_packets", "up_packets":
+                self.assertGreaterEqual(row[key], earlier[key], f"{key} of {row['name']}")
         self.add_subscriber("new")
         new_bundle = self.read_bundles()["new"]
         for key in "id", "address":

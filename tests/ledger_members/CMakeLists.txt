@@ -10,6 +10,6 @@ endfunction()
 stackbond_add_local_group_tests(member_test
   OldDiskTest.test_no_witness OldDiskTest.test_running_server OldDiskTest.test_every_disk
   FailingEtcdTest.test_unknown_flag FailingEtcdTest.test_port_in_use FailingEtcdTest.test_other_releases
-  FailingEtcdTest.test_damaged_data)
+  FailingEtcdTest.test_damaged_data LateMemberTest.test_command_waits_for_members_that_start_after_it)
 stackbond_add_local_group_tests(idle_connection_test IdleConnectionTest.test_every_port)
 stackbond_add_local_group_tests(history_test AddressHistoryTest.test_lookup_survives_a_restore)

@@ -5,6 +5,7 @@ import socket
 import subprocess
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from local_group import MEMBER_IDS, LocalGroupTest, wait_until
 
@@ -79,6 +80,16 @@ class OldDiskTest(LocalGroupTest):
         self.wait_for_states("empty", "empty", "empty")
         self.run_ctl("ledger restore backup")
         self.assertEqual(self.run_ctl("subscriber list")["subscribers"], [subscriber])
+
+
+class LateMemberTest(LocalGroupTest):
+    def test_command_waits_for_members_that_start_after_it(self) -> None:
+        self.kill_members(*MEMBER_IDS)
+        with ThreadPoolExecutor(1) as thread:
+            result = thread.submit(self.run_ctl, "ledger bootstrap")
+            time.sleep(1)
+            self.start_members(*MEMBER_IDS)
+            self.assertEqual(len(result.result()["members"]), 3)
 
 
 class FailingEtcdTest(LocalGroupTest):

@@ -65,6 +65,35 @@ class RestoreTest : public testing::Test {
   Reconciliation result_;
 };
 
+TEST_F(RestoreTest, TakesEachBundlesHighestCounters) {
+  const auto make_account = [](uint32_t id, uint64_t sent_bytes) {
+    ledger::Account account;
+    account.set_bundle_id(id);
+    account.set_sent_bytes(sent_bytes);
+    return account;
+  };
+  ledger::AccountChunk chunk;
+  for (const uint32_t id : {1, 2, 3}) *chunk.add_accounts() = make_account(id, 812);
+  const std::string prefix = make_account_prefix(ShardId{4});
+  backup_[prefix + "0"] = chunk.SerializeAsString();
+  // From a holder, from its lagging standby, and from a gateway that has lost its counters.
+  for (const ledger::Account& account :
+       {make_account(1, 429'632), make_account(1, 400'000), make_account(2, 5), make_account(600, 7)}) {
+    add_knowledge(account.bundle_id(), {}, 0);
+    knowledge_.records.back().set_shard_id(4);
+    knowledge_.records.back().set_account(account.SerializeAsString());
+  }
+  reconcile();
+  const auto list_bytes = [&](const std::string& key) {
+    const auto restored = parse_ledger_record<ledger::AccountChunk>({key, result_.accounts.at(key)});
+    std::vector<uint64_t> bytes;
+    for (const ledger::Account& account : restored.accounts()) bytes.push_back(account.sent_bytes());
+    return bytes;
+  };
+  EXPECT_THAT(list_bytes(prefix + "0"), ElementsAre(429'632, 812, 812));
+  EXPECT_THAT(list_bytes(prefix + "1"), ElementsAre(7));
+}
+
 TEST_F(RestoreTest, OrphansEachBundleAboveEveryKnownEpoch) {
   add_knowledge(1, make_record("", first_address, 90'000), 0);
   reconcile();

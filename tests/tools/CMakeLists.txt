@@ -1,2 +1,4 @@
 add_test(NAME IncludeCheck.ReportsEachKindOfViolation COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_includes_test.sh)
 set_tests_properties(IncludeCheck.ReportsEachKindOfViolation PROPERTIES LABELS tools)
+add_test(NAME SkipCheck.NoTestIsSkippedOrDisabled COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/no_skipped_test.sh)
+set_tests_properties(SkipCheck.NoTestIsSkippedOrDisabled PROPERTIES LABELS tools)

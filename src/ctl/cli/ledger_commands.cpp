@@ -56,7 +56,7 @@ Report run_ledger_bootstrap(const GroupAccess& access) {
   if (!creation.has_cluster(supervisor::OPEN)) {
     if (creation.has_cluster(supervisor::RESTORING)) throw std::runtime_error("a restore was interrupted: repeat it");
     creation.stage_cluster(supervisor::BOOTSTRAPPING);
-    creation.open_cluster({});
+    creation.open_cluster();
   }
   return run_ledger_status(access);
 }
@@ -99,7 +99,7 @@ Report run_ledger_backup(Context& context, const std::filesystem::path& path) {
 }
 
 Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arguments) {
-  const SurveyOptions survey_options = make_survey_options(access, arguments);
+  SurveyOptions survey_options = make_survey_options(access, arguments);
   Backup backup = read_backup_file(arguments.path);
   ClusterCreation creation(access.config.ledger, access.ledger_timeout);
   if (supervisor::MemberClient(access.config.ledger).has_quorum()) {
@@ -113,7 +113,12 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   stamp.earliest_time = backup.creation_time;
   stamp.actor = "restore by " + stamp.actor;
   Reconciliation result = reconcile_backup(std::move(backup.contents), knowledge, stamp);
-  creation.open_cluster(result.contents);
+  creation.store_contents(result.contents);
+  // The gateways have gone on counting meanwhile, and they restart from these keys.
+  survey_options.extra_addresses = knowledge.gateway_addresses;
+  merge_accounts(result.accounts, survey_group({}, survey_options));
+  creation.store_contents(result.accounts);
+  creation.open_cluster();
   if (!knowledge.is_complete) {
     result.warnings.emplace_back("not every server and gateway took part, so changes since the backup may be missing");
   }

@@ -10,28 +10,6 @@
 #include "ledger/keys.h"
 
 namespace stackbond {
-namespace {
-
-void store_contents(const EtcdOptions& options, const LedgerContents& contents, Duration timeout) {
-  EtcdStore store(options);
-  LedgerClient client(store, timeout);
-  std::vector<Transaction> transactions;
-  // Several keys share a transaction and its condition, which costs etcd as much as a write.
-  constexpr size_t max_write_count = 32;
-  constexpr size_t max_shared_value_size = 1024;
-  for (const auto& [key, value] : contents) {
-    if (transactions.empty() || transactions.back().writes.size() == max_write_count ||
-        value.size() > max_shared_value_size)
-      transactions.push_back({{{key, 0}}});
-    transactions.back().writes.push_back({key, value});
-  }
-  client.commit_transactions(transactions);
-  LedgerContents stored;
-  for (KeyValue& entry : client.read_prefix(std::string(ledger_prefix))) stored[entry.key] = std::move(entry.value);
-  if (stored != contents) throw std::runtime_error("the new cluster holds other keys than were written to it");
-}
-
-}  // namespace
 
 ClusterCreation::ClusterCreation(const EtcdOptions& options, Duration timeout)
     : options_(options), timeout_(timeout), client_(options) {
@@ -55,11 +33,31 @@ void ClusterCreation::stage_cluster(supervisor::Phase phase) {
   wait_for_members(request_);
 }
 
-void ClusterCreation::open_cluster(const LedgerContents& contents) {
+void ClusterCreation::store_contents(const LedgerContents& contents) {
   EtcdOptions staging_options = options_;
   for (std::string& endpoint : staging_options.endpoints)
     endpoint = get_member_address(endpoint, supervisor::Port::staging);
-  store_contents(staging_options, contents, timeout_);
+  EtcdStore store(staging_options);
+  LedgerClient client(store, timeout_);
+  std::vector<Transaction> transactions;
+  // Several keys share a transaction and its condition, which costs etcd as much as a write.
+  constexpr size_t max_write_count = 32;
+  constexpr size_t max_shared_value_size = 1024;
+  for (const auto& [key, value] : contents) {
+    if (transactions.empty() || transactions.back().writes.size() == max_write_count ||
+        value.size() > max_shared_value_size)
+      transactions.push_back({{{key, 0}}});
+    transactions.back().writes.push_back({key, value});
+  }
+  const std::vector<TransactionResult> results = client.commit_transactions(transactions);
+  for (size_t index = 0; index < results.size(); ++index) {
+    // After a lost response, the repeat finds the first attempt's write.
+    if (!results[index].is_applied && results[index].current.front().value != transactions[index].writes.front().value)
+      throw std::runtime_error("the new cluster holds other keys than were written to it");
+  }
+}
+
+void ClusterCreation::open_cluster() {
   request_.mutable_cluster()->set_phase(supervisor::OPEN);
   wait_for_members(request_);
 }

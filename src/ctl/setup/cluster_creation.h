@@ -17,8 +17,10 @@ class ClusterCreation {
 
   // Stops the old cluster, and starts an empty one that servers and gateways cannot reach.
   void stage_cluster(supervisor::Phase phase);
-  // Stores `contents`, and makes the cluster reachable.
-  void open_cluster(const LedgerContents& contents);
+  // Adds keys to the staged cluster.
+  void store_contents(const LedgerContents& contents);
+  // Makes the cluster reachable.
+  void open_cluster();
 
  private:
   // Repeats `request` until every member reports its cluster.

@@ -55,6 +55,7 @@ class Survey {
       }
       const management::RecordPage& page = response.record_page();
       has_empty_server_ |= response.has_server() && page.peer_addresses().empty();
+      if (response.has_gateway()) knowledge_.gateway_addresses.insert(address);
       record_shards(address, response.gateway());
       knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
       for (const std::string& peer_address : page.peer_addresses()) add_address(peer_address, true);

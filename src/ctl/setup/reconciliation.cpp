@@ -65,8 +65,10 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, co
     records[parse_key_id(key).value()] = {.record = record, .highest_epoch = record.epoch(), .backup_record = record};
   }
   for (const management::CachedRecord& cached : knowledge.records) {
-    const KeyValue entry{make_bundle_key(BundleId{cached.bundle_id()}), cached.record()};
-    merge_record(records[cached.bundle_id()], parse_ledger_record<ledger::BundleRecord>(entry), cached.revision());
+    auto record =
+        parse_ledger_record<ledger::BundleRecord>({make_bundle_key(BundleId{cached.bundle_id()}), cached.record()});
+    if (cached.shard_id() != 0) record.set_gateway_id(cached.shard_id());
+    merge_record(records[cached.bundle_id()], record, cached.revision());
   }
   std::vector<MergedRecord> result;
   for (auto& [id, merged] : records) result.emplace_back(std::move(merged)).id = BundleId{id};
@@ -132,9 +134,13 @@ void evict_members(LedgerContents& contents) {
 
 // A shard stays with the gateway that serves it, so no other one starts to while that process still runs. Any other
 // shard is placed anew.
-void restore_shards(const GroupKnowledge& knowledge, LedgerContents& contents) {
+void restore_shards(const GroupKnowledge& knowledge, WallTime now, LedgerContents& contents) {
   extract_prefix(contents, shard_prefix);
-  for (const auto& [shard_id, shard] : knowledge.shards) contents[make_shard_key(shard_id)] = shard.SerializeAsString();
+  for (auto [shard_id, shard] : knowledge.shards) {
+    // No standby has a replica of this tenure, so the next holder reads the counters from the ledger.
+    shard.set_tenure(to_stored_time(now));
+    contents[make_shard_key(shard_id)] = shard.SerializeAsString();
+  }
 }
 
 // Returns the shard of the block that has `address`, or 0.
@@ -147,14 +153,14 @@ uint32_t find_pool_shard(const LedgerContents& pools, uint32_t address) {
   return 0;
 }
 
-// The backup may lack a pool, and a gateway does not report a bundle's shard.
+// The backup may lack a pool, and a gateway of release 0.2.0 does not report a bundle's shard.
 void match_pools(std::vector<MergedRecord>& records, Reconciliation& result) {
   LedgerContents pools = extract_prefix(result.contents, pool_prefix);
   size_t unmatched_count = 0;
   for (MergedRecord& merged : records) {
     if (merged.record.ipv4_address() == 0) continue;
     const uint32_t shard_id = find_pool_shard(pools, merged.record.ipv4_address());
-    if (shard_id != 0 && merged.source == Source::gateway) merged.record.set_gateway_id(shard_id);
+    if (shard_id != 0 && merged.record.gateway_id() == 0) merged.record.set_gateway_id(shard_id);
     unmatched_count += shard_id == 0;
   }
   result.contents.merge(pools);
@@ -166,6 +172,31 @@ void match_pools(std::vector<MergedRecord>& records, Reconciliation& result) {
 
 }  // namespace
 
+void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge) {
+  // Every counter of a bundle only rises, so one sum orders two copies.
+  const auto get_progress = [](const ledger::Account& account) {
+    return std::pair(
+        account.closed_up().delivered_bytes() + account.closed_down().delivered_bytes() + account.sent_bytes(),
+        account.handed_count());
+  };
+  std::map<std::string, ledger::AccountChunk> chunks;
+  for (const management::CachedRecord& cached : knowledge.records) {
+    if (cached.account().empty()) continue;
+    const std::string key = make_account_prefix(static_cast<ShardId>(cached.shard_id())) +
+                            std::to_string(cached.bundle_id() / account_chunk_size);
+    if (!chunks.contains(key)) chunks[key] = parse_ledger_record<ledger::AccountChunk>({key, accounts[key]});
+    auto& stored_accounts = *chunks[key].mutable_accounts();
+    const auto account = parse_ledger_record<ledger::Account>({key, cached.account()});
+    const auto stored = std::ranges::find(stored_accounts, account.bundle_id(), &ledger::Account::bundle_id);
+    if (stored == stored_accounts.end()) {
+      *stored_accounts.Add() = account;
+    } else if (get_progress(account) >= get_progress(*stored)) {
+      *stored = account;
+    }
+  }
+  for (const auto& [key, chunk] : chunks) accounts[key] = chunk.SerializeAsString();
+}
+
 Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp) {
   std::vector<MergedRecord> records = merge_records(extract_prefix(contents, bundle_prefix), knowledge);
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
@@ -173,8 +204,10 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   for (const std::string_view key : {rebalance_key, allocation_cursors_key}) contents.erase(std::string(key));
   extract_prefix(contents, std::string(ledger_prefix) + "notices/");
   evict_members(contents);
-  restore_shards(knowledge, contents);
+  restore_shards(knowledge, stamp.time, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
+  result.accounts = extract_prefix(result.contents, std::string(ledger_prefix) + "accounts/");
+  merge_accounts(result.accounts, knowledge);
   const auto min_epoch = static_cast<uint32_t>(std::clamp<int64_t>((stamp.time - epoch_origin) / 1s, 0, INT32_MAX));
   for (MergedRecord& merged : records) {
     if (merged.record.name().empty()) {

@@ -2,9 +2,11 @@
 
 // Merges a backup with what the running servers and gateways have in memory. See journal/ledger_recovery.md.
 
+#include <set>
 #include <string>
 #include <vector>
 
+#include "base/address.h"
 #include "base/ids.h"
 #include "ctl/setup/backup_file.h"
 #include "ledger/history_records.h"
@@ -17,12 +19,15 @@ struct GroupKnowledge {
   std::vector<management::CachedRecord> records;
   // The shards that a gateway serves now.
   std::map<GatewayId, ledger::ShardRecord> shards;
+  std::set<SocketAddress> gateway_addresses;
   // Every server and gateway has answered, and no server has restarted since the ledger was lost.
   bool is_complete = false;
 };
 
 struct Reconciliation {
   LedgerContents contents;
+  // The counters' keys, which `contents` lacks.
+  LedgerContents accounts;
   size_t subscriber_count = 0;
   // Subscribers that are not in the backup, and whose whole record a server had.
   size_t recovered_count = 0;
@@ -33,5 +38,8 @@ struct Reconciliation {
 // Returns a ledger in which no bundle has an owner, every epoch is above all earlier ones, and every address that a
 // process knew is bound. The earliest_time of `stamp` is that of the backup.
 Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp);
+
+// Replaces each bundle's counters in `accounts` with those of a gateway, unless they are lower.
+void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge);
 
 }  // namespace stackbond

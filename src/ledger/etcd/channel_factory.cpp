@@ -11,6 +11,7 @@ namespace stackbond::etcd {
 namespace {
 
 constexpr int connect_timeout_ms = 2000;
+constexpr int reconnect_backoff_ms = 20'000;
 constexpr int stream_window_bytes = 4 << 20;
 
 std::string read_pem_file(const std::filesystem::path& path) {
@@ -40,9 +41,7 @@ std::shared_ptr<grpc::ChannelCredentials> load_credentials(const EtcdOptions& op
                                .pem_cert_chain = read_pem_file(options.certificate_file)});
 }
 
-Channel create_channel(const std::string& endpoint, const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                       std::chrono::milliseconds reconnect_delay) {
-  const auto reconnect_backoff_ms = static_cast<int>(reconnect_delay.count());
+Channel create_channel(const std::string& endpoint, const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, reconnect_backoff_ms);
