@@ -70,6 +70,30 @@ TEST_F(FlowQueueTest, ServesANewFlowBeforeABacklog) {
   EXPECT_EQ(dequeue_port(), 2);
 }
 
+TEST_F(FlowQueueTest, MarkedPacketsTakeAtMostTwoThirdsFromOtherFlows) {
+  Bytes marked = make_packet(2);
+  marked[1] = 46 << 2;
+  enqueue_packets(300, make_packet(1));
+  enqueue_packets(300, marked);
+  int marked_count = 0;
+  for (int count = 0; count < 300; ++count) marked_count += dequeue_port() == 2 ? 1 : 0;
+  EXPECT_NEAR(marked_count, 200, 5);
+}
+
+TEST_F(FlowQueueTest, ATunnelWithACallStaysOffSlowChannels) {
+  const auto run_tunnel = [&](bool has_call) {
+    for (int millisecond = 0; millisecond < 1000; ++millisecond) {
+      Bytes packet = make_packet(1, has_call && millisecond % 20 == 0 ? 250 : 1450);
+      packet[9] = 17;
+      enqueue_packets(1, packet);
+      now += 1ms;
+    }
+    return queue.can_preload(10'000);
+  };
+  EXPECT_TRUE(run_tunnel(false));
+  EXPECT_FALSE(run_tunnel(true));
+}
+
 TEST_F(FlowQueueTest, KeepsArrivalOrderWithTheFifoDiscipline) {
   queue.set_options({.queue_discipline = QueueDiscipline::fifo});
   enqueue_packets(10, make_packet(1));

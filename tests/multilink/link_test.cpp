@@ -141,6 +141,28 @@ TEST_P(LinkTest, LosesNothingDuringAnOutageOfAllChannels) {
   expect_complete(flow);
 }
 
+TEST_P(LinkTest, KeepsItsPortsOnceTheOwnerAnswersAgain) {
+  start(make_typical_site());
+  const UdpFlow& call = add_call(sender);
+  pair->run_for(3s);
+  pair->set_filter([](Side, ChannelIndex, ByteView) { return true; });
+  pair->run_for(2s);
+  pair->set_filter({});
+  pair->run_for(150ms);
+  const uint32_t satellite_port = pair->get_port(3);
+  int relay_request_count = 0;
+  pair->set_filter([&](Side side, ChannelIndex, ByteView datagram) {
+    const bool requests_relay = std::get<ChannelHeader>(parse_channel_header(datagram)).requests_relay;
+    relay_request_count += side == Side::agent && requests_relay ? 1 : 0;
+    return false;
+  });
+  pair->run_for(3s);
+  pair->set_filter({});
+  EXPECT_EQ(pair->get_port(3), satellite_port);
+  EXPECT_EQ(relay_request_count, 0);
+  expect_complete(call);
+}
+
 TEST_P(LinkTest, AbandonsAndReportsALastPacketThatNeverGetsThrough) {
   start(make_two_channels());
   pair->run_for(1s);
