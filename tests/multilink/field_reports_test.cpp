@@ -1,4 +1,4 @@
-// Faults that users have reported against other bonding software. docs/bonding.md lists them.
+// Faults that users have reported against other bonding software. journal/field_reports.md lists them.
 
 #include "tests/multilink/link_pair_fixture.h"
 #include "tests/support/full_size.h"
