@@ -25,7 +25,7 @@ REAL_TIME_LABELS = etcd|end_to_end
 # The labels that the sanitizer build leaves out.
 UNSANITIZED_LABELS = end_to_end|model|packaging
 # The test programs of `make test-threads`.
-THREADED_TESTS = net daemons deployment etcd monitoring end_to_end
+THREADED_TESTS = net core_port daemons deployment etcd monitoring end_to_end
 STATIC_ARCHITECTURES = amd64 arm64 armhf
 
 # Usage: $(call create_packages,BUILD_DIRECTORY)

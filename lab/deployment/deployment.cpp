@@ -60,11 +60,6 @@ bool Deployment::has_pending_faults(TimePoint until) const {
   return state_->injector.has_pending_faults(until) || state_->maintenance.has_pending_faults(until);
 }
 
-std::optional<size_t> Deployment::find_entry_server(const SocketAddress& source,
-                                                    const SocketAddress& published_address) const {
-  return state_->group.get_fabric().find_entry_server(source, published_address);
-}
-
 const CoreRouter& Deployment::get_core_router() const { return state_->group.get_core_router(); }
 
 std::vector<ShardChange> Deployment::get_shard_changes() const { return state_->shards.get_changes(); }
@@ -72,8 +67,6 @@ std::vector<ShardChange> Deployment::get_shard_changes() const { return state_->
 bool Deployment::is_server_unreachable(size_t server_index) const {
   return state_->rotation.is_server_unreachable(server_index);
 }
-
-bool Deployment::has_unreachable_server() const { return state_->rotation.has_unreachable_server(); }
 
 management::Response Deployment::query_server(size_t index, std::span<const BundleId> bundle_ids,
                                               Duration timeout) const {

@@ -55,16 +55,10 @@ class Deployment {
   // True while a start or an end of a fault that is due by `until` has not been applied.
   [[nodiscard]] bool has_pending_faults(TimePoint until = no_deadline) const;
 
-  // Returns the index of the server that datagrams from `source` to `published_address` reach now, or nothing if no
-  // server is in rotation. One netlink request. Requires has_local_channel_addresses.
-  [[nodiscard]] std::optional<size_t> find_entry_server(const SocketAddress& source,
-                                                        const SocketAddress& published_address) const;
   [[nodiscard]] const CoreRouter& get_core_router() const;
   [[nodiscard]] std::vector<ShardChange> get_shard_changes() const;
   // True while a fault drops or holds datagrams between the sites and that server in either direction. Lock-free.
   [[nodiscard]] bool is_server_unreachable(size_t server_index) const;
-  // True while is_server_unreachable() holds for any server. Lock-free.
-  [[nodiscard]] bool has_unreachable_server() const;
 
   // Management queries, from a namespace that no partition affects. They block for up to `timeout` per request.
   [[nodiscard]] management::Response query_server(size_t index, std::span<const BundleId> bundle_ids = {},

@@ -176,19 +176,10 @@ void Fabric::set_rotation(const std::vector<bool>& is_in_rotation) const {
       .set_resilient_group(next_hop_group_id, next_hop_ids, bucket_idle_timeout);
 }
 
-RouteQuery Fabric::take_site_query() {
-  const std::scoped_lock lock(mutex_);
-  if (idle_site_queries_.empty()) get_namespace(sites_host).run_inside([&] { idle_site_queries_.emplace_back(); });
-  RouteQuery query = std::move(idle_site_queries_.back());
-  idle_site_queries_.pop_back();
-  return query;
-}
-
-std::optional<size_t> Fabric::find_entry_server(const SocketAddress& source, const SocketAddress& published_address) {
-  RouteQuery query = take_site_query();
-  const std::optional<NextHop> next_hop = query.find_next_hop({source, published_address});
-  const std::scoped_lock lock(mutex_);
-  idle_site_queries_.push_back(std::move(query));
+std::optional<size_t> Fabric::find_entry_server(const SocketAddress& source,
+                                                const SocketAddress& published_address) const {
+  std::optional<NextHop> next_hop;
+  get_namespace(sites_host).run_inside([&] { next_hop = RouteQuery().find_next_hop({source, published_address}); });
   if (!next_hop || next_hop->address == discard_host.get_address()) return std::nullopt;
   return next_hop->address.to_ipv4() - get_server_host(0).get_address().to_ipv4();
 }

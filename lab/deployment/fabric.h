@@ -32,11 +32,12 @@ class Fabric {
   void set_core_route(const IpPrefix& prefix, std::optional<size_t> gateway_index);
   // Sets the next hops of the published address. `is_in_rotation` has one element per server. Does nothing with DNS.
   void set_rotation(const std::vector<bool>& is_in_rotation) const;
-  std::optional<size_t> find_entry_server(const SocketAddress& source, const SocketAddress& published_address);
+  // Returns the server that datagrams from `source` to `published_address` reach, or nothing if none is in rotation.
+  [[nodiscard]] std::optional<size_t> find_entry_server(const SocketAddress& source,
+                                                        const SocketAddress& published_address) const;
 
  private:
   void create_links(const std::vector<FabricHost>& hosts);
-  RouteQuery take_site_query();
   void configure_servers() const;
   void configure_sites() const;
   void configure_core() const;
@@ -49,8 +50,6 @@ class Fabric {
   std::map<FabricHost, RouteSocket> route_sockets_;
   HostPairs blocked_pairs_;
   std::optional<RouteSocket> core_routes_;
-  // A thread takes one for the time of a query, so that queries run in parallel.
-  std::vector<RouteQuery> idle_site_queries_;
 };
 
 }  // namespace stackbond::lab

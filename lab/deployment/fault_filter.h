@@ -8,7 +8,8 @@
 
 namespace stackbond::lab {
 
-// Applies packet filters with nftables where the packets arrive, so that no sender learns of a drop.
+// Applies packet filters with nftables where the packets arrive, so that no sender learns of a drop. Only the core
+// drops its own.
 class FaultFilter {
  public:
   // Replaces the filters of the previous call. Throws std::runtime_error if `nft` or `ip` fails.
@@ -17,6 +18,7 @@ class FaultFilter {
  private:
   struct HostSettings {
     std::string rules;
+    std::string egress_rules;
     // A segmentation-offload buffer crosses the fabric whole, and a filter would judge it as one packet.
     bool is_segmenting = false;
 

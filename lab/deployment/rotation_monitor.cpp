@@ -39,8 +39,6 @@ void RotationMonitor::monitor_servers(const std::stop_token& stop_token) {
     for (size_t index = 0; index < servers_.size(); ++index) {
       is_healthy[index] = check_health(index, was_healthy[index], now);
     }
-    has_unreachable_server_ =
-        std::ranges::any_of(servers_, [](const ServerState& server) { return server.is_unreachable.load(); });
     if (is_healthy != was_healthy) future_rotations.emplace_back(now + rotation_delay, is_healthy);
 
     if (!future_rotations.empty() && future_rotations.front().first <= now) {

@@ -18,7 +18,6 @@ class RotationMonitor {
   RotationMonitor(StackGroup& group, const FaultInjector& injector);
 
   [[nodiscard]] bool is_server_unreachable(size_t index) const { return servers_.at(index).is_unreachable; }
-  [[nodiscard]] bool has_unreachable_server() const { return has_unreachable_server_; }
   [[nodiscard]] std::vector<std::string> get_failures() const;
 
  private:
@@ -35,7 +34,6 @@ class RotationMonitor {
   StackGroup& group_;
   const FaultInjector& injector_;
   std::vector<ServerState> servers_;
-  std::atomic<bool> has_unreachable_server_ = false;
   mutable std::mutex failures_mutex_;
   std::vector<std::string> failures_;
   std::jthread thread_;

@@ -58,6 +58,16 @@ TEST_F(FaultFilterTest, MtuMismatchDropsOnlyLargerPacketsOfItsSendersUntilItEnds
   EXPECT_EQ(count_arrivals(1, 1473), 1);
 }
 
+TEST_F(FaultFilterTest, DropsThePacketsOfTheCoreBeforeTheyLeave) {
+  filter.set_filters(*fabric, std::vector<PacketFilter>{{{core_host}, {get_server_host(0)}, {.mtu_bytes = 1500}}});
+  fabric->get_namespace(core_host).run_inside([&] {
+    sockets[2].emplace(UdpOptions{{core_host.get_address(), tunnel_port}});
+  });
+  EXPECT_EQ(count_arrivals(2, 1472), 1);
+  EXPECT_EQ(count_arrivals(2, 1473), 0);
+  EXPECT_EQ(count_arrivals(1, 1473), 1);
+}
+
 TEST_F(FaultFilterTest, LossAppliesToEachSegmentOfAnOffloadedSend) {
   set_rule({.loss_percent = 50});
   // The standard deviation is 4.
