@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/mount.h>
 
+#include <fstream>
+
 #include "net/files.h"
 
 namespace stackbond::lab {
@@ -31,7 +33,8 @@ void replace_key_file(const std::filesystem::path& path, const Key& key) {
 
 std::string read_log_tail(const std::filesystem::path& path) {
   constexpr size_t max_size = 2000;
-  const std::string text = read_whole_file(path);
+  std::ifstream file(path);
+  const std::string text(std::istreambuf_iterator<char>(file), {});
   return text.size() <= max_size ? text : text.substr(text.find('\n', text.size() - max_size) + 1);
 }
 
