@@ -2,12 +2,18 @@ add_test(NAME Installation.BuildsPackages
   COMMAND ${CMAKE_CPACK_COMMAND} --config ${PROJECT_BINARY_DIR}/CPackConfig.cmake -B ${CMAKE_CURRENT_BINARY_DIR}/packages)
 set_tests_properties(Installation.BuildsPackages PROPERTIES LABELS packaging FIXTURES_SETUP packages)
 
-foreach(name QuickStartTest AnycastGuideTest SiteRouterTest DnsGuideTest LedgerMemberTest LedgerRestoreTest)
-  add_test(NAME Installation.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/installation_test.py ${name})
-  set_tests_properties(Installation.${name} PROPERTIES LABELS installation_end_to_end FIXTURES_REQUIRED packages
-    ENVIRONMENT STACKBOND_PACKAGE_DIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/packages)
-endforeach()
+# ARGN lists the classes or methods of `file`.py that are each one test.
+function(stackbond_add_installation_tests file)
+  foreach(name ${ARGN})
+    add_test(NAME Installation.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${file}.py ${name})
+    set_tests_properties(Installation.${name} PROPERTIES LABELS installation_end_to_end FIXTURES_REQUIRED packages
+      ENVIRONMENT STACKBOND_PACKAGE_DIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/packages)
+  endforeach()
+endfunction()
 
-add_test(NAME Installation.EnrolmentTest COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/enrolment_test.py)
-set_tests_properties(Installation.EnrolmentTest PROPERTIES LABELS installation_end_to_end FIXTURES_REQUIRED packages
-  ENVIRONMENT STACKBOND_PACKAGE_DIRECTORY=${CMAKE_CURRENT_BINARY_DIR}/packages)
+stackbond_add_installation_tests(installation_test
+  QuickStartTest AnycastGuideTest SiteRouterTest DnsGuideTest LedgerMemberTest LedgerRestoreTest)
+stackbond_add_installation_tests(gateway_test GatewayTrafficTest GatewayMaintenanceTest
+  GatewayFailureTest.test_crashed_host
+  GatewayFailureTest.test_crashed_gateway GatewayFailureTest.test_failed_router)
+stackbond_add_installation_tests(enrolment_test EnrolmentTest)

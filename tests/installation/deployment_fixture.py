@@ -44,6 +44,11 @@ class DeploymentTest(unittest.TestCase):
         self.site = self.network.add_site("site")
         self.streams: list[NumberedStream] = []
 
+    def tearDown(self) -> None:
+        print(self.core.try_script("stackbondctl show bundle farm 2>&1; stackbondctl show gateways 2>&1").stdout)
+        for stream in self.streams:
+            print(f"{stream.name}: {stream.sent_count} sent, {len(stream.received_numbers)} received")
+
     def run_blocks(self, blocks: list[str]) -> None:
         for block in blocks:
             names = re.findall(r"core-\d|router-\d|site[-\d]*", block.partition("\n")[0])
@@ -129,7 +134,7 @@ class DeploymentTest(unittest.TestCase):
 
     def wait_for_standbys(self) -> None:
         def has_standbys() -> bool:
-            gateways = self.run_ctl("show gateways")["gateways"]
+            gateways = [row for row in self.run_ctl("show gateways")["gateways"] if row["state"] == "ready"]
             held, protected = ({shard for row in gateways for shard in row[key]} for key in ("shards", "standby_for"))
             return bool(held) and held == protected
 

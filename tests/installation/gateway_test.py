@@ -2,7 +2,6 @@
 
 import ipaddress
 import json
-import re
 import time
 from collections.abc import Callable
 from typing import Any
@@ -122,17 +121,15 @@ class GatewayFailureTest(GatewayTest):
         self.holder = self.hosts[self.holder_name]
         self.core = self.hosts[next(name for name in CORE_NAMES if name != self.holder_name)]
 
-    def silence_interface(self, host_name: str, interface: str) -> None:
-        """Drops every packet in both directions, and keeps the carrier."""
-        self.hosts[host_name].run_script(f"""nft -f - <<'END'
-            table netdev {interface} {{
-              chain received {{ type filter hook ingress device {interface} priority 0; policy drop; }}
-              chain sent {{ type filter hook egress device {interface} priority 0; policy drop; }}
-            }}\\nEND""")
+    def silence_interfaces(self, host_name: str, *interfaces: str) -> None:
+        """Drops every packet in both directions, from one instant on, and keeps the carrier."""
+        chains = "".join(f"chain {hook}-{name} {{ type filter hook {hook} device {name} priority 0; policy drop; }}\n"
+                         for name in interfaces for hook in ("ingress", "egress"))
+        self.hosts[host_name].run_script(f"nft -f - <<< 'table netdev silence {{\n{chains}}}'")
 
     def silence_core_links(self) -> None:
         for name in ROUTER_ADDRESSES:
-            self.silence_interface(name, self.holder_name)
+            self.silence_interfaces(name, self.holder_name)
 
     def run_fault(self, start_fault: Callable[[], object]) -> tuple[int, int]:
         """Expects ordered traffic after the fault, and true upstream counters.
@@ -159,10 +156,10 @@ class GatewayFailureTest(GatewayTest):
         wait_until("every lost upstream packet is counted",
                    lambda: count_uncounted(self.run_ctl("show bundle farm"), "up", upstream) <= 0, 10)
         after = self.run_ctl("show bundle farm")
-        print(after["up"], after["down"], after["gateway_outages"])
         for direction, streams in ("up", upstream), ("down", downstream):
             self.assertLessEqual(count_change(after, direction, "delivered_packets"),
                                  sum(len(stream.received_numbers) for stream in streams), direction)
+        print(after["gateway_outages"])
         outage_s = sum(outage["duration_ms"] for outage in after["gateway_outages"]) / 1000
         return count_uncounted(after, "down", downstream), round(outage_s / SEND_INTERVAL_S) * len(downstream)
 
@@ -171,7 +168,11 @@ class GatewayFailureTest(GatewayTest):
         print(f"{uncounted_count} downstream packets in no counter; the outages cover {outage_packet_count}")
         self.assertLessEqual(uncounted_count, outage_packet_count)
         self.assertNotEqual(self.get_holder_name("farm"), self.holder_name)
-        self.assertRegex(self.core.try_script("stackbondctl show status").stderr, re.escape(self.holder_name))
+        wait_until("status names the gateway",
+                   lambda: f"{self.holder_name}-gateway" in self.core.try_script("stackbondctl show status").stderr)
+        wait_until("the other gateways stand by for every shard",
+                   lambda: not any(self.read_placement()[f"{self.holder_name}-gateway"]))
+        self.wait_for_standbys()
 
     def test_lost_core_links(self) -> None:
         self.check_takeover(self.silence_core_links)
@@ -181,7 +182,7 @@ class GatewayFailureTest(GatewayTest):
 
     def test_crashed_host(self) -> None:
         def crash_host() -> None:
-            self.silence_interface("switch", self.holder_name)
+            self.silence_interfaces("switch", self.holder_name)
             self.silence_core_links()
             self.holder.run_script("systemctl kill stackbond-gateway stackbond-server stackbond-ledger bird")
 
@@ -193,8 +194,7 @@ class GatewayFailureTest(GatewayTest):
     def test_failed_router(self) -> None:
         def stop_router() -> None:
             self.network.route_through(["router-2"])
-            for interface in "eth0", "eth1", *CORE_NAMES:
-                self.silence_interface("router-1", interface)
+            self.silence_interfaces("router-1", "eth0", "eth1", *CORE_NAMES)
 
         placement = self.read_placement()
         self.run_fault(stop_router)

@@ -1,10 +1,12 @@
 """A flow of numbered UDP datagrams between two test hosts."""
 
+import socket
 import threading
 import time
 
 from virtual_network import Host, wait_until
 
+SO_RCVBUFFORCE = 33
 SEND_INTERVAL_S = 0.005
 # With its IPv6 and UDP headers, a datagram has 1,500 bytes.
 PAYLOAD_SIZE = 1452
@@ -17,6 +19,8 @@ class NumberedStream:
         self.name = f"{source_address} to {destination_address}"
         self.receiver = receiver.open_udp_socket(destination_address)
         self.receiver.setblocking(False)
+        # The backlog of a stall arrives at once.
+        self.receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 32 << 20)
         self.sender = sender.open_udp_socket(source_address)
         self.sent_count = 0
         self.received_numbers: list[int] = []
@@ -42,7 +46,7 @@ class NumberedStream:
                 continue
 
     def wait_for_delivery(self) -> None:
-        number = self.sent_count
+        number = self.sent_count if self.is_sending else self.sent_count - 1
         wait_until(f"a new packet from {self.name}",
                    lambda: self.received_numbers and self.received_numbers[-1] >= number)
 
@@ -51,7 +55,7 @@ class NumberedStream:
         self.wait_for_delivery()
         self.is_sending = False
         time.sleep(2 * SEND_INTERVAL_S)
-        wait_until(f"the last packet from {self.name}", lambda: self.sent_count - 1 in self.received_numbers)
+        self.wait_for_delivery()
 
     def get_missing_count(self) -> int:
         return max(self.received_numbers) + 1 - len(self.received_numbers)

@@ -109,13 +109,14 @@ std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
           : fmt::format("private_prefixes = {}\n", format_string_array(plan.private_prefixes, &IpPrefix::to_string));
   return fmt::format(R"(id = {}
 name = "{}{}"
+host = "{}"
 group_key_file = "group.key"
 trunk_address = "{}"
 {}{}{}
 [core_port]
 {}
 {})",
-                     host.id, host.name, host.is_server ? "-gateway" : "", format_address(host, trunk_port),
+                     host.id, host.name, host.is_server ? "-gateway" : "", host.name, format_address(host, trunk_port),
                      private_prefixes, format_announcement(plan, "sbgateway0"), plan.gateway_settings,
                      format_core_port(plan, host), format_monitoring_table(host, gateway_monitoring_port));
 }
