@@ -3,10 +3,11 @@ file(GLOB fixture_files CONFIGURE_DEPENDS */expected.json)
 foreach(fixture_file ${fixture_files})
   get_filename_component(directory ${fixture_file} DIRECTORY)
   get_filename_component(release ${directory} NAME)
-  foreach(source ledger_disks backup)
+  foreach(source ledger_disks backup upgrade_steps)
     set(name Compatibility.${release}.${source})
+    # UpgradeTest inherits the tests of compatibility_test.py.
     add_test(NAME ${name}
-      COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/compatibility_test.py ReleaseTest.test_${source})
+      COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py UpgradeTest.test_${source})
     set_tests_properties(${name} PROPERTIES LABELS compatibility_end_to_end FIXTURES_REQUIRED packages ENVIRONMENT
       "STACKBOND_PACKAGE_DIRECTORY=${PROJECT_BINARY_DIR}/tests/installation/packages;STACKBOND_FIXTURE_DIRECTORY=${directory}")
   endforeach()

@@ -1,0 +1,81 @@
+"""Follows the upgrade steps of CHANGELOG.md on the stored group of a release, while a site sends.
+
+The group first runs this build's programs with the release's files. To start from the release's programs instead, name
+their directory in STACKBOND_RELEASE_PROGRAM_DIRECTORY.
+"""
+
+import os
+import re
+import shutil
+import textwrap
+import unittest
+from pathlib import Path
+
+from compatibility_test import ReleaseTest
+from stored_group import CORE_NAMES, SITE_NAMES, wait_until
+
+# stored_group extends the module path.
+from numbered_stream import NumberedStream
+from virtual_network import INTERNET_ADDRESS
+
+
+def read_upgrade_blocks(release: str) -> list[str]:
+    changelog = (Path(__file__).resolve().parents[2] / "CHANGELOG.md").read_text()
+    section = changelog.partition(f"### Upgrading from {release}\n")[2].partition("\n##")[0]
+    return [textwrap.dedent(block) for block in re.findall(r"```sh\n(.*?)```", section, re.DOTALL)]
+
+
+class UpgradeTest(ReleaseTest):
+    def wait_for_voters(self) -> None:
+        wait_until("every ledger member votes",
+                   lambda: {row["state"] for row in self.group.run_ctl("ledger status")["members"]} == {"voter"})
+
+    def count_upstream_loss(self) -> int:
+        counters = self.group.run_ctl("show bundle farm")["up"]
+        return int(counters["lost_packets"] + counters["queue_dropped_packets"])
+
+    def start_release(self) -> None:
+        if directory := os.environ.get("STACKBOND_RELEASE_PROGRAM_DIRECTORY"):
+            for name in CORE_NAMES + SITE_NAMES:
+                shutil.copytree(directory, self.group.hosts[name].home / "programs")
+            self.network.run_on_hosts(CORE_NAMES + SITE_NAMES, "install programs/* /usr/bin/")
+        self.network.run_on_hosts(CORE_NAMES, "systemctl start stackbond-ledger")
+        self.wait_for_voters()
+        self.group.start_gateways_and_servers()
+        self.group.connect_sites()
+
+    def test_upgrade_steps(self) -> None:
+        self.start_release()
+        farm, mill = (self.group.hosts[name] for name in SITE_NAMES)
+        subscribers = self.group.run_ctl("subscriber list")["subscribers"]
+        usage = self.group.run_ctl("subscriber usage")["usage"]
+        stream = NumberedStream(farm, subscribers[0]["address"], self.group.hosts["internet"], INTERNET_ADDRESS)
+        self.addCleanup(stream.stop_stream)
+        stream.wait_for_delivery()
+
+        for block in read_upgrade_blocks(Path(os.environ["STACKBOND_FIXTURE_DIRECTORY"]).name):
+            names = re.findall(r"core-\d", block.partition("\n")[0])
+            if "restart stackbond-ledger" in block:
+                for name in names:
+                    self.group.hosts[name].run_script(block)
+                    self.wait_for_voters()
+            else:
+                # The packages of a build have the release's version until the next release.
+                self.network.run_on_hosts(names, block.replace("apt-get install", "apt-get install --reinstall"))
+
+        stream.wait_for_delivery()
+        print(f"longest stall {stream.longest_stall_s:.2f} s, {stream.get_missing_count()} packets missing")
+        self.assertEqual(stream.received_numbers, sorted(set(stream.received_numbers)))
+        wait_until("every missing packet is counted", lambda: self.count_upstream_loss() >= stream.get_missing_count())
+        self.assertEqual(self.group.run_ctl("subscriber list")["subscribers"], subscribers)
+        for earlier, row in zip(usage, self.group.run_ctl("subscriber usage")["usage"], strict=True):
+            self.assertGreaterEqual(row["up_bytes"], earlier["up_bytes"])
+        # The two sites have different gateways, and the second address is in a routed prefix.
+        mill.run_script("ip address add 203.0.113.17 dev lo")
+        for address in subscribers[1]["address"], "203.0.113.17":
+            farm.run_script(f"ping -c 1 -i 0.2 -w 30 {address}")
+        self.assertNotEqual(farm.try_script("ping -c 1 -W 1 10.0.0.3").returncode, 0)
+
+
+if __name__ == "__main__":
+    unittest.main(buffer="STACKBOND_VERBOSE" not in os.environ)
