@@ -10,7 +10,7 @@ constexpr const char* healthy_bundle = R"({
   "state": "active", "owner": "server-1", "epoch": 1, "address": "100.64.0.2", "owner_utilization_percent": 30,
   "rate_plan": {"down_mbps": null, "up_mbps": null}, "traffic": {"down_mbps": 10, "up_mbps": 0.2, "queued_bytes": 0},
   "down": {"delivered_packets": 10000, "lost_packets": 3, "queue_dropped_packets": 5},
-  "up": {"delivered_packets": 0, "lost_packets": 0, "queue_dropped_packets": 0, "source_rejected_packets": 0},
+  "up": {"delivered_packets": 0, "lost_packets": 0, "queue_dropped_packets": 0, "last_rejected_source": null},
   "epochs": [{"age_s": 5, "reason": "join"}, {"age_s": 9, "reason": "idle"}, {"age_s": 900, "reason": "join"}],
   "channels": [
     {"index": 0, "interface": null, "state": "up", "failure": null, "peak_mbps": 24, "policy": "normal", "is_slow": false, "rtt_ms": 20, "loss_percent": 0.5, "rate_mbps": 25, "down_mbps": 10},
@@ -73,8 +73,9 @@ TEST(Diagnosis, ListsContributingProblems) {
   EXPECT_EQ(list_codes({{"/channels/0/rtt_ms", 600}, {"/channels/1/rtt_ms", 640}}), "not_limited high_delay");
   EXPECT_EQ(list_codes({{"/down/lost_packets", 500}}), "not_limited packet_loss");
   EXPECT_EQ(list_codes({{"/up/queue_dropped_packets", 500}}), "not_limited queue_drops");
-  EXPECT_EQ(list_codes({{"/up/source_rejected_packets", 1}}), "not_limited wrong_source");
-  EXPECT_EQ(list_codes({{"/up/source_rejected_packets", 5}, {"/up/delivered_packets", 10'000}}), "not_limited");
+  const auto make_rejection = [](int age_s) { return Json{{"address", "192.168.1.7"}, {"age_s", age_s}}; };
+  EXPECT_EQ(list_codes({{"/up/last_rejected_source", make_rejection(5)}}), "not_limited wrong_source");
+  EXPECT_EQ(list_codes({{"/up/last_rejected_source", make_rejection(900)}}), "not_limited");
   EXPECT_EQ(list_codes({{"/epochs/2/age_s", 300}}), "not_limited frequent_epochs");
 }
 

@@ -56,6 +56,11 @@ void add_owner_state(const management::Response& response, const GroupView& grou
 void add_gateway_counters(const management::BundleCounters& counters, Json& json) {
   json["up"] = describe_direction(counters.up());
   json["up"]["source_rejected_packets"] = counters.up().source_rejected_packets();
+  json["up"]["last_rejected_source"] =
+      counters.rejected_source_address().empty()
+          ? Json()
+          : Json{{"address", counters.rejected_source_address()},
+                 {"age_s", static_cast<double>(counters.rejected_source_age_ms()) / 1e3}};
   json["down"] = describe_direction(counters.down());
   json["down"]["pending_packets"] = counters.down().pending_packets();
   json["sequence_errors"] = counters.sequence_errors();

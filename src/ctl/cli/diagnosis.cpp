@@ -173,14 +173,18 @@ void add_counter_findings(const Json& bundle, Json& findings) {
     const Json& counters = bundle.at(direction);
     for (const auto& [key, code, verb] :
          {std::tuple("lost_packets", "packet_loss", "were lost"),
-          std::tuple("queue_dropped_packets", "queue_drops", "were dropped in a full queue"),
-          std::tuple("source_rejected_packets", "wrong_source", "had a source address that is not the subscriber's")}) {
+          std::tuple("queue_dropped_packets", "queue_drops", "were dropped in a full queue")}) {
       const double count = get_number(counters, key);
       const double share = count / (count + get_number(counters, "delivered_packets"));
       if (count == 0 || share < high_drop_share) continue;
       findings.push_back(make_finding(code, "{:.1f}% of all {}stream packets so far {}", 100 * share, direction, verb));
     }
   }
+  const Json rejected = bundle.at("up").is_null() ? Json() : bundle.at("up").at("last_rejected_source");
+  if (rejected.is_null() || get_number(rejected, "age_s") >= recent_change_s) return;
+  findings.push_back(make_finding("wrong_source",
+                                  "{} ago, the site sent from {}, which is not the subscriber's address",
+                                  format_age(get_number(rejected, "age_s")), format_value(rejected.at("address"))));
 }
 
 void add_epoch_findings(const Json& epochs, Json& findings) {
