@@ -64,10 +64,16 @@ class Survey {
   }
 
   void record_shards(const SocketAddress& address, const management::GatewayStatus& gateway) {
+    const auto& threads = gateway.thread_addresses();
+    for (const auto& [index, thread_address] : threads) {
+      if (index != 0) thread_addresses_.insert(thread_address);
+    }
     for (const management::ShardStatus& status : gateway.shards()) {
       ledger::ShardRecord& shard = knowledge_.shards[static_cast<GatewayId>(status.shard_id())];
       shard.set_holder_id(gateway.gateway_id());
-      shard.set_trunk_address(address.to_string());
+      // A gateway of release 0.2.0 reports no threads.
+      const auto thread = threads.find(status.shard_id() % std::max<uint32_t>(threads.size(), 1));
+      shard.set_trunk_address(thread != threads.end() ? thread->second : address.to_string());
       shard.set_standby_id(status.standby_id());
       shard.set_is_takeover_allowed(status.is_takeover_allowed());
     }
@@ -77,7 +83,7 @@ class Survey {
     std::vector<std::string> errors;
     knowledge_.is_complete = !knowledge_.records.empty() && !has_empty_server_;
     for (const auto& [address, process] : processes_) {
-      if (process.error.empty() || !process.is_required) continue;
+      if (process.error.empty() || !process.is_required || thread_addresses_.contains(address.to_string())) continue;
       knowledge_.is_complete = false;
       if (!options_.stopped_hosts.contains(address.address)) errors.push_back(process.error);
     }
@@ -92,6 +98,8 @@ class Survey {
   uint32_t first_bundle_id_;
   std::map<SocketAddress, Process> processes_;
   std::vector<SocketAddress> pending_addresses_;
+  // The further threads of the gateways that have answered. Servers name them as peers, but they take no query.
+  std::set<std::string> thread_addresses_;
   GroupKnowledge knowledge_;
   bool has_empty_server_ = false;
 };
