@@ -78,6 +78,7 @@ class OldDiskTest(LocalGroupTest):
         self.roll_back_disks(*MEMBER_IDS)
         self.start_members(*MEMBER_IDS)
         self.wait_for_states("empty", "empty", "empty")
+        self.assertIn("have used an earlier ledger", self.try_ctl("ledger bootstrap").stderr)
         self.run_ctl("ledger restore backup")
         self.assertEqual(self.run_ctl("subscriber list")["subscribers"], [subscriber])
 

@@ -55,6 +55,11 @@ Report run_ledger_bootstrap(const GroupAccess& access) {
   ClusterCreation creation(access.config.ledger, access.ledger_timeout);
   if (!creation.has_cluster(supervisor::OPEN)) {
     if (creation.has_cluster(supervisor::RESTORING)) throw std::runtime_error("a restore was interrupted: repeat it");
+    if (creation.has_waiting_client()) {
+      throw std::runtime_error(
+          "running servers or gateways have used an earlier ledger, whose addresses an empty one would bind again: run "
+          "`ledger restore`, or stop them to start a new group");
+    }
     creation.stage_cluster(supervisor::BOOTSTRAPPING);
     creation.open_cluster();
   }

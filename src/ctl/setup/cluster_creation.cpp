@@ -8,6 +8,7 @@
 #include "ledger/etcd/etcd_store.h"
 #include "ledger/etcd/member_ports.h"
 #include "ledger/keys.h"
+#include "supervisor/start_decision.h"
 
 namespace stackbond {
 
@@ -21,6 +22,12 @@ bool ClusterCreation::has_cluster(supervisor::Phase phase) const {
     const supervisor::Cluster& cluster = entry.second.disk().cluster();
     return cluster.generation() != 0 && cluster.phase() == phase;
   });
+}
+
+bool ClusterCreation::has_waiting_client() {
+  std::this_thread::sleep_for(supervisor::witness_timeout);
+  wait_for_members({});
+  return std::ranges::any_of(statuses_, [](const auto& entry) { return entry.second.has_waiting_client(); });
 }
 
 void ClusterCreation::stage_cluster(supervisor::Phase phase) {

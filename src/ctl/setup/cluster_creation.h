@@ -15,6 +15,9 @@ class ClusterCreation {
   // Returns whether a member has a cluster in `phase`.
   [[nodiscard]] bool has_cluster(supervisor::Phase phase) const;
 
+  // Returns whether a running server or gateway has used an earlier ledger. It waits for their reports.
+  bool has_waiting_client();
+
   // Stops the old cluster, and starts an empty one that servers and gateways cannot reach.
   void stage_cluster(supervisor::Phase phase);
   // Adds keys to the staged cluster.

@@ -53,6 +53,9 @@ class Supervisor {
     if (request.has_cluster()) requested_cluster_ = request.cluster();
     etcd::merge_disk_versions(received_evidence_.witnessed_state, request.witnessed_state());
     received_evidence_.is_start_forced |= request.forces_start() && status_.state() == "waiting_for_peers";
+    const TimePoint now = read_monotonic_clock();
+    if (request.has_witnessed_state()) last_report_time_ = now;
+    status_.set_has_waiting_client(now < last_report_time_ + witness_timeout);
     return status_;
   }
 
@@ -248,6 +251,7 @@ class Supervisor {
   Cluster requested_cluster_;
   // Without the peers.
   Evidence received_evidence_;
+  TimePoint last_report_time_ = distant_past;
   SupervisorService service_;
 };
 
