@@ -1,6 +1,8 @@
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
+#include <utility>
+
 #include "base/prefetch.h"
 #include "crypto/aead.h"
 #include "crypto/openssl_gcm.h"
