@@ -15,7 +15,7 @@ simulated unless they say otherwise.
 | A detector per fault: padded heartbeats, tunnel echoes | Not built. Each covers one path, and none covers the site's side of the router. |
 | The agent's existing resumption request, sent earlier | Not built. It costs public-key operations in exactly the moments of overload, can be replayed, and cannot tell a dead owner from a site that only sends. After a regional outage it races with the first probes. |
 | The site alone, with the owner falling silent when its trunk stalls | Measured by accident, when an owner's report could not reach either coordinator: 2.65 s, because the two timeouts add up. |
-| The site for its channels and the owner for its trunk, into one auction | Chosen: 1.15 s at worst over nine partial failures of `partial_server_failures.toml`. |
+| The site for its channels and the owner for its trunk, into one auction | Chosen: 1.15 s at worst over the nine partial failures of `partial_server_failures.toml`, and 1.65 s on real processes beside other labs. |
 
 A stall report is a MAC under the session secret, which the coordinator has in its record. The reply gives three things
 at once: a challenge against replays, the proof that the site's channels work in both directions, and a place for the
@@ -47,6 +47,11 @@ bundle before anybody has a slot for it. A report costs nothing if no move follo
 - **That CPU time shows overload.** Three workers on one CPU each show 33%. The guard uses the share of the time in which
   the thread was not waiting. Even so, one real run at five times the capacity, on CPUs shared with other labs, moved all 334
   bundles of one server. The guard now holds for a second, and an overloaded peer also keeps a late trunk from counting.
+- **That 1 s is early enough for the owner's report.** With 1,700 bundles on real processes, sites whose channels also entered at
+  the server with the MTU mismatch needed a further second to find a smaller datagram size: 2.4 s. The owner now reports after 750 ms.
+
+An agent of 0.2.0 gains the owner's report but not the site's. Its resumption request after 2 s could serve as one, at 2.5 s or
+more and with a second rule against replays. That was not built.
 
 ## The ledger-less coordinator
 
@@ -55,12 +60,16 @@ whole ledger, since they reconnect at different times. It stays at 5 s as a clea
 the coordinator, so the site's report moves the orphan after about 1 s. A bidder does not know for 1 s that it has lost
 the ledger; an award to it then costs one more second (2.5 s with six of twelve servers cut off as the owner crashed).
 
+A random seed showed the remaining case: a restarted site was refused for 5 s by an owner without the ledger. That owner
+now reports the bundle as stalled when a join needs a commit and its monitors have a quorum.
+
 ## Demotion
 
 A server that has lost its bundles is the emptiest bidder and would win every join. Excluding it from auctions would
-refuse joins while slots are free, so it ranks last instead. Withdrawing the route unconditionally would let one cause
-that demotes all servers remove the published address, so it depends on the peers' reports. Those carry whether a peer
-is demoted and not whether it has withdrawn, which would oscillate.
+refuse joins while slots are free, so it ranks last instead. Its route becomes a backup, which routers use
+only if no server has a better one. That still depends on the peers' reports: a cause that demotes most servers would put all
+channels on the rest, and a peer whose BGP session works may still drop the sites' port. The reports say whether a peer
+is demoted and not which route it announces, which would oscillate.
 
 ## One auction
 

@@ -125,11 +125,12 @@ void Coordinator::run_auction(BundleId bundle_id, Entry& entry) {
   const VersionedRecord* versioned = cache_.find_record(bundle_id);
   const auto criteria = versioned != nullptr ? make_criteria(entry, versioned->record) : std::nullopt;
   if (!criteria) return finish_auction(bundle_id);
-  if (criteria->kind == AuctionKind::stall && environment_.bid_book.ensure_fresh_bids(*criteria) &&
-      !try_admit_stall(bundle_id, *entry.stall, criteria->gateway_id)) {
-    const RefusalReason reason = context_.has_quorum() ? RefusalReason::timeout : RefusalReason::no_quorum;
-    for (const SiteRequest& request : entry.waiting.take_requests()) callbacks_.refuse_request(request, reason);
-    return finish_auction(bundle_id);
+  if (criteria->kind == AuctionKind::stall && environment_.bid_book.ensure_fresh_bids(*criteria)) {
+    if (const auto reason = check_stall(bundle_id, *entry.stall, criteria->gateway_id)) {
+      for (const SiteRequest& request : entry.waiting.take_requests())
+        callbacks_.refuse_request(request, context_.has_quorum() ? *reason : RefusalReason::no_quorum);
+      return finish_auction(bundle_id);
+    }
   }
   if (const auto reason = entry.auction.select_winner(*criteria)) {
     for (const SiteRequest& request : entry.waiting.take_requests()) {
@@ -166,18 +167,21 @@ std::optional<AuctionCriteria> Coordinator::make_criteria(const Entry& entry,
   return criteria;
 }
 
-bool Coordinator::try_admit_stall(BundleId bundle_id, const Stall& stall, GatewayId gateway_id) {
+std::optional<RefusalReason> Coordinator::check_stall(BundleId bundle_id, const Stall& stall, GatewayId gateway_id) {
   // A site cannot tell its owner's failure from overload or from its gateway's failure. The owner can, and reports a
   // stalled trunk itself.
   const control::Bid* bid = environment_.bid_book.find_bid(stall.owner_id);
-  if (context_.now >= stall.owner_expiry_time && bid != nullptr &&
-      (bid->is_overloaded() || std::ranges::count(bid->unsteady_gateway_ids(), to_underlying(gateway_id)) > 0)) {
-    return false;
+  if (context_.now >= stall.owner_expiry_time && bid != nullptr) {
+    if (bid->is_overloaded()) return RefusalReason::timeout;
+    if (std::ranges::count(bid->unsteady_gateway_ids(), to_underlying(gateway_id)) > 0)
+      return RefusalReason::no_gateway;
   }
   const Member* owner = directory_.find_member(stall.owner_id);
   const size_t max_bundles = owner != nullptr ? owner->record.max_bundles() : 0;
   const size_t share = max_stalled_server_count * max_bundles / std::max<size_t>(directory_.get_active_ids().size(), 1);
-  return move_limiter_.try_admit_move(bundle_id, stall.epoch, std::max(share, min_stalled_bundle_limit), context_.now);
+  if (move_limiter_.try_admit_move(bundle_id, stall.epoch, std::max(share, min_stalled_bundle_limit), context_.now))
+    return std::nullopt;
+  return RefusalReason::timeout;
 }
 
 void Coordinator::send_award(BundleId bundle_id, Entry& entry, const VersionedRecord& versioned, AuctionKind kind) {

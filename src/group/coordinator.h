@@ -66,8 +66,8 @@ class Coordinator {
   // Returns nothing if the bundle needs no auction.
   [[nodiscard]] std::optional<AuctionCriteria> make_criteria(const Entry& entry,
                                                              const ledger::BundleRecord& record) const;
-  // Requires fresh bids.
-  bool try_admit_stall(BundleId bundle_id, const Stall& stall, GatewayId gateway_id);
+  // Returns why the stalled bundle must not move now. Requires fresh bids.
+  std::optional<RefusalReason> check_stall(BundleId bundle_id, const Stall& stall, GatewayId gateway_id);
   void send_award(BundleId bundle_id, Entry& entry, const VersionedRecord& versioned, AuctionKind kind);
   void send_replacement_notice(ServerId owner_id, BundleId bundle_id, Epoch epoch);
   void forward_waiting_requests(Entry& entry, ServerId owner_id) const;

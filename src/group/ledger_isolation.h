@@ -1,11 +1,11 @@
 #pragma once
 
-#include "base/time.h"
+#include "base/timing.h"
 
 namespace stackbond {
 
-// Tells whether this server has lost a ledger that its monitors still reach. It would remain a coordinator that cannot
-// run auctions, so it then ignores those monitors, and they evict it.
+// Tells whether this server has lost a ledger that its monitors still reach. Its directory grows stale, so after a
+// while it ignores those monitors, and they evict it.
 class LedgerIsolation {
  public:
   // Call it for each heartbeat request. Returns true if the request must not be answered.
@@ -16,10 +16,12 @@ class LedgerIsolation {
     return now - start_time_ >= isolation_timeout;
   }
 
+  [[nodiscard]] bool is_isolated(TimePoint now) const { return now - last_time_ <= 2 * timing::heartbeat_interval; }
+
  private:
   // Longer than the spread of the times at which the servers reconnect after an outage of the whole ledger.
-  static constexpr Duration isolation_timeout = 5s;
-  static constexpr Duration max_request_gap = 500ms;
+  static constexpr Duration isolation_timeout = 5 * timing::commit_timeout;
+  static constexpr Duration max_request_gap = 2 * timing::silence_timeout;
 
   // The first and the latest request of a series that this server received without a quorum, from monitors with one.
   TimePoint start_time_ = distant_past;

@@ -94,7 +94,11 @@ void BundleLifecycle::serve_join(const SiteRequest& request) {
   const bool can_resume = context.has_quorum() || identity->previous_session_id == SessionId{record.session().id()};
   if (can_resume && !identity->has_next_key(record) && is_resumption(handshaker, id_, record, *identity))
     return send_announcement(request);
-  if (!context.has_quorum()) return handshaker.refuse_join(request, RefusalReason::no_quorum);
+  if (!context.has_quorum()) {
+    // The site retries soon after a timeout, and then finds the next owner.
+    const bool is_moving = environment_.report_lost_quorum(id_, installed_epoch_);
+    return handshaker.refuse_join(request, is_moving ? RefusalReason::timeout : RefusalReason::no_quorum);
+  }
 
   if (commit_) return waiting_.add_request(request);
   ledger::BundleRecord proposed = record;

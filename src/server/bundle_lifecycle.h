@@ -25,6 +25,8 @@ struct LifecycleEnvironment {
   std::function<void(BundleId, uint64_t commit_id, Transaction)> start_commit;
   // Asks for a call of commit_pending_session() after a delay.
   std::function<void(BundleId)> schedule_session_commit;
+  // If the peers have the quorum that this server lacks, reports the bundle as stalled and returns true.
+  std::function<bool(BundleId, Epoch)> report_lost_quorum;
   std::set<GatewayId> reachable_gateways;
   uint64_t last_commit_id = 0;
 };

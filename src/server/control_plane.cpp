@@ -58,7 +58,8 @@ class ControlPlane::Impl {
         enrolments_(context_, options, handshaker_, std::move(environment.read_wall_clock)),
         ownership_(
             context_, membership_, messenger_, handshaker_,
-            [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
+            [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); },
+            std::bind_front(&Impl::report_lost_quorum, this)),
         router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, coordinator_),
         join_tracker_(context_, handshaker_),
         change_notifier_(context_, directory_, cache_, messenger_),
@@ -124,7 +125,7 @@ class ControlPlane::Impl {
     if (!health_.is_healthy(context_.now) || drain_.is_draining()) return RouteState::withdrawn;
     // Either loss alone can affect every server, and established bundles must then keep their routes.
     const bool is_isolated = !context_.has_quorum() && health_.get_reachable_gateways().empty();
-    return membership_.is_member() && !is_isolated && !demotion_.must_withdraw_route() ? RouteState::preferred
+    return membership_.is_member() && !is_isolated && !demotion_.must_yield_channels() ? RouteState::preferred
                                                                                        : RouteState::backup;
   }
 
@@ -202,6 +203,12 @@ class ControlPlane::Impl {
     failure_detector_.handle_heartbeat_response(sender, response);
     trunks_.handle_peer_heartbeat(response);
     demotion_.handle_peer_heartbeat(sender, response);
+  }
+
+  bool report_lost_quorum(BundleId bundle_id, Epoch epoch) {
+    const bool is_isolated = ledger_isolation_.is_isolated(context_.now);
+    if (is_isolated) trunks_.send_report(bundle_id, epoch, /*is_repeat=*/true);
+    return is_isolated;
   }
 
   void answer_bid_request(ServerId sender, const control::BidRequest& request) {

@@ -41,9 +41,8 @@ void Demotion::handle_peer_heartbeat(ServerId sender, const control::HeartbeatRe
                 [this](const auto& entry) { return context_.now - entry.second.report_time >= timing::stall_timeout; });
 }
 
-// Neither a cause that demotes most servers nor a peer that the sites cannot reach may take the published address out
-// of the network.
-bool Demotion::must_withdraw_route() const {
+// The channels must not go to a minority of the servers, or to peers that drop what the sites send.
+bool Demotion::must_yield_channels() const {
   if (!is_demoted()) return false;
   size_t available_count = 0;
   bool has_other_ingress = false;

@@ -9,7 +9,8 @@
 namespace stackbond {
 
 // A server that loses many bundles to stalls has a fault that its heartbeats do not show. For a hold-down time it is
-// demoted: it wins an auction only if no other server can, and withdraws its route if its peers can take the channels.
+// demoted: it wins an auction only if no other server can, and its route is a backup if its peers can take the
+// channels.
 class Demotion {
  public:
   explicit Demotion(ControlContext& context) : context_(context) {}
@@ -19,7 +20,7 @@ class Demotion {
   void handle_peer_heartbeat(ServerId sender, const control::HeartbeatResponse& response);
 
   [[nodiscard]] bool is_demoted() const { return context_.now < end_time_; }
-  [[nodiscard]] bool must_withdraw_route() const;
+  [[nodiscard]] bool must_yield_channels() const;
 
  private:
   struct Peer {

@@ -12,16 +12,18 @@ constexpr Duration pending_session_commit_delay = timing::join_limit / 5;
 }  // namespace
 
 Ownership::Ownership(ControlContext& context, Membership& membership, Messenger& messenger, Handshaker& handshaker,
-                     CommandSink post_command)
+                     CommandSink post_command, std::function<bool(BundleId, Epoch)> report_lost_quorum)
     : environment_{.context = context,
                    .membership = membership,
                    .messenger = messenger,
                    .handshaker = handshaker,
                    .post_command = std::move(post_command),
                    .start_commit = std::bind_front(&Ownership::start_commit, this),
-                   .schedule_session_commit = [this, &context](BundleId bundle_id) {
-                     session_commit_times_.emplace_back(context.now + pending_session_commit_delay, bundle_id);
-                   }} {}
+                   .schedule_session_commit =
+                       [this, &context](BundleId bundle_id) {
+                         session_commit_times_.emplace_back(context.now + pending_session_commit_delay, bundle_id);
+                       },
+                   .report_lost_quorum = std::move(report_lost_quorum)} {}
 
 const BundleLifecycle* Ownership::find_bundle(BundleId bundle_id) const {
   const auto entry = bundles_.find(bundle_id);

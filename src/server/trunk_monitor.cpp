@@ -59,7 +59,18 @@ bool TrunkMonitor::is_steady(GatewayId gateway_id) const {
   return entry != trunks_.end() && context_.now - entry->second.last_failure_time >= timing::stall_timeout;
 }
 
-// The first report of a bundle goes to one coordinator, and its repeats go to both, also through other servers.
+void TrunkMonitor::send_report(BundleId bundle_id, Epoch epoch, bool is_repeat) {
+  control::BundleEpoch report;
+  report.set_bundle_id(to_underlying(bundle_id));
+  report.set_epoch(to_underlying(epoch));
+  for (const ServerId coordinator_id : cache_.get_coordinators(bundle_id)) {
+    if (coordinator_id == context_.self_id || coordinator_id == no_server) continue;
+    *messenger_.add_message(coordinator_id).mutable_bundle_stalled() = report;
+    if (!is_repeat) return;
+    *messenger_.add_relayed_message(coordinator_id).mutable_bundle_stalled() = report;
+  }
+}
+
 void TrunkMonitor::send_reports(const std::set<GatewayId>& stalled_ids) {
   const bool is_repeat = context_.now - std::exchange(last_report_time_, context_.now) < timing::stall_timeout;
   size_t bundle_count = 0;
@@ -69,15 +80,7 @@ void TrunkMonitor::send_reports(const std::set<GatewayId>& stalled_ids) {
       continue;
     }
     ++bundle_count;
-    control::BundleEpoch report;
-    report.set_bundle_id(to_underlying(bundle_id));
-    report.set_epoch(to_underlying(bundle.get_installed_epoch()));
-    for (const ServerId coordinator_id : cache_.get_coordinators(bundle_id)) {
-      if (coordinator_id == context_.self_id || coordinator_id == no_server) continue;
-      *messenger_.add_message(coordinator_id).mutable_bundle_stalled() = report;
-      if (!is_repeat) break;
-      *messenger_.add_relayed_message(coordinator_id).mutable_bundle_stalled() = report;
-    }
+    send_report(bundle_id, bundle.get_installed_epoch(), is_repeat);
   }
   if (!is_repeat && bundle_count > 0)
     spdlog::warn("trunks make no progress while those of other servers do: stalled_bundles={}", bundle_count);

@@ -21,6 +21,8 @@ class TrunkMonitor {
   // Call it with each status report of a worker.
   void handle_status(const HealthMonitor& health);
   void handle_peer_heartbeat(const control::HeartbeatResponse& response);
+  // The first report of a bundle goes to one coordinator, and its repeats go to both, also through other servers.
+  void send_report(BundleId bundle_id, Epoch epoch, bool is_repeat);
   // Returns whether the trunk has worked for the whole stall timeout. That is longer than the spread of the
   // times at which the servers reconnect to a gateway that has returned.
   [[nodiscard]] bool is_steady(GatewayId gateway_id) const;

@@ -138,7 +138,7 @@ TEST(StallAuction, OwnerThatHasLostItsGatewayJudgesTheStallItself) {
   expect_transcript("", {{"record epoch=1 owner=2"},
                          {"peer id=2 unsteady_gateway_ids=1"},
                          {"stall epoch=1", "challenge->4"},
-                         {"stall epoch=1 ms=5000", "challenge->4, timeout->4"},
+                         {"stall epoch=1 ms=5000", "challenge->4, no_gateway->4"},
                          {"receive from=2 stalled epoch=1", "stall_award->3"}});
 }
 

@@ -107,24 +107,24 @@ TEST_F(DemotionTest, HoldDownDoublesWhileTheFaultRecurs) {
   EXPECT_FALSE(demotion.is_demoted());
 }
 
-TEST_F(DemotionTest, RouteIsWithdrawnOnlyWhileHalfOfThePeersAreAvailable) {
+TEST_F(DemotionTest, YieldsItsChannelsOnlyWhileHalfOfThePeersAreAvailable) {
   report_peer(2, /*is_available=*/true);
   report_peer(3, /*is_available=*/false);
-  EXPECT_FALSE(demotion.must_withdraw_route());
+  EXPECT_FALSE(demotion.must_yield_channels());
   lose_all_bundles();
-  EXPECT_TRUE(demotion.must_withdraw_route());
+  EXPECT_TRUE(demotion.must_yield_channels());
   report_peer(4, /*is_available=*/false);
-  EXPECT_FALSE(demotion.must_withdraw_route());
+  EXPECT_FALSE(demotion.must_yield_channels());
   report_peer(4, /*is_available=*/true);
-  EXPECT_TRUE(demotion.must_withdraw_route());
+  EXPECT_TRUE(demotion.must_yield_channels());
   context.now += 1s;
-  EXPECT_FALSE(demotion.must_withdraw_route());
+  EXPECT_FALSE(demotion.must_yield_channels());
 }
 
 TEST_F(DemotionTest, RouteStaysWhileNoSiteReachesAnAvailablePeer) {
   lose_all_bundles();
   report_peer(2, /*is_available=*/true, /*has_ingress_traffic=*/false);
-  EXPECT_FALSE(demotion.must_withdraw_route());
+  EXPECT_FALSE(demotion.must_yield_channels());
 }
 
 class ControlQueueTest : public testing::Test {

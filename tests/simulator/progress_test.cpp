@@ -121,6 +121,15 @@ TEST(ProgressTest, OrphanResumesAlthoughBothCoordinatorsHaveLostTheLedger) {
   EXPECT_GT(run_and_expect_pass(plan)["server_counters"]["stall_moves"], 0);
 }
 
+// The owner would be evicted only at 8.3 s.
+TEST(ProgressTest, RestartedSiteLeavesAnOwnerThatAloneHasLostTheLedger) {
+  SimulationPlan plan = make_progress_plan(6s);
+  add_filter(plan, FaultKind::port_block, {.ports = {ledger_port}});
+  add_fault(plan, FaultKind::site_power_loss, 2200ms, 100ms);
+  plan.recovery_deadline = 5s;
+  EXPECT_EQ(run_and_expect_pass(plan)["server_counters"]["stall_moves"], 8);
+}
+
 TEST(ProgressTest, LossOnTheWholeFabricMovesNothing) {
   SimulationPlan plan = make_progress_plan(12s);
   plan.scenario.stall_limit = 1s;
