@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "ctl/cli/process_list.h"
 #include "ledger/bundle_state.h"
 #include "monitoring/metric_list.h"
 
