@@ -37,6 +37,10 @@ Each of these passed the lab, whose core is a model:
 
 ## Wrong guesses
 
+- Two routers seemed to need no session between them, because each has one with every host. When one lost its link to a holder,
+  it sent the shard's packets to the standby for good, while the holder's probes returned through the other router: 22,203
+  packets were lost in 57 s. Internal BGP makes it prefer the holder's shorter path through the other router. Forwarding from the standby
+  to the holder would work with any routers, but puts a second data path into the gateway for a fault that routing solves.
 - A router failure seemed to lose 22 uncounted upstream packets. The test had silenced the router's uplink before its other
   interfaces, so those packets had reached the core. It now silences all of them in one transaction.
 - The upgrade seemed to lose 45 uncounted packets. The backlog of the 7 s stall had overflowed the test's own socket.

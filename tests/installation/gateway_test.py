@@ -200,6 +200,20 @@ class GatewayFailureTest(GatewayTest):
         self.run_fault(stop_router)
         self.assertEqual(self.read_placement(), placement)
 
+    def test_lost_link_to_one_router(self) -> None:
+        """The Internet keeps using the router that has lost the holder, and then that router loses the Internet."""
+        self.network.route_through(["router-1"])
+        self.run_fault(lambda: self.silence_interfaces("router-1", self.holder_name))
+        self.hosts["router-1"].run_script("nft delete table netdev silence")
+        self.wait_for_placement(3)
+        self.network.route_through(["router-2"])
+        self.hosts["router-1"].run_script("ip link set eth1 down")
+        self.streams.clear()
+        # The gateway spreads flows over the routers.
+        for _ in range(8):
+            self.start_stream("site", "farm")
+        self.check_service({})
+
 
 class GatewayMaintenanceTest(GatewayTest):
     def test_hosts_restart_come_and_go_without_loss(self) -> None:

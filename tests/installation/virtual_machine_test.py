@@ -57,6 +57,9 @@ class StaticAgentTest(VirtualMachineTest):
                                 sed -i s/192.0.2.1/bond.example.net/ stackbond-files/agent.toml""")
         block, = read_guide_blocks("site-router.md", "Small routers")
         self.site.run_script(re.sub(r"^(opkg|/etc/init.d/).*\n", "", block, flags=re.MULTILINE))
+        token = self.core.run_script("stackbondctl subscriber token --add barn").splitlines()[-1].split(",")[1]
+        self.site.run_script(f"""stackbond-agent enrol {token} --interface wan0 --directory /root
+                                 stackbond-agent --check --config agent.toml""")
         self.site.run_script(f"{PROCD_FUNCTIONS}\n. /etc/init.d/stackbond-agent\nstart_service")
         wait_until("both channels are up", lambda: "connected" in self.site.try_script("stackbond-agent status").stdout)
         memory_script = "grep -E 'VmRSS|VmHWM' /proc/$(pidof stackbond-agent)/status | xargs"

@@ -99,6 +99,26 @@ std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, co
   return fmt::format("  ipv{} {{ import filter {{ {}reject; }}; }};\n", family.bird_suffix, rules);
 }
 
+// A router that has lost only its link to a shard's holder would otherwise send the shard's packets to the standby.
+std::string format_sessions_between_routers(const BgpPlan& bgp, const IpAddress& own_address) {
+  std::string text;
+  for (const IpAddress& address : bgp.router_addresses) {
+    if (address == own_address) continue;
+    text += fmt::format(R"(
+# Each router reaches through the other what it has lost itself.
+protocol bgp '{1}' from session {{
+  local {0} as {2};
+  neighbor {1} as {2};
+  direct;
+  ipv4 {{ import all; export where source != RTS_STATIC; }};
+  ipv6 {{ import all; export where source != RTS_STATIC; }};
+}}
+)",
+                        own_address.to_string(), address.to_string(), bgp.router_as);
+  }
+  return text;
+}
+
 std::string format_router_bird_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
   std::string channels;
   std::string protocols;
@@ -109,9 +129,9 @@ std::string format_router_bird_config(const GroupPlan& plan, const BgpPlan& bgp,
     protocols += fmt::format(R"(
 protocol kernel {{
   merge paths on limit 255;
-  # Learns the router's default route, which the hosts get.
+  # Learns the router's own default route, which the hosts get, and prefers it to another router's.
   learn;
-  ipv{} {{ import where net = {}; export all; }};
+  ipv{} {{ preference 200; import where net = {}; export all; }};
 }}
 )",
                              family.bird_suffix, family.default_prefix);
@@ -131,7 +151,8 @@ protocol static {{ ipv{0} {{ preference 1; }}; route {2} blackhole; }}
     for (const AddressFamily& family : address_families) protocols += format_import_filter(plan, host, family);
     protocols += "}\n";
   }
-  return format_bird_preamble(bgp.router_addresses[router_index], channels) + protocols;
+  const IpAddress& address = bgp.router_addresses[router_index];
+  return format_bird_preamble(address, channels) + protocols + format_sessions_between_routers(bgp, address);
 }
 
 std::vector<IpPrefix> list_private_prefixes(const GroupPlan& plan) {
