@@ -77,10 +77,11 @@ void AgentPathManager::handle_probe_request(ChannelMask channels) {
   }
 }
 
-void AgentPathManager::handle_arrival(Channel& channel, const ChannelHeader& header) {
+void AgentPathManager::handle_arrival(Channel& channel, const ChannelHeader& header, bool is_answer) {
   contact_ = Contact::established;
   channel.answer_deadline = no_deadline;
-  if (!header.requests_relay) channel.path.cancel_relay();
+  // Any other datagram may have left the owner before the failure, and waited in the queue of a slow channel.
+  if (is_answer && !header.requests_relay) channel.path.cancel_relay();
 }
 
 void AgentPathManager::handle_timeout(bool was_stalled, TimePoint now) {
@@ -90,9 +91,9 @@ void AgentPathManager::handle_timeout(bool was_stalled, TimePoint now) {
 
 // If all channels were late together and the owner now answers directly, the cause was at the server. Further ports and
 // relayed replies would only add to its work.
-void AgentPathManager::handle_progress(const ChannelHeader& header, TimePoint now) {
+void AgentPathManager::handle_progress(const ChannelHeader& header, bool is_answer, TimePoint now) {
   stall_start_time_ = no_deadline;
-  if (!std::exchange(has_searched_, false) || header.requests_relay) return;
+  if (!is_answer || !std::exchange(has_searched_, false) || header.requests_relay) return;
   channels_.wake_all();
   for (const auto& channel : channels_) {
     if (channel->is_joined) channel->path.restart_port_search(now);

@@ -20,11 +20,11 @@ class PathManager {
   virtual ~PathManager() = default;
 
   // An authentic datagram has arrived on `channel`.
-  virtual void handle_arrival(Channel& /*channel*/, const ChannelHeader& /*header*/) {}
+  virtual void handle_arrival(Channel& /*channel*/, const ChannelHeader& /*header*/, bool /*is_answer*/) {}
   // A receipt is overdue on a channel, which is now stalled.
   virtual void handle_timeout(bool /*was_stalled*/, TimePoint /*now*/) {}
   // The receipt in the datagram with `header` has settled a datagram.
-  virtual void handle_progress(const ChannelHeader& /*header*/, TimePoint /*now*/) {}
+  virtual void handle_progress(const ChannelHeader& /*header*/, bool /*is_answer*/, TimePoint /*now*/) {}
   // Runs the timers that concern all channels, and returns their deadline.
   virtual TimePoint poll(TimePoint /*now*/) { return no_deadline; }
   // These two require an active channel.

@@ -32,7 +32,7 @@ class PathState {
   // `rtt` is zero if it is unknown. `is_searching` means that no other channel works either.
   [[nodiscard]] TimePoint get_port_change_time(Duration rtt, bool is_searching) const;
   void handle_port_change(Duration rtt, TimePoint now);
-  // A datagram came straight from the owner, so the silence had another cause, such as overload, which relaying
+  // An answer came straight from the owner, so the silence had another cause, such as overload, which relaying
   // worsens.
   void cancel_relay() { relay_end_time_ = distant_past; }
   [[nodiscard]] bool requests_relay(TimePoint now) const { return now < relay_end_time_; }

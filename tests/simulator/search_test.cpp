@@ -75,6 +75,26 @@ TEST(SearchTest, JoinIsRefusedWhileEveryServerLacksTheLedgerAndTheGateway) {
   EXPECT_GT(run_and_expect_pass(plan)["refusals"]["no_quorum"], 0);
 }
 
+// The channels' queues deliver the owner's direct datagrams for another 1.5 s after it has lost its way to the site.
+TEST(SearchTest, QueuedDirectDatagramsDoNotCancelARelayRequest) {
+  SimulationPlan plan = make_test_plan(4, 8, 8s);
+  prefer_first_server(plan);
+  plan.scenario.traffic.rate_mbps.down = 4;
+  plan.scenario.traffic.interactive_interval = 100ms;
+  for (ChannelProfile& profile : plan.scenario.profiles) {
+    profile.rate_mbps = {0.5, 0.25};
+    profile.queue_duration = 200ms;
+  }
+  for (const size_t profile_index : {dsl_profile, cellular_profile}) {
+    Fault& fault = add_fault(plan, FaultKind::channel_slowdown, 2s, 2s);
+    fault.profile_index = profile_index;
+    fault.rate_percent = 6;
+    fault.direction = FaultDirection::inbound;
+  }
+  add_partition(plan, 2250ms, std::nullopt, {0}, PartitionPeers::sites);
+  EXPECT_LT(run_and_expect_pass(plan)["longest_stall_ms"], 2200);
+}
+
 // Each new port of the only channel reaches an isolated server with a probability of 2 in 5.
 TEST(SearchTest, LongSearchChangesPortsFaster) {
   SimulationPlan plan = make_test_plan(5, 400, 5s);
