@@ -154,7 +154,15 @@ void FaultScheduler::apply_effects() {
   }
   group_.infrastructure.fabric.set_blocked_pairs(effects.blocked_pairs);
   group_.infrastructure.fabric.set_filters(effects.filters);
-  group_.core.set_unannounced_gateways(effects.unannounced_gateway_indexes);
+  std::set<size_t> unannounced_indexes = effects.unannounced_gateway_indexes;
+  // BFD needs both directions.
+  for (const VirtualGateway& gateway : group_.gateways) {
+    const FabricHost host = gateway.get_host();
+    if (effects.blocked_pairs.contains({host, core_host}) || effects.blocked_pairs.contains({core_host, host})) {
+      unannounced_indexes.insert(host.index);
+    }
+  }
+  group_.core.set_unannounced_gateways(std::move(unannounced_indexes));
 
   LedgerModel& ledger = group_.infrastructure.ledger;
   const auto* slow = find_disturbance(DisturbanceKind::ledger_degradation, [](const Disturbance&) { return true; });

@@ -115,6 +115,7 @@ class PlanGenerator {
     servers.count = draw_chance(0.9) ? draw_between(3, 7) : draw_between(2, 12);
     servers.worker_count = draw_between(1, 2);
     servers.gateway_count = draw_between(1, 3);
+    if (mix_bits(scenario_.seed) % 2 == 0) servers.shard_count = 4;
     // The smaller limit admits every site, and makes servers refuse awards.
     servers.max_bundles = draw_chance(0.25) ? site_count_ + 1 : ample_max_bundles;
     servers.is_direct_return_enabled = draw_chance(0.75);

@@ -230,6 +230,13 @@ MutableByteView StreamEndpoint::append_stream_data(StreamId stream_id, size_t si
   return MutableByteView(data).last(size);
 }
 
+uint64_t StreamEndpoint::get_retransmission_count(StreamId stream_id) const {
+  const auto entry = streams_.find(stream_id);
+  if (entry == streams_.end()) return 0;
+  const auto& [connection, side] = entry->second;
+  return connection->sockets[side].retransmission_count;
+}
+
 size_t StreamEndpoint::get_backlog_size(StreamId stream_id) const {
   const auto& [connection, side] = streams_.at(stream_id);
   const Socket& socket = connection->sockets[side];

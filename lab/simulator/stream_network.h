@@ -41,6 +41,7 @@ class StreamEndpoint final : public StreamTransport {
   StreamId connect_stream(const SocketAddress& remote) override;
   MutableByteView append_stream_data(StreamId stream_id, size_t size) override;
   [[nodiscard]] size_t get_backlog_size(StreamId stream_id) const override;
+  [[nodiscard]] uint64_t get_retransmission_count(StreamId stream_id) const override;
   void close_stream(StreamId stream_id) override;
 
   // Hands the appended data to the kernel.

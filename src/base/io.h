@@ -40,6 +40,8 @@ class StreamTransport {
   virtual MutableByteView append_stream_data(StreamId stream_id, size_t size) = 0;
   // Returns the number of queued bytes that the kernel has not accepted yet.
   [[nodiscard]] virtual size_t get_backlog_size(StreamId stream_id) const = 0;
+  // Returns how many segments TCP has retransmitted, which tells a lossy path from a slow reader.
+  [[nodiscard]] virtual uint64_t get_retransmission_count(StreamId /*stream_id*/) const { return 0; }
   virtual void close_stream(StreamId stream_id) = 0;
 };
 

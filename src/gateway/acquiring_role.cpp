@@ -17,13 +17,18 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
       previous_tenure_(shard.record.get_tenure()),
       tenure_(Incarnation{shard.context.random.generate_uint64() | 1}),
       source_(select_source(shard, predecessor_ != nullptr)) {
-  if (!predecessor_ && shard.record.get_revision() != 0) {
-    outage_.emplace().set_gateway_id(shard.record.get_record().holder_id());
-  }
+  std::optional<TimePoint> failure_time = predecessor_ ? predecessor_->get_path_loss_time() : std::nullopt;
   if (source_ == ledger::ShardRecord::REPLICA) {
-    outage_->set_start_unix_ms(shard.context.options.convert_to_unix_ms(shard.last_grant_time));
+    failure_time = shard.last_grant_time;
     shard.replicator.start_recovery(previous_tenure_);
   }
+  if (failure_time || (!predecessor_ && shard.record.get_revision() != 0)) {
+    outage_.emplace().set_gateway_id(shard.record.get_record().holder_id());
+    if (failure_time) outage_->set_start_unix_ms(shard.context.options.convert_to_unix_ms(*failure_time));
+  }
+  // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
+  const TimePoint stop_time = failure_time.value_or(predecessor_ ? predecessor_->get_handover_time() : distant_past);
+  shard.core_packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
   shard.start_reading_notices();
   if (!shard.record.is_committing()) propose_tenure();
 }
@@ -33,7 +38,7 @@ void AcquiringRole::propose_tenure() {
   ledger::ShardRecord record;
   record.set_holder_id(to_underlying(options.gateway_id));
   record.set_tenure(to_underlying(tenure_));
-  record.set_trunk_address(options.get_thread_address().to_string());
+  record.set_trunk_address(options.get_own_address().to_string());
   record.set_is_takeover_allowed(true);
   record.set_source(source_);
   *record.mutable_outages() = shard_.record.get_record().outages();

@@ -52,9 +52,7 @@ class Gateway::Impl {
   TimePoint poll(TimePoint now) {
     set_time(now);
     context_.capture.stamp_packets(now);
-    context_.health.update({context_.forwarder.get_last_probe_return_time(),
-                            context_.forwarder.get_last_trunk_message_time(), context_.store.has_quorum(),
-                            context_.directory.has_active_server(), is_any_shard(&Shard::is_serving)});
+    context_.health.update(context_.forwarder.get_last_probe_return_time(), context_.store.has_quorum());
     if (!context_.is_draining) context_.drain_start_time = now;
     context_.is_draining = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
     if (shutdown_deadline_ != no_deadline) poll_shutdown();
@@ -148,7 +146,7 @@ class Gateway::Impl {
       case StreamPurpose::standby:
         return handle_gateway_message(stream_id, stream, message);
       case StreamPurpose::trunk:
-        if (message.empty()) context_.health.record_trunk_heartbeat(stream_id);
+        context_.health.record_trunk_message(stream_id, message.empty());
         return context_.forwarder.handle_trunk_message(stream_id, stream, message, context_.now);
     }
     return false;

@@ -11,19 +11,14 @@
 #include "base/time.h"
 #include "crypto/group_keyring.h"
 #include "gateway/core_port.h"
+#include "ledger/shard_layout.h"
 #include "ledger/store.h"
 #include "wire/management.pb.h"
 
 namespace stackbond {
 
 struct GatewayOptions {
-  static constexpr uint16_t thread_port_offset = 100;
-
-  // Returns where this thread accepts trunks and standbys.
-  [[nodiscard]] SocketAddress get_thread_address() const {
-    const uint32_t offset = thread_index == 0 ? 0 : thread_port_offset + thread_index;
-    return {trunk_address.address, static_cast<uint16_t>(trunk_address.port + offset)};
-  }
+  [[nodiscard]] SocketAddress get_own_address() const { return get_thread_address(trunk_address, thread_index); }
 
   GatewayId gateway_id{};
   std::string name;

@@ -10,7 +10,7 @@ constexpr int max_query_bundle_count = 2000;
 void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& shards,
                    management::GatewayStatus& status) {
   status.set_gateway_id(to_underlying(context.options.gateway_id));
-  (*status.mutable_thread_addresses())[context.options.thread_index] = context.options.get_thread_address().to_string();
+  (*status.mutable_thread_addresses())[context.options.thread_index] = context.options.get_own_address().to_string();
   if (!context.directory.is_loaded()) status.set_is_ready(false);
   if (context.is_draining) status.set_is_draining(true);
   if (!context.is_draining) status.set_is_drained(false);

@@ -25,7 +25,7 @@ bool HolderLink::handle_message(ByteView message) {
 void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   const ShardContext& context = shard_.context;
   shard_.last_grant_time = context.now;
-  shard_.first_packet_time = no_deadline;
+  if (shard_.core_packets.empty()) shard_.first_packet_time = no_deadline;
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;
@@ -37,12 +37,15 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
                      .has_quorum = context.store.has_quorum(),
                      .is_draining = context.is_draining,
                      .has_stable_path = context.health.has_stable_path(),
-                     .may_reach_servers = context.health.may_reach_servers(),
-                     .is_degraded = context.health.is_degraded()}));
+                     .working_trunk_count = context.health.get_working_trunk_count(),
+                     .steady_trunk_count = context.health.get_steady_trunk_count(),
+                     .is_held_down = context.health.is_held_down()}));
 }
 
 void HolderLink::handle_record(const standby::Handover& handover) {
   set_phase(Phase::handed_over);
+  handover_time_ = phase_time_;
+  if (handover.path_outage_duration) path_loss_time_ = phase_time_ - Duration(*handover.path_outage_duration);
   shard_.replicated_tenure = tenure_;
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }
@@ -63,7 +66,10 @@ void HolderLink::set_phase(Phase phase) {
 
 TimePoint HolderLink::poll() {
   if (is_closed()) return no_deadline;
-  if (phase_ == Phase::handed_over && shard_.core_packets.get_last_arrival_time() >= phase_time_) {
+  // Without a core path the route cannot change, and the previous holder is needed as a standby.
+  const bool has_lost_path =
+      shard_.record.get_holder_id() == shard_.get_self_id() && shard_.context.health.is_path_down();
+  if (phase_ == Phase::handed_over && (shard_.core_packets.get_last_arrival_time() >= phase_time_ || has_lost_path)) {
     set_phase(Phase::route_changed);
     stream_.send_message(standby::encode_message<standby::StandbyRecords>(standby::RouteChanged{}));
   }

@@ -17,6 +17,9 @@ class HolderLink {
   [[nodiscard]] bool is_closed() const { return stream_.is_closed(); }
   [[nodiscard]] bool is_standby_required() const { return is_standby_required_; }
   [[nodiscard]] bool is_handed_over() const { return phase_ != Phase::replicating; }
+  [[nodiscard]] TimePoint get_handover_time() const { return handover_time_; }
+  // Returns when the previous holder lost its path to the core, if it handed over for that reason.
+  [[nodiscard]] std::optional<TimePoint> get_path_loss_time() const { return path_loss_time_; }
   // Returns whether the previous holder has said that it forwards nothing more.
   [[nodiscard]] bool is_forwarding_finished() const { return phase_ == Phase::finished; }
 
@@ -38,6 +41,8 @@ class HolderLink {
   OutgoingStream stream_;
   Phase phase_ = Phase::replicating;
   TimePoint phase_time_;
+  TimePoint handover_time_;
+  std::optional<TimePoint> path_loss_time_;
   bool is_refused_ = false;
   bool is_standby_required_ = false;
 };

@@ -10,17 +10,21 @@ constexpr Duration resumption_timeout = standby::lease_duration;
 // A handover stalls the shard until the successor's commit. It therefore starts only this soon after a commit that has
 // applied and that the successor has read.
 constexpr Duration max_test_commit_age = timing::silence_timeout;
-// Gives the servers time to connect before a new holder counts as cut off from them.
-constexpr Duration server_connection_time = timing::resume_limit / 2;
-// A standby that ranks above the holder gets the shard after it has been responsive for this long.
+// A grant that shows the same fault of the trunks at the standby arrives within this time.
+constexpr Duration trunk_comparison_time = 3 * standby::heartbeat_interval;
+// A standby that ranks above the holder gets the shard after it has been responsive and healthy for this long.
 constexpr Duration return_delay = timing::resume_limit;
 // How long a draining holder without a standby waits for an offer.
 constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
 // An outage of a shard without traffic counts as ended this long after the takeover.
 constexpr Duration max_route_delay = timing::stall_timeout;
+// A standby that was removed for its silence ranks last for this long.
+constexpr Duration standby_penalty_duration = 2 * return_delay;
 constexpr int max_outage_count = 8;
 // Lets the trunks drain between two releases.
 constexpr size_t max_release_count = 2048;
+
+constexpr bool has_far_fewer_trunks(uint32_t count, uint32_t other_count) { return 3 * count < 2 * other_count; }
 
 }  // namespace
 
@@ -31,7 +35,8 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<Ho
       tenure_(tenure),
       start_time_(context_.now),
       predecessor_(std::move(predecessor)),
-      outage_(std::move(outage)) {
+      outage_(std::move(outage)),
+      adequate_trunks_time_(context_.now) {
   shard.replicated_tenure = tenure;
   context_.forwarder.open_shard(shard.id, context_.now);
 }
@@ -50,6 +55,7 @@ TimePoint HolderRole::poll() {
   shard_.reporter.apply_dropped_counts();
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
   if (!is_suspending()) {
+    compare_trunks();
     update_standby();
     record_outage();
     deadline =
@@ -66,6 +72,8 @@ TimePoint HolderRole::poll() {
 
 TimePoint HolderRole::release_queued_packets() {
   const TimePoint deadline = predecessor_ ? predecessor_->poll() : no_deadline;
+  // The core may have returned to the previous holder during a stall of this thread.
+  if (predecessor_) shard_.core_packets.drop_packets_before(context_.health.get_stale_packet_time());
   if (context_.forwarder.has_unresumed_trunk(shard_.id) && context_.now < start_time_ + resumption_timeout) {
     return std::min(deadline, start_time_ + resumption_timeout);
   }
@@ -92,7 +100,7 @@ void HolderRole::record_outage() {
   if (outage_->end_unix_ms() == 0) {
     const TimePoint end_time = std::min(shard_.first_packet_time, start_time_ + max_route_delay);
     if (context_.now < end_time) return;
-    outage_->set_end_unix_ms(context_.options.convert_to_unix_ms(end_time));
+    outage_->set_end_unix_ms(std::max(outage_->start_unix_ms(), context_.options.convert_to_unix_ms(end_time)));
   }
   // The commit of the standby goes first.
   if (shard_.record.is_committing() || (link_ && !shard_.record.may_have_standby())) return;
@@ -107,22 +115,28 @@ void HolderRole::record_outage() {
 
 void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
   const GatewayId standby_id = shard_.record.get_standby_id();
-  const size_t rank = shard_.get_standby_rank(offer.gateway_id);
+  const size_t rank = get_standby_rank(offer.gateway_id);
   const bool is_current = offer.tenure == tenure_ && !is_suspending();
   const bool is_vacant = !shard_.record.may_have_standby();
-  const bool is_best = !link_ || link_->is_closed() || rank <= shard_.get_standby_rank(link_->get_standby_id());
+  const bool is_best = !link_ || link_->is_closed() || rank <= get_standby_rank(link_->get_standby_id());
   if (is_current && (offer.gateway_id == standby_id || (is_vacant && is_best))) {
     close_link();
     if (is_vacant) lease_start_ = distant_past;
     link_ = std::make_unique<StandbyLink>(shard_, stream_id, stream, offer.gateway_id);
     return;
   }
-  if (is_current && !is_vacant && !shard_.record.is_committing() && rank < shard_.get_standby_rank(standby_id)) {
+  if (is_current && !is_vacant && !shard_.record.is_committing() && rank < get_standby_rank(standby_id)) {
     ledger::ShardRecord record = shard_.record.get_record();
     record.clear_standby_id();
     shard_.record.commit_record(record);
   }
   stream.send_message(standby::encode_message<standby::HolderRecords>(standby::Refusal{}));
+}
+
+size_t HolderRole::get_standby_rank(GatewayId gateway_id) const {
+  const bool is_suspected =
+      gateway_id == removed_standby_id_ && context_.now < removal_time_ + standby_penalty_duration;
+  return is_suspected ? context_.directory.get_gateway_count() : shard_.get_standby_rank(gateway_id);
 }
 
 void HolderRole::close_link() {
@@ -144,6 +158,10 @@ void HolderRole::update_standby() {
   const bool has_standby = shard_.record.may_have_standby();
   if (!has_standby && link_ && link_->get_grant().is_draining) return close_link();
   if (!(has_standby ? should_remove_standby() : should_add_standby())) return;
+  if (has_standby && !has_responsive_standby() && context_.directory.get_gateway_count() > 2) {
+    removed_standby_id_ = shard_.record.get_standby_id();
+    removal_time_ = context_.now;
+  }
   ledger::ShardRecord record = shard_.record.get_record();
   record.set_standby_id(has_standby ? 0 : to_underlying(link_->get_standby_id()));
   spdlog::info("changing the standby: shard_id={} standby_id={}", to_underlying(shard_.id), record.standby_id());
@@ -159,8 +177,12 @@ bool HolderRole::should_remove_standby() const {
   if (silence < standby::response_timeout) return false;
   // A holder whose trunks are silent or late too may be the one with the fault. Its commit could still apply, and
   // would leave the shard without a standby to take it.
-  if (context_.health.has_late_trunks() && silence < standby_link_timeout) return false;
-  return context_.forwarder.get_last_trunk_message_time() >= lease_start_ + standby::response_timeout / 2;
+  const Forwarder& forwarder = context_.forwarder;
+  if (forwarder.get_last_trunk_message_time() < lease_start_ + standby::response_timeout / 2) return false;
+  const size_t silent_count = forwarder.count_trunks_silent_since(context_.now - standby::response_timeout / 2);
+  return silence >= standby_link_timeout ||
+         (2 * silent_count <= forwarder.get_trunk_count() &&
+          2 * size_t{context_.health.get_working_trunk_count()} >= forwarder.get_trunk_count());
 }
 
 bool HolderRole::should_add_standby() const {
@@ -169,42 +191,51 @@ bool HolderRole::should_add_standby() const {
   // A standby that has just been removed leaves a better one time for its offer.
   return link_->get_start_time() >= shard_.change_time ||
          context_.now - shard_.change_time >= standby::response_timeout ||
-         shard_.get_standby_rank(link_->get_standby_id()) == 0;
+         get_standby_rank(link_->get_standby_id()) == 0;
 }
 
 bool HolderRole::has_ready_successor() const {
-  return !predecessor_ && has_responsive_standby() && link_->get_standby_id() == shard_.record.get_standby_id() &&
-         link_->get_grant().has_quorum && link_->get_grant().has_complete_replica;
+  return link_ && !link_->is_closed() && !predecessor_ && !context_.is_stopping && link_->get_grant().has_quorum &&
+         link_->get_grant().has_complete_replica;
 }
 
-// The holder's own commit may never finish. If it applies, the successor repeats its own. Even a draining standby
-// serves the shard better than a holder that has failed.
+void HolderRole::compare_trunks() {
+  const uint32_t own_count = context_.health.get_working_trunk_count();
+  const standby::Grant standby = link_ ? link_->get_grant() : standby::Grant();
+  if (!has_far_fewer_trunks(own_count, standby.steady_trunk_count)) adequate_trunks_time_ = context_.now;
+  if (has_far_fewer_trunks(standby.working_trunk_count, own_count)) poor_standby_trunks_time_ = context_.now;
+}
+
+// The holder's own commit may never finish. If it applies, the successor repeats its own. If the handover does not
+// arrive, the lease ends. Even a draining standby serves the shard better than a holder that has failed.
 const char* HolderRole::detect_failure() {
-  if (!has_ready_successor()) return nullptr;
   ServiceHealth& health = context_.health;
+  // A lossy link delays the grants too, and any other fault needs a current one to exclude a common cause.
+  if (!has_ready_successor() || !(has_responsive_standby() || health.has_late_trunk())) return nullptr;
   const standby::Grant& standby = link_->get_grant();
-  if (health.is_path_down()) return standby.has_stable_path && standby.may_reach_servers ? "core path down" : nullptr;
-  const char* reason = nullptr;
-  if (health.has_lost_servers() && context_.now - start_time_ > server_connection_time) {
-    // The standby's report of a quorum may be as old as the holder's loss of it.
-    if (standby.may_reach_servers || health.has_lost_ledger()) reason = "trunks silent";
-  } else if (health.has_late_trunks() && standby.may_reach_servers && standby.has_stable_path && !standby.is_degraded) {
-    reason = "trunks late";
+  const bool has_trunks = standby.working_trunk_count > 0 || health.get_working_trunk_count() == 0;
+  if (health.is_path_down() && standby.has_stable_path && has_trunks) return "core path down";
+  const bool has_path = standby.has_stable_path || health.is_path_down();
+  const Duration duration = context_.now - std::max(adequate_trunks_time_, health.get_stall_end_time());
+  if (!has_path || duration < trunk_comparison_time || (standby.is_held_down && health.get_working_trunk_count() > 0)) {
+    return nullptr;
   }
-  if (reason != nullptr) health.start_hold_down();
-  return reason;
+  health.start_hold_down();
+  return "trunks silent or late";
 }
 
 bool HolderRole::prepare_planned_handover() {
-  if (!has_ready_successor() || !has_working_standby() || has_queued_packets() || shard_.record.is_committing() ||
-      !context_.store.has_quorum()) {
+  if (!has_ready_successor() || !has_working_standby() || link_->get_standby_id() != shard_.record.get_standby_id() ||
+      has_queued_packets() || shard_.record.is_committing() || !context_.store.has_quorum()) {
     return false;
   }
   const standby::Grant& standby = link_->get_grant();
   if (!standby.has_stable_path && !context_.health.is_path_down()) return false;
+  if (poor_standby_trunks_time_ == context_.now) return false;
   const ShardDirectory& directory = context_.directory;
   const bool is_return_due =
-      context_.now - link_->get_responsive_time() >= return_delay && !standby.is_degraded &&
+      !standby.is_held_down &&
+      context_.now - std::max(link_->get_responsive_time(), poor_standby_trunks_time_) >= return_delay &&
       directory.get_rank(shard_.id, link_->get_standby_id()) < directory.get_rank(shard_.id, shard_.get_self_id());
   if (!context_.is_draining && !is_return_due) return false;
   if (context_.now - test_commit_time_ < max_test_commit_age) {

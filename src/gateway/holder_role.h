@@ -35,9 +35,11 @@ class HolderRole {
  private:
   TimePoint release_queued_packets();
   void record_outage();
+  void compare_trunks();
   void update_standby();
   [[nodiscard]] bool should_remove_standby() const;
   [[nodiscard]] bool should_add_standby() const;
+  [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const;
   void close_link();
   [[nodiscard]] bool has_responsive_standby() const;
   [[nodiscard]] bool has_working_standby() const;
@@ -57,6 +59,11 @@ class HolderRole {
   std::optional<ledger::ShardOutage> outage_;
   std::unique_ptr<StandbyLink> link_;
   TimePoint lease_start_ = distant_past;
+  // When this thread last did not have far fewer working trunks than the standby, and when the standby last did.
+  TimePoint adequate_trunks_time_;
+  TimePoint poor_standby_trunks_time_ = distant_past;
+  GatewayId removed_standby_id_{};
+  TimePoint removal_time_ = distant_past;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
   TimePoint suspension_deadline_ = no_deadline;

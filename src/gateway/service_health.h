@@ -1,72 +1,72 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "base/io.h"
-#include "base/time.h"
+#include "base/timing.h"
 
 namespace stackbond {
 
-// Whether one gateway thread makes progress towards the core, the servers and the ledger. A holder compares its own
-// health with its standby's, so a fault that affects both moves no shard.
+// Whether one gateway thread makes progress towards the core and the servers. A holder compares its own health with its
+// standby's, so a fault that affects both moves no shard.
 class ServiceHealth {
  public:
-  struct Sample {
-    TimePoint last_probe_return_time;
-    TimePoint last_trunk_message_time;
-    bool has_quorum = false;
-    bool has_active_server = false;
-    bool serves_shard = false;
-  };
+  explicit ServiceHealth(const StreamTransport& streams) : streams_(streams) {}
 
   // Call it with the time of every input and poll.
   void set_time(TimePoint now);
-  void update(const Sample& sample);
-  // An owner sends a heartbeat only after the previous one was answered, so a trunk that is slow in either direction
-  // has long gaps between them.
-  void record_trunk_heartbeat(StreamId stream_id);
+  void update(TimePoint last_probe_return_time, bool has_quorum);
+  // Every worker has a trunk to every thread. It sends a heartbeat only after the previous one was answered, so a trunk
+  // that is slow in either direction has long gaps between them.
+  void record_trunk_message(StreamId stream_id, bool is_heartbeat);
   void remove_trunk(StreamId stream_id) { trunks_.erase(stream_id); }
-  // The thread has given a shard away because of its trunks. Without trunks it cannot see whether the cause persists.
+  // The thread has given a shard away because of its trunks. They may look better only because they are idle now.
   void start_hold_down();
 
   // Returns when the thread last resumed from a stall. Silence before that proves nothing about other processes.
   [[nodiscard]] TimePoint get_stall_end_time() const { return stall_end_time_; }
+  // A packet that the thread has read before this time may have waited during that stall.
+  [[nodiscard]] TimePoint get_stale_packet_time() const { return stall_end_time_ + timing::heartbeat_interval; }
   [[nodiscard]] TimePoint get_last_no_quorum_time() const { return last_no_quorum_time_; }
-  [[nodiscard]] bool has_lost_ledger() const;
 
   [[nodiscard]] bool is_path_down() const;
   // Returns whether the probes have returned for as long as is_path_down() needs.
   [[nodiscard]] bool has_stable_path() const;
-
-  [[nodiscard]] bool has_lost_servers() const;
-  // Returns whether most trunks have been late recently.
-  [[nodiscard]] bool has_late_trunks() const;
-  // Returns whether servers send messages, or have no reason to.
-  [[nodiscard]] bool may_reach_servers() const;
-  [[nodiscard]] bool is_degraded() const { return late_start_time_ != no_deadline || now_ < hold_down_end_time_; }
+  // Returns the number of trunks that are not silent, and that loss has not delayed recently.
+  [[nodiscard]] uint32_t get_working_trunk_count() const { return working_trunk_count_; }
+  // Returns its minimum over the last seconds. After a fault of the servers, trunks recover at different times.
+  [[nodiscard]] uint32_t get_steady_trunk_count() const { return std::min(minimum_counts_[0], minimum_counts_[1]); }
+  [[nodiscard]] bool has_late_trunk() const;
+  [[nodiscard]] bool is_held_down() const { return now_ < hold_down_end_time_; }
 
  private:
   struct Trunk {
+    TimePoint message_time;
     TimePoint heartbeat_time;
-    // The latest heartbeat that ended a long gap.
-    TimePoint late_heartbeat_time = distant_past;
+    // At that heartbeat.
+    uint64_t retransmission_count = 0;
+    TimePoint late_time = distant_past;
   };
 
   [[nodiscard]] Duration measure_silence(TimePoint last_time) const;
-  [[nodiscard]] bool are_most_trunks_late() const;
+  void detect_lateness(StreamId stream_id, Trunk& trunk);
 
+  const StreamTransport& streams_;
   TimePoint now_ = distant_past;
-  Sample sample_{distant_past, distant_past};
   TimePoint stall_end_time_ = distant_past;
-  TimePoint last_quorum_time_ = distant_past;
   TimePoint last_no_quorum_time_ = distant_past;
+  TimePoint last_probe_return_time_ = distant_past;
   // Since when probes have returned without a gap, or no_deadline.
   TimePoint path_start_time_ = no_deadline;
   std::map<StreamId, Trunk> trunks_;
-  // The latest late_heartbeat_time.
-  TimePoint late_heartbeat_time_ = distant_past;
-  // Since when most trunks have been late, or no_deadline.
-  TimePoint late_start_time_ = no_deadline;
+  // The latest late_time.
+  TimePoint late_time_ = distant_past;
+  uint32_t working_trunk_count_ = 0;
+  TimePoint next_count_time_ = distant_past;
+  // Of the current period and of the previous one.
+  std::array<uint32_t, 2> minimum_counts_{};
+  TimePoint period_end_time_ = distant_past;
   Duration hold_down_duration_{};
   TimePoint hold_down_end_time_ = distant_past;
 };

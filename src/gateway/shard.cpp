@@ -45,9 +45,18 @@ void Shard::follow_ledger() {
   state_.record.apply_entry(state_.placement.record);
   const std::pair version(state_.record.get_revision(), context_.directory.get_version());
   if (std::exchange(followed_version_, version) == version) return;
+  if (served_tenure_ != Incarnation{} && served_tenure_ != state_.record.get_tenure()) end_served_tenure();
   state_.change_time = context_.now;
   state_.offer_time = plan_offer();
   state_.acquisition_time = plan_acquisition();
+}
+
+// A takeover can also replace a holder whose handover has not arrived.
+void Shard::end_served_tenure() {
+  const Incarnation tenure = std::exchange(served_tenure_, {});
+  if (is_named_holder() || state_.record.get_record().source() == ledger::ShardRecord::HANDOVER) return;
+  context_.forwarder.close_shard(state_.id);
+  state_.reporter.record_replaced_tenure(tenure, state_.record.get_tenure());
 }
 
 TimePoint Shard::plan_offer() const {
@@ -95,7 +104,10 @@ std::nullopt_t Shard::set_role(Arguments... arguments) {
 std::nullopt_t Shard::become_idle() {
   context_.forwarder.close_shard(state_.id);
   state_.forwarded_packets.drop_packets_before(no_deadline);
+  state_.core_packets.drop_packets_before(no_deadline);
   state_.notices.reset();
+  // A standby's takeover goes before this gateway acquires its own shard again.
+  state_.acquisition_time = plan_acquisition();
   // Another shard may get an overlapping prefix.
   EpochFence& fence = state_.replicator.get_fence();
   for (FencedBundle& bundle : fence.get_bundles()) fence.set_routed_prefixes(bundle, {});
@@ -122,6 +134,7 @@ std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
   const TimePoint deadline = role.poll();
   if (!role.is_ready()) return deadline;
   spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
+  served_tenure_ = role.get_tenure();
   return set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_outage());
 }
 
@@ -131,8 +144,6 @@ std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
                  to_underlying(state_.record.get_holder_id()));
     ++context_.counters[GatewayCounter::shards_lost];
     if (const auto link = role.take_link()) link->close();
-    context_.forwarder.close_shard(state_.id);
-    state_.reporter.record_replaced_tenure(role.get_tenure(), state_.record.get_tenure());
     return become_idle();
   }
   const TimePoint deadline = role.poll();

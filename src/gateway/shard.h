@@ -89,6 +89,7 @@ class Shard {
   }
 
   void follow_ledger();
+  void end_served_tenure();
   [[nodiscard]] TimePoint plan_offer() const;
   [[nodiscard]] TimePoint plan_acquisition() const;
   [[nodiscard]] bool is_acquisition_due() const;
@@ -114,6 +115,8 @@ class Shard {
   ShardRole role_;
   // The record's revision and the directory's version at which follow_ledger() last ran.
   std::pair<Revision, uint64_t> followed_version_{-1, 0};
+  // This gateway's latest tenure, until the record names another.
+  Incarnation served_tenure_{};
   bool is_diverting_ = false;
 };
 

@@ -24,7 +24,7 @@ struct ShardContext {
   PacketCapture capture;
   Forwarder forwarder{core_port, counters, capture, random};
   ShardDirectory directory{store, options.gateway_id};
-  ServiceHealth health;
+  ServiceHealth health{streams};
   absl::flat_hash_map<StreamId, OutgoingStream*> outgoing_streams;
   // In all PacketQueue objects.
   size_t queued_bytes = 0;

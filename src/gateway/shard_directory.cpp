@@ -15,11 +15,6 @@ GatewayDescription parse_gateway_description(const std::string& value) {
           std::max(record.thread_count(), 1U)};
 }
 
-bool is_active_member(const KeyValue& entry) {
-  ledger::MemberRecord record;
-  return entry.revision != 0 && record.ParseFromString(entry.value) && !record.is_evicted();
-}
-
 }  // namespace
 
 ShardDirectory::ShardDirectory(Store& store, GatewayId self_id) : self_id_(self_id) {
@@ -32,7 +27,6 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
   const size_t previous_shard_count = shards_.size();
   if (update.is_snapshot) {
     gateways_.clear();
-    active_server_ids_.clear();
     is_drained_ = false;
   }
   for (const KeyValue& entry : update.entries) {
@@ -40,10 +34,6 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
     const auto id = static_cast<uint16_t>(parse_key_id(entry.key).value_or(0));
     if (id == 0) continue;
     if (entry.key.starts_with(shard_prefix) && entry.revision != 0) shards_[ShardId{id}].record = entry;
-    if (entry.key.starts_with(member_prefix)) {
-      active_server_ids_.erase(id);
-      if (is_active_member(entry)) active_server_ids_.insert(id);
-    }
     if (!entry.key.starts_with(gateway_prefix)) continue;
     gateways_.erase(GatewayId{id});
     if (entry.revision != 0) gateways_[GatewayId{id}] = parse_gateway_description(entry.value);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "gateway/shard_placement.h"
@@ -32,7 +31,6 @@ class ShardDirectory {
   // Rises with each change of the gateways, of the set of shards, or of their blocks.
   [[nodiscard]] uint64_t get_version() const { return version_; }
   [[nodiscard]] bool is_drained() const { return is_drained_; }
-  [[nodiscard]] bool has_active_server() const { return !active_server_ids_.empty(); }
   [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
   [[nodiscard]] bool is_registered(GatewayId gateway_id) const { return gateways_.contains(gateway_id); }
   [[nodiscard]] bool share_host(GatewayId first_id, GatewayId second_id) const;
@@ -49,7 +47,6 @@ class ShardDirectory {
 
   GatewayId self_id_;
   std::map<GatewayId, GatewayDescription> gateways_;
-  std::set<uint16_t> active_server_ids_;
   // By the index in the key. A pool is never removed or changed.
   std::map<uint32_t, ledger::PoolRecord> pools_;
   std::map<ShardId, Entry> shards_;

@@ -92,7 +92,11 @@ void StandbyLink::send_bundles(size_t max_count) {
 }
 
 void StandbyLink::hand_over() {
-  const standby::Handover handover = context_.forwarder.finish_suspension(shard_.id);
+  standby::Handover handover = context_.forwarder.finish_suspension(shard_.id);
+  const TimePoint probe_time = context_.forwarder.get_last_probe_return_time();
+  if (context_.health.is_path_down() && probe_time != distant_past) {
+    handover.path_outage_duration = (context_.now - probe_time).count();
+  }
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   phase_ = Phase::forwarding;

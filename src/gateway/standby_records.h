@@ -32,7 +32,7 @@ struct Offer {
   STACKBOND_FIELDS(shard_id, gateway_id, tenure);
 };
 
-// The standby promises not to take the shard for lease_duration. The flags describe it; see ServiceHealth.
+// The standby promises not to take the shard for lease_duration. The last four fields are its ServiceHealth.
 struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
@@ -42,10 +42,11 @@ struct Grant {
   bool has_quorum = false;
   bool is_draining = false;
   bool has_stable_path = false;
-  bool may_reach_servers = false;
-  bool is_degraded = false;
+  uint32_t working_trunk_count = 0;
+  uint32_t steady_trunk_count = 0;
+  bool is_held_down = false;
   STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_draining, has_stable_path,
-                   may_reach_servers, is_degraded);
+                   working_trunk_count, steady_trunk_count, is_held_down);
 };
 
 // After a Handover: the core has started to send the shard's packets to the standby.
@@ -110,7 +111,9 @@ struct Handover {
   // The bundles whose downstream packets stay held until their next claim.
   std::vector<BundleId> held_bundle_ids;
   uint64_t unattributed_count = 0;
-  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count);
+  // For how many microseconds the holder's probes have not returned, if that is the reason.
+  std::optional<uint64_t> path_outage_duration;
+  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, path_outage_duration);
 };
 
 // After a Handover: a downstream packet that reached the previous holder.

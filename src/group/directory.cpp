@@ -4,6 +4,7 @@
 
 #include "group/seed_bid.h"
 #include "ledger/keys.h"
+#include "ledger/shard_layout.h"
 
 namespace stackbond {
 
@@ -41,12 +42,17 @@ void Directory::handle_update(const WatchUpdate& update) {
     drained_ids_.clear();
     rebalance_ = {};
     gateways_.clear();
+    gateway_records_.clear();
   }
   for (const KeyValue& entry : update.entries) {
     apply_maintenance(entry);
     const auto id = parse_key_id(entry.key);
     if (id && entry.key.starts_with(member_prefix)) apply_member(ServerId(*id), entry);
     if (id && entry.key.starts_with(shard_prefix)) apply_gateway(GatewayId(*id), entry);
+    if (entry.key.starts_with(gateway_prefix) &&
+        (entry.revision == 0 || !gateway_records_[entry.key].ParseFromString(entry.value))) {
+      gateway_records_.erase(entry.key);
+    }
   }
   active_ids_.clear();
   bidder_count_ = 0;
@@ -56,6 +62,16 @@ void Directory::handle_update(const WatchUpdate& update) {
   }
   is_loaded_ = true;
   has_changed_ = true;
+}
+
+std::set<SocketAddress> Directory::list_gateway_threads() const {
+  std::set<SocketAddress> addresses;
+  for (const auto& [key, record] : gateway_records_) {
+    const std::optional<SocketAddress> address = SocketAddress::parse(record.trunk_address());
+    const uint32_t thread_count = address ? std::clamp(record.thread_count(), 1U, max_gateway_thread_count) : 0;
+    for (uint32_t index = 0; index < thread_count; ++index) addresses.insert(get_thread_address(*address, index));
+  }
+  return addresses;
 }
 
 void Directory::apply_maintenance(const KeyValue& entry) {

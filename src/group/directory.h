@@ -43,6 +43,8 @@ class Directory {
   [[nodiscard]] const std::vector<ServerId>& get_active_ids() const { return active_ids_; }
   // Returns the trunk address of each shard's holder.
   [[nodiscard]] const std::map<GatewayId, SocketAddress>& get_gateways() const { return gateways_; }
+  // Returns the address of each thread of each registered gateway.
+  [[nodiscard]] std::set<SocketAddress> list_gateway_threads() const;
   // Returns the number of members, evicted or not, that are not forward-only.
   [[nodiscard]] size_t get_bidder_count() const { return bidder_count_; }
 
@@ -66,6 +68,8 @@ class Directory {
   std::map<ServerId, Member> members_;
   std::vector<ServerId> active_ids_;
   std::map<GatewayId, SocketAddress> gateways_;
+  // By ledger key.
+  std::map<std::string, ledger::GatewayRecord> gateway_records_;
   std::set<ServerId> drained_ids_;
   Rebalance rebalance_;
   size_t bidder_count_ = 0;

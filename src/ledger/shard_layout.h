@@ -1,6 +1,6 @@
 #pragma once
 
-// How the pools are divided among the shards.
+// How the pools are divided among the shards, and where a gateway's threads listen.
 
 #include <optional>
 #include <vector>
@@ -12,6 +12,14 @@
 namespace stackbond {
 
 inline constexpr uint32_t max_shard_count = 256;
+inline constexpr uint32_t max_gateway_thread_count = 64;
+inline constexpr uint16_t thread_port_offset = 100;
+
+// Returns where a gateway's thread accepts trunks and standbys.
+inline SocketAddress get_thread_address(const SocketAddress& trunk_address, uint32_t thread_index) {
+  const uint32_t offset = thread_index == 0 ? 0 : thread_port_offset + thread_index;
+  return {trunk_address.address, static_cast<uint16_t>(trunk_address.port + offset)};
+}
 
 // The part of one pool that belongs to one shard. The subscriber with the IPv4 address at offset N gets the /64 at
 // offset N. No subscriber gets the first or the last IPv4 address.

@@ -97,6 +97,14 @@ MutableByteView TcpTransport::append_stream_data(StreamId stream_id, size_t size
   return {output.data() + offset, size};
 }
 
+uint64_t TcpTransport::get_retransmission_count(StreamId stream_id) const {
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  const Stream* stream = find_stream(stream_id);
+  if (stream != nullptr) getsockopt(stream->descriptor.get(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  return information.tcpi_total_retrans;
+}
+
 size_t TcpTransport::get_backlog_size(StreamId stream_id) const {
   const Stream* stream = find_stream(stream_id);
   if (stream == nullptr) return 0;

@@ -20,7 +20,9 @@ constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPac
 
 }  // namespace
 
-void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint /*now*/) {
+void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateways,
+                               const std::set<SocketAddress>& thread_addresses) {
+  trunks_.set_thread_addresses(thread_addresses);
   for (const auto& [shard_id, address] : gateways) trunks_.set_address(shard_id, address);
 }
 

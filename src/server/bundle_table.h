@@ -19,7 +19,8 @@ class BundleTable {
         counters_(counters),
         trunks_(environment_.options.group_key, streams, environment_.random, make_trunk_callbacks()) {}
 
-  void set_gateways(const std::map<GatewayId, SocketAddress>& gateways, TimePoint now);
+  void set_gateways(const std::map<GatewayId, SocketAddress>& gateways,
+                    const std::set<SocketAddress>& thread_addresses);
   // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
   void schedule_ingress_check(TimePoint now);
   void install_bundle(const InstallBundle& installation);

@@ -133,6 +133,7 @@ class ControlPlane::Impl {
   void handle_directory_change() {
     auto table = std::make_shared<RoutingTable>();
     table->gateways = directory_.get_gateways();
+    table->gateway_threads = directory_.list_gateway_threads();
     for (const auto& [server_id, member] : directory_.get_members()) {
       table->peers[server_id] = {member.tunnel_address, static_cast<uint16_t>(member.record.worker_count()),
                                  member.is_active()};

@@ -126,8 +126,12 @@ void TrunkSet::handle_tick(TimePoint now) {
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     TrunkConnection& connection = (entry++)->second;
     const bool is_used =
+        thread_addresses_.contains(connection.get_address()) ||
         std::ranges::any_of(clients_, [&](const auto& client) { return client.second.connection_ == &connection; });
     if (!is_used || !connection.handle_tick(now)) close_connection(connection);
+  }
+  for (const SocketAddress& address : thread_addresses_) {
+    connections_.try_emplace(address, address, group_key_, transport_, random_, now);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/write_coalescer.h"
 #include "server/trunk_connection.h"
@@ -59,7 +60,7 @@ class TrunkClient {
   HeldMessages held_messages_;
 };
 
-// The trunks of one worker: one connection to each gateway thread that holds a shard. It reconnects by itself.
+// The trunks of one worker: one connection to each gateway thread. It reconnects by itself.
 class TrunkSet {
  public:
   struct Callbacks {
@@ -74,6 +75,8 @@ class TrunkSet {
   TrunkSet(const GroupKeyring& group_key, StreamTransport& transport, RandomSource& random, Callbacks callbacks)
       : group_key_(group_key), transport_(transport), random_(random), callbacks_(std::move(callbacks)) {}
 
+  // A thread without a shard needs its trunks too, to tell whether it could serve one.
+  void set_thread_addresses(const std::set<SocketAddress>& addresses) { thread_addresses_ = addresses; }
   void set_address(ShardId shard_id, const SocketAddress& address);
   // Requires an earlier set_address(). A client is never removed.
   TrunkClient& get_client(ShardId shard_id) { return clients_.at(shard_id); }
@@ -101,6 +104,7 @@ class TrunkSet {
   RandomSource& random_;
   Callbacks callbacks_;
   std::map<ShardId, TrunkClient> clients_;
+  std::set<SocketAddress> thread_addresses_;
   std::map<SocketAddress, TrunkConnection> connections_;
   // A write costs system calls at both ends.
   WriteCoalescer<StreamId> pending_connections_{{.write_interval = 1ms, .max_delay = 3500us}};

@@ -73,7 +73,7 @@ class Worker::Impl {
 
   void handle_command(const UpdateRoutes& command, TimePoint now) {
     transport_.set_routes(*command.table);
-    bundles_.set_gateways(command.table->gateways, now);
+    bundles_.set_gateways(command.table->gateways, command.table->gateway_threads);
     bundles_.schedule_ingress_check(now);
   }
 

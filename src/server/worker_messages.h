@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -30,6 +31,7 @@ struct RoutingTable {
 
   std::map<ServerId, Peer> peers;
   std::map<GatewayId, SocketAddress> gateways;
+  std::set<SocketAddress> gateway_threads;
 };
 
 struct UpdateRoutes {

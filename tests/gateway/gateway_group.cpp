@@ -13,7 +13,7 @@ GatewayGroup::Node::Node(GatewayGroup& group, GatewayOptions node_options)
   gateway.emplace(options, *this, *this, core_port, group.random_, [this](const GatewayQuery& query) {
     GatewayOptions next_options = options;
     next_options.thread_index = (options.thread_index + 1) % options.thread_count;
-    Node* const next = group_.find_node(next_options.get_thread_address());
+    Node* const next = group_.find_node(next_options.get_own_address());
     next->inbox_.emplace_back([next, query] { next->gateway->handle_query(query); });
   });
 }
@@ -115,7 +115,7 @@ GatewayGroup::Node& GatewayGroup::start_gateway(uint16_t gateway_id, const std::
 
 GatewayGroup::Node* GatewayGroup::find_node(const SocketAddress& address) const {
   for (size_t index = nodes_.size(); index-- > 0;) {
-    if (nodes_[index]->options.get_thread_address() == address) return nodes_[index].get();
+    if (nodes_[index]->options.get_own_address() == address) return nodes_[index].get();
   }
   throw std::runtime_error("no gateway has the address " + address.to_string());
 }

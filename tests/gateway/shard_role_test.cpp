@@ -167,6 +167,13 @@ TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
   EXPECT_EQ(count_lost_packets(first), 5);
 }
 
+TEST_F(ShardRoleTest, SuccessorDropsPacketsThatTheHolderMayHaveOvertaken) {
+  send_core_packets(second, 5);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  EXPECT_LT(measure_until_serving(second), 1s);
+  EXPECT_EQ(group.query_gateway(second, {}).gateway().counters().at("misrouted_packets"), 5);
+}
+
 TEST_F(ShardRoleTest, TakeoverTimeIsIndependentOfTheSubscriberCount) {
   for (uint32_t id = 2; id < 20'000; ++id) {
     group.write_subscriber(BundleId{id}, make_subscriber(first_pool_address + id));

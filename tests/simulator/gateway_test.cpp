@@ -125,7 +125,7 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedSuccessor) {
 // Gateway 0 has handed over its shard, and the ledger delays the successor's commit.
 TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGatewayThatForwards) {
   add_fault(plan, FaultKind::gateway_partition, 2s, 600ms).peers = PartitionPeers::servers;
-  add_fault(plan, FaultKind::ledger_stop, 2300ms, 4s);
+  add_fault(plan, FaultKind::ledger_stop, 2200ms, 4s);
   add_fault(plan, FaultKind::gateway_pause, 3s, 2s);
   plan.scenario.duration = 15s;
   Simulation simulation(plan);
@@ -221,7 +221,7 @@ TEST_F(ShardTest, StoppingGatewayDoesNotHandOverIncompleteCounters) {
 // successor's commit applies only when the ledger returns.
 TEST_F(ShardTest, CrashOfASuccessorBeforeItsCommitIsDeclaredAsAFailover) {
   add_fault(plan, FaultKind::gateway_partition, 2s, 500ms).peers = PartitionPeers::servers;
-  add_fault(plan, FaultKind::ledger_stop, 2300ms, 5s);
+  add_fault(plan, FaultKind::ledger_stop, 2200ms, 5s);
   add_fault(plan, FaultKind::gateway_crash, 3500ms, 2s).gateway_index = 1;
   plan.scenario.duration = 16s;
   Simulation simulation(plan);
@@ -238,7 +238,7 @@ TEST_P(DelayedHandoverTest, ForwardingLastsUntilTheSuccessorHasCommitted) {
   plan.scenario.groups[0].count = 1;
   plan.scenario.duration = 30s;
   add_fault(plan, FaultKind::gateway_partition, 2s, 600ms).peers = PartitionPeers::servers;
-  add_fault(plan, FaultKind::ledger_stop, 2300ms, 20s);
+  add_fault(plan, FaultKind::ledger_stop, 2200ms, 20s);
   Simulation simulation(plan);
   simulation.run_until(24s);
   ASSERT_EQ(read_first_shard(simulation).source(), ledger::ShardRecord::HANDOVER);

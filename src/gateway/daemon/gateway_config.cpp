@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "gateway/daemon/core_port_set.h"
 #include "net/config_values.h"
 
 namespace stackbond {
@@ -61,8 +60,8 @@ CorePortConfig read_core_port(const ConfigValue& root, const GatewayConfig& gate
 }
 
 uint32_t read_thread_count(const ConfigValue& value, const GatewayOptions& options) {
-  const auto count = value.to_integer<uint32_t>(1, CorePortSet::max_thread_count);
-  const uint32_t last_port = options.trunk_address.port + GatewayOptions::thread_port_offset + count - 1;
+  const auto count = value.to_integer<uint32_t>(1, max_gateway_thread_count);
+  const uint32_t last_port = options.trunk_address.port + thread_port_offset + count - 1;
   if (count > 1 && last_port > UINT16_MAX) {
     value.throw_error(fmt::format("the last thread needs the port {}: lower the port of trunk_address", last_port));
   }

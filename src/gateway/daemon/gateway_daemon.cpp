@@ -22,6 +22,8 @@ constexpr Duration progress_check_interval = 2 * timing::heartbeat_interval;
 constexpr int64_t withdrawal_check_count = RouteAnnouncer::watchdog_timeout / progress_check_interval;
 constexpr int64_t termination_check_count = Gateway::shutdown_timeout / progress_check_interval;
 
+static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
+
 // The main thread. It announces the routes of the threads that carry the packets.
 class GatewayDaemon {
  public:
