@@ -19,7 +19,14 @@ std::vector<Pool> list_lab_pools(const ServerSettings& settings, size_t gateway_
 }
 
 void add_lab_pools(LedgerClient& client, const DeploymentOptions& options) {
-  for (const Pool& pool : list_lab_pools(options.servers, options.get_gateway_count())) add_pool(client, pool);
+  ServerSettings settings = options.servers;
+  const size_t gateway_count = options.get_gateway_count();
+  const size_t thread_count = settings.gateway_thread_count;
+  // One shard each is enough for two gateways of one thread, and listed hosts may have one core for each gateway.
+  if (!settings.shard_count && !options.listed_hosts && (gateway_count > 2 || thread_count > 1)) {
+    settings.shard_count = choose_shard_count({get_ipv4_pool(0, 1)});
+  }
+  for (const Pool& pool : list_lab_pools(settings, gateway_count)) add_pool(client, pool);
 }
 
 std::vector<Subscriber> add_lab_sites(LedgerClient& client, std::span<const Key> public_keys) {

@@ -27,7 +27,7 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
     if (failure_time) outage_->set_start_unix_ms(shard.context.options.convert_to_unix_ms(*failure_time));
   }
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
-  const TimePoint stop_time = failure_time.value_or(predecessor_ ? predecessor_->get_handover_time() : distant_past);
+  const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
   shard.core_packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
   shard.start_reading_notices();
   if (!shard.record.is_committing()) propose_tenure();

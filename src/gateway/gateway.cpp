@@ -24,7 +24,10 @@ class Gateway::Impl {
     if (options_.thread_index == 0) register_gateway(0);
   }
 
-  void handle_core_packets(std::span<const ByteView> packets) { context_.forwarder.handle_core_packets(packets); }
+  void handle_core_packets(std::span<const ByteView> packets) {
+    if (!packets.empty()) context_.last_core_packet_time = no_deadline;
+    context_.forwarder.handle_core_packets(packets);
+  }
 
   void count_core_drops(const CoreDrops& drops) {
     const std::optional<ShardId> shard_id = context_.forwarder.count_core_drops(drops);
@@ -52,6 +55,7 @@ class Gateway::Impl {
   TimePoint poll(TimePoint now) {
     set_time(now);
     context_.capture.stamp_packets(now);
+    context_.last_core_packet_time = std::min(context_.last_core_packet_time, now);
     context_.health.update(context_.forwarder.get_last_probe_return_time(), context_.store.has_quorum());
     if (!context_.is_draining) context_.drain_start_time = now;
     context_.is_draining = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;

@@ -45,12 +45,16 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
 void HolderLink::handle_record(const standby::Handover& handover) {
   set_phase(Phase::handed_over);
   handover_time_ = phase_time_;
+  // The holder may have delivered later packets than those that arrived here while it still received some.
+  shard_.core_packets.drop_packets_before(handover_time_ - Duration(handover.core_silence_duration));
   if (handover.path_outage_duration) path_loss_time_ = phase_time_ - Duration(*handover.path_outage_duration);
   shard_.replicated_tenure = tenure_;
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }
 
 void HolderLink::handle_record(const standby::ForwardedPacket& record) {
+  // The core's route has returned to the previous holder, so this packet is newer than those.
+  if (shard_.context.now > handover_time_) shard_.core_packets.drop_packets_before(handover_time_);
   shard_.forwarded_packets.add_packet(record.bundle_id, record.packet);
 }
 

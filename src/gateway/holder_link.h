@@ -17,7 +17,6 @@ class HolderLink {
   [[nodiscard]] bool is_closed() const { return stream_.is_closed(); }
   [[nodiscard]] bool is_standby_required() const { return is_standby_required_; }
   [[nodiscard]] bool is_handed_over() const { return phase_ != Phase::replicating; }
-  [[nodiscard]] TimePoint get_handover_time() const { return handover_time_; }
   // Returns when the previous holder lost its path to the core, if it handed over for that reason.
   [[nodiscard]] std::optional<TimePoint> get_path_loss_time() const { return path_loss_time_; }
   // Returns whether the previous holder has said that it forwards nothing more.

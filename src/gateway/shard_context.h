@@ -32,6 +32,8 @@ struct ShardContext {
   TimePoint drain_start_time = distant_past;
   // The thread carries no more packets, and saves its accounts before it ends.
   bool is_stopping = false;
+  // The first poll after the latest packet from the core, or no_deadline until that poll.
+  TimePoint last_core_packet_time = distant_past;
   // The time of the current input or poll.
   TimePoint now = distant_past;
 };

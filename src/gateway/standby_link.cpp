@@ -96,6 +96,7 @@ void StandbyLink::hand_over() {
   const TimePoint probe_time = context_.forwarder.get_last_probe_return_time();
   if (context_.health.is_path_down() && probe_time != distant_past) {
     handover.path_outage_duration = (context_.now - probe_time).count();
+    handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);

@@ -113,7 +113,9 @@ struct Handover {
   uint64_t unattributed_count = 0;
   // For how many microseconds the holder's probes have not returned, if that is the reason.
   std::optional<uint64_t> path_outage_duration;
-  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, path_outage_duration);
+  // And for how many the core has sent it nothing.
+  uint64_t core_silence_duration = 0;
+  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, path_outage_duration, core_silence_duration);
 };
 
 // After a Handover: a downstream packet that reached the previous holder.
