@@ -170,10 +170,7 @@ class LedgerMemberTest(DeploymentTest):
 
 class LedgerRestoreTest(DeploymentTest):
     def test_old_backup_reuses_no_epoch_and_no_address(self) -> None:
-        plan_block, = read_guide_blocks("deployment.md", "2")
-        self.deploy_group(re.sub(r"^(gateway_settings.*\n)?hosts = ", 'gateway_settings = "threads = 2"\nhosts = ',
-                                 plan_block, flags=re.MULTILINE))
-        self.start_stream("site", "farm")
+        self.follow_guide()
         self.wait_for_standbys()
         self.run_ctl("ledger backup old.backup")
         self.assertIn("has a quorum", self.core.try_script("stackbondctl ledger restore old.backup").stderr)
