@@ -108,7 +108,7 @@ class ControlPlane::Impl {
     do {
       deadline = std::min({deadline, coordinator_.poll(), join_tracker_.poll(), change_notifier_.poll(),
                            mover_.poll(drain_.is_draining())});
-      deadline = std::min(deadline, router_.send_acknowledgements());
+      deadline = std::min(deadline, router_.poll());
     } while (messenger_.deliver_local_messages());
     messenger_.flush();
     return deadline;

@@ -71,8 +71,13 @@ void RequestRouter::route_to_coordinators(const SiteRequest& request) {
     return;
   }
   if (!is_fallback) {
-    if (!is_first_stalled || second_id == no_server || !is_responsive(second_id)) forward_request(first_id, request);
-    if (!is_first_stalled && is_responsive(first_id)) return;
+    const ServerId preferred_id = is_first_stalled && second_id != no_server ? second_id : first_id;
+    if (is_responsive(preferred_id) && preferred_id != context_.self_id) {
+      forward_request(preferred_id, request, /*is_fallback=*/preferred_id != first_id);
+      if (unacknowledged_since_.contains(preferred_id)) unacknowledged_requests_.try_emplace(preferred_id, request);
+      return;
+    }
+    if (preferred_id != context_.self_id) forward_request(first_id, request);
   }
   if (second_id != context_.self_id) {
     if (!is_fallback) forward_request(second_id, request, true);
@@ -160,6 +165,24 @@ void RequestRouter::forward_request(ServerId destination, const SiteRequest& req
   message.set_hop_count(message.hop_count() + 1);
   message.set_is_fallback(message.is_fallback() || is_fallback);
   unacknowledged_since_.try_emplace(destination, context_.now);
+}
+
+void RequestRouter::handle_acknowledgement(ServerId sender) {
+  unacknowledged_since_.erase(sender);
+  unacknowledged_requests_.erase(sender);
+}
+
+TimePoint RequestRouter::reroute_requests() {
+  std::vector<SiteRequest> requests;
+  std::erase_if(unacknowledged_requests_, [&](const auto& entry) {
+    if (!is_responsive(entry.first)) requests.push_back(entry.second);
+    return !is_responsive(entry.first);
+  });
+  for (const SiteRequest& request : requests) route_to_coordinators(request);
+  TimePoint deadline = no_deadline;
+  for (const auto& [server_id, request] : unacknowledged_requests_)
+    deadline = std::min(deadline, unacknowledged_since_.at(server_id) + acknowledgement_timeout);
+  return deadline;
 }
 
 TimePoint RequestRouter::send_acknowledgements() {

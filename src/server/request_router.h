@@ -26,12 +26,14 @@ class RequestRouter {
 
   void route_request(const SiteRequest& request);
   void handle_peer_request(ServerId sender, const control::SiteRequest& message);
-  void handle_acknowledgement(ServerId sender) { unacknowledged_since_.erase(sender); }
+  void handle_acknowledgement(ServerId sender);
   void forward_request(ServerId destination, const SiteRequest& request, bool is_fallback = false);
   // Tells the site why its bundle gets no owner, if `request` is of a type that has a refusal.
   void refuse_request(const SiteRequest& request, RefusalReason reason);
-  // Returns the time of the next call.
-  TimePoint send_acknowledgements();
+  TimePoint poll() {
+    const TimePoint deadline = reroute_requests();
+    return std::min(deadline, send_acknowledgements());
+  }
 
  private:
   [[nodiscard]] bool is_served_here(const SiteRequest& request) const;
@@ -41,6 +43,9 @@ class RequestRouter {
   void forward_to_owner(ServerId owner_id, SiteRequest request);
   // Refuses a join request that `record` does not allow. Returns whether the request may start an auction.
   bool authorize_join(const SiteRequest& request, const VersionedRecord* versioned);
+  // These two return the time of their next call.
+  TimePoint reroute_requests();
+  TimePoint send_acknowledgements();
   [[nodiscard]] bool is_responsive(ServerId server_id) const;
 
   ControlContext& context_;
@@ -51,6 +56,8 @@ class RequestRouter {
   Ownership& ownership_;
   Coordinator& coordinator_;
   std::map<ServerId, TimePoint> unacknowledged_since_;
+  // The oldest request that each coordinator has not acknowledged. The site's repeat may enter elsewhere.
+  std::map<ServerId, SiteRequest> unacknowledged_requests_;
   std::map<ServerId, TimePoint> acknowledgement_deadlines_;
 };
 

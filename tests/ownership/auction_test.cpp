@@ -181,6 +181,15 @@ TEST(StallAuction, CoordinatorNeedsNoQuorumOfItsOwn) {
                          {"wait ms=60", "+50 stall_award->4"}});
 }
 
+TEST(RequestRouting, UnacknowledgedRequestGoesToTheSecondCoordinator) {
+  expect_transcript("coordinators=2,3", {{"data", "request->2"},
+                                         {"wait ms=100"},
+                                         {"peer id=2 silent"},
+                                         {"data", "request->2"},
+                                         {"wait ms=200", "+50 request->2, +50 request->3"},
+                                         {"data", "request->2, request->3"}});
+}
+
 TEST(RequestRouting, RequestForASilentOwnerAlsoTakesADetour) {
   expect_transcript("", {{"record epoch=1 owner=2"},
                          {"peer id=2 silent"},
