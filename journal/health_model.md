@@ -63,3 +63,10 @@ the gateway ignored them, which covers released agents too.
 
 A change of owner loses the traffic between the old owner's last scrape and the new one's first, at most two minutes of the
 rate plot. Generated samples take 3.2 bytes each, mostly for the four counters.
+
+On a busy 32-core machine, a server with 1,660 bundles of four channels under `stackbond-lab run` answered a scrape of 2.8 MB
+in 0.10 to 0.16 s. That took about 70 ms of CPU time outside its worker, once a minute, and the worker's share was within the
+noise of ten scrapes. Prometheus needed 0.075 to 0.078 cores and 2.2 to 2.3 GB for 40,000 sites in three runs on an idle host.
+
+With 400,000 subscribers on the busy machine, `show bundles` took 7.7 s and 0.8 GB, a page of 100 took 0.06 s, `status` 0.15 s,
+and a search on the page 0.12 to 0.21 s.

@@ -38,6 +38,7 @@ bool PathMonitor::handle_packet(ByteView packet) {
   }
   if (returned->address == target_->address) proven_target_ = target_;
   has_new_return_ = true;
+  has_failed_ = false;
   return true;
 }
 
@@ -77,6 +78,7 @@ void PathMonitor::handle_interval(TimePoint now) {
     first_number_ += std::exchange(probes_, {}).size();
     return;
   }
+  if (silent_interval_count_ >= switch_interval_count) has_failed_ = true;
   if (silent_interval_count_ == loss_interval_count) declare_losses(now - max_reordering);
   search_index_ = search_index_ % (path_index_count - 1) + 1;
   const uint32_t index = (path_index_ + search_index_) % path_index_count;

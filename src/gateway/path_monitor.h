@@ -40,6 +40,9 @@ class PathMonitor {
   // Returns whether packets should be written, and with which index.
   [[nodiscard]] bool is_usable() const { return silent_interval_count_ < suspicion_interval_count; }
   [[nodiscard]] uint32_t get_path_index() const { return path_index_; }
+  // Returns whether the latest probes have failed for switch_interval_count intervals. Without an address it stays as
+  // it is, so a gateway that has lost its roles because of its path does not look healthy.
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
   // Over any router.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
 
@@ -74,6 +77,7 @@ class PathMonitor {
   // Counted in intervals and not in time, so that a stall of this thread is not held against the path.
   int silent_interval_count_ = suspicion_interval_count;
   bool has_new_return_ = false;
+  bool has_failed_ = false;
   TimePoint last_return_time_ = distant_past;
   // The latest send time of a probe in `probes_` that has returned.
   TimePoint returned_send_time_ = distant_past;

@@ -24,9 +24,7 @@ inline std::optional<std::string_view> find_unreadiness_cause(const management::
 inline std::optional<std::string_view> find_unreadiness_cause(const management::GatewayStatus& status) {
   if (status.is_draining()) return "is draining";
   if (!status.is_ready()) return "does not serve its shards yet";
-  for (const management::ShardStatus& shard : status.shards()) {
-    if (shard.is_core_path_down()) return "gets none of its path probes back from the core";
-  }
+  if (status.is_core_path_down()) return "has got none of its latest path probes back from the core";
   return std::nullopt;
 }
 

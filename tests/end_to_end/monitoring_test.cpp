@@ -345,6 +345,19 @@ TEST_F(MonitoringTest, BundleListsTheIntervalInWhichItsGatewayWasDead) {
   EXPECT_THAT(end, testing::AllOf(testing::Gt(time_before_crash), testing::Lt(absl::Now())));
 }
 
+TEST_F(MonitoringTest, GatewayWithoutAPathToTheCoreIsNeitherReadyNorAStandby) {
+  start_lab({.channels = {"a", "b"}});
+  ASSERT_TRUE(wait_until([&] { return run_ctl({"status"}).at("problems").empty(); }));
+  const std::jthread fault([&] { apply_faults({"kind = 'gateway_route_loss', duration_s = 8"}); });
+  ASSERT_TRUE(wait_until([&] { return run_ctl({"show", "gateways"}).at("gateways").at(0).at("shards").empty(); }));
+  const json status = run_ctl({"status"});
+  EXPECT_EQ(status.at("gateways").at("ready"), 1);
+  EXPECT_EQ(status.at("shards").at("protected"), 0);
+  EXPECT_THAT(status.at("problems").dump(), HasSubstr("gateway-0 has got none of its latest path probes back"));
+  EXPECT_THAT(fetch_url("http://10.0.1.1:4705/readyz"), testing::EndsWith("from the core\n 503"));
+  EXPECT_TRUE(wait_until([&] { return run_ctl({"status"}).at("problems").empty(); }, 60s));
+}
+
 TEST_F(MonitoringTest, WebPageShowsTheGroupAndKeepsNamesAsText) {
   start_lab({.site_count = 2, .channels = {"a", "b"}});
   // stackbondctl would reject this name.

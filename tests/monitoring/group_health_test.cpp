@@ -25,7 +25,8 @@ class GroupHealth : public testing::Test {
         {"name": "gateway-0", "state": "ready", "shards": [1, 2, 3], "standby_for": [4]},
         {"name": "gateway-1", "state": "ready", "shards": [4], "standby_for": [1, 2, 3]}])");
     for (Json& gateway : observation_.gateways)
-      gateway.update({{"is_core_path_down", false}, {"shards_with_standby_on_same_host", Json::array()}});
+      gateway.update(
+          {{"shards_without_core_path", Json::array()}, {"shards_with_standby_on_same_host", Json::array()}});
     for (int id = 1; id <= 4; ++id)
       observation_.layout.group.shards[static_cast<ShardId>(id)].set_is_takeover_allowed(true);
     observation_.layout.address_capacity = 100;
@@ -73,7 +74,7 @@ TEST_F(GroupHealth, ShardNeedsAPathToTheCoreAndAStandbyOnAnotherHost) {
   observation_.gateways[0]["shards_with_standby_on_same_host"] = {2, 3};
   EXPECT_THAT(list_problems(),
               ElementsAre("warning shard_unprotected: the standby of shards 2-3 is on the host of the holder"));
-  observation_.gateways[1]["is_core_path_down"] = true;
+  observation_.gateways[1]["shards_without_core_path"] = {4};
   EXPECT_EQ(assess_group(observation_)["shards"], Json::parse(R"({"total": 4, "served": 3, "protected": 1})"));
 }
 

@@ -100,7 +100,7 @@ Json assess_shards(const GroupObservation& observation, ProblemList& problems) {
   for (const auto& [shard_id, shard] : observation.layout.group.shards) {
     const uint32_t id = to_underlying(shard_id);
     const auto is_holder = [id](const Json& gateway) {
-      return has_element(gateway["shards"], id) && gateway["is_core_path_down"] == false;
+      return has_element(gateway["shards"], id) && !has_element(gateway["shards_without_core_path"], id);
     };
     const auto is_standby = [id](const Json& gateway) {
       return gateway["state"] == "ready" && has_element(gateway["standby_for"], id);

@@ -70,11 +70,11 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
   const management::GatewayStatus status = response ? response->gateway() : management::GatewayStatus();
   Json shard_ids = Json::array();
   Json same_host_shard_ids = Json::array();
-  bool is_core_path_down = false;
+  Json cut_off_shard_ids = Json::array();
   for (const management::ShardStatus& shard : status.shards()) {
     shard_ids.push_back(shard.shard_id());
     if (shard.is_standby_on_same_host()) same_host_shard_ids.push_back(shard.shard_id());
-    is_core_path_down |= shard.is_core_path_down();
+    if (shard.is_core_path_down()) cut_off_shard_ids.push_back(shard.shard_id());
   }
   Json standby_shard_ids = Json::array();
   for (const auto& [shard_id, shard] : group.shards) {
@@ -89,7 +89,7 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
   json.update(mask_unknown_values({{"shards", std::move(shard_ids)},
                                    {"standby_for", std::move(standby_shard_ids)},
                                    {"shards_with_standby_on_same_host", std::move(same_host_shard_ids)},
-                                   {"is_core_path_down", is_core_path_down},
+                                   {"shards_without_core_path", std::move(cut_off_shard_ids)},
                                    {"trunks", status.trunk_count()},
                                    {"bundles", status.bundle_count()},
                                    {"counters", to_sorted_json(status.counters())}},
