@@ -54,7 +54,9 @@ void RequestRouter::route_request(const SiteRequest& request) {
 bool RequestRouter::is_served_here(const SiteRequest& request) const {
   const BundleLifecycle* bundle = ownership_.find_bundle(request.header.bundle_id);
   if (bundle == nullptr || !request.is_stall_report()) return bundle != nullptr;
-  return bundle->is_in_state<BundleLifecycle::Awarded>() || request.header.epoch < bundle->get_installed_epoch();
+  // Without a quorum the commit of an award waits, and the site needs a refusal meanwhile.
+  if (bundle->is_in_state<BundleLifecycle::Awarded>()) return context_.has_quorum();
+  return request.header.epoch < bundle->get_installed_epoch();
 }
 
 void RequestRouter::route_to_coordinators(const SiteRequest& request) {
@@ -83,6 +85,8 @@ void RequestRouter::route_to_coordinators(const SiteRequest& request) {
     if (!is_fallback) forward_request(second_id, request, true);
   } else if (cache_.is_loaded(bundle_id)) {
     coordinate_request(request);
+  } else if (is_first_stalled) {
+    forward_request(first_id, request, true);
   }
 }
 

@@ -62,6 +62,13 @@ TEST(Awarded, StallAwardOfAStaleRecordReplacesOnlyTheStalledEpoch) {
                                           {"commit", "decline->2"}});
 }
 
+TEST(Awarded, SiteIsToldIfTheCommitWaitsForAQuorum) {
+  expect_transcript("seed=default coordinators=1,2", {{"record epoch=1 owner=3"},
+                                                      {"award stall", "propose epoch=2 owner=1, accept->2"},
+                                                      {"quorum lost"},
+                                                      {"stall epoch=1", "request->2, no_quorum->4"}});
+}
+
 TEST(Awarded, HandoverOfAPlannedMoveReachesTheWorker) {
   expect_transcript(owner_configuration, {{"record epoch=1 owner=2"},
                                           {"award planned", "propose epoch=2 owner=1, accept->2"},
