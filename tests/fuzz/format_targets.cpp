@@ -1,5 +1,6 @@
 // The parsers of IP packets and of the files that users write.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fmt/core.h>
 
@@ -20,6 +21,7 @@
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/buffered_io.h"
 #include "tests/support/temporary_directory.h"
+#include "wire/channel_report.h"
 #include "wire/enrolment.h"
 #include "wire/geneve.h"
 
@@ -155,10 +157,22 @@ std::vector<Bytes> make_lab_seeds() {
   return seeds;
 }
 
+void run_channel_report_input(ByteView input) {
+  const std::vector<ReportedChannel> channels = parse_channel_report(input);
+  STACKBOND_CHECK(parse_channel_report(encode_channel_report(channels)) == channels);
+  for (const ReportedChannel& channel : channels)
+    STACKBOND_CHECK(std::ranges::all_of(channel.uplink_name, absl::ascii_isgraph));
+}
+
+std::vector<Bytes> make_channel_report_seeds() {
+  return {encode_channel_report(std::vector<ReportedChannel>{{"wan0"}, {"2001:db8::1", ChannelFailure::no_address}})};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> list_format_targets() {
   return {{"ip_packet", run_packet_input, make_packet_seeds},
+          {"channel_report", run_channel_report_input, make_channel_report_seeds},
           {"subscriber_csv", run_csv_input, make_csv_seeds},
           {"enrolment", run_enrolment_input, make_enrolment_seeds},
           {"configuration", run_config_input, make_config_seeds},
