@@ -15,6 +15,8 @@ constexpr Duration checkpoint_age_per_site = 2ms;
 // From the core's route change until the new holder counts, with a replica and without.
 constexpr Duration takeover_duration = 50ms;
 constexpr Duration load_duration = 1s;
+// The core sends to a previous holder whose session has failed until BFD's timeout.
+constexpr Duration route_change_duration = 200ms;
 // A previous holder forwards packets for at most this long.
 constexpr Duration forwarding_duration = 3s;
 // A bundle may be without an owner for this long after another fault.
@@ -116,7 +118,9 @@ std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, G
         fault.is_gateway_fault() && fault.peers == PartitionPeers::core && fault.direction != FaultDirection::outbound;
     if (!cuts_link && fault.kind != FaultKind::gateway_route_loss) continue;
     for (const Period& period : list_periods(history, shard)) {
-      const Interval interval = get_fault_interval(scenario, fault).intersect(period.interval);
+      const Duration route_end =
+          std::min(period.interval.end, Duration::max() - route_change_duration) + route_change_duration;
+      const Interval interval = get_fault_interval(scenario, fault).intersect({period.interval.begin, route_end});
       if (period.record.holder != static_cast<GatewayId>(fault.gateway_index + 1) || interval.begin >= interval.end)
         continue;
       outages.push_back({interval.begin - takeover_duration, interval.end + takeover_duration});

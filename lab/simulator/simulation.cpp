@@ -36,8 +36,8 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   provision_sites();
   wait_until_ready();
   origin_ = events_.get_time();
-  follow_shards();
   configure_trace(verbosity, [this] { return get_elapsed_time(); });
+  follow_shards();
   faults_.emplace(plan_, group_, origin_, [this] { handle_group_change(); });
   maintenance_.emplace(plan_.scenario, group_, origin_, [this] { handle_group_change(); });
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
