@@ -65,7 +65,8 @@ class UpgradeTest(ReleaseTest):
 
         stream.wait_for_delivery()
         print(f"longest stall {stream.longest_stall_s:.2f} s, {stream.get_missing_count()} packets missing")
-        self.assertEqual(stream.received_numbers, sorted(set(stream.received_numbers)))
+        numbers = list(stream.received_numbers)
+        self.assertEqual(numbers, sorted(set(numbers)))
         wait_until("every missing packet is counted", lambda: self.count_upstream_loss() >= stream.get_missing_count())
         self.assertEqual(self.group.run_ctl("subscriber list")["subscribers"], subscribers)
         for earlier, row in zip(usage, self.group.run_ctl("subscriber usage")["usage"], strict=True):

@@ -58,7 +58,9 @@ class NumberedStream:
         self.wait_for_delivery()
 
     def get_missing_count(self) -> int:
-        return max(self.received_numbers) + 1 - len(self.received_numbers)
+        # The thread appends to the list meanwhile.
+        numbers = list(self.received_numbers)
+        return max(numbers) + 1 - len(numbers)
 
     def stop_stream(self) -> None:
         self.stop_event.set()
