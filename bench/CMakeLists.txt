@@ -4,5 +4,5 @@ target_link_libraries(link_bench PRIVATE stackbond_link_pair CLI11::CLI11)
 
 # It starts the programs that are in its own directory.
 add_executable(gateway_bench gateway/load.cpp gateway/main.cpp)
-target_link_libraries(gateway_bench PRIVATE stackbond_deployment stackbond_server CLI11::CLI11)
+target_link_libraries(gateway_bench PRIVATE stackbond_run stackbond_server CLI11::CLI11)
 add_dependencies(gateway_bench stackbond-gateway stackbond-server)

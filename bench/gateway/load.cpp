@@ -21,7 +21,8 @@ constexpr PacketMix down_mix{{{64, 0.12}, {576, 0.05}, {1280, 0.23}, {1500, 0.6}
 constexpr PacketMix up_mix{{{64, 0.72}, {200, 0.12}, {1280, 0.06}, {1500, 0.1}}};
 constexpr PacketMix flood_mix{{{64, 1}}};
 constexpr double zipf_exponent = 0.7;
-constexpr Duration batch_interval = 2ms;
+// About a server's. It does not divide the kernel's tick, which samples the time in interrupts.
+constexpr Duration batch_interval = 2074us;
 constexpr uint16_t core_port_number = 9000;
 constexpr Epoch epoch{1};
 
@@ -251,7 +252,6 @@ void GatewayLoad::run_core(const std::stop_token& stop_token, uint32_t index) {
   std::array<uint8_t, max_packet_size> buffer{};
   for (EventLoop loop(batch_interval / 2); !stop_token.stop_requested(); loop.run_once(distant_past)) {
     const TimePoint now = read_monotonic_clock();
-    const double previous_seconds = sender.get_interrupt_seconds();
     if (is_claimed()) {
       down.offered_count += schedule.send_due_packets(now, [&](uint32_t bundle_index, size_t size) {
         sender.send_packet(write_headers(get_core_address(), get_site_address(bundle_index), now,
@@ -259,7 +259,6 @@ void GatewayLoad::run_core(const std::stop_token& stop_token, uint32_t index) {
       });
     }
     sender.flush();
-    interrupt_seconds += sender.get_interrupt_seconds() - previous_seconds;
     while (receive_batch()) {
     }
   }

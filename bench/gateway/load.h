@@ -52,8 +52,6 @@ class GatewayLoad {
   TrafficCounts down;
   TrafficCounts up;
   std::atomic<uint64_t> flood_packet_count = 0;
-  // CoreSender::get_interrupt_seconds() of the core's threads.
-  std::atomic<double> interrupt_seconds = 0;
 
  private:
   class Owner;

@@ -1,4 +1,5 @@
-// Measures the rate, the delay and the CPU time of one real gateway process with its standby. It needs root.
+// Measures the rate, the delay and the CPU time of one real gateway process with its standby. It needs root, and a
+// machine that runs nothing else.
 
 #include <fmt/core.h>
 
@@ -6,6 +7,7 @@
 #include <thread>
 
 #include "bench/gateway/load.h"
+#include "lab/run/cpu_sets.h"
 
 namespace stackbond::lab {
 namespace {
@@ -15,7 +17,10 @@ constexpr Duration warmup_duration = 2s;
 struct Sample {
   double seconds = 0;
   double process_seconds = 0;
+  // The kernel receives a packet on the CPU that sent it. So the gateway's receive interrupts run on the CPUs of the
+  // load, and those of the core and the owners inside the gateway's process.
   double interrupt_seconds = 0;
+  double peer_seconds = 0;
   double flood_packets = 0;
   double down_offers = 0;
   double down_packets = 0;
@@ -25,10 +30,11 @@ struct Sample {
   double up_gigabits = 0;
 };
 
-Sample take_sample(const Deployment& deployment, const GatewayLoad& load) {
+Sample take_sample(const Deployment& deployment, const GatewayLoad& load, const CpuSets& cpus) {
   return {to_seconds(read_monotonic_clock().time_since_epoch()),
           deployment.get_cpu_seconds().gateways,
-          load.interrupt_seconds,
+          read_cpu_set_seconds(cpus.generator).interrupts,
+          read_cpu_set_seconds(cpus.deployment).interrupts,
           static_cast<double>(load.flood_packet_count),
           static_cast<double>(load.down.offered_count),
           static_cast<double>(load.down.packet_count),
@@ -55,11 +61,13 @@ void print_result(const Sample& first, const Sample& last, GatewayLoad& load) {
       take_delay(load.down), get_rate(&Sample::up_gigabits),
       100 * get_rate(&Sample::up_packets) / get_rate(&Sample::up_offers), take_delay(load.up),
       get_rate(&Sample::flood_packets) * 1e-6);
-  // Geneve's receive interrupts are not measured.
   const double core_count = get_rate(&Sample::process_seconds) + get_rate(&Sample::interrupt_seconds);
-  fmt::print("{:.2f} cores in the processes, {:.2f} in receive interrupts: {:.2f} Gbit/s per core\n",
-             get_rate(&Sample::process_seconds), get_rate(&Sample::interrupt_seconds),
-             (get_rate(&Sample::down_gigabits) + get_rate(&Sample::up_gigabits)) / core_count);
+  const double gigabit_rate = get_rate(&Sample::down_gigabits) + get_rate(&Sample::up_gigabits);
+  fmt::print(
+      "cores: processes {:.2f}, receive interrupts {:.2f}; Gbit/s per core: {:.2f}, or {:.2f} without the peers' "
+      "interrupts\n",
+      get_rate(&Sample::process_seconds), get_rate(&Sample::interrupt_seconds), gigabit_rate / core_count,
+      gigabit_rate / (core_count - get_rate(&Sample::peer_seconds)));
 }
 
 void print_drop_counters(const Deployment& deployment) {
@@ -71,13 +79,27 @@ void print_drop_counters(const Deployment& deployment) {
 }
 
 void run_benchmark(const DeploymentOptions& deployment_options, const GatewayLoadOptions& options, Duration duration) {
+  const CpuList usable_cpus = list_usable_cpus();
+  // Two more for the ledger, the standby and the router.
+  const size_t deployment_cpu_count = deployment_options.servers.gateway_thread_count + 2;
+  if (usable_cpus.size() <= deployment_cpu_count)
+    throw std::runtime_error(fmt::format("it needs more than {} CPUs", deployment_cpu_count));
+  const CpuSets cpus = split_cpus(usable_cpus, usable_cpus.size() - deployment_cpu_count);
+  set_thread_cpus(cpus.deployment);
   const Deployment deployment(deployment_options);
+  set_thread_cpus(cpus.generator);
   GatewayLoad load(deployment, options);
   std::vector<std::jthread> threads;
   const auto start_threads = [&](uint32_t count, auto run_thread) {
     for (uint32_t index = 0; index < count; ++index) {
-      threads.emplace_back(
-          [&load, run_thread, index](const std::stop_token& token) { (load.*run_thread)(token, index); });
+      threads.emplace_back([&load, run_thread, index](const std::stop_token& token) {
+        try {
+          (load.*run_thread)(token, index);
+        } catch (const std::runtime_error& error) {
+          fmt::print(stderr, "{}\n", error.what());
+          std::_Exit(1);
+        }
+      });
     }
   };
   start_threads(options.owner_thread_count, &GatewayLoad::run_owners);
@@ -90,9 +112,9 @@ void run_benchmark(const DeploymentOptions& deployment_options, const GatewayLoa
   if (!load.is_claimed()) throw std::runtime_error("the gateway has not accepted every claim");
   take_delay(load.down);
   take_delay(load.up);
-  const Sample first = take_sample(deployment, load);
+  const Sample first = take_sample(deployment, load, cpus);
   std::this_thread::sleep_for(duration);
-  print_result(first, take_sample(deployment, load), load);
+  print_result(first, take_sample(deployment, load, cpus), load);
   print_drop_counters(deployment);
 }
 

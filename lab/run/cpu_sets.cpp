@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <sstream>
 
@@ -28,22 +29,22 @@ void set_thread_cpus(std::span<const int> cpus) {
   check_system_call(sched_setaffinity(0, sizeof set, &set), "cannot set the CPU affinity");
 }
 
-double read_busy_seconds(const CpuList& cpus) {
+CpuSetSeconds read_cpu_set_seconds(const CpuList& cpus) {
   std::ifstream file("/proc/stat");
-  double ticks = 0;
+  const auto tick_seconds = 1 / static_cast<double>(sysconf(_SC_CLK_TCK));
+  CpuSetSeconds seconds;
   for (std::string line; std::getline(file, line);) {
     std::istringstream fields(line);
     std::string name;
     fields >> name;
     if (std::ranges::none_of(cpus, [&](int cpu) { return name == fmt::format("cpu{}", cpu); })) continue;
     // user, nice, system, idle, iowait, irq and softirq.
-    for (const bool is_busy : {true, true, true, false, false, true, true}) {
-      double value = 0;
-      fields >> value;
-      ticks += is_busy ? value : 0;
-    }
+    std::array<double, 7> ticks{};
+    for (double& value : ticks) fields >> value;
+    seconds.interrupts += (ticks[5] + ticks[6]) * tick_seconds;
+    seconds.busy += (ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6]) * tick_seconds;
   }
-  return ticks / static_cast<double>(sysconf(_SC_CLK_TCK));
+  return seconds;
 }
 
 CpuSets split_cpus(const CpuList& cpus, size_t generator_thread_count) {

@@ -11,8 +11,14 @@ using CpuList = std::vector<int>;
 CpuList list_usable_cpus();
 // Confines the calling thread, and the threads and processes that it starts later. Throws std::system_error.
 void set_thread_cpus(std::span<const int> cpus);
-// Returns the time since boot for which `cpus` ran any process or interrupt handler.
-double read_busy_seconds(const CpuList& cpus);
+struct CpuSetSeconds {
+  // Everything but idle and stolen time.
+  double busy = 0;
+  double interrupts = 0;
+};
+
+// Returns the times of `cpus` since the boot, which the kernel samples at each tick.
+CpuSetSeconds read_cpu_set_seconds(const CpuList& cpus);
 
 // The division of the machine between the generator and the deployment. Both are empty if they share all CPUs.
 struct CpuSets {

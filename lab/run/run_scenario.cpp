@@ -66,12 +66,12 @@ CpuUse wait_for_drain(const RunPlan& plan, const Deployment& deployment, const C
   ProgressLog progress(plan, deployment, generator, start_time);
   progress.wait_until(plan.scenario.warmup);
   const CpuSeconds before = deployment.get_cpu_seconds();
-  const double busy_before = read_busy_seconds(deployment_cpus);
+  const double busy_before = read_cpu_set_seconds(deployment_cpus).busy;
   const double interrupts_before = generator.get_interrupt_seconds();
   progress.wait_until(plan.scenario.duration);
   const double interrupts_after = generator.get_interrupt_seconds();
   const CpuSeconds after = deployment.get_cpu_seconds();
-  const double busy_after = read_busy_seconds(deployment_cpus);
+  const double busy_after = read_cpu_set_seconds(deployment_cpus).busy;
   progress.wait_until(plan.scenario.duration + drain_duration);
   return {{after.servers - before.servers, after.gateways - before.gateways, after.ledger - before.ledger},
           busy_after - busy_before,
@@ -91,7 +91,7 @@ CorePortKind choose_core_port(const ServerSettings& settings) {
 Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* history) {
   const CorePortKind core_port = choose_core_port(plan.scenario.servers);
   const CpuList cpus = list_usable_cpus();
-  RunSizing sizing = choose_sizing(plan, cpus.size());
+  RunSizing sizing = choose_sizing(plan, core_port, cpus.size());
   sizing.thread_count = std::min(options.thread_count.value_or(sizing.thread_count), plan.sites.size());
   if (options.isolates_cpus || (sizing.thread_count >= large_thread_count && sizing.thread_count < cpus.size())) {
     sizing.cpu_sets = split_cpus(cpus, sizing.thread_count);

@@ -10,7 +10,9 @@ namespace {
 
 // In packets per second. Each leaves its thread about a third of idle time (journal/load_generator.md).
 constexpr double packet_rate_per_thread = 45'000;
-constexpr double packet_rate_per_gateway = 500'000;
+constexpr double packet_rate_per_geneve_gateway = 500'000;
+// Plain IP packets leave one by one, and the core receives each on the gateway's CPU.
+constexpr double packet_rate_per_ip_gateway = 330'000;
 // A large run shares a full machine with the deployment, so its further threads get less idle time.
 constexpr double packet_rate_per_further_thread = 400'000;
 constexpr double packet_rate_per_worker = 180'000;
@@ -45,19 +47,22 @@ size_t divide_load(double load, double capacity, size_t max_count) {
 
 }  // namespace
 
-RunSizing choose_sizing(const RunPlan& plan, size_t cpu_count) {
+RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count) {
   const double packet_rate = estimate_packet_rate(plan);
   const double generator_load = packet_rate + idle_datagram_rate * static_cast<double>(plan.sites.size());
   const size_t max_thread_count = std::min(
       cpu_count * 7 / 16, large_thread_count + divide_load(generator_load, packet_rate_per_further_thread, cpu_count));
   const ServerSettings& servers = plan.scenario.servers;
   const double server_rate = packet_rate / static_cast<double>(servers.count);
-  return {.thread_count =
-              divide_load(generator_load, packet_rate_per_thread, std::min(max_thread_count, plan.sites.size())),
-          .gateway_count = divide_load(packet_rate, packet_rate_per_gateway, max_gateway_count),
-          .worker_count = servers.worker_count.value_or(
-              divide_load(server_rate, packet_rate_per_worker, cpu_count / 2 / servers.count)),
-          .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
+  return {
+      .thread_count =
+          divide_load(generator_load, packet_rate_per_thread, std::min(max_thread_count, plan.sites.size())),
+      .gateway_count = divide_load(
+          packet_rate, core_port == CorePortKind::geneve ? packet_rate_per_geneve_gateway : packet_rate_per_ip_gateway,
+          max_gateway_count),
+      .worker_count = servers.worker_count.value_or(
+          divide_load(server_rate, packet_rate_per_worker, cpu_count / 2 / servers.count)),
+      .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
 }
 
 }  // namespace stackbond::lab

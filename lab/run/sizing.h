@@ -19,6 +19,6 @@ struct RunSizing {
   CpuSets cpu_sets;
 };
 
-RunSizing choose_sizing(const RunPlan& plan, size_t cpu_count);
+RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count);
 
 }  // namespace stackbond::lab

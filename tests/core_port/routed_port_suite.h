@@ -4,6 +4,7 @@
 // kinds.
 
 #include "base/random.h"
+#include "gateway/daemon/core_maps.h"
 #include "lab/deployment/process.h"
 #include "net/native_address.h"
 #include "net/socket_calls.h"
@@ -124,6 +125,23 @@ TEST_P(RoutedPortTest, SteersEachDestinationToItsThreadUntilItIsRemoved) {
   EXPECT_THAT(read_packets(1), testing::IsEmpty());
 }
 
+TEST_P(RoutedPortTest, TellsApartAddressesThatPreferTheSameSlot) {
+  const uint32_t first_address = parse_address("100.64.0.2:7").address.to_ipv4();
+  uint32_t address = first_address + 1;
+  while (get_address_slot_index(address) != get_address_slot_index(first_address)) ++address;
+  const IpPrefix prefix{IpAddress::from_ipv4(address), 32};
+  // Both hosts route it like the pool.
+  for (const lab::NetworkNamespace* host : {&router_, &gateway_}) {
+    const std::string route = lab::run_checked_command({"ip", "route", "show", "100.64.0.0/16"}, host);
+    if (!route.empty()) host->run_ip_commands({"route add " + prefix.to_string() + route.substr(route.find(' '))});
+  }
+  ports_->get_port(1).add_destination(prefix, BundleId{3});
+  send_datagrams(prefix.address.to_string() + ":7", 2);
+  send_datagrams("100.64.0.2:7", 1);
+  EXPECT_EQ(read_packets(2, 1).size(), 2);
+  EXPECT_EQ(read_packets(1).size(), 1);
+}
+
 TEST_P(RoutedPortTest, CarriesAPacketBetweenTwoSites) {
   EXPECT_EQ(write_packet(make_udp_packet("100.64.0.2:7", "100.64.0.3:7", max_packet_size)), WriteResult::written);
   const std::vector<Bytes> packets = read_packets(1, 1);
@@ -194,13 +212,14 @@ TEST_P(RoutedPortTest, CountsAFloodForItsBundleAndSparesTheOthers) {
   EXPECT_FALSE(drops_.contains(1));
 }
 
-TEST_P(RoutedPortTest, CountsEachPacketThatFindsTheRingFullAndKeepsRoomForProbes) {
+TEST_P(RoutedPortTest, CountsEachPacketThatFindsTheRingFullAndLetsProbesPass) {
   constexpr size_t packet_count = 4000;
   CoreInterface& port = ports_->get_port(0);
   port.set_packet_rate_limit(BundleId{1}, 1'000'000'000);
   send_datagrams("100.64.0.2:7", packet_count, 1200);
   port.write_probe({parse_prefix("100.64.0.0/32").address}, {});
   const std::vector<Bytes> packets = read_packets(packet_count + 1);
+  EXPECT_TRUE(parse_path_probe(packets.at(0)));
   EXPECT_GT(drops_[1].overflow_count, 0);
   EXPECT_EQ(packets.size() + drops_[1].overflow_count, packet_count + 1);
   EXPECT_EQ(std::ranges::count_if(packets, [](ByteView packet) { return parse_path_probe(packet).has_value(); }), 1);

@@ -28,9 +28,16 @@ struct core_slot {
   __u64 drop_counts;
   __u32 packet_interval_ns;
   __u32 thread_index;
+  // 0 in a free slot.
   __u32 bundle_id;
-  __u32 padding;
+  // 0, or the bundle's IPv4 address if this is the slot of that address. A lookup then costs one cache miss, not three.
+  __u32 ipv4_address;
 };
+
+// Neighbouring addresses get neighbouring slots. `address` is in host byte order.
+static inline __attribute__((always_inline)) __u32 get_address_slot_index(__u32 address) {
+  return (address + ((address >> 10) * 0x9e3779b1U >> 13)) % core_slot_count;
+}
 
 struct core_thread {
   // CLOCK_MONOTONIC.

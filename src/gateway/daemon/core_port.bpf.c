@@ -18,9 +18,10 @@
 #include "core_maps.h"
 
 // A bundle may exceed its rate by the packets of this time.
-static const __u64 burst_ns = 20000000;
+static const __u64 burst_ns = 40000000;
 // While a ring is nearly full, each bundle gets 1,000 packets per second, so the heaviest lose and sparse flows do not.
 static const __u32 congested_interval_ns = 1000000;
+static const __u64 ipv4_key_prefix = 0xffffffff00000000;
 
 enum { max_record_size = 0xffff, max_segment_size = 0x3fff, max_batch_datagram_count = 128, group_datagram_count = 16 };
 enum { ecn_not_capable, ecn_capable_1, ecn_capable_0, ecn_congested };
@@ -35,9 +36,11 @@ const volatile __u64 first_probe_token = 0;
 // An IPv4 address is in the first word.
 const volatile __be32 geneve_peer[4] = {};
 
+// One for each thread's packets, and then one for each thread's probes. Those pass the backlog, because an overloaded
+// gateway has not lost its path.
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
-  __uint(max_entries, max_core_thread_count);
+  __uint(max_entries, 2 * max_core_thread_count);
   __uint(key_size, sizeof(__u32));
   __uint(value_size, sizeof(__u32));
 } rings SEC(".maps");
@@ -158,8 +161,8 @@ static __always_inline __u64 select_capacity(__u64 record_bits) {
 }
 
 // Returns 0 if the ring has no room.
-__noinline int copy_to_ring(struct __sk_buff* packet, __u32 thread_index, __u32 offset, __u64 record_bits) {
-  void* ring = find_element(&rings, thread_index);
+__noinline int copy_to_ring(struct __sk_buff* packet, __u32 ring_index, __u32 offset, __u64 record_bits) {
+  void* ring = find_element(&rings, ring_index);
   if (!ring) return 0;
   const __u64 capacity = select_capacity(record_bits);
   // The verifier must see that the size is not 0.
@@ -184,10 +187,25 @@ static __always_inline __u32 count_segments(const struct __sk_buff* packet, __u3
 static __always_inline int read_probe(struct __sk_buff* packet, __u32 offset, const union ip_header* header,
                                       struct probe_header* probe) {
   const int is_ipv4 = header->ipv4.version == 4;
+  // Most packets need no second load.
+  if (is_ipv4 && ((const struct udphdr*)(&header->ipv4 + 1))->dest != bpf_htons(core_probe_port)) return 0;
   return (is_ipv4 ? header->ipv4.protocol : header->ipv6.nexthdr) == IPPROTO_UDP &&
          bpf_skb_load_bytes(packet, offset + (is_ipv4 ? sizeof header->ipv4 : sizeof header->ipv6), probe,
                             sizeof *probe) == 0 &&
          probe->udp.dest == bpf_htons(core_probe_port);
+}
+
+// Its lower half is slot 0.
+static const __u64 no_slot_index = 1ULL << 32;
+
+static __always_inline __u64 find_slot_index(const struct prefix_key* key) {
+  const __u64 address = bpf_be64_to_cpu(key->address);
+  const __u32 slot_index = get_address_slot_index(address);
+  const struct core_slot* slot = find_element(&slots, slot_index);
+  if (slot && slot->ipv4_address != 0 && address == (ipv4_key_prefix | slot->ipv4_address)) return slot_index;
+  const __u32* entry = bpf_map_lookup_elem(&addresses, &key->address);
+  if (!entry) entry = bpf_map_lookup_elem(&prefixes, key);
+  return entry ? *entry : no_slot_index;
 }
 
 // Takes the IP packet of `size` bytes at `offset`, unless its destination is in no pool and belongs to no bundle.
@@ -204,7 +222,7 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
     return verdict_foreign;
   }
   if (header.ipv4.version == 4) {
-    key.prefix.address = bpf_cpu_to_be64(0xffffffff00000000 | bpf_ntohl(header.ipv4.daddr));
+    key.prefix.address = bpf_cpu_to_be64(ipv4_key_prefix | bpf_ntohl(header.ipv4.daddr));
   } else if (header.ipv6.version == 6) {
     // A Linux interface sends multicast listener reports of its own accord.
     if (header.ipv6.daddr.in6_u.u6_addr8[0] == 0xff) return verdict_multicast;
@@ -212,9 +230,8 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   } else {
     return verdict_foreign;
   }
-  const __u32* entry = bpf_map_lookup_elem(&addresses, &key.prefix.address);
-  if (!entry) entry = bpf_map_lookup_elem(&prefixes, &key.prefix);
-  const __u32 slot_index = entry ? *entry : 0;
+  const __u64 entry = find_slot_index(&key.prefix);
+  const __u32 slot_index = entry;
   struct core_slot* slot = find_element(&slots, slot_index);
   if (!slot) return verdict_foreign;
 
@@ -222,27 +239,27 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   const __u32 thread_index = slot->thread_index;
   struct probe_header probe = {};
   if (read_probe(packet, offset, &header, &probe) && bpf_be64_to_cpu(probe.token) - first_probe_token < thread_count) {
-    copy_to_ring(packet, bpf_be64_to_cpu(probe.token) - first_probe_token, offset, record.bits);
+    copy_to_ring(packet, thread_count + bpf_be64_to_cpu(probe.token) - first_probe_token, offset, record.bits);
     return verdict_taken;
   }
-  if (slot_index == 0) return entry ? verdict_unassigned : verdict_foreign;
+  if (slot_index == 0) return entry == no_slot_index ? verdict_foreign : verdict_unassigned;
 
   void* ring = find_element(&rings, thread_index);
   if (!ring) return verdict_unassigned;
   const __u64 backlog = bpf_ringbuf_query(ring, BPF_RB_AVAIL_DATA);
   const __u32 count = count_segments(packet, size, segment_size);
-  const int is_congested = backlog > ring_size / 4 * 3;
+  const int is_congested = backlog > ring_size / 8 * 7;
   if (!admit_packets(slot, count, is_congested)) {
-    count_drops(slot_index, slot, is_congested ? 0 : count, is_congested ? count : 0);
+    // A bundle can still be paying for a congestion that has just ended.
+    const int is_flood = backlog < ring_size / 2;
+    count_drops(slot_index, slot, is_flood ? count : 0, is_flood ? 0 : count);
     return verdict_taken;
   }
   // RFC 6040, section 4.2.
   const __u32 ecn = get_traffic_class(&header) & 3;
   if (outer_ecn == ecn_congested || (outer_ecn == ecn_capable_1 && ecn == ecn_capable_0)) record.fields.ecn = outer_ecn;
-  // The last part of the ring is for probes: an overloaded gateway has not lost its path.
-  if ((outer_ecn == ecn_congested && ecn == ecn_not_capable) || backlog > ring_size / 16 * 15 ||
-      size > max_record_size || segment_size > max_segment_size ||
-      !copy_to_ring(packet, thread_index, offset, record.bits)) {
+  if ((outer_ecn == ecn_congested && ecn == ecn_not_capable) || size > max_record_size ||
+      segment_size > max_segment_size || !copy_to_ring(packet, thread_index, offset, record.bits)) {
     count_drops(slot_index, slot, 0, count);
   }
   return verdict_taken;

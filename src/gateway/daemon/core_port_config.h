@@ -29,8 +29,8 @@ struct CorePortConfig {
   // No subscriber's packet is sent to these prefixes or hosts, nor to either end of the link. A host may be a name.
   std::vector<IpPrefix> private_prefixes;
   std::vector<std::string> private_hosts;
-  // For each thread: 100 ms at 4 Gbit/s.
-  uint32_t ring_size = 64 << 20;
+  // For each thread: 200 ms at 4 Gbit/s.
+  uint32_t ring_size = 128 << 20;
 };
 
 }  // namespace stackbond

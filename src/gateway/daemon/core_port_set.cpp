@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
 
 #include <condition_variable>
 #include <thread>
@@ -120,7 +121,15 @@ class CorePortSet::Port final : public CoreInterface {
   Port(State& state, size_t thread_index, uint32_t ring_size)
       : state_(state),
         thread_index_(thread_index),
-        ring_(state.programs.get_ring_descriptor(thread_index), ring_size) {}
+        ring_(state.programs.get_ring_descriptor(thread_index), ring_size),
+        probe_ring_(state.programs.get_probe_ring_descriptor(thread_index), CorePrograms::probe_ring_size),
+        epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll descriptor")) {
+    for (const int descriptor :
+         {state.programs.get_ring_descriptor(thread_index), state.programs.get_probe_ring_descriptor(thread_index)}) {
+      epoll_event event{.events = EPOLLIN};
+      check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "cannot watch a BPF ring buffer");
+    }
+  }
 
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
     const AddressRanges& private_addresses = get_private_addresses();
@@ -148,7 +157,7 @@ class CorePortSet::Port final : public CoreInterface {
     state_.destinations.set_packet_rate_limit(thread_index_, bundle_id, packet_rate);
   }
 
-  [[nodiscard]] int get_descriptor() const override { return state_.programs.get_ring_descriptor(thread_index_); }
+  [[nodiscard]] int get_descriptor() const override { return epoll_.get(); }
 
   bool read_packets(size_t max_count, const BatchHandler& handle_batch) override {
     size_t count = 0;
@@ -158,14 +167,17 @@ class CorePortSet::Port final : public CoreInterface {
       input_.clear();
       buffer_used_size_ = 0;
     };
-    bool has_more = true;
-    while (has_more && count < max_count) {
-      has_more = ring_.read_batch(
-          [&](const ring_record& record, ByteView bytes) { append_input(record, bytes, flush_input); });
-      flush_input();
-      ring_.release_batch();
-    }
-    return has_more;
+    const auto read_ring = [&](RingReader& ring) {
+      bool has_more = true;
+      while (has_more && count < max_count) {
+        has_more = ring.read_batch(
+            [&](const ring_record& record, ByteView bytes) { append_input(record, bytes, flush_input); });
+        flush_input();
+        ring.release_batch();
+      }
+      return has_more;
+    };
+    return read_ring(probe_ring_) || read_ring(ring_);
   }
 
   void take_drops(const std::function<void(const CoreDrops&)>& handle_drops) override {
@@ -215,6 +227,8 @@ class CorePortSet::Port final : public CoreInterface {
   State& state_;
   size_t thread_index_;
   RingReader ring_;
+  RingReader probe_ring_;
+  FileDescriptor epoll_;
   std::vector<ByteView> input_;
   // The packets of input_ that differ from their records, which are read-only. It holds the largest record.
   Bytes buffer_ = Bytes(UINT16_MAX);

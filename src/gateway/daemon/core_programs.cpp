@@ -54,8 +54,9 @@ MappedMemory map_bpf_memory(int map_descriptor, size_t offset, size_t size, int 
 CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer)
     : first_probe_token_(SystemRandom().generate_uint64()), object_(core_port_bpf__open(), core_port_bpf__destroy) {
   if (!object_) throw_system_error("cannot open the BPF programs");
-  while (rings_.size() < thread_count) {
-    rings_.emplace_back(check_bpf_call(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "sb_ring", 0, 0, ring_size, nullptr),
+  while (rings_.size() < 2 * thread_count) {
+    const uint32_t size = rings_.size() < thread_count ? ring_size : probe_ring_size;
+    rings_.emplace_back(check_bpf_call(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "sb_ring", 0, 0, size, nullptr),
                                        "cannot create a BPF ring buffer"));
   }
   object_->rodata->thread_count = static_cast<uint32_t>(thread_count);
@@ -70,7 +71,7 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddr
   const int result = core_port_bpf__load(object_.get());
   libbpf_set_print(nullptr);
   check_bpf_call(result, "cannot load the BPF programs");
-  for (uint32_t index = 0; index < thread_count; ++index) {
+  for (uint32_t index = 0; index < rings_.size(); ++index) {
     const int descriptor = rings_[index].get();
     check_bpf_call(bpf_map_update_elem(bpf_map__fd(object_->maps.rings), &index, &descriptor, BPF_ANY),
                    "cannot register a BPF ring buffer");

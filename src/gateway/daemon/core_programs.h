@@ -31,11 +31,16 @@ enum class CoreProgram : uint8_t { receive_frame, receive_tun, receive_geneve, d
 // The loaded programs of core_port.bpf.c, and their maps. Each function is thread-safe.
 class CorePrograms {
  public:
+  static constexpr uint32_t probe_ring_size = 256 << 10;
+
   // `ring_size` is a power of two of at least 128 KiB. Throws std::system_error.
   CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer);
 
   [[nodiscard]] int get_program_descriptor(CoreProgram program) const;
   [[nodiscard]] int get_ring_descriptor(size_t thread_index) const { return rings_.at(thread_index).get(); }
+  [[nodiscard]] int get_probe_ring_descriptor(size_t thread_index) const {
+    return rings_.at(rings_.size() / 2 + thread_index).get();
+  }
   [[nodiscard]] uint64_t get_probe_token(size_t thread_index) const { return first_probe_token_ + thread_index; }
   [[nodiscard]] core_thread& get_thread(size_t index) const { return static_cast<core_thread*>(threads_.get())[index]; }
   [[nodiscard]] core_slot& get_slot(size_t index) const { return static_cast<core_slot*>(slots_.get())[index]; }

@@ -8,9 +8,6 @@
 namespace stackbond {
 namespace {
 
-// Fewer free slots than this wait while unused ones exist.
-constexpr size_t min_free_slot_count = 1024;
-
 void set_slot_rate(core_slot& slot, uint32_t packet_rate) {
   std::atomic_ref(slot.packet_interval_ns).store(1'000'000'000 / std::max(packet_rate, 1U), std::memory_order_relaxed);
 }
@@ -32,25 +29,42 @@ void DestinationTable::add_pool(const IpPrefix& prefix) {
   }
 }
 
+uint32_t DestinationTable::find_free_slot(const IpAddress& address) const {
+  // An odd step visits every slot.
+  constexpr uint32_t step = 0x4f1bd;
+  if (used_slot_count_ == core_slot_count) return 0;
+  uint32_t index =
+      get_address_slot_index(address.is_ipv4() ? address.to_ipv4() : static_cast<uint32_t>(address.get_word(0)));
+  while (index == 0 || programs_.get_slot(index).bundle_id != 0) index = (index + step) % core_slot_count;
+  return index;
+}
+
+void DestinationTable::set_slot_address(uint32_t slot_index, const IpPrefix& prefix, bool is_assigned) const {
+  const uint32_t address = prefix.address.to_ipv4();
+  if (slot_index == 0 || !prefix.address.is_ipv4() || prefix.length != 32 ||
+      get_address_slot_index(address) != slot_index)
+    return;
+  std::atomic_ref(programs_.get_slot(slot_index).ipv4_address).store(is_assigned ? address : 0);
+}
+
 void DestinationTable::add_destination(size_t thread_index, const IpPrefix& prefix, BundleId bundle_id) {
   auto& bundles = threads_[thread_index].bundles;
   const std::scoped_lock lock(mutex_);
   if (!bundles.contains(bundle_id)) {
-    const bool has_unused_slot = used_slot_count_ < core_slot_count;
-    if (free_slot_indexes_.size() < min_free_slot_count && has_unused_slot)
-      free_slot_indexes_.push_front(used_slot_count_++);
-    if (free_slot_indexes_.empty()) return log_full_table(prefix);
-    core_slot& slot = programs_.get_slot(bundles[bundle_id].slot_index = free_slot_indexes_.front());
-    free_slot_indexes_.pop_front();
+    const uint32_t slot_index = find_free_slot(prefix.address);
+    if (slot_index == 0) return log_full_table(prefix);
+    ++used_slot_count_;
+    core_slot& slot = programs_.get_slot(bundles[bundle_id].slot_index = slot_index);
     slot = {.thread_index = static_cast<uint32_t>(thread_index), .bundle_id = to_underlying(bundle_id)};
     set_slot_rate(slot, CorePort::max_bundle_packet_rate);
   }
   BundleEntry& bundle = bundles[bundle_id];
   if (std::ranges::count(bundle.prefixes, prefix) == 0) bundle.prefixes.push_back(prefix);
-  if (std::exchange(slot_indexes_[{prefix.address, prefix.length}], bundle.slot_index) != bundle.slot_index &&
-      !programs_.set_slot_index(prefix, bundle.slot_index)) {
-    log_full_table(prefix);
-  }
+  const uint32_t previous_index = std::exchange(slot_indexes_[{prefix.address, prefix.length}], bundle.slot_index);
+  if (previous_index == bundle.slot_index) return;
+  if (!programs_.set_slot_index(prefix, bundle.slot_index)) log_full_table(prefix);
+  set_slot_address(previous_index, prefix, false);
+  set_slot_address(bundle.slot_index, prefix, true);
 }
 
 void DestinationTable::remove_destination(size_t thread_index, const IpPrefix& prefix, BundleId bundle_id) {
@@ -61,12 +75,14 @@ void DestinationTable::remove_destination(size_t thread_index, const IpPrefix& p
   const std::scoped_lock lock(mutex_);
   if (const auto entry = slot_indexes_.find({prefix.address, prefix.length});
       entry != slot_indexes_.end() && entry->second == slot_index) {
+    set_slot_address(slot_index, prefix, false);
     programs_.erase_prefix(prefix);
     slot_indexes_.erase(entry);
   }
   if (!bundle->second.prefixes.empty()) return;
   collect_drops(thread_index, slot_index);
-  free_slot_indexes_.push_back(slot_index);
+  programs_.get_slot(slot_index).bundle_id = 0;
+  --used_slot_count_;
   bundles.erase(bundle);
 }
 
@@ -87,6 +103,8 @@ void DestinationTable::add_drops(size_t thread_index, const CoreDrops& drops) {
 
 void DestinationTable::collect_drops(size_t thread_index, uint32_t slot_index) {
   core_slot& slot = programs_.get_slot(slot_index);
+  // Another thread may have got the slot since the drops.
+  if (slot.thread_index != thread_index) return;
   const uint64_t counts = std::atomic_ref(slot.drop_counts).exchange(0);
   add_drops(thread_index, {BundleId{slot.bundle_id}, counts & UINT32_MAX, counts >> 32});
 }
@@ -94,6 +112,7 @@ void DestinationTable::collect_drops(size_t thread_index, uint32_t slot_index) {
 void DestinationTable::take_drops(size_t thread_index, const std::function<void(const CoreDrops&)>& handle_drops) {
   core_thread& thread = programs_.get_thread(thread_index);
   if (std::atomic_ref(thread.has_drops).exchange(0) != 0) {
+    const std::scoped_lock lock(mutex_);
     for (uint32_t word_index = 0; word_index < core_slot_count / 64; ++word_index) {
       const std::atomic_ref word(thread.dropping_slots[word_index]);
       if (word.load(std::memory_order_relaxed) == 0) continue;

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <mutex>
 
 #include "gateway/daemon/core_interface.h"
@@ -40,15 +39,16 @@ class DestinationTable {
     absl::flat_hash_map<BundleId, CoreDrops> pending_drops;
   };
 
+  // Returns 0 if all slots are in use.
+  [[nodiscard]] uint32_t find_free_slot(const IpAddress& address) const;
+  void set_slot_address(uint32_t slot_index, const IpPrefix& prefix, bool is_assigned) const;
   void collect_drops(size_t thread_index, uint32_t slot_index);
 
   const CorePrograms& programs_;
   std::vector<ThreadState> threads_;
-  // Guards the remaining members. The packet path does not take it.
+  // Guards the remaining members and the assignment of slots.
   std::mutex mutex_;
   absl::flat_hash_map<Key, uint32_t> slot_indexes_;
-  // A slot is reused as late as possible, because a program may still count a packet in it.
-  std::deque<uint32_t> free_slot_indexes_;
   uint32_t used_slot_count_ = 1;
 };
 

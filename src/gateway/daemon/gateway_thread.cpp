@@ -8,7 +8,8 @@ namespace {
 constexpr Duration batch_interval = 2ms;
 // Each worker of each server has one trunk.
 constexpr size_t max_connection_count = 16384;
-constexpr size_t max_core_packets_per_iteration = 2048;
+// Takes about as long as the upstream packets that one iteration reads from a few trunks, so neither starves the other.
+constexpr size_t max_core_packets_per_iteration = 8192;
 constexpr size_t max_queries_per_iteration = 4;
 constexpr Duration drop_count_interval = 20ms;
 
