@@ -77,11 +77,10 @@ void AgentPathManager::handle_probe_request(ChannelMask channels) {
   }
 }
 
-void AgentPathManager::handle_arrival(Channel& channel, const ChannelHeader& header, bool is_answer) {
+void AgentPathManager::handle_arrival(Channel& channel, const ChannelHeader& header, bool follows_gap, TimePoint now) {
   contact_ = Contact::established;
   channel.answer_deadline = no_deadline;
-  // Any other datagram may have left the owner before the failure, and waited in the queue of a slow channel.
-  if (is_answer && !header.requests_relay) channel.path.cancel_relay();
+  channel.path.handle_arrival(header.requests_relay, follows_gap, now);
 }
 
 void AgentPathManager::handle_timeout(bool was_stalled, TimePoint now) {
@@ -91,9 +90,9 @@ void AgentPathManager::handle_timeout(bool was_stalled, TimePoint now) {
 
 // If all channels were late together and the owner now answers directly, the cause was at the server. Further ports and
 // relayed replies would only add to its work.
-void AgentPathManager::handle_progress(const ChannelHeader& header, bool is_answer, TimePoint now) {
+void AgentPathManager::handle_progress(const ChannelHeader& header, TimePoint now) {
   stall_start_time_ = no_deadline;
-  if (!is_answer || !std::exchange(has_searched_, false) || header.requests_relay) return;
+  if (!std::exchange(has_searched_, false) || header.requests_relay) return;
   channels_.wake_all();
   for (const auto& channel : channels_) {
     if (channel->is_joined) channel->path.restart_port_search(now);

@@ -22,9 +22,9 @@ class AgentPathManager final : public PathManager {
   // The owner asks for a probe on each of `channels`.
   void handle_probe_request(ChannelMask channels);
 
-  void handle_arrival(Channel& channel, const ChannelHeader& header, bool is_answer) override;
+  void handle_arrival(Channel& channel, const ChannelHeader& header, bool follows_gap, TimePoint now) override;
   void handle_timeout(bool was_stalled, TimePoint now) override;
-  void handle_progress(const ChannelHeader& header, bool is_answer, TimePoint now) override;
+  void handle_progress(const ChannelHeader& header, TimePoint now) override;
   TimePoint poll(TimePoint now) override;
   void poll_channel(Channel& channel, TimePoint now) override;
   [[nodiscard]] TimePoint get_channel_deadline(const Channel& channel) const override;

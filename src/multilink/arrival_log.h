@@ -15,6 +15,7 @@ class ArrivalLog {
   }
   [[nodiscard]] bool is_new(uint64_t number) const { return replay_window_.is_new(number); }
   [[nodiscard]] bool is_newest(uint64_t number) const { return number >= replay_window_.get_end(); }
+  [[nodiscard]] bool follows_gap(uint64_t number) const { return number > replay_window_.get_end(); }
 
   // Records an authentic datagram. One that is not `is_stored` is reported as missing, so that the peer repairs it.
   // Returns whether a new range of datagrams is missing.

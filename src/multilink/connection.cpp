@@ -103,11 +103,10 @@ ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView 
   channel.is_joined = true;
   channel.needs_answer = channel.needs_answer || frames.flags.is_probe;
   receiver_.record_arrival(channel, datagram.size(), now);
-  paths_.handle_arrival(channel, header, frames.flags.is_answer);
+  paths_.handle_arrival(channel, header, channel.arrivals.follows_gap(number), now);
   if (frames.attachment) attachments_.apply_frame(*frames.attachment);
   apply_role_frames(frames, now);
-  if (frames.receipt && apply_receipt(channel, *frames.receipt, frames.flags, now))
-    paths_.handle_progress(header, frames.flags.is_answer, now);
+  if (frames.receipt && apply_receipt(channel, *frames.receipt, frames.flags, now)) paths_.handle_progress(header, now);
   receiver_.apply_frames(channel, number, frames, now);
   return {.is_newest = is_newest, .is_answer = frames.flags.is_answer};
 }

@@ -19,12 +19,13 @@ class PathManager {
  public:
   virtual ~PathManager() = default;
 
-  // An authentic datagram has arrived on `channel`.
-  virtual void handle_arrival(Channel& /*channel*/, const ChannelHeader& /*header*/, bool /*is_answer*/) {}
+  // An authentic datagram has arrived on `channel`. With `follows_gap`, the one before it has not.
+  virtual void handle_arrival(Channel& /*channel*/, const ChannelHeader& /*header*/, bool /*follows_gap*/,
+                              TimePoint /*now*/) {}
   // A receipt is overdue on a channel, which is now stalled.
   virtual void handle_timeout(bool /*was_stalled*/, TimePoint /*now*/) {}
   // The receipt in the datagram with `header` has settled a datagram.
-  virtual void handle_progress(const ChannelHeader& /*header*/, bool /*is_answer*/, TimePoint /*now*/) {}
+  virtual void handle_progress(const ChannelHeader& /*header*/, TimePoint /*now*/) {}
   // Runs the timers that concern all channels, and returns their deadline.
   virtual TimePoint poll(TimePoint /*now*/) { return no_deadline; }
   // These two require an active channel.

@@ -78,6 +78,14 @@ void PathState::request_relay(TimePoint now) {
   relay_end_time_ = now + relay_duration_;
 }
 
+// A direct datagram means that the silence had another cause, such as overload, which relaying worsens. It may have
+// waited in the queue of a slow channel, however. The direct ones after it are then missing when a relayed one arrives.
+void PathState::handle_arrival(bool is_relayed, bool follows_gap, TimePoint now) {
+  const bool was_direct = std::exchange(was_arrival_direct_, !is_relayed);
+  if (!is_relayed) return cancel_relay();
+  if (was_direct && follows_gap) request_relay(now);
+}
+
 void PathState::handle_port_change(Duration rtt, TimePoint now) {
   // A channel that has worked with direct return first tries a new port alone, because relaying worsens an overload.
   if (rtt == Duration::zero() || has_changed_port() || now < relay_end_time_ + relay_recurrence_time)

@@ -32,9 +32,7 @@ class PathState {
   // `rtt` is zero if it is unknown. `is_searching` means that no other channel works either.
   [[nodiscard]] TimePoint get_port_change_time(Duration rtt, bool is_searching) const;
   void handle_port_change(Duration rtt, TimePoint now);
-  // An answer came straight from the owner, so the silence had another cause, such as overload, which relaying
-  // worsens.
-  void cancel_relay() { relay_end_time_ = distant_past; }
+  void handle_arrival(bool is_relayed, bool follows_gap, TimePoint now);
   [[nodiscard]] bool requests_relay(TimePoint now) const { return now < relay_end_time_; }
 
  private:
@@ -44,6 +42,7 @@ class PathState {
   static constexpr int max_probe_burst_count = 50;
 
   void request_relay(TimePoint now);
+  void cancel_relay() { relay_end_time_ = distant_past; }
 
   TimePoint start_time_ = no_deadline;
   TimePoint probe_time_ = no_deadline;
@@ -55,6 +54,7 @@ class PathState {
   int port_change_count_ = 0;
   // This episode has started a relay period, and no relay period had just ended.
   bool has_started_relay_ = false;
+  bool was_arrival_direct_ = false;
   TokenBucket probe_budget_{sustained_probe_interval, max_probe_burst_count};
 };
 
