@@ -1,6 +1,6 @@
 #include "gateway/upstream_writer.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "gateway/gateway_trunk.h"
 
@@ -59,10 +59,10 @@ void UpstreamWriter::write_batch() {
   if (packets_.empty()) return;
   core_port_.write_packets(packets_, {std::exchange(batch_deadline_, no_deadline), path_.get_path_index()});
   auto entry = entries_.rbegin();
-  for (const CorePacket& packet : std::views::reverse(packets_)) {
+  for (auto packet = packets_.rbegin(); packet != packets_.rend(); ++packet) {
     while (entry->loss) ++entry;
-    (entry++)->loss = get_loss_reason(packet.result);
-    if (packet.result == WriteResult::private_destination) ++counters_[GatewayCounter::private_destination_packets];
+    (entry++)->loss = get_loss_reason(packet->result);
+    if (packet->result == WriteResult::private_destination) ++counters_[GatewayCounter::private_destination_packets];
   }
   packets_.clear();
   buffer_.clear();
@@ -78,10 +78,10 @@ void UpstreamWriter::settle_entries() {
 
 void UpstreamWriter::settle_shard(ShardId shard_id) {
   write_batch();
-  const auto shard_entries =
-      std::ranges::stable_partition(entries_, [&](const Entry& entry) { return entry.bundle->shard_id != shard_id; });
-  settle_entries(shard_entries);
-  entries_.erase(shard_entries.begin(), shard_entries.end());
+  const auto first = std::stable_partition(entries_.begin(), entries_.end(),
+                                           [&](const Entry& entry) { return entry.bundle->shard_id != shard_id; });
+  settle_entries({first, entries_.end()});
+  entries_.erase(first, entries_.end());
 }
 
 bool UpstreamWriter::has_unsettled_entry(ShardId shard_id) const {
