@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace stackbond {
+namespace {
+
+// A retransmission timeout or a stall of the owner makes a round or two late, and a smaller window would not help.
+constexpr int min_late_round_count = 4;
+
+}  // namespace
 
 void TrunkWindow::record_sent(uint64_t sent_bytes, bool is_limited, TimePoint now) {
   round_.is_limited = round_.is_limited || is_limited;
@@ -27,10 +33,11 @@ void TrunkWindow::adjust_size(TimePoint now) {
   const Duration duration = now - round_.start_time;
   if (duration < 2 * target) return;
   auto size = static_cast<double>(size_);
-  if (round_.standing_delay > target) {
+  late_round_count_ = round_.standing_delay > target ? late_round_count_ + 1 : 0;
+  if (late_round_count_ >= min_late_round_count) {
     const double rate = static_cast<double>(handled_bytes_ - round_.start_bytes) / to_seconds(duration);
     size = std::clamp(rate * to_seconds(target), size / 2, size);
-  } else if (round_.is_limited) {
+  } else if (late_round_count_ == 0 && round_.is_limited) {
     size *= to_seconds(target) / to_seconds(std::max(round_.standing_delay, target / 2));
   }
   size_ = std::clamp(static_cast<size_t>(size), min_size, max_size);

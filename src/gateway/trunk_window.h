@@ -48,6 +48,8 @@ class TrunkWindow {
   std::deque<Transmission> transmissions_;
   Duration min_round_trip_ = 1s;
   Round round_;
+  // The rounds in a row whose standing delay was above the target.
+  int late_round_count_ = 0;
 };
 
 }  // namespace stackbond
