@@ -45,10 +45,11 @@ void Forwarder::open_shard(ShardId shard_id, TimePoint now) {
 void Forwarder::close_shard(ShardId shard_id) {
   Shard& shard = get_shard(shard_id);
   upstream_.settle_shard(shard_id);
-  detach_owners(shard, trunk::SignalKind::close);
+  detach_owners(shard, std::nullopt, trunk::SignalKind::close);
   for (FencedBundle& bundle : shard.fence.get_bundles()) downstream_.discard_packets(bundle);
   shard.state = ShardState::closed;
   shard.open_time = distant_past;
+  shard.suspension_deadline = no_deadline;
   shard.probe_address.reset();
   shard.suspended_terms.clear();
 }
@@ -170,8 +171,9 @@ TimePoint Forwarder::poll(TimePoint now) {
 
 void Forwarder::poll_shard(Shard& shard) {
   shard.lease_loss_time = now_ < shard.lease_deadline ? no_deadline : std::min(shard.lease_loss_time, now_);
-  if (shard.lease_loss_time <= now_ - max_unleased_duration) detach_owners(shard, trunk::SignalKind::close);
+  if (shard.lease_loss_time <= now_ - max_unleased_duration) detach_owners(shard, std::nullopt, trunk::SignalKind::close);
   handle_deferred_messages(shard);
+  if (now_ >= shard.suspension_deadline) detach_owners(shard, AttachmentState::suspending, trunk::SignalKind::close);
   if (shard.waiting_signals.empty() || shard.state != ShardState::open) return;
   for (const auto& [stream_id, signal] : std::exchange(shard.waiting_signals, {})) {
     dispatch_signal(trunks_.at(stream_id), signal);

@@ -50,7 +50,9 @@ class Forwarder {
   }
 
   // A handover at the holder, in the order of the calls. The replica is exact after finish_suspension().
-  void suspend_shard(ShardId shard_id, TimePoint now);
+  // The owners that have not suspended after `timeout` lose their terms. is_suspended() then waits only for the probes
+  // that are on their way, and not for a broken path.
+  void suspend_shard(ShardId shard_id, TimePoint now, Duration timeout);
   [[nodiscard]] bool is_suspended(ShardId shard_id);
   standby::Handover finish_suspension(ShardId shard_id);
   // Takes the shard's queued packets, sends the suspended owners to the next holder, and closes the shard.
@@ -118,6 +120,7 @@ class Forwarder {
     ShardState state = ShardState::closed;
     TimePoint lease_deadline = no_deadline;
     TimePoint open_time = distant_past;
+    TimePoint suspension_deadline = no_deadline;
     std::optional<IpAddress> probe_address;
     // When a poll first found the lease expired, or no_deadline.
     TimePoint lease_loss_time = no_deadline;
@@ -171,8 +174,8 @@ class Forwarder {
   void dispatch_signal(GatewayTrunk& trunk, const trunk::Signal& signal);
   void attach_owner(Shard& shard, GatewayTrunk& trunk, const trunk::Signal& signal);
   void detach_owner(Shard& shard, GatewayTrunk& trunk);
-  // Detaches every owner. One that has suspended gets `suspended_signal`, and the others `close`.
-  void detach_owners(Shard& shard, trunk::SignalKind suspended_signal);
+  // Detaches the owners whose attachment has `state`, or all, and sends them `kind`.
+  void detach_owners(Shard& shard, std::optional<AttachmentState> state, trunk::SignalKind kind);
 
   CorePort& core_port_;
   Counters<GatewayCounter>& counters_;

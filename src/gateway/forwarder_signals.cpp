@@ -59,32 +59,35 @@ void Forwarder::detach_owner(Shard& shard, GatewayTrunk& trunk) {
   for (FencedBundle* bundle : bundles) end_term(*bundle);
 }
 
-void Forwarder::detach_owners(Shard& shard, trunk::SignalKind suspended_signal) {
-  while (!shard.attachments.empty()) {
-    const auto [stream_id, attachment] = *shard.attachments.begin();
+void Forwarder::detach_owners(Shard& shard, std::optional<AttachmentState> state, trunk::SignalKind kind) {
+  for (auto entry = shard.attachments.begin(); entry != shard.attachments.end();) {
+    const auto [stream_id, attachment] = *entry++;
+    if (state && attachment.state != state) continue;
     GatewayTrunk& trunk = trunks_.at(stream_id);
     detach_owner(shard, trunk);
-    trunk.send_signal({attachment.state == AttachmentState::suspended ? suspended_signal : trunk::SignalKind::close,
-                       shard.fence.get_shard_id(), attachment.token});
+    trunk.send_signal({kind, shard.fence.get_shard_id(), attachment.token});
   }
 }
 
-void Forwarder::suspend_shard(ShardId shard_id, TimePoint now) {
+void Forwarder::suspend_shard(ShardId shard_id, TimePoint now, Duration timeout) {
   Shard& shard = get_shard(shard_id);
   shard.state = ShardState::suspending;
+  shard.suspension_deadline = now + timeout;
   for (auto& [stream_id, attachment] : shard.attachments) {
     GatewayTrunk& trunk = trunks_.at(stream_id);
     // A handover does not wait for a silent owner.
-    if (now - trunk.answer_time > trunk::silence_timeout) continue;
+    if (timeout == 0s || now - trunk.answer_time > trunk::silence_timeout) continue;
     attachment.state = AttachmentState::suspending;
     trunk.send_signal({trunk::SignalKind::suspend, shard_id, attachment.token});
   }
+  detach_owners(shard, AttachmentState::open, trunk::SignalKind::close);
 }
 
 bool Forwarder::is_suspended(ShardId shard_id) {
+  const Shard& shard = get_shard(shard_id);
   const auto is_suspending = [](const auto& entry) { return entry.second.state == AttachmentState::suspending; };
-  return std::ranges::none_of(get_shard(shard_id).attachments, is_suspending) &&
-         !upstream_.has_unsettled_entry(shard_id);
+  return std::ranges::none_of(shard.attachments, is_suspending) &&
+         (!upstream_.has_unsettled_entry(shard_id) || (now_ >= shard.suspension_deadline && !path_.is_usable()));
 }
 
 standby::Handover Forwarder::finish_suspension(ShardId shard_id) {
@@ -108,7 +111,7 @@ void Forwarder::detach_shard(ShardId shard_id, const PacketHandler& handle_packe
   for (FencedBundle& bundle : shard.fence.get_bundles()) {
     downstream_.take_packets(bundle, [&](ByteView packet) { handle_packet(bundle.id, packet); });
   }
-  detach_owners(shard, trunk::SignalKind::detach);
+  detach_owners(shard, AttachmentState::suspended, trunk::SignalKind::detach);
   close_shard(shard_id);
 }
 

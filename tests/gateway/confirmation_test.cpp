@@ -80,11 +80,23 @@ TEST_F(ConfirmationTest, ClaimWaitsForTheVerdictOnThePreviousTerm) {
 TEST_F(ConfirmationTest, HandoverWaitsForTheVerdictAndOtherwiseCountsTheDoubt) {
   core_.is_connected = false;
   send_every_millisecond(3ms);
-  forwarder_.suspend_shard(first_shard, now_);
-  run_for(50ms);
+  forwarder_.suspend_shard(first_shard, now_, 200ms);
+  run_for(199ms);
   EXPECT_FALSE(forwarder_.is_suspended(first_shard));
+  run_for(1ms);
+  EXPECT_TRUE(forwarder_.is_suspended(first_shard));
   EXPECT_THAT(forwarder_.finish_suspension(first_shard).trunk_tokens, testing::SizeIs(1));
   EXPECT_EQ(count_unconfirmed(), 3);
+}
+
+TEST_F(ConfirmationTest, HandoverThatEndsTheTermsLeavesNoDoubtOnAWorkingPath) {
+  send_every_millisecond(3ms);
+  forwarder_.suspend_shard(first_shard, now_, 0s);
+  EXPECT_FALSE(forwarder_.is_suspended(first_shard));
+  run_for(2ms);
+  EXPECT_TRUE(forwarder_.is_suspended(first_shard));
+  EXPECT_THAT(forwarder_.finish_suspension(first_shard).trunk_tokens, testing::IsEmpty());
+  EXPECT_EQ(get_account(1).get_upstream_counts().delivered, 3);
 }
 
 TEST_F(ConfirmationTest, LinkScopePacketsAreInNoCounterOfTheBundle) {

@@ -45,7 +45,7 @@ TEST_F(SharedTrunkTest, LongLossOfTheLeaseEndsTheTermsOfItsShard) {
 }
 
 TEST_F(SharedTrunkTest, SuspensionHoldsOnlyItsShard) {
-  forwarder_.suspend_shard(first_shard, now_);
+  forwarder_.suspend_shard(first_shard, now_, 1s);
   run_for(5ms);
   EXPECT_TRUE(forwarder_.is_suspended(first_shard));
   send_on_both_shards();
