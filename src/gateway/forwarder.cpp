@@ -171,7 +171,8 @@ TimePoint Forwarder::poll(TimePoint now) {
 
 void Forwarder::poll_shard(Shard& shard) {
   shard.lease_loss_time = now_ < shard.lease_deadline ? no_deadline : std::min(shard.lease_loss_time, now_);
-  if (shard.lease_loss_time <= now_ - max_unleased_duration) detach_owners(shard, std::nullopt, trunk::SignalKind::close);
+  if (shard.lease_loss_time <= now_ - max_unleased_duration)
+    detach_owners(shard, std::nullopt, trunk::SignalKind::close);
   handle_deferred_messages(shard);
   if (now_ >= shard.suspension_deadline) detach_owners(shard, AttachmentState::suspending, trunk::SignalKind::close);
   if (shard.waiting_signals.empty() || shard.state != ShardState::open) return;

@@ -1,6 +1,7 @@
 #include "multilink/mtu_prober.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace stackbond {
 namespace {
@@ -73,7 +74,7 @@ void MtuProber::detect_black_hole() {
 }
 
 void MtuProber::restart_search() {
-  *this = MtuProber();
+  size_limit_ = std::exchange(*this, MtuProber()).size_limit_;
   max_size_ = min_size;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 
@@ -18,7 +19,9 @@ class MtuProber {
   static constexpr uint16_t initial_size = 1152;
   using ProbeSizes = boost::container::static_vector<uint16_t, 4>;
 
-  [[nodiscard]] size_t get_max_size() const { return max_size_; }
+  [[nodiscard]] size_t get_max_size() const { return std::min(max_size_, size_limit_); }
+  // Caps get_max_size(), whatever the search finds.
+  void set_size_limit(size_t size) { size_limit_ = static_cast<uint16_t>(size); }
   [[nodiscard]] bool is_measured() const { return is_measured_; }
   void assume_size(size_t size);
 
@@ -37,6 +40,7 @@ class MtuProber {
   void restart_search();
 
   uint16_t max_size_ = initial_size;
+  uint16_t size_limit_ = max_channel_datagram_size;
   // The search interval: the largest size that arrived and the smallest larger one that did not.
   uint16_t delivered_size_ = min_size;
   uint16_t failed_size_ = max_channel_datagram_size + 1;

@@ -17,6 +17,9 @@ class OwnerLink final : public Connection {
 
   // Allows sending on a channel whose address is known.
   void open_channel(ChannelIndex index, TimePoint now) { set_channel_open(get_channel(index, now)); }
+  void limit_datagram_size(ChannelIndex index, size_t size, TimePoint now) {
+    get_channel(index, now).sender.get_mtu_prober().set_size_limit(size);
+  }
   // Asks the agent to probe a channel whose failure it would otherwise notice only when it next uses it.
   void request_probe(ChannelIndex index);
   // Tells the agent, within about a second, the rate at which its packets are policed. 0 means no limit.

@@ -93,6 +93,8 @@ void OwnedBundle::acknowledge_packets(TimePoint now) {
 
 std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, const DatagramPath& path,
                                                        const ChannelHeader& header, ByteView datagram, TimePoint now) {
+  // The agent's MTU probes then find a size that fits a tunnel, which the channel can need at any time.
+  if (datagram.size() > environment_.transport.get_max_tunneled_size(path)) return std::nullopt;
   receive_time_ = now;
   const ReceiveResult result = link_->handle_datagram(header, datagram, now);
   std::optional<ChannelPath>& channel = channels_[header.channel];
@@ -102,9 +104,18 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
   if (channel && channel->path.remote != path.remote) {
     environment_.post_event(ChannelMoved{get_id(), header.channel, ingress_id, path.remote});
   }
-  channel = environment_.transport.select_path(ingress_id, path, header.requests_relay);
+  set_channel_path(header.channel, environment_.transport.select_path(ingress_id, path, header.requests_relay), now);
   link_->open_channel(header.channel, now);
   return std::nullopt;
+}
+
+void OwnedBundle::set_channel_path(ChannelIndex index, const ChannelPath& channel, TimePoint now) {
+  const bool was_relayed = is_relayed(index);
+  channels_[index] = channel;
+  if (!was_relayed && !channel.is_relayed) return;
+  link_->limit_datagram_size(
+      index,
+      channel.is_relayed ? environment_.transport.get_max_tunneled_size(channel.path) : max_channel_datagram_size, now);
 }
 
 TimePoint OwnedBundle::poll(TimePoint now) {

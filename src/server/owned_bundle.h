@@ -98,6 +98,7 @@ class OwnedBundle final : private LinkListener {
   void skip_packets(SequenceRange range, LossReason reason) override;
   void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override { sent_bytes_ += packet.size(); }
 
+  void set_channel_path(ChannelIndex index, const ChannelPath& channel, TimePoint now);
   void acknowledge_packets(TimePoint now);
   // The traffic keys are used up, or the site occupies memory with data that cannot be delivered.
   [[nodiscard]] bool needs_new_term() const;

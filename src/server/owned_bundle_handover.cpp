@@ -84,7 +84,8 @@ void OwnedBundle::import_handover(ByteView encoded_handover, ByteView announceme
   for (ChannelIndex index = 0; index < max_channel_count; ++index) {
     const std::optional<ChannelPath>& channel = handover->channels[index];
     if (!channel) continue;
-    channels_[index] = environment_.transport.select_path(channel->ingress_id, channel->path, channel->is_relayed);
+    set_channel_path(index, environment_.transport.select_path(channel->ingress_id, channel->path, channel->is_relayed),
+                     now);
     // On every channel, so that no datagram of the term precedes it.
     copy_bytes(announcement, append_datagram(index, announcement.size()));
     link_->open_channel(index, now);

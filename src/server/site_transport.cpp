@@ -1,5 +1,7 @@
 #include "server/site_transport.h"
 
+#include "multilink/mtu_prober.h"
+#include "net/udp_socket.h"
 #include "wire/channel_header.h"
 
 namespace stackbond {
@@ -16,7 +18,8 @@ SiteTransport::SiteTransport(const ServerOptions& options, uint16_t worker_index
       tunnel_sender_(tunnel_sender),
       counters_(counters),
       envelope_(options.group_key, {options.server_id, worker_index}, random),
-      max_payload_size_(options.fabric_mtu - ipv6_and_udp_header_size - peer_envelope_overhead),
+      max_payload_size_(get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu) -
+                        peer_envelope_overhead),
       queued_tunnels_(tunnel_coalescing),
       discard_buffer_(max_channel_datagram_size) {}
 
@@ -46,6 +49,11 @@ ChannelPath SiteTransport::select_path(ServerId ingress_id, const DatagramPath& 
   const bool is_direct = ingress_id == options_.server_id ||
                          (options_.is_direct_return_enabled && !requests_relay && is_published(path.local));
   return {ingress_id, path, !is_direct};
+}
+
+size_t SiteTransport::get_max_tunneled_size(const DatagramPath& path) const {
+  return std::clamp<size_t>(max_payload_size_ - get_encoded_size(TunnelRecord{.path = path}), MtuProber::initial_size,
+                            max_channel_datagram_size);
 }
 
 MutableByteView SiteTransport::append_site_datagram(BundleId bundle_id, const ChannelPath& channel, size_t size) {

@@ -34,6 +34,9 @@ class SiteTransport {
   [[nodiscard]] bool is_published(const SocketAddress& address) const;
   // Chooses between direct and relayed return for a channel whose datagram arrived as described.
   [[nodiscard]] ChannelPath select_path(ServerId ingress_id, const DatagramPath& path, bool requests_relay) const;
+  // Returns the size of the largest datagram of `path` that a tunnel carries without IP fragments. Those would double
+  // the fabric's loss, and the incomplete ones fill the receiver's reassembly memory until it drops them all.
+  [[nodiscard]] size_t get_max_tunneled_size(const DatagramPath& path) const;
 
   // The caller fills the result before its next call.
   MutableByteView append_site_datagram(BundleId bundle_id, const ChannelPath& channel, size_t size);
