@@ -67,7 +67,7 @@ TimePoint HolderRole::poll() {
     }
   }
   context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
-  return std::min({deadline, suspension_deadline_, link_ ? link_->poll() : no_deadline});
+  return link_ ? std::min(deadline, link_->poll()) : deadline;
 }
 
 TimePoint HolderRole::release_queued_packets() {
@@ -250,13 +250,11 @@ bool HolderRole::prepare_planned_handover() {
 void HolderRole::start_handover(const char* reason, Duration suspension_timeout) {
   spdlog::info("handing over a shard: shard_id={} standby_id={} reason=\"{}\"", to_underlying(shard_.id),
                to_underlying(link_->get_standby_id()), reason);
-  suspension_deadline_ = context_.now + suspension_timeout;
-  if (suspension_timeout > 0s) context_.forwarder.suspend_shard(shard_.id, context_.now);
+  is_suspending_ = true;
+  context_.forwarder.suspend_shard(shard_.id, context_.now, suspension_timeout);
 }
 
-bool HolderRole::is_suspended() const {
-  return is_suspending() && (context_.now >= suspension_deadline_ || context_.forwarder.is_suspended(shard_.id));
-}
+bool HolderRole::is_suspended() const { return is_suspending() && context_.forwarder.is_suspended(shard_.id); }
 
 bool HolderRole::expects_handover() const {
   const bool has_candidate = link_ && !link_->get_grant().is_draining;

@@ -20,7 +20,7 @@ class HolderRole {
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] TimePoint get_lease_deadline() const;
-  [[nodiscard]] bool is_suspending() const { return suspension_deadline_ != no_deadline; }
+  [[nodiscard]] bool is_suspending() const { return is_suspending_; }
   // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
   [[nodiscard]] bool is_suspended() const;
   // Returns whether packets from the core must still wait behind queued ones.
@@ -66,7 +66,7 @@ class HolderRole {
   TimePoint removal_time_ = distant_past;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
-  TimePoint suspension_deadline_ = no_deadline;
+  bool is_suspending_ = false;
 };
 
 }  // namespace stackbond
