@@ -22,6 +22,11 @@ constexpr size_t max_staged_size = size_t{64} << 10;
 // be delayed for less than the timeout, and each value must span two ticks of a kernel with 250 Hz.
 constexpr int delayed_ack_max_microseconds = 8000;
 constexpr int rto_min_microseconds = 12000;
+// The kernel delays an acknowledgement until the next read if the unread data would shrink the window. A paced thread
+// reads every 2 ms, which a sender with a small congestion window cannot afford. The window therefore stays far below
+// the buffer, whose size the kernel doubles.
+constexpr int max_window_size = 4 << 20;
+constexpr int receive_buffer_size = 2 * max_window_size;
 
 // Keepalives only reclaim the descriptors of vanished peers. The protocols detect failures much sooner.
 void set_stream_options(int descriptor) {
@@ -34,6 +39,8 @@ void set_stream_options(int descriptor) {
   // A kernel before 6.15 refuses these two without a TcpTimerBackport.
   setsockopt(descriptor, IPPROTO_TCP, tcp_delayed_ack_max_option, &delayed_ack_max_microseconds, sizeof(int));
   setsockopt(descriptor, IPPROTO_TCP, tcp_rto_min_option, &rto_min_microseconds, sizeof(int));
+  // Without CAP_NET_ADMIN the kernel keeps sizing the buffer.
+  setsockopt(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, &receive_buffer_size, sizeof(int));
   // BBR paces with a timer per segment and halts the stream for 200 ms every 10 s. Without CUBIC the default stays.
   constexpr std::string_view algorithm = "cubic";
   setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
@@ -167,6 +174,9 @@ void TcpTransport::read_stream(StreamId stream_id) {
     if (stream == nullptr) return;
     const ssize_t size = recv(stream->descriptor.get(), input_.data(), input_.size(), 0);
     if (size > 0) {
+      // The kernel resets the clamp when it revises its estimate of the overhead per segment.
+      if (count == 0)
+        setsockopt(stream->descriptor.get(), IPPROTO_TCP, TCP_WINDOW_CLAMP, &max_window_size, sizeof(int));
       handlers_.handle_data(stream_id, ByteView(input_).first(size));
     } else if (size == 0 || errno != EAGAIN) {
       report_failure(stream_id);
