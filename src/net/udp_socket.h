@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "net/file_descriptor.h"
+#include "wire/ip_packet.h"
 
 namespace stackbond {
 
@@ -12,10 +13,6 @@ namespace stackbond {
 inline constexpr size_t max_udp_payload_size = 65507;
 
 // Returns the largest UDP payload that fits in `mtu` bytes in the family of `address`.
-inline size_t get_udp_payload_size(const IpAddress& address, size_t mtu) {
-  return mtu - (address.is_ipv4() ? ipv4_and_udp_header_size : ipv6_and_udp_header_size);
-}
-
 struct UdpOptions {
   // Its family is the socket's family. IpAddress::from_ipv4(0) and IpAddress{} are the wildcards; port 0 picks a port.
   SocketAddress local_address;

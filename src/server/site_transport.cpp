@@ -1,8 +1,8 @@
 #include "server/site_transport.h"
 
 #include "multilink/mtu_prober.h"
-#include "net/udp_socket.h"
 #include "wire/channel_header.h"
+#include "wire/ip_packet.h"
 
 namespace stackbond {
 namespace {
