@@ -3,8 +3,8 @@
 namespace stackbond {
 namespace {
 
-// A trunk's queues take this many windows without a drop, which is about 160 ms of its traffic.
-constexpr size_t queue_window_count = 16;
+// A trunk's queues take this many windows without a drop, which is about 200 ms of its traffic.
+constexpr size_t queue_window_count = 24;
 constexpr size_t min_trunk_queue_cost = size_t{4} << 20;
 // Every bundle may queue the first flight of a few TCP connections.
 constexpr size_t min_bundle_share = size_t{32} << 10;
@@ -60,7 +60,7 @@ bool DownstreamSender::add_flow_packet(FencedBundle& bundle, const FlowIdentity&
   // Once half of the memory is in use, the rest is for the bundles with short queues.
   const size_t limit = total_cost_ > max_total_cost / 2
                            ? 0
-                           : std::max(min_trunk_queue_cost, queue_window_count * trunk.window.get_size());
+                           : std::max(min_trunk_queue_cost, queue_window_count * trunk.window.get_recent_size());
   const size_t share = trunk.queued_cost < limit ? SIZE_MAX : std::max(min_bundle_share, limit / trunk.queue_count);
   if (!bundle.queue->add_flow_packet(flow, packet, share, now)) return false;
   trunk.queued_cost += cost;

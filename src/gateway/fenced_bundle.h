@@ -1,11 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "base/prefetch.h"
 #include "gateway/change_log.h"
 #include "gateway/flood_limit.h"
+#include "gateway/record_backlog.h"
 #include "wire/trunk.h"
 
 namespace stackbond {
@@ -30,6 +32,8 @@ struct alignas(cache_line_size) FencedBundle {
   BundleQueue* queue = nullptr;
   // The downstream packets that this gateway has read since it imported the bundle.
   uint64_t read_count = 0;
+  // Null unless the owner's records wait. It ends with the term.
+  std::unique_ptr<RecordBacklog> backlog;
   // The account's position plus the unsettled upstream packets.
   std::optional<SequenceNumber> expected_sequence;
   SubscriberAddresses addresses;

@@ -160,13 +160,14 @@ std::optional<ShardId> Forwarder::count_core_drops(const CoreDrops& drops) {
 TimePoint Forwarder::poll(TimePoint now) {
   now_ = now;
   for (Shard& shard : shards_) poll_shard(shard);
+  const TimePoint backlog_time = drain_backlogs();
   upstream_.write_batch();
   select_probe_address();
   const TimePoint probe_time = path_.poll(now);
   upstream_.settle_entries();
   for (Shard& shard : shards_) accept_pending_claims(shard);
   const TimePoint hold_deadline = downstream_.expire_holds(now);
-  return std::min({probe_time, hold_deadline, flush_trunks()});
+  return std::min({backlog_time, probe_time, hold_deadline, flush_trunks()});
 }
 
 void Forwarder::poll_shard(Shard& shard) {
@@ -174,7 +175,12 @@ void Forwarder::poll_shard(Shard& shard) {
   if (shard.lease_loss_time <= now_ - max_unleased_duration)
     detach_owners(shard, std::nullopt, trunk::SignalKind::close);
   handle_deferred_messages(shard);
-  if (now_ >= shard.suspension_deadline) detach_owners(shard, AttachmentState::suspending, trunk::SignalKind::close);
+  if (now_ >= shard.suspension_deadline) {
+    for (const GatewayTrunk* trunk : list_trunks_with_backlog(shard.fence.get_shard_id())) {
+      shard.attachments.at(trunk->stream_id).state = AttachmentState::suspending;
+    }
+    detach_owners(shard, AttachmentState::suspending, trunk::SignalKind::close);
+  }
   if (shard.waiting_signals.empty() || shard.state != ShardState::open) return;
   for (const auto& [stream_id, signal] : std::exchange(shard.waiting_signals, {})) {
     dispatch_signal(trunks_.at(stream_id), signal);

@@ -170,6 +170,15 @@ class Forwarder {
   void set_trunk(FencedBundle& bundle, GatewayTrunk& trunk);
   void end_term(FencedBundle& bundle);
 
+  // forwarder_backlog.cpp
+  RecordBacklog& get_or_create_backlog(FencedBundle& bundle);
+  void remove_backlog(FencedBundle& bundle);
+  // Drops the oldest packets beyond the size limit.
+  void trim_backlog(FencedBundle& bundle);
+  void apply_backlog_record(FencedBundle& bundle, bool drops_packet);
+  TimePoint drain_backlogs();
+  [[nodiscard]] std::vector<GatewayTrunk*> list_trunks_with_backlog(ShardId shard_id) const;
+
   // forwarder_signals.cpp
   void dispatch_signal(GatewayTrunk& trunk, const trunk::Signal& signal);
   void attach_owner(Shard& shard, GatewayTrunk& trunk, const trunk::Signal& signal);
@@ -194,6 +203,9 @@ class Forwarder {
   // Null for an unknown shard.
   std::vector<Shard*> shards_by_id_;
   size_t deferred_bytes_ = 0;
+  // In the order of their turns.
+  QueueList<RecordBacklog> backlogs_;
+  size_t backlog_count_ = 0;
   // Scratch space for prefetching.
   std::vector<BundleId> record_bundle_ids_;
   std::vector<FencedBundle*> packet_bundles_;

@@ -8,6 +8,8 @@ namespace {
 
 // A batch has the earliest lease deadline of its packets. No packet joins it this close to its own.
 constexpr Duration lease_margin = 10ms;
+// The further upstream packets of a bundle take turns with those of other such bundles.
+constexpr uint32_t max_unsettled_count = 256;
 // No site sends upstream packets faster, and no gap lasts longer before it is skipped.
 constexpr Duration min_packet_interval = 1us;
 constexpr Duration max_skip_burst = 10s;
@@ -74,8 +76,13 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const Record& record) {
   FencedBundle* const bundle = find_claimed_bundle(trunk, record.bundle_id, record.epoch);
   if (bundle == nullptr) return;
   Shard& shard = get_shard(*bundle);
-  if (!shard.deferred_messages.empty() || !can_handle_message(shard, is_upstream_packet<Record>)) [[unlikely]] {
+  if (!bundle->backlog && (!shard.deferred_messages.empty() || !can_handle_message(shard, is_upstream_packet<Record>)))
+      [[unlikely]] {
     return defer_message(shard, trunk, encode_owner_record(record));
+  }
+  if (bundle->backlog || (is_upstream_packet<Record> && bundle->unsettled_count >= max_unsettled_count)) [[unlikely]] {
+    get_or_create_backlog(*bundle).add_record(record);
+    return trim_backlog(*bundle);
   }
   bundle->mark_changed();
   handle_record(*bundle, record);
@@ -164,6 +171,7 @@ void Forwarder::fence_owner(FencedBundle& bundle) {
 void Forwarder::end_term(FencedBundle& bundle) {
   if (bundle.trunk == nullptr) return;
   downstream_.leave_trunk(bundle);
+  remove_backlog(bundle);
   set_packet_rate_limit(bundle, CorePort::max_bundle_packet_rate);
   std::exchange(bundle.trunk, nullptr)->bundles.erase(bundle.id);
 }

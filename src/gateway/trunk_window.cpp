@@ -41,6 +41,7 @@ void TrunkWindow::adjust_size(TimePoint now) {
     size *= to_seconds(target) / to_seconds(std::max(round_.standing_delay, target / 2));
   }
   size_ = std::clamp(static_cast<size_t>(size), min_size, max_size);
+  recent_size_ = std::max(size_, recent_size_ - recent_size_ / 32);
   round_ = {now, handled_bytes_};
 }
 

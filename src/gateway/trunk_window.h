@@ -24,7 +24,8 @@ class TrunkWindow {
   void record_sent(uint64_t sent_bytes, bool is_limited, TimePoint now);
   void record_handled(uint64_t handled_bytes, TimePoint now);
 
-  [[nodiscard]] size_t get_size() const { return size_; }
+  // Follows a smaller window only within about a second, because a stall of the owner says little about its rate.
+  [[nodiscard]] size_t get_recent_size() const { return recent_size_; }
 
  private:
   struct Transmission {
@@ -44,6 +45,7 @@ class TrunkWindow {
   void adjust_size(TimePoint now);
 
   size_t size_ = initial_size;
+  size_t recent_size_ = initial_size;
   uint64_t handled_bytes_ = 0;
   std::deque<Transmission> transmissions_;
   Duration min_round_trip_ = 1s;

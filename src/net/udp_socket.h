@@ -12,7 +12,6 @@ namespace stackbond {
 // The largest UDP payload over IPv4.
 inline constexpr size_t max_udp_payload_size = 65507;
 
-// Returns the largest UDP payload that fits in `mtu` bytes in the family of `address`.
 struct UdpOptions {
   // Its family is the socket's family. IpAddress::from_ipv4(0) and IpAddress{} are the wildcards; port 0 picks a port.
   SocketAddress local_address;

@@ -11,7 +11,7 @@ namespace stackbond {
 //   gap_timeout    The gap blocked a later packet for gap_timeout.
 //   owner_failure  The packet was in flight at an owner that lost the bundle.
 //   no_owner       The gateway had no owner to send the packet to.
-//   core_port      The gateway's core port rejected the packet.
+//   core_port      The gateway's core port rejected the packet, or its site sent far beyond its window.
 //   unconfirmed    The packet may have been delivered; a site lost power or a gateway failed.
 //   source_address The packet did not have the subscriber's source address. Not part of the loss counter.
 //   rate_plan      The upstream packet exceeded the subscriber's rate plan.

@@ -99,6 +99,38 @@ TEST_F(ConfirmationTest, HandoverThatEndsTheTermsLeavesNoDoubtOnAWorkingPath) {
   EXPECT_EQ(get_account(1).get_upstream_counts().delivered, 3);
 }
 
+TEST_F(ConfirmationTest, UpstreamFloodDelaysNoOtherBundleAndLosesNothing) {
+  claim_bundle(2);
+  for (int count = 0; count < 20'000; ++count) send_upstream(1);
+  send_upstream(2);
+  run_for(2ms);
+  EXPECT_EQ(owned_[2].settled_below, 1);
+  EXPECT_LT(core_.received[1].size(), 2000);
+  run_for(50ms);
+  expect_conservation();
+  EXPECT_EQ(core_.received[1].size(), 20'000);
+}
+
+TEST_F(ConfirmationTest, HandoverWaitsForABacklog) {
+  claim_bundle(2);
+  for (int count = 0; count < 5000; ++count) send_upstream(1);
+  run_for(1ms);
+  forwarder_.suspend_shard(first_shard, now_, 100ms);
+  for (int count = 0; count < 20 && !forwarder_.is_suspended(first_shard); ++count) run_for(1ms);
+  EXPECT_THAT(forwarder_.finish_suspension(first_shard).trunk_tokens, testing::SizeIs(1));
+  EXPECT_EQ(get_account(1).get_upstream_counts().delivered, 5000);
+}
+
+TEST_F(ConfirmationTest, SiteThatIgnoresItsWindowLosesCountedPackets) {
+  const Bytes packet = make_ip_packet(get_address(1), get_address(0), 1500);
+  for (int count = 0; count < 25'000; ++count) send_upstream(1, packet);
+  run_for(100ms);
+  const PacketCounts counts = get_account(1).get_upstream_counts();
+  EXPECT_GT(counts.undelivered[LossReason::core_port], 0);
+  EXPECT_EQ(counts.delivered, core_.received[1].size());
+  EXPECT_EQ(counts.delivered + counts.undelivered[LossReason::core_port], 25'000);
+}
+
 TEST_F(ConfirmationTest, LinkScopePacketsAreInNoCounterOfTheBundle) {
   for (const auto& [source, destination] :
        {std::pair("::", "ff02::16"), std::pair("fe80::1", "ff02::2"), std::pair("0.0.0.0", "255.255.255.255"),

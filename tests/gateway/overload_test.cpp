@@ -58,7 +58,7 @@ TEST_F(TrunkOverloadTest, HeaviestBundlesPayAndCallsStayFast) {
 TEST_F(TrunkOverloadTest, ShortStallOfTheOwnerLosesNothing) {
   offer_load(200ms, 70);
   const size_t read_bytes = std::exchange(read_bytes_per_millisecond_, 0);
-  offer_load(100ms, 70);
+  offer_load(200ms, 70);
   read_bytes_per_millisecond_ = read_bytes;
   offer_load(600ms, 70);
   EXPECT_EQ(counters_[GatewayCounter::trunk_dropped_packets], 0);
