@@ -87,6 +87,11 @@ struct HostAndPort {
 inline constexpr size_t ipv4_and_udp_header_size = 28;
 inline constexpr size_t ipv6_and_udp_header_size = 48;
 
+// Returns the largest UDP payload that fits in `mtu` bytes in the family of `address`.
+inline size_t get_udp_payload_size(const IpAddress& address, size_t mtu) {
+  return mtu - (address.is_ipv4() ? ipv4_and_udp_header_size : ipv6_and_udp_header_size);
+}
+
 // Both ends of a UDP flow.
 struct DatagramPath {
   SocketAddress local;

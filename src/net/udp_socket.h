@@ -5,7 +5,6 @@
 
 #include "base/address.h"
 #include "net/file_descriptor.h"
-#include "wire/ip_packet.h"
 
 namespace stackbond {
 

@@ -2,7 +2,6 @@
 
 #include "multilink/mtu_prober.h"
 #include "wire/channel_header.h"
-#include "wire/ip_packet.h"
 
 namespace stackbond {
 namespace {

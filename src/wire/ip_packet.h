@@ -14,11 +14,6 @@ inline constexpr size_t ipv4_checksum_offset = 10;
 inline constexpr size_t udp_checksum_offset = 6;
 inline constexpr uint8_t ip_protocol_udp = 17;
 
-// Returns the largest UDP payload that fits in `mtu` bytes in the family of `address`.
-inline size_t get_udp_payload_size(const IpAddress& address, size_t mtu) {
-  return mtu - (address.is_ipv4() ? ipv4_and_udp_header_size : ipv6_and_udp_header_size);
-}
-
 // These return nothing if `packet` does not start with an IP header.
 inline std::optional<IpAddress> read_ip_address(ByteView packet, size_t ipv4_offset, size_t ipv6_offset) {
   if (packet.size() >= ipv4_header_size && packet[0] >> 4 == 4) {
