@@ -50,6 +50,11 @@ bundle before anybody has a slot for it. A report costs nothing if no move follo
 - **That 1 s is early enough for the owner's report.** With 1,700 bundles on real processes, sites whose channels also entered at
   the server with the MTU mismatch needed a further second to find a smaller datagram size: 2.4 s. The owner now reports after 750 ms.
 
+That case is still marginal where no router follows the demoted server's route, as in the lab: a few of 200 sites needed 2.27 s in
+one real run. Before the move, a site's port search selects the broken owner as its ingress server, because only that path needs no
+tunnel. After it, the tunnel presumably joins even small datagrams into one that is too large. A new owner could ask the agent to
+leave the previous owner's ingress; that is not built.
+
 An agent of 0.2.0 gains the owner's report but not the site's. Its resumption request after 2 s could serve as one, at 2.5 s or
 more and with a second rule against replays. That was not built.
 
