@@ -82,6 +82,8 @@ The wrong counters had these causes:
 
 ## The failures that remained
 
+This section precedes the [stall rule](stall_rule.md).
+
 At `94da327`, 4 of 20,000 new seeds failed. Each row is one cause; a test with a directed plan fails without its fix.
 
 | Seeds | Cause | Fix | Test |

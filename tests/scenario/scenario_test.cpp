@@ -56,6 +56,28 @@ TEST(Scenario, NamesFileLineAndCause) {
   EXPECT_THROW(load_scenario("/nonexistent/scenario.toml"), ConfigError);
 }
 
+TEST(Scenario, ReadsTheScopeAndTheRuleOfFilterFaults) {
+  const auto parse_fault = [](const std::string& keys) {
+    return make_sample_plan({}, "[[faults]]\nat_s = 1\n" + keys).scenario.faults.at(0);
+  };
+  const Fault loss = parse_fault("kind = 'fabric_loss'\nloss_percent = 3");
+  EXPECT_EQ(loss.filter_scope, FilterScope::fabric);
+  EXPECT_EQ(loss.drop_rule, DropRule{.loss_percent = 3});
+  const Fault mismatch = parse_fault("kind = 'fabric_mtu_mismatch'\ngateway = 1");
+  EXPECT_TRUE(mismatch.is_gateway_fault());
+  EXPECT_EQ(mismatch.drop_rule, DropRule{.mtu_bytes = 1500});
+  const Fault block = parse_fault("kind = 'port_block'\nservers = [2]\nports = [4702]\nprotocol = 'udp'");
+  EXPECT_TRUE(block.is_server_fault());
+  EXPECT_EQ(block.drop_rule, (DropRule{.ports = {4702}, .protocol = TransportProtocol::udp}));
+}
+
+TEST(Scenario, RejectsFaultsWithoutAnEffectAndARaisedStallLimit) {
+  EXPECT_THAT(get_fault_error("kind = 'fabric_mtu_mismatch'\nmtu_bytes = 9000"), HasSubstr("below fabric_mtu=9000"));
+  EXPECT_THAT(get_fault_error("kind = 'port_block'\nservers = [0]\ngateway = 0"), HasSubstr("but not both"));
+  EXPECT_THAT(get_fault_error("kind = 'gateway_partition'\npeers = 'sites'"), HasSubstr("no packets with the sites"));
+  EXPECT_THAT(get_error({{"[servers]", "stall_limit_ms = 3001\n[servers]"}}), HasSubstr("stall_limit_ms: expected"));
+}
+
 TEST(Scenario, RejectsInvalidValues) {
   EXPECT_THAT(get_error({{"count = 3", "count = 3.0"}}), HasSubstr("servers.count: expected an integer"));
   EXPECT_THAT(get_error({{"delay_ms = 10", "delay_ms = nan"}}), HasSubstr("delay_ms: expected a number"));
