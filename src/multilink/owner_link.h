@@ -20,6 +20,7 @@ class OwnerLink final : public Connection {
   void limit_datagram_size(ChannelIndex index, size_t size, TimePoint now) {
     get_channel(index, now).sender.get_mtu_prober().set_size_limit(size);
   }
+  [[nodiscard]] SequenceNumber get_received_end() { return get_receiver().get_reassembler().get_end_sequence(); }
   // Asks the agent to probe a channel whose failure it would otherwise notice only when it next uses it.
   void request_probe(ChannelIndex index);
   // Tells the agent, within about a second, the rate at which its packets are policed. 0 means no limit.

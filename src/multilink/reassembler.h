@@ -44,6 +44,8 @@ class Reassembler {
   bool check_stored_data();
 
   [[nodiscard]] SequenceNumber get_next_sequence() const { return packets_.begin; }
+  // Returns the number after the last packet of which anything has arrived.
+  [[nodiscard]] SequenceNumber get_end_sequence() const { return packets_.begin + packets_.slots.size(); }
   // Returns how many bytes of numbered packets, and how many of payloads, the sender may have outstanding.
   [[nodiscard]] size_t get_window() const {
     return std::min(packet_account_.get_limit(), payload_account_.get_limit());

@@ -41,7 +41,10 @@ void BundleTable::install_bundle(const InstallBundle& installation) {
   // The server bids only for the gateways that all of its workers have reported.
   TrunkClient& trunk = trunks_.get_client(installation.gateway_id);
   Entry& entry = entries_[installation.bundle_id];
-  if (entry.bundle) entry.bundle->release_slots();
+  if (entry.bundle) {
+    entry.bundle->end_session(installation.session_id);
+    entry.bundle->release_slots();
+  }
   entry.bundle = std::make_unique<OwnedBundle>(installation, environment_, trunk);
   if (trunk.is_connected()) entry.bundle->send_claim();
 }

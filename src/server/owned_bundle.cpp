@@ -26,6 +26,12 @@ void OwnedBundle::send_claim() {
                                   installation_.addresses, account_, installation_.gateway_id});
 }
 
+void OwnedBundle::end_session(SessionId next_session_id) {
+  if (!link_ || !forwarded_below_ || next_session_id == installation_.session_id) return;
+  const SequenceRange range{*forwarded_below_, link_->get_received_end()};
+  if (range.begin < range.end) skip_packets(range, LossReason::unconfirmed);
+}
+
 void OwnedBundle::handle_trunk_disconnected() {
   // If the gateway has failed, its successor learns from this copy that the returned packets are gone.
   for (size_t count = std::exchange(returned_enqueue_times_, {}).size(); count > 0; --count) {

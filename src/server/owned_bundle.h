@@ -52,6 +52,8 @@ class OwnedBundle final : private LinkListener {
   // Shapes downstream packets and polices upstream ones, which the agent is asked to shape.
   void set_rate_plan(RatePlan plan, TimePoint now);
 
+  // Counts the upstream packets that wait in reassembly, unless the site sends them again in `next_session_id`.
+  void end_session(SessionId next_session_id);
   // Asks the gateway for a new term. Requires a connected trunk.
   void send_claim();
   // Ends the term. Upstream packets that the gateway has not confirmed may or may not have reached the core.
