@@ -10,8 +10,8 @@ namespace {
 
 constexpr double min_excess_loss_fraction = 0.02;
 constexpr double heavy_loss_fraction = 0.1;
-// A single burst of random losses makes no series.
-constexpr int min_loss_interval_count = 2;
+// A policer drops in nearly every interval. Two or three bursts of random losses in one second are common.
+constexpr int min_loss_interval_count = 4;
 constexpr double min_lost_bytes = 8 * max_packet_size;
 constexpr Duration min_series_duration = 100ms;
 constexpr Duration max_series_duration = 1s;

@@ -31,10 +31,14 @@ struct DeliverySample {
 // the capacity rises. Rates are in bytes per second.
 class RateController {
  public:
-  //   starting  The channel has never been full, so the capacity is a lower bound, and the window grows as in slow
-  //   start. probing   The rate is above the capacity, by a gain that rises while no queue forms. draining  The rate is
-  //   reduced until Drain::end_time. The phase lasts until a later datagram has been measured.
-  enum class Phase : uint8_t { starting, probing, draining };
+  enum class Phase : uint8_t {
+    // The channel has never been full, so the capacity is a lower bound, and the window grows as in slow start.
+    starting,
+    // The rate is above the capacity, by a gain that rises while no queue forms.
+    probing,
+    // The rate is reduced until Drain::end_time. The phase lasts until a later datagram has been measured.
+    draining,
+  };
 
   // `feedback_delay` is the time from sending a datagram to its receipt, without queueing.
   void add_sample(const DeliverySample& sample, Duration feedback_delay, TimePoint now);

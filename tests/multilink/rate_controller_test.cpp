@@ -88,14 +88,24 @@ TEST_F(RateControllerTest, OneLostIntervalDoesNotLowerTheCapacity) {
 
 TEST_F(RateControllerTest, ALossThatEndsAtTheDeliveredRateKeepsThatLimit) {
   controller.assume_capacity(50 * 125'000);
-  EXPECT_EQ(receive({.mbps = 50, .lost_mbps = 5, .count = 3}), "probing 49 49");
+  EXPECT_EQ(receive({.mbps = 50, .lost_mbps = 5, .count = 5}), "probing 49 49");
   EXPECT_EQ(receive({.mbps = 49, .count = 70}), "probing 49 49");
+}
+
+TEST_F(RateControllerTest, ThreeBurstsOfLossesSetNoLimit) {
+  controller.assume_capacity(10 * 125'000);
+  for (int burst = 0; burst < 3; ++burst) {
+    receive({.mbps = 9, .lost_mbps = 1.5});
+    receive({.mbps = 10, .count = 2});
+  }
+  receive({.mbps = 40, .count = 10});
+  EXPECT_GT(controller.get_pacing_rate(false, now), 40 * 125'000);
 }
 
 TEST_F(RateControllerTest, ALossThatContinuesUnderTheLimitIsRandom) {
   controller.assume_capacity(50 * 125'000);
-  EXPECT_EQ(receive({.mbps = 50, .lost_mbps = 2.5, .count = 3}), "probing 49 49");
-  receive({.mbps = 47, .lost_mbps = 2.3, .count = 5});
+  EXPECT_EQ(receive({.mbps = 50, .lost_mbps = 2.5, .count = 5}), "probing 49 49");
+  receive({.mbps = 47, .lost_mbps = 2.3, .count = 7});
   receive({.mbps = 80, .lost_mbps = 4, .count = 20});
   EXPECT_GT(controller.get_pacing_rate(false, now), 80 * 125'000);
 }
