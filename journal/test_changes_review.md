@@ -173,3 +173,65 @@ random plan changed. No change weakens the checks of one owner, order, duplicate
 | `80d91eb` | 20 replayed joins cost 2 commits instead of 20. | Stricter |
 
 The remaining changes rename, share helpers, or add cases.
+
+## Fourth review
+
+This model-labelled review covers the tests, the checker, the planted defects, the Spin models and the CI steps from `91e54e1`
+(0.2.0) to `5e973c3`. It is by a model that wrote none of the code. It comes from reading the diffs; nothing was built, and only the listed
+random seeds were run. `.ci/run` and the steps of `make test` are unchanged.
+
+### Weaker, without a reason that holds
+
+| Commit | Change | What was lost | State |
+|---|---|---|---|
+| `9660094` | `Simulator.PassesRandomSeeds` succeeds with 85 listed failures, beside 168 seeds that must pass. | Seeds 11 and 16 had to pass. The checker still reports each violation, but CI accepts any number of the listed kinds. 82 seeds are listed for time limits, which the checker now judges more strictly. Seeds 1701, 4821 and 5078 have `uncounted_loss`, a wrong counter; 0.2.0 passes the same printed plans. | Open |
+| `e3880da` | `EpochReaderTest` is deleted. | Its barrier moved to `NoticeReader` and has no directed test. It keeps a new holder from serving before it knows every epoch. | Open |
+| `e3880da` | `CountsWhatTheKernelDropsAtAPausedGatewayThatForwards` no longer expects `gateway_failovers` to be 0. | The proof that the shard moves by a handover. The test gains a comparison with the missing packets. | Open |
+| `b6ed1b3` | The checker's 1.5 s for a gateway's fault alone applies only with `stall_limit_ms`. | The promise stands, and random plans no longer check it. `GatewayFaultTest`, `OneWayPartitionTest`, `ShardSpreadTest`, `slow_takeover` and `gateway_faults.toml` do. | Open |
+| `f42e7cd` | `alerts_test.yml` feeds problem series, and `group_health_test.cpp` has the conditions. | Only the case of a server that is not ready, which has no successor. The other conditions moved. | Open |
+| `e695686`, `2a557df` | `test_lost_core_links` and `test_stopped_bird` are new, and in no list of CTest. | They never run, which `no_skipped_test.sh` cannot see. | Open |
+
+### Justified by a changed requirement
+
+| Commit | Change | Reason, and the equivalent coverage |
+|---|---|---|
+| `b6ed1b3` | The stall and join tests of `ServiceCheck` and `SiteRecorderTest`, and `JoinDatagramIsJudgedWhenItReachesTheServer` | One rule replaces the rules per fault. `StallCheck` has a successor for each stall case. Joins lose the excuses of a failed server, a backlog and the warm-up. An outage of the channel now counts at any length, instead of from 250 ms. |
+| `b6ed1b3` | `RepeatedRequestsDoNotFillASlowChannel` no longer counts requests. | The event is gone. `RepeatsItsRequestsNoFasterThanASlowChannelCarriesThem` has the same limit of 18. |
+| `7a83b6e` | `OwnerCutOffFromTheGatewayIsReplaced` counts `stall_moves`. | Moves replace resignations. The same three bundles move without an eviction or upstream loss. |
+| `7a83b6e` | `DrainingServerThatReachesOnlyDrainedOnes...` expects some moves instead of 6 resignations. | Only stalled bundles move. Every site keeps the recovery deadline, and the stall limit falls from 3 s to 2 s. |
+| `7a83b6e` | `slow_failure_detection` also delays stall reports, `server_local_addresses` counts sessions, and `delay_trunk` lasts 1.2 s instead of 1 s. | A stall report would mask the first defect, and the partition must outlast the move. Each plan must still pass without its defect and fail with it. `87e6abb` moves `delivered_counted_as_lost` likewise. |
+| `adb8cea` | Three handover tests stop the ledger at 2.2 s instead of 2.3 s. | The commit changes when a holder yields, and the stop must precede that. It does not mention the tests. `DelayedHandoverTest` still asserts the handover. |
+| `e3880da` | Kernel drops are expected in each bundle's counters, not in `shard_unattributed_packets`. | The port now attributes them. The totals are the same. |
+| `e3880da` | `GatewayWithoutADeadlineFilterIsNotReplaced` and the test of `ShardAnnouncer` are deleted. | Such a gateway no longer starts. `ShardRoleTest.HolderAndStandbyAnnounce*` and `GatewayTrafficTest` cover the routes. |
+| `e3880da` | A simulated group may take 15 s to start instead of 10 s. | It now waits for the placement of the shards. No promise concerns this time. |
+| `f6d0f40` | The tests of the deadline filter, the Geneve port and the TUN port are deleted. | `tests/core_port` has a successor for each, and none can skip itself. |
+| `7a9e424`, `ee04967` | A trunk gets heartbeats before the ledger is read, a failed write splits a confirmation, and a congested trunk has a window. | No claim is served earlier, and the congestion test now accounts for every packet. |
+| `19c5b65` | An isolated server's route is `backup` instead of withdrawn. | Intended. A stalled worker still withdraws it. |
+| `69ddf63` | The diagnosis has no `channel_slow`. | It blamed a healthy satellite. `channel_degraded` has a unit test and an end-to-end test. |
+| `31a9198` | The end-to-end test shortens the rules' `[1m]` to `[3s]`. | It concerns only new rules, which `alerts_test.yml` evaluates unchanged. |
+| `e0e9044` | The workload tests count datagrams per channel instead of source ports. | A join now uses several ports. Three new tests bound their number and rate. |
+
+### Stricter
+
+| Commit | Change |
+|---|---|
+| `ef1a830`, `a021652` | The BBR, collapse and low-orbit checks, which the third review found weaker, are back in their first form. The split of the link in `e51819b` changes no expectation. |
+| `6464f13`, `e3880da` | The ownership model allows an award at any time, and the lease model gains handovers and a removable mechanism. Both allow more executions under the same assertions. |
+| `8ca3f71` | A ledger member no longer votes on the word of a bare majority. |
+| `8d0832b`, `a5790ba` | A missing file or privilege fails a test, and the disabled reassignment test runs. |
+| `5b1d858` | The audit's limit for overlapping faults is 3 s between excuses, instead of 10 s. |
+
+The remaining changes rename, follow a message or an interface, or add cases. No new test is without an assertion.
+
+### New exceptions in the checker
+
+The stall and join excuses follow the closed list. These go beyond it or interpret it. None weakens a check of a fault that
+`91e54e1` could apply, except that a run at a small `fabric_mtu` now uses plain IP.
+
+- A link with 10% loss counts as failed, so that much loss on the whole fabric excuses every stall (`b6ed1b3`).
+- Downstream packets need no count while their holder has no core link or no route (`19c5b65`), and for 200 ms after the shard has
+  moved (`9660094`, whose message does not mention it). Unlike the exception for a failed holder, this one does not require that the
+  counters declare anything. It also covers packets that the core already sends to the standby. The 200 ms have no directed test.
+- With plain IP the core sees no epoch, so upstream `epoch_order` is `null` (`76b9db7`). Order and duplicates are still judged.
+- The audit excuses a ledger outage at any time after the first fault of one of a site's hosts, even if the site has its new owner by
+  then (`5b1d858`). That is wider than the closed list.
