@@ -8,6 +8,8 @@ from audit_lab import Json
 
 # The documented 0.6 s in which the core sends to a failed gateway, plus 0.5 s if the owner fails too.
 MAX_UNCOUNTED_INTERVAL_S = 1.1
+# The longest gaps of a stream. In a case of 26 s, each of the others is below any limit.
+MAX_EXAMINED_GAP_COUNT = 100
 Violation = tuple[str, str]
 
 
@@ -22,9 +24,10 @@ def get_increase(site: Json, *keys: str) -> int:
 
 
 def measure_stream(record: Json, site: Json, direction: str) -> Json:
-    excuses = find_stall_excuses(record["faults"], site)
     stream = site["streams"][direction]
-    times = [stream["send_times"][0], *stream["arrival_times"], stream["send_times"][-1]]
+    times: list[float] = [stream["send_times"][0], *stream["arrival_times"], stream["send_times"][-1]]
+    gaps = sorted(pairwise(times), key=lambda gap: gap[0] - gap[1])[:MAX_EXAMINED_GAP_COUNT]
+    stall_s = max(measure_longest_part(gap, find_stall_excuses(record["faults"], site, gap)) for gap in gaps)
     received_count = len(set(stream["arrival_numbers"]))
     return {"sent": len(stream["send_times"]),
             "received": received_count,
@@ -35,7 +38,7 @@ def measure_stream(record: Json, site: Json, direction: str) -> Json:
             "queue_dropped": get_increase(site, direction, "queue_dropped_packets"),
             "kernel_dropped": get_increase(site, "device_drop_count" if direction == "up"
                                            else "shard_unattributed_packets"),
-            "stall_s": round(max(measure_longest_part(gap, excuses) for gap in pairwise(times)), 3)}
+            "stall_s": round(stall_s, 3)}
 
 
 def check_stream(stream: Json) -> Iterator[Violation]:

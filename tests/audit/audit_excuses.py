@@ -10,6 +10,8 @@ from audit_lab import Json
 Interval = tuple[float, float]
 MIN_FAILED_MEMBER_COUNT = 3
 GATEWAY_COUNT = 2
+# Packets arrive for at most this long after a fault that stops them.
+MAX_FLIGHT_TIME_S = 1
 
 
 def get_interval(fault: Json) -> Interval:
@@ -24,9 +26,13 @@ def list_hosts(fault: Json) -> set[str]:
     return {f"server-{index}" for index in servers} | ({f"gateway-{fault['gateway']}"} if "gateway" in fault else set())
 
 
-def find_outages(faults: list[Json], hosts: set[str]) -> list[Interval]:
-    """Returns the intervals after a fault of one of `hosts` in which no quorum or no working gateway is left."""
-    need_time = min((fault["at_s"] for fault in faults if list_hosts(fault) & hosts), default=float("inf"))
+def find_outages(faults: list[Json], hosts: set[str], min_start_time: float = 0) -> list[Interval]:
+    """Returns the intervals without a quorum or a working gateway that follow a fault of one of `hosts`.
+
+    A fault that started before `min_start_time` does not count as such.
+    """
+    need_time = min((fault["at_s"] for fault in faults
+                     if list_hosts(fault) & hosts and fault["at_s"] >= min_start_time), default=float("inf"))
     outages = []
     for start, end in pairwise(sorted({time for fault in faults for time in get_interval(fault)})):
         active = [fault for fault in faults if get_interval(fault)[0] <= start < get_interval(fault)[1]]
@@ -45,14 +51,14 @@ def list_observed_hosts(site: Json, key: str) -> list[str]:
                               if sample.get(key)))
 
 
-def find_stall_excuses(faults: list[Json], site: Json) -> list[Interval]:
-    """Returns the site's outages, and an interval without a length at each fault of a next owner."""
+def find_stall_excuses(faults: list[Json], site: Json, stall: Interval) -> list[Interval]:
+    """Returns the outages that excuse `stall`, and an interval without a length at each fault of a next owner."""
     owners = list_observed_hosts(site, "owner")
     # The server that a selector chose is unknown, but it was a next owner only if the bundle moved twice.
     has_moved_twice = site["after"]["epoch"] - site["before"]["epoch"] > 1
     restart_times = [fault["at_s"] for fault in faults if list_hosts(fault) & set(owners[1:])
                      or (has_moved_twice and isinstance(fault.get("servers"), str))]
-    return (find_outages(faults, {*owners, *list_observed_hosts(site, "gateway")})
+    return (find_outages(faults, {*owners, *list_observed_hosts(site, "gateway")}, stall[0] - MAX_FLIGHT_TIME_S)
             + [(time, time) for time in restart_times])
 
 
