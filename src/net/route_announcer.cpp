@@ -91,11 +91,17 @@ TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoin
   return next_heartbeat_time_;
 }
 
-void RouteAnnouncer::send_heartbeat() {
-  char byte = 0;
+// Thousands of routed prefixes take longer to change than watchdog_timeout.
+void RouteAnnouncer::extend_watchdog() {
+  const char byte = 0;
   if (send(watchdog_socket_.get(), &byte, 1, MSG_NOSIGNAL | MSG_DONTWAIT) < 0 && errno != EAGAIN) {
     throw_system_error("the route watchdog has ended");
   }
+}
+
+void RouteAnnouncer::send_heartbeat() {
+  extend_watchdog();
+  char byte = 0;
   if (recv(watchdog_socket_.get(), &byte, 1, MSG_DONTWAIT) <= 0) return;
   spdlog::warn("the watchdog withdrew the routes after a stall of this process: device={}", device_name_);
   table_.prefixes.clear();
@@ -105,6 +111,7 @@ void RouteAnnouncer::send_heartbeat() {
 
 void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefixes) {
   for (const IpPrefix& prefix : subtract_prefixes(prefixes, table.prefixes)) {
+    extend_watchdog();
     table.netlink.add_route(device_.get_interface_index(), prefix);
     spdlog::info("announced a route: prefix={} table={}", prefix.to_string(), table.id);
   }
@@ -112,6 +119,7 @@ void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefi
 
 void RouteAnnouncer::remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes) {
   for (const IpPrefix& prefix : subtract_prefixes(table.prefixes, prefixes)) {
+    extend_watchdog();
     table.netlink.remove_route(device_.get_interface_index(), prefix);
     spdlog::info("withdrew a route: prefix={} table={}", prefix.to_string(), table.id);
   }

@@ -39,6 +39,7 @@ class RouteAnnouncer {
   };
 
   void start_watchdog();
+  void extend_watchdog();
   void send_heartbeat();
   void add_routes(Table& table, const std::vector<IpPrefix>& prefixes);
   void remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes);

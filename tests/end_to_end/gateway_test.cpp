@@ -52,5 +52,25 @@ TEST_F(GatewayLabTest, DrainLosesNothingAndAStandbyReplacesAPausedGateway) {
   EXPECT_GT(after.at("up").at("delivered_bytes"), before.at("up").at("delivered_bytes"));
 }
 
+TEST_F(GatewayLabTest, ThreadsServeTheirShardsThroughADrainAndItsEnd) {
+  start_lab({.server_keys = "gateway_threads = 2\nshards = 4", .site_count = 4});
+  const auto count_shards = [this](size_t gateway_index) {
+    return run_ctl({"show", "gateways"}).at("gateways").at(gateway_index).at("shards").size();
+  };
+  EXPECT_EQ(count_shards(0), 2);
+  NumberedStream upstream = start_stream(StreamKind::upstream_udp);
+  ASSERT_TRUE(upstream.wait_for_delivery());
+  for (const size_t index : {0, 1}) {
+    const std::string name = "gateway-" + std::to_string(index);
+    EXPECT_EQ(run_ctl({"drain", name}).at("state"), "drained");
+    EXPECT_EQ(count_shards(1 - index), 4);
+    std::ignore = run_ctl({"undrain", name});
+    ASSERT_TRUE(wait_until([&] { return count_shards(index) == 2; }));
+  }
+  expect_complete_delivery(upstream);
+  for (size_t index = 0; index < 4; ++index) EXPECT_TRUE(can_ping_core(index));
+  EXPECT_EQ(show_bundle().at("gateway_failovers"), 0);
+}
+
 }  // namespace
 }  // namespace stackbond::lab
