@@ -152,7 +152,8 @@ std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
   std::unique_ptr<StandbyLink> link = role.take_link();
   if (!link) return become_idle();
   link->hand_over();
-  return set_role<ForwardingRole>(std::move(link), context_.now);
+  const TimePoint lease_deadline = link->get_lease_start() + standby::lease_duration;
+  return set_role<ForwardingRole>(std::move(link), context_.now, lease_deadline);
 }
 
 std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
@@ -245,7 +246,7 @@ Shard::Announcement Shard::get_announcement() const {
   }
   if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
     if (!is_named_holder() && now >= state_.change_time + announcement_overlap) return {backup};
-    return {now < forwarding->start_time + standby::lease_duration ? preferred : backup};
+    return {now < forwarding->lease_deadline ? preferred : backup};
   }
   return has_role<StandbyRole>() && state_.is_named_standby() ? Announcement{backup, true} : Announcement{};
 }

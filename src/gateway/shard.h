@@ -15,6 +15,8 @@ struct IdleRole {};
 struct ForwardingRole {
   std::unique_ptr<StandbyLink> link;
   TimePoint start_time;
+  // The standby may take over from then on, if the handover has not reached it.
+  TimePoint lease_deadline;
 };
 
 //   Idle        -> Standby     the placement asks for an offer, or the record names this gateway
