@@ -99,6 +99,5 @@ may replace it. A shard is in that state for a few hundred milliseconds after ea
 fails on it. Naming the previous holder as the standby in the handover's commit would close that window for planned
 moves, but a gateway would have to forward and stand by at once. Only a lease from a majority of the servers removes the case.
 
-## Results
 
-@@RESULTS@@
+

@@ -50,10 +50,14 @@ StackGroup::StackGroup(DeploymentOptions options)
   for (const auto& daemon : daemons_) {
     wait_until_ready(daemon.first.get_name(), [&] { return is_host_ready(daemon.first); });
   }
-  for (size_t index = 0; options_.get_gateway_count() > 1 && index < options_.get_gateway_count(); ++index) {
-    const FabricHost host = get_gateway_host(index);
-    wait_until_ready(host.get_name(), [&] { return is_placement_settled(probe_host(host).gateway()); });
-  }
+  // A gateway that has not yet received its shards looks settled, so all must be at the same time.
+  wait_until_ready(get_gateway_host(0).get_name(), [&] {
+    size_t settled_count = 0;
+    for (size_t index = 0; index < options_.get_gateway_count(); ++index) {
+      if (is_placement_settled(probe_host(get_gateway_host(index)).gateway())) ++settled_count;
+    }
+    return settled_count == options_.get_gateway_count();
+  });
 }
 
 void StackGroup::write_shared_files() {

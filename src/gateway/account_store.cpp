@@ -7,10 +7,12 @@
 namespace stackbond {
 namespace {
 
-// About 30 kB/s per shard. A round over 10,000 busy bundles takes 20 s.
+// The shards share a budget of about 120 kB/s, so a round over 40,000 busy bundles takes 20 s.
 constexpr Duration write_interval = 500ms;
-constexpr size_t accounts_per_interval = 256;
+constexpr size_t group_accounts_per_interval = 1024;
 constexpr size_t urgent_accounts_per_round = 8192;
+// Subscribers that have never connected fill chunks without accounts.
+constexpr size_t max_empty_chunks_per_poll = 2;
 
 template <typename Enum, typename Field>
 void write_counters(const Counters<Enum>& counters, Field& field) {
@@ -101,12 +103,15 @@ TimePoint AccountStore::poll(Replicator& replicator, Revision shard_revision, bo
     replicator.mark_chunk_changed(chunk_index);
   if (commit_count_ > 0 || !replicator.has_changed_chunk()) return no_deadline;
   if (!is_urgent && context_.now < next_write_time_) return next_write_time_;
-  next_write_time_ = context_.now + write_interval;
-  for (size_t count = 0; count < (is_urgent ? urgent_accounts_per_round : accounts_per_interval);) {
-    const std::optional<uint32_t> chunk_index = replicator.take_changed_chunk();
-    if (!chunk_index) break;
-    count += write_chunk(*chunk_index, replicator, shard_revision);
+  const size_t shard_count = std::max<size_t>(context_.directory.get_shards().size(), 1);
+  const size_t max_count = is_urgent ? urgent_accounts_per_round : group_accounts_per_interval / shard_count;
+  for (size_t empty_chunk_count = 0; written_count_ <= max_count && replicator.has_changed_chunk();) {
+    const size_t account_count = write_chunk(replicator.take_changed_chunk().value_or(0), replicator, shard_revision);
+    written_count_ += account_count;
+    if (account_count == 0 && ++empty_chunk_count == max_empty_chunks_per_poll) return context_.now + 1us;
   }
+  written_count_ = 0;
+  next_write_time_ = context_.now + write_interval;
   return no_deadline;
 }
 

@@ -33,6 +33,8 @@ class AccountStore {
   std::map<uint32_t, Revision> revisions_;
   std::vector<uint32_t> failed_chunk_indexes_;
   size_t commit_count_ = 0;
+  // The accounts of the current interval.
+  size_t written_count_ = 0;
   TimePoint next_write_time_ = distant_past;
 };
 

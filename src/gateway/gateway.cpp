@@ -61,6 +61,7 @@ class Gateway::Impl {
     context_.is_draining = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
     if (shutdown_deadline_ != no_deadline) poll_shutdown();
     create_shards();
+    if (context_.health.is_path_down()) select_trial_shard();
     TimePoint deadline = std::min(acceptor_.poll(now), now + timing::heartbeat_interval);
     for (auto& [shard_id, shard] : shards_) {
       deadline = std::min(deadline, shard.poll());
@@ -106,6 +107,14 @@ class Gateway::Impl {
       if (get_thread_index(shard_id, options_.thread_count) != options_.thread_index) continue;
       shards_.try_emplace(shard_id, context_, shard_id, placement);
     }
+  }
+
+  void select_trial_shard() {
+    const auto best = std::ranges::max_element(shards_, {}, [this](const auto& entry) {
+      const Shard& shard = entry.second;
+      return std::tuple(shard.is_named_standby(), shard.may_offer(), entry.first == context_.trial_shard_id);
+    });
+    if (best != shards_.end()) context_.trial_shard_id = best->first;
   }
 
   void poll_shutdown() {

@@ -36,6 +36,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
                      .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
                      .has_quorum = context.store.has_quorum(),
                      .is_draining = context.is_draining,
+                     .is_unfit = shard_.is_unfit_standby(),
                      .has_stable_path = context.health.has_stable_path(),
                      .working_trunk_count = context.health.get_working_trunk_count(),
                      .steady_trunk_count = context.health.get_steady_trunk_count(),

@@ -128,12 +128,14 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
   if (is_current && !is_vacant && !shard_.record.is_committing() && rank < get_standby_rank(standby_id)) {
     ledger::ShardRecord record = shard_.record.get_record();
     record.clear_standby_id();
+    record.clear_is_standby_unfit();
     shard_.record.commit_record(record);
   }
   stream.send_message(standby::encode_message<standby::HolderRecords>(standby::Refusal{}));
 }
 
 size_t HolderRole::get_standby_rank(GatewayId gateway_id) const {
+  if (link_ && link_->get_standby_id() == gateway_id && link_->get_grant().is_unfit) return SIZE_MAX;
   const bool is_suspected =
       gateway_id == removed_standby_id_ && context_.now < removal_time_ + standby_penalty_duration;
   return is_suspected ? context_.directory.get_gateway_count() : shard_.get_standby_rank(gateway_id);
@@ -157,16 +159,27 @@ void HolderRole::update_standby() {
   if (shard_.record.is_committing()) return;
   const bool has_standby = shard_.record.may_have_standby();
   if (!has_standby && link_ && link_->get_grant().is_draining) return close_link();
-  if (!(has_standby ? should_remove_standby() : should_add_standby())) return;
+  if (!(has_standby ? should_remove_standby() : should_add_standby())) return record_standby_fitness();
   if (has_standby && !has_responsive_standby() && context_.directory.get_gateway_count() > 2) {
     removed_standby_id_ = shard_.record.get_standby_id();
     removal_time_ = context_.now;
   }
   ledger::ShardRecord record = shard_.record.get_record();
   record.set_standby_id(has_standby ? 0 : to_underlying(link_->get_standby_id()));
+  record.clear_is_standby_unfit();
   spdlog::info("changing the standby: shard_id={} standby_id={}", to_underlying(shard_.id), record.standby_id());
   // Packets that were accepted without a deadline must leave before a standby can take over.
   if (!has_standby) context_.forwarder.poll(context_.now);
+  shard_.record.commit_record(record);
+}
+
+// A failure of the router affects every candidate, so it changes no standby.
+void HolderRole::record_standby_fitness() {
+  if (!has_responsive_standby() || !shard_.record.may_have_standby() || !context_.store.has_quorum()) return;
+  const bool is_unfit = link_->get_grant().is_unfit && context_.health.has_stable_path();
+  if (is_unfit == shard_.record.get_record().is_standby_unfit()) return;
+  ledger::ShardRecord record = shard_.record.get_record();
+  record.set_is_standby_unfit(is_unfit);
   shard_.record.commit_record(record);
 }
 

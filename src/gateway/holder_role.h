@@ -37,6 +37,7 @@ class HolderRole {
   void record_outage();
   void compare_trunks();
   void update_standby();
+  void record_standby_fitness();
   [[nodiscard]] bool should_remove_standby() const;
   [[nodiscard]] bool should_add_standby() const;
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const;

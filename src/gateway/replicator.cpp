@@ -71,7 +71,7 @@ void Replicator::import_bundle(const standby::BundleState& state) {
 void Replicator::start_recovery(Incarnation tenure) {
   recovered_tenure_ = tenure;
   for (FencedBundle& bundle : fence_->get_bundles()) {
-    if (std::exchange(bundle.recovered_tenure, tenure) == tenure) continue;
+    if (bundle.account.is_empty() || std::exchange(bundle.recovered_tenure, tenure) == tenure) continue;
     bundle.trunk_token = {};
     bundle.account.start_recovery(std::exchange(bundle.replica_held_count, 0));
   }

@@ -31,6 +31,8 @@ class ServiceHealth {
   [[nodiscard]] TimePoint get_last_no_quorum_time() const { return last_no_quorum_time_; }
 
   [[nodiscard]] bool is_path_down() const;
+  // Returns whether it has been down for longer than a router takes to fail over.
+  [[nodiscard]] bool has_lost_path() const { return measure_silence(last_probe_return_time_) > timing::stall_timeout; }
   // Returns whether the probes have returned for as long as is_path_down() needs.
   [[nodiscard]] bool has_stable_path() const;
   // Returns the number of trunks that are not silent, and that loss has not delayed recently.

@@ -62,8 +62,7 @@ void Shard::end_served_tenure() {
 TimePoint Shard::plan_offer() const {
   if (state_.record.get_revision() == 0 || is_named_holder()) return no_deadline;
   const size_t rank = state_.get_standby_rank(state_.get_self_id());
-  const GatewayId standby_id = state_.record.get_standby_id();
-  if (standby_id != GatewayId{} && rank >= state_.get_standby_rank(standby_id)) return no_deadline;
+  if (state_.record.get_standby_id() != GatewayId{} && rank >= state_.get_named_standby_rank()) return no_deadline;
   return context_.now + static_cast<int>(rank) * offer_interval;
 }
 
@@ -116,7 +115,7 @@ std::nullopt_t Shard::become_idle() {
 
 std::optional<TimePoint> Shard::poll_role(IdleRole& /*role*/) {
   if (is_acquisition_due()) return set_role<AcquiringRole>(nullptr);
-  const TimePoint offer_time = context_.is_draining ? no_deadline : state_.offer_time;
+  const TimePoint offer_time = state_.get_offer_time();
   if (state_.is_named_standby() || context_.now >= offer_time) return set_role<StandbyRole>();
   return std::min(offer_time, state_.acquisition_time > context_.now ? state_.acquisition_time : no_deadline);
 }

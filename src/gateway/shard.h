@@ -63,6 +63,8 @@ class Shard {
 
   [[nodiscard]] std::string_view get_role_name() const;
   [[nodiscard]] bool is_serving() const { return has_role<HolderRole>(); }
+  [[nodiscard]] bool is_named_standby() const { return state_.is_named_standby(); }
+  [[nodiscard]] bool may_offer() const { return is_named_standby() || state_.offer_time != no_deadline; }
   // Returns whether the fence has the shard's current state or a replica of it.
   [[nodiscard]] bool has_current_fence() const;
   [[nodiscard]] const EpochFence& get_fence() const { return state_.replicator.get_fence(); }

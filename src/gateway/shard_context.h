@@ -28,6 +28,8 @@ struct ShardContext {
   absl::flat_hash_map<StreamId, OutgoingStream*> outgoing_streams;
   // In all PacketQueue objects.
   size_t queued_bytes = 0;
+  // Without a path the thread remains the standby of this shard, whose probe address shows when the path returns.
+  ShardId trial_shard_id{};
   bool is_draining = false;
   TimePoint drain_start_time = distant_past;
   // The thread carries no more packets, and saves its accounts before it ends.

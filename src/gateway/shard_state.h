@@ -11,6 +11,16 @@ namespace stackbond {
 struct ShardState {
   [[nodiscard]] GatewayId get_self_id() const { return context.options.gateway_id; }
   [[nodiscard]] bool is_named_standby() const { return record.get_standby_id() == get_self_id(); }
+  [[nodiscard]] bool is_unfit_standby() const { return context.health.has_lost_path() && id != context.trial_shard_id; }
+  [[nodiscard]] size_t get_named_standby_rank() const {
+    return record.get_record().is_standby_unfit() ? SIZE_MAX : get_standby_rank(record.get_standby_id());
+  }
+  // Returns when this gateway should offer to be the standby. An unfit one only fills a vacancy that no other has.
+  [[nodiscard]] TimePoint get_offer_time() const {
+    if (context.is_draining || offer_time == no_deadline) return no_deadline;
+    if (!is_unfit_standby()) return offer_time;
+    return record.get_standby_id() == GatewayId{} ? offer_time + timing::stall_timeout : no_deadline;
+  }
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const {
     return context.directory.get_standby_rank(id, record.get_holder_id(), gateway_id);
   }

@@ -41,11 +41,12 @@ struct Grant {
   bool has_complete_replica = false;
   bool has_quorum = false;
   bool is_draining = false;
+  bool is_unfit = false;
   bool has_stable_path = false;
   uint32_t working_trunk_count = 0;
   uint32_t steady_trunk_count = 0;
   bool is_held_down = false;
-  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_draining, has_stable_path,
+  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_draining, is_unfit, has_stable_path,
                    working_trunk_count, steady_trunk_count, is_held_down);
 };
 

@@ -33,7 +33,7 @@ TimePoint StandbyRole::poll() {
 
 TimePoint StandbyRole::get_offer_time() const {
   if (shard_.is_named_standby()) return retry_time_;
-  return shard_.context.is_draining ? no_deadline : std::max(retry_time_, shard_.offer_time);
+  return std::max(retry_time_, shard_.get_offer_time());
 }
 
 // A standby that is itself cut off must not stop replicating for a commit that cannot apply yet.
