@@ -38,6 +38,9 @@ The wrong guess was that fairness protects calls. With 1,000 sites on one server
 
 A bundle's share divided among its downloads is less than a call needs. In the second row, the downloads' own small packets used up the budget.
 
+The delay target was not shown. At 150 to 300% load on the shared machine, calls had a median of 18 to 25 ms and a p99 of 96 to 122 ms, while the
+generator itself lagged by 13 to 34 ms at p99. In virtual time at 400% (`TrunkOverloadTest`), the trunk adds at most 20 ms.
+
 ## Upstream
 
 `lab/scenarios/upstream_flood.toml`: one site offers 400,000 packets a second, and a write to the plain-IP port costs about 2.5 us there.
