@@ -56,7 +56,7 @@ class SiteChecks {
   void handle_event(const PacketsCounted& event, const CheckContext& /*context*/) { recorded_counts_.push_back(event); }
 
   // `unattributed_counts` has the packets per shard that its unattributed_packets have excused so far.
-  void finish(const DeploymentHistory& history, std::map<GatewayId, uint64_t>& unattributed_counts,
+  void finish(const DeploymentHistory& history, std::map<ShardId, uint64_t>& unattributed_counts,
               const CheckContext& context) {
     if (continuity_.has_session()) {
       ++context.findings.sites[SiteCounter::connected];
@@ -225,7 +225,7 @@ Findings Checker::finish() {
   Findings findings;
   for (Sink& sink : state_->sinks) findings += sink.finish();
   std::vector<AddressLease> leases;
-  std::map<GatewayId, uint64_t> unattributed_counts;
+  std::map<ShardId, uint64_t> unattributed_counts;
   for (size_t index = 0; index < state_->sites.size(); ++index) {
     SiteChecks& site = state_->sites[index];
     site.finish(state_->history, unattributed_counts,

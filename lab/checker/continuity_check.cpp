@@ -135,7 +135,7 @@ bool ContinuityCheck::is_settled(const DeploymentHistory& history, const CheckCo
   const auto is_recent = [&](const Interval& outage) { return outage.overlaps(recent); };
   return find_site_outages(recent, history, context).empty() &&
          std::ranges::none_of(select_intervals(history.outages), is_recent) &&
-         std::ranges::none_of(find_shard_outages(history, gateway_), is_recent);
+         std::ranges::none_of(find_shard_outages(history, shard_), is_recent);
 }
 
 // Returns the index in owner_changes_ of the term whose owner the fault selected.
@@ -158,7 +158,7 @@ std::optional<size_t> ContinuityCheck::find_faulted_term(size_t fault_index, con
 std::vector<Interval> ContinuityCheck::find_counted_parts(Interval stall, const DeploymentHistory& history,
                                                           const CheckContext& context) const {
   stall.begin = std::max(stall.begin, context.plan.scenario.warmup);
-  return split_interval(stall, owners_.find_excuses(stall, gateway_, history, context));
+  return split_interval(stall, owners_.find_excuses(stall, shard_, history, context));
 }
 
 // Returns the violations that it has reported.
@@ -185,7 +185,7 @@ void ContinuityCheck::judge_refusals(const DeploymentHistory& history, const Che
     if (stall.get_length() <= max_stall_limit) continue;
     const auto refusal = std::ranges::lower_bound(refusal_times_, stall.begin);
     const Interval silence{stall.begin, refusal == refusal_times_.end() ? stall.end : std::min(*refusal, stall.end)};
-    for (const Interval& part : owners_.find_unplaced_intervals(silence, gateway_, history, context)) {
+    for (const Interval& part : owners_.find_unplaced_intervals(silence, shard_, history, context)) {
       if (part.get_length() <= max_stall_limit) continue;
       return CheckContext{context.plan, context.findings, context.site_index, part.begin}.report_violation(
           ViolationKind::silent_refusal, 1, "no new owner was possible, and no refusal arrived for {:.0f} ms",
@@ -205,7 +205,7 @@ void ContinuityCheck::classify_stall(size_t fault_index, const DeploymentHistory
   if (is_target && fault.kind == FaultKind::site_power_loss) return;
   StallClass stall_class = is_target ? StallClass::channel_affected : StallClass::unaffected;
   if (fault.is_gateway_fault() &&
-      find_shard_holder(history, gateway_, fault.start) == static_cast<GatewayId>(fault.gateway_index + 1)) {
+      find_shard_holder(history, shard_, fault.start) == static_cast<GatewayId>(fault.gateway_index + 1)) {
     stall_class = has_server_fault_near(scenario, fault.start) ? StallClass::gateway_and_server_faulted
                                                                : StallClass::gateway_faulted;
   }

@@ -22,7 +22,7 @@ class ContinuityCheck {
   }
   void handle_event(const ResumptionRefused& event, const CheckContext& context);
   void handle_event(const TcpDataRead& event, const CheckContext& context);
-  void handle_event(const GatewayObserved& event, const CheckContext& /*context*/) { gateway_ = event.gateway; }
+  void handle_event(const ShardAssigned& event, const CheckContext& /*context*/) { shard_ = event.shard; }
   void handle_event(const FlowOffered& event, const CheckContext& context) {
     handle_offer({event.direction, event.flow}, context);
   }
@@ -38,7 +38,7 @@ class ContinuityCheck {
   }
   void finish(const DeploymentHistory& history, const CheckContext& context);
 
-  [[nodiscard]] GatewayId get_shard() const { return gateway_; }
+  [[nodiscard]] ShardId get_shard() const { return shard_; }
   [[nodiscard]] bool has_session() const { return has_session_; }
   [[nodiscard]] bool has_lost_power() const { return has_lost_power_; }
   // True if the site had a session, one term and no outage for long enough to settle its counters by `context.time`.
@@ -73,7 +73,7 @@ class ContinuityCheck {
                     const CheckContext& context) const;
   void record_tcp_goodput(const CheckContext& context) const;
 
-  GatewayId gateway_{};
+  ShardId shard_{};
   bool has_session_ = false;
   bool has_lost_power_ = false;
   std::vector<OwnerChange> owner_changes_;

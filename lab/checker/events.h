@@ -117,8 +117,8 @@ struct OwnerCommitted {
 };
 
 // The ledger named the gateway of the bundle. The time does not matter.
-struct GatewayObserved {
-  GatewayId gateway{};
+struct ShardAssigned {
+  ShardId shard{};
 };
 
 // The gateway's counters of one direction after the drain.
@@ -219,7 +219,7 @@ enum class StateSource : uint8_t { ledger, replica, handover };
 
 // From the event's time on, the core followed this version of a shard's record.
 struct ShardObserved {
-  GatewayId shard{};
+  ShardId shard{};
   GatewayId holder{};
   // 0 unless the standby may take over.
   GatewayId standby{};
@@ -238,7 +238,7 @@ using EventData =
     std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped, PacketsAcknowledged,
                  SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
                  TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
-                 GatewayObserved, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketsCounted,
+                 ShardAssigned, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketsCounted,
                  OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused>;
 
 struct Event {

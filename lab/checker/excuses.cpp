@@ -119,7 +119,7 @@ std::vector<Interval> OwnerHistory::find_ownerless_intervals(Interval stall, con
 }
 
 // Returns the intervals in which no owner would have helped the site.
-std::vector<Interval> OwnerHistory::find_path_outages(Interval stall, GatewayId shard, const DeploymentHistory& history,
+std::vector<Interval> OwnerHistory::find_path_outages(Interval stall, ShardId shard, const DeploymentHistory& history,
                                                       const CheckContext& context) const {
   std::vector<Interval> without_gateway;
   for (const Interval& impairment : find_holder_impairments(history, shard)) {
@@ -133,7 +133,7 @@ std::vector<Interval> OwnerHistory::find_path_outages(Interval stall, GatewayId 
   return outages;
 }
 
-std::vector<Interval> OwnerHistory::find_unplaced_intervals(Interval stall, GatewayId shard,
+std::vector<Interval> OwnerHistory::find_unplaced_intervals(Interval stall, ShardId shard,
                                                             const DeploymentHistory& history,
                                                             const CheckContext& context) const {
   return intersect_intervals(split_interval(stall, find_path_outages(stall, shard, history, context)),
@@ -141,7 +141,7 @@ std::vector<Interval> OwnerHistory::find_unplaced_intervals(Interval stall, Gate
                                                  select_intervals(history.outages, OutageKind::owner)));
 }
 
-std::vector<Interval> OwnerHistory::find_excuses(Interval stall, GatewayId shard, const DeploymentHistory& history,
+std::vector<Interval> OwnerHistory::find_excuses(Interval stall, ShardId shard, const DeploymentHistory& history,
                                                  const CheckContext& context) const {
   std::vector<Interval> excuses = find_path_outages(stall, shard, history, context);
   append_intervals(find_unplaced_intervals(stall, shard, history, context), excuses);

@@ -28,10 +28,10 @@ class OwnerHistory {
   void add_session_end(Duration time) { session_end_times_.push_back(time); }
 
   // Returns every excuse for `stall`, in which the site had power.
-  [[nodiscard]] std::vector<Interval> find_excuses(Interval stall, GatewayId shard, const DeploymentHistory& history,
+  [[nodiscard]] std::vector<Interval> find_excuses(Interval stall, ShardId shard, const DeploymentHistory& history,
                                                    const CheckContext& context) const;
   // Returns the parts of `stall` in which the site lacked nothing but an owner, and could not get one.
-  [[nodiscard]] std::vector<Interval> find_unplaced_intervals(Interval stall, GatewayId shard,
+  [[nodiscard]] std::vector<Interval> find_unplaced_intervals(Interval stall, ShardId shard,
                                                               const DeploymentHistory& history,
                                                               const CheckContext& context) const;
 
@@ -49,8 +49,7 @@ class OwnerHistory {
   [[nodiscard]] Duration find_successor_term_time(EpochIterator epoch) const;
   [[nodiscard]] std::vector<Interval> find_impairments(EpochIterator epoch, const DeploymentHistory& history) const;
   [[nodiscard]] std::vector<Interval> find_ownerless_intervals(Interval stall, const DeploymentHistory& history) const;
-  [[nodiscard]] std::vector<Interval> find_path_outages(Interval stall, GatewayId shard,
-                                                        const DeploymentHistory& history,
+  [[nodiscard]] std::vector<Interval> find_path_outages(Interval stall, ShardId shard, const DeploymentHistory& history,
                                                         const CheckContext& context) const;
 
   std::map<Epoch, EpochRecord> epochs_;

@@ -21,7 +21,7 @@ CountersRead convert_counters(Direction direction, const management::DirectionCo
 
 void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record, EventSink& sink) {
   const uint32_t site_index = get_site_index(to_underlying(bundle_id));
-  sink.record_event({{}, site_index, GatewayObserved{static_cast<GatewayId>(record.gateway_id())}});
+  sink.record_event({{}, site_index, ShardAssigned{static_cast<ShardId>(record.gateway_id())}});
   if (record.owner_id() == 0) return;
   sink.record_event({{},
                      site_index,
@@ -29,7 +29,7 @@ void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record
                                    Incarnation{record.owner_incarnation()}}});
 }
 
-void record_shard_record(GatewayId shard_id, const ledger::ShardRecord& record, Duration time, EventSink& sink) {
+void record_shard_record(ShardId shard_id, const ledger::ShardRecord& record, Duration time, EventSink& sink) {
   sink.record_event({time, 0,
                      ShardObserved{shard_id, static_cast<GatewayId>(record.holder_id()),
                                    static_cast<GatewayId>(record.is_takeover_allowed() ? record.standby_id() : 0),

@@ -28,14 +28,15 @@ struct Period {
 };
 
 // Returns each version of the shard's record, with the interval in which the core followed it.
-std::vector<Period> list_periods(const DeploymentHistory& history, GatewayId shard) {
+std::vector<Period> list_periods(const DeploymentHistory& history, ShardId shard) {
   std::vector<Period> periods;
   for (const auto& [time, record] : history.shard_records) {
     if (record.shard != shard) continue;
     if (!periods.empty()) periods.back().interval.end = time;
     periods.push_back({record, {periods.empty() ? Duration::min() : time, Duration::max()}});
   }
-  if (periods.empty()) periods.push_back({{.shard = shard, .holder = shard}, {Duration::min(), Duration::max()}});
+  if (periods.empty())
+    periods.push_back({{.shard = shard, .holder = static_cast<GatewayId>(shard)}, {Duration::min(), Duration::max()}});
   return periods;
 }
 
@@ -86,14 +87,14 @@ Interval extend_over_outages(Interval interval, const DeploymentHistory& history
 
 }  // namespace
 
-GatewayId find_shard_holder(const DeploymentHistory& history, GatewayId shard, Duration time) {
+GatewayId find_shard_holder(const DeploymentHistory& history, ShardId shard, Duration time) {
   const std::vector<Period> periods = list_periods(history, shard);
   return std::ranges::find_if(periods, [&](const Period& period) { return time < period.interval.end; })->record.holder;
 }
 
-std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, GatewayId shard) {
+std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, ShardId shard) {
   // The shard is unknown if faults left the ledger unreadable.
-  if (shard == GatewayId{}) return select_intervals(history.gateway_impairments);
+  if (shard == ShardId{}) return select_intervals(history.gateway_impairments);
   std::vector<Interval> impairments;
   for (const Period& period : list_periods(history, shard)) {
     for (const Interval& interval : select_intervals(history.gateway_impairments, period.record.holder)) {
@@ -103,14 +104,14 @@ std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, 
   return impairments;
 }
 
-bool is_shard_readable(const DeploymentHistory& history, GatewayId shard, Duration time) {
+bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time) {
   const Interval recent{time - recovery_duration, Duration::max()};
   const auto is_recent = [&](const Interval& outage) { return outage.overlaps(recent); };
-  return shard != GatewayId{} && !find_fault_start(history, find_shard_holder(history, shard, time), recent) &&
+  return shard != ShardId{} && !find_fault_start(history, find_shard_holder(history, shard, time), recent) &&
          std::ranges::none_of(select_intervals(history.outages), is_recent);
 }
 
-std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, GatewayId shard,
+std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, ShardId shard,
                                              const Scenario& scenario) {
   std::vector<Interval> outages;
   for (const Fault& fault : scenario.faults) {
@@ -129,7 +130,7 @@ std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, G
   return outages;
 }
 
-std::vector<Interval> find_shard_outages(const DeploymentHistory& history, GatewayId shard) {
+std::vector<Interval> find_shard_outages(const DeploymentHistory& history, ShardId shard) {
   const std::vector<Period> periods = list_periods(history, shard);
   std::vector<Interval> outages;
   for (const auto& [gateway, fault] : history.gateway_faults) {
@@ -139,12 +140,12 @@ std::vector<Interval> find_shard_outages(const DeploymentHistory& history, Gatew
              (record.standby == GatewayId{} || find_fault_start(history, record.standby, interval));
     };
     // The shard is unknown if faults left the ledger unreadable.
-    if (shard == GatewayId{} || std::ranges::any_of(periods, is_unprotected)) outages.push_back(fault);
+    if (shard == ShardId{} || std::ranges::any_of(periods, is_unprotected)) outages.push_back(fault);
   }
   return outages;
 }
 
-std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, GatewayId shard, bool has_lost_power,
+std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, ShardId shard, bool has_lost_power,
                                                const CheckContext& context) {
   const std::vector<Period> periods = list_periods(history, shard);
   std::vector<Interval> intervals;

@@ -8,25 +8,24 @@
 namespace stackbond::lab {
 
 // Returns the gateway to which the core sent the shard's packets at `time`.
-GatewayId find_shard_holder(const DeploymentHistory& history, GatewayId shard, Duration time);
+GatewayId find_shard_holder(const DeploymentHistory& history, ShardId shard, Duration time);
 
 // Returns the intervals in which the core sent the shard's packets to an impaired gateway.
-std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, GatewayId shard);
+std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, ShardId shard);
 
 // Returns whether the shard's holder must answer a query at `time`: it has had no fault, and the ledger no outage, for
 // long enough.
-bool is_shard_readable(const DeploymentHistory& history, GatewayId shard, Duration time);
+bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time);
 
 // Returns the intervals in which the shard's packets reached no host, because its holder had no core link or no route.
-std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, GatewayId shard,
-                                             const Scenario& scenario);
+std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, ShardId shard, const Scenario& scenario);
 
 // Returns the faults of the shard's holder during which no standby could replace it.
-std::vector<Interval> find_shard_outages(const DeploymentHistory& history, GatewayId shard);
+std::vector<Interval> find_shard_outages(const DeploymentHistory& history, ShardId shard);
 
 // Returns the intervals in which a downstream packet may reach no counter: from the last state that outlived a failed
 // holder until its successor counted. `has_lost_power` applies to the site of `context`.
-std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, GatewayId shard, bool has_lost_power,
+std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, ShardId shard, bool has_lost_power,
                                                const CheckContext& context);
 
 }  // namespace stackbond::lab

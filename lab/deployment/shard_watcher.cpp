@@ -58,7 +58,7 @@ void ShardWatcher::apply_shards(const WatchUpdate& update) {
     if (previous_id != 0 && previous_id != record.holder_id())
       spdlog::info("shard {} has moved to gateway-{}", shard_id, record.holder_id() - 1);
     const std::scoped_lock lock(mutex_);
-    changes_.push_back({read_monotonic_clock(), static_cast<GatewayId>(shard_id), std::move(record)});
+    changes_.push_back({read_monotonic_clock(), static_cast<ShardId>(shard_id), std::move(record)});
   }
   update_routes();
 }

@@ -13,7 +13,7 @@ namespace stackbond::lab {
 struct ShardChange {
   // When the watcher read the record.
   TimePoint time;
-  GatewayId shard_id{};
+  ShardId shard_id{};
   ledger::ShardRecord record;
 };
 

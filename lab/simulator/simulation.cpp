@@ -92,7 +92,7 @@ void Simulation::follow_shards() {
     STACKBOND_CHECK(record.ParseFromString(entry.value));
     const uint32_t shard_id = parse_key_id(entry.key).value();
     spdlog::debug("ledger: shard_id={} holder_id={} standby_id={}", shard_id, record.holder_id(), record.standby_id());
-    record_shard_record(static_cast<GatewayId>(shard_id), record, get_elapsed_time(), *this);
+    record_shard_record(static_cast<ShardId>(shard_id), record, get_elapsed_time(), *this);
   };
   LedgerModel& ledger = group_.infrastructure.ledger;
   for (const KeyValue& entry : ledger.read_prefix(shard_prefix)) follow_record(entry);

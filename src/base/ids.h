@@ -13,7 +13,7 @@ enum class BundleId : uint32_t {};
 enum class ServerId : uint16_t {};
 enum class GatewayId : uint16_t {};
 // A part of the address space with its bundles, which one gateway serves at a time.
-using ShardId = GatewayId;
+enum class ShardId : uint16_t {};
 // A random number that a server draws each time it enters the group.
 enum class Incarnation : uint64_t {};
 enum class Epoch : uint32_t {};

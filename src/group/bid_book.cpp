@@ -105,7 +105,7 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
     const uint32_t max_bundles = is_fallback ? bid.max_fallback_bundles() : bid.max_bundles();
     const uint32_t limit = criteria.kind == AuctionKind::join ? bid.max_new_bundles() : max_bundles;
     if (bid.bundle_count() + entry.award_count >= limit) continue;
-    if (std::ranges::count(bid.gateway_ids(), to_underlying(criteria.gateway_id)) == 0 ||
+    if (std::ranges::count(bid.shard_ids(), to_underlying(criteria.shard_id)) == 0 ||
         !directory_.is_active(server_id, Incarnation{bid.incarnation()})) {
       if (reason == RefusalReason::server_full) reason = RefusalReason::no_gateway;
     } else if (std::ranges::count(declined_ids, server_id) > 0) {

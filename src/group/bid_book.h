@@ -23,7 +23,7 @@ STACKBOND_NAMED_ENUM(AuctionKind, join, resumption, orphan, stall, planned_move)
 
 struct AuctionCriteria {
   AuctionKind kind{};
-  GatewayId gateway_id{};
+  ShardId shard_id{};
   // The ingress server of each channel that has sent a request.
   std::vector<ServerId> ingress_ids;
   // The owner in a stall or a planned move. It cannot win.

@@ -126,7 +126,7 @@ void Coordinator::run_auction(BundleId bundle_id, Entry& entry) {
   const auto criteria = versioned != nullptr ? make_criteria(entry, versioned->record) : std::nullopt;
   if (!criteria) return finish_auction(bundle_id);
   if (criteria->kind == AuctionKind::stall && environment_.bid_book.ensure_fresh_bids(*criteria)) {
-    if (const auto reason = check_stall(bundle_id, *entry.stall, criteria->gateway_id)) {
+    if (const auto reason = check_stall(bundle_id, *entry.stall, criteria->shard_id)) {
       for (const SiteRequest& request : entry.waiting.take_requests())
         callbacks_.refuse_request(request, context_.has_quorum() ? *reason : RefusalReason::no_quorum);
       return finish_auction(bundle_id);
@@ -149,7 +149,7 @@ std::optional<AuctionCriteria> Coordinator::make_criteria(const Entry& entry,
                                                           const ledger::BundleRecord& record) const {
   if (is_disabled(record)) return std::nullopt;
   const std::vector<SiteRequest>& requests = entry.waiting.get_requests();
-  AuctionCriteria criteria{.gateway_id = GatewayId(record.gateway_id())};
+  AuctionCriteria criteria{.shard_id = ShardId(record.gateway_id())};
   for (const SiteRequest& request : requests) criteria.ingress_ids.push_back(request.get_ingress_id());
   const bool is_orphan = directory_.is_orphan(record);
   const bool is_stalled =
@@ -167,14 +167,13 @@ std::optional<AuctionCriteria> Coordinator::make_criteria(const Entry& entry,
   return criteria;
 }
 
-std::optional<RefusalReason> Coordinator::check_stall(BundleId bundle_id, const Stall& stall, GatewayId gateway_id) {
+std::optional<RefusalReason> Coordinator::check_stall(BundleId bundle_id, const Stall& stall, ShardId shard_id) {
   // A site cannot tell its owner's failure from overload or from its gateway's failure. The owner can, and reports a
   // stalled trunk itself.
   const control::Bid* bid = environment_.bid_book.find_bid(stall.owner_id);
   if (context_.now >= stall.owner_expiry_time && bid != nullptr) {
     if (bid->is_overloaded()) return RefusalReason::timeout;
-    if (std::ranges::count(bid->unsteady_gateway_ids(), to_underlying(gateway_id)) > 0)
-      return RefusalReason::no_gateway;
+    if (std::ranges::count(bid->unsteady_shard_ids(), to_underlying(shard_id)) > 0) return RefusalReason::no_gateway;
   }
   const Member* owner = directory_.find_member(stall.owner_id);
   const size_t max_bundles = owner != nullptr ? owner->record.max_bundles() : 0;

@@ -67,7 +67,7 @@ class Coordinator {
   [[nodiscard]] std::optional<AuctionCriteria> make_criteria(const Entry& entry,
                                                              const ledger::BundleRecord& record) const;
   // Returns why the stalled bundle must not move now. Requires fresh bids.
-  std::optional<RefusalReason> check_stall(BundleId bundle_id, const Stall& stall, GatewayId gateway_id);
+  std::optional<RefusalReason> check_stall(BundleId bundle_id, const Stall& stall, ShardId shard_id);
   void send_award(BundleId bundle_id, Entry& entry, const VersionedRecord& versioned, AuctionKind kind);
   void send_replacement_notice(ServerId owner_id, BundleId bundle_id, Epoch epoch);
   void forward_waiting_requests(Entry& entry, ServerId owner_id) const;

@@ -41,14 +41,14 @@ void Directory::handle_update(const WatchUpdate& update) {
     members_.clear();
     drained_ids_.clear();
     rebalance_ = {};
-    gateways_.clear();
+    shard_addresses_.clear();
     gateway_records_.clear();
   }
   for (const KeyValue& entry : update.entries) {
     apply_maintenance(entry);
     const auto id = parse_key_id(entry.key);
     if (id && entry.key.starts_with(member_prefix)) apply_member(ServerId(*id), entry);
-    if (id && entry.key.starts_with(shard_prefix)) apply_gateway(GatewayId(*id), entry);
+    if (id && entry.key.starts_with(shard_prefix)) apply_shard(ShardId(*id), entry);
     if (entry.key.starts_with(gateway_prefix) &&
         (entry.revision == 0 || !gateway_records_[entry.key].ParseFromString(entry.value))) {
       gateway_records_.erase(entry.key);
@@ -99,8 +99,8 @@ void Directory::apply_member(ServerId server_id, const KeyValue& entry) {
   members_[server_id] = {std::move(record), entry.revision, *control_address, *tunnel_address, seed};
 }
 
-void Directory::apply_gateway(GatewayId gateway_id, const KeyValue& entry) {
-  gateways_.erase(gateway_id);
+void Directory::apply_shard(ShardId shard_id, const KeyValue& entry) {
+  shard_addresses_.erase(shard_id);
   if (entry.revision == 0) return;
   ledger::ShardRecord record;
   const auto address =
@@ -109,7 +109,7 @@ void Directory::apply_gateway(GatewayId gateway_id, const KeyValue& entry) {
     spdlog::error("ignoring a malformed shard record key={}", entry.key);
     return;
   }
-  gateways_[gateway_id] = *address;
+  shard_addresses_[shard_id] = *address;
 }
 
 }  // namespace stackbond

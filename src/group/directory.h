@@ -42,7 +42,7 @@ class Directory {
   [[nodiscard]] const std::map<ServerId, Member>& get_members() const { return members_; }
   [[nodiscard]] const std::vector<ServerId>& get_active_ids() const { return active_ids_; }
   // Returns the trunk address of each shard's holder.
-  [[nodiscard]] const std::map<GatewayId, SocketAddress>& get_gateways() const { return gateways_; }
+  [[nodiscard]] const std::map<ShardId, SocketAddress>& get_shard_addresses() const { return shard_addresses_; }
   // Returns the address of each thread of each registered gateway.
   [[nodiscard]] std::set<SocketAddress> list_gateway_threads() const;
   // Returns the number of members, evicted or not, that are not forward-only.
@@ -63,11 +63,11 @@ class Directory {
   void handle_update(const WatchUpdate& update);
   void apply_member(ServerId server_id, const KeyValue& entry);
   void apply_maintenance(const KeyValue& entry);
-  void apply_gateway(GatewayId gateway_id, const KeyValue& entry);
+  void apply_shard(ShardId shard_id, const KeyValue& entry);
 
   std::map<ServerId, Member> members_;
   std::vector<ServerId> active_ids_;
-  std::map<GatewayId, SocketAddress> gateways_;
+  std::map<ShardId, SocketAddress> shard_addresses_;
   // By ledger key.
   std::map<std::string, ledger::GatewayRecord> gateway_records_;
   std::set<ServerId> drained_ids_;

@@ -26,9 +26,9 @@ std::string make_drain_key(GatewayId gateway_id) {
   return fmt::format("{}{}", drained_gateway_prefix, to_underlying(gateway_id));
 }
 
-std::string make_shard_key(GatewayId shard_id) { return fmt::format("{}{}", shard_prefix, to_underlying(shard_id)); }
+std::string make_shard_key(ShardId shard_id) { return fmt::format("{}{}", shard_prefix, to_underlying(shard_id)); }
 
-std::string make_account_prefix(GatewayId shard_id) {
+std::string make_account_prefix(ShardId shard_id) {
   return fmt::format("{}accounts/{}/", ledger_prefix, to_underlying(shard_id));
 }
 

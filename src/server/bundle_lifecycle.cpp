@@ -78,7 +78,7 @@ void BundleLifecycle::serve_join(const SiteRequest& request) {
   ControlContext& context = environment_.context;
   Handshaker& handshaker = environment_.handshaker;
   ledger::BundleRecord& record = versioned_.record;
-  if (!environment_.reachable_gateways.contains(GatewayId(record.gateway_id())))
+  if (!environment_.reachable_shards.contains(ShardId(record.gateway_id())))
     return handshaker.refuse_join(request, RefusalReason::no_gateway);
   const uint64_t request_id = get_request_id(request.get_datagram());
   if (const ledger::Session* session = find_session(record, request_id)) return accept_join(request, *session);
@@ -294,7 +294,7 @@ void BundleLifecycle::install_epoch() {
   }
   environment_.post_command(id_, InstallBundle{id_, installed_epoch_, environment_.membership.get_incarnation(),
                                                SessionId{record.session().id()}, *secret, get_addresses(record),
-                                               GatewayId(record.gateway_id()), std::move(handover)});
+                                               ShardId(record.gateway_id()), std::move(handover)});
 }
 
 }  // namespace stackbond

@@ -27,7 +27,7 @@ struct LifecycleEnvironment {
   std::function<void(BundleId)> schedule_session_commit;
   // If the peers have the quorum that this server lacks, reports the bundle as stalled and returns true.
   std::function<bool(BundleId, Epoch)> report_lost_quorum;
-  std::set<GatewayId> reachable_gateways;
+  std::set<ShardId> reachable_shards;
   uint64_t last_commit_id = 0;
 };
 

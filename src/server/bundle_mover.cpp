@@ -83,7 +83,7 @@ TimePoint BundleMover::start_moves(bool is_draining) {
 bool BundleMover::try_start_move(BundleId bundle_id, AuctionCriteria criteria) {
   const BundleLifecycle& bundle = *ownership_.find_bundle(bundle_id);
   if (moves_.contains(bundle_id) || !bundle.is_settled()) return false;
-  criteria.gateway_id = GatewayId(bundle.get_record().record.gateway_id());
+  criteria.shard_id = ShardId(bundle.get_record().record.gateway_id());
   Auction auction(environment_, bundle_id, max_award_count);
   auction.select_winner(criteria);
   if (auction.get_state() != AuctionState::reserved) return false;

@@ -20,10 +20,10 @@ constexpr LinkAccess record_access = std::is_same_v<Record, trunk::DownstreamPac
 
 }  // namespace
 
-void BundleTable::set_gateways(const std::map<GatewayId, SocketAddress>& gateways,
-                               const std::set<SocketAddress>& thread_addresses) {
+void BundleTable::set_trunk_addresses(const std::map<ShardId, SocketAddress>& shard_addresses,
+                                      const std::set<SocketAddress>& thread_addresses) {
   trunks_.set_thread_addresses(thread_addresses);
-  for (const auto& [shard_id, address] : gateways) trunks_.set_address(shard_id, address);
+  for (const auto& [shard_id, address] : shard_addresses) trunks_.set_address(shard_id, address);
 }
 
 void BundleTable::schedule_ingress_check(TimePoint now) {
@@ -38,8 +38,8 @@ void BundleTable::check_ingress_servers() {
 }
 
 void BundleTable::install_bundle(const InstallBundle& installation) {
-  // The server bids only for the gateways that all of its workers have reported.
-  TrunkClient& trunk = trunks_.get_client(installation.gateway_id);
+  // The server bids only for the shards that all of its workers have reported.
+  TrunkClient& trunk = trunks_.get_client(installation.shard_id);
   Entry& entry = entries_[installation.bundle_id];
   if (entry.bundle) {
     entry.bundle->end_session(installation.session_id);
@@ -99,7 +99,7 @@ TimePoint BundleTable::poll(TimePoint now) {
   return std::min({has_due_bundles() ? now : timers_.get_next_deadline(), ingress_check_time_, trunks_.poll(now)});
 }
 
-std::vector<GatewayId> BundleTable::get_reachable_gateways() const { return trunks_.list_reachable_shards(); }
+std::vector<ShardId> BundleTable::get_reachable_shards() const { return trunks_.list_reachable_shards(); }
 
 TrunkSet::Callbacks BundleTable::make_trunk_callbacks() {
   return {.handle_connected =

@@ -19,8 +19,8 @@ class BundleTable {
         counters_(counters),
         trunks_(environment_.options.group_key, streams, environment_.random, make_trunk_callbacks()) {}
 
-  void set_gateways(const std::map<GatewayId, SocketAddress>& gateways,
-                    const std::set<SocketAddress>& thread_addresses);
+  void set_trunk_addresses(const std::map<ShardId, SocketAddress>& shard_addresses,
+                           const std::set<SocketAddress>& thread_addresses);
   // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
   void schedule_ingress_check(TimePoint now);
   void install_bundle(const InstallBundle& installation);
@@ -38,8 +38,8 @@ class BundleTable {
   TimePoint poll(TimePoint now);
   [[nodiscard]] bool has_due_bundles() const { return !bundles_to_poll_.empty(); }
 
-  [[nodiscard]] std::vector<GatewayId> get_reachable_gateways() const;
-  [[nodiscard]] std::vector<GatewayId> get_late_gateways() const { return trunks_.list_late_shards(); }
+  [[nodiscard]] std::vector<ShardId> get_reachable_shards() const;
+  [[nodiscard]] std::vector<ShardId> get_late_shards() const { return trunks_.list_late_shards(); }
 
  private:
   struct Entry {

@@ -124,7 +124,7 @@ class ControlPlane::Impl {
   [[nodiscard]] RouteState get_route_state() const {
     if (!health_.is_healthy(context_.now) || drain_.is_draining()) return RouteState::withdrawn;
     // Either loss alone can affect every server, and established bundles must then keep their routes.
-    const bool is_isolated = !context_.has_quorum() && health_.get_reachable_gateways().empty();
+    const bool is_isolated = !context_.has_quorum() && health_.get_reachable_shards().empty();
     return membership_.is_member() && !is_isolated && !demotion_.must_yield_channels() ? RouteState::preferred
                                                                                        : RouteState::backup;
   }
@@ -132,7 +132,7 @@ class ControlPlane::Impl {
  private:
   void handle_directory_change() {
     auto table = std::make_shared<RoutingTable>();
-    table->gateways = directory_.get_gateways();
+    table->shard_addresses = directory_.get_shard_addresses();
     table->gateway_threads = directory_.list_gateway_threads();
     for (const auto& [server_id, member] : directory_.get_members()) {
       table->peers[server_id] = {member.tunnel_address, static_cast<uint16_t>(member.record.worker_count()),
@@ -195,8 +195,8 @@ class ControlPlane::Impl {
     response.set_is_overloaded(health_.is_overloaded(context_.now));
     // Peers give up bundles on this report, so only a server that could own them makes it.
     if (!can_own_bundles()) return;
-    for (const GatewayId gateway_id : health_.get_reachable_gateways()) {
-      if (trunks_.is_steady(gateway_id)) response.add_gateway_ids(to_underlying(gateway_id));
+    for (const ShardId shard_id : health_.get_reachable_shards()) {
+      if (trunks_.is_steady(shard_id)) response.add_shard_ids(to_underlying(shard_id));
     }
   }
 
@@ -234,12 +234,12 @@ class ControlPlane::Impl {
     bid.set_utilization_percent(static_cast<uint32_t>(100 * health_.get_utilization()));
     bid.set_is_demoted(demotion_.is_demoted());
     bid.set_is_overloaded(health_.is_overloaded(context_.now));
-    for (const auto& [gateway_id, address] : directory_.get_gateways()) {
-      if (!trunks_.is_steady(gateway_id)) bid.add_unsteady_gateway_ids(to_underlying(gateway_id));
+    for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
+      if (!trunks_.is_steady(shard_id)) bid.add_unsteady_shard_ids(to_underlying(shard_id));
     }
     if (!can_own_bundles()) return bid;
     if (options_.seed_bid.get_value() && drain_.is_draining()) bid.set_max_fallback_bundles(options_.max_bundles);
-    for (const GatewayId gateway_id : health_.get_reachable_gateways()) bid.add_gateway_ids(to_underlying(gateway_id));
+    for (const ShardId shard_id : health_.get_reachable_shards()) bid.add_shard_ids(to_underlying(shard_id));
     return bid;
   }
 
@@ -258,7 +258,7 @@ class ControlPlane::Impl {
 
   void handle_event(uint16_t worker_index, WorkerStatus status) {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
-    ownership_.set_reachable_gateways(health_.get_reachable_gateways());
+    ownership_.set_reachable_shards(health_.get_reachable_shards());
     trunks_.handle_status(health_);
   }
 
@@ -302,11 +302,10 @@ class ControlPlane::Impl {
 
   void fill_status(management::ServerStatus& status) const {
     status.set_is_member(membership_.is_established());
-    for (const auto& [shard_id, address] : directory_.get_gateways()) {
-      if (!health_.get_reachable_gateways().contains(shard_id))
-        status.add_unreachable_shard_ids(to_underlying(shard_id));
+    for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
+      if (!health_.get_reachable_shards().contains(shard_id)) status.add_unreachable_shard_ids(to_underlying(shard_id));
     }
-    status.set_reachable_shard_count(directory_.get_gateways().size() - status.unreachable_shard_ids_size());
+    status.set_reachable_shard_count(directory_.get_shard_addresses().size() - status.unreachable_shard_ids_size());
     status.set_is_draining(drain_.is_draining());
     status.set_is_demoted(demotion_.is_demoted());
     status.set_has_quorum(context_.has_quorum());

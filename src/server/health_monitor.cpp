@@ -16,21 +16,21 @@ void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus sta
   if (status.counters[counter] != workers_.at(worker_index).status.counters[counter]) last_ingress_time_ = now;
   if (status.cpu_utilization >= overload_cpu_utilization) last_overload_time_ = now;
   workers_.at(worker_index) = {std::move(status), now};
-  reachable_gateways_.clear();
-  for (const GatewayId gateway_id : workers_[0].status.reachable_gateways) {
+  reachable_shards_.clear();
+  for (const ShardId shard_id : workers_[0].status.reachable_shards) {
     const auto is_reached = [&](const WorkerState& worker) {
-      return std::ranges::count(worker.status.reachable_gateways, gateway_id) > 0;
+      return std::ranges::count(worker.status.reachable_shards, shard_id) > 0;
     };
-    if (std::ranges::all_of(workers_, is_reached)) reachable_gateways_.insert(gateway_id);
+    if (std::ranges::all_of(workers_, is_reached)) reachable_shards_.insert(shard_id);
   }
 }
 
-std::set<GatewayId> HealthMonitor::list_working_gateways() const {
-  std::set<GatewayId> gateway_ids = reachable_gateways_;
+std::set<ShardId> HealthMonitor::list_working_shards() const {
+  std::set<ShardId> shard_ids = reachable_shards_;
   for (const WorkerState& worker : workers_) {
-    for (const GatewayId gateway_id : worker.status.late_gateways) gateway_ids.erase(gateway_id);
+    for (const ShardId shard_id : worker.status.late_shards) shard_ids.erase(shard_id);
   }
-  return gateway_ids;
+  return shard_ids;
 }
 
 bool HealthMonitor::is_overloaded(TimePoint now) const { return now - last_overload_time_ < timing::stall_timeout; }

@@ -18,10 +18,10 @@ class HealthMonitor {
 
   // Returns whether every worker has made progress recently.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
-  // Returns the gateways that every worker reaches.
-  [[nodiscard]] const std::set<GatewayId>& get_reachable_gateways() const { return reachable_gateways_; }
+  // Returns the shards whose holders every worker reaches.
+  [[nodiscard]] const std::set<ShardId>& get_reachable_shards() const { return reachable_shards_; }
   // Returns those of them to which no trunk is late.
-  [[nodiscard]] std::set<GatewayId> list_working_gateways() const;
+  [[nodiscard]] std::set<ShardId> list_working_shards() const;
   // Returns the highest CPU or buffer utilization of any worker, from 0 to 1.
   [[nodiscard]] double get_utilization() const;
   // Returns whether a worker has recently been short of CPU time.
@@ -41,7 +41,7 @@ class HealthMonitor {
 
   const ServerOptions& options_;
   std::vector<WorkerState> workers_;
-  std::set<GatewayId> reachable_gateways_;
+  std::set<ShardId> reachable_shards_;
   TimePoint last_ingress_time_ = distant_past;
   TimePoint last_overload_time_ = distant_past;
 };

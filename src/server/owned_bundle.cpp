@@ -23,7 +23,7 @@ void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
 void OwnedBundle::send_claim() {
   term_ = {get_epoch(), claim_count_++};
   trunk_.send_record(trunk::Claim{get_id(), term_, installation_.incarnation, installation_.session_id,
-                                  installation_.addresses, account_, installation_.gateway_id});
+                                  installation_.addresses, account_, installation_.shard_id});
 }
 
 void OwnedBundle::end_session(SessionId next_session_id) {

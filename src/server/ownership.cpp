@@ -63,7 +63,7 @@ bool Ownership::accept_award(ServerId auctioneer_id, const control::Award& award
   }
   const bool may_use_reserve = record.owner_id() != 0 || record.is_resigned() || award.is_resumption();
   const uint32_t hard_limit = std::max(bid.max_bundles(), award.handover().empty() ? bid.max_fallback_bundles() : 0);
-  if (is_disabled(record) || is_own_record || std::ranges::count(bid.gateway_ids(), record.gateway_id()) == 0 ||
+  if (is_disabled(record) || is_own_record || std::ranges::count(bid.shard_ids(), record.gateway_id()) == 0 ||
       get_bundle_count() >= (may_use_reserve ? hard_limit : bid.max_new_bundles())) {
     return false;
   }

@@ -37,9 +37,7 @@ class Ownership {
       if (bundle.get_installed_epoch() == event.epoch) bundle.handle_event(event);
     });
   }
-  void set_reachable_gateways(std::set<GatewayId> gateway_ids) {
-    environment_.reachable_gateways = std::move(gateway_ids);
-  }
+  void set_reachable_shards(std::set<ShardId> shard_ids) { environment_.reachable_shards = std::move(shard_ids); }
   void drop_all_bundles();
   // Commits the pending sessions whose confirmation is late.
   TimePoint poll();

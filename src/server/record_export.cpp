@@ -17,7 +17,7 @@ void export_records(const Directory& directory, const PartitionCache& cache, con
   for (const auto& [server_id, member] : directory.get_members()) {
     if (member.is_active()) page.add_peer_addresses(member.control_address.to_string());
   }
-  for (const auto& [gateway_id, address] : directory.get_gateways()) page.add_peer_addresses(address.to_string());
+  for (const auto& [shard_id, address] : directory.get_shard_addresses()) page.add_peer_addresses(address.to_string());
 }
 
 }  // namespace stackbond

@@ -25,22 +25,22 @@ void TrunkMonitor::handle_status(const HealthMonitor& health) {
   const TimePoint now = context_.now;
   // In an overloaded group the trunks are late by turns, and only one that is down counts.
   const bool is_peer_overloaded = now - peer_overload_time_ < peer_report_lifetime;
-  const std::set<GatewayId> working_ids =
-      is_peer_overloaded ? health.get_reachable_gateways() : health.list_working_gateways();
+  const std::set<ShardId> working_ids =
+      is_peer_overloaded ? health.get_reachable_shards() : health.list_working_shards();
   // A pause of this server does not count.
   const Duration elapsed = std::min(now - std::exchange(last_status_time_, now), 2 * timing::heartbeat_interval);
   const Duration limit = max_stalled_time + context_.overload_extension;
-  std::erase_if(trunks_, [this](const auto& entry) { return !directory_.get_gateways().contains(entry.first); });
-  std::set<GatewayId> stalled_ids;
-  for (const auto& [gateway_id, address] : directory_.get_gateways()) {
-    Trunk& trunk = trunks_[gateway_id];
-    const bool is_working = working_ids.contains(gateway_id);
+  std::erase_if(trunks_, [this](const auto& entry) { return !directory_.get_shard_addresses().contains(entry.first); });
+  std::set<ShardId> stalled_ids;
+  for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
+    Trunk& trunk = trunks_[shard_id];
+    const bool is_working = working_ids.contains(shard_id);
     const Duration change = is_working ? -elapsed / stalled_time_decay_divisor : elapsed;
     trunk.stalled_time = std::clamp(trunk.stalled_time + change, Duration::zero(), limit);
     if (is_working) continue;
     trunk.last_failure_time = now;
     if (trunk.stalled_time == limit && now - trunk.peer_report_time < peer_report_lifetime)
-      stalled_ids.insert(gateway_id);
+      stalled_ids.insert(shard_id);
   }
   if (!stalled_ids.empty() && !health.is_overloaded(now) && now - last_report_time_ >= owner_report_interval)
     send_reports(stalled_ids);
@@ -48,14 +48,14 @@ void TrunkMonitor::handle_status(const HealthMonitor& health) {
 
 void TrunkMonitor::handle_peer_heartbeat(const control::HeartbeatResponse& response) {
   if (response.is_overloaded()) peer_overload_time_ = context_.now;
-  for (const uint32_t gateway_id : response.gateway_ids()) {
-    const auto entry = trunks_.find(static_cast<GatewayId>(gateway_id));
+  for (const uint32_t shard_id : response.shard_ids()) {
+    const auto entry = trunks_.find(static_cast<ShardId>(shard_id));
     if (entry != trunks_.end()) entry->second.peer_report_time = context_.now;
   }
 }
 
-bool TrunkMonitor::is_steady(GatewayId gateway_id) const {
-  const auto entry = trunks_.find(gateway_id);
+bool TrunkMonitor::is_steady(ShardId shard_id) const {
+  const auto entry = trunks_.find(shard_id);
   return entry != trunks_.end() && context_.now - entry->second.last_failure_time >= timing::stall_timeout;
 }
 
@@ -71,12 +71,12 @@ void TrunkMonitor::send_report(BundleId bundle_id, Epoch epoch, bool is_repeat) 
   }
 }
 
-void TrunkMonitor::send_reports(const std::set<GatewayId>& stalled_ids) {
+void TrunkMonitor::send_reports(const std::set<ShardId>& stalled_ids) {
   const bool is_repeat = context_.now - std::exchange(last_report_time_, context_.now) < timing::stall_timeout;
   size_t bundle_count = 0;
   for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
     if (bundle.get_installed_epoch() == Epoch{} ||
-        !stalled_ids.contains(GatewayId(bundle.get_record().record.gateway_id()))) {
+        !stalled_ids.contains(ShardId(bundle.get_record().record.gateway_id()))) {
       continue;
     }
     ++bundle_count;

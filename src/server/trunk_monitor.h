@@ -25,7 +25,7 @@ class TrunkMonitor {
   void send_report(BundleId bundle_id, Epoch epoch, bool is_repeat);
   // Returns whether the trunk has worked for the whole stall timeout. That is longer than the spread of the
   // times at which the servers reconnect to a gateway that has returned.
-  [[nodiscard]] bool is_steady(GatewayId gateway_id) const;
+  [[nodiscard]] bool is_steady(ShardId shard_id) const;
 
  private:
   struct Trunk {
@@ -37,14 +37,14 @@ class TrunkMonitor {
     TimePoint peer_report_time = distant_past;
   };
 
-  void send_reports(const std::set<GatewayId>& stalled_ids);
+  void send_reports(const std::set<ShardId>& stalled_ids);
 
   ControlContext& context_;
   const Directory& directory_;
   const PartitionCache& cache_;
   Messenger& messenger_;
   const Ownership& ownership_;
-  std::map<GatewayId, Trunk> trunks_;
+  std::map<ShardId, Trunk> trunks_;
   TimePoint last_status_time_ = distant_past;
   TimePoint last_report_time_ = distant_past;
   TimePoint peer_overload_time_ = distant_past;

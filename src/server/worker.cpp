@@ -73,7 +73,7 @@ class Worker::Impl {
 
   void handle_command(const UpdateRoutes& command, TimePoint now) {
     transport_.set_routes(*command.table);
-    bundles_.set_gateways(command.table->gateways, command.table->gateway_threads);
+    bundles_.set_trunk_addresses(command.table->shard_addresses, command.table->gateway_threads);
     bundles_.schedule_ingress_check(now);
   }
 
@@ -260,8 +260,8 @@ class Worker::Impl {
   void post_status(TimePoint now) {
     next_status_time_ = now + status_interval;
     ingress_.expire_slots(now);
-    status_.reachable_gateways = bundles_.get_reachable_gateways();
-    status_.late_gateways = bundles_.get_late_gateways();
+    status_.reachable_shards = bundles_.get_reachable_shards();
+    status_.late_shards = bundles_.get_late_shards();
     status_.buffer_bytes = pool_.get_used_bytes();
     status_.peak_buffer_bytes = pool_.get_peak_bytes();
     status_.channel_count = ingress_.size();

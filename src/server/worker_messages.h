@@ -30,7 +30,7 @@ struct RoutingTable {
   };
 
   std::map<ServerId, Peer> peers;
-  std::map<GatewayId, SocketAddress> gateways;
+  std::map<ShardId, SocketAddress> shard_addresses;
   std::set<SocketAddress> gateway_threads;
 };
 
@@ -54,7 +54,7 @@ struct InstallBundle {
   SessionId session_id{};
   Key session_secret{};
   SubscriberAddresses addresses;
-  GatewayId gateway_id{};
+  ShardId shard_id{};
   // The encoded Handover of the previous owner, after a planned move.
   Bytes handover;
 };
@@ -93,9 +93,9 @@ STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded
 
 // Sent periodically. It also proves that the worker makes progress.
 struct WorkerStatus {
-  std::vector<GatewayId> reachable_gateways;
+  std::vector<ShardId> reachable_shards;
   // Their trunks delay packets by over timing::progress_timeout.
-  std::vector<GatewayId> late_gateways;
+  std::vector<ShardId> late_shards;
   double cpu_utilization = 0;
   size_t buffer_bytes = 0;
   size_t peak_buffer_bytes = 0;

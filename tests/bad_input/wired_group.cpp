@@ -92,10 +92,9 @@ std::map<std::string, uint64_t> WiredGroup::get_drop_counts() {
 
 std::string WiredGroup::describe_state() {
   const Term term = agent_->get_term().value_or(Term{});
-  std::string text =
-      fmt::format("revision={} sessions={} term={}.{} up={} down={}",
-                  store_.get_revision_outside(make_account_prefix(GatewayId{1})), session_count_,
-                  to_underlying(term.epoch), term.claim_index, core_port.written.size(), downstream_count);
+  std::string text = fmt::format(
+      "revision={} sessions={} term={}.{} up={} down={}", store_.get_revision_outside(make_account_prefix(ShardId{1})),
+      session_count_, to_underlying(term.epoch), term.claim_index, core_port.written.size(), downstream_count);
   for (Server& server : servers_) {
     const management::Response response = query_server(server);
     text += fmt::format("; {}: ready={} bundles={} channels={}", server.options.name, response.server().is_ready(),

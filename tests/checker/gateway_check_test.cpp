@@ -8,7 +8,7 @@ class GatewayCheck : public HistoryTest {
  protected:
   void SetUp() override {
     HistoryTest::SetUp();
-    record_event(GatewayObserved{shard});
+    record_event(ShardAssigned{shard});
     record_event(ShardObserved{shard, GatewayId{1}, GatewayId{2}, StateSource::ledger, 1});
     uint32_t id = 0;
     for (const Duration time : std::array<Duration, 3>{8s, 10200ms, 12s}) {
@@ -22,7 +22,7 @@ class GatewayCheck : public HistoryTest {
     events_.push_back({10600ms, 0, ShardObserved{shard, GatewayId{2}, {}, source, 2}});
   }
 
-  static constexpr GatewayId shard{1};
+  static constexpr ShardId shard{1};
   const Violations one_uncounted{{"uncounted_loss", 1}};
 };
 

@@ -14,8 +14,8 @@ class StallCheck : public HistoryTest, private EventSink {
  protected:
   void SetUp() override {
     HistoryTest::SetUp();
-    record_event(GatewayObserved{shard});
-    record_event(ShardObserved{shard, shard, GatewayId{2}, StateSource::ledger, 1});
+    record_event(ShardAssigned{shard});
+    record_event(ShardObserved{shard, GatewayId{1}, GatewayId{2}, StateSource::ledger, 1});
   }
 
   using HistoryTest::record_event;
@@ -86,7 +86,7 @@ class StallCheck : public HistoryTest, private EventSink {
     return findings_.stalls[to_underlying(stall_class)].get_max();
   }
 
-  static constexpr GatewayId shard{1};
+  static constexpr ShardId shard{1};
   std::vector<size_t> ledger_hosts_{0, 1, 2};
   Violations other_violations_;
 

@@ -36,8 +36,7 @@ class TrunkPeer {
   }
 
   Transcript send_signal(trunk::SignalKind kind) {
-    client.get_stream().send_message(
-        trunk::encode_signal({kind, GatewayId{1}, trunk::Token{to_underlying(stream_id)}}));
+    client.get_stream().send_message(trunk::encode_signal({kind, ShardId{1}, trunk::Token{to_underlying(stream_id)}}));
     return receive_records();
   }
 

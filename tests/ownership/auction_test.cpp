@@ -136,7 +136,7 @@ TEST(StallAuction, OverloadedOwnerKeepsItsBundle) {
 
 TEST(StallAuction, OwnerThatHasLostItsGatewayJudgesTheStallItself) {
   expect_transcript("", {{"record epoch=1 owner=2"},
-                         {"peer id=2 unsteady_gateway_ids=1"},
+                         {"peer id=2 unsteady_shard_ids=1"},
                          {"stall epoch=1", "challenge->4"},
                          {"stall epoch=1 ms=5000", "challenge->4, no_gateway->4"},
                          {"receive from=2 stalled epoch=1", "stall_award->3"}});
@@ -148,7 +148,7 @@ TEST(StallAuction, EndsWhenTheReportsDo) {
                          {"peer id=4 no_gateway"},
                          {"receive from=2 stalled epoch=1"},
                          {"wait ms=500"},
-                         {"peer id=3 gateway_ids=1"},
+                         {"peer id=3 shard_ids=1"},
                          {"wait ms=1000"}});
 }
 

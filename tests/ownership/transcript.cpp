@@ -19,7 +19,7 @@ namespace stackbond {
 namespace {
 
 constexpr ServerId tested_id{1};
-constexpr GatewayId only_gateway_id{1};
+constexpr ShardId only_gateway_id{1};
 constexpr Key transcript_group_key{1};
 
 class Arguments {
@@ -134,7 +134,7 @@ class Transcript {
     const uint32_t id = arguments.get_number("id");
     Peer& peer = peers_.at(id);
     peer.is_silent = arguments.has("silent");
-    if (arguments.has("no_gateway")) peer.bid.clear_gateway_ids();
+    if (arguments.has("no_gateway")) peer.bid.clear_shard_ids();
     for (const auto& [key, value] : arguments.values) {
       if (key == "id" || value.empty()) continue;
       EXPECT_TRUE(google::protobuf::TextFormat::MergeFromString(fmt::format("{}:{}", key, value), &peer.bid));
@@ -194,8 +194,8 @@ class Transcript {
     if (arguments.has("fenced")) post_event(BundleFenced{bundle_id_, installed_epoch_});
     if (arguments.has("idle")) post_event(BundleIdle{bundle_id_, installed_epoch_});
     if (arguments.has("flushed")) post_event(BundleFlushed{bundle_id_, installed_epoch_, {1}});
-    if (arguments.has("trunk")) status_.reachable_gateways.assign(arguments.get_number("trunk"), only_gateway_id);
-    if (arguments.has("late")) status_.late_gateways = {only_gateway_id};
+    if (arguments.has("trunk")) status_.reachable_shards.assign(arguments.get_number("trunk"), only_gateway_id);
+    if (arguments.has("late")) status_.late_shards = {only_gateway_id};
     if (arguments.has("cpu")) status_.cpu_utilization = arguments.get_number("cpu") / 100.0;
   }
 
@@ -271,7 +271,7 @@ class Transcript {
     peer.bid.set_max_new_bundles(900);
     // Server 2 has the most headroom, then server 3, and so on.
     peer.bid.set_bundle_count(std::min(50 * id, 800U));
-    peer.bid.add_gateway_ids(to_underlying(only_gateway_id));
+    peer.bid.add_shard_ids(to_underlying(only_gateway_id));
     write_member(id);
   }
 
@@ -371,7 +371,7 @@ class Transcript {
       response.set_request_send_time(message.heartbeat_request().send_time());
       response.set_incarnation(peer_id);
       response.set_is_overloaded(peer.bid.is_overloaded());
-      *response.mutable_gateway_ids() = peer.bid.gateway_ids();
+      *response.mutable_shard_ids() = peer.bid.shard_ids();
     } else if (message.has_bid_request() && !peer.is_silent) {
       *answer.mutable_bid() = peer.bid;
       answer.mutable_bid()->set_round(message.bid_request().round());
@@ -427,7 +427,7 @@ class Transcript {
   BufferedStreams streams_;
   ControlPlane control_plane_;
   std::map<uint32_t, Peer> peers_;
-  WorkerStatus status_{.reachable_gateways = {only_gateway_id}};
+  WorkerStatus status_{.reachable_shards = {only_gateway_id}};
   TimePoint next_status_time_;
   BundleId bundle_id_{};
   std::optional<ScriptedSite> site_;

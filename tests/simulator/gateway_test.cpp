@@ -10,7 +10,7 @@ class ShardTest : public testing::Test {
   static ledger::ShardRecord read_first_shard(Simulation& simulation) {
     ledger::ShardRecord record;
     EXPECT_TRUE(record.ParseFromString(
-        simulation.get_group().infrastructure.ledger.read_key(make_shard_key(GatewayId{1})).value));
+        simulation.get_group().infrastructure.ledger.read_key(make_shard_key(ShardId{1})).value));
     return record;
   }
 

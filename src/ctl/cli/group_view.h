@@ -44,7 +44,7 @@ struct GroupView {
   std::set<ServerId> unreachable_ids;
   std::map<ServerId, ledger::MemberRecord> members;
   std::map<GatewayId, ledger::GatewayRecord> gateways;
-  std::map<GatewayId, ledger::ShardRecord> shards;
+  std::map<ShardId, ledger::ShardRecord> shards;
 };
 
 using OptionalResponse = std::optional<management::Response>;

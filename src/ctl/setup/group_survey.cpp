@@ -69,7 +69,7 @@ class Survey {
       if (index != 0) thread_addresses_.insert(thread_address);
     }
     for (const management::ShardStatus& status : gateway.shards()) {
-      ledger::ShardRecord& shard = knowledge_.shards[static_cast<GatewayId>(status.shard_id())];
+      ledger::ShardRecord& shard = knowledge_.shards[static_cast<ShardId>(status.shard_id())];
       shard.set_holder_id(gateway.gateway_id());
       // A gateway of release 0.2.0 reports no threads.
       const auto thread = threads.find(status.shard_id() % std::max<uint32_t>(threads.size(), 1));

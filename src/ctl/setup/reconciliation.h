@@ -18,7 +18,7 @@ namespace stackbond {
 struct GroupKnowledge {
   std::vector<management::CachedRecord> records;
   // The shards that a gateway serves now.
-  std::map<GatewayId, ledger::ShardRecord> shards;
+  std::map<ShardId, ledger::ShardRecord> shards;
   std::set<SocketAddress> gateway_addresses;
   // Every server and gateway has answered, and no server has restarted since the ledger was lost.
   bool is_complete = false;
