@@ -10,6 +10,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 option(STACKBOND_AGENT_ONLY "Build only the site agent, which needs neither gRPC nor Protocol Buffers" OFF)
 option(STACKBOND_STATIC "Link the agent statically; needs STACKBOND_AGENT_ONLY and cmake/cross.cmake" OFF)
 
+include(cmake/hardening.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 include(CTest)

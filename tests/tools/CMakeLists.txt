@@ -2,3 +2,10 @@ add_test(NAME IncludeCheck.ReportsEachKindOfViolation COMMAND ${CMAKE_CURRENT_SO
 set_tests_properties(IncludeCheck.ReportsEachKindOfViolation PROPERTIES LABELS tools)
 add_test(NAME SkipCheck.NoTestIsSkippedOrDisabled COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/no_skipped_test.sh)
 set_tests_properties(SkipCheck.NoTestIsSkippedOrDisabled PROPERTIES LABELS tools)
+
+if(CMAKE_BUILD_TYPE STREQUAL Release)
+  set(programs stackbond-agent stackbond-gateway stackbond-lab stackbond-ledger stackbond-server stackbondctl)
+  list(TRANSFORM programs PREPEND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/)
+  add_test(NAME Hardening.ReleaseProgramsHaveEveryProtection COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/hardening_test.sh ${programs})
+  set_tests_properties(Hardening.ReleaseProgramsHaveEveryProtection PROPERTIES LABELS tools)
+endif()
