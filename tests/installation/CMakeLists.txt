@@ -13,7 +13,8 @@ endfunction()
 
 stackbond_add_installation_tests(installation_test
   QuickStartTest AnycastGuideTest SiteRouterTest DnsGuideTest LedgerMemberTest LedgerRestoreTest)
-stackbond_add_installation_tests(gateway_test GatewayTrafficTest GatewayMaintenanceTest
-  GatewayFailureTest.test_crashed_host GatewayFailureTest.test_lost_link_to_one_router
-  GatewayFailureTest.test_crashed_gateway GatewayFailureTest.test_failed_router)
+stackbond_add_installation_tests(gateway_test GatewayTrafficTest GatewayMaintenanceTest)
+foreach(fault crashed_gateway crashed_host failed_router lost_core_links lost_link_to_one_router stopped_bird)
+  stackbond_add_installation_tests(gateway_test GatewayFailureTest.test_${fault})
+endforeach()
 stackbond_add_installation_tests(enrolment_test EnrolmentTest)

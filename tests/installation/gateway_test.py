@@ -11,6 +11,9 @@ from numbered_stream import SEND_INTERVAL_S, NumberedStream
 from virtual_network import (CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, ROUTER_ADDRESSES, connect_hosts,
                              wait_until)
 
+# Of each gateway in the guide.
+THREAD_COUNT = 2
+
 
 class GatewayTest(DeploymentTest):
     def read_placement(self) -> dict[str, Any]:
@@ -134,7 +137,8 @@ class GatewayFailureTest(GatewayTest):
     def run_fault(self, start_fault: Callable[[], object]) -> tuple[int, int]:
         """Expects ordered traffic after the fault, and true upstream counters.
 
-        Returns how many downstream packets are in no counter, and how many were sent during the listed outages.
+        Returns how many downstream packets are in no counter of a host or a router, and
+        how many were sent during the listed outages.
         """
         before = self.run_ctl("show bundle farm")
         upstream, downstream = self.open_subscriber_streams(self.site, "farm")
@@ -159,9 +163,15 @@ class GatewayFailureTest(GatewayTest):
         for direction, streams in ("up", upstream), ("down", downstream):
             self.assertLessEqual(count_change(after, direction, "delivered_packets"),
                                  sum(len(stream.received_numbers) for stream in streams), direction)
-        print(after["gateway_outages"])
-        outage_s = sum(outage["duration_ms"] for outage in after["gateway_outages"]) / 1000
-        return count_uncounted(after, "down", downstream), round(outage_s / SEND_INTERVAL_S) * len(downstream)
+        print(after["gateway_outages"], self.count_expired_packets(), "packets expired in the routers")
+        outage_packet_count = sum(int(outage["duration_ms"] / 1000 / SEND_INTERVAL_S) + 1
+                                  for outage in after["gateway_outages"]) * len(downstream)
+        return count_uncounted(after, "down", downstream) - self.count_expired_packets(), outage_packet_count
+
+    def count_expired_packets(self) -> int:
+        """When both routers lose a route at once, each uses the other's for a moment, and no host gets the packets."""
+        return sum(int(line.split()[1]) for name in ROUTER_ADDRESSES for line in self.hosts[name].run_script(
+            "nstat --ignore --zeros IpInHdrErrors Ip6InHdrErrors").splitlines()[1:])
 
     def check_takeover(self, start_fault: Callable[[], object]) -> None:
         uncounted_count, outage_packet_count = self.run_fault(start_fault)
@@ -170,9 +180,9 @@ class GatewayFailureTest(GatewayTest):
         self.assertNotEqual(self.get_holder_name("farm"), self.holder_name)
         wait_until("status names the gateway",
                    lambda: f"{self.holder_name}-gateway" in self.core.try_script("stackbondctl show status").stderr)
-        wait_until("the other gateways stand by for every shard",
-                   lambda: not any(self.read_placement()[f"{self.holder_name}-gateway"]))
-        self.wait_for_standbys()
+        # Each of its threads stays one shard's standby, whose probes show when the path returns.
+        wait_until("the other gateways stand by for the shards",
+                   lambda: len(self.read_placement()[f"{self.holder_name}-gateway"][1] or []) <= THREAD_COUNT)
 
     def test_lost_core_links(self) -> None:
         self.check_takeover(self.silence_core_links)
