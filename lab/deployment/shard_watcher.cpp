@@ -55,8 +55,10 @@ void ShardWatcher::apply_shards(const WatchUpdate& update) {
     ledger::ShardRecord record;
     if (!record.ParseFromString(entry.value) || record.holder_id() == 0) continue;
     const uint32_t previous_id = std::exchange(records_[static_cast<ShardId>(shard_id)], record).holder_id();
-    if (previous_id != 0 && previous_id != record.holder_id())
+    // Only a core on listed hosts routes by these records.
+    if (options_.listed_hosts && previous_id != 0 && previous_id != record.holder_id()) {
       spdlog::info("shard {} has moved to gateway-{}", shard_id, record.holder_id() - 1);
+    }
     const std::scoped_lock lock(mutex_);
     changes_.push_back({read_monotonic_clock(), static_cast<ShardId>(shard_id), std::move(record)});
   }
