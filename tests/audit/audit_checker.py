@@ -58,7 +58,10 @@ def check_counters(record: Json, site: Json, direction: str) -> Iterator[Violati
     uncounted = figures["missing"] - figures["lost"] - figures["queue_dropped"]
     max_uncounted = figures["kernel_dropped"]
     if direction == "down" and record["has_gateway_fault"]:
-        if failover_count := get_increase(site, "gateway_failovers"):
+        # What the core sends into a dead link reaches no host either.
+        dead_link_count = sum(f"gateway-{fault.get('gateway')}" == site["before"]["gateway"]
+                              and fault.get("peers") == "core" for fault in record["faults"])
+        if failover_count := get_increase(site, "gateway_failovers") + dead_link_count:
             outages = find_outages(record["faults"], set(list_observed_hosts(site, "gateway")))
             interval_s = failover_count * MAX_UNCOUNTED_INTERVAL_S + sum(end - start for start, end in outages)
             max_uncounted += interval_s * site["rates"]["down"]
