@@ -64,6 +64,10 @@ shard over.
 
 ## What remains
 
+Seeds 70,000,001 to 70,010,000 ran once at `e1b4a6f`, and 9,890 passed. Seeds 80,000,001 to 80,010,000 ran once at `65c0fed`, and
+9,878 passed. A script sorted the failures by the faults and shard records around each violation, and only samples were traced. One
+variation of seed 80001359 counts one downstream packet twice after many moves of its shard; that cause was not found.
+
 `tests/simulator/failed_seeds.toml` has the causes. Two of them look like physics and not like defects.
 
 - A holder without a standby must keep writing without a ledger quorum, so nobody may replace it. Only a lease from a majority
