@@ -57,7 +57,7 @@ A new holder must know every epoch that its predecessor may have admitted.
 | Write a notice under the shard's prefix with every commit | Chosen. It costs a second key per commit. |
 
 The standby only stores the notices. After the takeover a claim applies its own bundle's notice first, and the rest
-follow at 128 per poll, so nothing has to be merged with the replica. A gateway also keeps a shard's bundles when its
+follow at 256 per poll, so nothing has to be merged with the replica. A gateway also keeps a shard's bundles when its
 role ends, because removing 12,000 of them from the kernel's table would stall the thread.
 
 ## When a holder gives way

@@ -5,6 +5,12 @@
 #include "gateway/gateway_query.h"
 
 namespace stackbond {
+namespace {
+
+// They take about a millisecond.
+constexpr size_t max_notices_per_poll = 256;
+
+}  // namespace
 
 class Gateway::Impl {
  public:
@@ -61,6 +67,7 @@ class Gateway::Impl {
     context_.is_draining = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
     if (shutdown_deadline_ != no_deadline) poll_shutdown();
     create_shards();
+    context_.notice_budget = max_notices_per_poll;
     if (context_.health.is_path_down()) select_trial_shard();
     TimePoint deadline = std::min(acceptor_.poll(now), now + timing::heartbeat_interval);
     for (auto& [shard_id, shard] : shards_) {

@@ -7,15 +7,16 @@
 namespace stackbond {
 namespace {
 
-// Keeps one poll of a shard well below a millisecond.
-constexpr size_t max_notices_per_poll = 128;
+// An ordinary update takes effect at once, whatever backlog the thread's other shards have.
+constexpr size_t max_immediate_notice_count = 16;
 
 }  // namespace
 
 NoticeReader::NoticeReader(Store& store, ShardId shard_id, const std::vector<PoolBlock>& blocks)
     : shard_id_(shard_id), blocks_(blocks), watch_(store, make_notice_prefix(shard_id), [this](WatchUpdate update) {
         updates_.push_back(std::move(update));
-        poll();
+        size_t budget = max_immediate_notice_count;
+        read_updates(budget);
       }) {}
 
 Transaction::Write NoticeReader::make_barrier(ShardId shard_id, Incarnation tenure) {
@@ -26,24 +27,26 @@ bool NoticeReader::has_barrier(Incarnation tenure) const {
   return passed_barrier_ == make_barrier(shard_id_, tenure).value;
 }
 
-bool NoticeReader::poll() {
-  size_t count = 0;
-  while (!updates_.empty() && count < max_notices_per_poll) {
+bool NoticeReader::poll(size_t& budget) {
+  read_updates(budget);
+  for (; handle_notice_ && has_stored_notice() && budget > 0; --budget) {
+    deliver_stored_notice(stored_notices_.begin()->first);
+  }
+  return !updates_.empty() || (handle_notice_ && has_stored_notice());
+}
+
+void NoticeReader::read_updates(size_t& budget) {
+  while (!updates_.empty()) {
     WatchUpdate& update = updates_.front();
-    if (entry_index_ < update.entries.size()) {
+    for (; entry_index_ < update.entries.size(); --budget) {
+      if (budget == 0) return;
       read_entry(std::move(update.entries[entry_index_++]), update.is_snapshot);
-      ++count;
-      continue;
     }
     updates_.pop_front();
     entry_index_ = 0;
     is_loaded_ = true;
     passed_barrier_ = read_barrier_;
   }
-  for (; handle_notice_ && has_stored_notice() && count < max_notices_per_poll; ++count) {
-    deliver_stored_notice(stored_notices_.begin()->first);
-  }
-  return count == max_notices_per_poll;
 }
 
 void NoticeReader::read_entry(KeyValue entry, bool is_snapshot) {

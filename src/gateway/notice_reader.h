@@ -34,8 +34,8 @@ class NoticeReader {
 
   static Transaction::Write make_barrier(ShardId shard_id, Incarnation tenure);
 
-  // Returns true if work is left.
-  bool poll();
+  // Handles at most `budget` notices, and lowers it by their number. Returns true if work is left.
+  bool poll(size_t& budget);
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   [[nodiscard]] bool has_barrier(Incarnation tenure) const;
 
@@ -63,6 +63,7 @@ class NoticeReader {
     friend bool operator==(const SubscriberRoutes&, const SubscriberRoutes&) = default;
   };
 
+  void read_updates(size_t& budget);
   void read_entry(KeyValue entry, bool is_snapshot);
   void update_routes(BundleId bundle_id, const ledger::BundleRecord& record);
   [[nodiscard]] bool needs_host_route(uint32_t ipv4_address) const;

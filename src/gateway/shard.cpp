@@ -29,7 +29,7 @@ Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entr
 
 TimePoint Shard::poll() {
   follow_ledger();
-  const bool has_unread_notices = state_.notices && state_.notices->poll();
+  const bool has_unread_notices = state_.notices && state_.notices->poll(context_.notice_budget);
   std::optional<TimePoint> deadline;
   while (!deadline) deadline = std::visit([this](auto& role) { return poll_role(role); }, role_);
   if (has_role<IdleRole>() || has_role<StandbyRole>()) {

@@ -26,6 +26,8 @@ struct ShardContext {
   ShardDirectory directory{store, options.gateway_id};
   ServiceHealth health{streams};
   absl::flat_hash_map<StreamId, OutgoingStream*> outgoing_streams;
+  // How many more notices the shards may handle in this poll.
+  size_t notice_budget = 0;
   // In all PacketQueue objects.
   size_t queued_bytes = 0;
   // Without a path the thread remains the standby of this shard, whose probe address shows when the path returns.
