@@ -42,6 +42,8 @@ void OwnedBundle::handle_trunk_disconnected() {
   if (const auto position = account_->get_position(); position && forwarded_below_) {
     account_->record_undelivered({*position, *forwarded_below_}, LossReason::unconfirmed);
   }
+  // The next term announces itself on these channels, because a site that only receives would not ask for it.
+  installation_.handover = export_handover();
   link_.reset();
   channels_ = {};
   handover_state_ = HandoverState::none;

@@ -57,7 +57,6 @@ TimePoint OwnedBundle::poll_handover(TimePoint now) {
     handover_state_ = HandoverState::flushed;
     environment_.post_event(BundleFlushed{get_id(), get_epoch(), export_handover()});
   } else {
-    installation_.handover = export_handover();
     std::vector<TimePoint> enqueue_times = std::move(returned_enqueue_times_);
     handle_trunk_disconnected();
     returned_enqueue_times_ = std::move(enqueue_times);
