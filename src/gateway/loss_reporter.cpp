@@ -54,9 +54,10 @@ void LossReporter::prepare_report() {
 
 void LossReporter::apply_dropped_counts() {
   stream_.reset();
-  if (report_) context_.forwarder.get_replicator(shard_id_).apply_loss_report(*std::exchange(report_, std::nullopt));
-  for (const auto& [bundle_id, count] : std::exchange(dropped_counts_, {})) {
-    context_.forwarder.count_dropped_packets(shard_id_, bundle_id, count);
+  read_counts_.clear();
+  while (report_ || !dropped_counts_.empty()) {
+    if (!report_) prepare_report();
+    context_.forwarder.get_replicator(shard_id_).apply_loss_report(*std::exchange(report_, std::nullopt));
   }
 }
 
