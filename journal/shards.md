@@ -99,5 +99,36 @@ may replace it. A shard is in that state for a few hundred milliseconds after ea
 fails on it. Naming the previous holder as the standby in the handover's commit would close that window for planned
 moves, but a gateway would have to forward and stand by at once. Only a lease from a majority of the servers removes the case.
 
+## Results
 
+These are single runs of a development build on real processes, on a 32-core machine with a load average of 15 to 55.
+They are for debugging. The scenario is `peak_gateway_crash.toml`, shortened to 34 s, with `--scale 0.1` (850 sites, 1.5
+Gbit/s), four gateways of two threads and 32 shards. Every run passed the checker.
 
+| Fault of one gateway for 6 s | Longest stall in ms |
+|---|---|
+| Crash | 645, 656 |
+| Pause | 730, 643 |
+| Partition | 839, 634 |
+| Lost core link | 420 |
+| Lost routes | 430 |
+| 30% loss toward the servers | 549, 258 |
+| 10% loss toward the servers | 119 |
+
+The second figures are from the final version. In those runs no surviving gateway dropped a packet. The first runs of the pause and the
+lossy link dropped 2,004 and 12,732 packets at a full trunk, while builds ran; which gateway dropped them was not determined.
+
+A rolling restart of four servers and three gateways with 2,000 sites lost nothing, and the longest delay was 72 ms.
+
+The next table has the longest gap of a ping through a crash, in ms, with two gateways of one thread. The survivor takes
+over 16 shards at once.
+
+| Version | Ping from | 2 subscribers | 400,000 subscribers |
+|---|---|---|---|
+| Each shard handles 128 notices per poll | The site | 564 to 603 | 695 to 738 |
+| The thread handles 256 per poll | The core | 900 to 931 | 934 to 951 |
+| The owner also announces its new term unasked | The core | 547 to 588 | 588 to 644 |
+
+The first guess for the 130 ms of the first row was the checkpoint, which visited every chunk of subscribers without
+accounts. Bounding that changed nothing measurable. The remaining 50 ms probably come from one pass over the 200,000
+bundles of the acquired shards. The recorded interval in which the core sent to the dead host was 211 to 256 ms.
