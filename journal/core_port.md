@@ -62,8 +62,10 @@ not built.
 
 ## What remains
 
-An upstream packet costs a thread about 3 us in the lab, because Linux has no batch for packets of different flows. One site that
-sends 400,000 packets per second therefore saturates a thread. Only its owner can limit it without holding up the trunk.
+The goal was 3 Gbit/s per core with interrupts. On an idle machine `gateway_bench` gives 2.3 to 2.7, or 2.7 to 3.5 without the peers'
+receive paths. Linux has no batch for packets of different flows, so an upstream packet costs a thread about 3 us in the lab. Before
+the gateway isolated upstream floods, 400,000 packets per second from one site left the others 95.9% downstream, and an upstream delay
+of 0.6 to 1.1 s.
 
 Under a lasting overload the ring is a standing queue of 200 ms for every bundle of the thread. A threshold that falls while the
 backlog persists, as in CoDel, would remove it.
