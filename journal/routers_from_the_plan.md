@@ -33,6 +33,9 @@ Each of these passed the lab, whose core is a model:
 - `ledger restore` took the port of a gateway's second thread for a silent process.
 - The agent could not add an uplink's IPv6 default route a second time if its gateway had a global address: Linux resolves the
   gateway in the route's own table, and met the throw route there.
+- A Linux router dropped the standbys' probes from its Geneve devices: on a device without an address, `rp_filter = 2` is as
+  strict as 1. It also refused an IPv6 route over two such devices, which BIRD built while two gateways announced a prefix alike.
+  BIRD deletes and adds an IPv6 route without a next hop, which probably lost one packet in a handover; with a next hop, none was lost.
 - Debian's kernel 6.1 refused a BPF loop that a newer kernel accepted. Only a virtual machine shows that.
 
 ## Wrong guesses
@@ -44,3 +47,5 @@ Each of these passed the lab, whose core is a model:
 - A router failure seemed to lose 22 uncounted upstream packets. The test had silenced the router's uplink before its other
   interfaces, so those packets had reached the core. It now silences all of them in one transaction.
 - The upgrade seemed to lose 45 uncounted packets. The backlog of the 7 s stall had overflowed the test's own socket.
+- With sessions between the routers, a prefix that both lose at once loops between them for a few milliseconds. One packet of a
+  stream expired that way when a holder's BIRD stopped. Only the routers count it.

@@ -8,7 +8,7 @@ The agent needed Debian's shared libraries, and most site routers run OpenWrt or
 
 | Option | Verdict |
 |---|---|
-| Static glibc with Debian's cross compilers and archives | Chosen: 7.1 MB for x86-64, 6.4 MB for arm64 and 3.7 MB for armv7. It needs only Debian's packages, so the same `make` works everywhere. |
+| Static glibc with Debian's cross compilers and archives | Chosen: 7.2 MB for x86-64, 6.4 MB for arm64 and 3.8 MB for armv7. It needs only Debian's packages, so the same `make` works everywhere. |
 | musl | Not built. Debian has no C++ library for it, so libstdc++, OpenSSL and Abseil would have to be compiled too. |
 | A package from OpenWrt's SDK | Not built, because the SDK was not available for testing. It would share OpenSSL with the system, and add MIPS. |
 

@@ -93,8 +93,13 @@ std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, co
       rules += fmt::format("if net = {} then accept; ", make_host_prefix(address).to_string());
   }
   if (host.is_gateway && !select_prefixes(plan.subscriber_prefixes, family).empty()) {
-    rules += fmt::format("if net ~ subscribers{} then {{ {}accept; }} ", family.bird_suffix,
-                         plan.geneve_device ? fmt::format("ifname = \"{}\"; ", get_geneve_device_name(host)) : "");
+    // The MED keeps BIRD from merging two gateways' routes. It replaces an IPv6 route atomically only if that has a
+    // next hop, whose value does not matter in a tunnel.
+    const std::string tunnel_attributes =
+        plan.geneve_device ? fmt::format("ifname = \"{}\"; {}bgp_med = {}; ", get_geneve_device_name(host),
+                                         family.is_ipv4 ? "" : "gw = fe80::1; ", host.id)
+                           : "";
+    rules += fmt::format("if net ~ subscribers{} then {{ {}accept; }} ", family.bird_suffix, tunnel_attributes);
   }
   return fmt::format("  ipv{} {{ import filter {{ {}reject; }}; }};\n", family.bird_suffix, rules);
 }
@@ -216,6 +221,12 @@ net.ipv4.conf.*.send_redirects = 0
 net.ipv4.conf.all.rp_filter = 2
 )";
 
+constexpr const char* geneve_kernel_settings = R"(# On a device without an address, even the loose check is strict.
+net.ipv4.conf.all.rp_filter = 0
+net.ipv4.conf.sbgeneve*.rp_filter = 0
+net.ipv4.conf.default.rp_filter = 0
+)";
+
 }  // namespace
 
 std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
@@ -253,7 +264,10 @@ std::map<std::string, Files> make_router_files(const GroupPlan& plan) {
     files = {{"bird.conf", format_router_bird_config(plan, *plan.bgp, index)},
              {"filter.nft", format_router_filter(plan)},
              {"sysctl.conf", router_kernel_settings}};
-    if (plan.geneve_device) files["geneve.ip"] = format_geneve_devices(plan);
+    if (plan.geneve_device) {
+      files["geneve.ip"] = format_geneve_devices(plan);
+      files["sysctl.conf"] += geneve_kernel_settings;
+    }
   }
   return files_by_router;
 }
