@@ -32,8 +32,10 @@ struct Seed {
   bool may_recover_late = false;
 };
 
+// A violation of ownership, order, uniqueness or an acknowledgement can never be a known failure.
 std::vector<Seed> load_seeds(const std::filesystem::path& path) {
-  const auto names = get_enumerator_names(ViolationKind{});
+  constexpr std::array kinds{ViolationKind::join_time, ViolationKind::resume_time, ViolationKind::silent_refusal,
+                             ViolationKind::uncounted_loss};
   const ConfigFile file(path);
   std::vector<Seed> seeds;
   for (const ConfigValue& value : file.get_root().get("seeds").to_array())
@@ -43,7 +45,8 @@ std::vector<Seed> load_seeds(const std::filesystem::path& path) {
       if (table.get("cause").to_string().empty()) table.throw_error("a known failure needs a cause");
       std::vector<ViolationKind> violations;
       for (const ConfigValue& value : table.get("violations").to_array()) {
-        violations.push_back(value.to_choice<ViolationKind>({names.begin(), names.end()}));
+        violations.push_back(kinds.at(
+            value.to_choice({get_name(kinds[0]), get_name(kinds[1]), get_name(kinds[2]), get_name(kinds[3])})));
       }
       const auto late = table.find("recovers_late");
       for (const ConfigValue& value : table.get("seeds").to_array(1))
