@@ -177,19 +177,21 @@ The remaining changes rename, share helpers, or add cases.
 ## Fourth review
 
 This model-labelled review covers the tests, the checker, the planted defects, the Spin models and the CI steps from `91e54e1`
-(0.2.0) to `5e973c3`. It is by a model that wrote none of the code. It comes from reading the diffs; nothing was built, and only the listed
-random seeds were run. `.ci/run` and the steps of `make test` are unchanged.
+(0.2.0) to `a93b50c`. It is by a model that wrote none of the code. It comes from reading the diffs; nothing was built, and only 34
+listed seeds were run, with the programs of 0.2.0 and of about `74b4de8`. `.ci/run` and the steps of `make test` are unchanged.
 
 ### Weaker, without a reason that holds
 
 | Commit | Change | What was lost | State |
 |---|---|---|---|
-| `9660094` | `Simulator.PassesRandomSeeds` succeeds with 85 listed failures, beside 168 seeds that must pass. | Seeds 11 and 16 had to pass. The checker still reports each violation, but CI accepts any number of the listed kinds. 82 seeds are listed for time limits, which the checker now judges more strictly. Seeds 1701, 4821 and 5078 have `uncounted_loss`, a wrong counter; 0.2.0 passes the same printed plans. | Open |
+| `9660094`, `74b4de8` | `Simulator.PassesRandomSeeds` succeeds with 318 listed failures, beside 167 seeds that must pass. | Seeds 11 and 16 had to pass. The checker still reports each violation, but CI accepts any number of the listed kinds. `74b4de8` moved seeds 423, 3017 and 9009704 to the failures, and one table's cause is not traced. | Open. `a93b50c` keeps the safety violations off the list. |
+| `9660094` | The list may name `uncounted_loss`, and not only missed time limits. | **A regression.** Of its 29 seeds, 28 failed in this review. 0.2.0 passes all 29, and 17 of the 28 have the same printed plan there. | Open. `a93b50c` documents it. |
+| `d4db857` | `check_takeover` subtracts the packets that expired in a loop between the routers, and no longer waits for every standby. | The subtraction has no bound. Nothing checks that the failed gateway has lost all of its shards. The four tests are new since 0.2.0. | Open |
 | `e3880da` | `EpochReaderTest` is deleted. | Its barrier moved to `NoticeReader` and has no directed test. It keeps a new holder from serving before it knows every epoch. | Open |
 | `e3880da` | `CountsWhatTheKernelDropsAtAPausedGatewayThatForwards` no longer expects `gateway_failovers` to be 0. | The proof that the shard moves by a handover. The test gains a comparison with the missing packets. | Open |
 | `b6ed1b3` | The checker's 1.5 s for a gateway's fault alone applies only with `stall_limit_ms`. | The promise stands, and random plans no longer check it. `GatewayFaultTest`, `OneWayPartitionTest`, `ShardSpreadTest`, `slow_takeover` and `gateway_faults.toml` do. | Open |
 | `f42e7cd` | `alerts_test.yml` feeds problem series, and `group_health_test.cpp` has the conditions. | Only the case of a server that is not ready, which has no successor. The other conditions moved. | Open |
-| `e695686`, `2a557df` | `test_lost_core_links` and `test_stopped_bird` are new, and in no list of CTest. | They never run, which `no_skipped_test.sh` cannot see. | Open |
+| `e695686`, `2a557df` | `test_lost_core_links` and `test_stopped_bird` are new, and in no list of CTest. | They never run, which `no_skipped_test.sh` cannot see. | Fixed by `d4db857` |
 
 ### Justified by a changed requirement
 
@@ -209,6 +211,7 @@ random seeds were run. `.ci/run` and the steps of `make test` are unchanged.
 | `19c5b65` | An isolated server's route is `backup` instead of withdrawn. | Intended. A stalled worker still withdraws it. |
 | `69ddf63` | The diagnosis has no `channel_slow`. | It blamed a healthy satellite. `channel_degraded` has a unit test and an end-to-end test. |
 | `31a9198` | The end-to-end test shortens the rules' `[1m]` to `[3s]`. | It concerns only new rules, which `alerts_test.yml` evaluates unchanged. |
+| `13e770a` | Two new tests of the rate controller send more lossy receipts. | A policer now takes four lossy intervals. A further test shows that three set no limit. |
 | `e0e9044` | The workload tests count datagrams per channel instead of source ports. | A join now uses several ports. Three new tests bound their number and rate. |
 
 ### Stricter
@@ -233,5 +236,5 @@ The stall and join excuses follow the closed list. These go beyond it or interpr
   moved (`9660094`, whose message does not mention it). Unlike the exception for a failed holder, this one does not require that the
   counters declare anything. It also covers packets that the core already sends to the standby. The 200 ms have no directed test.
 - With plain IP the core sees no epoch, so upstream `epoch_order` is `null` (`76b9db7`). Order and duplicates are still judged.
-- The audit excuses a ledger outage at any time after the first fault of one of a site's hosts, even if the site has its new owner by
-  then (`5b1d858`). That is wider than the closed list.
+- The audit allows 1.1 s of uncounted packets for a dead core link, without a declared failover or outage (`e0abcb1`).
+- The audit excused a ledger outage even after a site had its new owner (`5b1d858`). `d7dd581` corrects that.
