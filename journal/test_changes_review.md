@@ -114,7 +114,7 @@ whether a run failed. These scenarios say nothing about faults under load.
 ### Gaps in the new gateway checks
 
 `7ff940e` is much stricter than the baseline, which skipped every counter after a gateway crash. These gaps remain, and
-[checker.md](../docs/checker.md#what-is-excused) lists them.
+the checker's page listed them.
 
 - `judge_gateway_fault` leaves a stall that overlaps any server's fault to that fault, and `judge_fault` judges only faults of the
   owner. A stall beside a fault of another server is thus judged by neither.

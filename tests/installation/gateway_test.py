@@ -13,6 +13,8 @@ from virtual_network import (CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS
 
 # Of each gateway in the guide.
 THREAD_COUNT = 2
+# The longest time for which two routers may each use the route of the other.
+MAX_ROUTING_LOOP_S = 0.3
 
 
 class GatewayTest(DeploymentTest):
@@ -163,10 +165,12 @@ class GatewayFailureTest(GatewayTest):
         for direction, streams in ("up", upstream), ("down", downstream):
             self.assertLessEqual(count_change(after, direction, "delivered_packets"),
                                  sum(len(stream.received_numbers) for stream in streams), direction)
-        print(after["gateway_outages"], self.count_expired_packets(), "packets expired in the routers")
+        expired_count = self.count_expired_packets()
+        print(after["gateway_outages"], expired_count, "packets expired in the routers")
+        self.assertLessEqual(expired_count, MAX_ROUTING_LOOP_S / SEND_INTERVAL_S * len(self.streams))
         outage_packet_count = sum(int(outage["duration_ms"] / 1000 / SEND_INTERVAL_S) + 1
                                   for outage in after["gateway_outages"]) * len(downstream)
-        return count_uncounted(after, "down", downstream) - self.count_expired_packets(), outage_packet_count
+        return count_uncounted(after, "down", downstream) - expired_count, outage_packet_count
 
     def count_expired_packets(self) -> int:
         """When both routers lose a route at once, each uses the other's for a moment, and no host gets the packets."""
@@ -180,6 +184,8 @@ class GatewayFailureTest(GatewayTest):
         self.assertNotEqual(self.get_holder_name("farm"), self.holder_name)
         wait_until("status names the gateway",
                    lambda: f"{self.holder_name}-gateway" in self.core.try_script("stackbondctl show status").stderr)
+        wait_until("the failed gateway holds no shard",
+                   lambda: not self.read_placement()[f"{self.holder_name}-gateway"][0])
         # Each of its threads stays one shard's standby, whose probes show when the path returns.
         wait_until("the other gateways stand by for the shards",
                    lambda: len(self.read_placement()[f"{self.holder_name}-gateway"][1] or []) <= THREAD_COUNT)

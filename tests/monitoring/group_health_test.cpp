@@ -58,6 +58,11 @@ TEST_F(GroupHealth, HealthyGroupHasNoProblem) {
   EXPECT_EQ(assess_group(observation_)["bundles"]["active"], 30);
 }
 
+TEST_F(GroupHealth, NamesTheCauseOfAServerThatIsNotReady) {
+  observation_.servers[1].update({{"state", "not_ready"}, {"cause", "server-1 reaches no gateway"}});
+  EXPECT_THAT(list_problems(), testing::Contains("warning process_not_ready: server-1 reaches no gateway"));
+}
+
 TEST_F(GroupHealth, BlamesAnUnservedShardOnNoServer) {
   mark_unreachable(observation_.gateways[1]);
   for (Json& server : observation_.servers) server["unreachable_shards"] = {4};
