@@ -52,3 +52,16 @@ restart is now 80 ms.
 - A channel whose rate fell to a ninth never timed out, because its timeout followed its delay: a call's p99 was 556 ms in `link_bench
   unusual`. Any channel that the others can replace now stalls at a queue of 100 ms, which gives 146 ms.
 - A port that works in one direction was first kept for 3 s, which left a blocked port too late. It is 2 s.
+
+## Costs found afterwards
+
+**The first megabyte.** On four equal channels at 10 to 310 ms, six real runs each gave 0.36 to 0.40 s at 91e54e1 and 0.38 to 0.51 s now. The
+first window was the wrong guess: 7 packets gave 0.42 to 0.49 s, 11 packets 0.38 to 0.48, four times the growth 0.40 to 0.52, and no limit
+0.41 to 0.61. What remains is the presumption that an unknown channel is wide, which was not isolated by a run of its own. It stays, because
+a wrong guess the other way costs BBR over half of its rate.
+
+**False policers.** In 144 simulated recoveries of a low-orbit channel, two bursts of random losses within a second were taken for a policer 37 times,
+and three of those held the channel at a third of its rate or less for 4 s. A series now needs four lossy intervals. The real policer then drops 1.0 and 1.4%.
+
+`AChannelRegainsItsRateAfterEveryCollapseOfADay` still fails 3 of its 288 rounds at full size. One reaches 30 Mbit/s of the required 32. In two the
+channel is still down after 9 s. The likely cause is that the emulator counts a burst of losses in datagrams, and a failed channel sends one probe in 2 s.
