@@ -21,8 +21,8 @@ constexpr Duration max_route_delay = timing::stall_timeout;
 // A standby that was removed for its silence ranks last for this long.
 constexpr Duration standby_penalty_duration = 2 * return_delay;
 constexpr int max_outage_count = 8;
-// Lets the trunks drain between two releases.
-constexpr size_t max_release_count = 2048;
+// A queue shrinks by this many packets per poll, which lets the trunks drain in between.
+constexpr size_t release_count = 2048;
 
 constexpr bool has_far_fewer_trunks(uint32_t count, uint32_t other_count) { return 3 * count < 2 * other_count; }
 
@@ -82,10 +82,10 @@ TimePoint HolderRole::release_queued_packets() {
     if (!predecessor_->is_forwarding_finished()) shard_.replicator.record_failover();
     predecessor_.reset();
   }
-  shard_.forwarded_packets.release_packets(max_release_count);
+  shard_.forwarded_packets.release_packets(release_count);
   if (!shard_.forwarded_packets.empty()) return context_.now + 1us;
   if (predecessor_ && !predecessor_->is_forwarding_finished()) return deadline;
-  shard_.core_packets.release_packets(max_release_count);
+  shard_.core_packets.release_packets(release_count);
   return shard_.core_packets.empty() ? no_deadline : context_.now + 1us;
 }
 

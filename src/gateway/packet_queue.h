@@ -23,10 +23,14 @@ class PacketQueue {
     entries_.push_back({bundle_id, context_.now, Bytes(packet.begin(), packet.end())});
   }
 
-  void release_packets(size_t max_count) {
-    for (size_t count = 0; count < max_count && !empty(); ++count, remove_first_packet()) {
+  // Leaves `count` packets fewer than the previous call did, so that the queue empties at any arrival rate.
+  void release_packets(size_t count) {
+    const size_t size = std::min(entries_.size(), unreleased_count_);
+    unreleased_count_ = size - std::min(size, count);
+    for (; entries_.size() > unreleased_count_; remove_first_packet()) {
       context_.forwarder.forward_packet(entries_.front().packet);
     }
+    if (empty()) unreleased_count_ = SIZE_MAX;
   }
 
   void drop_packets_before(TimePoint time) {
@@ -53,6 +57,8 @@ class PacketQueue {
   ShardContext& context_;
   LossReporter& reporter_;
   std::deque<Entry> entries_;
+  // The size after the latest release, if that left any packet.
+  size_t unreleased_count_ = SIZE_MAX;
   TimePoint last_arrival_time_ = distant_past;
 };
 
