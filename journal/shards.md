@@ -132,3 +132,16 @@ over 16 shards at once.
 The first guess for the 130 ms of the first row was the checkpoint, which visited every chunk of subscribers without
 accounts. Bounding that changed nothing measurable. The remaining 50 ms probably come from one pass over the 200,000
 bundles of the acquired shards. The recorded interval in which the core sent to the dead host was 211 to 256 ms.
+
+## The queue after a handover
+
+The first rolling restart with 40,000 sites and two gateways lost 7% of its downstream packets. The new holder released 2,048 queued packets per poll
+while more arrived, so its queue stayed full until the traffic ended. A poll now shortens the queue by that many. These are single runs on an idle machine.
+
+| Run | Downstream delivered | Where the rest went |
+|---|---|---|
+| Two gateways, 42 s, a fixed release | 77% | 1,273,000 packets at the full queue, and 178,000 others |
+| The same, a shrinking queue | 90% | 616,000 at the ring; 9,600 without an owner; a few each of 6,437 sites in no counter |
+| Four gateways, the whole scenario, a shrinking queue | 100% | |
+
+The second row is unsolved. Its thread is probably saturated, which was not profiled, and the source of the uncounted packets is unknown.

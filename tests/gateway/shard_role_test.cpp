@@ -161,6 +161,22 @@ TEST_F(ShardRoleTest, StandbyCountsWhatArrivesBeforeItsTakeoverAndRecordsTheOuta
   EXPECT_NEAR(outage.end_unix_ms() - crash_ms, 200, 5);
 }
 
+TEST_F(ShardRoleTest, NewHolderEmptiesItsQueueAtAnyArrivalRate) {
+  constexpr size_t backlog_count = 50'000;
+  constexpr size_t step_count = 40;
+  constexpr size_t arrival_count = 10'000;
+  first.is_paused = true;
+  group.run_for(200ms);
+  send_core_packets(second, backlog_count);
+  measure_until_serving(second);
+  for (size_t step = 0; step < step_count; ++step) {
+    send_core_packets(second, arrival_count);
+    group.run_for(GatewayGroup::step_duration);
+  }
+  // The bundle has no owner, so each packet that has left the queue counts as lost.
+  EXPECT_EQ(count_lost_packets(second), backlog_count + step_count * arrival_count);
+}
+
 TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
   send_core_packets(second, 5);
   group.run_for(1200ms);
