@@ -32,6 +32,18 @@ void Agent::Impl::set_channel_available(ChannelIndex index, bool is_available, T
   channel.next_send_time = now;
 }
 
+void Agent::Impl::set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now) {
+  channels_.at(index).transport = transport;
+  if (!get_term()) return;
+  session_->link.set_channel_transport(index, transport, now);
+  session_->link.request_probe(index);
+}
+
+OwnerContact Agent::Impl::get_owner_contact() const {
+  if (!get_term()) return {};
+  return {session_->link.get_last_receive_time(), session_->link.get_outage_policy()};
+}
+
 void Agent::Impl::change_keys(const KeyPair& keys) {
   if (std::exchange(options_.keys, keys).public_key == keys.public_key) return;
   handshake_.reset();
@@ -142,7 +154,9 @@ void Agent::Impl::start_term(const Announcement& announcement, TimePoint now) {
 }
 
 void Agent::Impl::open_channel(ChannelIndex index, TimePoint now) {
-  if (get_term()) session_->link.open_channel(index, options_.channel_policies[index], now);
+  if (!get_term()) return;
+  session_->link.open_channel(index, options_.channel_policies[index], now);
+  session_->link.set_channel_transport(index, channels_[index].transport, now);
 }
 
 TimePoint Agent::Impl::poll_lease(TimePoint now) {
@@ -168,6 +182,12 @@ bool Agent::handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint n
 void Agent::set_channel_available(ChannelIndex channel, bool is_available, TimePoint now) {
   impl_->set_channel_available(channel, is_available, now);
 }
+
+void Agent::set_channel_transport(ChannelIndex channel, ChannelTransport transport, TimePoint now) {
+  impl_->set_channel_transport(channel, transport, now);
+}
+
+OwnerContact Agent::get_owner_contact() const { return impl_->get_owner_contact(); }
 
 void Agent::change_keys(const KeyPair& keys) { impl_->change_keys(keys); }
 

@@ -49,6 +49,12 @@ class AgentListener : public LinkListener {
   virtual void handle_resumption_refused(RefusalReason /*reason*/) {}
 };
 
+// What an agent has heard from the owner of its current term.
+struct OwnerContact {
+  TimePoint last_receive_time = distant_past;
+  std::optional<OutagePolicy> outage_policy;
+};
+
 // The protocol logic of a site: it joins, follows the bundle from owner to owner, and carries packets through a link.
 // It dials in its first poll().
 class Agent {
@@ -64,6 +70,8 @@ class Agent {
   bool handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now);
   // Every channel is available at first. An unavailable channel, such as one without an interface, sends nothing.
   void set_channel_available(ChannelIndex channel, bool is_available, TimePoint now);
+  // The channel continues from a new socket of `transport`. A probe shows the owner that socket at once.
+  void set_channel_transport(ChannelIndex channel, ChannelTransport transport, TimePoint now);
   // Uses `keys` from now on, and proves them to the owner without ending the session.
   void change_keys(const KeyPair& keys);
   TimePoint poll(TimePoint now);
@@ -72,6 +80,7 @@ class Agent {
   static constexpr int prefetch_level_count = 2 + link_prefetch_level_count;
 
   [[nodiscard]] std::optional<Term> get_term() const;
+  [[nodiscard]] OwnerContact get_owner_contact() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;
   [[nodiscard]] const Counters<DropReason>& get_drop_counters() const;
 

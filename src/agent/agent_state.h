@@ -25,11 +25,13 @@ class Agent::Impl {
   void enqueue_packet(ByteView packet, TimePoint now);
   bool handle_datagram(ChannelIndex index, ByteView datagram, TimePoint now);
   void set_channel_available(ChannelIndex index, bool is_available, TimePoint now);
+  void set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now);
   void change_keys(const KeyPair& keys);
   TimePoint poll(TimePoint now);
   void prefetch_state(LinkAccess access, int level) const;
   [[nodiscard]] std::optional<Term> get_term() const { return session_ ? session_->term : std::nullopt; }
 
+  [[nodiscard]] OwnerContact get_owner_contact() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex index) const;
   [[nodiscard]] const Counters<DropReason>& get_drop_counters() const { return drops_; }
 
@@ -38,6 +40,7 @@ class Agent::Impl {
 
   struct Channel {
     JoinState state = JoinState::waiting;
+    ChannelTransport transport = ChannelTransport::udp;
     // Waiting: when the next join starts. Otherwise: when the next request or confirmation is due.
     TimePoint next_send_time = distant_past;
     TimePoint join_start_time;

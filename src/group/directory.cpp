@@ -41,6 +41,8 @@ void Directory::handle_update(const WatchUpdate& update) {
     members_.clear();
     drained_ids_.clear();
     rebalance_ = {};
+    // After the restore of an older backup, the sites must hear that the policy is the default again.
+    if (outage_policy_) outage_policy_ = OutagePolicy();
     shard_addresses_.clear();
     gateway_records_.clear();
   }
@@ -78,6 +80,9 @@ void Directory::apply_maintenance(const KeyValue& entry) {
   if (entry.key == rebalance_key) {
     rebalance_.revision = entry.revision;
     if (!rebalance_.record.ParseFromString(entry.value)) rebalance_.record.Clear();
+  } else if (entry.key == outage_policy_key) {
+    ledger::OutagePolicyRecord record;
+    outage_policy_ = {record.ParseFromString(entry.value) ? record.fallback_delay_s() : 0};
   } else if (const auto id = parse_key_id(entry.key); id && entry.key.starts_with(drained_server_prefix)) {
     drained_ids_.erase(ServerId(*id));
     if (entry.revision != 0) drained_ids_.insert(ServerId(*id));

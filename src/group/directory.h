@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "group/control_context.h"
 #include "ledger/records.pb.h"
+#include "wire/outage_policy.h"
 
 namespace stackbond {
 
@@ -50,6 +51,8 @@ class Directory {
 
   [[nodiscard]] bool is_drained(ServerId server_id) const { return drained_ids_.contains(server_id); }
   [[nodiscard]] const Rebalance& get_rebalance() const { return rebalance_; }
+  // Returns nothing until an operator has set one.
+  [[nodiscard]] std::optional<OutagePolicy> get_outage_policy() const { return outage_policy_; }
 
   [[nodiscard]] const Member* find_member(ServerId server_id) const;
   // Returns 0 for an unknown server.
@@ -72,6 +75,7 @@ class Directory {
   std::map<std::string, ledger::GatewayRecord> gateway_records_;
   std::set<ServerId> drained_ids_;
   Rebalance rebalance_;
+  std::optional<OutagePolicy> outage_policy_;
   size_t bidder_count_ = 0;
   bool is_loaded_ = false;
   bool has_changed_ = false;

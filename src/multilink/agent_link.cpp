@@ -62,6 +62,13 @@ void AgentLink::apply_rate_plan() {
   set_rate_limit(reader.is_valid() ? kilobits_per_second - kilobits_per_second / 256 : 0);
 }
 
+std::optional<OutagePolicy> AgentLink::get_outage_policy() const {
+  ByteReader reader(get_attachments().get_peer_value());
+  reader.read_bytes(sizeof(uint32_t));
+  const OutagePolicy policy{reader.read<uint32_t>()};
+  return reader.is_valid() ? std::optional(policy) : std::nullopt;
+}
+
 void AgentLink::change_settings(TimePoint now) {
   if (!has_term()) return;
   ++settings_version_;

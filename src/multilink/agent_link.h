@@ -22,6 +22,8 @@ class AgentLink final : public Connection {
   // When a channel first timed out after the owner's latest receipt of a new datagram on any channel, in this term. It
   // is no_deadline if none has.
   [[nodiscard]] TimePoint get_stall_start_time() const { return path_manager_.get_stall_start_time(); }
+  // Returns nothing until the owner of this term has sent one.
+  [[nodiscard]] std::optional<OutagePolicy> get_outage_policy() const;
 
  private:
   // What the owner of the current term knows about the settings.

@@ -154,8 +154,8 @@ Duration ChannelSender::get_expected_delay(TimePoint now) const {
 }
 
 Duration ChannelSender::get_failure_cost(TimePoint now) const {
-  if (loss_fraction_ <= 0.02) return get_penalty(now);
-  return get_penalty(now) + scale_duration(loss_cost, get_recent_loss_fraction(now));
+  const Duration cost = transport_cost_ + get_penalty(now);
+  return loss_fraction_ <= 0.02 ? cost : cost + scale_duration(loss_cost, get_recent_loss_fraction(now));
 }
 
 double ChannelSender::get_recent_loss_fraction(TimePoint now) const {

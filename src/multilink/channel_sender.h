@@ -38,6 +38,8 @@ class ChannelSender {
 
   // Other channels could easily carry what this one does, so a long queue on it counts as a stall.
   void set_replaceable(bool is_replaceable) { is_replaceable_ = is_replaceable; }
+  // Sets a constant part of get_failure_cost().
+  void set_transport_cost(Duration cost) { transport_cost_ = cost; }
   [[nodiscard]] TimePoint get_deadline() const;
   // Marks the channel as stalled and requests the repair of everything in flight on it.
   void handle_timeout(TimePoint now);
@@ -98,6 +100,7 @@ class ChannelSender {
   TimePoint last_immediate_time_ = distant_past;
   TimePoint penalty_time_ = distant_past;
   Duration penalty_{};
+  Duration transport_cost_{};
   Duration reorder_delay_{};
   double loss_fraction_ = 0;
   uint64_t lost_count_ = 0;

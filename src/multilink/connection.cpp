@@ -282,6 +282,14 @@ void Connection::confirm_state(uint8_t state_items, TimePoint send_time) {
   if (contains_item(state_items, StateItem::attachment)) attachments_.confirm_frame(send_time);
 }
 
+// A lost TCP segment blocks all later ones for up to a retransmission timeout. With that as its cost, a TCP channel is
+// slow beside a UDP channel of similar delay, so the ordered stream does not wait for it.
+void Connection::set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now) {
+  constexpr Duration tcp_retransmission_timeout = 200ms;
+  get_channel(index, now)
+      .sender.set_transport_cost(transport == ChannelTransport::tcp ? tcp_retransmission_timeout : 0ms);
+}
+
 void Connection::send_attachment(TimePoint now) {
   Channel* const channel = attachments_.is_confirmed() ? nullptr : select_control_channel(now);
   if (channel == nullptr) return;

@@ -26,6 +26,7 @@ class Connection : protected ReassemblerListener,
 
   // Numbers packets at no more than this rate, so the excess waits in the flow queue. 0 removes the limit.
   void set_rate_limit(uint32_t kilobits_per_second);
+  void set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now);
   // Queues an IP packet of 1 to max_packet_size bytes. Before the first term, packets are only queued.
   void enqueue_packet(ByteView packet, TimePoint now);
 

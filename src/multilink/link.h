@@ -10,7 +10,8 @@
 #include "crypto/keys.h"
 #include "multilink/link_options.h"
 #include "multilink/packet_pool.h"
-#include "wire/channel_header.h"
+#include "wire/channel_transport.h"
+#include "wire/outage_policy.h"
 #include "wire/reasons.h"
 #include "wire/site_report.h"
 

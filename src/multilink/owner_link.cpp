@@ -35,8 +35,11 @@ void OwnerLink::request_probe(ChannelIndex index) {
   request_poll();
 }
 
-void OwnerLink::announce_rate_limit(uint32_t kilobits_per_second, TimePoint now) {
-  get_attachments().set_value(kilobits_per_second == 0 ? Bytes() : encode_to_bytes(kilobits_per_second), now);
+void OwnerLink::announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy,
+                                  TimePoint now) {
+  Bytes value = kilobits_per_second != 0 || outage_policy ? encode_to_bytes(kilobits_per_second) : Bytes();
+  if (outage_policy) std::ranges::copy(encode_to_bytes(outage_policy->fallback_delay_s), std::back_inserter(value));
+  get_attachments().set_value(value, now);
 }
 
 void OwnerLink::acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered,

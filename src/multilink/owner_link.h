@@ -23,8 +23,9 @@ class OwnerLink final : public Connection {
   [[nodiscard]] SequenceNumber get_received_end() { return get_receiver().get_reassembler().get_end_sequence(); }
   // Asks the agent to probe a channel whose failure it would otherwise notice only when it next uses it.
   void request_probe(ChannelIndex index);
-  // Tells the agent, within about a second, the rate at which its packets are policed. 0 means no limit.
-  void announce_rate_limit(uint32_t kilobits_per_second, TimePoint now);
+  // Tells the agent, within about a second, the rate at which its packets are policed (0 means no limit) and the
+  // outage policy.
+  void announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy, TimePoint now);
 
   // The gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all ranges that
   // did not reach the core and that the agent may not have seen. The link acknowledges nothing beyond this.

@@ -25,6 +25,7 @@ void describe_path(const ChannelPath& path, const ChannelStatus& status, TimePoi
   channel.set_server_id(to_underlying(path.ingress_id));
   channel.set_site_address(path.path.remote.to_string());
   channel.set_is_relayed(path.is_relayed);
+  channel.set_transport(std::string(get_name(get_transport(path.path))));
   channel.set_silence_ms(to_whole_milliseconds(now - status.last_receive_time));
 }
 

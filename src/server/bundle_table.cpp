@@ -37,6 +37,11 @@ void BundleTable::check_ingress_servers() {
   }
 }
 
+void BundleTable::set_outage_policy(std::optional<OutagePolicy> policy, TimePoint now) {
+  if (std::exchange(environment_.outage_policy, policy) == policy) return;
+  for (OwnedBundle* bundle : list_bundles(std::nullopt)) bundle->announce_policies(now);
+}
+
 void BundleTable::install_bundle(const InstallBundle& installation) {
   // The server bids only for the shards that all of its workers have reported.
   TrunkClient& trunk = trunks_.get_client(installation.shard_id);

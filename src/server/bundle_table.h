@@ -23,6 +23,7 @@ class BundleTable {
                            const std::set<SocketAddress>& thread_addresses);
   // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
   void schedule_ingress_check(TimePoint now);
+  void set_outage_policy(std::optional<OutagePolicy> policy, TimePoint now);
   void install_bundle(const InstallBundle& installation);
   void remove_bundle(BundleId bundle_id) { entries_.erase(bundle_id); }
   [[nodiscard]] OwnedBundle* find_bundle(BundleId bundle_id) const;

@@ -134,6 +134,7 @@ class ControlPlane::Impl {
     auto table = std::make_shared<RoutingTable>();
     table->shard_addresses = directory_.get_shard_addresses();
     table->gateway_threads = directory_.list_gateway_threads();
+    table->outage_policy = directory_.get_outage_policy();
     for (const auto& [server_id, member] : directory_.get_members()) {
       table->peers[server_id] = {member.tunnel_address, static_cast<uint16_t>(member.record.worker_count()),
                                  member.is_active()};

@@ -17,7 +17,11 @@ void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
   rate_plan_ = plan;
   if (!link_) return;
   link_->set_rate_limit(plan.down_kbps);
-  link_->announce_rate_limit(plan.up_kbps, now);
+  announce_policies(now);
+}
+
+void OwnedBundle::announce_policies(TimePoint now) {
+  if (link_) link_->announce_policies(rate_plan_.up_kbps, environment_.outage_policy, now);
 }
 
 void OwnedBundle::send_claim() {
@@ -119,6 +123,8 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
 
 void OwnedBundle::set_channel_path(ChannelIndex index, const ChannelPath& channel, TimePoint now) {
   const bool was_relayed = is_relayed(index);
+  if (!channels_[index] || channels_[index]->path.local.port != channel.path.local.port)
+    link_->set_channel_transport(index, get_transport(channel.path), now);
   channels_[index] = channel;
   if (!was_relayed && !channel.is_relayed) return;
   link_->limit_datagram_size(

@@ -23,6 +23,7 @@ struct BundleEnvironment {
   std::function<void(WorkerEvent)> post_event;
   // Frees a channel's slot at the ingress server.
   std::function<void(ServerId ingress_id, const ChannelHeader&)> release_slot;
+  std::optional<OutagePolicy> outage_policy;
 };
 
 // What the next term of a bundle needs to send to the site before it has heard from it.
@@ -51,6 +52,8 @@ class OwnedBundle final : private LinkListener {
 
   // Shapes downstream packets and polices upstream ones, which the agent is asked to shape.
   void set_rate_plan(RatePlan plan, TimePoint now);
+  // Tells the agent its upstream rate plan and the outage policy.
+  void announce_policies(TimePoint now);
 
   // Counts the upstream packets that wait in reassembly, unless the site sends them again in `next_session_id`.
   void end_session(SessionId next_session_id);

@@ -31,6 +31,7 @@ RequestLimiter::RequestLimiter(const ServerOptions& options)
       new_stale_data_budget_(make_budget(max_new_stale_data_rate, 1s, options.worker_count)),
       stale_data_budget_(make_budget(max_stale_data_rate, 200ms, options.worker_count)),
       version_refusal_budget_(make_budget(max_version_refusal_rate, 200ms, options.worker_count)),
+      pong_budget_(make_budget(max_pong_rate, 200ms, options.worker_count)),
       source_budgets_(source_budget_count, make_budget(max_rate_per_source, 200ms)) {}
 
 bool RequestLimiter::screen_handshake_datagram(const SocketAddress& source, const ChannelHeader& header,

@@ -24,6 +24,7 @@ class RequestLimiter {
   static constexpr int max_new_stale_data_rate = 2000;
   static constexpr int max_stale_data_rate = 20'000;
   static constexpr int max_version_refusal_rate = 1000;
+  static constexpr int max_pong_rate = 30'000;
 
   enum class Verdict { admit, challenge, drop };
 
@@ -39,6 +40,7 @@ class RequestLimiter {
   [[nodiscard]] Cookie make_cookie(const IpAddress& source, TimePoint now) const;
   bool try_admit_stale_data(const SocketAddress& source, const ChannelHeader& header, TimePoint now);
   bool try_admit_version_refusal(TimePoint now) { return version_refusal_budget_.try_acquire_token(now); }
+  bool try_admit_pong(TimePoint now) { return pong_budget_.try_acquire_token(now); }
 
  private:
   [[nodiscard]] bool has_valid_cookie(const IpAddress& source, const ChannelHeader& header, TimePoint now) const;
@@ -55,6 +57,7 @@ class RequestLimiter {
   TokenBucket new_stale_data_budget_;
   TokenBucket stale_data_budget_;
   TokenBucket version_refusal_budget_;
+  TokenBucket pong_budget_;
   // The fingerprints of the join requests admitted in the current and in the previous period.
   std::array<absl::flat_hash_set<uint64_t>, 2> recent_joins_;
   TimePoint rotation_time_ = distant_past;

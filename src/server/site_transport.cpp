@@ -1,7 +1,7 @@
 #include "server/site_transport.h"
 
 #include "multilink/mtu_prober.h"
-#include "wire/channel_header.h"
+#include "wire/channel_transport.h"
 
 namespace stackbond {
 namespace {
@@ -64,7 +64,8 @@ MutableByteView SiteTransport::append_site_datagram(BundleId bundle_id, const Ch
 
 void SiteTransport::send_from_ingress(const DatagramPath& path, ByteView datagram) {
   // The path may come from before a restart with other addresses.
-  if (is_published(path.local)) site_sender_.send_datagram(path, datagram);
+  if (is_published(path.local) || get_transport(path) == ChannelTransport::tcp)
+    site_sender_.send_datagram(path, datagram);
 }
 
 void SiteTransport::send_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record) {

@@ -75,6 +75,7 @@ class Worker::Impl {
     transport_.set_routes(*command.table);
     bundles_.set_trunk_addresses(command.table->shard_addresses, command.table->gateway_threads);
     bundles_.schedule_ingress_check(now);
+    bundles_.set_outage_policy(command.table->outage_policy, now);
   }
 
   void handle_command(const InstallBundle& command, TimePoint /*now*/) { bundles_.install_bundle(command); }
@@ -133,6 +134,15 @@ class Worker::Impl {
     if (refusal && request_limiter_.try_admit_version_refusal(now)) transport_.send_from_ingress(path, *refusal);
   }
 
+  // The source of a TCP connection is not forged, so a flood of UDP pings must not use up its answers.
+  void answer_ping(const DatagramPath& path, ByteView datagram, TimePoint now) {
+    const std::optional<PingDatagram> pong = make_pong(datagram);
+    if (!pong) return count_drop(DropReason::malformed);
+    if (get_transport(path) == ChannelTransport::udp && !request_limiter_.try_admit_pong(now))
+      return count_drop(DropReason::overload);
+    transport_.send_from_ingress(path, *pong);
+  }
+
   void send_cookie_challenge(const DatagramPath& path, const ChannelHeader& header, ByteView datagram, TimePoint now) {
     ++status_.counters[WorkerCounter::cookie_challenges];
     const Cookie cookie = request_limiter_.make_cookie(path.remote.address, now);
@@ -141,6 +151,7 @@ class Worker::Impl {
 
   void handle_handshake_datagram(const DatagramPath& path, const ChannelHeader& header, ByteView datagram,
                                  TimePoint now) {
+    if (header.type == DatagramType::ping) return answer_ping(path, datagram, now);
     const bool is_join = header.type == DatagramType::join_request && datagram.size() == join_request_size;
     const bool is_confirmation = header.type == DatagramType::confirmation && datagram.size() == announcement_size;
     if (!is_join && !is_confirmation) return count_drop(DropReason::malformed);

@@ -13,6 +13,7 @@
 #include "base/io.h"
 #include "crypto/keys.h"
 #include "wire/management.pb.h"
+#include "wire/outage_policy.h"
 #include "wire/reasons.h"
 
 namespace stackbond {
@@ -32,6 +33,8 @@ struct RoutingTable {
   std::map<ServerId, Peer> peers;
   std::map<ShardId, SocketAddress> shard_addresses;
   std::set<SocketAddress> gateway_threads;
+  // For the sites.
+  std::optional<OutagePolicy> outage_policy;
 };
 
 struct UpdateRoutes {

@@ -29,7 +29,9 @@ enum class DatagramType : uint8_t {
   cookie_challenge,
   version_refusal,
   stall_report,
-  stall_reply
+  stall_reply,
+  ping,
+  pong
 };
 
 // The clear header of every datagram between an agent and a server.
@@ -72,7 +74,7 @@ inline std::variant<ChannelHeader, DropReason> parse_channel_header(ByteView dat
   header.type = static_cast<DatagramType>(version_and_type & 0x0f);
   header.requests_relay = (flags_and_channel & 0x80) != 0;
   header.channel = flags_and_channel & 0x7f;
-  if (header.type > DatagramType::stall_reply || header.channel >= max_channel_count) return DropReason::malformed;
+  if (header.type > DatagramType::pong || header.channel >= max_channel_count) return DropReason::malformed;
   header.owner = reader.read<ServerId>();
   header.bundle_id = reader.read<BundleId>();
   header.epoch = reader.read<Epoch>();

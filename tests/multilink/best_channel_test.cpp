@@ -130,7 +130,7 @@ TEST_P(BestChannelTest, AnAgentShapesToTheOwnersRateLimit) {
   const auto set_limit = [&](uint32_t kilobits_per_second) {
     OwnerLink& owner = pair->get_owner_link();
     sender == Side::owner ? owner.set_rate_limit(kilobits_per_second)
-                          : owner.announce_rate_limit(kilobits_per_second, pair->get_time());
+                          : owner.announce_policies(kilobits_per_second, std::nullopt, pair->get_time());
     pair->run_for(4s);
   };
   set_limit(5000);
