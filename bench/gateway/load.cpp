@@ -242,7 +242,7 @@ void GatewayLoad::run_core(const std::stop_token& stop_token, uint32_t index) {
       for (const ByteView packet : packets) counter.add_packet(packet);
       return !packets.empty();
     }
-    const auto datagrams = geneve_receiver.receive_batch(deployment_.get_core_router().get_geneve_socket(0));
+    const auto datagrams = geneve_receiver.receive_batch(deployment_.get_core_router().get_geneve_socket());
     for (const ReceivedDatagram& datagram : datagrams)
       counter.add_packet(datagram.payload.subspan(geneve_position_header_size));
     return !datagrams.empty();

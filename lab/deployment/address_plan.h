@@ -76,13 +76,9 @@ inline SocketAddress get_trunk_address(size_t gateway_index) {
   return {get_gateway_host(gateway_index).get_address(), 4703};
 }
 
-// A gateway sends upstream packets from its Geneve address to get_core_geneve_address(INDEX), and accepts downstream
-// packets from there. Each gateway has its own port at the core, so each can have its own socket and thread.
 inline SocketAddress get_gateway_geneve_address(size_t gateway_index) {
   return {get_gateway_host(gateway_index).get_address(), geneve_port};
 }
-inline SocketAddress get_core_geneve_address(size_t gateway_index) {
-  return {core_host.get_address(), static_cast<uint16_t>(geneve_port + gateway_index)};
-}
+inline SocketAddress get_core_geneve_address() { return {core_host.get_address(), geneve_port}; }
 
 }  // namespace stackbond::lab

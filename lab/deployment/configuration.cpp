@@ -91,7 +91,7 @@ SocketAddress get_dialed_address(const DeploymentOptions& options, size_t server
 }
 
 DatagramPath get_geneve_path(const DeploymentOptions& options, size_t gateway_index) {
-  if (!options.listed_hosts) return {get_gateway_geneve_address(gateway_index), get_core_geneve_address(gateway_index)};
+  if (!options.listed_hosts) return {get_gateway_geneve_address(gateway_index), get_core_geneve_address()};
   // The ports differ, so that a gateway and its core can share a host.
   const ListedHosts& hosts = *options.listed_hosts;
   return {{hosts.gateways.at(gateway_index), geneve_port},

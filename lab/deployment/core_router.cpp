@@ -30,16 +30,15 @@ CoreRouter::Peer::Peer(const NetworkNamespace& host) : tables(host, "eth0") {
 
 CoreRouter::CoreRouter(const DeploymentOptions& options, Fabric& fabric) : options_(options), fabric_(fabric) {
   for (size_t index = 0; index < options.get_gateway_count(); ++index) {
-    Peer& peer = peers_.emplace_back(fabric.get_namespace(get_gateway_host(index)));
-    if (options.core_port != CorePortKind::geneve) continue;
-    const UdpOptions socket_options{.local_address = get_core_geneve_address(index),
-                                    .is_fragmentation_allowed = true,
-                                    .buffer_size = geneve_buffer_size};
-    fabric.get_namespace(core_host).run_inside(
-        [&] { peer.sockets = open_steered_sockets(socket_options, 2, probe_selector_offset); });
+    peers_.emplace_back(fabric.get_namespace(get_gateway_host(index)));
   }
   // With the other ports, the kernel of the core's namespace forwards the probes.
   if (options.core_port == CorePortKind::geneve) {
+    const UdpOptions socket_options{.local_address = get_core_geneve_address(),
+                                    .is_fragmentation_allowed = true,
+                                    .buffer_size = geneve_buffer_size};
+    fabric.get_namespace(core_host).run_inside(
+        [&] { sockets_ = open_steered_sockets(socket_options, 2, probe_selector_offset); });
     probe_thread_ = std::jthread([this](const std::stop_token& stop_token) { return_probes(stop_token); });
   }
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
@@ -67,19 +66,17 @@ void CoreRouter::return_probes(const std::stop_token& stop_token) const {
   raise_thread_priority();
   EventLoop loop;
   UdpReceiver receiver;
-  UdpSender sender(peers_.front().sockets.front());
-  for (const Peer& peer : peers_) {
-    loop.add_descriptor(peer.sockets.front().get_descriptor(), [&] {
-      const auto table = routes_.get_table();
-      for (const ReceivedDatagram& received : receiver.receive_batch(peer.sockets.front())) {
-        const auto datagram = parse_geneve_datagram(received.payload);
-        if (const auto index = datagram ? table->find_gateway(datagram->packet) : std::nullopt) {
-          sender.send_datagram({.remote = get_gateway_geneve_address(*index)}, received.payload);
-        }
+  UdpSender sender(sockets_.front());
+  loop.add_descriptor(sockets_.front().get_descriptor(), [&] {
+    const auto table = routes_.get_table();
+    for (const ReceivedDatagram& received : receiver.receive_batch(sockets_.front())) {
+      const auto datagram = parse_geneve_datagram(received.payload);
+      if (const auto index = datagram ? table->find_gateway(datagram->packet) : std::nullopt) {
+        sender.send_datagram({.remote = get_gateway_geneve_address(*index)}, received.payload);
       }
-      sender.flush();
-    });
-  }
+    }
+    sender.flush();
+  });
   while (!stop_token.stop_requested()) loop.run_once(read_monotonic_clock() + idle_interval);
 }
 

@@ -23,10 +23,8 @@ class CoreRouter {
   void apply_fault_effects(const FaultEffects& effects);
 
   [[nodiscard]] const SharedRoutingTable& get_routes() const { return routes_; }
-  // With Geneve: the socket that receives the gateway's upstream packets, and can send to every gateway.
-  [[nodiscard]] const UdpSocket& get_geneve_socket(size_t gateway_index) const {
-    return peers_.at(gateway_index).sockets.at(1);
-  }
+  // With Geneve: the socket that receives the upstream packets of all gateways.
+  [[nodiscard]] const UdpSocket& get_geneve_socket() const { return sockets_.at(1); }
   [[nodiscard]] std::optional<std::string> find_failure() const;
 
  private:
@@ -35,8 +33,6 @@ class CoreRouter {
 
     std::optional<InterfaceMonitor> monitor;
     RouteSocket tables;
-    // With Geneve: for probes, and for all other datagrams.
-    std::vector<UdpSocket> sockets;
     // The kernel table of each prefix, as the session last reported it. The lower table is preferred.
     std::map<PrefixKey, uint8_t> announcements;
     // The kernel reports a device's end before it removes the routes, so the tables are read repeatedly until then.
@@ -54,6 +50,8 @@ class CoreRouter {
   const DeploymentOptions& options_;
   Fabric& fabric_;
   std::deque<Peer> peers_;
+  // With Geneve: for probes, and for all other datagrams.
+  std::vector<UdpSocket> sockets_;
   // Only the thread uses these two.
   GatewayRouteMap selected_routes_;
   std::set<size_t> unreachable_indexes_;

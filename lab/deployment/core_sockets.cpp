@@ -52,8 +52,12 @@ CoreSender::CoreSender(const Deployment& deployment)
       sent_counts_(deployment.get_gateway_count()) {
   const DeploymentOptions& options = deployment.get_options();
   if (options.core_port == CorePortKind::geneve) {
+    deployment.get_namespace(core_host).run_inside([&] {
+      geneve_socket_ = std::make_unique<UdpSocket>(
+          UdpOptions{.local_address = {core_host.get_address(), 0}, .is_fragmentation_allowed = true});
+    });
     while (geneve_senders_.size() < sent_counts_.size()) {
-      geneve_senders_.emplace_back(deployment.get_core_router().get_geneve_socket(geneve_senders_.size()),
+      geneve_senders_.emplace_back(*geneve_socket_,
                                    UdpSenderOptions{options.servers.fabric_mtu - ipv4_and_udp_header_size});
     }
     return;

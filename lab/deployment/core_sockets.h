@@ -33,7 +33,8 @@ class CoreSender {
   const SharedRoutingTable& routes_;
   std::shared_ptr<const RoutingTable> table_;
   std::vector<uint64_t> sent_counts_;
-  // With Geneve. Indexed by gateway.
+  // With Geneve. The senders are indexed by gateway.
+  std::unique_ptr<UdpSocket> geneve_socket_;
   std::deque<UdpSender> geneve_senders_;
   // With plain IP.
   FileDescriptor packet_socket_;

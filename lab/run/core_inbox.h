@@ -2,60 +2,61 @@
 
 #include <mutex>
 
-#include "base/bytes.h"
 #include "base/time.h"
 #include "net/event_loop.h"
 #include "wire/geneve.h"
 
 namespace stackbond::lab {
 
-// Carries upstream packets, as Geneve datagrams, from the threads that read the core's sockets to the thread that runs
-// their sites.
+// Carries upstream packets from the thread that reads the core's socket to the thread that runs their sites.
 class CoreInbox {
  public:
-  static void append_to_batch(const GeneveDatagram& datagram, TimePoint receive_time, Bytes& batch) {
-    const size_t size = record_header_size + get_geneve_size(datagram);
-    batch.resize(batch.size() + size);
-    ByteWriter writer(MutableByteView(batch).last(size));
-    writer.write(receive_time.time_since_epoch().count());
-    writer.write(static_cast<uint16_t>(size - record_header_size));
-    write_geneve_datagram(datagram, writer.reserve(size - record_header_size));
+  struct Header {
+    GenevePosition position;
+    TimePoint receive_time;
+    size_t size = 0;
+  };
+
+  // Only the producer calls these two. The consumer sees a packet after post_packets().
+  void append_packet(const GenevePosition& position, TimePoint receive_time, ByteView packet) {
+    const auto header =
+        std::bit_cast<std::array<uint8_t, sizeof(Header)>>(Header{position, receive_time, packet.size()});
+    appended_.insert(appended_.end(), header.begin(), header.end());
+    appended_.insert(appended_.end(), packet.begin(), packet.end());
   }
 
-  // Thread-safe. Empties `batch`.
-  void post_batch(Bytes& batch) {
-    if (batch.empty()) return;
-    bool was_empty = false;
-    {
-      const std::lock_guard lock(mutex_);
-      was_empty = posted_.empty();
-      posted_.insert(posted_.end(), batch.begin(), batch.end());
+  void post_packets() {
+    if (appended_.empty()) return;
+    const std::lock_guard lock(mutex_);
+    if (posted_.empty()) {
+      std::swap(posted_, appended_);
+      notifier_.notify();
     }
-    if (was_empty) notifier_.notify();
-    batch.clear();
+    posted_.insert(posted_.end(), appended_.begin(), appended_.end());
+    appended_.clear();
   }
 
-  // Readable while the inbox has datagrams.
+  // Readable while the inbox has packets.
   [[nodiscard]] int get_descriptor() const { return notifier_.get_descriptor(); }
 
-  // Calls `handle_datagram(ByteView, TimePoint)` for each datagram.
+  // Calls `handle_packet(const Header&, ByteView)` for each packet.
   template <typename Handler>
-  void consume_datagrams(Handler handle_datagram) {
+  void consume_packets(Handler handle_packet) {
     notifier_.reset();
     {
       const std::lock_guard lock(mutex_);
       std::swap(posted_, consumed_);
     }
     for (ByteReader reader(consumed_); reader.get_remaining_size() > 0;) {
-      const TimePoint receive_time{Duration(reader.read<Duration::rep>())};
-      handle_datagram(reader.read_bytes(reader.read<uint16_t>()), receive_time);
+      Header header;
+      std::memcpy(&header, reader.read_bytes(sizeof header).data(), sizeof header);
+      handle_packet(header, reader.read_bytes(header.size));
     }
     consumed_.clear();
   }
 
  private:
-  static constexpr size_t record_header_size = sizeof(Duration::rep) + sizeof(uint16_t);
-
+  Bytes appended_;
   std::mutex mutex_;
   Bytes posted_;
   Bytes consumed_;

@@ -25,11 +25,7 @@ std::vector<Subscriber> provision_sites(const RunPlan& plan, Deployment& deploym
 
 Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizing& sizing,
                      const std::function<EventSink&()>& add_sink)
-    : environment_{
-          plan, deployment, sizing, provision_sites(plan, deployment), {}, std::deque<CoreInbox>(sizing.thread_count)} {
-  for (size_t index = 0; index < environment_.subscribers.size(); ++index) {
-    environment_.bundle_ids_by_address[environment_.subscribers[index].record.ipv4_address()] = get_bundle_id(index);
-  }
+    : environment_{plan, deployment, sizing, provision_sites(plan, deployment)} {
   for (size_t index = 0; index < sizing.thread_count; ++index) shards_.emplace_back(environment_, index, add_sink());
 }
 
@@ -57,6 +53,12 @@ TimePoint Generator::start() {
           shard.run_workload(start_future.get(), token);
         }));
   }
+  threads_.push_back(std::async(std::launch::async, [this, &cpus, token = stop_source_.get_token()] {
+    pthread_setname_np(pthread_self(), "lab-core");
+    raise_priority(gettid());
+    if (!cpus.empty()) set_thread_cpus(cpus);
+    environment_.core_reader.read_packets(environment_.sizing.batch_interval / 2, token);
+  }));
   prepared->wait();
   const TimePoint start_time = read_monotonic_clock() + 100ms + sites_per_thread * 50us;
   start_promise.set_value(start_time);
@@ -90,17 +92,12 @@ void Generator::add_to_report(std::span<const std::optional<uint64_t>> received_
   std::vector<ShardStatistics> shards;
   const Deployment& deployment = environment_.deployment;
   std::vector<CoreStatistics> cores(deployment.get_gateway_count());
-  for (size_t index = 0; deployment.get_options().core_port == CorePortKind::geneve && index < cores.size(); ++index) {
-    cores[index].dropped_datagram_count =
-        deployment.get_core_router().get_geneve_socket(index).get_receive_drop_count();
-  }
+  cores.front().dropped_datagram_count = environment_.core_reader.count_dropped_datagrams();
+  cores.front().malformed_datagram_count = environment_.core_reader.get_malformed_count();
   for (const Shard& shard : shards_) {
     shards.push_back(shard.get_statistics());
-    const std::vector<CoreStatistics> statistics = shard.get_core_statistics();
     for (size_t index = 0; index < cores.size(); ++index) {
-      cores[index].sent_packet_count += statistics[index].sent_packet_count;
-      cores[index].dropped_datagram_count += statistics[index].dropped_datagram_count;
-      cores[index].malformed_datagram_count += statistics[index].malformed_datagram_count;
+      cores[index].sent_packet_count += shard.get_core_packet_counts()[index];
     }
   }
   add_generator_figures(shards, cores, received_counts, report);

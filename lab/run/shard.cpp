@@ -1,7 +1,6 @@
 #include "lab/run/shard.h"
 
 #include "base/prefetch.h"
-#include "lab/workload/packets.h"
 
 namespace stackbond::lab {
 namespace {
@@ -23,12 +22,6 @@ std::unique_ptr<FrameSocket> open_frame_socket(const NetworkNamespace& network_n
   return socket;
 }
 
-bool can_shards_move(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
-    return fault.is_gateway_fault() || fault.kind == FaultKind::rolling_restart;
-  });
-}
-
 }  // namespace
 
 Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
@@ -39,36 +32,17 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
                     .shard_index = index,
                     .shard_count = environment.sizing.thread_count},
                    environment.sizing.batch_interval, sink),
-      environment_(environment),
-      index_(index),
+      inbox_(environment.core_reader.get_inbox(index)),
       site_socket_(open_socket_inside(
           environment.deployment.get_namespace(sites_host),
           {.local_address = {IpAddress::from_ipv4(0), static_cast<uint16_t>(first_site_port + index)},
            .has_per_datagram_address = true})),
       frame_socket_(open_frame_socket(environment.deployment.get_namespace(sites_host))),
       site_sender_(site_socket_, {.frame_socket = frame_socket_.get()}),
-      core_sender_(environment.deployment),
-      inbox_batches_(environment.sizing.thread_count),
-      core_statistics_(environment.deployment.get_gateway_count()) {
+      core_sender_(environment.deployment) {
   const size_t thread_count = environment.sizing.thread_count;
   get_loop().add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
-  get_loop().add_descriptor(environment.inboxes[index].get_descriptor(), [this] { read_inbox(); });
-  if (environment.deployment.get_options().core_port != CorePortKind::geneve) {
-    get_loop().add_descriptor(core_receiver_.emplace(environment.deployment).get_descriptor(),
-                              [this] { read_core_packets(); });
-  } else if (can_shards_move(environment.plan.scenario)) {
-    previous_gateway_receiver_.emplace();
-    source_indexes_.resize(environment.plan.sites.size());
-  }
-  for (size_t gateway_index = 0; !core_receiver_ && gateway_index < core_statistics_.size(); ++gateway_index) {
-    if ((previous_gateway_receiver_ ? 0 : gateway_index % thread_count) != index) continue;
-    get_loop().add_descriptor(
-        environment.deployment.get_core_router().get_geneve_socket(gateway_index).get_descriptor(),
-        [this, gateway_index] {
-          read_core_datagrams(gateway_index, receiver_);
-          post_inbox_batches();
-        });
-  }
+  get_loop().add_descriptor(inbox_.get_descriptor(), [this] { read_inbox(); });
   for (size_t site_index = index; site_index < environment.plan.sites.size(); site_index += thread_count) {
     add_tcp_site(site_index,
                  [&] { return IpAddress::from_ipv4(environment.subscribers[site_index].record.ipv4_address()); });
@@ -91,61 +65,10 @@ void Shard::read_site_socket() {
   });
 }
 
-// Empties the socket, so that a backlog in it shows as lag of the timers.
-void Shard::read_core_datagrams(size_t gateway_index, UdpReceiver& receiver) {
-  const bool follows_moves = previous_gateway_receiver_ && &receiver == &receiver_;
-  const UdpSocket& socket = environment_.deployment.get_core_router().get_geneve_socket(gateway_index);
-  receiver.receive_batches(socket, SIZE_MAX, [&](auto datagrams, TimePoint now) {
-    for (const ReceivedDatagram& datagram : datagrams) {
-      const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram.payload);
-      const size_t site_index =
-          geneve && geneve->position ? size_t{to_underlying(geneve->position->bundle_id)} - 1 : SIZE_MAX;
-      if (site_index >= environment_.plan.sites.size()) {
-        ++core_statistics_[gateway_index].malformed_datagram_count;
-        continue;
-      }
-      // What the shard's previous gateway sent has arrived earlier, but may still wait in its socket.
-      if (follows_moves) {
-        const auto previous_index = std::exchange(source_indexes_[site_index], static_cast<uint8_t>(gateway_index));
-        if (previous_index && *previous_index != gateway_index)
-          read_core_datagrams(*previous_index, *previous_gateway_receiver_);
-      }
-      CoreInbox::append_to_batch(*geneve, now, inbox_batches_[site_index % inbox_batches_.size()]);
-    }
-  });
-}
-
-void Shard::read_core_packets() {
-  for (auto packets = core_receiver_->receive_batch(); !packets.empty(); packets = core_receiver_->receive_batch()) {
-    const TimePoint now = read_monotonic_clock();
-    for (const ByteView packet : packets) {
-      const auto& bundle_ids = environment_.bundle_ids_by_address;
-      const auto entry = packet.size() < min_packet_size
-                             ? bundle_ids.end()
-                             : bundle_ids.find(read_udp_packet_fields(Direction::up, packet).site_address);
-      if (entry == bundle_ids.end()) {
-        ++core_statistics_.front().malformed_datagram_count;
-        continue;
-      }
-      CoreInbox::append_to_batch({GenevePosition{entry->second, unknown_epoch}, packet}, now,
-                                 inbox_batches_[(to_underlying(entry->second) - 1) % inbox_batches_.size()]);
-    }
-  }
-  post_inbox_batches();
-}
-
-void Shard::post_inbox_batches() {
-  for (size_t index = 0; index < inbox_batches_.size(); ++index)
-    environment_.inboxes[index].post_batch(inbox_batches_[index]);
-}
-
 void Shard::read_inbox() {
-  environment_.inboxes[index_].consume_datagrams([this](ByteView datagram, TimePoint receive_time) {
-    const std::optional<GeneveDatagram> geneve = parse_geneve_datagram(datagram);
-    if (!geneve || !geneve->position) return;
-    const GenevePosition& position = *geneve->position;
-    get_workload().handle_core_packet(position.bundle_id, position.epoch, position.sequence, geneve->packet,
-                                      receive_time);
+  inbox_.consume_packets([this](const CoreInbox::Header& header, ByteView packet) {
+    const auto& [bundle_id, epoch, sequence] = header.position;
+    get_workload().handle_core_packet(bundle_id, epoch, sequence, packet, header.receive_time);
   });
 }
 
@@ -155,14 +78,6 @@ void Shard::send_site_datagram(const DatagramPath& path, ByteView datagram) {
 }
 
 void Shard::send_core_packet(size_t /*site_index*/, ByteView packet) { core_sender_.send_packet(packet); }
-
-std::vector<CoreStatistics> Shard::get_core_statistics() const {
-  std::vector<CoreStatistics> statistics = core_statistics_;
-  for (size_t index = 0; index < statistics.size(); ++index)
-    statistics[index].sent_packet_count = core_sender_.get_sent_counts()[index];
-  if (core_receiver_) statistics.front().dropped_datagram_count = core_receiver_->take_drop_count();
-  return statistics;
-}
 
 ShardStatistics Shard::get_statistics() const {
   ShardStatistics statistics = statistics_;

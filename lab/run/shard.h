@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "lab/deployment/core_sockets.h"
-#include "lab/run/core_inbox.h"
+#include "lab/run/core_reader.h"
 #include "lab/run/generator_report.h"
 #include "lab/run/sizing.h"
 #include "lab/run/workload_loop.h"
@@ -19,9 +19,7 @@ struct ShardEnvironment {
   RunSizing sizing;
   // Indexed by site.
   std::vector<Subscriber> subscribers;
-  absl::flat_hash_map<uint32_t, BundleId> bundle_ids_by_address;
-  // Indexed by thread.
-  std::deque<CoreInbox> inboxes;
+  CoreReader core_reader{deployment, subscribers, sizing.thread_count};
 };
 
 // One thread of the generator. It connects a Workload to sockets, and is the core for its own sites.
@@ -31,7 +29,7 @@ class Shard final : public WorkloadLoop {
 
   // Call these two after the thread has ended. The second result is indexed by gateway.
   [[nodiscard]] ShardStatistics get_statistics() const;
-  [[nodiscard]] std::vector<CoreStatistics> get_core_statistics() const;
+  [[nodiscard]] const std::vector<uint64_t>& get_core_packet_counts() const { return core_sender_.get_sent_counts(); }
   // Thread-safe.
   [[nodiscard]] double get_interrupt_seconds() const { return core_sender_.get_interrupt_seconds(); }
 
@@ -40,30 +38,16 @@ class Shard final : public WorkloadLoop {
   void send_core_packet(size_t site_index, ByteView packet) override;
   void flush_output() override;
 
-  void read_core_datagrams(size_t gateway_index, UdpReceiver& receiver);
   void read_site_socket();
-  void read_core_packets();
-  void post_inbox_batches();
   void read_inbox();
 
-  ShardEnvironment& environment_;
-  size_t index_;
+  CoreInbox& inbox_;
   UdpReceiver receiver_;
   UdpSocket site_socket_;
   std::unique_ptr<FrameSocket> frame_socket_;
   UdpSender site_sender_;
   CoreSender core_sender_;
-  // Without Geneve.
-  std::optional<CorePacketReceiver> core_receiver_;
-  // Indexed by site: the gateway of its latest Geneve datagram.
-  std::vector<std::optional<uint8_t>> source_indexes_;
-  // Exists if a fault can move a gateway's bundles. Thread 0 then reads every Geneve socket, to keep the order of
-  // arrival.
-  std::optional<UdpReceiver> previous_gateway_receiver_;
-  // Indexed by thread.
-  std::vector<Bytes> inbox_batches_;
   ShardStatistics statistics_;
-  std::vector<CoreStatistics> core_statistics_;
 };
 
 }  // namespace stackbond::lab
