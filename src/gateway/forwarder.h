@@ -81,6 +81,7 @@ class Forwarder {
   void set_probe_address(ShardId shard_id, std::optional<IpAddress> address) {
     get_shard(shard_id).probe_address = address;
   }
+  PathMonitor& get_path_monitor() { return path_; }
   [[nodiscard]] TimePoint get_last_probe_return_time() const { return path_.get_last_return_time(); }
   [[nodiscard]] TimePoint get_last_trunk_message_time() const { return last_trunk_message_time_; }
   [[nodiscard]] size_t get_trunk_count() const { return trunks_.size(); }

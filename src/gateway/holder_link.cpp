@@ -25,7 +25,6 @@ bool HolderLink::handle_message(ByteView message) {
 void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   const ShardContext& context = shard_.context;
   shard_.last_grant_time = context.now;
-  if (shard_.core_packets.empty()) shard_.first_packet_time = no_deadline;
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;

@@ -16,11 +16,8 @@ constexpr Duration trunk_comparison_time = 3 * standby::heartbeat_interval;
 constexpr Duration return_delay = timing::resume_limit;
 // How long a draining holder without a standby waits for an offer.
 constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
-// An outage of a shard without traffic counts as ended this long after the takeover.
-constexpr Duration max_route_delay = timing::stall_timeout;
 // A standby that was removed for its silence ranks last for this long.
 constexpr Duration standby_penalty_duration = 2 * return_delay;
-constexpr int max_outage_count = 8;
 // A queue shrinks by this many packets per poll, which lets the trunks drain in between.
 constexpr size_t release_count = 2048;
 
@@ -35,7 +32,7 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<Ho
       tenure_(tenure),
       start_time_(context_.now),
       predecessor_(std::move(predecessor)),
-      outage_(std::move(outage)),
+      outages_(shard, std::move(outage)),
       adequate_trunks_time_(context_.now) {
   shard.replicated_tenure = tenure;
   context_.forwarder.open_shard(shard.id, context_.now);
@@ -57,7 +54,8 @@ TimePoint HolderRole::poll() {
   if (!is_suspending()) {
     compare_trunks();
     update_standby();
-    record_outage();
+    // The commit of the standby goes first.
+    if (!shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby())) outages_.poll();
     deadline =
         std::min(deadline, shard_.accounts.poll(shard_.replicator, shard_.record.get_revision(), context_.is_stopping));
     if (const char* reason = detect_failure()) {
@@ -89,28 +87,8 @@ TimePoint HolderRole::release_queued_packets() {
   return shard_.core_packets.empty() ? no_deadline : context_.now + 1us;
 }
 
-// The first packet ends an outage, so it too passes the queue.
 bool HolderRole::has_queued_packets() const {
-  return predecessor_ || !shard_.forwarded_packets.empty() || !shard_.core_packets.empty() ||
-         (outage_ && outage_->end_unix_ms() == 0);
-}
-
-void HolderRole::record_outage() {
-  if (!outage_) return;
-  if (outage_->end_unix_ms() == 0) {
-    const TimePoint end_time = std::min(shard_.first_packet_time, start_time_ + max_route_delay);
-    if (context_.now < end_time) return;
-    outage_->set_end_unix_ms(std::max(outage_->start_unix_ms(), context_.options.convert_to_unix_ms(end_time)));
-  }
-  // The commit of the standby goes first.
-  if (shard_.record.is_committing() || (link_ && !shard_.record.may_have_standby())) return;
-  ledger::ShardRecord record = shard_.record.get_record();
-  auto& outages = *record.mutable_outages();
-  if (!outages.empty() && outages.rbegin()->end_unix_ms() == outage_->end_unix_ms()) return outage_.reset();
-  if (!context_.store.has_quorum()) return;
-  if (outages.size() >= max_outage_count) outages.erase(outages.begin());
-  *outages.Add() = *outage_;
-  shard_.record.commit_record(record);
+  return predecessor_ || !shard_.forwarded_packets.empty() || !shard_.core_packets.empty();
 }
 
 void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "gateway/holder_link.h"
+#include "gateway/outage_recorder.h"
 #include "gateway/standby_link.h"
 
 namespace stackbond {
@@ -20,6 +21,7 @@ class HolderRole {
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] TimePoint get_lease_deadline() const;
+  [[nodiscard]] bool is_awaiting_route() const { return outages_.is_awaiting_route(); }
   [[nodiscard]] bool is_suspending() const { return is_suspending_; }
   // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
   [[nodiscard]] bool is_suspended() const;
@@ -34,7 +36,6 @@ class HolderRole {
 
  private:
   TimePoint release_queued_packets();
-  void record_outage();
   void compare_trunks();
   void update_standby();
   void record_standby_fitness();
@@ -56,8 +57,7 @@ class HolderRole {
   Incarnation tenure_;
   TimePoint start_time_;
   std::unique_ptr<HolderLink> predecessor_;
-  // Until the shard's record has it.
-  std::optional<ledger::ShardOutage> outage_;
+  OutageRecorder outages_;
   std::unique_ptr<StandbyLink> link_;
   TimePoint lease_start_ = distant_past;
   // When this thread last did not have far fewer working trunks than the standby, and when the standby last did.

@@ -7,6 +7,7 @@ namespace {
 constexpr Duration max_reordering = PathMonitor::suspicion_interval_count * PathMonitor::probe_interval;
 // Bounds the history while no probe returns.
 constexpr size_t max_probe_count = 4096;
+constexpr Duration route_probe_interval = PathMonitor::probe_interval / 2;
 
 }  // namespace
 
@@ -17,6 +18,7 @@ void PathMonitor::set_address(const std::optional<IpAddress>& address, ShardId s
   }
   target_.reset();
   proven_target_.reset();
+  link_probes_.forget_returns();
   silent_interval_count_ = suspicion_interval_count;
   next_interval_time_ = distant_past;
 }
@@ -24,12 +26,21 @@ void PathMonitor::set_address(const std::optional<IpAddress>& address, ShardId s
 bool PathMonitor::handle_packet(ByteView packet) {
   const std::optional<PathProbe> returned = parse_path_probe(packet);
   if (!returned || returned->token != core_port_.get_probe_token()) return false;
+  const uint64_t offset = returned->number - first_link_number_;
+  if (offset / number_range_size == 1) {
+    const auto entry = route_probes_.find(static_cast<ShardId>(returned->shard_id));
+    if (entry != route_probes_.end()) entry->second.rounds.handle_return(offset - number_range_size);
+    return true;
+  }
   if (!target_) return true;
-  if (const uint64_t index = returned->number - first_search_number_; index < path_index_count) {
-    if (!is_usable()) alternative_index_ = static_cast<uint32_t>(index);
+  if (offset < number_range_size) {
+    link_probes_.handle_return(offset);
+    const auto index = static_cast<uint32_t>(offset % path_index_count);
+    if (!is_usable() && index != path_index_) alternative_index_ = index;
   } else if (returned->number - first_number_ < probes_.size()) {
     Probe& probe = probes_[returned->number - first_number_];
     probe.verdict = Verdict::confirmed;
+    link_probes_.handle_return(probe.link_number);
     returned_send_time_ = std::max(returned_send_time_, probe.send_time);
     silent_interval_count_ = 0;
     alternative_index_.reset();
@@ -56,9 +67,10 @@ TimePoint PathMonitor::poll(TimePoint now) {
     ++first_number_;
   }
   const bool is_interval_due = now >= next_interval_time_;
+  if (is_interval_due) link_probes_.start_round(now);
   if (std::exchange(is_probe_requested_, false) || is_interval_due) {
     write_probe(get_next_number(), path_index_);
-    probes_.push_back({now});
+    probes_.push_back({now, link_probes_.get_number(path_index_)});
   }
   if (is_interval_due) handle_interval(now);
   obsolete_before_ = returned_send_time_ - max_reordering;
@@ -68,6 +80,10 @@ TimePoint PathMonitor::poll(TimePoint now) {
 
 void PathMonitor::handle_interval(TimePoint now) {
   next_interval_time_ = now + probe_interval;
+  const uint32_t router_count = core_port_.get_router_count();
+  for (uint32_t index = 0; index < router_count; ++index) {
+    if (index != path_index_ % router_count) write_probe(first_link_number_ + link_probes_.get_number(index), index);
+  }
   silent_interval_count_ = std::min(silent_interval_count_ + 1, loss_interval_count);
   if (silent_interval_count_ <= suspicion_interval_count) return;
   if (silent_interval_count_ >= switch_interval_count && alternative_index_) {
@@ -82,7 +98,36 @@ void PathMonitor::handle_interval(TimePoint now) {
   if (silent_interval_count_ == loss_interval_count) declare_losses(now - max_reordering);
   search_index_ = search_index_ % (path_index_count - 1) + 1;
   const uint32_t index = (path_index_ + search_index_) % path_index_count;
-  write_probe(first_search_number_ + index, index);
+  write_probe(first_link_number_ + link_probes_.get_number(index), index);
+}
+
+TimePoint PathMonitor::probe_route(ShardId shard_id, const std::optional<IpAddress>& address, TimePoint now) {
+  if (!address) {
+    route_probes_.erase(shard_id);
+    return no_deadline;
+  }
+  const uint32_t router_count = core_port_.get_router_count();
+  if (!route_probes_.contains(shard_id)) {
+    route_probes_.emplace(shard_id, RouteProbes{{router_count, timing::progress_timeout / route_probe_interval}});
+  }
+  auto& [rounds, next_round_time] = route_probes_.at(shard_id);
+  if (now < next_round_time) return next_round_time;
+  rounds.start_round(now);
+  for (uint32_t index = 0; index < router_count; ++index) {
+    core_port_.write_probe({.address = *address,
+                            .shard_id = to_underlying(shard_id),
+                            .number = first_link_number_ + number_range_size + rounds.get_number(index)},
+                           {.path_index = index});
+  }
+  return next_round_time = now + route_probe_interval;
+}
+
+std::optional<TimePoint> PathMonitor::find_route_change_time(ShardId shard_id) const {
+  const auto entry = route_probes_.find(shard_id);
+  if (entry == route_probes_.end()) return std::nullopt;
+  const RouterProbes& rounds = entry->second.rounds;
+  if (rounds.count_working_routers() < std::max<size_t>(link_probes_.count_working_routers(), 1)) return std::nullopt;
+  return rounds.get_recovery_time();
 }
 
 void PathMonitor::declare_losses(TimePoint sent_before) {

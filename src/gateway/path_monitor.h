@@ -1,11 +1,13 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "base/random.h"
 #include "base/timing.h"
 #include "gateway/core_port.h"
+#include "gateway/router_probes.h"
 
 namespace stackbond {
 
@@ -24,7 +26,9 @@ class PathMonitor {
   enum class Verdict : uint8_t { pending, confirmed, unconfirmed };
 
   PathMonitor(CorePort& core_port, RandomSource& random)
-      : core_port_(core_port), first_search_number_(random.generate_uint64() / 2) {}
+      : core_port_(core_port),
+        link_probes_(core_port.get_router_count(), switch_interval_count),
+        first_link_number_(random.generate_uint64() / 2) {}
 
   // Probes also go to the last address that worked, until one for `address` has returned.
   void set_address(const std::optional<IpAddress>& address, ShardId shard_id);
@@ -45,14 +49,29 @@ class PathMonitor {
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   // Over any router.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
+  [[nodiscard]] const std::deque<RouterProbes::Gap>& get_link_gaps() const { return link_probes_.get_gaps(); }
+
+  // Probes `address` of a shard through every router, to learn when they begin to send that shard's packets here. Call
+  // it in each poll, until a call without an address ends the probes.
+  TimePoint probe_route(ShardId shard_id, const std::optional<IpAddress>& address, TimePoint now);
+  // Returns nothing until every router with a working link sends the shard's packets here.
+  [[nodiscard]] std::optional<TimePoint> find_route_change_time(ShardId shard_id) const;
 
  private:
-  // A search probe has the number `first_search_number_` plus its path index.
-  static constexpr uint32_t path_index_count = 8;
+  static constexpr uint32_t path_index_count = RouterProbes::path_index_count;
+  // The link probes, the route probes and `probes_` each have a range of this many numbers, in that order.
+  static constexpr uint64_t number_range_size = uint64_t{1} << 48;
 
   struct Probe {
     TimePoint send_time;
+    // It also serves as the link probe with this number.
+    uint64_t link_number = 0;
     Verdict verdict = Verdict::pending;
+  };
+
+  struct RouteProbes {
+    RouterProbes rounds;
+    TimePoint next_round_time = distant_past;
   };
 
   [[nodiscard]] uint64_t get_next_number() const { return first_number_ + probes_.size(); }
@@ -66,12 +85,14 @@ class PathMonitor {
   std::optional<PathProbe> proven_target_;
   uint32_t path_index_ = 0;
   uint32_t search_index_ = 0;
-  // The index of a search probe that has returned during the current silence.
+  // The index of a link probe that has returned during the current silence.
   std::optional<uint32_t> alternative_index_;
-  uint64_t first_search_number_;
+  RouterProbes link_probes_;
+  std::map<ShardId, RouteProbes> route_probes_;
+  uint64_t first_link_number_;
   // The probes with `path_index_`. The first has the number `first_number_`.
   std::deque<Probe> probes_;
-  uint64_t first_number_ = first_search_number_ + path_index_count;
+  uint64_t first_number_ = first_link_number_ + 2 * number_range_size;
   bool is_probe_requested_ = false;
   TimePoint next_interval_time_ = distant_past;
   // Counted in intervals and not in time, so that a stall of this thread is not held against the path.

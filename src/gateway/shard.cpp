@@ -38,7 +38,9 @@ TimePoint Shard::poll() {
   if (!is_named_holder()) state_.reporter.poll(state_.record);
   update_diversion();
   context_.forwarder.set_probe_address(state_.id, find_probe_address());
-  return has_unread_notices ? context_.now + 1us : *deadline;
+  const TimePoint probe_time =
+      context_.forwarder.get_path_monitor().probe_route(state_.id, find_route_probe_address(), context_.now);
+  return has_unread_notices ? context_.now + 1us : std::min(*deadline, probe_time);
 }
 
 void Shard::follow_ledger() {
@@ -159,7 +161,6 @@ std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
   if (is_named_holder()) {
     role.link->restart_idle_timeout();
     state_.last_grant_time = context_.now;
-    state_.first_packet_time = no_deadline;
   }
   const TimePoint deadline = role.link->poll();
   const TimePoint wait_start = std::max(role.start_time, context_.health.get_last_no_quorum_time());
@@ -183,7 +184,6 @@ void Shard::divert_packet(BundleId bundle_id, ByteView packet) {
   if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
     return forwarding->link->forward_packet(bundle_id, packet);
   }
-  state_.first_packet_time = std::min(state_.first_packet_time, context_.now);
   state_.core_packets.add_packet(bundle_id, packet);
 }
 
@@ -270,6 +270,22 @@ std::optional<IpAddress> Shard::find_probe_address() const {
   if (is_serving() && announcement.preference == RoutePreference::preferred) return block.get_holder_probe_address();
   if (announcement.has_standby_probe_route) return block.get_standby_probe_address();
   return is_serving() ? std::optional(block.get_holder_probe_address()) : std::nullopt;
+}
+
+// The core turns to the standby before its takeover, so the probes start at the first sign of the holder's failure.
+std::optional<IpAddress> Shard::find_route_probe_address() const {
+  bool is_awaiting_route = false;
+  if (const auto* holder = std::get_if<HolderRole>(&role_)) {
+    is_awaiting_route = holder->is_awaiting_route();
+  } else if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
+    is_awaiting_route = acquiring->get_outage().has_value();
+  } else if (has_role<StandbyRole>() && state_.is_named_standby()) {
+    const TimePoint recent_time = context_.now - 2 * standby::heartbeat_interval;
+    is_awaiting_route =
+        state_.last_grant_time < recent_time || state_.core_packets.get_last_arrival_time() > recent_time;
+  }
+  if (!is_awaiting_route || state_.placement.blocks.empty()) return std::nullopt;
+  return state_.placement.blocks.front().get_holder_probe_address();
 }
 
 bool Shard::is_ready() const {

@@ -43,8 +43,6 @@ struct ShardState {
   Incarnation replicated_tenure{};
   // An earlier process of this gateway may have granted a lease just before this one started.
   TimePoint last_grant_time = context.now;
-  // When the core began to send the shard's packets here, or no_deadline. A grant with an empty queue resets it.
-  TimePoint first_packet_time = no_deadline;
   std::optional<NoticeReader> notices;
   AccountStore accounts{context, id};
   AddressQuarantine quarantine{context.store};

@@ -10,6 +10,7 @@ namespace stackbond {
 
 GatewayGroup::Node::Node(GatewayGroup& group, GatewayOptions node_options)
     : options(std::move(node_options)), group_(group) {
+  core_port.router_count = group.router_count;
   gateway.emplace(options, *this, *this, core_port, group.random_, [this](const GatewayQuery& query) {
     GatewayOptions next_options = options;
     next_options.thread_index = (options.thread_index + 1) % options.thread_count;

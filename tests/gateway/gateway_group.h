@@ -64,6 +64,8 @@ class GatewayGroup {
 
   MemoryStore store;
   bool has_quorum = true;
+  // Of the gateways that start later.
+  uint32_t router_count = 1;
   TimePoint now{1s};
 
  private:

@@ -150,7 +150,9 @@ TEST_F(ShardRoleTest, HolderLosesItsPreferenceWithItsLease) {
 TEST_F(ShardRoleTest, StandbyCountsWhatArrivesBeforeItsTakeoverAndRecordsTheOutage) {
   const int64_t crash_ms = group.now.time_since_epoch() / 1ms;
   first.is_paused = true;
+  second.core_port.foreign_routes = {{0, *IpAddress::parse("100.64.0.0")}};
   group.run_for(200ms);
+  second.core_port.foreign_routes.clear();
   send_core_packets(second, 7);
   group.run_for(1s);
   EXPECT_EQ(count_lost_packets(second), 7);

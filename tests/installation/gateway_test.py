@@ -177,10 +177,13 @@ class GatewayFailureTest(GatewayTest):
         return sum(int(line.split()[1]) for name in ROUTER_ADDRESSES for line in self.hosts[name].run_script(
             "nstat --ignore --zeros IpInHdrErrors Ip6InHdrErrors").splitlines()[1:])
 
-    def check_takeover(self, start_fault: Callable[[], object]) -> None:
+    def check_listed_outages(self, start_fault: Callable[[], object]) -> None:
         uncounted_count, outage_packet_count = self.run_fault(start_fault)
         print(f"{uncounted_count} downstream packets in no counter; the outages cover {outage_packet_count}")
         self.assertLessEqual(uncounted_count, outage_packet_count)
+
+    def check_takeover(self, start_fault: Callable[[], object]) -> None:
+        self.check_listed_outages(start_fault)
         self.assertNotEqual(self.get_holder_name("farm"), self.holder_name)
         wait_until("status names the gateway",
                    lambda: f"{self.holder_name}-gateway" in self.core.try_script("stackbondctl show status").stderr)
@@ -213,13 +216,13 @@ class GatewayFailureTest(GatewayTest):
             self.silence_interfaces("router-1", "eth0", "eth1", *CORE_NAMES)
 
         placement = self.read_placement()
-        self.run_fault(stop_router)
+        self.check_listed_outages(stop_router)
         self.assertEqual(self.read_placement(), placement)
 
     def test_lost_link_to_one_router(self) -> None:
         """The Internet keeps using the router that has lost the holder, and then that router loses the Internet."""
         self.network.route_through(["router-1"])
-        self.run_fault(lambda: self.silence_interfaces("router-1", self.holder_name))
+        self.check_listed_outages(lambda: self.silence_interfaces("router-1", self.holder_name))
         self.hosts["router-1"].run_script("nft delete table netdev silence")
         self.wait_for_placement(3)
         self.network.route_through(["router-2"])

@@ -42,10 +42,15 @@ struct BufferedDatagrams final : DatagramSender {
 };
 
 struct BufferedCorePort final : CorePort {
-  void write_packets(std::span<CorePacket> packets, const WriteOptions& /*options*/) override {
+  [[nodiscard]] uint32_t get_router_count() const override { return router_count; }
+
+  void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
+    const uint32_t router_index = options.path_index % router_count;
     for (CorePacket& packet : packets) {
       if (packet.bundle_id == BundleId{}) {
         packet.result = WriteResult::written;
+        const IpAddress address = parse_path_probe(packet.packet).value_or(PathProbe{}).address;
+        if (failed_router_indexes.contains(router_index) || foreign_routes.contains({router_index, address})) continue;
         probes.emplace_back(packet.packet.begin(), packet.packet.end());
         continue;
       }
@@ -62,6 +67,11 @@ struct BufferedCorePort final : CorePort {
     return !returned.empty();
   }
 
+  uint32_t router_count = 1;
+  // These routers return no probe.
+  std::set<uint32_t> failed_router_indexes;
+  // Each is a router's index and an address that it sends to another gateway.
+  std::set<std::pair<uint32_t, IpAddress>> foreign_routes;
   std::vector<Bytes> probes;
   std::set<SequenceNumber> rejected_sequences;
   // The epoch and the sequence number of each packet.

@@ -19,6 +19,7 @@ class CoreLink {
   // `thread_index` may be concurrent.
   virtual void write_packets(size_t thread_index, std::span<CorePacket* const> packets,
                              const WriteOptions& options) = 0;
+  [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
   // Returns the addresses of both ends.
   [[nodiscard]] virtual std::vector<IpAddress> list_addresses() const { return {}; }
   // Called periodically on a thread that may wait for the kernel. Throws std::runtime_error if the link is unusable for

@@ -147,6 +147,7 @@ class CorePortSet::Port final : public CoreInterface {
   }
 
   [[nodiscard]] uint64_t get_probe_token() const override { return state_.programs.get_probe_token(thread_index_); }
+  [[nodiscard]] uint32_t get_router_count() const override { return state_.link->get_router_count(); }
   void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
     state_.destinations.add_destination(thread_index_, prefix, bundle_id);
   }

@@ -31,7 +31,7 @@ enum class CoreProgram : uint8_t { receive_frame, receive_tun, receive_geneve, d
 // The loaded programs of core_port.bpf.c, and their maps. Each function is thread-safe.
 class CorePrograms {
  public:
-  static constexpr uint32_t probe_ring_size = 256 << 10;
+  static constexpr uint32_t probe_ring_size = 2 << 20;
 
   // `ring_size` is a power of two of at least 128 KiB. Throws std::system_error.
   CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer);

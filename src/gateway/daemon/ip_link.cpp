@@ -109,6 +109,8 @@ class IpLink final : public CoreLink {
     }
   }
 
+  [[nodiscard]] uint32_t get_router_count() const override { return static_cast<uint32_t>(routers_.size()); }
+
   [[nodiscard]] std::vector<IpAddress> list_addresses() const override {
     std::vector<IpAddress> addresses;
     for (const Router& router : routers_)

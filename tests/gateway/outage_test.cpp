@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include "tests/gateway/gateway_group.h"
+
+namespace stackbond {
+namespace {
+
+// Gateway 1 holds the only shard, which has no traffic, and gateway 2 is its standby. Each has two routers.
+class OutageTest : public testing::Test {
+ protected:
+  OutageTest() {
+    group.add_pool("100.64.0.0/12", 1);
+    group.run_for(1400ms);
+  }
+
+  GatewayGroup::Node& start_gateway(uint16_t gateway_id) {
+    group.router_count = 2;
+    return group.start_gateway(gateway_id);
+  }
+
+  void fail_links(GatewayGroup::Node& node, std::set<uint32_t> router_indexes, Duration duration) {
+    node.core_port.failed_router_indexes = std::move(router_indexes);
+    group.run_for(duration);
+    node.core_port.failed_router_indexes.clear();
+  }
+
+  // Expects one outage of gateway 1, which covers `duration` from `start_time` and lasts at most `max_duration`.
+  void expect_outage(TimePoint start_time, Duration duration, Duration max_duration) {
+    group.run_for(2s);
+    const ledger::ShardRecord record = group.read_shard();
+    ASSERT_EQ(record.outages_size(), 1);
+    const ledger::ShardOutage& outage = record.outages(0);
+    EXPECT_EQ(outage.gateway_id(), 1);
+    EXPECT_LE(outage.start_unix_ms() * 1ms, start_time.time_since_epoch());
+    EXPECT_GE(outage.end_unix_ms() * 1ms, start_time.time_since_epoch() + duration);
+    EXPECT_LE(outage.end_unix_ms() - outage.start_unix_ms(), max_duration / 1ms);
+  }
+
+  GatewayGroup group;
+  GatewayGroup::Node& first = start_gateway(1);
+  GatewayGroup::Node& second = start_gateway(2);
+};
+
+class LinkOutageTest : public OutageTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(LinkOutageTest, DeadLinkToOneRouterIsListedUntilBfdHasReacted) {
+  const TimePoint start_time = group.now;
+  fail_links(first, {GetParam()}, 5s);
+  expect_outage(start_time, 250ms, 300ms);
+  EXPECT_EQ(group.read_shard().holder_id(), 1);
+}
+
+TEST_P(LinkOutageTest, ShortInterruptionIsListed) {
+  const TimePoint start_time = group.now;
+  fail_links(first, {GetParam()}, 40ms);
+  expect_outage(start_time, 40ms, 90ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Routers, LinkOutageTest, testing::Values(0, 1));
+
+TEST_F(OutageTest, DeadLinksWithoutAHandoverAreListedUntilOneReturns) {
+  const TimePoint start_time = group.now;
+  second.has_core_link = false;
+  fail_links(first, {0, 1}, 5s);
+  expect_outage(start_time, 5s, 5050ms);
+}
+
+TEST_F(OutageTest, StallOfTheHolderIsNoOutage) {
+  first.is_paused = true;
+  group.run_for(400ms);
+  first.is_paused = false;
+  group.run_for(2s);
+  EXPECT_THAT(group.read_shard().outages(), testing::IsEmpty());
+}
+
+TEST_F(OutageTest, CrashIsListedUntilTheLastRouterUsesTheStandby) {
+  const TimePoint start_time = group.now;
+  const IpAddress address = *IpAddress::parse("100.64.0.0");
+  first.gateway.reset();
+  second.core_port.foreign_routes = {{0, address}, {1, address}};
+  group.run_for(160ms);
+  second.core_port.foreign_routes = {{1, address}};
+  group.run_for(60ms);
+  second.core_port.foreign_routes.clear();
+  expect_outage(start_time, 220ms, 300ms);
+}
+
+}  // namespace
+}  // namespace stackbond
