@@ -80,9 +80,7 @@ bench: build
 	STACKBOND_FULL_SIZE=1 $(CTEST) --test-dir build/release --label-regex 'multilink|simulator' -R FieldReportTest --parallel $(JOBS)
 	$(SUDO) bench/bonding.py
 	$(SUDO) bench/agent_cost.py
-	build/release/bench/link_bench export --seed 12 --output-directory build/random_sets
-	for control in cubic bbr; do $(SUDO) bench/compare_best_channel.py --jobs $$(( ($(JOBS) + 1) / 2 )) \
-	  --congestion-control $$control build/random_sets/*.toml || exit; done
+	-$(SUDO) bench/matrix.py
 	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml
 	$(SUDO) bench/data_paths.py $(SCENARIO_DIRECTORY)/efficiency.toml
 

@@ -9,6 +9,7 @@
 
 #include "lab/link_pair/bbr_flow.h"
 #include "lab/link_pair/profiles.h"
+#include "lab/link_pair/random_sites.h"
 #include "lab/link_pair/scenario_export.h"
 #include "lab/link_pair/unusual_sites.h"
 
@@ -167,61 +168,16 @@ void run_sites(const Settings& settings) { compare_sites(make_named_sites(settin
 
 void run_unusual_sites(const Settings& settings) { compare_sites(make_unusual_sites(), settings); }
 
-// Draws a rate of 1 to 200 Mbit/s and a delay of 5 to 350 ms, both log-uniform, and one of the access profiles.
-ChannelModel draw_channel(std::mt19937_64& random) {
-  const auto draw_between = [&](double low, double high) {
-    return low * std::pow(high / low, static_cast<double>(random() >> 11) * 0x1p-53);
-  };
-  const double down_mbps = draw_between(1, 200);
-  const double up_mbps = std::max(down_mbps / 6, 0.5);
-  const Duration delay(std::lround(draw_between(5'000, 350'000)));
-  if (delay > 200ms) return make_geo_channel(down_mbps, up_mbps, delay);
-  return std::array{make_dsl_channel, make_lte_channel, make_leo_channel}[random() % 3](down_mbps, up_mbps, delay);
-}
-
-struct RandomSet {
-  std::string name;
-  std::vector<ChannelModel> channels;
-  Side sender;
-};
-
-// Returns each set twice, with the drawn rates in the direction of its sender.
-std::vector<RandomSet> draw_sets(const Settings& settings) {
-  std::mt19937_64 random(settings.seed);
-  std::vector<RandomSet> sets;
-  for (int index = 0; index < settings.set_count; ++index) {
-    std::vector<ChannelModel> channels(2 + random() % 7);
-    std::ranges::generate(channels, [&] { return draw_channel(random); });
-    sets.push_back({fmt::format("set-{:02}-down", index), channels, Side::owner});
-    for (ChannelModel& channel : channels) std::swap(channel.down, channel.up);
-    sets.push_back({fmt::format("set-{:02}-up", index), channels, Side::agent});
-  }
-  std::erase_if(sets, [&](const RandomSet& set) { return !settings.selects(set.name); });
-  return sets;
-}
-
 void export_random_sets(const Settings& settings) {
-  for (const auto& [name, channels, sender] : draw_sets(settings)) {
-    export_scenario(channels, sender, settings.output_directory, name);
+  for (const auto& [name, description, channels] : draw_sites(settings.seed, settings.set_count)) {
+    fmt::print("{}: {}\n", name, description);
+    export_scenario(channels, settings.output_directory, name);
   }
 }
 
 void run_random_sets(const Settings& settings) {
-  std::vector<double> ceiling_shares;
-  double min_best_share = INFINITY;
-  for (const auto& [name, channels, sender] : draw_sets(settings)) {
-    for (const ChannelModel& channel : settings.is_verbose ? channels : std::span<const ChannelModel>()) {
-      const PathOptions& path = sender == Side::owner ? channel.down : channel.up;
-      fmt::print("{:.1f} Mbit/s, {:.0f} ms, MTU {}\n", path.rate_mbps, to_milliseconds(path.delay), path.mtu);
-    }
-    const auto [of_ceiling, of_best] = compare_with_best_channel(name, channels, sender, settings);
-    ceiling_shares.push_back(of_ceiling);
-    min_best_share = std::min(min_best_share, of_best);
-  }
-  if (ceiling_shares.empty()) return;
-  std::ranges::sort(ceiling_shares);
-  fmt::print("median {:.0f}% of ceiling, worst {:.0f}% of best channel\n",
-             100 * ceiling_shares[ceiling_shares.size() / 2], 100 * min_best_share);
+  for (const auto& [name, description, channels] : draw_sites(settings.seed, settings.set_count))
+    compare_sites({{name, channels}}, settings);
 }
 
 // Offers on/off traffic in both directions from the moment of the join, and counts what it costs the owner.

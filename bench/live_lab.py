@@ -12,6 +12,7 @@ from pathlib import Path
 
 DEFAULT_LAB_PROGRAM = Path(__file__).parent.parent / "build/release/bin/stackbond-lab"
 DIRECTIONS = ("down", "up")
+IPERF_PORT = 5201
 
 
 @dataclass(frozen=True)
@@ -31,16 +32,17 @@ class Lab:
         return ["ip", "netns", "exec", self.core_namespace, *arguments]
 
 
-def run_command(*arguments: str | Path) -> str:
+def run_command(*arguments: str | Path, accepted_status: int = 0) -> str:
     result = subprocess.run(arguments, capture_output=True, text=True)
-    if result.returncode != 0:
+    if result.returncode not in (0, accepted_status):
         raise RuntimeError(f"{' '.join(map(str, arguments))} failed:\n{result.stdout[-1000:]}{result.stderr}")
     return result.stdout
 
 
 @contextlib.contextmanager
-def run_in_background(command: list[str]) -> Iterator["subprocess.Popen[str]"]:
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+def run_in_background(command: list[str], is_quiet: bool = False) -> Iterator["subprocess.Popen[str]"]:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL if is_quiet else None,
+                          text=True) as process:
         try:
             yield process
         finally:
@@ -102,20 +104,28 @@ class Transfer:
     duration_s: int
     congestion_control: str = "cubic"
     flow_count: int = 1
-    # Kernel MPTCP on the bare channels replaces stackbond.
+    # Without the bundle, the site's routes or kernel MPTCP select among the bare channels.
+    uses_bundle: bool = True
     uses_mptcp: bool = False
+
+
+def wait_for_port(lab: Lab, server: "subprocess.Popen[str]", port: int) -> None:
+    """Returns when `server` listens on `port` in the core."""
+    while not run_command("ss", "-N", lab.core_namespace, "-Hlntu", f"sport = {port}"):
+        if server.poll() is not None:
+            raise RuntimeError(f"{server.args!r} exited with {server.returncode}")
+        time.sleep(0.05)
 
 
 def measure_goodput(lab: Lab, transfer: Transfer) -> list[float]:
     """Runs iperf3 and returns the receiver's goodput in each second, in Mbit/s."""
-    iperf = ["mptcpize", "run", "iperf3", "--json"] if transfer.uses_mptcp else ["iperf3", "--json"]
     # `timeout` passes a signal on to the server, which mptcpize does not.
-    server = lab.make_core_command("timeout", str(transfer.duration_s + 60), *iperf, "--server", "--one-off")
+    iperf = ["timeout", str(transfer.duration_s + 60), *["mptcpize", "run"] * transfer.uses_mptcp, "iperf3", "--json"]
+    server = lab.make_core_command(*iperf, "--server", "--one-off")
     with run_in_background(server) as process:
-        while process.poll() is None and not run_command("ss", "-N", lab.core_namespace, "-Hlt"):
-            time.sleep(0.05)
+        wait_for_port(lab, process, IPERF_PORT)
         report = json.loads(run_command(*lab.make_site_command(
-            *iperf, "--client", lab.bypass_address if transfer.uses_mptcp else lab.core_address,
+            *iperf, "--client", lab.core_address if transfer.uses_bundle else lab.bypass_address,
             "--time", str(transfer.duration_s), "--congestion", transfer.congestion_control,
             "--parallel", str(transfer.flow_count),
             "--reverse" if transfer.direction == "down" else "--get-server-output")))

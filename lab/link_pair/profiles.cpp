@@ -27,6 +27,10 @@ ChannelModel make_dsl_channel(double down_mbps, double up_mbps, Duration delay) 
   return model;
 }
 
+ChannelModel make_fibre_channel(double down_mbps, double up_mbps, Duration delay) {
+  return make_model({.rate_mbps = down_mbps, .delay = delay, .queue_duration = 30ms}, up_mbps);
+}
+
 ChannelModel make_lte_channel(double down_mbps, double up_mbps, Duration delay) {
   return make_model({.rate_mbps = down_mbps,
                      .delay = delay,

@@ -8,6 +8,7 @@ ChannelModel make_channel(double down_mbps, double up_mbps, Duration delay, doub
 
 // Typical access links, with their jitter, loss, buffers, stalls and MTUs.
 ChannelModel make_dsl_channel(double down_mbps = 25, double up_mbps = 3, Duration delay = 15ms);
+ChannelModel make_fibre_channel(double down_mbps, double up_mbps, Duration delay);
 ChannelModel make_lte_channel(double down_mbps = 25, double up_mbps = 8, Duration delay = 30ms);
 ChannelModel make_leo_channel(double down_mbps = 100, double up_mbps = 15, Duration delay = 20ms);
 ChannelModel make_geo_channel(double down_mbps = 25, double up_mbps = 3, Duration delay = 315ms);

@@ -15,14 +15,15 @@ duration_s = 60
 warmup_s = 30
 
 [servers]
-count = 3
+count = 1
+gateways = 1
 max_bundles = 20
 
 [groups.site]
 count = 1
 channels = {}
 dial_window_s = 1
-bulk_tcp = "{}"
+bulk_tcp = "down"
 {})";
 
 // Writes the departure times of a saturated path in Mahimahi's format, and returns their mean rate in Mbit/s.
@@ -45,17 +46,17 @@ double write_trace(const PathOptions& options, uint64_t seed, const std::filesys
 
 }  // namespace
 
-void export_scenario(std::span<const ChannelModel> channels, Side sender, const std::filesystem::path& directory,
+void export_scenario(std::span<const ChannelModel> channels, const std::filesystem::path& directory,
                      const std::string& name) {
   std::filesystem::create_directories(directory);
   std::vector<std::string> profile_names;
   for (size_t index = 0; index < channels.size(); ++index) profile_names.push_back(fmt::format("channel_{}", index));
   auto file = fmt::output_file((directory / (name + ".toml")).string());
-  file.print(scenario_format, profile_names, sender == Side::owner ? "down" : "up", idle_traffic_table);
+  file.print(scenario_format, profile_names, idle_traffic_table);
 
   for (size_t index = 0; index < channels.size(); ++index) {
     const ChannelModel& channel = channels[index];
-    const PathOptions& path = sender == Side::owner ? channel.down : channel.up;
+    const PathOptions& path = channel.down;
     file.print(
         "\n[profiles.{}]\ndelay_ms = {}\njitter_ms = {}\nloss_percent = {}\nloss_burst_packets = {}\nqueue_ms = {}\n"
         "mtu_bytes = {}\n",
