@@ -55,8 +55,8 @@ class Endpoints:
             run_command("ip", "netns", "exec", namespace, "sysctl", "net.ipv4.tcp_no_metrics_save=1",
                         "net.mptcp.enabled=1")
             run_command("ip", "-n", namespace, "mptcp", "limits", "set", "subflows", "8", "add_addr_accepted", "8")
-        # The emulated channels drop larger packets without ICMP, which only stackbond finds out by itself.
-        for index, mtu in enumerate([] if self.path == "bundle" else mtus):
+        # The emulated channels drop larger packets without ICMP, which stackbond and QUIC find out by probing.
+        for index, mtu in enumerate([] if self.path == "bundle" or self.sender == "quic" else mtus):
             run_command("ip", "-n", site, "link", "set", f"wan{index}", "mtu", str(mtu))
         for index in set(range(len(mtus))) - {first_channel}:
             run_command("ip", "-n", site, "mptcp", "endpoint", "add", f"192.168.{index}.2", "dev", f"wan{index}",

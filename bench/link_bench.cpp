@@ -7,6 +7,7 @@
 #include <fstream>
 #include <iterator>
 
+#include "lab/link_pair/bare_channel.h"
 #include "lab/link_pair/bbr_flow.h"
 #include "lab/link_pair/profiles.h"
 #include "lab/link_pair/random_sites.h"
@@ -24,6 +25,9 @@ struct Settings {
   LinkOptions link;
   Transport transport = Transport::tcp;
   bool uses_bbr = false;
+  bool has_call = true;
+  int warm_up_s = 0;
+  int duration_s = 60;
   uint64_t seed = 1;
   int set_count = 50;
   std::string trace_directory = "../shared/data";
@@ -37,77 +41,83 @@ struct Settings {
 };
 
 struct BulkResult {
+  // In the second half of the transfer.
   double goodput_mbps = 0;
+  // The time for what the widest channel carries in 2 s.
+  double start_seconds = 0;
   Duration call_p50{};
   Duration call_p99{};
-  uint64_t skipped_count = 0;
 };
 
 void check_violations(const LinkPair& pair) {
   if (!pair.get_violations().empty()) throw std::runtime_error(pair.get_violations().front());
 }
 
-// Runs `pair` for whole seconds. If verbose, prints each channel's load, estimated rate and round-trip time.
-void run_seconds(LinkPair& pair, Side sender, int second_count, const Settings& settings) {
-  for (int second = 0; second < second_count; ++second) {
-    std::array<uint64_t, max_channel_count> sent_bytes{};
-    for (ChannelIndex index = 0; index < max_channel_count; ++index) {
-      sent_bytes[index] = pair.get_link(sender).get_channel_status(index).sent_bytes;
-    }
-    pair.run_for(1s);
-    if (!settings.is_verbose) continue;
-    fmt::print("{:4.0f} s, {} dropped", to_seconds(pair.get_time().time_since_epoch()),
-               pair.get_counters(sender).dropped_count);
-    for (ChannelIndex index = 0; index < max_channel_count; ++index) {
-      const ChannelStatus status = pair.get_link(sender).get_channel_status(index);
-      if (status.sent_bytes == 0) continue;
-      fmt::print(" | {:5.1f}/{:5.1f} {:3.0f} ms {}", static_cast<double>(status.sent_bytes - sent_bytes[index]) * 8e-6,
-                 static_cast<double>(status.rate_bits_per_second) * 1e-6, to_milliseconds(status.rtt),
-                 status.lost_datagrams);
-    }
-    fmt::print("\n");
+// Prints each channel's load, estimated rate, round-trip time and lost datagrams. A star marks a slow channel.
+void print_channels_each_second(LinkPair& pair, Side sender, std::array<uint64_t, max_channel_count> sent_bytes = {}) {
+  fmt::print("{:4.0f} s, {} dropped", to_seconds(pair.get_time().time_since_epoch()),
+             pair.get_counters(sender).dropped_count);
+  for (ChannelIndex index = 0; index < max_channel_count; ++index) {
+    const ChannelStatus status = pair.get_link(sender).get_channel_status(index);
+    if (status.sent_bytes == 0) continue;
+    fmt::print(" |{}{:5.1f}/{:5.1f} {:3.0f} ms {}", status.is_slow ? '*' : ' ',
+               static_cast<double>(status.sent_bytes - std::exchange(sent_bytes[index], status.sent_bytes)) * 8e-6,
+               static_cast<double>(status.rate_bits_per_second) * 1e-6, to_milliseconds(status.rtt),
+               status.lost_datagrams);
   }
+  fmt::print("\n");
+  pair.schedule_action(pair.get_time() + 1s, [=, &pair] { print_channels_each_second(pair, sender, sent_bytes); });
 }
 
-std::unique_ptr<BulkFlow> start_bulk_flow(LinkPair& pair, Side sender, const Settings& settings) {
-  if (settings.uses_bbr) return std::make_unique<BbrFlow>(pair, sender, settings.seed);
-  return std::make_unique<CubicFlow>(pair, sender, settings.transport);
+std::unique_ptr<BulkFlow> start_bulk_flow(FlowNetwork& network, Side sender, const Settings& settings) {
+  if (settings.uses_bbr) return std::make_unique<BbrFlow>(network, sender, settings.seed);
+  return std::make_unique<CubicFlow>(network, sender, settings.transport);
 }
 
-// Measures the second half of 60 s of one bulk flow, and a call in the same direction.
-BulkResult measure_bulk(const std::vector<ChannelModel>& channels, Side sender, const Settings& settings) {
-  constexpr int half_time_s = 30;
+// Measures one bulk flow, and a call in the same direction.
+BulkResult measure_bulk(VirtualFlowNetwork& network, Side sender, double widest_mbps, const Settings& settings) {
+  constexpr Duration step = 5ms;
+  network.run_for(1s);
+  std::deque<CubicFlow> warm_up_flows;
+  for (int count = 0; count < 8 && settings.warm_up_s > 0; ++count) warm_up_flows.emplace_back(network, sender);
+  network.run_for(settings.warm_up_s * 1s);
+  for (CubicFlow& flow : warm_up_flows) flow.stop();
+  network.run_for(settings.warm_up_s * 1s);
+  const UdpFlow call(network, sender, settings.has_call ? call_rate_mbps : 0, {call_packet_size});
+  const UdpFlow reverse_call(network, get_peer(sender), settings.has_call ? call_rate_mbps : 0, {call_packet_size});
+  network.run_for(1s);
+  const auto flow = start_bulk_flow(network, sender, settings);
+  const auto get_megabits = [&] { return static_cast<double>(flow->get_delivered_bytes()) * 8e-6; };
+  const Duration duration = settings.duration_s * 1s;
+  BulkResult result;
+  double first_half_megabits = 0;
+  for (Duration time = step; time <= duration; time += step) {
+    network.run_for(step);
+    if (get_megabits() < 2 * widest_mbps) result.start_seconds = to_seconds(time);
+    if (time <= duration / 2) first_half_megabits = get_megabits();
+  }
+  result.goodput_mbps = (get_megabits() - first_half_megabits) / to_seconds(duration / 2);
+  if (settings.has_call) std::tie(result.call_p50, result.call_p99) = std::pair(call.get_delay(50), call.get_delay(99));
+  return result;
+}
+
+// Prints one row, whose figures in parentheses are those of the widest channel without stackbond.
+void compare_with_widest_channel(const std::string& name, const std::vector<ChannelModel>& channels, Side sender,
+                                 const Settings& settings) {
+  const auto get_ceiling = [&](const ChannelModel& channel) { return get_goodput_ceiling({&channel, 1}, sender); };
+  const auto widest = std::ranges::max_element(channels, {}, get_ceiling);
   LinkPair pair({.channels = channels, .link = settings.link, .seed = settings.seed});
-  pair.run_for(1s);
-  const auto flow = start_bulk_flow(pair, sender, settings);
-  UdpFlow call(pair, sender, call_rate_mbps, {call_packet_size});
-  run_seconds(pair, sender, half_time_s, settings);
-  const uint64_t start_bytes = flow->get_delivered_bytes();
-  call.reset_statistics();
-  run_seconds(pair, sender, half_time_s, settings);
+  if (settings.is_verbose) print_channels_each_second(pair, sender);
+  const BulkResult bundle = measure_bulk(pair, sender, get_ceiling(*widest), settings);
   check_violations(pair);
-  return {static_cast<double>(flow->get_delivered_bytes() - start_bytes) * 8e-6 / half_time_s, call.get_delay(50),
-          call.get_delay(99), pair.get_counters(sender).skipped.get_total()};
-}
-
-// Prints one row and returns the goodput as a share of the ceiling and of the best single channel's goodput.
-std::pair<double, double> compare_with_best_channel(const std::string& name, const std::vector<ChannelModel>& channels,
-                                                    Side sender, const Settings& settings) {
-  const BulkResult result = measure_bulk(channels, sender, settings);
-  Settings quiet = settings;
-  quiet.is_verbose = false;
-  double best_mbps = 0;
-  for (const ChannelModel& channel : channels) {
-    if (get_goodput_ceiling({&channel, 1}, sender) <= best_mbps) continue;
-    best_mbps = std::max(best_mbps, measure_bulk({channel}, sender, quiet).goodput_mbps);
-  }
-  const double ceiling = get_goodput_ceiling(channels, sender);
+  BareChannel channel(*widest, static_cast<size_t>(widest - channels.begin()), settings.seed);
+  const BulkResult alone = measure_bulk(channel, sender, get_ceiling(*widest), settings);
   fmt::print(
-      "{:24} {:6.1f} Mbit/s {:4.0f}% of ceiling {:5.0f}% of best channel, call p50 {:4.0f} p99 {:4.0f} ms, {} "
-      "skipped\n",
-      name, result.goodput_mbps, 100 * result.goodput_mbps / ceiling, 100 * result.goodput_mbps / best_mbps,
-      to_milliseconds(result.call_p50), to_milliseconds(result.call_p99), result.skipped_count);
-  return {result.goodput_mbps / ceiling, result.goodput_mbps / best_mbps};
+      "{:24} {:6.1f} ({:5.1f}) Mbit/s, {:3.0f}% of ceiling, start {:5.2f} ({:5.2f}) s, call p50 {:3.0f} p99 {:4.0f} "
+      "({:4.0f}) ms, {} skipped\n",
+      name, bundle.goodput_mbps, alone.goodput_mbps, 100 * bundle.goodput_mbps / get_goodput_ceiling(channels, sender),
+      bundle.start_seconds, alone.start_seconds, to_milliseconds(bundle.call_p50), to_milliseconds(bundle.call_p99),
+      to_milliseconds(alone.call_p99), pair.get_counters(sender).skipped.get_total());
 }
 
 // Returns nothing if the file does not exist.
@@ -119,7 +129,7 @@ std::vector<int64_t> read_trace(const Settings& settings, std::string_view name)
 void set_capacity_trace(PathOptions& path, std::vector<int64_t> trace) {
   // The mean over the 30 s that measure_bulk() measures.
   const auto count =
-      std::ranges::count_if(trace, [](int64_t time_ms) { return time_ms >= 31'000 && time_ms < 61'000; });
+      std::ranges::count_if(trace, [](int64_t time_ms) { return time_ms >= 32'000 && time_ms < 62'000; });
   path.rate_mbps = static_cast<double>(count) * 1500 * 8e-6 / 30;
   path.capacity_trace = std::move(trace);
   path.stall_period = {};
@@ -159,7 +169,7 @@ void compare_sites(const std::vector<NamedSite>& sites, const Settings& settings
   for (const auto& [site_name, channels] : sites) {
     for (const Side sender : {Side::owner, Side::agent}) {
       const std::string name = site_name + (sender == Side::owner ? " down" : " up");
-      if (settings.selects(name)) compare_with_best_channel(name, channels, sender, settings);
+      if (settings.selects(name)) compare_with_widest_channel(name, channels, sender, settings);
     }
   }
 }
@@ -187,10 +197,11 @@ void measure_open_loop(const std::string& name, double down_mbps, bool is_contin
   UdpFlow down(pair, Side::owner, 0, {1500, 1500, 1280, 1500, 64, 1500, 1280, 1500, 1500, 576});
   UdpFlow up(pair, Side::agent, 0, {64, 64, 200, 64, 64, 1500, 64, 64, 64, 1280, 64, 64});
   UdpFlow call(pair, Side::owner, is_continuous ? call_rate_mbps : 0, {call_packet_size});
+  if (settings.is_verbose) print_channels_each_second(pair, Side::owner);
   for (int second = 0; second < 40; ++second) {
     down.set_rate(is_continuous || second % 4 == 0 ? down_mbps : 0);
     up.set_rate(is_continuous || second % 4 == 2 ? up_mbps : 0);
-    run_seconds(pair, Side::owner, 1, settings);
+    pair.run_for(1s);
   }
   down.set_rate(0);
   up.set_rate(0);
@@ -268,6 +279,10 @@ int run_program(int argument_count, char** arguments) {
   application.add_option("experiment", experiment)->required()->check(CLI::IsMember(experiments));
   application.add_option("--seed", settings.seed);
   application.add_option("--set-count", settings.set_count, "Number of random channel sets");
+  application.add_option("--duration-s", settings.duration_s, "Of a bulk transfer")->check(CLI::PositiveNumber);
+  application.add_option("--warm-up-s", settings.warm_up_s, "Of earlier transfers, which measure the channels")
+      ->check(CLI::NonNegativeNumber);
+  application.add_flag("!--without-call", settings.has_call, "Run bulk transfers alone");
   application.add_option("--trace-directory", settings.trace_directory);
   application.add_option("--select", settings.selection, "Run only the cases whose name contains this");
   application.add_flag("--verbose", settings.is_verbose, "Print the channels each second");

@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import Any
 
 from applications import SENDERS, CallPacket, Endpoints, start_endpoints
-from live_lab import DEFAULT_LAB_PROGRAM, DIRECTIONS, run_command
+from live_lab import DEFAULT_LAB_PROGRAM, DIRECTIONS, Transfer, measure_goodput, run_command
 
 # The outer headers, the channel header, the authentication tag, the flags and two fragment headers.
 DATAGRAM_OVERHEAD_BYTES = 75
@@ -120,9 +120,12 @@ def measure_path(options: argparse.Namespace, experiment: Experiment, name: str,
         with start_endpoints(options.lab_program, experiment.scenario, options.seed,
                              f"wan{widest_index}" if name == "alone" else name, experiment.direction,
                              experiment.sender, experiment.mtus, widest_index) as endpoints:
+            if name == "bundle" and options.warm_up_s > 0:
+                for direction in DIRECTIONS:
+                    measure_goodput(endpoints.lab, Transfer(direction, options.warm_up_s, flow_count=8))
             packets: list[CallPacket] = []
             with contextlib.nullcontext(packets) if options.without_call else endpoints.run_call() as packets:
-                # The slowest channel joins meanwhile.
+                # The slowest channel joins, or the queues drain.
                 time.sleep(2)
                 periods = run_workloads(endpoints, widest_mbps, options.duration_s, barrier, result)
         for period, (start_time, end_time) in periods.items() if packets else ():
@@ -204,6 +207,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--directions", nargs="+", choices=DIRECTIONS, default=DIRECTIONS)
     parser.add_argument("--senders", nargs="+", choices=SENDERS, default=SENDERS)
     parser.add_argument("--duration-s", type=int, default=30, help="of a long transfer; it also limits the objects")
+    parser.add_argument("--warm-up-s", type=int, default=3,
+                        help="of earlier transfers in each direction; with 0 the bundle has never seen a channel full")
     parser.add_argument("--without-call", action="store_true")
     parser.add_argument("--without-mptcp", action="store_true")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="simultaneous experiments")

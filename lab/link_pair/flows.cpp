@@ -63,10 +63,10 @@ Stamp read_stamp(ByteView packet) {
 
 }  // namespace
 
-UdpFlow::UdpFlow(LinkPair& pair, Side sender, double rate_mbps, std::vector<size_t> packet_sizes)
-    : pair_(pair),
+UdpFlow::UdpFlow(FlowNetwork& network, Side sender, double rate_mbps, std::vector<size_t> packet_sizes)
+    : network_(network),
       sender_(sender),
-      port_(pair.add_flow([this](ByteView packet) { handle_packet(packet); })),
+      port_(network.add_flow([this](ByteView packet) { handle_packet(packet); })),
       packet_sizes_(std::move(packet_sizes)) {
   set_rate(rate_mbps);
 }
@@ -74,7 +74,7 @@ UdpFlow::UdpFlow(LinkPair& pair, Side sender, double rate_mbps, std::vector<size
 void UdpFlow::set_rate(double rate_mbps) {
   rate_mbps_ = rate_mbps;
   ++generation_;
-  if (rate_mbps > 0) send_next_packet(generation_, static_cast<double>(pair_.get_time().time_since_epoch().count()));
+  if (rate_mbps > 0) send_next_packet(generation_, static_cast<double>(network_.get_time().time_since_epoch().count()));
 }
 
 void UdpFlow::reset_statistics() {
@@ -93,16 +93,16 @@ Duration UdpFlow::get_delay(double percentile) const {
 void UdpFlow::send_next_packet(uint32_t generation, double time_us) {
   if (generation != generation_) return;
   const size_t size = packet_sizes_[sent_count_ % packet_sizes_.size()];
-  Bytes packet = make_packet(size, udp_protocol, port_, {pair_.get_time(), static_cast<uint32_t>(sent_count_++)});
+  Bytes packet = make_packet(size, udp_protocol, port_, {network_.get_time(), static_cast<uint32_t>(sent_count_++)});
   if (is_expedited_) packet[1] = expedited_traffic_class;
-  pair_.send_packet(sender_, packet);
+  network_.send_packet(sender_, packet);
   time_us += 8 * static_cast<double>(size) / rate_mbps_;
-  pair_.schedule_action(TimePoint(Duration(std::llround(time_us))),
-                        [this, generation, time_us] { send_next_packet(generation, time_us); });
+  network_.schedule_action(TimePoint(Duration(std::llround(time_us))),
+                           [this, generation, time_us] { send_next_packet(generation, time_us); });
 }
 
 void UdpFlow::handle_packet(ByteView packet) {
-  const TimePoint now = pair_.get_time();
+  const TimePoint now = network_.get_time();
   ++delivered_count_;
   delivered_bytes_ += packet.size();
   delays_.push_back(now - read_stamp(packet).time);

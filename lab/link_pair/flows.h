@@ -10,7 +10,7 @@ namespace stackbond::lab {
 class UdpFlow {
  public:
   // Cycles through `packet_sizes`, each 40 to 1,500 bytes.
-  UdpFlow(LinkPair& pair, Side sender, double rate_mbps, std::vector<size_t> packet_sizes = {1500});
+  UdpFlow(FlowNetwork& network, Side sender, double rate_mbps, std::vector<size_t> packet_sizes = {1500});
   UdpFlow(const UdpFlow&) = delete;
   UdpFlow& operator=(const UdpFlow&) = delete;
   ~UdpFlow() = default;
@@ -34,7 +34,7 @@ class UdpFlow {
   void send_next_packet(uint32_t generation, double time_us);
   void handle_packet(ByteView packet);
 
-  LinkPair& pair_;
+  FlowNetwork& network_;
   Side sender_;
   uint16_t port_;
   std::vector<size_t> packet_sizes_;

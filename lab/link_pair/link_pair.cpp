@@ -6,7 +6,6 @@
 namespace stackbond::lab {
 namespace {
 
-constexpr size_t source_port_offset = 20;
 constexpr Duration gateway_rtt = 1ms;
 // Makes the agent's 32-bit timestamps wrap two seconds into a run.
 constexpr Duration agent_clock_offset = Duration(int64_t{1} << 32) - 2s;
@@ -77,8 +76,7 @@ class LinkPair::End final : public LinkListener {
     packets[sequence].is_delivered = true;
     ++sender.counters.delivered_count;
     settle_below(sequence + 1);
-    pair_.schedule_action(pair_.now_,
-                          [this, copy = Bytes(packet.begin(), packet.end())] { pair_.dispatch_packet(copy); });
+    pair_.schedule_delivery(pair_.now_, packet);
   }
 
   void skip_packets(SequenceRange range, LossReason reason) override {
@@ -159,14 +157,18 @@ class LinkPair::End final : public LinkListener {
   bool is_acknowledgement_scheduled_ = false;
 };
 
+std::array<Path, 2> make_paths(const ChannelModel& model, size_t index, uint64_t seed) {
+  const uint64_t path_seed = (seed * max_channel_count + index) << 32;
+  return {Path(model.down, path_seed), Path(model.up, path_seed + (1U << 31))};
+}
+
 LinkPair::LinkPair(LinkPairOptions options)
     : options_(std::move(options)),
       ends_{std::make_unique<End>(*this, Side::owner), std::make_unique<End>(*this, Side::agent)} {
   End& agent = get_end(Side::agent);
   agent.link = std::make_unique<AgentLink>(options_.link, agent.pool, agent, agent.get_local_time());
   for (const ChannelModel& model : options_.channels) {
-    const uint64_t seed = (options_.seed * max_channel_count + channels_.size()) << 32;
-    channels_.push_back({{Path(model.down, seed), Path(model.up, seed + (1U << 31))}});
+    channels_.push_back({make_paths(model, channels_.size(), options_.seed)});
     set_channel_open(static_cast<ChannelIndex>(channels_.size() - 1), true);
   }
   start_owner();
@@ -180,11 +182,11 @@ void LinkPair::run_for(Duration duration) {
   while (true) {
     End& end = ends_[0]->get_poll_time() <= ends_[1]->get_poll_time() ? *ends_[0] : *ends_[1];
     const TimePoint poll_time = end.get_poll_time();
-    const TimePoint action_time = actions_.empty() ? no_deadline : actions_.begin()->first;
+    const TimePoint action_time = get_next_action_time();
     if (std::min(action_time, poll_time) > end_time) break;
     now_ = std::max(now_, std::min(action_time, poll_time));
     if (action_time <= poll_time) {
-      actions_.extract(actions_.begin()).mapped()();
+      run_next_action();
     } else {
       end.poll();
     }
@@ -192,20 +194,11 @@ void LinkPair::run_for(Duration duration) {
   now_ = end_time;
 }
 
-void LinkPair::schedule_action(TimePoint time, std::function<void()> action) {
-  actions_.emplace(time, std::move(action));
-}
-
 void LinkPair::send_packet(Side sender, ByteView packet) {
   End& end = get_end(sender);
   if (!end.link) return;
   end.link->enqueue_packet(packet, end.get_local_time());
   end.deadline = now_;
-}
-
-uint16_t LinkPair::add_flow(PacketHandler handler) {
-  flow_handlers_.push_back(std::move(handler));
-  return static_cast<uint16_t>(flow_handlers_.size() - 1);
 }
 
 void LinkPair::set_channel_open(ChannelIndex channel, bool is_open) {
@@ -306,12 +299,6 @@ void LinkPair::start_agent_term() {
   agent_epoch_ = owner_epoch_;
   agent.next_sequence = 0;
   agent.deadline = now_;
-}
-
-void LinkPair::dispatch_packet(ByteView packet) {
-  if (packet.size() < source_port_offset + 2) return;
-  const uint16_t port = boost::endian::load_big_u16(&packet[source_port_offset]);
-  if (port < flow_handlers_.size()) flow_handlers_[port](packet);
 }
 
 void LinkPair::check(bool condition, std::string_view description) {

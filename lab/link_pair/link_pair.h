@@ -9,8 +9,8 @@
 #include <string>
 #include <utility>
 
-#include "lab/link_pair/flow_network.h"
 #include "lab/link_pair/path.h"
+#include "lab/link_pair/virtual_flow_network.h"
 #include "multilink/agent_link.h"
 #include "multilink/owner_link.h"
 
@@ -21,6 +21,9 @@ struct ChannelModel {
   PathOptions up;
   ChannelPolicy policy = ChannelPolicy::normal;
 };
+
+// Returns the paths of the channel at `index`, by Side.
+std::array<Path, 2> make_paths(const ChannelModel& model, size_t index, uint64_t seed);
 
 struct LinkPairOptions {
   std::vector<ChannelModel> channels;
@@ -50,7 +53,7 @@ struct SideCounters {
   uint64_t wire_bytes = 0;
 };
 
-class LinkPair final : public FlowNetwork {
+class LinkPair final : public VirtualFlowNetwork {
  public:
   // Returns whether to drop a datagram before it enters its path.
   using DatagramFilter = std::function<bool(Side sender, ChannelIndex channel, ByteView datagram)>;
@@ -61,10 +64,8 @@ class LinkPair final : public FlowNetwork {
   LinkPair& operator=(const LinkPair&) = delete;
   ~LinkPair() override;
 
-  void run_for(Duration duration);
-  void schedule_action(TimePoint time, std::function<void()> action) override;
+  void run_for(Duration duration) override;
   void send_packet(Side sender, ByteView packet) override;
-  uint16_t add_flow(PacketHandler handler) override;
 
   void set_channel_open(ChannelIndex channel, bool is_open);
   // The agent's current source port on `channel` stops working in both directions.
@@ -76,7 +77,6 @@ class LinkPair final : public FlowNetwork {
   // Starts the next term at a new owner. The agent learns of it from the answer to its next datagram.
   void start_owner(bool knows_position = true);
 
-  [[nodiscard]] TimePoint get_time() const override { return now_; }
   [[nodiscard]] Connection& get_link(Side side);
   [[nodiscard]] OwnerLink& get_owner_link() const;
   [[nodiscard]] const PacketPool& get_pool(Side side) const;
@@ -106,15 +106,11 @@ class LinkPair final : public FlowNetwork {
   void announce_term(ChannelIndex channel);
   [[nodiscard]] AgentLink& get_agent_link() const;
   void start_agent_term();
-  void dispatch_packet(ByteView packet);
   void check(bool condition, std::string_view description);
 
   LinkPairOptions options_;
-  TimePoint now_;
-  std::multimap<TimePoint, std::function<void()>> actions_;
   std::vector<ChannelPaths> channels_;
   std::array<std::unique_ptr<End>, 2> ends_;
-  std::vector<PacketHandler> flow_handlers_;
   DatagramFilter filter_;
   std::vector<std::string> violations_;
   uint32_t owner_epoch_ = 0;
