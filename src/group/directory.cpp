@@ -41,8 +41,7 @@ void Directory::handle_update(const WatchUpdate& update) {
     members_.clear();
     drained_ids_.clear();
     rebalance_ = {};
-    // After the restore of an older backup, the sites must hear that the policy is the default again.
-    if (outage_policy_) outage_policy_ = OutagePolicy();
+    outage_policy_.reset();
     shard_addresses_.clear();
     gateway_records_.clear();
   }

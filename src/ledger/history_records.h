@@ -25,6 +25,7 @@ inline constexpr std::string_view audit_prefix = "/stackbond/v1/history/changes/
 inline constexpr std::string_view pool_subject = "+pools";
 inline constexpr std::string_view restore_subject = "+restores";
 inline constexpr std::string_view retention_subject = "+retention";
+inline constexpr std::string_view outage_policy_subject = "+outage_policy";
 // Holds a HistoryRetention.
 inline constexpr std::string_view history_retention_key = "/stackbond/v1/history/retention";
 

@@ -25,6 +25,9 @@ void add_channel_metrics(const management::OwnedBundle& bundle, MetricList& metr
     metrics.add_counter("stackbond_channel_lost_datagrams_total", "Datagrams to the site that got no receipt.",
                         channel.lost_datagrams(), labels);
     if (!is_up) continue;
+    if (channel.transport() == "tcp")
+      metrics.add_gauge("stackbond_channel_over_tcp", "1 for a working channel that has fallen back to TCP.", 1,
+                        labels);
     // A value that repeats takes almost no space in the store, so the noise below 1 ms is removed.
     metrics.add_gauge("stackbond_channel_rtt_seconds", "The round-trip time of a working channel.",
                       std::round(channel.rtt_ms()) / 1e3, labels);

@@ -36,6 +36,7 @@ class EventLoop {
 
   // Lets the next iteration start without a batching delay. For a handler that stopped at its work limit.
   void report_backlog() { has_backlog_ = true; }
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   // Readable while a descriptor is ready, so that another loop can run this one as a single handler.
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
   // Returns the total time for which run_once() has waited.

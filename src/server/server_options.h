@@ -35,6 +35,8 @@ struct ServerOptions {
   SeedBid seed_bid;
   uint32_t max_bundles = 4096;
   uint32_t max_channels = 65536;
+  // 0 closes the TCP ports of published_addresses.
+  uint32_t max_tcp_channels = 16384;
   // Divided evenly among the workers.
   size_t max_buffer_bytes = size_t{512} << 20;
   // Ownership ends when every channel of a bundle has been silent for this long.

@@ -58,9 +58,9 @@ TEST_F(UplinkTest, ReadsThePreviousPortForAWhileAndOnlyFromTheDialedAddress) {
 
   send_byte(UdpSocket({.local_address = parse_address("127.0.0.1:4701")}), new_source, 9);
   send_byte(server, old_source, 1);
-  send_byte(server, new_source, 2);
+  send_byte(server, new_source, answer_byte);
   ASSERT_TRUE(run_until(loop_, [&] { return received_bytes_.size() >= 2; }));
-  EXPECT_THAT(received_bytes_, testing::UnorderedElementsAre(1, 2));
+  EXPECT_THAT(received_bytes_, testing::UnorderedElementsAre(1, answer_byte));
 
   const size_t descriptor_count = count_open_descriptors();
   EXPECT_EQ(uplink.flush(read_monotonic_clock() + 10s), no_deadline);

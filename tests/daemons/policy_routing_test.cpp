@@ -101,7 +101,8 @@ TEST_F(PolicyRoutingTest, StrictReversePathFilterAcceptsModemsWithTheSameNetwork
       const std::string lookup = "route get 192.0.2." + std::to_string(host);
       EXPECT_THAT(run_ip(lookup + " oif wan0 from 192.168.0.2"), HasSubstr("via 192.168.0.1 dev wan0"));
       EXPECT_THAT(run_ip(lookup + " oif wan1 from " + address), HasSubstr("via 192.168.0.1 dev wan1"));
-      EXPECT_THAT(run_ip(lookup + " ipproto tcp from 192.168.0.2"), HasSubstr("dev wan0"));
+      EXPECT_THAT(run_ip(lookup + " ipproto tcp dport 4699 from 192.168.0.2"), HasSubstr("dev wan0"));
+      EXPECT_THAT(run_ip(lookup + " ipproto tcp dport 4701 from 192.168.0.2"), HasSubstr("dev wan0"));
     }
   }
 }

@@ -127,8 +127,9 @@ TEST_F(UplinkTest, RecreatedInterfaceRejoinsWithoutLeaks) {
     ASSERT_TRUE(can_ping_core()) << "round " << round;
     if (round == 50) resident_bytes = get_agent_resident_bytes();
   }
-  // The black-holed channel keeps changing its port, and holds the old ones open briefly.
-  EXPECT_TRUE(wait_until([&] { return count_agent_descriptors() <= descriptor_count; }));
+  // The black-holed channel keeps changing its port, and holds the old ones open briefly. It also has one
+  // socket that tries TCP, and one for its latest ping.
+  EXPECT_TRUE(wait_until([&] { return count_agent_descriptors() <= descriptor_count + 2; }));
   EXPECT_LT(get_agent_resident_bytes() - resident_bytes, 1 << 20);
   EXPECT_EQ(show_bundle().at("channels").size(), 2);
 }

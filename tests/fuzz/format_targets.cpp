@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "agent/daemon/agent_config.h"
+#include "agent/daemon/outage_timer.h"
 #include "ctl/csv.h"
 #include "ctl/subscriber_csv.h"
 #include "gateway/address_table.h"
@@ -22,6 +23,7 @@
 #include "tests/support/buffered_io.h"
 #include "tests/support/temporary_directory.h"
 #include "wire/channel_report.h"
+#include "wire/channel_transport.h"
 #include "wire/enrolment.h"
 #include "wire/geneve.h"
 
@@ -168,11 +170,52 @@ std::vector<Bytes> make_channel_report_seeds() {
   return {encode_channel_report(std::vector<ReportedChannel>{{"wan0"}, {"2001:db8::1", ChannelFailure::no_address}})};
 }
 
+// The first byte selects the size of the reads, on which the result must not depend.
+void run_channel_stream_input(ByteView input) {
+  if (input.empty()) return;
+  const ByteView stream = input.subspan(1);
+  const auto parse_stream = [&](size_t read_size) {
+    DatagramStreamParser parser;
+    std::pair<bool, std::vector<Bytes>> result(true, {});
+    for (size_t offset = 0; result.first && offset < stream.size(); offset += read_size) {
+      result.first =
+          parser.parse_data(stream.subspan(offset, std::min(read_size, stream.size() - offset)),
+                            [&](ByteView datagram) { result.second.emplace_back(datagram.begin(), datagram.end()); });
+    }
+    return result;
+  };
+  const auto result = parse_stream(input[0] + 1);
+  STACKBOND_CHECK(result == parse_stream(stream.size()));
+  STACKBOND_CHECK(result.second.empty() || parse_stream_selector(stream.first(stream_selector_size)).has_value());
+  for (const Bytes& datagram : result.second) {
+    STACKBOND_CHECK(datagram.size() >= channel_header_size && datagram.size() <= max_channel_datagram_size);
+    if (const auto pong = make_pong(datagram)) STACKBOND_CHECK(pong->size() == datagram.size() && !make_pong(*pong));
+  }
+}
+
+std::vector<Bytes> make_channel_stream_seeds() {
+  Bytes seed{2};
+  const PingDatagram ping = make_ping(BundleId{1}, 2);
+  for (int count = 0; count < 3; ++count) std::ranges::copy(encode_to_bytes(ByteView(ping)), std::back_inserter(seed));
+  return {seed};
+}
+
+void run_outage_record_input(ByteView input) {
+  allow_error<ConfigError>([&] {
+    const OutageTimer timer(parse_outage_record(ConfigFile("stackbond0.state", to_byte_string(input))), TimePoint());
+    STACKBOND_CHECK(timer.get_fallback_time() > TimePoint());
+  });
+}
+
+std::vector<Bytes> make_outage_record_seeds() { return {to_bytes("fallback_delay_s = 30\nis_refused = false\n")}; }
+
 }  // namespace
 
 std::vector<FuzzTarget> list_format_targets() {
   return {{"ip_packet", run_packet_input, make_packet_seeds},
           {"channel_report", run_channel_report_input, make_channel_report_seeds},
+          {"channel_stream", run_channel_stream_input, make_channel_stream_seeds},
+          {"outage_record", run_outage_record_input, make_outage_record_seeds},
           {"subscriber_csv", run_csv_input, make_csv_seeds},
           {"enrolment", run_enrolment_input, make_enrolment_seeds},
           {"configuration", run_config_input, make_config_seeds},

@@ -18,3 +18,5 @@ foreach(fault crashed_gateway crashed_host failed_router lost_core_links lost_li
   stackbond_add_installation_tests(gateway_test GatewayFailureTest.test_${fault})
 endforeach()
 stackbond_add_installation_tests(enrolment_test EnrolmentTest)
+stackbond_add_installation_tests(outage_policy_test OutagePolicyTest)
+stackbond_add_installation_tests(tcp_fallback_test TcpOverAnycastTest TcpOverDnsTest SharedAddressTest)

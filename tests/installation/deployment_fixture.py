@@ -10,9 +10,10 @@ from pathlib import Path
 from typing import Any
 
 from numbered_stream import NumberedStream
-from virtual_network import INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, Host, VirtualNetwork, wait_until
+from virtual_network import INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, Host, VirtualNetwork, connect_hosts, wait_until
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+LAN_ADDRESS = "192.168.1.2"
 # BGP, the ledger, and the management, trunk and monitoring ports.
 PRIVATE_TCP_PORTS = (179, 2379, 2380, 2381, 4701, 4703, 4704, 4705, 4804)
 
@@ -81,6 +82,17 @@ class DeploymentTest(unittest.TestCase):
         self.run_blocks([re.sub(r"\bsite(?=:|\n)", site_name, block).replace("farm", subscriber_name)
                          for block in blocks])
         return site
+
+    def connect_lan(self) -> tuple[Host, str]:
+        """Follows the router recipe for the subscriber farm. Returns a host at LAN_ADDRESS, and its IPv6 address."""
+        lan_host = self.network.add_host("lan")
+        connect_hosts(self.site, "lan0", lan_host, "eth0")
+        self.site.run_script("ip address add 192.168.1.1/24 dev lan0")
+        lan_host.run_script(f"ip address add {LAN_ADDRESS}/24 dev eth0; ip route add default via 192.168.1.1")
+        block, = read_guide_blocks("site-router.md", "Connecting the LAN")
+        self.run_blocks([re.sub("prefix=.*", f"prefix={self.read_bundles()['farm']['ipv6_prefix']}", block)])
+        wait_until("a router advertisement", lambda: lan_host.run_script("ip -6 route show default"))
+        return lan_host, lan_host.run_script("ip -6 -brief address show scope global").split()[2].partition("/")[0]
 
     def start_stream(self, site_name: str, subscriber_name: str) -> None:
         address = self.read_bundles()[subscriber_name]["address"]

@@ -52,6 +52,8 @@ class Service:
     def run_once(self, notifications: socket.socket, ready_descriptor: int) -> int:
         self.run_commands("ExecStartPre")
         environment = os.environ | {"NOTIFY_SOCKET": f"@{self.name}", "WATCHDOG_USEC": "4000000"}
+        for name in self.settings["StateDirectory"]:
+            environment["STATE_DIRECTORY"] = f"/var/lib/{name}"
         process = subprocess.Popen(self.make_command(self.settings["ExecStart"][0]), env=environment)
 
         def stop_process(*_: object) -> None:

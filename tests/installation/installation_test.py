@@ -2,9 +2,9 @@
 
 import re
 
-from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
+from deployment_fixture import LAN_ADDRESS, DeploymentTest, read_guide_blocks, run_tests
 from numbered_stream import PAYLOAD_SIZE
-from virtual_network import CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, connect_hosts, wait_until
+from virtual_network import CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, wait_until
 
 LEDGER_DIRECTORY = "/var/lib/stackbond-ledger"
 
@@ -83,16 +83,9 @@ class SiteRouterTest(DeploymentTest):
     def test_lan_reaches_the_internet_and_is_not_reachable(self) -> None:
         self.deploy_group()
         bundle = self.read_bundles()["farm"]
-        lan_host = self.network.add_host("lan")
-        connect_hosts(self.site, "lan0", lan_host, "eth0")
-        self.site.run_script("ip address add 192.168.1.1/24 dev lan0")
-        lan_host.run_script("ip address add 192.168.1.2/24 dev eth0; ip route add default via 192.168.1.1")
-        block, = read_guide_blocks("site-router.md", "Connecting the LAN")
-        self.run_blocks([re.sub("prefix=.*", f"prefix={bundle['ipv6_prefix']}", block)])
-        wait_until("a router advertisement", lambda: lan_host.run_script("ip -6 route show default"))
-        lan_address = lan_host.run_script("ip -6 -brief address show scope global").split()[2].partition("/")[0]
+        lan_host, lan_address = self.connect_lan()
 
-        for source, destination, expected_source in (("192.168.1.2", INTERNET_ADDRESS, bundle["address"]),
+        for source, destination, expected_source in ((LAN_ADDRESS, INTERNET_ADDRESS, bundle["address"]),
                                                      (lan_address, INTERNET_IPV6_ADDRESS, lan_address)):
             lan_host.run_script(f"ping -c 1 -w 30 -M do -s {PAYLOAD_SIZE} {destination}")
             with lan_host.open_udp_socket(source) as client, self.internet.open_udp_socket(destination) as server:

@@ -154,6 +154,18 @@ class VirtualNetwork:
             self.attach_to_internet(site, f"wan{index}", 2 * self.site_count + index, 100 + index)
         return site
 
+    def add_modem(self, site: Host, index: int) -> None:
+        """Gives the site the uplink modemINDEX, through a NAT. Every modem leases the site 192.168.8.100."""
+        name = f"modem{index}"
+        modem = self.add_host(name)
+        self.attach_to_internet(modem, "wan", 200 + index, 0)
+        connect_hosts(modem, "lan", site, name)
+        modem.run_script("""ip address add 192.168.8.1/24 dev lan
+                            sysctl net.ipv4.ip_forward=1
+                            nft 'table nat { chain out { type nat hook postrouting priority 100; masquerade; }; }'""")
+        site.run_script(f"""ip address add 192.168.8.100/24 dev {name}
+                            ip route add default via 192.168.8.1 dev {name} metric {200 + index}""")
+
     def run_on_hosts(self, names: Iterable[str], script: str) -> None:
         with ThreadPoolExecutor(len(self.hosts)) as threads:
             list(threads.map(lambda name: self.hosts[name].run_script(script), names))

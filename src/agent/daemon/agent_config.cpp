@@ -46,6 +46,10 @@ AgentConfig read_agent_config(const ConfigFile& file) {
   options.group_public_key = read_public_key(root.get("group_public_key"));
   config.server = root.get("server").to_host_and_port();
   if (const auto value = root.find("device")) config.device = read_interface_name(*value);
+  // systemd sets the variable. Elsewhere, as on OpenWrt, /var may not outlast a reboot.
+  const char* const state_directory = std::getenv("STATE_DIRECTORY");
+  config.state_path =
+      (state_directory != nullptr ? state_directory : file.get_path().parent_path()) / (config.device + ".state");
   if (const auto value = root.find("policy_routing")) config.has_policy_routing = value->to_bool();
   if (const auto value = root.find("first_routing_table"))
     config.first_routing_table = value->to_integer<uint32_t>(256, 32'000);

@@ -20,11 +20,14 @@ struct UplinkConfig {
 struct AgentConfig {
   AgentOptions options;
   std::filesystem::path private_key_path;
+  // Holds the OutageRecord.
+  std::filesystem::path state_path;
   HostAndPort server;
   std::string device = "stackbond0";
   std::vector<IpPrefix> routes;
   bool has_policy_routing = true;
-  // Channel N has the routing table and the rule priority first_routing_table + N.
+  // Channel N has the routing table and the rule priority first_routing_table + N. The number after those of all
+  // possible channels is that of set_forwarding_blocked().
   uint32_t first_routing_table = 4700;
   // One element per channel.
   std::vector<UplinkConfig> uplinks;

@@ -7,7 +7,7 @@
 #include "agent/daemon/delivery_pacer.h"
 #include "agent/daemon/policy_routing.h"
 #include "agent/daemon/server_resolver.h"
-#include "agent/daemon/site_interface.h"
+#include "agent/daemon/site_routing.h"
 #include "agent/daemon/status_socket.h"
 #include "agent/daemon/tcp_coalescer.h"
 #include "agent/daemon/uplink.h"
@@ -32,12 +32,18 @@ class AgentDaemon final : private AgentListener {
   explicit AgentDaemon(const AgentConfig& config)
       : config_(config),
         site_interface_(config.device, config.routes),
+        site_routing_(config, site_interface_, read_monotonic_clock()),
         resolver_(config.server, loop_, [this] { refresh_uplinks(); }),
         pool_(packet_pool_size),
         agent_(config.options, pool_, *this, random_),
         status_socket_(loop_, config.device, [this] { return format_status(); }) {
-    const UplinkEnvironment environment{loop_, receiver_, random_, resolver_.get_addresses(),
-                                        std::bind_front(&Agent::handle_datagram, &agent_)};
+    const UplinkEnvironment environment{loop_,
+                                        receiver_,
+                                        random_,
+                                        resolver_.get_addresses(),
+                                        std::bind_front(&Agent::handle_datagram, &agent_),
+                                        config.options.bundle_id,
+                                        std::bind_front(&Agent::set_channel_transport, &agent_)};
     for (const UplinkConfig& uplink : config.uplinks) {
       const auto channel = static_cast<ChannelIndex>(uplinks_.size());
       uplinks_.emplace_back(channel, uplink, environment);
@@ -66,6 +72,8 @@ class AgentDaemon final : private AgentListener {
   std::string format_status() {
     report_channels(read_monotonic_clock());
     session_status_.addresses = site_interface_.get_addresses();
+    session_status_.lan_route = site_routing_.get_lan_route();
+    session_status_.outage_record = site_routing_.get_outage_record();
     return format_agent_status(config_, agent_, session_status_, uplinks_);
   }
 
@@ -115,7 +123,7 @@ class AgentDaemon final : private AgentListener {
     // The keepalives wake the loop often enough for this.
     if (now >= next_report_time_) report_channels(now);
     TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
-    deadline = std::min(deadline, pacer_.poll(now));
+    deadline = std::min({deadline, pacer_.poll(now), site_routing_.poll(agent_.get_owner_contact(), now)});
     coalescer_.flush();
     for (Uplink& uplink : uplinks_) deadline = std::min(deadline, uplink.flush(now));
     return deadline;
@@ -142,22 +150,22 @@ class AgentDaemon final : private AgentListener {
   void handle_session_started(const SubscriberAddresses& addresses) override {
     spdlog::info("a session has started");
     logged_refusal_.reset();
-    site_interface_.configure_addresses(addresses);
+    site_routing_.set_addresses(addresses, read_monotonic_clock());
   }
 
   void handle_session_ended() override {
     spdlog::warn("the session has ended");
-    site_interface_.remove_addresses();
+    site_routing_.set_addresses(std::nullopt, read_monotonic_clock());
   }
 
   void handle_lease_expired() override {
     spdlog::warn("no server has answered for {} s; the site gives up its addresses",
                  to_seconds(address_lease_duration));
-    site_interface_.remove_addresses();
+    site_routing_.set_addresses(std::nullopt, read_monotonic_clock());
   }
 
   void handle_lease_renewed(const SubscriberAddresses& addresses) override {
-    site_interface_.configure_addresses(addresses);
+    site_routing_.set_addresses(addresses, read_monotonic_clock());
   }
 
   void handle_term_started(Term term, ServerId owner) override {
@@ -175,6 +183,7 @@ class AgentDaemon final : private AgentListener {
 
   void handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration retry_delay) override {
     session_status_.refusal = session_status_.channel_refusals.at(channel) = reason;
+    site_routing_.handle_refusal(reason, read_monotonic_clock());
     const bool is_repeated = std::exchange(logged_refusal_, reason) == reason;
     spdlog::log(is_repeated ? spdlog::level::debug : spdlog::level::warn,
                 "channel {} was refused: {}; the next attempt is in {:.0f} ms", channel, get_name(reason),
@@ -183,6 +192,7 @@ class AgentDaemon final : private AgentListener {
 
   void handle_resumption_refused(RefusalReason reason) override {
     session_status_.refusal = reason;
+    site_routing_.handle_refusal(reason, read_monotonic_clock());
     if (std::exchange(logged_refusal_, reason) != reason)
       spdlog::warn("the bundle has no service, and its request for another owner was refused: {}", get_name(reason));
   }
@@ -192,6 +202,7 @@ class AgentDaemon final : private AgentListener {
   UdpReceiver receiver_;
   SystemRandom random_;
   SiteInterface site_interface_;
+  SiteRouting site_routing_;
   TcpCoalescer coalescer_{std::bind_front(&TunDevice::write_packet, &site_interface_.get_device())};
   std::optional<PolicyRouting> policy_routing_;
   InterfaceMonitor interface_monitor_;

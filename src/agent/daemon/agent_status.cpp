@@ -38,6 +38,7 @@ Json describe_channel(size_t index, const UplinkConfig& config, const Uplink& up
   return {{"index", index},
           {"uplink", get_uplink_name(config)},
           {"state", uplink.is_available() ? get_name(status.state) : "unavailable"},
+          {"transport", get_name(uplink.get_transport())},
           {"error", failure.kind == ChannelFailure::none ? Json() : Json(failure.message)},
           {"rtt_ms", to_milliseconds(status.rtt)},
           {"rate_mbps", static_cast<double>(status.rate_bits_per_second) / 1e6},
@@ -74,6 +75,8 @@ std::string format_agent_status(const AgentConfig& config, const Agent& agent, c
   Json addresses = Json::array();
   for (const IpPrefix& address : session.addresses) addresses.push_back(address.to_string());
   const std::optional<Term> term = agent.get_term();
+  const uint32_t fallback_delay_s =
+      session.outage_record.is_refused ? 0 : session.outage_record.policy.fallback_delay_s;
   const Json status{{"format_version", json_format_version},
                     {"device", config.device},
                     {"subscriber_id", to_underlying(config.options.bundle_id)},
@@ -84,6 +87,8 @@ std::string format_agent_status(const AgentConfig& config, const Agent& agent, c
                     {"owner_id", term ? Json(to_underlying(session.owner_id)) : Json()},
                     {"epoch", term ? Json(to_underlying(term->epoch)) : Json()},
                     {"addresses", addresses},
+                    {"lan_route", get_name(session.lan_route)},
+                    {"fallback_after_s", fallback_delay_s == 0 ? Json() : Json(fallback_delay_s)},
                     {"refusal", session.refusal ? Json(get_name(*session.refusal)) : Json()},
                     {"delivered_packets", session.delivered_packet_count},
                     {"lost_packets", session.lost_packet_count},

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "agent/daemon/site_routing.h"
 #include "agent/daemon/uplink.h"
 
 namespace stackbond {
@@ -9,6 +10,8 @@ namespace stackbond {
 // What the agent has told its listener.
 struct SessionStatus {
   std::vector<IpPrefix> addresses;
+  LanRoute lan_route = LanRoute::blocked;
+  OutageRecord outage_record;
   ServerId owner_id{};
   // The latest refusal since the latest accepted join.
   std::optional<RefusalReason> refusal;

@@ -12,6 +12,7 @@
 #include "agent/daemon/agent_config.h"
 #include "agent/daemon/agent_config_text.h"
 #include "agent/daemon/server_resolver.h"
+#include "net/datagram_stream.h"
 #include "net/files.h"
 #include "net/udp_endpoint.h"
 #include "wire/enrolment.h"
@@ -30,7 +31,7 @@ struct EnrolmentArguments {
   int timeout_s = 60;
 };
 
-// Repeats a request on each uplink and to each address of the group in turn.
+// Repeats a request on each uplink and to each address of the group in turn, first over UDP and then over TCP.
 class EnrolmentClient {
  public:
   EnrolmentClient(const EnrolmentToken& token, const KeyPair& keys, const std::vector<std::string>& interfaces)
@@ -53,11 +54,17 @@ class EnrolmentClient {
  private:
   void send_request(TimePoint now) {
     const std::vector<SocketAddress>& addresses = resolver_.get_addresses();
-    const size_t path_index = send_count_++ / repeats_per_path;
+    const size_t path_index = send_count_ / (2 * repeats_per_path);
+    const size_t repeat_index = send_count_++ % (2 * repeats_per_path);
     const SocketAddress& address = addresses[path_index / interfaces_.size() % addresses.size()];
     const unsigned interface_index = if_nametoindex(interfaces_[path_index % interfaces_.size()].c_str());
     if (interface_index == 0) return;
     const IpAddress wildcard = address.address.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{};
+    if (repeat_index == repeats_per_path) connect_stream(wildcard, interface_index, address);
+    if (repeat_index >= repeats_per_path && stream_) {
+      stream_->send_datagram(request_.make_request());
+      return stream_->flush();
+    }
     std::unique_ptr<UdpEndpoint>& endpoint = endpoints_[{interface_index, wildcard}];
     if (!endpoint) {
       endpoint =
@@ -71,9 +78,23 @@ class EnrolmentClient {
 
   bool read_replies(const UdpEndpoint& endpoint) {
     return endpoint.receive_datagrams(receiver_, repeats_per_path, [this](const ReceivedDatagram& datagram, TimePoint) {
-      const std::optional<EnrolmentResult> result = request_.handle_datagram(datagram.payload);
-      if (result && result_.value_or(EnrolmentResult::unavailable) == EnrolmentResult::unavailable) result_ = result;
+      handle_reply(datagram.payload);
     });
+  }
+
+  void connect_stream(const IpAddress& source, unsigned interface_index, const SocketAddress& server) {
+    stream_.reset();
+    try {
+      stream_.emplace(loop_, connect_channel_socket(source, interface_index, server),
+                      DatagramStream::Handlers{std::bind_front(&EnrolmentClient::handle_reply, this)});
+    } catch (const std::system_error& error) {
+      spdlog::debug("{}", error.what());
+    }
+  }
+
+  void handle_reply(ByteView datagram) {
+    const std::optional<EnrolmentResult> result = request_.handle_datagram(datagram);
+    if (result && result_.value_or(EnrolmentResult::unavailable) == EnrolmentResult::unavailable) result_ = result;
   }
 
   SystemRandom random_;
@@ -84,6 +105,7 @@ class EnrolmentClient {
   const std::vector<std::string>& interfaces_;
   // By interface index and address family.
   std::map<std::pair<unsigned, IpAddress>, std::unique_ptr<UdpEndpoint>> endpoints_;
+  std::optional<DatagramStream> stream_;
   size_t send_count_ = 0;
   std::optional<EnrolmentResult> result_;
 };

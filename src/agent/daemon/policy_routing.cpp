@@ -59,12 +59,18 @@ struct UplinkTable {
 // Modems often lease the same address, and the kernel's reverse-path lookup does not know the interface of arrival. It
 // accepts any hop of a multipath route, however, so the second table gets the hops of all and takes the address. A
 // bound socket still uses only its own interface's hop. TCP stays on the first table, or its peer would change by the
-// connection.
-void plan_source_rules(const IpAddress& address, const std::vector<UplinkTable*>& tables, std::set<KernelRule>& rules) {
-  const bool is_shared = address.is_ipv4() && tables.size() > 1;
-  rules.insert(
-      {.table_id = tables[0]->id, .is_ipv4 = address.is_ipv4(), .source_address = address, .is_tcp_only = is_shared});
-  if (!is_shared) return;
+// connection. The exception is `server_port`, for the channels that fall back to TCP.
+void plan_source_rules(const IpAddress& address, const std::vector<UplinkTable*>& tables, uint16_t server_port,
+                       std::set<KernelRule>& rules) {
+  if (!address.is_ipv4() || tables.size() == 1) {
+    rules.insert({tables[0]->id, address.is_ipv4(), address});
+    return;
+  }
+  // A rule cannot name the port 65535.
+  for (const auto& ports : {std::pair(1, server_port - 1), std::pair(server_port + 1, UINT16_MAX - 1)}) {
+    if (ports.first <= ports.second)
+      rules.insert({.table_id = tables[0]->id, .source_address = address, .tcp_ports = ports});
+  }
   rules.insert({tables[1]->id, true, address});
   for (const UplinkTable* other : tables) {
     if (other != tables[1]) tables[1]->merge_hops(*other);
@@ -150,7 +156,7 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
     }
   }
   for (const auto& [address, sharing_tables] : tables_by_address)
-    plan_source_rules(address, sharing_tables, entries.rules);
+    plan_source_rules(address, sharing_tables, config_.server.port, entries.rules);
   for (const UplinkTable& table : tables) {
     for (const auto& [destination, route] : table.routes) entries.routes.insert(route);
   }

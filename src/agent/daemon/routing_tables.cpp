@@ -45,6 +45,7 @@ int append_route(const nlmsghdr* message, void* output) {
   read_attribute(find_attribute<rtmsg>(message, RTA_TABLE), route.table_id);
   read_attribute(find_attribute<rtmsg>(message, RTA_PRIORITY), route.metric);
   if (header.rtm_type == RTN_UNICAST) read_attribute(find_attribute<rtmsg>(message, RTA_OIF), route.interface_index);
+  route.is_unreachable = header.rtm_type == RTN_UNREACHABLE;
   route.gateway = read_gateway(find_attribute<rtmsg>(message, RTA_GATEWAY));
   if (const ByteView next_hops = find_attribute<rtmsg>(message, RTA_MULTIPATH); !next_hops.empty()) {
     append_next_hops(route, next_hops, routes);
@@ -95,7 +96,9 @@ bool RoutingTables::change_route(uint16_t type, const KernelRoute& route) {
   rtmsg header{.rtm_family = static_cast<uint8_t>(get_address_family(route.destination)),
                .rtm_dst_len = route.prefix_length,
                .rtm_protocol = static_cast<uint8_t>(type == RTM_NEWROUTE ? RTPROT_STATIC : RTPROT_UNSPEC),
-               .rtm_type = static_cast<uint8_t>(route.interface_index == 0 ? RTN_THROW : RTN_UNICAST)};
+               .rtm_type = static_cast<uint8_t>(route.interface_index != 0 ? RTN_UNICAST
+                                                : route.is_unreachable     ? RTN_UNREACHABLE
+                                                                           : RTN_THROW)};
   std::vector<KernelHop> hops{{route.interface_index, route.gateway}};
   hops.insert(hops.end(), route.further_hops.begin(), route.further_hops.end());
   if (type == RTM_NEWROUTE && hops.size() == 1) header.rtm_flags = get_hop_flags(hops.front());
@@ -116,11 +119,19 @@ bool RoutingTables::change_rule(uint16_t type, const KernelRule& rule) {
   NetlinkRequest request(type, get_change_flags(type),
                          fib_rule_hdr{.family = static_cast<uint8_t>(rule.is_ipv4 ? AF_INET : AF_INET6),
                                       .src_len = static_cast<uint8_t>(source_length),
-                                      .action = FR_ACT_TO_TBL});
-  mnl_attr_put_u32(request.get_message(), FRA_TABLE, rule.table_id);
+                                      .action = FR_ACT_TO_TBL,
+                                      .flags = rule.is_forwarded_only ? FIB_RULE_INVERT : 0U});
+  mnl_attr_put_u32(request.get_message(), FRA_TABLE, rule.is_exception ? Netlink::main_table_id : rule.table_id);
   mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.table_id);
   if (rule.source_address) request.add_address(FRA_SRC, *rule.source_address);
-  if (rule.is_tcp_only) mnl_attr_put_u8(request.get_message(), FRA_IP_PROTO, IPPROTO_TCP);
+  if (rule.is_exception) mnl_attr_put_u32(request.get_message(), FRA_SUPPRESS_PREFIXLEN, 0);
+  // The host's own packets count as arriving on the loopback interface.
+  if (rule.is_forwarded_only) mnl_attr_put_strz(request.get_message(), FRA_IIFNAME, "lo");
+  if (rule.tcp_ports) {
+    const fib_rule_port_range range{rule.tcp_ports->first, rule.tcp_ports->second};
+    mnl_attr_put_u8(request.get_message(), FRA_IP_PROTO, IPPROTO_TCP);
+    mnl_attr_put(request.get_message(), FRA_DPORT_RANGE, sizeof range, &range);
+  }
   if (!rule.output_interface.empty())
     mnl_attr_put_strz(request.get_message(), FRA_OIFNAME, rule.output_interface.c_str());
   return exchange_request(request.get_message(), "cannot change a rule for table " + std::to_string(rule.table_id));

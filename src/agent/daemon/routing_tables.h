@@ -24,6 +24,8 @@ struct KernelRoute {
   uint32_t metric = 0;
   // In an IPv4 route to add, these make it a multipath route.
   std::vector<KernelHop> further_hops;
+  // With no interface: an unreachable route instead of a throw route.
+  bool is_unreachable = false;
 
   friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
 };
@@ -32,10 +34,14 @@ struct KernelRoute {
 struct KernelRule {
   uint32_t table_id = 0;
   bool is_ipv4 = true;
-  // One of these two is set. Removing a rule that has neither removes any one rule for the table.
+  // Removing a rule that has none of the following removes any one rule for the table.
   std::optional<IpAddress> source_address;
   std::string output_interface;
-  bool is_tcp_only = false;
+  // Only TCP to this range of ports, which includes both ends.
+  std::optional<std::pair<uint16_t, uint16_t>> tcp_ports;
+  bool is_forwarded_only = false;
+  // Selects the main table instead, without its default routes.
+  bool is_exception = false;
 
   friend auto operator<=>(const KernelRule&, const KernelRule&) = default;
 };

@@ -22,12 +22,22 @@ void SiteInterface::configure_addresses(const SubscriberAddresses& addresses) {
   if (prefixes == installed_addresses_) return;
   remove_addresses();
   installed_addresses_ = std::move(prefixes);
+  for (const IpPrefix& address : installed_addresses_) spdlog::info("the site has the address {}", address.to_string());
+  apply_to_prefixes(&Netlink::add_address, installed_addresses_);
+  if (are_routes_enabled_) add_routes();
+}
+
+void SiteInterface::set_routes_enabled(bool are_enabled) {
+  if (std::exchange(are_routes_enabled_, are_enabled) == are_enabled) return;
+  if (are_enabled) return add_routes();
+  apply_to_prefixes(&Netlink::remove_route, std::exchange(installed_routes_, {}));
+}
+
+void SiteInterface::add_routes() {
   for (const IpPrefix& address : installed_addresses_) {
-    spdlog::info("the site has the address {}", address.to_string());
     std::ranges::copy_if(configured_routes_, std::back_inserter(installed_routes_),
                          [&](const IpPrefix& route) { return route.address.is_ipv4() == address.address.is_ipv4(); });
   }
-  apply_to_prefixes(&Netlink::add_address, installed_addresses_);
   apply_to_prefixes(&Netlink::add_route, installed_routes_);
 }
 

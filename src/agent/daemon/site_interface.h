@@ -19,6 +19,8 @@ class SiteInterface {
   // Replaces any earlier configuration. A step that fails, as IPv6 does on a host without it, is logged and skipped.
   void configure_addresses(const SubscriberAddresses& addresses);
   void remove_addresses();
+  // The routes are enabled at first. While they are not, the device has only its addresses.
+  void set_routes_enabled(bool are_enabled);
 
   [[nodiscard]] const std::vector<IpPrefix>& get_addresses() const { return installed_addresses_; }
   TunDevice& get_device() { return device_; }
@@ -26,6 +28,7 @@ class SiteInterface {
  private:
   using Operation = void (Netlink::*)(unsigned, const IpPrefix&);
 
+  void add_routes();
   void apply_to_prefixes(Operation operation, const std::vector<IpPrefix>& prefixes);
 
   TunDevice device_;
@@ -33,6 +36,7 @@ class SiteInterface {
   std::vector<IpPrefix> configured_routes_;
   std::vector<IpPrefix> installed_addresses_;
   std::vector<IpPrefix> installed_routes_;
+  bool are_routes_enabled_ = true;
 };
 
 }  // namespace stackbond

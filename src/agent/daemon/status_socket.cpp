@@ -30,7 +30,8 @@ FileDescriptor open_unix_socket(int flags) {
 
 std::string format_text(const Json& status) {
   const auto get_text = [](const Json& object, const char* key) {
-    const Json& value = object.at(key);
+    // The running agent may be older than this program.
+    const Json value = object.value(key, Json());
     return value.is_string() ? value.get<std::string>() : value.is_null() ? "-" : value.dump();
   };
   std::string text =
@@ -42,16 +43,20 @@ std::string format_text(const Json& status) {
   if (!status.at("refusal").is_null()) {
     text += fmt::format("  last refusal: {}\n", get_text(status, "refusal"));
   } else if (status.at("state") == "dialing") {
-    text += "  no server answers: check that UDP reaches the server, and that group_public_key is the group's\n";
+    text += "  no server answers: check that UDP or TCP reaches the server, and that group_public_key is the group's\n";
   }
+  const std::string fallback_delay = get_text(status, "fallback_after_s");
+  text += fmt::format("  LAN traffic: {}\n  fallback to the uplinks: {}\n", get_text(status, "lan_route"),
+                      fallback_delay == "-" ? "never" : "after " + fallback_delay + " s without service");
   text += fmt::format("  packets down: {} delivered, {} lost\n", get_text(status, "delivered_packets"),
                       get_text(status, "lost_packets"));
-  text += fmt::format("  {:<6} {:<16} {:<12} {:>7} {:>8} {:>13}\n", "INDEX", "UPLINK", "STATE", "RTT_MS", "UP_MBPS",
-                      "LOSS_PERCENT");
+  text += fmt::format("  {:<6} {:<16} {:<12} {:<9} {:>7} {:>8} {:>13}\n", "INDEX", "UPLINK", "STATE", "TRANSPORT",
+                      "RTT_MS", "UP_MBPS", "LOSS_PERCENT");
   for (const Json& channel : status.at("channels")) {
-    text += fmt::format("  {:<6} {:<16} {:<12} {:>7.1f} {:>8.1f} {:>13.1f}", get_text(channel, "index"),
-                        get_text(channel, "uplink"), get_text(channel, "state"), channel.at("rtt_ms").get<double>(),
-                        channel.at("rate_mbps").get<double>(), channel.at("loss_percent").get<double>());
+    text += fmt::format("  {:<6} {:<16} {:<12} {:<9} {:>7.1f} {:>8.1f} {:>13.1f}", get_text(channel, "index"),
+                        get_text(channel, "uplink"), get_text(channel, "state"), get_text(channel, "transport"),
+                        channel.at("rtt_ms").get<double>(), channel.at("rate_mbps").get<double>(),
+                        channel.at("loss_percent").get<double>());
     text += channel.at("error").is_null() ? "\n" : fmt::format("  {}\n", get_text(channel, "error"));
   }
   return text;

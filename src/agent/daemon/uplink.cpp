@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t max_datagrams_per_iteration = 256;
 constexpr int socket_buffer_size = 2 << 20;
-constexpr Duration silence_warning_delay = 2s;
+// Longer than a fallback to TCP takes.
+constexpr Duration silence_warning_delay = 5s;
 
 }  // namespace
 
@@ -17,7 +18,11 @@ Uplink::Uplink(ChannelIndex channel, UplinkConfig config, UplinkEnvironment envi
     : channel_(channel),
       config_(std::move(config)),
       environment_(std::move(environment)),
-      server_index_(environment_.random.generate_uint64()) {}
+      server_index_(environment_.random.generate_uint64()),
+      ping_(make_ping(environment_.bundle_id, environment_.random.generate_uint64())),
+      tcp_dialer_(environment_.loop, ping_,
+                  {std::bind_front(&Uplink::connect_tcp_socket, this),
+                   std::bind_front(environment_.handle_datagram, channel)}) {}
 
 bool Uplink::refresh_state() {
   UplinkState new_state = read_uplink_state(config_);
@@ -26,7 +31,8 @@ bool Uplink::refresh_state() {
   state_ = std::move(new_state);
   if (is_valid) return false;
   retire_current_port();
-  current_port_ = try_open_port();
+  selector_ = {};
+  current_port_ = try_open_port(server_index_);
   if (is_available()) spdlog::info("channel {} dials {}", channel_, current_port_->server_address.to_string());
   return was_available || is_available();
 }
@@ -45,14 +51,16 @@ void Uplink::log_silence() {
   const TimePoint now = read_monotonic_clock();
   silence_start_time_ = std::min(silence_start_time_, now);
   if (now - silence_start_time_ < silence_warning_delay || std::exchange(is_silence_logged_, true)) return;
-  spdlog::warn("channel {} gets no answer from {}: the path drops UDP, or server or group_public_key is wrong",
+  spdlog::warn("channel {} gets no answer from {}: the path drops UDP and TCP, or server or group_public_key is wrong",
                channel_, current_port_->server_address.to_string());
 }
 
 void Uplink::change_port() {
   if (!is_available()) return;
+  if (transport_ == ChannelTransport::tcp) return tcp_dialer_.request_new_connection(read_monotonic_clock());
+  selector_.handle_silence(read_monotonic_clock());
   log_silence();
-  std::shared_ptr<Port> port = try_open_port();
+  std::shared_ptr<Port> port = try_open_port(server_index_);
   if (!port) return;
   retire_current_port();
   current_port_ = std::move(port);
@@ -64,7 +72,7 @@ void Uplink::record_failure(UplinkFailure failure) {
   failure_ = std::move(failure);
 }
 
-std::optional<SocketAddress> Uplink::choose_server_address() {
+std::optional<SocketAddress> Uplink::choose_server_address(uint64_t& server_index) const {
   std::vector<SocketAddress> candidates;
   for (const SocketAddress& server : environment_.server_addresses) {
     if (std::ranges::count(state_.addresses, server.address.is_ipv4(), &IpAddress::is_ipv4) > 0) {
@@ -72,11 +80,20 @@ std::optional<SocketAddress> Uplink::choose_server_address() {
     }
   }
   if (candidates.empty()) return std::nullopt;
-  return candidates[server_index_++ % candidates.size()];
+  return candidates[server_index++ % candidates.size()];
 }
 
-std::shared_ptr<Uplink::Port> Uplink::try_open_port() {
-  const std::optional<SocketAddress> server = choose_server_address();
+IpAddress Uplink::get_source_address(const SocketAddress& server) const {
+  return config_.source_address.value_or(server.address.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{});
+}
+
+FileDescriptor Uplink::connect_tcp_socket() {
+  const SocketAddress server = choose_server_address(tcp_server_index_).value_or(current_port_->server_address);
+  return connect_channel_socket(get_source_address(server), state_.interface_index, server);
+}
+
+std::shared_ptr<Uplink::Port> Uplink::try_open_port(uint64_t& server_index) {
+  const std::optional<SocketAddress> server = choose_server_address(server_index);
   if (!server) {
     record_failure(state_.addresses.empty()
                        ? state_.failure
@@ -85,8 +102,7 @@ std::shared_ptr<Uplink::Port> Uplink::try_open_port() {
     return nullptr;
   }
   try {
-    const IpAddress wildcard = server->address.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{};
-    UdpSocket socket({.local_address = {config_.source_address.value_or(wildcard), 0},
+    UdpSocket socket({.local_address = {get_source_address(*server), 0},
                       .interface_index = state_.interface_index,
                       .buffer_size = socket_buffer_size});
     auto port = std::make_shared<Port>(std::move(socket), *server);
@@ -105,9 +121,21 @@ bool Uplink::read_port(const std::shared_ptr<Port>& port) {
   return port->endpoint.receive_datagrams(environment_.receiver, max_datagrams_per_iteration,
                                           [&](const auto& datagram, TimePoint now) {
                                             if (datagram.path.remote != port->server_address) return;
-                                            if (environment_.handle_datagram(channel_, datagram.payload, now))
-                                              select_answered_port(port);
+                                            handle_udp_datagram(port, datagram.payload, now);
                                           });
+}
+
+void Uplink::handle_udp_datagram(const std::shared_ptr<Port>& port, ByteView datagram, TimePoint now) {
+  if (std::ranges::equal(datagram, pong_)) {
+    selector_.handle_udp_answer(now);
+    // The channel returns to UDP on the port of the latest pong.
+    if (transport_ != ChannelTransport::tcp) return;
+    is_current_port_answered_ = false;
+    select_answered_port(port);
+  } else if (environment_.handle_datagram(channel_, datagram, now)) {
+    selector_.handle_udp_answer(now);
+    select_answered_port(port);
+  }
 }
 
 void Uplink::select_answered_port(const std::shared_ptr<Port>& port) {
@@ -123,11 +151,14 @@ void Uplink::select_answered_port(const std::shared_ptr<Port>& port) {
 
 void Uplink::retire_current_port() {
   is_current_port_answered_ = false;
-  if (!is_available()) return;
+  if (is_available()) retire_port(std::exchange(current_port_, nullptr));
+}
+
+void Uplink::retire_port(std::shared_ptr<Port> port) {
   const TimePoint now = read_monotonic_clock();
-  current_port_->endpoint.flush(now);
-  current_port_->close_time = now + retired_port_lifetime;
-  retired_ports_.push_back(std::exchange(current_port_, nullptr));
+  port->endpoint.flush(now);
+  port->close_time = now + retired_port_lifetime;
+  retired_ports_.push_back(std::move(port));
   if (retired_ports_.size() > max_retired_port_count) close_oldest_port();
 }
 
@@ -137,6 +168,8 @@ void Uplink::close_oldest_port() {
 }
 
 MutableByteView Uplink::append_datagram(size_t size) {
+  if (transport_ == ChannelTransport::tcp && tcp_dialer_.get_stream() != nullptr)
+    return tcp_dialer_.get_stream()->append_datagram(size);
   if (is_available()) {
     return current_port_->endpoint.get_sender().append_datagram({.remote = current_port_->server_address}, size);
   }
@@ -144,10 +177,37 @@ MutableByteView Uplink::append_datagram(size_t size) {
   return discarded_datagram_;
 }
 
+// Each ping has a port of its own, and thereby another server.
+void Uplink::send_ping() {
+  std::shared_ptr<Port> port = try_open_port(ping_server_index_);
+  if (!port) return;
+  port->endpoint.get_sender().send_datagram({.remote = port->server_address}, ping_);
+  retire_port(std::move(port));
+}
+
+TimePoint Uplink::poll_transport(TimePoint now) {
+  if (selector_.poll(tcp_dialer_.is_answered(now), now)) send_ping();
+  const bool needs_connection = selector_.needs_tcp_connection();
+  if (!needs_connection) tcp_dialer_.stop_dialing();
+  const bool has_new_connection = needs_connection && tcp_dialer_.poll(now);
+  if (DatagramStream* stream = tcp_dialer_.get_stream()) stream->flush();
+  const bool has_new_transport = std::exchange(transport_, selector_.get_transport()) != selector_.get_transport();
+  const bool is_tcp = transport_ == ChannelTransport::tcp;
+  if (has_new_transport)
+    spdlog::info("channel {} {}", channel_,
+                 is_tcp ? "gets no answer over UDP, and falls back to TCP" : "returns to UDP");
+  if (has_new_transport || (is_tcp && has_new_connection)) {
+    environment_.set_transport(channel_, transport_, now);
+    return now;
+  }
+  return std::min(selector_.get_deadline(), needs_connection ? tcp_dialer_.get_deadline(now) : no_deadline);
+}
+
 TimePoint Uplink::flush(TimePoint now) {
   if (is_available()) current_port_->endpoint.flush(now);
+  const TimePoint deadline = poll_transport(now);
   while (!retired_ports_.empty() && retired_ports_.front()->close_time <= now) close_oldest_port();
-  return retired_ports_.empty() ? no_deadline : retired_ports_.front()->close_time;
+  return retired_ports_.empty() ? deadline : std::min(deadline, retired_ports_.front()->close_time);
 }
 
 }  // namespace stackbond

@@ -4,6 +4,8 @@
 #include <functional>
 #include <memory>
 
+#include "agent/daemon/tcp_dialer.h"
+#include "agent/daemon/transport_selector.h"
 #include "agent/daemon/uplink_state.h"
 #include "net/event_loop.h"
 #include "net/udp_endpoint.h"
@@ -19,25 +21,32 @@ struct UplinkEnvironment {
   const std::vector<SocketAddress>& server_addresses;
   // Called for each datagram from a dialed address. Returns the result of Agent::handle_datagram().
   std::function<bool(ChannelIndex, ByteView, TimePoint)> handle_datagram;
+  BundleId bundle_id{};
+  // Called from flush() when the channel changes its transport or its TCP connection.
+  std::function<void(ChannelIndex, ChannelTransport, TimePoint)> set_transport = [](auto...) {};
 };
 
-// The sockets of one channel: the current one, and recent ones on which answers may still arrive.
+// The sockets of one channel: its current UDP port, recent ones on which answers may still arrive, and a TCP connection
+// while UDP seems to be blocked.
 class Uplink {
  public:
   // The uplink is unavailable until the first refresh_state().
   Uplink(ChannelIndex channel, UplinkConfig config, UplinkEnvironment environment);
+  Uplink(const Uplink&) = delete;
+  Uplink& operator=(const Uplink&) = delete;
 
   // Compares the socket with the state of the interface. Returns true if it opened, replaced or closed the socket.
   bool refresh_state();
   [[nodiscard]] bool is_available() const { return current_port_ != nullptr; }
   // Returns why the uplink is unavailable.
   [[nodiscard]] const UplinkFailure& get_failure() const { return failure_; }
+  [[nodiscard]] ChannelTransport get_transport() const { return transport_; }
   // Continues from a new source port, to a newly chosen server address.
   void change_port();
 
   // An unavailable uplink discards the datagram.
   MutableByteView append_datagram(size_t size);
-  // Sends the appended datagrams and closes expired sockets. Returns the next deadline.
+  // Sends the appended datagrams, selects the transport and closes expired sockets. Returns the next deadline.
   TimePoint flush(TimePoint now);
 
  private:
@@ -50,20 +59,34 @@ class Uplink {
   };
 
   [[nodiscard]] bool is_port_valid(const UplinkState& new_state) const;
-  std::optional<SocketAddress> choose_server_address();
+  std::optional<SocketAddress> choose_server_address(uint64_t& server_index) const;
+  [[nodiscard]] IpAddress get_source_address(const SocketAddress& server) const;
   void record_failure(UplinkFailure failure);
-  std::shared_ptr<Port> try_open_port();
+  std::shared_ptr<Port> try_open_port(uint64_t& server_index);
+  FileDescriptor connect_tcp_socket();
+  TimePoint poll_transport(TimePoint now);
+  void send_ping();
   bool read_port(const std::shared_ptr<Port>& port);
+  void handle_udp_datagram(const std::shared_ptr<Port>& port, ByteView datagram, TimePoint now);
   void select_answered_port(const std::shared_ptr<Port>& port);
   void retire_current_port();
+  void retire_port(std::shared_ptr<Port> port);
   void log_silence();
   void close_oldest_port();
 
   ChannelIndex channel_;
   UplinkConfig config_;
   UplinkEnvironment environment_;
-  // Starts at a random value. Taking the addresses in turn bounds the time to find a working one.
+  // These start at a random value. Taking the addresses in turn bounds the time to find a working one.
   uint64_t server_index_;
+  uint64_t ping_server_index_ = server_index_;
+  uint64_t tcp_server_index_ = server_index_;
+  PingDatagram ping_;
+  PingDatagram pong_ = make_pong(ping_).value();
+  TransportSelector selector_;
+  TcpDialer tcp_dialer_;
+  // Follows the selector in flush().
+  ChannelTransport transport_ = ChannelTransport::udp;
   UplinkState state_;
   UplinkFailure failure_;
   std::shared_ptr<Port> current_port_;

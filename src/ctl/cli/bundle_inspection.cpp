@@ -19,6 +19,7 @@ Json describe_channel(const management::Channel& channel, const GroupView& group
           {"silence_s", channel.has_silence_ms() ? Json(static_cast<double>(channel.silence_ms()) / 1e3) : Json()},
           {"server", group.get_server_name(channel.server_id())},
           {"rtt_ms", channel.rtt_ms()},
+          {"transport", to_nullable(channel.transport())},
           {"return_path", channel.site_address().empty() ? Json() : Json(channel.is_relayed() ? "relayed" : "direct")},
           {"site_address", to_nullable(channel.site_address())},
           {"policy", to_nullable(channel.policy())},

@@ -154,6 +154,8 @@ void add_channel_findings(const Json& channel, Json& findings) {
   if (const double percent = get_number(channel, "loss_percent"); percent >= high_loss_percent) {
     findings.push_back(make_finding("channel_loss", "{} loses {:.0f}% of its downstream datagrams", name, percent));
   }
+  if (channel.value("transport", Json()) == "tcp")
+    findings.push_back(make_finding("channel_over_tcp", "{} uses TCP, because its uplink blocks UDP", name));
 }
 
 void add_channel_set_findings(const Json& channels, Json& findings) {

@@ -11,6 +11,7 @@
 #include "ctl/cli/inspection_commands.h"
 #include "ctl/cli/ledger_commands.h"
 #include "ctl/cli/maintenance_commands.h"
+#include "ctl/cli/outage_policy_commands.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ctl/cli/setup_commands.h"
 #include "ctl/cli/show_commands.h"
@@ -54,6 +55,8 @@ class CommandLine {
     CLI::App& address_group = add_group("address", "Look up addresses");
     add_history_commands(address_group, add_group("history", "Read and prune the record of provisioning changes"),
                          host);
+    add_outage_policy_commands(
+        add_group("outage-policy", "Choose whether sites without service use their uplinks directly"), host);
     add_inspection_commands(app_, add_group("show", "Inspect the running group"), host);
     add_maintenance_commands();
   }

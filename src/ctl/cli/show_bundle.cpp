@@ -66,8 +66,8 @@ std::string format_bundle(const Json& bundle) {
       format_direction(bundle["up"]), format_direction(bundle["down"]));
   if (!bundle["channels"].empty()) {
     text += '\n' + format_table(bundle["channels"],
-                                {"index", "interface", "state", "policy", "server", "return_path", "rtt_ms",
-                                 "loss_percent", "rate_mbps", "down_mbps", "up_mbps", "site_address"},
+                                {"index", "interface", "state", "transport", "policy", "server", "return_path",
+                                 "rtt_ms", "loss_percent", "rate_mbps", "down_mbps", "up_mbps", "site_address"},
                                 "  ");
   }
   if (!bundle["epochs"].empty()) text += '\n' + format_epoch_table(bundle["epochs"]);

@@ -45,6 +45,8 @@ void read_optional_settings(const ConfigValue& root, ServerOptions& options) {
   if (const auto value = root.find("seed_bid")) options.seed_bid = read_seed_bid(*value);
   if (const auto value = root.find("max_bundles")) options.max_bundles = value->to_integer<uint32_t>(1, 1'000'000);
   if (const auto value = root.find("max_channels")) options.max_channels = value->to_integer<uint32_t>(1, 8'000'000);
+  if (const auto value = root.find("max_tcp_channels"))
+    options.max_tcp_channels = value->to_integer<uint32_t>(0, 1'000'000);
   if (const auto value = root.find("max_buffer_mib")) {
     options.max_buffer_bytes = value->to_integer<size_t>(options.worker_count, 1 << 20) << 20;
   }

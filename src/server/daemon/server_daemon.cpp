@@ -56,6 +56,7 @@ class ServerDaemon {
         workers_(start_workers(config.options)),
         control_plane_(config.options, create_environment(), read_monotonic_clock()) {
     management_streams_.start_listening(config.options.control_address, max_management_connection_count);
+    if (options_.max_tcp_channels > 0) start_tcp_listener();
     add_descriptors();
   }
 
@@ -82,6 +83,12 @@ class ServerDaemon {
       workers.push_back(std::make_unique<WorkerThread>(options, workers.size(), std::move(sockets), channel_quota_));
     }
     return workers;
+  }
+
+  void start_tcp_listener() {
+    TcpChannelListener::WorkerQueues queues;
+    for (const auto& worker : workers_) queues.push_back(&worker->get_new_connections());
+    tcp_listener_.emplace(options_, std::move(queues));
   }
 
   StreamHandlers create_management_handlers() {
@@ -149,6 +156,7 @@ class ServerDaemon {
   TcpTransport management_streams_;
   EtcdStore store_;
   std::vector<std::unique_ptr<WorkerThread>> workers_;
+  std::optional<TcpChannelListener> tcp_listener_;
   ControlPlane control_plane_;
 };
 

@@ -64,6 +64,10 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
       trunks_(loop_,
               {[this](StreamId id, ByteView data) { worker_.handle_stream_data(id, data, read_monotonic_clock()); },
                [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }}),
+      tcp_channels_(loop_, get_tcp_channel_limits(options),
+                    [this](const DatagramPath& path, ByteView datagram) {
+                      worker_.handle_site_datagram(path, datagram, read_monotonic_clock());
+                    }),
       commands_(queue_capacity),
       events_(queue_capacity),
       worker_(options, worker_index,
@@ -91,6 +95,7 @@ MutableByteView WorkerThread::append_datagram(const DatagramPath& path, size_t s
     if (endpoint.get_socket().get_local_address() == path.local)
       return endpoint.get_sender().append_datagram(path, size);
   }
+  if (get_transport(path) == ChannelTransport::tcp) return tcp_channels_.append_datagram(path, size);
   // Only a peer with an outdated view names another local address. The site drops the datagram by its source.
   UdpEndpoint& endpoint = site_endpoints_.front();
   return endpoint.get_sender().append_datagram({endpoint.get_socket().get_local_address(), path.remote}, size);
@@ -148,7 +153,7 @@ TimePoint WorkerThread::poll_and_flush() {
   trunks_.flush();
   tunnel_endpoint_.flush(now);
   for (UdpEndpoint& endpoint : site_endpoints_) endpoint.flush(now);
-  return std::min(deadline, events_.flush(now));
+  return std::min({deadline, tcp_channels_.flush(now), events_.flush(now)});
 }
 
 void WorkerThread::measure_cpu_utilization(TimePoint now) {

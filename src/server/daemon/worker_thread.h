@@ -8,6 +8,7 @@
 #include "net/message_queue.h"
 #include "net/tcp_transport.h"
 #include "net/udp_endpoint.h"
+#include "server/daemon/tcp_channel_listener.h"
 #include "server/worker.h"
 
 namespace stackbond {
@@ -34,6 +35,7 @@ class WorkerThread final : private DatagramSender {
   // The control thread is the producer of the first and the consumer of the second.
   MessageQueue<WorkerCommand>& get_commands() { return commands_; }
   MessageQueue<WorkerEvent>& get_events() { return events_; }
+  MessageQueue<AcceptedConnection>& get_new_connections() { return tcp_channels_.get_new_connections(); }
 
  private:
   // Sends to a site from the socket of `path.local`.
@@ -54,6 +56,7 @@ class WorkerThread final : private DatagramSender {
   std::deque<UdpEndpoint> site_endpoints_;
   UdpEndpoint tunnel_endpoint_;
   TcpTransport trunks_;
+  TcpChannelTable tcp_channels_;
   MessageQueue<WorkerCommand> commands_;
   MessageQueue<WorkerEvent> events_;
   SystemRandom random_;

@@ -147,6 +147,7 @@ function renderBundle(bundle, plots) {
   }
   updateTable("channels", bundle.channels, [
     {title: "Channel", render: channel => createElement("b", `series-${channel.index}`, `● ${formatChannel(channel)}`)}, STATE_COLUMN,
+    textColumn("Transport", "transport"),
     textColumn("Policy", "policy"), textColumn("Enters at", "server"), textColumn("Return path", "return_path"),
     textColumn("Site address", "site_address"), numberColumn("RTT ms", "rtt_ms", 1), numberColumn("Loss %", "loss_percent", 1),
     numberColumn("Capacity Mbit/s", "rate_mbps", 1), ...RATE_COLUMNS], channel => channel.index);

@@ -1,0 +1,65 @@
+#include "agent/daemon/outage_timer.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "net/files.h"
+
+namespace stackbond {
+namespace {
+
+// An owner repeats its policy every second. One that has sent none for this long has none.
+constexpr Duration policy_timeout = 15s;
+// A longer gap between an owner's datagrams is an outage, which says nothing about the policy.
+constexpr Duration max_contact_gap = 1s;
+
+}  // namespace
+
+OutageRecord parse_outage_record(const ConfigFile& file) {
+  const ConfigValue root = file.get_root();
+  return {{root.get("fallback_delay_s").to_integer<uint32_t>()}, root.get("is_refused").to_bool()};
+}
+
+OutageRecord load_outage_record(const std::filesystem::path& path) {
+  try {
+    return exists(path) ? parse_outage_record(ConfigFile(path)) : OutageRecord();
+  } catch (const std::runtime_error& error) {
+    spdlog::error("the site does not fall back until it has joined: {}", error.what());
+    return {};
+  }
+}
+
+void save_outage_record(const std::filesystem::path& path, const OutageRecord& record) {
+  try {
+    write_file_atomically(path, fmt::format("# Written by stackbond-agent.\nfallback_delay_s = {}\nis_refused = {}\n",
+                                            record.policy.fallback_delay_s, record.is_refused));
+  } catch (const std::system_error& error) {
+    spdlog::error("the outage policy will not outlast a restart: {}", error.what());
+    unlink(path.c_str());
+  }
+}
+
+void OutageTimer::handle_contact(const OwnerContact& contact) {
+  if (contact.last_receive_time <= last_answer_time_) return;
+  const Duration gap = contact.last_receive_time - std::exchange(last_answer_time_, contact.last_receive_time);
+  time_without_policy_ = contact.outage_policy ? 0s : time_without_policy_ + std::min(gap, max_contact_gap);
+  record_.is_refused = false;
+  if (contact.outage_policy || time_without_policy_ >= policy_timeout)
+    record_.policy = contact.outage_policy.value_or(OutagePolicy());
+}
+
+void OutageTimer::handle_refusal(RefusalReason reason, TimePoint now) {
+  if (reason != RefusalReason::suspended_subscriber && reason != RefusalReason::removed_subscriber &&
+      reason != RefusalReason::unknown_subscriber) {
+    return;
+  }
+  record_.is_refused = true;
+  last_answer_time_ = now;
+}
+
+TimePoint OutageTimer::get_fallback_time() const {
+  if (record_.is_refused || record_.policy.fallback_delay_s == 0) return no_deadline;
+  return last_answer_time_ + std::chrono::seconds(record_.policy.fallback_delay_s);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+
+#include "agent/agent.h"
+#include "base/config_file.h"
+
+namespace stackbond {
+
+// What an agent must remember of the group's decisions through a reboot.
+struct OutageRecord {
+  OutagePolicy policy;
+  // The group's latest answer was that the subscriber is suspended, removed or unknown.
+  bool is_refused = false;
+
+  friend bool operator==(const OutageRecord&, const OutageRecord&) = default;
+};
+
+// Throws ConfigError.
+OutageRecord parse_outage_record(const ConfigFile& file);
+// Both log a failure. A file that is missing, damaged or could not be replaced allows no fallback.
+OutageRecord load_outage_record(const std::filesystem::path& path);
+void save_outage_record(const std::filesystem::path& path, const OutageRecord& record);
+
+// Decides when a site falls back to its uplinks. An outage starts with the agent, or with the latest datagram from an
+// owner. It does no I/O.
+class OutageTimer {
+ public:
+  OutageTimer(const OutageRecord& record, TimePoint now) : record_(record), last_answer_time_(now) {}
+
+  void handle_contact(const OwnerContact& contact);
+  void handle_refusal(RefusalReason reason, TimePoint now);
+
+  // Returns no_deadline if the site must not fall back.
+  [[nodiscard]] TimePoint get_fallback_time() const;
+  [[nodiscard]] const OutageRecord& get_record() const { return record_; }
+
+ private:
+  OutageRecord record_;
+  // Of an owner, or of a refusal that set `is_refused`.
+  TimePoint last_answer_time_;
+  // For how long owners have been heard without a policy.
+  Duration time_without_policy_{};
+};
+
+}  // namespace stackbond

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "agent/daemon/agent_config.h"
+#include "agent/daemon/outage_timer.h"
+#include "agent/daemon/site_interface.h"
+
+namespace stackbond {
+
+// Where the LAN's packets for the configured routes go.
+STACKBOND_NAMED_ENUM(LanRoute, blocked, bundle, uplink);
+
+// Applies the session's addresses and the outage policy to the router's routes.
+class SiteRouting {
+ public:
+  // Both arguments must outlive this object.
+  SiteRouting(const AgentConfig& config, SiteInterface& site_interface, TimePoint now);
+  SiteRouting(const SiteRouting&) = delete;
+  SiteRouting& operator=(const SiteRouting&) = delete;
+  // The LAN of a refused subscriber stays blocked.
+  ~SiteRouting();
+
+  // Nothing means that the site has no session, or that its lease has expired.
+  void set_addresses(const std::optional<SubscriberAddresses>& addresses, TimePoint now);
+  void handle_refusal(RefusalReason reason, TimePoint now) { timer_.handle_refusal(reason, now); }
+  // Returns the next deadline.
+  TimePoint poll(const OwnerContact& contact, TimePoint now);
+
+  [[nodiscard]] LanRoute get_lan_route() const { return lan_route_; }
+  [[nodiscard]] const OutageRecord& get_outage_record() const { return timer_.get_record(); }
+
+ private:
+  void update_lan_route(TimePoint now);
+
+  const AgentConfig& config_;
+  SiteInterface& site_interface_;
+  OutageRecord saved_record_;
+  OutageTimer timer_;
+  bool has_addresses_ = false;
+  LanRoute lan_route_ = LanRoute::blocked;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,68 @@
+#include "agent/daemon/tcp_dialer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <system_error>
+
+namespace stackbond {
+namespace {
+
+// Added to the measured round trips: the group's time for an answer, or one retransmission.
+constexpr Duration answer_time_margin = 300ms;
+constexpr Duration connection_budget_poll_interval = 250ms;
+
+}  // namespace
+
+bool TcpDialer::poll(TimePoint now) {
+  if (now < get_replacement_time()) return false;
+  mark_unanswered(now);
+  if (!connection_budget_.try_acquire_token(now)) return false;
+  // The round trip may have grown.
+  if (stream_ && stream_->is_open() && !has_pong_)
+    answer_timeout_ = std::min(answer_timeout_ * 3 / 2, max_answer_timeout);
+  stream_.reset();
+  has_pong_ = false;
+  connect_time_ = now;
+  try {
+    stream_.emplace(loop_, callbacks_.connect_socket(),
+                    DatagramStream::Handlers{std::bind_front(&TcpDialer::handle_datagram, this)});
+    stream_->send_datagram(ping_);
+  } catch (const std::system_error& error) {
+    spdlog::debug("{}", error.what());
+  }
+  return stream_.has_value();
+}
+
+TimePoint TcpDialer::get_replacement_time() const {
+  if (!stream_ || !stream_->is_open()) return distant_past;
+  return answered_until_ == no_deadline ? no_deadline : connect_time_ + answer_timeout_;
+}
+
+TimePoint TcpDialer::get_deadline(TimePoint now) const {
+  return get_replacement_time() > now ? get_replacement_time() : now + connection_budget_poll_interval;
+}
+
+void TcpDialer::stop_dialing() {
+  stream_.reset();
+  answer_timeout_ = initial_answer_timeout;
+  answered_until_ = distant_past;
+}
+
+void TcpDialer::request_new_connection(TimePoint now) {
+  if (now >= connect_time_ + answer_timeout_) mark_unanswered(now);
+}
+
+void TcpDialer::mark_unanswered(TimePoint now) {
+  answered_until_ = std::min(answered_until_, now + max_answer_timeout);
+}
+
+void TcpDialer::handle_datagram(ByteView datagram) {
+  const TimePoint now = read_monotonic_clock();
+  if (!std::ranges::equal(datagram, pong_)) return callbacks_.handle_datagram(datagram, now);
+  has_pong_ = true;
+  answered_until_ = no_deadline;
+  // The pong took two round trips, and a join with its confirmation takes two more.
+  answer_timeout_ = std::min(2 * (now - connect_time_) + answer_time_margin, max_answer_timeout);
+}
+
+}  // namespace stackbond

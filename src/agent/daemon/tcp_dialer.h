@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/token_bucket.h"
+#include "net/datagram_stream.h"
+
+namespace stackbond {
+
+// Keeps one TCP connection of a channel to some server that answers. Each connection starts with a ping, which names
+// the bundle to the server and shows that the server runs.
+class TcpDialer {
+ public:
+  struct Callbacks {
+    // Returns connect_channel_socket() for the next server. May throw std::system_error.
+    std::function<FileDescriptor()> connect_socket;
+    // May call any function but poll() and stop_dialing().
+    std::function<void(ByteView, TimePoint)> handle_datagram;
+  };
+
+  TcpDialer(EventLoop& loop, const PingDatagram& ping, Callbacks callbacks)
+      : loop_(loop), ping_(ping), pong_(make_pong(ping).value()), callbacks_(std::move(callbacks)) {}
+
+  // Replaces a connection that is missing, has failed or gets no answer. Returns true if it did.
+  bool poll(TimePoint now);
+  // Returns when poll() is due.
+  [[nodiscard]] TimePoint get_deadline(TimePoint now) const;
+  // Closes the connection, until the next poll().
+  void stop_dialing();
+  // The channel gets no service through this server. A connection that has had no time for an answer stays.
+  void request_new_connection(TimePoint now);
+
+  // Returns true from the first answer until connections have got none for a few seconds.
+  [[nodiscard]] bool is_answered(TimePoint now) const { return now < answered_until_; }
+  // Returns null without a connection.
+  DatagramStream* get_stream() { return stream_ ? &*stream_ : nullptr; }
+
+ private:
+  static constexpr Duration initial_answer_timeout = 2s;
+  static constexpr Duration max_answer_timeout = 4s;
+  static constexpr int max_connection_burst_count = 10;
+
+  void handle_datagram(ByteView datagram);
+  void mark_unanswered(TimePoint now);
+  [[nodiscard]] TimePoint get_replacement_time() const;
+
+  EventLoop& loop_;
+  PingDatagram ping_;
+  PingDatagram pong_;
+  Callbacks callbacks_;
+  std::optional<DatagramStream> stream_;
+  TimePoint connect_time_;
+  Duration answer_timeout_ = initial_answer_timeout;
+  bool has_pong_ = false;
+  // It is no_deadline while the current connection has its pong and nobody has asked for another.
+  TimePoint answered_until_ = distant_past;
+  TokenBucket connection_budget_{1s, max_connection_burst_count};
+};
+
+}  // namespace stackbond

@@ -1,0 +1,58 @@
+#include "agent/daemon/outage_timer.h"
+
+#include <gtest/gtest.h>
+
+#include "net/files.h"
+#include "tests/support/temporary_directory.h"
+
+namespace stackbond {
+namespace {
+
+constexpr OutageRecord fallback_record{.policy = {.fallback_delay_s = 30}};
+
+TEST(OutageTimerTest, CountsFromTheStartOrTheLatestContact) {
+  OutageTimer timer(fallback_record, TimePoint(100s));
+  timer.handle_contact({});
+  EXPECT_EQ(timer.get_fallback_time(), TimePoint(130s));
+  timer.handle_contact({TimePoint(110s), OutagePolicy{5}});
+  for (const auto reason : {RefusalReason::server_full, RefusalReason::no_gateway, RefusalReason::no_quorum})
+    timer.handle_refusal(reason, TimePoint(112s));
+  EXPECT_EQ(timer.get_fallback_time(), TimePoint(115s));
+}
+
+TEST(OutageTimerTest, RefusedSubscriberNeedsALaterContact) {
+  for (const auto reason :
+       {RefusalReason::suspended_subscriber, RefusalReason::removed_subscriber, RefusalReason::unknown_subscriber}) {
+    OutageTimer timer(fallback_record, TimePoint(0s));
+    timer.handle_refusal(reason, TimePoint(2s));
+    timer.handle_contact({TimePoint(1s), fallback_record.policy});
+    timer.handle_refusal(RefusalReason::no_quorum, TimePoint(3s));
+    EXPECT_EQ(timer.get_fallback_time(), no_deadline);
+    timer.handle_contact({TimePoint(4s)});
+    EXPECT_EQ(timer.get_fallback_time(), TimePoint(34s));
+  }
+}
+
+TEST(OutageTimerTest, ForgetsThePolicyOnlyAfterALongContactWithoutOne) {
+  OutageTimer timer(fallback_record, TimePoint(0s));
+  for (const Duration time : {1s, 1000s}) timer.handle_contact({TimePoint(time)});
+  EXPECT_EQ(timer.get_record(), fallback_record);
+  for (Duration time = 1000s; time < 1020s; time += 700ms) timer.handle_contact({TimePoint(time)});
+  EXPECT_EQ(timer.get_fallback_time(), no_deadline);
+}
+
+TEST(OutageRecordTest, DamagedOrOutdatedFileAllowsNoFallback) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "stackbond0.state";
+  write_file_atomically(path, "fallback_delay_s = 30\n");
+  EXPECT_EQ(load_outage_record(path), OutageRecord());
+  save_outage_record(path, fallback_record);
+  EXPECT_EQ(load_outage_record(path), fallback_record);
+  // The write fails, as on a full disk.
+  create_private_directory(path.string() + ".partial");
+  save_outage_record(path, {fallback_record.policy, /*is_refused=*/true});
+  EXPECT_EQ(load_outage_record(path), OutageRecord());
+}
+
+}  // namespace
+}  // namespace stackbond

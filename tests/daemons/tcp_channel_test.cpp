@@ -1,0 +1,143 @@
+#include <gmock/gmock.h>
+
+#include "net/native_address.h"
+#include "server/daemon/tcp_channel_listener.h"
+#include "tests/net/private_network.h"
+#include "wire/handshake.h"
+
+namespace stackbond {
+namespace {
+
+// A listener with one worker's table, and the sites' ends of its connections.
+class TcpChannelTest : public PrivateNetworkTest {
+ protected:
+  static constexpr TcpChannelTable::Limits limits{.max_verified_count = 2, .max_unverified_count = 3};
+
+  struct Client {
+    std::optional<DatagramStream> stream;
+    std::vector<Bytes> datagrams;
+    DatagramPath path;
+  };
+
+  void SetUp() override {
+    PrivateNetworkTest::SetUp();
+    listener_.emplace(options_, TcpChannelListener::WorkerQueues{&table_.get_new_connections()});
+  }
+
+  static Bytes make_data(uint32_t bundle_id, uint32_t number = 0) {
+    return make_datagram({.bundle_id = BundleId{bundle_id}, .datagram_number = number}, Bytes(1000, 7));
+  }
+
+  bool wait_until(const std::function<bool()>& is_done) {
+    return run_until(loop_, [&] {
+      table_.flush(read_monotonic_clock());
+      return is_done();
+    });
+  }
+
+  FileDescriptor connect_socket(const char* source = "127.0.0.2") {
+    return connect_channel_socket(IpAddress::parse(source).value(), 0, options_.published_addresses[0]);
+  }
+
+  static bool is_reset(const FileDescriptor& descriptor) {
+    return send(descriptor.get(), nullptr, 0, MSG_NOSIGNAL) < 0 && errno != EAGAIN;
+  }
+
+  // Returns whether the table passes on a datagram of `client`, or else closes its connection.
+  bool is_served(Client& client, uint32_t bundle_id) {
+    received_path_.reset();
+    client.stream->send_datagram(make_data(bundle_id));
+    client.stream->flush();
+    EXPECT_TRUE(wait_until([&] { return received_path_ || !client.stream->is_open(); }));
+    client.path = received_path_.value_or(client.path);
+    return received_path_.has_value();
+  }
+
+  Client& connect_client(uint32_t bundle_id) {
+    Client& client = clients_.emplace_back();
+    client.stream.emplace(loop_, connect_socket(), DatagramStream::Handlers{[&client](ByteView datagram) {
+                            client.datagrams.emplace_back(datagram.begin(), datagram.end());
+                          }});
+    EXPECT_TRUE(is_served(client, bundle_id));
+    return client;
+  }
+
+  Client& connect_verified_client(uint32_t bundle_id) {
+    Client& client = connect_client(bundle_id);
+    table_.send_datagram(client.path, make_data(bundle_id));
+    table_.flush(read_monotonic_clock());
+    return client;
+  }
+
+  const ServerOptions options_{.published_addresses = {parse_address("127.0.0.1:4700")}, .max_tcp_channels = 32};
+  EventLoop loop_;
+  std::optional<DatagramPath> received_path_;
+  TcpChannelTable table_{loop_, limits, [this](const DatagramPath& path, ByteView) { received_path_ = path; }};
+  std::optional<TcpChannelListener> listener_;
+  std::list<Client> clients_;
+};
+
+TEST_F(TcpChannelTest, UnverifiedConnectionsDisplaceOnlyEachOther) {
+  Client& verified = connect_verified_client(1);
+  Client& oldest = connect_client(1);
+  table_.send_datagram(oldest.path, make_pong(make_ping(BundleId{1}, 0)).value());
+  for (size_t count = 1; count < limits.max_unverified_count; ++count) connect_client(1);
+  EXPECT_TRUE(is_served(oldest, 1));
+  connect_client(1);
+  EXPECT_FALSE(is_served(oldest, 1));
+  EXPECT_TRUE(is_served(verified, 1));
+  EXPECT_THAT(verified.datagrams, testing::ElementsAre(make_data(1)));
+}
+
+TEST_F(TcpChannelTest, ChannelKeepsOneConnectionUntilItsOwnerFallsSilent) {
+  Client& replaced = connect_verified_client(1);
+  Client& current = connect_verified_client(1);
+  Client& unverified = connect_client(2);
+  table_.flush(read_monotonic_clock() + TcpChannelTable::unverified_lifetime);
+  EXPECT_FALSE(is_served(replaced, 1));
+  EXPECT_FALSE(is_served(unverified, 2));
+  EXPECT_TRUE(is_served(current, 1));
+  EXPECT_EQ(table_.flush(read_monotonic_clock() + TcpChannelTable::verified_idle_timeout), no_deadline);
+  EXPECT_FALSE(is_served(current, 1));
+}
+
+TEST_F(TcpChannelTest, FullTableResetsANewChannelAndLetsAKnownOneReconnect) {
+  connect_verified_client(1);
+  Client& second = connect_verified_client(2);
+  EXPECT_FALSE(is_served(connect_verified_client(3), 3));
+  EXPECT_TRUE(is_served(connect_verified_client(1), 1));
+  EXPECT_FALSE(is_served(second, 4)) << "a datagram of another bundle";
+  EXPECT_TRUE(is_served(connect_verified_client(3), 3));
+}
+
+TEST_F(TcpChannelTest, DropsWholeDatagramsForASiteThatDoesNotRead) {
+  constexpr uint32_t sent_count = 20'000;
+  Client& client = connect_client(1);
+  for (uint32_t number = 0; number < sent_count; ++number) table_.send_datagram(client.path, make_data(1, number));
+  const Bytes last_datagram = make_data(1, sent_count);
+  ASSERT_TRUE(wait_until([&] {
+    table_.send_datagram(client.path, last_datagram);
+    return !client.datagrams.empty() && client.datagrams.back() == last_datagram;
+  }));
+  std::erase(client.datagrams, last_datagram);
+  EXPECT_LT(client.datagrams.size(), sent_count / 10);
+  for (uint32_t number = 0; const Bytes& datagram : client.datagrams) ASSERT_EQ(datagram, make_data(1, number++));
+}
+
+TEST_F(TcpChannelTest, ResetsAnotherProtocolAndTheOldestSilentConnection) {
+  const FileDescriptor browser = connect_socket();
+  constexpr std::string_view request = "GET / HTTP/1.1\r\n\r\n";
+  ASSERT_TRUE(wait_until([&] { return send(browser.get(), request.data(), request.size(), 0) > 0; }));
+  EXPECT_TRUE(wait_until([&] { return is_reset(browser); }));
+  EXPECT_EQ(received_path_, std::nullopt);
+
+  std::vector<FileDescriptor> silent_sockets;
+  while (silent_sockets.size() <= options_.max_tcp_channels / 4) silent_sockets.push_back(connect_socket());
+  ASSERT_TRUE(wait_until([&] { return is_reset(silent_sockets.front()); }));
+  connect_client(1);
+  EXPECT_FALSE(is_reset(silent_sockets.back()));
+  EXPECT_TRUE(wait_until([&] { return is_reset(silent_sockets.back()); })) << "after pending_lifetime";
+}
+
+}  // namespace
+}  // namespace stackbond
