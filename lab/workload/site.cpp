@@ -296,6 +296,10 @@ void Site::request_new_port(ChannelIndex channel) {
   change_port(channels_[channel], ++channels_[channel].newest_port_generation);
 }
 
+void Site::restore_previous_port(ChannelIndex channel) {
+  change_port(channels_[channel], channels_[channel].retired_ports.back().port_generation);
+}
+
 void Site::handle_session_started(const SubscriberAddresses& addresses) {
   if (!address_) set_tcp_online(true);
   address_ = addresses.ipv4_address;

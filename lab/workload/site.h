@@ -107,6 +107,7 @@ class Site final : public AgentListener {
   void handle_packet_dropped(ByteView packet) override;
   void handle_packets_acknowledged(SequenceRange range, bool is_delivered) override;
   void request_new_port(ChannelIndex channel) override;
+  void restore_previous_port(ChannelIndex channel) override;
   void handle_session_started(const SubscriberAddresses& addresses) override;
   void handle_session_ended() override;
   void handle_term_started(Term term, ServerId owner) override;

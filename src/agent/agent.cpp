@@ -101,10 +101,8 @@ ChannelStatus Agent::Impl::get_channel_status(ChannelIndex index) const {
 void Agent::Impl::start_session(const NoiseResult& result, ByteView message, ServerId owner,
                                 const SubscriberAddresses& addresses, TimePoint now) {
   const bool had_session = session_ != nullptr;
-  if (had_session) listener_.handle_session_ended();
-  const auto replaced = std::exchange(session_, std::make_unique<Session>(*this, *handshake_, now));
-  if (had_session && !replaced->term)
-    session_->replaced_handshake = std::make_unique<NoiseInitiator>(replaced->handshake);
+  if (had_session) discard_session();
+  session_ = std::make_unique<Session>(*this, *handshake_, now);
   handshake_.reset();
   session_->response.assign(message.begin(), message.end());
   session_->keys = SessionKeys::from_handshake(result);
@@ -126,12 +124,17 @@ void Agent::Impl::start_session(const NoiseResult& result, ByteView message, Ser
 }
 
 void Agent::Impl::end_session() {
-  session_.reset();
+  discard_session();
   handshake_.reset();
   for (Channel& channel : channels_) {
     if (channel.state == JoinState::joined) channel.state = JoinState::waiting;
   }
+}
+
+void Agent::Impl::discard_session() {
+  replaced_handshake_ = session_->term ? nullptr : std::make_unique<NoiseInitiator>(session_->handshake);
   listener_.handle_session_ended();
+  session_.reset();
 }
 
 void Agent::Impl::start_term(const Announcement& announcement, TimePoint now) {

@@ -9,7 +9,10 @@ namespace {
 constexpr Duration confirmation_interval = 100ms;
 constexpr Duration rejoin_interval = 500ms;
 // After this much silence the agent also sends join requests, in case its session or its owner no longer exists.
-constexpr Duration rejoin_timeout = 2s;
+// Unlike a stall report, such a request needs no coordinator: any server can refuse it.
+constexpr Duration rejoin_timeout = timing::resume_limit - timing::join_limit;
+// The same for a stall, in which an owner that receives nothing may still send. A stall starts late, with a timeout.
+constexpr Duration stalled_rejoin_timeout = rejoin_timeout - timing::max_channel_round_trip;
 constexpr Duration max_retry_delay = 300s;
 constexpr int max_timeout_backoff_exponent = 4;
 // After this many refusals for no_quorum on one channel, the delay doubles, which halves the dial rate at the end of a
@@ -24,21 +27,19 @@ constexpr Duration search_request_interval = 120ms;
 // The port selects the server, which may have failed. A geostationary channel cannot wait to find that out, so each
 // repeat leaves from a new port. A flooded server answers only a source that repeats its request, so the first port of
 // each second carries two.
-constexpr Duration first_port_timeout = 75ms;
+constexpr Duration request_interval = timing::heartbeat_interval;
+constexpr Duration first_port_timeout = 3 * request_interval / 2;
 constexpr Duration late_request_interval = 250ms;
 
 // A request that is sent this late leaves a geostationary channel no time to wait for the group.
 constexpr Duration urgent_request_delay = 150ms;
 
 // A request until this time is answered within the join limit on a geostationary channel.
-constexpr Duration last_timely_request_time = 340ms;
+constexpr Duration last_timely_request_time = 360ms;
 
-// The later requests take 5.5 kbit/s, so that they do not fill the queue of a slow channel. In a term, the link's
-// probes repeat the join too.
-Duration get_request_interval(Duration elapsed, bool has_term) {
-  if (elapsed < first_port_timeout && !has_term) return 50ms;
-  if (elapsed < last_timely_request_time && !has_term) return 40ms;
-  return elapsed < 700ms ? 100ms : late_request_interval;
+// The later requests take 5.5 kbit/s, so that they do not fill the queue of a slow channel.
+Duration get_request_interval(Duration elapsed) {
+  return elapsed < timing::join_limit ? request_interval : late_request_interval;
 }
 
 }  // namespace
@@ -91,7 +92,8 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   if (now < channel.next_send_time) return channel.next_send_time;
 
   const bool is_new_join = channel.state == JoinState::waiting;
-  if (channel.state != JoinState::joined && now >= channel.port_deadline) {
+  const bool has_new_port = channel.state != JoinState::joined && now >= channel.port_deadline;
+  if (has_new_port) {
     listener_.request_new_port(index);
     const Duration elapsed = now - channel.join_start_time;
     channel.port_deadline = now + (elapsed >= timing::join_limit && elapsed % timing::join_limit < late_request_interval
@@ -113,8 +115,12 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
     return channel.next_send_time = now + confirmation_interval;
   }
   const Duration elapsed = now - channel.join_start_time;
-  send_join_request(index, session_ ? session_->handshake : get_open_handshake(), elapsed >= urgent_request_delay);
-  const Duration interval = get_request_interval(elapsed, has_term);
+  send_join_request(index, session_ ? session_->handshake : get_open_handshake(), elapsed >= urgent_request_delay,
+                    has_term ? session_->owner : no_server);
+  // The receipt of a geostationary channel's first probe is not due yet, so its first port probably works.
+  if (has_new_port && !is_new_join && has_term && elapsed <= last_timely_request_time)
+    listener_.restore_previous_port(index);
+  const Duration interval = get_request_interval(elapsed);
   const Duration silence = has_term ? now - session_->link.get_last_receive_time() : 0s;
   const bool is_searching = silence > min_search_silence && silence < max_search_silence;
   return channel.next_send_time = now + (is_searching ? std::min(interval, search_request_interval) : interval);
@@ -140,19 +146,26 @@ TimePoint Agent::Impl::poll_confirmation(TimePoint now) {
   return next_confirmation_time_ = now + confirmation_interval;
 }
 
+TimePoint Agent::Impl::get_rejoin_start_time() const {
+  if (!session_->term) return session_->pending_rejoin_time;
+  const TimePoint silence_deadline = session_->link.get_last_receive_time() + rejoin_timeout;
+  return std::min(silence_deadline - stalled_rejoin_timeout, session_->link.get_stall_start_time()) +
+         stalled_rejoin_timeout;
+}
+
 TimePoint Agent::Impl::poll_rejoin(TimePoint now) {
-  const TimePoint silence_deadline =
-      session_->term ? session_->link.get_last_receive_time() + rejoin_timeout : session_->pending_rejoin_time;
-  if (now < silence_deadline && !session_->has_unproven_keys && (session_->term || !session_->may_be_discarded)) {
+  const TimePoint start_time = get_rejoin_start_time();
+  if (now < start_time && !session_->has_unproven_keys && (session_->term || !session_->may_be_discarded)) {
     handshake_.reset();
-    return next_rejoin_time_ = silence_deadline;
+    next_rejoin_time_ = distant_past;
+    return start_time;
   }
   if (now < next_rejoin_time_) return next_rejoin_time_;
-  // The server that has lost a pending session is probably dead, and may be the one that a port selects.
-  const bool is_searching = !session_->term && now < silence_deadline + rejoin_interval;
+  // A port may select a failed server. In a term, the link's search changes the ports.
+  const bool is_searching = now < start_time + (session_->term ? timing::join_limit : rejoin_interval);
   for (ChannelIndex index = 0; index < channels_.size(); ++index) {
     if (channels_[index].state == JoinState::unavailable) continue;
-    if (is_searching) listener_.request_new_port(index);
+    if (is_searching && !session_->term) listener_.request_new_port(index);
     send_join_request(index, get_open_handshake());
   }
   return next_rejoin_time_ = now + (is_searching ? search_request_interval : rejoin_interval);
@@ -168,9 +181,10 @@ const NoiseInitiator& Agent::Impl::get_open_handshake() {
   return *handshake_;
 }
 
-void Agent::Impl::send_join_request(ChannelIndex index, const NoiseInitiator& handshake, bool is_urgent) {
+void Agent::Impl::send_join_request(ChannelIndex index, const NoiseInitiator& handshake, bool is_urgent,
+                                    ServerId owner) {
   send_datagram(index, make_join_request(options_.bundle_id, index, handshake.get_request(), options_.group_public_key,
-                                         channels_[index].cookie, is_urgent));
+                                         channels_[index].cookie, is_urgent, owner));
 }
 
 void Agent::Impl::send_confirmation(ChannelIndex index) {

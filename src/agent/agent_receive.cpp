@@ -111,10 +111,11 @@ std::optional<DropReason> Agent::Impl::handle_join_response(ChannelIndex index, 
 
 // Such a response ends the join of its channel, and changes no session.
 std::optional<DropReason> Agent::Impl::handle_replaced_response(ChannelIndex index, ByteView message, TimePoint now) {
-  if (!session_ || !session_->replaced_handshake) return DropReason::forged;
-  const auto response = read_join_response(*session_->replaced_handshake, message);
+  if (!replaced_handshake_) return DropReason::forged;
+  const auto response = read_join_response(*replaced_handshake_, message);
   if (!response) return DropReason::forged;
-  if (channels_[index].state != JoinState::joining) return DropReason::replayed;
+  if (channels_[index].state != JoinState::joining || (response->payload.is_accepted && !session_))
+    return DropReason::replayed;
   if (response->payload.is_accepted) {
     accept_channel(index, now);
   } else {
@@ -143,15 +144,20 @@ void Agent::Impl::handle_refusal(ChannelIndex index, const Refusal& refusal, Tim
     refuse_channel(index, refusal, now);
   } else if (session_ && handshake_) {
     next_rejoin_time_ = now + draw_retry_delay(refusal);
-    if (refusal.reason != RefusalReason::timeout) listener_.handle_resumption_refused(refusal.reason);
   }
+  const bool lacks_service =
+      session_ && now >= std::min(get_rejoin_start_time(), session_->link.get_stall_start_time());
+  const bool refuses_keys = session_ && session_->has_unproven_keys && refusal.reason != RefusalReason::timeout;
+  if (lacks_service || refuses_keys) listener_.handle_resumption_refused(refusal.reason);
 }
 
 std::optional<DropReason> Agent::Impl::handle_stall_reply(const ChannelHeader& header, ByteView datagram,
                                                           TimePoint now) {
   const auto reply = open_stall_reply(datagram, session_->keys.secret);
   if (!reply) return DropReason::forged;
-  if (!session_->stall_reporter.handle_reply(header.datagram_number, *reply, now)) return DropReason::replayed;
+  // An owner's answer to data has no challenge.
+  if (reply->challenge != 0 && !session_->stall_reporter.handle_reply(header.datagram_number, *reply, now))
+    return DropReason::replayed;
   if (reply->refusal_reason) listener_.handle_resumption_refused(*reply->refusal_reason);
   return std::nullopt;
 }

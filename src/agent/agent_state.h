@@ -71,8 +71,6 @@ class Agent::Impl {
     bool has_unproven_keys = false;
     // The group has accepted the session's request again, as after the late confirmation of an earlier session.
     bool may_be_discarded = false;
-    // Of the pending session that this one replaced. The answers to its request may be on their way on a slow channel.
-    std::unique_ptr<NoiseInitiator> replaced_handshake;
     // A session without a term is pending, and is lost if its owner fails. From this time on the agent asks for it.
     TimePoint pending_rejoin_time;
     std::optional<Term> term;
@@ -85,6 +83,7 @@ class Agent::Impl {
   void start_session(const NoiseResult& result, ByteView message, ServerId owner, const SubscriberAddresses& addresses,
                      TimePoint now);
   void end_session();
+  void discard_session();
   void start_term(const Announcement& announcement, TimePoint now);
   void open_channel(ChannelIndex index, TimePoint now);
   TimePoint poll_lease(TimePoint now);
@@ -112,9 +111,12 @@ class Agent::Impl {
   TimePoint poll_channel(ChannelIndex index, TimePoint now);
   TimePoint poll_confirmation_ports(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
+  // Returns the time from which the session counts as without an owner.
+  [[nodiscard]] TimePoint get_rejoin_start_time() const;
   TimePoint poll_rejoin(TimePoint now);
   const NoiseInitiator& get_open_handshake();
-  void send_join_request(ChannelIndex index, const NoiseInitiator& handshake, bool is_urgent = false);
+  void send_join_request(ChannelIndex index, const NoiseInitiator& handshake, bool is_urgent = false,
+                         ServerId owner = no_server);
   void send_confirmation(ChannelIndex index);
   void send_datagram(ChannelIndex index, const Bytes& datagram);
 
@@ -126,6 +128,8 @@ class Agent::Impl {
   std::unique_ptr<Session> session_;
   // The request that has no acceptance yet. With a session, it asks to resume that session.
   std::unique_ptr<NoiseInitiator> handshake_;
+  // Of the latest session that ended while pending. The answers to its request may be on their way on a slow channel.
+  std::unique_ptr<NoiseInitiator> replaced_handshake_;
   TimePoint next_rejoin_time_ = distant_past;
   TimePoint next_confirmation_time_ = distant_past;
   // The latest retry that the channels of a refused bundle have scheduled.

@@ -83,8 +83,11 @@ void Coordinator::handle_award_response(ServerId sender, const control::AwardRes
   if (found == entries_.end()) return;
   auto& [bundle_id, entry] = *found;
   entry.auction.handle_award_response(sender, response.is_accepted());
-  if (entry.auction.get_state() == AuctionState::accepted)
-    forward_waiting_requests(entry, entry.auction.get_winner_id());
+  if (entry.auction.get_state() == AuctionState::accepted) {
+    for (const SiteRequest& request : entry.waiting.take_requests()) {
+      if (request.award_winner_id != sender) callbacks_.forward_request(entry.auction.get_winner_id(), request);
+    }
+  }
   schedule_auction(bundle_id, entry);
 }
 
@@ -188,8 +191,10 @@ void Coordinator::send_award(BundleId bundle_id, Entry& entry, const VersionedRe
   award.set_previous_owner_revision(directory_.get_member_revision(ServerId(versioned.record.owner_id())));
   award.set_is_resumption(kind == AuctionKind::resumption);
   award.set_is_stall(kind == AuctionKind::stall);
-  const auto join = std::ranges::find_if(entry.waiting.get_requests(), &SiteRequest::is_join);
-  if (join != entry.waiting.get_requests().end()) *award.mutable_request() = join->message;
+  if (SiteRequest* join = entry.waiting.find_join()) {
+    *award.mutable_request() = join->message;
+    join->award_winner_id = entry.auction.get_winner_id();
+  }
   context_.epoch_log.record_auction(bundle_id, Epoch{versioned.record.epoch() + 1},
                                     environment_.bid_book.get_ranking());
 }

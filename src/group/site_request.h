@@ -13,6 +13,8 @@ struct SiteRequest {
   ChannelHeader header;
   // Set by the coordinator that has authenticated a join request: it names the record's session.
   bool is_resumption = false;
+  // The server whose award has carried this request, if any.
+  ServerId award_winner_id{};
 
   [[nodiscard]] ByteView get_datagram() const { return view_bytes(message.datagram()); }
   [[nodiscard]] ServerId get_ingress_id() const { return ServerId(message.ingress_id()); }
@@ -31,6 +33,10 @@ class WaitingRequests {
   }
 
   [[nodiscard]] const std::vector<SiteRequest>& get_requests() const { return requests_; }
+  SiteRequest* find_join() {
+    const auto join = std::ranges::find_if(requests_, &SiteRequest::is_join);
+    return join == requests_.end() ? nullptr : &*join;
+  }
   std::vector<SiteRequest> take_requests() { return std::exchange(requests_, {}); }
 
  private:

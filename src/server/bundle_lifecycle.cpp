@@ -69,7 +69,7 @@ void BundleLifecycle::serve_request(const SiteRequest& request) {
     serve_join(request);
   } else if (request.header.type == DatagramType::confirmation) {
     serve_confirmation(request);
-  } else {
+  } else if (!try_refuse_ended_term(request)) {
     send_announcement(request);
   }
 }
@@ -138,6 +138,19 @@ void BundleLifecycle::serve_confirmation(const SiteRequest& request) {
   waiting_.add_request(request);
   ++context.counters[ControlCounter::sessions_replaced];
   commit_record(promote_session(versioned_.record, *session));
+}
+
+// A term ends with its trunk. Its site would notice that only after several timeouts.
+bool BundleLifecycle::try_refuse_ended_term(const SiteRequest& request) {
+  const ledger::BundleRecord& record = versioned_.record;
+  const Bytes* sealed = find_announcement();
+  if (sealed == nullptr || environment_.reachable_shards.contains(ShardId(record.gateway_id()))) return false;
+  const auto secret = environment_.handshaker.unwrap_session_secret(id_, record.session());
+  const auto announcement = secret ? open_announcement(*sealed, *secret) : std::nullopt;
+  if (!announcement || !request.header.matches_term(announcement->term)) return false;
+  environment_.handshaker.send_reply(
+      request, seal_stall_reply(request.header, {.refusal_reason = RefusalReason::no_gateway}, *secret));
+  return true;
 }
 
 void BundleLifecycle::send_announcement(const SiteRequest& request) {

@@ -123,6 +123,7 @@ class BundleLifecycle {
   void serve_join(const SiteRequest& request);
   void accept_join(const SiteRequest& request, const ledger::Session& session);
   void serve_confirmation(const SiteRequest& request);
+  bool try_refuse_ended_term(const SiteRequest& request);
   void send_announcement(const SiteRequest& request);
   void serve_waiting_requests();
   [[nodiscard]] const Bytes* find_announcement() const;

@@ -34,15 +34,19 @@ bool JoinTracker::track_request(SiteRequest& request) {
   if (joins_.size() >= max_join_count) return true;
   const JoinKey key(request.header.bundle_id, request.header.channel, get_request_id(request.get_datagram()));
   Join& join = joins_[key];
-  if (join.state == State::answered && is_same_handshake(join.request, request)) {
+  const bool is_repeat = is_same_handshake(join.request, request);
+  if (join.state == State::answered && is_repeat) {
     handshaker_.send_reply(request, view_bytes(join.answer), /*is_provisional=*/true);
     return false;
   }
-  join.request = request;
+  // A replay from another port must not divert the refusal.
+  if (join.state != State::waiting || !is_repeat) join.request = request;
   if (join.state == State::timed_out) {
     request.message.set_is_overdue(true);
     refuse_join(key, join);
   } else if (join.state == State::answered) {
+    // An urgent request without an owner shows that earlier ones have had no answer.
+    request.message.set_skips_acknowledgement(!is_urgent_request(request.header) || request.header.owner != no_server);
     join.start_time = context_.now;
     set_state(key, join, State::waiting, get_answer_timeout(request));
   }

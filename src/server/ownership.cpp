@@ -56,7 +56,10 @@ bool Ownership::accept_award(ServerId auctioneer_id, const control::Award& award
   if (request && request->header.bundle_id != bundle_id) return false;
   const bool is_own_record = record.owner_incarnation() == bid.incarnation();
   if (const BundleLifecycle* bundle = find_bundle(bundle_id)) {
-    if (bundle->get_record().revision >= award.revision()) return true;
+    if (bundle->get_record().revision >= award.revision()) {
+      if (request) serve_request(*request);
+      return true;
+    }
     if (bundle->get_commit_id() != 0 || is_own_record) return false;
     // The record has changed since this server last read it, and no longer names it as the owner.
     update_bundle(bundle_id, &BundleLifecycle::end_ownership);

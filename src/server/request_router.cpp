@@ -26,7 +26,8 @@ std::optional<SiteRequest> parse_site_request(control::SiteRequest message) {
 }
 
 void RequestRouter::handle_peer_request(ServerId sender, const control::SiteRequest& message) {
-  acknowledgement_deadlines_.try_emplace(sender, context_.now + max_acknowledgement_delay);
+  if (!message.skips_acknowledgement())
+    acknowledgement_deadlines_.try_emplace(sender, context_.now + max_acknowledgement_delay);
   if (const auto request = parse_site_request(message)) {
     route_request(*request);
   } else {
@@ -38,8 +39,9 @@ void RequestRouter::route_request(const SiteRequest& request) {
   if (is_served_here(request)) return ownership_.serve_request(request);
   const ServerId named_id = request.header.owner;
   const Member* named_owner = directory_.find_member(named_id);
-  if (request.header.type != DatagramType::confirmation || request.message.hop_count() > 0 ||
-      named_id == context_.self_id || named_owner == nullptr || !named_owner->is_active()) {
+  const bool is_handshake = request.is_join() || request.header.type == DatagramType::confirmation;
+  if (!is_handshake || request.message.hop_count() > 0 || named_id == context_.self_id || named_owner == nullptr ||
+      !named_owner->is_active()) {
     return route_to_coordinators(request);
   }
   forward_request(named_id, request);
@@ -168,7 +170,9 @@ void RequestRouter::forward_request(ServerId destination, const SiteRequest& req
   control::SiteRequest& message = *messenger_.add_message(destination).mutable_site_request() = request.message;
   message.set_hop_count(message.hop_count() + 1);
   message.set_is_fallback(message.is_fallback() || is_fallback);
-  unacknowledged_since_.try_emplace(destination, context_.now);
+  // Only an acknowledgement ends a suspicion.
+  if (!is_responsive(destination)) message.clear_skips_acknowledgement();
+  if (!message.skips_acknowledgement()) unacknowledged_since_.try_emplace(destination, context_.now);
 }
 
 void RequestRouter::handle_acknowledgement(ServerId sender) {

@@ -129,9 +129,12 @@ Bytes make_datagram(const ChannelHeader& header, ByteView body) {
 }
 
 Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key,
-                        Cookie cookie, bool is_urgent) {
-  const ChannelHeader header{
-      .type = DatagramType::join_request, .channel = channel, .requests_relay = is_urgent, .bundle_id = bundle_id};
+                        Cookie cookie, bool is_urgent, ServerId owner) {
+  const ChannelHeader header{.type = DatagramType::join_request,
+                             .channel = channel,
+                             .requests_relay = is_urgent,
+                             .owner = owner,
+                             .bundle_id = bundle_id};
   return seal_datagram(add_cookie(header, cookie), noise_message, group_public_key, join_request_label);
 }
 

@@ -69,7 +69,7 @@ Bytes make_datagram(const ChannelHeader& header, ByteView body);
 // A join request ends with a MAC under the group's public key. It lets a worker drop a forged request from anyone but
 // a subscriber with no public-key operation.
 Bytes make_join_request(BundleId bundle_id, ChannelIndex channel, ByteView noise_message, const Key& group_public_key,
-                        Cookie cookie = {}, bool is_urgent = false);
+                        Cookie cookie = {}, bool is_urgent = false, ServerId owner = no_server);
 // An urgent request is a late repeat. It uses the relay bit, because every join response is relayed.
 inline bool is_urgent_request(const ChannelHeader& header) { return header.requests_relay; }
 // A join request that asks for an enrolment (enrolment.h). It has this value in the owner field.

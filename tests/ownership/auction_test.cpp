@@ -10,10 +10,14 @@ namespace {
 
 TEST(JoinAuction, BestBidderGetsTheAwardAndThenTheRequests) {
   expect_transcript("", {{"join", "award->2"},
-                         {"receive from=2 accepted", "request->2"},
+                         {"receive from=2 accepted"},
                          {"join", "request->2"},
                          {"record epoch=1 owner=2"},
                          {"wait ms=2000"}});
+}
+
+TEST(JoinAuction, RequestThatTheAwardHasNotCarriedFollowsItsAcceptance) {
+  expect_transcript("", {{"join", "award->2"}, {"join"}, {"receive from=2 accepted", "request->2"}});
 }
 
 TEST(JoinAuction, SeedCountsForMoreThanHeadroom) {

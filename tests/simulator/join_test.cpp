@@ -29,6 +29,42 @@ TEST(JoinTest, SlowChannelJoinsByAReceiptOnAFastOne) {
   EXPECT_LT(run_and_expect_pass(make_mixed_plan(2s))["raw_join_ms"]["max"], 400);
 }
 
+TEST(JoinTest, RepeatsFromOtherPortsMoveNoChannelAndCostTwoMessagesEach) {
+  SimulationPlan plan = make_mixed_plan(2s);
+  plan.scenario.servers.count = 6;
+  plan.scenario.groups[0].count = 100;
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_EQ(report["server_counters"].value("channel_moves", 0), 0);
+  // An award and its response, three messages for each channel's first request, and seven repeats.
+  EXPECT_LT(report["control_messages_per_session"], 2 + 2 * 3 + 7 * 2);
+}
+
+// Neither coordinator answers a stall report, so only the repeats of a join request can find the last server.
+TEST(JoinTest, OrphansOfThreeOfFourServersAreToldWhy) {
+  SimulationPlan plan = make_test_plan(4, 40, 12s);
+  plan.scenario.servers.publication = Publication::dns;
+  add_fault(plan, FaultKind::server_crash, 2s, 5s, {1, 2, 3});
+  EXPECT_GE(list_event_times<ResumptionRefused>(plan).size(), 30);
+}
+
+// Server 0 keeps sending to its sites, and the ledger has no quorum.
+TEST(JoinTest, SiteThatStillHearsItsStalledOwnerIsToldWhy) {
+  SimulationPlan plan = make_test_plan(3, 30, 12s);
+  add_partition(plan, 2s, 5s, {0}, PartitionPeers::all, FaultDirection::inbound);
+  add_fault(plan, FaultKind::server_pause, 2s, 5s, {1});
+  EXPECT_GE(list_event_times<ResumptionRefused>(plan).size(), 20);
+}
+
+// The trunk times out at 3.5 s, and the site's next datagram gets the refusal.
+TEST(JoinTest, OwnerWithoutAGatewayTellsItsSite) {
+  SimulationPlan plan = make_satellite_plan(1, 14s);
+  plan.scenario.servers.gateway_count = 1;
+  add_fault(plan, FaultKind::gateway_pause, 2s, 5s);
+  const std::vector<Duration> times = list_event_times<ResumptionRefused>(plan);
+  ASSERT_FALSE(times.empty());
+  EXPECT_LT(times.front(), 4100ms);
+}
+
 TEST(JoinTest, SlowChannelJoinsInTimeAfterHalfASecondOfLoss) {
   SimulationPlan plan = make_mixed_plan(3s);
   add_fault(plan, FaultKind::channel_blackhole, {}, 500ms).profile_index = cellular_profile;
