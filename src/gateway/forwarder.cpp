@@ -86,7 +86,7 @@ void Forwarder::remove_trunk(StreamId stream_id) {
   trunks_.erase(entry);
 }
 
-void Forwarder::handle_core_packets(std::span<const ByteView> packets) {
+void Forwarder::find_bundles(std::span<const ByteView> packets) {
   for (const ByteView packet : packets) addresses_.prefetch_destination(packet);
   packet_bundles_.clear();
   for (const ByteView packet : packets) {
@@ -95,6 +95,10 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets) {
     prefetch_line(bundle);
     prefetch_object(bundle->account.get_state().handed_count);
   }
+}
+
+void Forwarder::handle_core_packets(std::span<const ByteView> packets) {
+  find_bundles(packets);
   for (size_t index = 0; index < packets.size(); ++index) {
     const ByteView packet = packets[index];
     if (path_.handle_packet(packet)) continue;
@@ -110,12 +114,19 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets) {
   }
 }
 
-void Forwarder::forward_packet(ByteView packet) {
-  if (FencedBundle* const bundle = addresses_.find_destination(packet)) {
-    forward_packet(get_shard(*bundle), *bundle, packet);
-  } else {
-    ++counters_[GatewayCounter::unknown_destination_packets];
+void Forwarder::forward_packets(std::span<const ByteView> packets) {
+  find_bundles(packets);
+  for (size_t index = 0; index < packets.size(); ++index) {
+    if (FencedBundle* const bundle = packet_bundles_[index]) {
+      forward_packet(get_shard(*bundle), *bundle, packets[index]);
+    } else {
+      ++counters_[GatewayCounter::unknown_destination_packets];
+    }
   }
+}
+
+bool Forwarder::has_full_trunk() const {
+  return std::ranges::any_of(trunks_, [](const auto& entry) { return entry.second.queue_count > 0; });
 }
 
 void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet) {

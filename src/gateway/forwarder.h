@@ -67,9 +67,11 @@ class Forwarder {
   void remove_trunk(StreamId stream_id);
   // `packets` are IP packets from the core. The cache misses of a batch overlap.
   void handle_core_packets(std::span<const ByteView> packets);
-  // Handles a packet that was diverted earlier, here or at another gateway, and does not divert it again.
-  void forward_packet(ByteView packet);
-  // Counts downstream packets that reached this host and were dropped before forward_packet(), as queue drops.
+  // Handles packets that were diverted earlier, here or at another gateway, and does not divert them again.
+  void forward_packets(std::span<const ByteView> packets);
+  // Returns whether packets wait for the window of a trunk.
+  [[nodiscard]] bool has_full_trunk() const;
+  // Counts downstream packets that reached this host and were dropped before forward_packets(), as queue drops.
   void count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint64_t count);
   // Returns the bundle's shard if that diverts its packets, so that the caller must count them.
   std::optional<ShardId> count_core_drops(const CoreDrops& drops);
@@ -138,6 +140,8 @@ class Forwarder {
 
   Shard& get_shard(ShardId shard_id);
   Shard& get_shard(const FencedBundle& bundle) { return *shards_by_id_[to_underlying(bundle.shard_id)]; }
+  // Fills `packet_bundles_`.
+  void find_bundles(std::span<const ByteView> packets);
   void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet);
   void poll_shard(Shard& shard);
   void select_probe_address();

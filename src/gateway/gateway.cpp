@@ -41,6 +41,8 @@ class Gateway::Impl {
       shards_.at(*shard_id).count_dropped_packets(drops.bundle_id, drops.flood_count + drops.overflow_count);
   }
 
+  void set_core_lag(Duration lag) { context_.core_lag = lag; }
+
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
     set_time(now);
     const auto outgoing = context_.outgoing_streams.find(stream_id);
@@ -85,7 +87,8 @@ class Gateway::Impl {
   }
 
   [[nodiscard]] bool is_finished() const {
-    return context_.now >= shutdown_deadline_ || (context_.is_stopping && is_every_shard(&Shard::is_saved));
+    return context_.now >= shutdown_deadline_ ||
+           (context_.is_stopping && context_.core_lag == 0s && is_every_shard(&Shard::is_saved));
   }
 
   std::optional<GatewayRoutes> take_route_change() {
@@ -243,6 +246,8 @@ Gateway::~Gateway() = default;
 void Gateway::handle_core_packets(std::span<const ByteView> packets) { impl_->handle_core_packets(packets); }
 
 void Gateway::count_core_drops(const CoreDrops& drops) { impl_->count_core_drops(drops); }
+
+void Gateway::set_core_lag(Duration lag) { impl_->set_core_lag(lag); }
 
 void Gateway::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   impl_->handle_stream_data(stream_id, data, now);

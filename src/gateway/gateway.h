@@ -69,6 +69,8 @@ class Gateway {
   void handle_core_packets(std::span<const ByteView> packets);
   void handle_core_packet(ByteView packet) { handle_core_packets({&packet, 1}); }
   void count_core_drops(const CoreDrops& drops);
+  // `lag` is at least the age of the oldest packet that waits at the core port. A handover and a shutdown wait for it.
+  void set_core_lag(Duration lag);
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);
   void handle_query(GatewayQuery query);

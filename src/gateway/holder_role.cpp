@@ -18,8 +18,10 @@ constexpr Duration return_delay = timing::resume_limit;
 constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
 // A standby that was removed for its silence ranks last for this long.
 constexpr Duration standby_penalty_duration = 2 * return_delay;
-// A queue shrinks by this many packets per poll, which lets the trunks drain in between.
-constexpr size_t release_count = 2048;
+// A queue shrinks by this many packets per poll. More would overflow the queues of a full trunk, and none would make
+// every bundle wait for the slowest owner.
+constexpr size_t max_release_count = 2048;
+constexpr size_t min_release_count = max_release_count / 64;
 
 constexpr bool has_far_fewer_trunks(uint32_t count, uint32_t other_count) { return 3 * count < 2 * other_count; }
 
@@ -80,6 +82,8 @@ TimePoint HolderRole::release_queued_packets() {
     if (!predecessor_->is_forwarding_finished()) shard_.replicator.record_failover();
     predecessor_.reset();
   }
+  if (!has_queued_packets()) return no_deadline;
+  const size_t release_count = context_.forwarder.has_full_trunk() ? min_release_count : max_release_count;
   shard_.forwarded_packets.release_packets(release_count);
   if (!shard_.forwarded_packets.empty()) return context_.now + 1us;
   if (predecessor_ && !predecessor_->is_forwarding_finished()) return deadline;

@@ -20,15 +20,26 @@ class PacketQueue {
     last_arrival_time_ = context_.now;
     if (context_.queued_bytes + packet.size() > max_queued_bytes) return reporter_.count_dropped_packets(bundle_id, 1);
     context_.queued_bytes += packet.size();
-    entries_.push_back({bundle_id, context_.now, Bytes(packet.begin(), packet.end())});
+    if (chunks_.empty() || chunks_.back().size() + packet.size() > chunks_.back().capacity()) {
+      chunks_.emplace_back().reserve(std::max(chunk_size, packet.size()));
+    }
+    chunks_.back().insert(chunks_.back().end(), packet.begin(), packet.end());
+    entries_.push_back({bundle_id, context_.now, ByteView(chunks_.back()).last(packet.size())});
   }
 
   // Leaves `count` packets fewer than the previous call did, so that the queue empties at any arrival rate.
   void release_packets(size_t count) {
     const size_t size = std::min(entries_.size(), unreleased_count_);
     unreleased_count_ = size - std::min(size, count);
-    for (; entries_.size() > unreleased_count_; remove_first_packet()) {
-      context_.forwarder.forward_packet(entries_.front().packet);
+    while (entries_.size() > unreleased_count_) {
+      std::array<ByteView, release_batch_size> packets;
+      const size_t packet_count = std::min(packets.size(), entries_.size() - unreleased_count_);
+      for (size_t index = 0; index < packet_count; ++index) {
+        packets[index] = entries_[index].packet;
+        prefetch_memory(packets[index].data(), packets[index].size());
+      }
+      context_.forwarder.forward_packets({packets.data(), packet_count});
+      for (size_t index = 0; index < packet_count; ++index) remove_first_packet();
     }
     if (empty()) unreleased_count_ = SIZE_MAX;
   }
@@ -43,20 +54,27 @@ class PacketQueue {
   [[nodiscard]] TimePoint get_last_arrival_time() const { return last_arrival_time_; }
 
  private:
+  static constexpr size_t chunk_size = size_t{64} << 10;
+  static constexpr size_t release_batch_size = 32;
+
   struct Entry {
     BundleId bundle_id{};
     TimePoint arrival_time;
-    Bytes packet;
+    ByteView packet;
   };
 
   void remove_first_packet() {
-    context_.queued_bytes -= entries_.front().packet.size();
+    const ByteView packet = entries_.front().packet;
+    context_.queued_bytes -= packet.size();
+    if (&packet.back() == &chunks_.front().back()) chunks_.pop_front();
     entries_.pop_front();
   }
 
   ShardContext& context_;
   LossReporter& reporter_;
   std::deque<Entry> entries_;
+  // The entries' packets, none of which is empty. A chunk is never reallocated.
+  std::deque<Bytes> chunks_;
   // The size after the latest release, if that left any packet.
   size_t unreleased_count_ = SIZE_MAX;
   TimePoint last_arrival_time_ = distant_past;

@@ -38,6 +38,8 @@ struct ShardContext {
   bool is_stopping = false;
   // The first poll after the latest packet from the core, or no_deadline until that poll.
   TimePoint last_core_packet_time = distant_past;
+  // The age of the oldest downstream packet that the thread has not read.
+  Duration core_lag{};
   // The time of the current input or poll.
   TimePoint now = distant_past;
 };

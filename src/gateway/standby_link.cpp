@@ -12,6 +12,8 @@ constexpr Duration idle_forwarding_timeout = 2s;
 constexpr Duration route_convergence_timeout = 50ms;
 // The standby holds its own packets meanwhile, so forwarding ends this long after the route change at the latest.
 constexpr Duration max_route_convergence_time = 120ms;
+// It also waits up to this long for packets that had reached this host by then.
+constexpr Duration max_forwarding_lag = standby::lease_duration / 2;
 // Forwarding lasts as long as a ledger outage. The standby answers each keepalive, so neither side times out.
 constexpr Duration forwarding_keepalive_interval = 1s;
 
@@ -132,7 +134,8 @@ TimePoint StandbyLink::poll_forwarding() {
       route_change_time_ == no_deadline
           ? last_activity_time_ + idle_forwarding_timeout
           : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time);
-  if (context_.now < deadline) return std::min(deadline, next_heartbeat_time_);
+  const TimePoint end_time = deadline + std::min(context_.core_lag, max_forwarding_lag);
+  if (context_.now < end_time) return std::min(end_time, next_heartbeat_time_);
   writer_.append_record(standby::ForwardingFinished{}, *stream_);
   phase_ = Phase::finishing;
   return no_deadline;

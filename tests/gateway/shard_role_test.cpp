@@ -179,6 +179,28 @@ TEST_F(ShardRoleTest, NewHolderEmptiesItsQueueAtAnyArrivalRate) {
   EXPECT_EQ(count_lost_packets(second), backlog_count + step_count * arrival_count);
 }
 
+TEST_F(ShardRoleTest, PreviousHolderForwardsThePacketsThatWaitedAtItsCorePort) {
+  first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
+  measure_until_serving(second);
+  send_core_packets(second, 1);
+  first.gateway->set_core_lag(200ms);
+  group.run_for(200ms);
+  send_core_packets(first, 5);
+  first.gateway->set_core_lag(0s);
+  group.run_for(50ms);
+  EXPECT_EQ(group.query_gateway(first, {}).gateway().counters().at("forwarded_packets"), 5);
+  EXPECT_EQ(count_lost_packets(second), 6);
+}
+
+TEST_F(ShardRoleTest, ShutdownWaitsUntilTheCorePortIsEmpty) {
+  first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
+  first.gateway->set_core_lag(1s);
+  group.run_for(Gateway::shutdown_timeout / 2);
+  EXPECT_FALSE(first.gateway->is_finished());
+  first.gateway->set_core_lag(0s);
+  EXPECT_TRUE(first.gateway->is_finished());
+}
+
 TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
   send_core_packets(second, 5);
   group.run_for(1200ms);

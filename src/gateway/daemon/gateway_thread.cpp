@@ -8,8 +8,9 @@ namespace {
 constexpr Duration batch_interval = 2ms;
 // Each worker of each server has one trunk.
 constexpr size_t max_connection_count = 16384;
-// Takes about as long as the upstream packets that one iteration reads from a few trunks, so neither starves the other.
-constexpr size_t max_core_packets_per_iteration = 8192;
+// An iteration reads a limited amount from each stream, and credits once. More packets from the core would starve the
+// packets that a previous holder forwards, and fill the trunks' windows.
+constexpr size_t max_core_packets_per_iteration = 2048;
 constexpr size_t max_queries_per_iteration = 4;
 constexpr Duration drop_count_interval = 20ms;
 
@@ -36,10 +37,7 @@ GatewayThread::GatewayThread(const GatewayConfig& config, uint32_t thread_index,
   streams_.start_listening(make_thread_options(config.options, thread_index).get_own_address(), max_connection_count);
   loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
   loop_.add_descriptor(notifier_.get_descriptor(), [this] { read_shutdown_request(); });
-  loop_.add_reader(connections.core_port.get_descriptor(), [this] {
-    return connections_.core_port.read_packets(max_core_packets_per_iteration,
-                                               [this](auto packets) { gateway_.handle_core_packets(packets); });
-  });
+  loop_.add_reader(connections.core_port.get_descriptor(), [this] { return read_core_packets(); });
   loop_.add_reader(connections.incoming_queries.get_descriptor(), [this] {
     return connections_.incoming_queries.consume_messages(
         max_queries_per_iteration, [this](GatewayQuery query) { gateway_.handle_query(std::move(query)); });
@@ -64,7 +62,9 @@ void GatewayThread::start_shutdown(Duration timeout) {
 void GatewayThread::read_shutdown_request() {
   notifier_.reset();
   const std::scoped_lock lock(mutex_);
-  if (shutdown_timeout_) gateway_.start_shutdown(read_monotonic_clock(), *std::exchange(shutdown_timeout_, {}));
+  if (!shutdown_timeout_) return;
+  is_shutting_down_ = true;
+  gateway_.start_shutdown(read_monotonic_clock(), *std::exchange(shutdown_timeout_, {}));
 }
 
 std::optional<GatewayRoutes> GatewayThread::take_route_change() {
@@ -84,9 +84,19 @@ void GatewayThread::run(const std::stop_token& stop_token) {
   }
 }
 
-TimePoint GatewayThread::poll_and_flush() {
+bool GatewayThread::read_core_packets() {
   const TimePoint now = read_monotonic_clock();
-  if (now >= next_drop_count_time_) {
+  const bool has_backlog = connections_.core_port.read_packets(
+      max_core_packets_per_iteration, [this](auto packets) { gateway_.handle_core_packets(packets); });
+  backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, poll_time_) : no_deadline;
+  gateway_.set_core_lag(has_backlog ? now - backlog_start_time_ : 0s);
+  return has_backlog;
+}
+
+TimePoint GatewayThread::poll_and_flush() {
+  const TimePoint now = poll_time_ = read_monotonic_clock();
+  // Any poll of a shutdown may be the last.
+  if (now >= next_drop_count_time_ || is_shutting_down_) {
     next_drop_count_time_ = now + drop_count_interval;
     connections_.core_port.take_drops([this](const CoreDrops& drops) { gateway_.count_core_drops(drops); });
   }

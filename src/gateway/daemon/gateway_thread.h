@@ -43,6 +43,8 @@ class GatewayThread {
 
  private:
   void run(const std::stop_token& stop_token);
+  // Returns whether more packets wait.
+  bool read_core_packets();
   TimePoint poll_and_flush();
   void read_shutdown_request();
 
@@ -53,6 +55,10 @@ class GatewayThread {
   TcpTransport streams_;
   EtcdStore store_;
   Gateway gateway_;
+  TimePoint poll_time_;
+  // When the core port was last empty, or no_deadline if the latest read has emptied it.
+  TimePoint backlog_start_time_ = no_deadline;
+  bool is_shutting_down_ = false;
   TimePoint next_drop_count_time_ = distant_past;
   Notifier notifier_;
   std::atomic<bool> is_finished_ = false;
