@@ -1,2 +1,3 @@
 stackbond_add_library(deployment . stackbond_checker stackbond_ctl stackbond_net nlohmann_json::nlohmann_json PkgConfig::mnl
-  Threads::Threads)
+  PkgConfig::bpf Threads::Threads)
+stackbond_embed_bpf_program(stackbond_deployment interrupt_meter interrupt_fields.h)

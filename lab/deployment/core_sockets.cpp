@@ -40,14 +40,9 @@ sock_filter load_ip_header_word(int offset) {
 
 }  // namespace
 
-double read_thread_cpu_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
-
-CoreSender::CoreSender(const Deployment& deployment)
-    : routes_(deployment.get_core_router().get_routes()),
+CoreSender::CoreSender(const Deployment& deployment, InterruptMeter* interrupt_meter)
+    : interrupt_meter_(interrupt_meter),
+      routes_(deployment.get_core_router().get_routes()),
       table_(routes_.get_table()),
       sent_counts_(deployment.get_gateway_count()) {
   const DeploymentOptions& options = deployment.get_options();
@@ -64,6 +59,7 @@ CoreSender::CoreSender(const Deployment& deployment)
   }
   auto [descriptor, address] = open_core_packet_socket(deployment);
   packet_socket_ = std::move(descriptor);
+  set_socket_option(packet_socket_.get(), SOL_PACKET, PACKET_QDISC_BYPASS, 1, "PACKET_QDISC_BYPASS");
   for (size_t index = 0; index < sent_counts_.size(); ++index) {
     std::ranges::copy(get_mac_address(get_gateway_host(index)), address.sll_addr);
     gateway_addresses_.push_back(address);
@@ -93,11 +89,12 @@ void CoreSender::send_packet(ByteView packet) {
 
 // A packet that the kernel refuses is in sent_counts_ and reaches no gateway, which makes the run invalid.
 void CoreSender::send_frames() {
-  const double start_seconds = read_thread_cpu_seconds();
-  for (size_t index = 0; index < messages_.size();) {
-    index += std::max(sendmmsg(packet_socket_.get(), &messages_[index], messages_.size() - index, 0), 1);
-  }
-  interrupt_seconds_ += read_thread_cpu_seconds() - start_seconds;
+  const auto send_messages = [this] {
+    for (size_t index = 0; index < messages_.size();) {
+      index += std::max(sendmmsg(packet_socket_.get(), &messages_[index], messages_.size() - index, 0), 1);
+    }
+  };
+  interrupt_meter_ != nullptr ? interrupt_meter_->measure_interrupts(send_messages) : send_messages();
   buffer_.clear();
   vectors_.clear();
   messages_.clear();

@@ -4,10 +4,10 @@
 
 #include <linux/if_packet.h>
 
-#include <atomic>
 #include <deque>
 
 #include "lab/deployment/deployment.h"
+#include "lab/deployment/interrupt_meter.h"
 #include "net/udp_sender.h"
 
 namespace stackbond::lab {
@@ -15,7 +15,8 @@ namespace stackbond::lab {
 // Sends one thread's downstream IPv4 packets to the gateways that the router selects.
 class CoreSender {
  public:
-  explicit CoreSender(const Deployment& deployment);
+  // `interrupt_meter` gets the gateways' receive interrupts of plain IP packets.
+  explicit CoreSender(const Deployment& deployment, InterruptMeter* interrupt_meter = nullptr);
 
   void send_packet(ByteView packet);
   // The routes change only here, so that a previous gateway receives its packets first.
@@ -23,13 +24,11 @@ class CoreSender {
 
   // Indexed by gateway.
   [[nodiscard]] const std::vector<uint64_t>& get_sent_counts() const { return sent_counts_; }
-  // Returns the CPU time of the system calls that send plain IP packets. The kernel runs the gateway's receive
-  // interrupt inside them, so this is an upper bound of that. Thread-safe.
-  [[nodiscard]] double get_interrupt_seconds() const { return interrupt_seconds_; }
 
  private:
   void send_frames();
 
+  InterruptMeter* interrupt_meter_;
   const SharedRoutingTable& routes_;
   std::shared_ptr<const RoutingTable> table_;
   std::vector<uint64_t> sent_counts_;
@@ -42,7 +41,6 @@ class CoreSender {
   Bytes buffer_;
   std::vector<iovec> vectors_;
   std::vector<mmsghdr> messages_;
-  std::atomic<double> interrupt_seconds_ = 0;
 };
 
 // Receives a share of the plain IPv4 packets that the gateways write to core_ipv4_prefix. The receivers of a deployment
@@ -68,7 +66,5 @@ class CorePacketReceiver {
   std::array<mmsghdr, batch_size> messages_{};
   std::vector<ByteView> packets_;
 };
-
-double read_thread_cpu_seconds();
 
 }  // namespace stackbond::lab

@@ -3,22 +3,25 @@
 #include "wire/ip_packet.h"
 
 namespace stackbond::lab {
+namespace {
+
+absl::uint128 mask_address(const IpAddress& address, int length) {
+  return length == 0 ? 0 : absl::MakeUint128(address.get_word(0), address.get_word(1)) >> (128 - length);
+}
+
+}  // namespace
 
 RoutingTable::RoutingTable(const GatewayRouteMap& routes, std::set<size_t> unreachable_indexes)
     : unreachable_indexes_(std::move(unreachable_indexes)) {
   for (const auto& [prefix, gateway_index] : routes) {
-    routes_by_length_[prefix.second + (prefix.first.is_ipv4() ? 96 : 0)][prefix.first] = gateway_index;
+    const int length = prefix.second + (prefix.first.is_ipv4() ? 96 : 0);
+    routes_by_length_[length][mask_address(prefix.first, length)] = gateway_index;
   }
 }
 
 std::optional<size_t> RoutingTable::find_gateway(const IpAddress& address) const {
-  const __uint128_t number = __uint128_t{address.get_word(0)} << 64 | address.get_word(1);
   for (const auto& [length, routes] : routes_by_length_) {
-    const __uint128_t masked = length == 0 ? 0 : number & ~__uint128_t{0} << (128 - length);
-    IpAddress key;
-    boost::endian::store_big_u64(key.bytes.data(), static_cast<uint64_t>(masked >> 64));
-    boost::endian::store_big_u64(&key.bytes[8], static_cast<uint64_t>(masked));
-    if (const auto route = routes.find(key); route != routes.end()) return route->second;
+    if (const auto route = routes.find(mask_address(address, length)); route != routes.end()) return route->second;
   }
   return std::nullopt;
 }

@@ -31,7 +31,7 @@ class RoutingTable {
 
  private:
   // The keys are IPv6 prefixes, IPv4-mapped ones included. The longest come first.
-  std::map<int, absl::flat_hash_map<IpAddress, size_t>, std::greater<>> routes_by_length_;
+  std::map<int, absl::flat_hash_map<absl::uint128, size_t>, std::greater<>> routes_by_length_;
   std::set<size_t> unreachable_indexes_;
 };
 

@@ -47,6 +47,12 @@ CpuSetSeconds read_cpu_set_seconds(const CpuList& cpus) {
   return seconds;
 }
 
+double read_cpu_seconds(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+}
+
 CpuSets split_cpus(const CpuList& cpus, size_t generator_thread_count) {
   if (generator_thread_count >= cpus.size()) {
     throw std::runtime_error(fmt::format("--isolate-cpus needs more CPUs than the {} generator threads, and has {}",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <span>
 #include <vector>
 
@@ -29,5 +30,8 @@ struct CpuSets {
 
 // Throws std::runtime_error if no CPU would be left for the deployment.
 CpuSets split_cpus(const CpuList& cpus, size_t generator_thread_count);
+
+// `clock` is that of the calling thread or of its process.
+double read_cpu_seconds(clockid_t clock);
 
 }  // namespace stackbond::lab

@@ -26,6 +26,9 @@ std::vector<Subscriber> provision_sites(const RunPlan& plan, Deployment& deploym
 Generator::Generator(const RunPlan& plan, Deployment& deployment, const RunSizing& sizing,
                      const std::function<EventSink&()>& add_sink)
     : environment_{plan, deployment, sizing, provision_sites(plan, deployment)} {
+  if (deployment.get_options().core_port != CorePortKind::geneve) {
+    environment_.interrupt_meter = std::make_unique<InterruptMeter>();
+  }
   for (size_t index = 0; index < sizing.thread_count; ++index) shards_.emplace_back(environment_, index, add_sink());
 }
 
@@ -77,9 +80,7 @@ size_t Generator::get_connected_count() const {
 }
 
 double Generator::get_interrupt_seconds() const {
-  double seconds = 0;
-  for (const Shard& shard : shards_) seconds += shard.get_interrupt_seconds();
-  return seconds;
+  return environment_.interrupt_meter ? environment_.interrupt_meter->get_seconds() : 0;
 }
 
 Duration Generator::take_recent_lag() {

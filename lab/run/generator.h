@@ -24,7 +24,7 @@ class Generator {
   void stop();
 
   [[nodiscard]] size_t get_connected_count() const;
-  // Returns the sum of CoreSender::get_interrupt_seconds().
+  // Returns the time of the gateways' receive interrupts on the generator's threads. It is 0 with Geneve.
   [[nodiscard]] double get_interrupt_seconds() const;
   // Returns the highest lag of any thread since the previous call.
   Duration take_recent_lag();

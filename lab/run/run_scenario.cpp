@@ -58,6 +58,8 @@ struct CpuUse {
   double busy_seconds = 0;
   // The gateways' receive interrupts, which run on the generator's threads.
   double interrupt_seconds = 0;
+  // The rest of this process.
+  double generator_seconds = 0;
 };
 
 // Waits for the end of the drain, and returns the CPU time between the warm-up and the end of the traffic.
@@ -68,14 +70,17 @@ CpuUse wait_for_drain(const RunPlan& plan, const Deployment& deployment, const C
   const CpuSeconds before = deployment.get_cpu_seconds();
   const double busy_before = read_cpu_set_seconds(deployment_cpus).busy;
   const double interrupts_before = generator.get_interrupt_seconds();
+  const double lab_before = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
   progress.wait_until(plan.scenario.duration);
-  const double interrupts_after = generator.get_interrupt_seconds();
+  const double lab_seconds = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - lab_before;
+  const double interrupt_seconds = generator.get_interrupt_seconds() - interrupts_before;
   const CpuSeconds after = deployment.get_cpu_seconds();
   const double busy_after = read_cpu_set_seconds(deployment_cpus).busy;
   progress.wait_until(plan.scenario.duration + drain_duration);
   return {{after.servers - before.servers, after.gateways - before.gateways, after.ledger - before.ledger},
           busy_after - busy_before,
-          interrupts_after - interrupts_before};
+          interrupt_seconds,
+          lab_seconds - interrupt_seconds};
 }
 
 // Geneve shows the checker more, so a run uses it unless the fabric would fragment it.
@@ -102,7 +107,8 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   Checker checker(plan);
   Timeline timeline(plan);
   const auto add_sink = [&]() -> EventSink& {
-    EventSink& sink = history != nullptr ? history->add_sink(checker.add_sink()) : checker.add_sink();
+    EventSink& checked = checker.add_sink(sizing.thread_count);
+    EventSink& sink = history != nullptr ? history->add_sink(checked) : checked;
     return options.records_timeline ? timeline.add_sink(&sink) : sink;
   };
 
@@ -119,7 +125,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   DatagramFlood flood(plan.scenario, deployment, start_time);
   Observer observer(plan, deployment, start_time, add_sink());
 
-  const auto [cpu_seconds, busy_seconds, interrupt_seconds] =
+  const auto [cpu_seconds, busy_seconds, interrupt_seconds, generator_seconds] =
       wait_for_drain(plan, deployment, sizing.cpu_sets.deployment, generator, start_time);
   observer.read_gateways();
   std::this_thread::sleep_for(stop_delay);
@@ -128,8 +134,9 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   observer.record_observations();
 
   DeploymentMeasurements measurements = observer.get_measurements();
-  measurements.cpu_seconds =
+  const double deployment_seconds =
       std::max(cpu_seconds.get_total(), options.isolates_cpus ? busy_seconds : 0) + interrupt_seconds;
+  measurements.cpu_seconds = deployment_seconds;
   Report report = make_report(plan, checker.finish(), measurements);
   report["cpu_seconds"] = {
       {"servers", cpu_seconds.servers}, {"gateways", cpu_seconds.gateways}, {"ledger", cpu_seconds.ledger}};
@@ -139,6 +146,9 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   observer.add_to_report(report);
   flood.add_to_report(report);
   generator.add_to_report(observer.get_core_packet_counts(), report);
+  const Report& efficiency = report["gbit_per_cpu_second"];
+  const double gigabits = efficiency.is_number() ? efficiency.get<double>() * deployment_seconds : 0;
+  report["generator"]["cpu_seconds_per_gbit"] = gigabits > 0 ? Report(generator_seconds / gigabits) : Report();
   if (options.records_timeline) report["timeline"] = timeline.finish();
   return report;
 }

@@ -39,7 +39,7 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
            .has_per_datagram_address = true})),
       frame_socket_(open_frame_socket(environment.deployment.get_namespace(sites_host))),
       site_sender_(site_socket_, {.frame_socket = frame_socket_.get()}),
-      core_sender_(environment.deployment) {
+      core_sender_(environment.deployment, environment.interrupt_meter.get()) {
   const size_t thread_count = environment.sizing.thread_count;
   get_loop().add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
   get_loop().add_descriptor(inbox_.get_descriptor(), [this] { read_inbox(); });

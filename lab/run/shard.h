@@ -20,6 +20,8 @@ struct ShardEnvironment {
   // Indexed by site.
   std::vector<Subscriber> subscribers;
   CoreReader core_reader{deployment, subscribers, sizing.thread_count};
+  // Without Geneve.
+  std::unique_ptr<InterruptMeter> interrupt_meter;
 };
 
 // One thread of the generator. It connects a Workload to sockets, and is the core for its own sites.
@@ -30,8 +32,6 @@ class Shard final : public WorkloadLoop {
   // Call these two after the thread has ended. The second result is indexed by gateway.
   [[nodiscard]] ShardStatistics get_statistics() const;
   [[nodiscard]] const std::vector<uint64_t>& get_core_packet_counts() const { return core_sender_.get_sent_counts(); }
-  // Thread-safe.
-  [[nodiscard]] double get_interrupt_seconds() const { return core_sender_.get_interrupt_seconds(); }
 
  private:
   void send_site_datagram(const DatagramPath& path, ByteView datagram) override;

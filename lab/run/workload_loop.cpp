@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "lab/deployment/core_sockets.h"
+#include "lab/run/cpu_sets.h"
 
 namespace stackbond::lab {
 namespace {
@@ -62,7 +62,7 @@ void WorkloadLoop::run_workload(TimePoint start_time, const std::stop_token& sto
     flush_output();
     connected_count_.store(workload_->get_connected_count(), std::memory_order_relaxed);
   }
-  cpu_seconds_ = read_thread_cpu_seconds();
+  cpu_seconds_ = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
 }
 
 void WorkloadLoop::record_lag(Duration lag, Duration weight) {
