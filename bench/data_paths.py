@@ -1,27 +1,26 @@
 #!/usr/bin/python3
 """Run variants of a scenario that load each path of the data plane, and print their CPU use as a Markdown table.
 
-Needs root. Each variant keeps the channel profiles and the mix of sites of the scenario, which is efficiency.toml.
+Needs root. Each variant starts from the channel profiles and the mix of sites of efficiency.toml.
 """
 import argparse
-import json
-import subprocess
+import itertools
 import tempfile
 import tomllib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any
 
 import tomli_w
 
-from live_lab import DEFAULT_LAB_PROGRAM
+from lab_runs import REPORT_COLUMNS, LabRun, Table, add_run_arguments, print_header, print_row
 
-Table = dict[str, Any]
-DIAL_RATE = 1500
-SETTLING_S = 3
+DIAL_RATE = 2000
+SETTLING_S = 5
 WINDOW_S = 10
 SMALL_PACKETS = [[64, 100]]
 LARGE_PACKETS = [[64, 12], [576, 5], [1280, 23], [1500, 60]]
+QUIC_TRAFFIC = {"down_packet_mix": [[61, 6], [430, 4], [1228, 20], [1278, 50], [1378, 20]],
+                "up_packet_mix": [[61, 45], [75, 35], [250, 6], [1278, 14]]}
 
 
 @dataclass(frozen=True)
@@ -32,6 +31,10 @@ class Variant:
     servers: Table
     traffic: Table = field(default_factory=dict)
     down_share: float = 0.925
+    # Replaces keys of every profile.
+    profile: Table = field(default_factory=dict)
+    # Further sites with four channels, each of which downloads over the kernel's TCP.
+    tcp_site_count: int = 0
 
 
 def make_single_server(worker_count: int) -> Variant:
@@ -41,14 +44,23 @@ def make_single_server(worker_count: int) -> Variant:
 
 
 GROUP = {"count": 6}
-VARIANTS = {
-    **{f"workers_{count}": make_single_server(count) for count in (1, 2, 4, 8)},
-    "group": Variant(3400, 6000, GROUP),
-    "fabric_1500": Variant(3400, 6000, GROUP | {"fabric_mtu": 1500}),
-    "relayed_return": Variant(3400, 6000, GROUP | {"direct_return": False}),
+# Four servers, each with its share of the peak.
+PEAK = Variant(5667, 10000, {"count": 4})
+DEFAULT_VARIANTS = {
+    "flat_demand": replace(PEAK, traffic={"zipf_exponent": 0}),
+    "unequal_channels": replace(PEAK, profile={"spread_percent": 70}),
+    "quic_packets": replace(PEAK, traffic=QUIC_TRAFFIC),
+    "tcp": Variant(1000, 0, {"count": 2}, tcp_site_count=48),
     "upstream": Variant(3400, 2500, GROUP, {"up_packet_mix": LARGE_PACKETS}, down_share=0.075),
     "small_packets": Variant(3400, 400, GROUP, {"down_packet_mix": SMALL_PACKETS, "up_packet_mix": SMALL_PACKETS}),
     "idle": Variant(40000, 0, {"count": 24}, {"interactive_sites_percent": 0}),
+}
+VARIANTS = DEFAULT_VARIANTS | {
+    **{f"workers_{count}": make_single_server(count) for count in (1, 2, 4, 8)},
+    "peak": PEAK,
+    "group": Variant(3400, 6000, GROUP),
+    "fabric_1500": Variant(3400, 6000, GROUP | {"fabric_mtu": 1500}),
+    "relayed_return": Variant(3400, 6000, GROUP | {"direct_return": False}),
 }
 
 
@@ -63,44 +75,28 @@ def make_scenario(base_text: str, variant: Variant) -> Table:
     scenario["servers"] |= variant.servers | {"max_bundles": 2 * variant.site_count // variant.servers["count"]}
     scenario["traffic"] |= variant.traffic | {"down_mbps": variant.total_mbps * variant.down_share,
                                               "up_mbps": variant.total_mbps * (1 - variant.down_share)}
+    for profile in scenario["profiles"].values():
+        profile |= variant.profile
+    if variant.tcp_site_count:
+        scenario["groups"]["tcp"] = scenario["groups"]["four_channel"] | {"count": variant.tcp_site_count,
+                                                                          "bulk_tcp": "down"}
     return scenario
-
-
-def run_scenario(scenario: Table, seed: int, lab_program: Path) -> Table:
-    with tempfile.TemporaryDirectory() as directory:
-        scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
-        scenario_path.write_text(tomli_w.dumps(scenario))
-        result = subprocess.run([lab_program, "run", scenario_path, "--seed", str(seed), "--report", report_path],
-                                capture_output=True, text=True, check=False)
-        if not report_path.exists():
-            raise RuntimeError(f"the lab wrote no report:\n{result.stderr}")
-        report: Table = json.loads(report_path.read_text())
-    return report
-
-
-def format_columns(report: Table) -> str:
-    delivery = min(ratio or 0 for ratio in report["delivery_ratio"].values()) if report["delivered_gbps"] else 1
-    is_valid = delivery >= 0.99 and not (any(report["violations"].values()) or report["invalid_reasons"])
-    cpus = " | ".join(f"{report['cpu_seconds'][role] / WINDOW_S:.2f}" for role in ("servers", "gateways", "ledger"))
-    delay_ms = report["interactive_delay_ms"]["p99"] or 0
-    return (f"{report['delivered_gbps'] or 0:.2f} | {cpus} | {report['gbit_per_cpu_second'] or 0:.2f} | "
-            f"{100 * delivery:.2f} | {delay_ms:.1f} | {'yes' if is_valid else 'no'}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
-    parser.add_argument("--variants", nargs="+", choices=list(VARIANTS), default=list(VARIANTS))
-    parser.add_argument("--lab", type=Path, default=DEFAULT_LAB_PROGRAM)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
+    parser.add_argument("--variants", nargs="+", choices=list(VARIANTS), default=list(DEFAULT_VARIANTS))
+    add_run_arguments(parser)
     options = parser.parse_args()
-    print("| Variant | Seed | Gbit/s | Server CPUs | Gateway CPUs | Ledger CPUs | Gbit per CPU-second | Delivery % "
-          "| Interactive p99 ms | Valid |")
-    print("|---" * 10 + "|")
-    for seed in options.seeds:
-        for name in options.variants:
-            scenario = make_scenario(options.scenario.read_text(), VARIANTS[name])
-            print(f"| {name} | {seed} | {format_columns(run_scenario(scenario, seed, options.lab))} |", flush=True)
+    print_header("Variant", "Seed", *REPORT_COLUMNS)
+    with tempfile.NamedTemporaryFile(suffix=".toml") as file:
+        for seed, name in itertools.product(options.seeds, options.variants):
+            Path(file.name).write_text(tomli_w.dumps(make_scenario(options.scenario.read_text(), VARIANTS[name])))
+            runs = []
+            for directory in options.programs:
+                runs.append(LabRun(directory, Path(file.name), seed))
+                print_row(name, seed, *runs[-1].format_columns(runs[0]))
 
 
 if __name__ == "__main__":

@@ -14,7 +14,8 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from live_lab import DEFAULT_LAB_PROGRAM, read_cpu_seconds, run_command
+from lab_runs import REPORT_COLUMNS, LabRun, add_run_arguments, print_header, print_row
+from live_lab import read_cpu_seconds, run_command
 
 WINDOW_S = 3
 
@@ -61,31 +62,24 @@ def measure_openvpn() -> float:
     return gigabits / cpu_seconds
 
 
-def measure_stackbond(seed: int, options: argparse.Namespace) -> tuple[float, str]:
-    """Return the efficiency and the other columns of a run."""
-    with tempfile.NamedTemporaryFile(suffix=".json") as report_file:
-        subprocess.run([options.lab, "run", options.scenario, "--isolate-cpus", "--seed", str(seed), "--report",
-                        report_file.name, *options.lab_options], stdout=subprocess.DEVNULL, check=False)
-        report = json.loads(Path(report_file.name).read_text())
-    delivery = min(report["delivery_ratio"].values())
-    counts = delivery >= 0.99 and not (any(report["violations"].values()) or report["invalid_reasons"])
-    return report["gbit_per_cpu_second"], (f"{report['delivered_gbps']:.2f} | {100 * delivery:.2f} | "
-                                           f"{report['interactive_delay_ms']['p99']:.1f} | {'yes' if counts else 'no'}")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("lab_options", nargs="*", help="further options of stackbond-lab run, after --")
-    parser.add_argument("--lab", type=Path, default=DEFAULT_LAB_PROGRAM)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
+    parser.add_argument("--further-scenarios", type=Path, nargs="+", default=[], metavar="SCENARIO",
+                        help="these run with the last build only, and their gains refer to the first scenario")
+    add_run_arguments(parser)
     options = parser.parse_intermixed_args()
-    print("| Seed | OpenVPN | stackbond | Ratio | Gbit/s | Delivery % | Interactive p99 ms | Valid |")
-    print("|---" * 8 + "|")
+    cases = [(directory, options.scenario) for directory in options.programs]
+    cases += [(options.programs[-1], scenario) for scenario in options.further_scenarios]
+    print_header("Scenario", "Seed", *REPORT_COLUMNS, "OpenVPN", "Ratio to OpenVPN")
     for seed in options.seeds:
         openvpn = statistics.median(measure_openvpn() for _ in range(3))
-        stackbond, columns = measure_stackbond(seed, options)
-        print(f"| {seed} | {openvpn:.3f} | {stackbond:.3f} | {stackbond / openvpn:.2f} | {columns} |", flush=True)
+        runs = []
+        for directory, scenario in cases:
+            runs.append(LabRun(directory, scenario, seed, "--isolate-cpus", *options.lab_options))
+            print_row(scenario.stem, seed, *runs[-1].format_columns(runs[0]), f"{openvpn:.3f}",
+                      f"{runs[-1].efficiency / openvpn:.2f}")
 
 
 if __name__ == "__main__":
