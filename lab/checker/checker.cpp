@@ -78,6 +78,9 @@ class SiteChecks {
     continuity_.finish(history, context);
   }
 
+  [[nodiscard]] const PacketMatcher& get_matcher(Direction direction) const {
+    return direction == Direction::up ? upstream_.get_matcher() : downstream_.get_matcher();
+  }
   [[nodiscard]] std::span<const AddressLease> get_leases() const { return ownership_.get_leases(); }
 
  private:
@@ -134,33 +137,38 @@ class SiteChecks {
 
 class Sink final : public EventSink {
  public:
-  Sink(const RunPlan& plan, std::vector<SiteChecks>& sites, DeploymentHistory& history, size_t site_stride)
-      : plan_(plan),
-        sites_(sites),
-        history_(history),
-        bucket_width_(sites_per_bucket * site_stride),
-        buckets_(sites.size() / bucket_width_ + 1) {}
+  Sink(const RunPlan& plan, std::vector<SiteChecks>& sites, DeploymentHistory& history)
+      : plan_(plan), sites_(sites), history_(history) {}
 
-  // Events wait in buckets of neighboring sites, so that a site's state is loaded into the cache once for many events.
+  // Events are checked in batches, so that their cache misses overlap.
   void record_event(const Event& event) override {
-    std::vector<Event>& bucket = buckets_.at(event.site_index / bucket_width_);
-    bucket.push_back(event);
-    __builtin_prefetch(bucket.data() + std::min(bucket.size() + 1, bucket.capacity()), 1);
-    if (bucket.size() == bucket_size) check_bucket(bucket);
+    batch_.push_back(event);
+    if (batch_.size() == batch_size) check_batch();
   }
 
   const Findings& finish() {
-    for (std::vector<Event>& bucket : buckets_) check_bucket(bucket);
+    check_batch();
     return findings_;
   }
 
  private:
-  static constexpr size_t sites_per_bucket = 128;
-  static constexpr size_t bucket_size = 1024;
+  static constexpr size_t batch_size = 128;
 
-  void check_bucket(std::vector<Event>& bucket) {
-    for (const Event& event : bucket) std::visit([&](const auto& data) { handle_event(event, data); }, event.data);
-    bucket.clear();
+  void check_batch() {
+    PrefetchPipeline pipeline(batch_.size(), /*level_count=*/2, /*distance=*/16);
+    for (const Event& event : batch_) {
+      pipeline.advance([this](size_t index, int level) { prefetch_state(batch_[index], level); });
+      std::visit([&](const auto& data) { handle_event(event, data); }, event.data);
+    }
+    batch_.clear();
+  }
+
+  void prefetch_state(const Event& event, int level) const {
+    if (const auto* offer = std::get_if<PacketOffered>(&event.data)) {
+      sites_.at(event.site_index).get_matcher(offer->direction).prefetch_state(offer->packet.id, level);
+    } else if (const auto* delivery = std::get_if<PacketDelivered>(&event.data)) {
+      sites_.at(event.site_index).get_matcher(delivery->direction).prefetch_state(delivery->packet.id, level);
+    }
   }
 
   template <typename Data>
@@ -200,8 +208,7 @@ class Sink final : public EventSink {
   std::vector<SiteChecks>& sites_;
   DeploymentHistory& history_;
   Findings findings_;
-  size_t bucket_width_;
-  std::vector<std::vector<Event>> buckets_;
+  std::vector<Event> batch_;
 };
 
 }  // namespace
@@ -217,9 +224,7 @@ Checker::Checker(const RunPlan& plan) : state_(new State{plan, std::vector<SiteC
 
 Checker::~Checker() = default;
 
-EventSink& Checker::add_sink(size_t site_stride) {
-  return state_->sinks.emplace_back(state_->plan, state_->sites, state_->history, site_stride);
-}
+EventSink& Checker::add_sink() { return state_->sinks.emplace_back(state_->plan, state_->sites, state_->history); }
 
 Findings Checker::finish() {
   Findings findings;

@@ -26,8 +26,7 @@ class Checker {
   // Returns a sink for one thread. Different sinks may be used concurrently for different sites. A sink checks events
   // some time after it receives them, and keeps the order only among its own. So one sink must receive all that a
   // site's Workload records, and the events of observations.h must be recorded after the other threads have stopped.
-  // A sink that receives only every n-th site needs less memory with `site_stride` n.
-  EventSink& add_sink(size_t site_stride = 1);
+  EventSink& add_sink();
 
   // Call it once, after the last event.
   Findings finish();

@@ -20,7 +20,7 @@ bool contains_time(std::span<const Interval> intervals, Duration time) {
 }  // namespace
 
 void PacketMatcher::add_offer(const PacketOffered& event, const CheckContext& context) {
-  missing_[event.packet.id] = {.offer_time = context.time, .digest = event.packet.digest, .flow = event.flow};
+  missing_.add_packet(event.packet.id, {.offer_time = context.time, .digest = event.packet.digest, .flow = event.flow});
   next_id_ = event.packet.id + 1;
   Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
   ++traffic[TrafficCounter::offered_packets];
@@ -32,19 +32,19 @@ void PacketMatcher::add_offer(const PacketOffered& event, const CheckContext& co
 std::optional<MissingPacket> PacketMatcher::match_delivery(const PacketDelivered& event, const CheckContext& context) {
   const uint32_t id = event.packet.id;
   const std::string_view direction = get_name(event.direction);
-  const auto match = missing_.find(id);
-  if (match == missing_.end() && id < next_id_) {
+  const MissingPacket* const match = missing_.find_packet(id);
+  if (match == nullptr && id < next_id_) {
     context.report_violation(ViolationKind::duplicate, 1, "{} packet {} (sequence {}) was delivered or dropped before",
                              direction, id, event.sequence);
     return std::nullopt;
   }
-  if (match == missing_.end() || match->second.digest != event.packet.digest) {
+  if (match == nullptr || match->digest != event.packet.digest) {
     context.report_violation(ViolationKind::corrupt_payload, 1, "{} packet {} ({} bytes) matches no offered packet",
                              direction, id, event.packet.size);
     return std::nullopt;
   }
-  const MissingPacket packet = match->second;
-  missing_.erase(match);
+  const MissingPacket packet = *match;
+  missing_.remove_packet(id);
   ++delivered_count_;
 
   uint32_t& position = flow_positions_[packet.flow % flow_count];
@@ -105,22 +105,23 @@ void UpstreamCheck::check_position(const PacketDelivered& event, const MissingPa
 }
 
 void UpstreamCheck::mark_skipped(const NumberedPacket& packet, Duration time) {
-  const auto match = matcher_.get_missing().find(packet.id);
-  if (match == matcher_.get_missing().end() || match->second.skip_time != Duration::max()) return;
-  match->second.skip_time = time;
+  MissingPacket* const match = matcher_.get_missing().find_packet(packet.id);
+  if (match == nullptr || match->skip_time != Duration::max()) return;
+  match->skip_time = time;
   if (time - packet.time < min_skip_delay) early_skips_.push_back({time, packet});
 }
 
 void UpstreamCheck::handle_event(const PacketNumbered& event, const CheckContext& context) {
-  const auto match = matcher_.get_missing().find(event.packet_id);
-  if (match == matcher_.get_missing().end() || sessions_.empty()) return;
-  match->second.session_index = static_cast<uint32_t>(sessions_.size() - 1);
-  match->second.sequence = event.sequence;
+  MissingPacket* const match = matcher_.get_missing().find_packet(event.packet_id);
+  if (match == nullptr || sessions_.empty()) return;
+  match->session_index = static_cast<uint32_t>(sessions_.size() - 1);
+  match->sequence = event.sequence;
   sessions_.back().numbered.push_back({event.sequence, event.packet_id, context.time});
 }
 
 void UpstreamCheck::handle_event(const PacketDropped& event, const CheckContext& /*context*/) {
-  if (matcher_.get_missing().erase(event.packet_id) == 0) return;
+  if (matcher_.get_missing().find_packet(event.packet_id) == nullptr) return;
+  matcher_.get_missing().remove_packet(event.packet_id);
   ++dropped_count_;
   if (!sessions_.empty()) ++sessions_.back().dropped_count;
 }
@@ -150,7 +151,7 @@ void UpstreamCheck::handle_event(const SessionStarted& /*event*/, const CheckCon
 void UpstreamCheck::finish(uint64_t unconfirmed_count, const CheckContext& context) {
   uint64_t lost_count = 0;
   std::pair<uint32_t, SequenceNumber> first_lost{UINT32_MAX, 0};
-  for (const auto& [id, packet] : matcher_.get_missing()) {
+  for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
     if (packet.session_index == MissingPacket::no_session) continue;
     const std::vector<SequenceRange>& ranges = sessions_[packet.session_index].acknowledged_as_delivered;
     const auto range = std::ranges::upper_bound(ranges, packet.sequence, {}, &SequenceRange::end);
@@ -173,8 +174,8 @@ LossBounds UpstreamCheck::compute_loss_bounds(Duration read_time, bool is_settle
                                               std::span<const Interval> uncounted_intervals) {
   LossBounds bounds{.delivered_count = matcher_.get_delivered_count(),
                     .min_missing_count = is_settled ? sessions_.back().dropped_count : 0,
-                    .max_missing_count = dropped_count_ + matcher_.get_missing().size()};
-  for (const auto& [id, packet] : matcher_.get_missing()) {
+                    .max_missing_count = dropped_count_ + matcher_.get_missing().list_packets().size()};
+  for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
     // Of an earlier session, a server can know only what it skipped. The rest ended with the agent.
     const auto is_lost_with_gateway = [&, offer_time = packet.offer_time,
                                        skip_time = packet.skip_time](const Interval& interval) {
@@ -206,7 +207,8 @@ void DownstreamCheck::handle_event(const PacketsSkipped& event, const CheckConte
   // Only the owner knows which packet had the number, and since when. The skip is early if every candidate is recent.
   const Duration latest_legal_time = context.time - min_skip_delay;
   const auto is_old = [&](const auto& entry) { return entry.second.offer_time <= latest_legal_time; };
-  if (latest_offer_time_ <= latest_legal_time && std::ranges::any_of(matcher_.get_missing(), is_old)) return;
+  if (latest_offer_time_ <= latest_legal_time && std::ranges::any_of(matcher_.get_missing().list_packets(), is_old))
+    return;
   context.report_violation(ViolationKind::early_skip, event.range.size(),
                            "down sequences [{}, {}) were skipped ({}) less than {} ms after they were numbered",
                            event.range.begin, event.range.end, get_name(event.reason), to_milliseconds(min_skip_delay));
@@ -231,9 +233,9 @@ void DownstreamCheck::advance_sequence(SequenceRange range, const CheckContext& 
 }
 
 LossBounds DownstreamCheck::compute_loss_bounds(std::span<const Interval> uncounted_intervals) {
-  const uint64_t missing_count = matcher_.get_missing().size();
+  const uint64_t missing_count = matcher_.get_missing().list_packets().size();
   const auto excused_count =
-      static_cast<uint64_t>(std::ranges::count_if(matcher_.get_missing(), [&](const auto& entry) {
+      static_cast<uint64_t>(std::ranges::count_if(matcher_.get_missing().list_packets(), [&](const auto& entry) {
         return contains_time(uncounted_intervals, entry.second.offer_time);
       }));
   return {matcher_.get_delivered_count(), compute_excess(skipped_count_, excused_count), missing_count,

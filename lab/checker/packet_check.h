@@ -1,28 +1,13 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <optional>
 #include <span>
 
 #include "lab/checker/check_context.h"
+#include "lab/checker/missing_packets.h"
 
 namespace stackbond::lab {
-
-// An offered packet that has not been delivered.
-struct MissingPacket {
-  static constexpr uint32_t no_session = UINT32_MAX;
-
-  Duration offer_time{};
-  uint32_t digest = 0;
-  uint8_t flow = 0;
-  // Upstream only: set when the agent numbers the packet.
-  uint32_t session_index = no_session;
-  SequenceNumber sequence = 0;
-  // Upstream only: when a later packet reached the core, or an acknowledgement called this one undelivered.
-  Duration skip_time = Duration::max();
-};
 
 // Matches the deliveries of one site and direction with its offers: payload, duplicates and order within each flow.
 class PacketMatcher {
@@ -31,12 +16,15 @@ class PacketMatcher {
   // Returns the offer of a packet's first delivery, and nothing for a duplicate or a corrupt packet.
   std::optional<MissingPacket> match_delivery(const PacketDelivered& event, const CheckContext& context);
 
-  // Keyed by PacketSummary::id.
-  [[nodiscard]] absl::flat_hash_map<uint32_t, MissingPacket>& get_missing() { return missing_; }
+  [[nodiscard]] MissingPackets& get_missing() { return missing_; }
   [[nodiscard]] uint64_t get_delivered_count() const { return delivered_count_; }
+  // Starts to load one of two levels of the state that an event of packet `id` needs (see PrefetchPipeline).
+  void prefetch_state(uint32_t id, int level) const {
+    level == 0 ? prefetch_object(*this) : missing_.prefetch_packet(id);
+  }
 
  private:
-  absl::flat_hash_map<uint32_t, MissingPacket> missing_;
+  MissingPackets missing_;
   uint32_t next_id_ = 0;
   uint64_t delivered_count_ = 0;
   // One more than the highest delivered identifier of each flow.
@@ -47,6 +35,7 @@ class PacketMatcher {
 class UpstreamCheck {
  public:
   void handle_offer(const PacketOffered& event, const CheckContext& context) { matcher_.add_offer(event, context); }
+  [[nodiscard]] const PacketMatcher& get_matcher() const { return matcher_; }
   std::optional<MissingPacket> handle_delivery(const PacketDelivered& event, const CheckContext& context);
   void handle_event(const PacketNumbered& event, const CheckContext& context);
   void handle_event(const PacketDropped& event, const CheckContext& context);
@@ -97,6 +86,7 @@ class UpstreamCheck {
 class DownstreamCheck {
  public:
   void handle_offer(const PacketOffered& event, const CheckContext& context) { matcher_.add_offer(event, context); }
+  [[nodiscard]] const PacketMatcher& get_matcher() const { return matcher_; }
   std::optional<MissingPacket> handle_delivery(const PacketDelivered& event, const CheckContext& context);
   void handle_event(const PacketsSkipped& event, const CheckContext& context);
   void handle_event(const TermStarted& event, const CheckContext& context);

@@ -6,8 +6,11 @@
 
 namespace stackbond::lab {
 
-CoreReader::CoreReader(const Deployment& deployment, std::span<const Subscriber> subscribers, size_t thread_count)
-    : router_(deployment.get_core_router()), site_count_(subscribers.size()), inboxes_(thread_count) {
+CoreReader::CoreReader(const Deployment& deployment, std::span<const Subscriber> subscribers,
+                       std::span<const uint16_t> thread_indexes)
+    : router_(deployment.get_core_router()),
+      thread_indexes_(thread_indexes),
+      inboxes_(std::ranges::max(thread_indexes) + 1) {
   for (size_t index = 0; index < subscribers.size(); ++index) {
     bundle_ids_by_address_[subscribers[index].record.ipv4_address()] = get_bundle_id(index);
   }
@@ -54,7 +57,8 @@ bool CoreReader::read_ip_batch(CorePacketReceiver& receiver) {
 
 void CoreReader::pass_packet(const GenevePosition& position, TimePoint now, ByteView packet) {
   const size_t site_index = size_t{to_underlying(position.bundle_id)} - 1;
-  if (site_index < site_count_) return inboxes_[site_index % inboxes_.size()].append_packet(position, now, packet);
+  if (site_index < thread_indexes_.size())
+    return inboxes_[thread_indexes_[site_index]].append_packet(position, now, packet);
   ++malformed_count_;
 }
 

@@ -11,8 +11,9 @@ namespace stackbond::lab {
 // checker therefore sees them in their order of arrival, however late any thread is when a shard moves.
 class CoreReader {
  public:
-  // `subscribers` is indexed by site.
-  CoreReader(const Deployment& deployment, std::span<const Subscriber> subscribers, size_t thread_count);
+  // `subscribers` and `thread_indexes` are indexed by site. The second must outlive the reader.
+  CoreReader(const Deployment& deployment, std::span<const Subscriber> subscribers,
+             std::span<const uint16_t> thread_indexes);
 
   // Empties the socket at most once per `batch_interval`.
   void read_packets(Duration batch_interval, const std::stop_token& stop_token);
@@ -29,7 +30,7 @@ class CoreReader {
   void pass_packet(const GenevePosition& position, TimePoint now, ByteView packet);
 
   const CoreRouter& router_;
-  size_t site_count_;
+  std::span<const uint16_t> thread_indexes_;
   absl::flat_hash_map<uint32_t, BundleId> bundle_ids_by_address_;
   std::vector<CoreInbox> inboxes_;
   UdpReceiver geneve_receiver_{8};

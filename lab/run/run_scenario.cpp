@@ -107,7 +107,7 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   Checker checker(plan);
   Timeline timeline(plan);
   const auto add_sink = [&]() -> EventSink& {
-    EventSink& checked = checker.add_sink(sizing.thread_count);
+    EventSink& checked = checker.add_sink();
     EventSink& sink = history != nullptr ? history->add_sink(checked) : checked;
     return options.records_timeline ? timeline.add_sink(&sink) : sink;
   };

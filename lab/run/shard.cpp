@@ -30,7 +30,8 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
                     .published_addresses = environment.deployment.get_published_addresses(),
                     .first_port = static_cast<uint16_t>(first_site_port + index),
                     .shard_index = index,
-                    .shard_count = environment.sizing.thread_count},
+                    .shard_count = environment.sizing.thread_count,
+                    .site_shards = environment.thread_indexes},
                    environment.sizing.batch_interval, sink),
       inbox_(environment.core_reader.get_inbox(index)),
       site_socket_(open_socket_inside(
@@ -40,10 +41,10 @@ Shard::Shard(ShardEnvironment& environment, size_t index, EventSink& sink)
       frame_socket_(open_frame_socket(environment.deployment.get_namespace(sites_host))),
       site_sender_(site_socket_, {.frame_socket = frame_socket_.get()}),
       core_sender_(environment.deployment, environment.interrupt_meter.get()) {
-  const size_t thread_count = environment.sizing.thread_count;
   get_loop().add_descriptor(site_socket_.get_descriptor(), [this] { read_site_socket(); });
   get_loop().add_descriptor(inbox_.get_descriptor(), [this] { read_inbox(); });
-  for (size_t site_index = index; site_index < environment.plan.sites.size(); site_index += thread_count) {
+  for (size_t site_index = 0; site_index < environment.plan.sites.size(); ++site_index) {
+    if (environment.thread_indexes[site_index] != index) continue;
     add_tcp_site(site_index,
                  [&] { return IpAddress::from_ipv4(environment.subscribers[site_index].record.ipv4_address()); });
   }

@@ -17,9 +17,10 @@ struct ShardEnvironment {
   const RunPlan& plan;
   const Deployment& deployment;
   RunSizing sizing;
-  // Indexed by site.
+  // These two are indexed by site.
   std::vector<Subscriber> subscribers;
-  CoreReader core_reader{deployment, subscribers, sizing.thread_count};
+  std::vector<uint16_t> thread_indexes = assign_sites(plan, sizing.thread_count);
+  CoreReader core_reader{deployment, subscribers, thread_indexes};
   // Without Geneve.
   std::unique_ptr<InterruptMeter> interrupt_meter;
 };

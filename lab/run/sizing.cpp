@@ -21,21 +21,18 @@ constexpr double packet_rate_per_worker = 180'000;
 constexpr double idle_datagram_rate = 12;
 
 // Returns the inner packets per second of both directions.
-double estimate_packet_rate(const RunPlan& plan) {
-  const TrafficModel& traffic = plan.scenario.traffic;
+double estimate_packet_rate(const TrafficModel& traffic, const SitePlan& site) {
   double rate = 0;
   for (const Direction direction : both_directions) {
     double mean_size = 0;
     for (const auto& [size, percent] : traffic.packet_mix[direction])
       mean_size += static_cast<double>(size) * percent / 100;
-    rate += traffic.rate_mbps[direction] * 1e6 / 8 / mean_size;
-    for (const SitePlan& site : plan.sites) {
-      if (site.is_interactive) rate += 1 / to_seconds(traffic.interactive_interval);
-      if (!site.has_bulk_tcp[direction]) continue;
-      // Each segment also has an acknowledgement.
-      for (const ChannelPlan& channel : site.channels)
-        rate += 2 * channel.rate_mbps[direction] * 1e6 / 8 / max_packet_size;
-    }
+    rate += site.bursts[direction].mean_rate / 8 / mean_size;
+    if (site.is_interactive) rate += 1 / to_seconds(traffic.interactive_interval);
+    if (!site.has_bulk_tcp[direction]) continue;
+    // Each segment also has an acknowledgement.
+    for (const ChannelPlan& channel : site.channels)
+      rate += 2 * channel.rate_mbps[direction] * 1e6 / 8 / max_packet_size;
   }
   return rate;
 }
@@ -48,7 +45,8 @@ size_t divide_load(double load, double capacity, size_t max_count) {
 }  // namespace
 
 RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count) {
-  const double packet_rate = estimate_packet_rate(plan);
+  double packet_rate = 0;
+  for (const SitePlan& site : plan.sites) packet_rate += estimate_packet_rate(plan.scenario.traffic, site);
   const double generator_load = packet_rate + idle_datagram_rate * static_cast<double>(plan.sites.size());
   const size_t max_thread_count = std::min(
       cpu_count * 7 / 16, large_thread_count + divide_load(generator_load, packet_rate_per_further_thread, cpu_count));
@@ -63,6 +61,27 @@ RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_
       .worker_count = servers.worker_count.value_or(
           divide_load(server_rate, packet_rate_per_worker, cpu_count / 2 / servers.count)),
       .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
+}
+
+// The groups with the busiest sites go first, and each gives its busiest site to the thread with the least load.
+std::vector<uint16_t> assign_sites(const RunPlan& plan, size_t thread_count) {
+  std::vector<std::vector<std::pair<double, size_t>>> groups((plan.sites.size() + thread_count - 1) / thread_count);
+  for (size_t index = 0; index < plan.sites.size(); ++index) {
+    groups[index / thread_count].emplace_back(estimate_packet_rate(plan.scenario.traffic, plan.sites[index]), index);
+  }
+  for (auto& group : groups) std::ranges::sort(group, std::greater<>());
+  std::ranges::sort(groups, std::greater<>());
+  std::vector<std::pair<double, uint16_t>> threads;
+  while (threads.size() < thread_count) threads.emplace_back(0, threads.size());
+  std::vector<uint16_t> thread_indexes(plan.sites.size());
+  for (const auto& group : groups) {
+    std::ranges::sort(threads);
+    for (size_t rank = 0; rank < group.size(); ++rank) {
+      threads[rank].first += group[rank].first + idle_datagram_rate;
+      thread_indexes[group[rank].second] = threads[rank].second;
+    }
+  }
+  return thread_indexes;
 }
 
 }  // namespace stackbond::lab

@@ -20,5 +20,7 @@ struct RunSizing {
 };
 
 RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count);
+// Returns the thread of each site, for WorkloadOptions::site_shards. The threads get equal packet rates.
+std::vector<uint16_t> assign_sites(const RunPlan& plan, size_t thread_count);
 
 }  // namespace stackbond::lab

@@ -28,7 +28,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
       checker_(run_plan_),
       group_(plan_, *this),
       events_(group_.infrastructure.events),
-      checker_sinks_(events_, [this](LaneIndex) { return &checker_.add_sink(std::max<size_t>(plan_.lane_count, 1)); }),
+      checker_sinks_(events_, [this](LaneIndex) { return &checker_.add_sink(); }),
       rotation_(group_, plan_.scenario.servers.publication, group_.infrastructure.seeds.draw_uint64(),
                 [this] { record_state(); }) {
   if (plan_.recovery_deadline) liveness_.emplace(run_plan_, *plan_.recovery_deadline);

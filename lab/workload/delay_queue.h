@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "base/bytes.h"
@@ -12,51 +13,55 @@ namespace stackbond::lab {
 template <typename Label>
 class DelayQueue {
  public:
+  // The timer carries all of it, so that only the bytes are cold when it is due.
+  struct Entry {
+    uint64_t append_index = 0;
+    Label label;
+    MutableByteView datagram;
+
+    friend auto operator<=>(const Entry& left, const Entry& right) { return left.append_index <=> right.append_index; }
+  };
+
   // The caller fills the result before its next call.
   MutableByteView append(TimePoint arrival_time, const Label& label, size_t size) {
-    if (free_indexes_.empty()) {
-      free_indexes_.push_back(static_cast<uint32_t>(slots_.size()));
-      slots_.emplace_back();
-    }
-    const uint32_t index = free_indexes_.back();
-    free_indexes_.pop_back();
-    if (!free_indexes_.empty()) prefetch_object(slots_[free_indexes_.back()]);
-    Slot& slot = slots_[index];
-    slot.label = label;
-    slot.size = size;
-    if (slot.buffer.size() < size) slot.buffer.resize(size);
+    const MutableByteView datagram(allocate_buffer(count_blocks(size)), size);
     TimePoint queued_time = no_deadline;
-    timers_.schedule({append_count_++, index}, arrival_time, queued_time);
-    return MutableByteView(slot.buffer).first(size);
+    timers_.schedule({append_count_++, label, datagram}, arrival_time, queued_time);
+    return datagram;
   }
 
-  // Returns the handle of the earliest datagram that is due. The datagram stays valid until release().
-  std::optional<uint32_t> pop_due(TimePoint now) {
-    const auto entry = timers_.pop_expired(now);
-    if (!entry) return std::nullopt;
-    prefetch_object(slots_[entry->second.second]);
-    return entry->second.second;
+  // Returns the earliest datagram that is due. Its bytes stay valid until release().
+  std::optional<Entry> pop_due(TimePoint now) {
+    const auto timer = timers_.pop_expired(now);
+    return timer ? std::optional(timer->second) : std::nullopt;
   }
 
-  [[nodiscard]] Label get_label(uint32_t handle) const { return slots_[handle].label; }
-  [[nodiscard]] ByteView get_datagram(uint32_t handle) const {
-    return ByteView(slots_[handle].buffer).first(slots_[handle].size);
+  void release(const Entry& entry) {
+    free_buffers_[count_blocks(entry.datagram.size())].push_back(entry.datagram.data());
   }
-  void release(uint32_t handle) { free_indexes_.push_back(handle); }
 
   [[nodiscard]] TimePoint get_next_deadline() const { return timers_.get_next_deadline(); }
 
  private:
-  struct Slot {
-    Label label;
-    size_t size = 0;
-    Bytes buffer;
+  struct alignas(cache_line_size) Block {
+    std::array<uint8_t, 4 * cache_line_size> bytes;
   };
 
-  std::vector<Slot> slots_;
-  std::vector<uint32_t> free_indexes_;
-  // The key is the position in the order of append() and the index of the slot.
-  TimerWheel<std::pair<uint64_t, uint32_t>> timers_;
+  static size_t count_blocks(size_t size) { return size / sizeof(Block) + 1; }
+
+  uint8_t* allocate_buffer(size_t block_count) {
+    if (block_count >= free_buffers_.size()) free_buffers_.resize(block_count + 1);
+    std::vector<uint8_t*>& buffers = free_buffers_[block_count];
+    if (buffers.empty()) return reinterpret_cast<uint8_t*>(buffers_.emplace_back(block_count).data());
+    uint8_t* const buffer = buffers.back();
+    buffers.pop_back();
+    return buffer;
+  }
+
+  std::deque<std::vector<Block>> buffers_;
+  // Indexed by the number of blocks.
+  std::vector<std::vector<uint8_t*>> free_buffers_;
+  TimerWheel<Entry> timers_;
   uint64_t append_count_ = 0;
 };
 

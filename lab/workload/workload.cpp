@@ -32,7 +32,8 @@ class Workload::Impl {
                      .random = random,
                      .addresses = {check_site_count(plan.sites.size()), options.first_port, options.port_count},
                      .pool = PacketPool(pool_size)} {
-    for (size_t index = options.shard_index; index < plan.sites.size(); index += options.shard_count) {
+    for (size_t index = 0; index < plan.sites.size(); ++index) {
+      if (!has_site(index)) continue;
       const Site& site = sites_.emplace_back(environment_, index);
       timers_.emplace_back().schedule.set_deadline(get_position(index), site.get_schedule_deadline(), schedule_timers_);
     }
@@ -92,7 +93,7 @@ class Workload::Impl {
 
   // A datagram that is due, in the list of its site.
   struct Arrival {
-    uint32_t handle = 0;
+    DelayQueue<DatagramLabel>::Entry entry;
     uint32_t next_index = no_index;
   };
 
@@ -109,7 +110,7 @@ class Workload::Impl {
 
   [[nodiscard]] bool has_site(size_t site_index) const {
     const WorkloadOptions& options = environment_.options;
-    return site_index < environment_.plan.sites.size() && site_index % options.shard_count == options.shard_index;
+    return site_index < environment_.plan.sites.size() && options.get_shard_index(site_index) == options.shard_index;
   }
 
   [[nodiscard]] uint32_t get_position(size_t site_index) const {
@@ -133,7 +134,7 @@ class Workload::Impl {
   }
 
   void collect_tasks(TimePoint now) {
-    while (const auto handle = environment_.datagrams.pop_due(now)) arrivals_.push_back({*handle});
+    while (const auto entry = environment_.datagrams.pop_due(now)) arrivals_.push_back({*entry});
     while (const auto timer = schedule_timers_.pop_expired(now)) {
       if (timers_[timer->second].schedule.handle_expiry(*timer, schedule_timers_, now))
         get_task(timer->second).is_schedule_due = true;
@@ -143,7 +144,7 @@ class Workload::Impl {
         get_task(timer->second).agent_access = LinkAccess::poll;
     }
     for (uint32_t index = 0; index < arrivals_.size(); ++index) {
-      const DatagramLabel label = environment_.datagrams.get_label(arrivals_[index].handle);
+      const DatagramLabel& label = arrivals_[index].entry.label;
       Task& task = get_task(get_position(label.site_index));
       const uint32_t previous_index = std::exchange(task.last_arrival_index, index);
       (previous_index == no_index ? task.first_arrival_index : arrivals_[previous_index].next_index) = index;
@@ -159,7 +160,7 @@ class Workload::Impl {
 
   void prefetch_arrival(uint32_t index) const {
     if (index == no_index) return;
-    const ByteView datagram = environment_.datagrams.get_datagram(arrivals_[index].handle);
+    const ByteView datagram = arrivals_[index].entry.datagram;
     prefetch_memory(datagram.data(), datagram.size());
   }
 
@@ -168,10 +169,10 @@ class Workload::Impl {
     SiteTimers& timers = timers_[task.position];
     timers.task_index = no_index;
     for (uint32_t index = task.first_arrival_index; index != no_index; index = arrivals_[index].next_index) {
-      const uint32_t handle = arrivals_[index].handle;
+      const auto& entry = arrivals_[index].entry;
       prefetch_arrival(arrivals_[index].next_index);
-      site.handle_arrival(environment_.datagrams.get_label(handle), environment_.datagrams.get_datagram(handle));
-      environment_.datagrams.release(handle);
+      site.handle_arrival(entry.label, entry.datagram);
+      environment_.datagrams.release(entry);
     }
     const bool has_agent_input = task.is_schedule_due && site.run_schedule();
     if (task.is_schedule_due)

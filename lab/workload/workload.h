@@ -45,10 +45,16 @@ struct WorkloadOptions {
   // Channels get public addresses from 10.128.0.0/9, and ports from this range. With one port, one socket serves all.
   uint16_t first_port = 20000;
   uint16_t port_count = 1;
-  // This workload runs the sites whose index modulo shard_count is shard_index.
+  // This workload runs one of every `shard_count` consecutive sites.
   size_t shard_index = 0;
   size_t shard_count = 1;
+  // The shard of each site. If it is empty, the shards take the sites in turn.
+  std::span<const uint16_t> site_shards;
   LinkOptions link;
+
+  [[nodiscard]] size_t get_shard_index(size_t site_index) const {
+    return site_shards.empty() ? site_index % shard_count : site_shards[site_index];
+  }
 };
 
 class Workload {

@@ -114,6 +114,12 @@ void Reassembler::handle_complete_packet(SequenceNumber sequence, TimePoint now)
 
 void Reassembler::deliver_complete_packets() {
   while (packets_.is_front_complete()) {
+    // Packets that have waited for a slower channel have left the cache.
+    if (packets_.slots.size() > 2) prefetch_line(packets_.slots[2].get());
+    if (packets_.slots.size() > 1 && packets_.slots[1]) {
+      const ByteView next_packet = packets_.slots[1]->get_bytes();
+      prefetch_memory(next_packet.data(), next_packet.size());
+    }
     const SequenceNumber sequence = packets_.begin;
     listener_.deliver_packet(sequence, packets_.pop_front()->get_bytes());
   }
