@@ -41,3 +41,22 @@ of them left nothing.
 | Discard stored data after a timeout | Rejected: the agent believes that confirmed payloads are there, so an honest site would lose them after an outage. |
 | Charge by the bytes received | Rejected: full-size payloads pin the same memory in 5 s at 100 Mbit/s. |
 | Guarantee each account a share, and end the term of a site that holds more for 8 s without progress | Chosen. A new term loses nothing upstream, and the site then competes under the current limit. |
+
+## Upstream loss after a pause
+
+`dense_server_pause.toml` still lost 997 upstream packets as `gap_timeout` and 460 as `passed` on an idle machine. The lab's router
+follows the servers' health 1 s late, so the pause is followed by 1.05 s without a route. The servers read what their sockets had kept,
+found gaps, and then timed them out while no site could reach them. One run each, of a shortened form on a busy machine:
+
+| Change | `gap_timeout` | `passed` |
+|---|---|---|
+| The timeout starts again when data returns, and a sender gives up after five losses instead of two | 596 | 0 |
+| Also: 2 s instead of 1 s at a server, which covers two repairs on a satellite | 122, 29 | 0 |
+| Also: the timeout starts again when an earlier packet is delivered | 0 | 0 |
+
+The wrong guess was that the outage explained everything. A trace of the last 29 packets showed that they waited at their site for
+2.5 s behind other repairs.
+
+The same rule lost packets after an owner's failure. In simulated seed 20055542 the new owner skipped three packets of the resent
+backlog 66 ms before their repairs arrived, although it had delivered earlier ones all the time. The price is that the call behind them,
+on a channel slowed to 12%, now pauses for 3.2 s.

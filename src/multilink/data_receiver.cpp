@@ -1,5 +1,6 @@
 #include "multilink/data_receiver.h"
 
+#include "base/timing.h"
 #include "multilink/peer_clock.h"
 
 namespace stackbond {
@@ -11,6 +12,8 @@ constexpr Duration min_piggyback_interval = 10ms;
 // A peer that sends data at least this often needs no separate datagram for a receipt in normal mode.
 constexpr Duration max_dense_gap = 12ms;
 constexpr Duration min_dense_duration = 100ms;
+// After this long without data, the peer may be unable to send: its channels are stalled, or this end is not running.
+constexpr Duration min_interruption = timing::silence_timeout;
 
 static_assert(min_piggyback_interval + max_dense_gap < get_receipt_delay(ReceiptMode::normal));
 
@@ -31,12 +34,15 @@ void DataReceiver::record_arrival(Channel& channel, size_t size, TimePoint now) 
 
 void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames& frames, TimePoint now) {
   const bool has_data = !frames.fragments.empty() || !frames.bindings.empty();
+  const bool ends_interruption = has_data && now - last_data_time_ > min_interruption;
+  const SequenceNumber previous_sequence = reassembler_.get_next_sequence();
   if (has_data && now - std::exchange(last_data_time_, now) > max_dense_gap) burst_start_time_ = now;
   bool is_stored = true;
   // Bindings go first, because they let the fragments behind them be delivered without a copy.
   for (const BindingFrame& binding : frames.bindings) is_stored = reassembler_.add_binding(binding, now) && is_stored;
   for (const FragmentFrame& fragment : frames.fragments)
     is_stored = reassembler_.add_fragment(fragment, now) && is_stored;
+  if (ends_interruption || reassembler_.get_next_sequence() > previous_sequence) gap_restart_time_ = now;
   const bool has_new_gap = channel.arrivals.add_datagram(number, is_stored, has_data, now);
   if (frames.payload_floor) reassembler_.discard_payloads_below(*frames.payload_floor);
   if (frames.floor) {
@@ -67,12 +73,22 @@ TimePoint DataReceiver::skip_gaps(TimePoint now) {
     }
     reassembler_.skip_passed_gaps(minimum);
   }
-  if (reassembler_.get_deadline() <= now) {
-    reassembler_.skip_expired_gaps(now);
+  while (get_gap_deadline() <= now) {
+    reassembler_.skip_expired_gaps(reassembler_.get_deadline());
     // The sender may be waiting for its window to move.
     request_receipt(now);
   }
-  return std::min(deadline, reassembler_.get_deadline());
+  return std::min(deadline, get_gap_deadline());
+}
+
+// The peer repairs its lowest packet first, and nothing during an interruption. Unless it has abandoned the first gap,
+// the timeout therefore starts again after each delivery and each interruption, which adds at most resume_limit.
+TimePoint DataReceiver::get_gap_deadline() const {
+  const TimePoint deadline = reassembler_.get_deadline();
+  if (deadline == no_deadline || highest_floor_ > reassembler_.get_next_sequence()) return deadline;
+  const TimePoint restarted_deadline = std::max(deadline, gap_restart_time_ + reassembler_.get_gap_timeout());
+  const bool is_interrupted = restarted_deadline - last_data_time_ > min_interruption;
+  return std::min(is_interrupted ? no_deadline : restarted_deadline, deadline + timing::resume_limit);
 }
 
 bool DataReceiver::is_piggyback_due(TimePoint now) const {

@@ -47,6 +47,7 @@ class DataReceiver {
   };
 
   void schedule_receipt(const Channel& channel, ReceiptMode mode, bool has_new_gap, TimePoint now);
+  [[nodiscard]] TimePoint get_gap_deadline() const;
 
   ChannelSet& channels_;
   Receipts receipts_;
@@ -55,6 +56,7 @@ class DataReceiver {
   TimePoint last_data_time_ = distant_past;
   // Since when data has arrived without a pause.
   TimePoint burst_start_time_ = distant_past;
+  TimePoint gap_restart_time_ = distant_past;
   ChannelIndex last_channel_ = 0;
   Reassembler reassembler_;
 };

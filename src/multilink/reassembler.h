@@ -35,6 +35,7 @@ class Reassembler {
   void skip_passed_gaps(SequenceNumber minimum) { advance_to(minimum, LossReason::passed); }
   void skip_expired_gaps(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const;
+  [[nodiscard]] Duration get_gap_timeout() const { return gap_timeout_; }
   void trim();
   // Returns whether the peer occupies more than its guaranteed memory.
   [[nodiscard]] bool exceeds_guarantee() const {

@@ -132,7 +132,8 @@ class SendBuffer {
  private:
   enum class Status : uint8_t { in_flight, pending, received, abandoned };
 
-  static constexpr uint8_t abandonment_loss_count = 2;
+  // An overflowing socket loses a packet several times in a row, so only this many losses point at the packet itself.
+  static constexpr uint8_t abandonment_loss_count = 5;
 
   struct Entry {
     PacketPtr packet;

@@ -46,7 +46,9 @@ struct ServerOptions {
   // A bundle gets new traffic keys after this many datagrams, counting both directions. It is half of the AES-GCM limit
   // for datagrams of up to 2,048 bytes (RFC 9001, appendix B.1.1).
   uint64_t max_term_datagram_count = uint64_t{1} << 27;
-  LinkOptions link;
+  // The gap timeout covers two repairs on a geostationary channel, which can be all that a server's failure leaves a
+  // site.
+  LinkOptions link{.gap_timeout = 2s};
 };
 
 }  // namespace stackbond

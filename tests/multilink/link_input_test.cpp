@@ -139,6 +139,33 @@ TEST(LossDetectionTest, ASilentChannelHoldsAGapUntilTheTimeout) {
   EXPECT_THAT(peer.wait_for(1ms), ElementsAre("0 gap_timeout", "1 gap_timeout"));
 }
 
+TEST(LossDetectionTest, TheGapTimeoutStartsAgainAfterAnInterruption) {
+  ScriptedLink peer(LinkRole::agent);
+  peer.receive(peer.seal_fragment(x, 1, 0, "b", true));
+  EXPECT_THAT(peer.wait_for(2s), IsEmpty());
+  for (int count = 0; count < 10; ++count) {
+    peer.receive(peer.seal_fragment(x, 1, 0, "b", true));
+    EXPECT_THAT(peer.wait_for(99ms), IsEmpty());
+  }
+  EXPECT_THAT(peer.wait_for(10ms), ElementsAre("0 gap_timeout", "1:b"));
+}
+
+TEST(LossDetectionTest, TheGapTimeoutStartsAgainAfterTheRepairOfAnEarlierGap) {
+  ScriptedLink peer(LinkRole::agent);
+  peer.receive(peer.seal_fragment(x, 20, 0, "z", true));
+  for (uint32_t sequence = 0; sequence < 19; ++sequence) {
+    peer.receive(peer.seal_fragment(x, sequence, 0, "a", true));
+    EXPECT_THAT(peer.wait_for(100ms), ElementsAre(std::to_string(sequence) + ":a"));
+  }
+}
+
+TEST(LossDetectionTest, AnInterruptionExtendsTheGapTimeoutByAtMostThreeSeconds) {
+  ScriptedLink peer(LinkRole::agent);
+  peer.receive(peer.seal_fragment(x, 1, 0, "b", true));
+  EXPECT_THAT(peer.wait_for(3999ms), IsEmpty());
+  EXPECT_THAT(peer.wait_for(1ms), ElementsAre("0 gap_timeout", "1:b"));
+}
+
 TEST(LossDetectionTest, AChannelStopsBeingLiveAfterItsTimeout) {
   ScriptedLink peer(LinkRole::agent);
   peer.wait_for(channel_live_timeout + 1ms);

@@ -24,9 +24,23 @@ TEST(SendBufferTest, TheRepairDeadlineOfAResentPacketStartsAtItsFirstTransmissio
   };
   EXPECT_TRUE(send_and_lose(TimePoint(1s)));
   buffer.restart();
-  EXPECT_TRUE(send_and_lose(TimePoint(5s)));
+  for (int count = 0; count < 10; ++count) EXPECT_TRUE(send_and_lose(TimePoint(5s)));
   EXPECT_TRUE(send_and_lose(TimePoint(5s + repair_deadline)));
   EXPECT_FALSE(send_and_lose(TimePoint(5001ms + repair_deadline)));
+}
+
+TEST(SendBufferTest, AnOldPacketIsAbandonedAtItsFifthLoss) {
+  PacketPool pool(1 << 20);
+  PoolAccount account(pool);
+  PayloadTable payloads;
+  SendBuffer buffer(account, payloads, /*retains_packets=*/true);
+  PacketPtr packet = account.allocate(100);
+  packet->size = 100;
+  buffer.add_packet(std::move(packet));
+  int loss_count = 0;
+  for (; const auto transmission = buffer.start_lowest_pending(no_deadline, TimePoint(1s)); ++loss_count)
+    buffer.repair_piece({.number = transmission->number, .attempt = transmission->attempt}, RepairCause::loss);
+  EXPECT_EQ(loss_count, 5);
 }
 
 TEST(SendBufferTest, TimeoutsAloneNeverAbandonAPacket) {
