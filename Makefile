@@ -11,7 +11,7 @@ STAGE_OPTIONS = $(shell [ $(JOBS) -lt 16 ] || echo --jobs=3 --output-sync=line J
 PREFIX ?= /usr/local
 
 SCENARIO_DIRECTORY ?= ../shared/scenarios
-PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbondctl stackbond-lab
+PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbond-radius stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h' -o -name '*.c')
 PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py) bench/scale_runs
 SHELL_SOURCES = .ci/run $(wildcard tools/*.sh model/*.sh packaging/*.sh packaging/debian/*.in packaging/openwrt/* tests/*/*.sh)

@@ -84,16 +84,20 @@ if(NOT STACKBOND_AGENT_ONLY)
     DEPENDS adduser iproute2 procps RECOMMENDS stackbond-cli bird2)
   stackbond_add_package(ledger stackbond-ledger 8 "runs one etcd member of the ledger"
     DEPENDS adduser "etcd-server (>= 3.4.21)" RECOMMENDS stackbond-cli)
+  # The library has no stable interface between upstream releases.
+  stackbond_add_package(radius stackbond-radius 8 "connects a group to RADIUS servers"
+    DEPENDS adduser freeradius-common "libfreeradius3 (>= 3.2.1)" "libfreeradius3 (<< 3.2.2)" RECOMMENDS stackbond-cli)
   stackbond_add_package(cli stackbondctl 1 "sets up, provisions and inspects a group" DEPENDS adduser)
   stackbond_add_package(lab stackbond-lab 1 "tests a whole deployment on one machine"
     DEPENDS "stackbond-server ${same_version}" "stackbond-gateway ${same_version}" "stackbond-agent ${same_version}"
       "stackbond-cli ${same_version}" etcd-client etcd-server iperf3 iproute2 iputils-ping nftables)
-  foreach(component server gateway ledger)
+  foreach(component server gateway ledger radius)
     stackbond_add_service(${component})
   endforeach()
 
-  stackbond_add_unit(ledger stackbond-backup.service)
-  stackbond_add_unit(ledger stackbond-backup.timer)
+  foreach(unit backup.service backup.timer usage.service usage.timer)
+    stackbond_add_unit(ledger stackbond-${unit})
+  endforeach()
   stackbond_add_unit(cli stackbond-web.service)
   stackbond_add_maintainer_scripts(cli stackbond-web)
   install(FILES examples/group.toml examples/ctl.toml DESTINATION ${example_directory} COMPONENT cli)

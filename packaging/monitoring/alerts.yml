@@ -84,6 +84,11 @@ groups:
         for: 5m
         annotations: *problem
 
+      - alert: StackbondRadius
+        expr: max without (message) (stackbond_problem{code="radius"})
+        for: 5m
+        annotations: *problem
+
   # Events and rates, from the counters of the servers and gateways.
   - name: stackbond-counters
     rules:

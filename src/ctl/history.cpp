@@ -10,6 +10,7 @@
 #include "ctl/address_pools.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/subscriber_change.h"
+#include "ctl/usage_snapshots.h"
 
 namespace stackbond {
 namespace {
@@ -202,7 +203,7 @@ size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count) {
       delete_keys({{entry.key, entry.revision}});
   }
   client.commit_transactions(deletions);
-  return deletions.size();
+  return deletions.size() + prune_usage_snapshots(client, *horizon);
 }
 
 WallTime parse_wall_time(const std::string& text) {

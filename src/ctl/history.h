@@ -49,8 +49,9 @@ std::vector<provisioning::AuditRecord> read_audit_log(LedgerClient& client, std:
 // Its day_count is never 0.
 provisioning::HistoryRetention read_history_retention(LedgerClient& client);
 
-// Stores `day_count` if it is given. Then deletes the audit records and the intervals that have ended before the
-// retention, and returns their number. That reads the whole history, so without `day_count` it is done once per day.
+// Stores `day_count` if it is given. Then deletes the audit records, usage snapshots and intervals that have ended
+// before the retention, and returns their number. That reads the whole history, so without `day_count` it is done once
+// per day.
 size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count);
 
 // The text form is that of RFC 3339.

@@ -54,9 +54,8 @@ LedgerClient::LedgerClient(EtcdStore& store, Duration timeout)
           if (store.run_until(is_done, timeout)) return;
         } while (store.get_page_count() != page_count);
         const std::string cause = store.get_last_error();
-        throw std::runtime_error(
-            fmt::format("the ledger did not answer within {} s (see `stackbondctl ledger status`){}{}",
-                        to_seconds(timeout), cause.empty() ? "" : "; last error: ", cause));
+        throw LedgerTimeout(fmt::format("the ledger did not answer within {} s (see `stackbondctl ledger status`){}{}",
+                                        to_seconds(timeout), cause.empty() ? "" : "; last error: ", cause));
       }) {}
 
 std::map<ServerId, ledger::MemberRecord> LedgerClient::list_members() {

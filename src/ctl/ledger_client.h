@@ -16,6 +16,12 @@ namespace stackbond {
 
 class EtcdStore;
 
+// The ledger has not answered. A transaction of the call may still apply.
+class LedgerTimeout : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Throws std::runtime_error if the value of `entry` is not a Record.
 template <typename Record>
 Record parse_ledger_record(const KeyValue& entry) {
@@ -23,6 +29,11 @@ Record parse_ledger_record(const KeyValue& entry) {
   if (!record.ParseFromString(entry.value))
     throw std::runtime_error("ledger key " + entry.key + " holds no valid record");
   return record;
+}
+
+// Returns a transaction that replaces the value of `entry`, or deletes it, unless the entry has changed.
+inline Transaction make_replacement(const KeyValue& entry, std::optional<std::string> value) {
+  return {{{entry.key, entry.revision}}, {{entry.key, std::move(value)}}};
 }
 
 // Returns the current time, and the user and the host of this process.

@@ -178,6 +178,7 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
   add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
   add_history(transaction, *task.result, task.stored.subscriber.record, stamp);
+  std::ranges::copy(task.change->additional_writes, std::back_inserter(transaction.writes));
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
   return transaction;
 }

@@ -27,6 +27,7 @@ void RecordEditor::apply_settings() {
   const bool is_suspended = change_.is_suspended.value_or(record_.is_suspended());
   if (is_suspended && !record_.is_suspended()) fence_owner(record_);
   record_.set_is_suspended(is_suspended);
+  if (change_.ended_session_id == record_.session().id()) end_sessions(record_);
 }
 
 void RecordEditor::apply_keys() {

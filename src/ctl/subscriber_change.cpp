@@ -18,8 +18,6 @@ namespace {
 
 constexpr size_t max_name_size = 64;
 constexpr size_t max_quoted_size = 80;
-constexpr double min_rate_mbps = 0.1;
-constexpr double max_rate_mbps = 100'000;
 
 void validate_routed_prefixes(const std::vector<IpPrefix>& prefixes) {
   if (prefixes.size() > max_routed_prefix_count) {

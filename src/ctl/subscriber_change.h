@@ -9,10 +9,13 @@
 #include "base/address.h"
 #include "crypto/keys.h"
 #include "ledger/records.pb.h"
+#include "ledger/store.h"
 
 namespace stackbond {
 
 inline constexpr size_t max_routed_prefix_count = 16;
+inline constexpr double min_rate_mbps = 0.1;
+inline constexpr double max_rate_mbps = 100'000;
 
 // A field without a value leaves the subscriber's setting as it is.
 struct SubscriberChange {
@@ -33,6 +36,10 @@ struct SubscriberChange {
   std::optional<ledger::Enrolment> enrolment;
   // A new subscriber is added although the change has no public_key.
   bool may_lack_key = false;
+  // Ends the session if it still has this identifier. The site then joins again.
+  std::optional<uint64_t> ended_session_id;
+  // They are part of the transaction that changes the subscriber. If nothing changes, they are not written.
+  std::vector<Transaction::Write> additional_writes;
   // Where the change was read, such as "sites.csv:7". It begins error messages.
   std::string origin;
 };

@@ -1,3 +1,3 @@
-stackbond_add_proto_library(ledger_proto ledger/records.proto ledger/provisioning.proto)
+stackbond_add_proto_library(ledger_proto ledger/records.proto ledger/provisioning.proto ledger/radius.proto)
 stackbond_add_library(ledger . absl::time stackbond_base stackbond_crypto stackbond_ledger_proto)
 add_subdirectory(etcd)

@@ -12,7 +12,7 @@ add_executable(fuzzer ${sources} ../bad_input/wired_group.cpp)
 set_target_properties(fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 target_compile_definitions(fuzzer PRIVATE STACKBOND_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(fuzzer PRIVATE
-  stackbond_agent_daemon stackbond_checker stackbond_ctl stackbond_gateway_daemon stackbond_server_daemon GTest::gmock
+  stackbond_agent_daemon stackbond_checker stackbond_radius stackbond_gateway_daemon stackbond_server_daemon GTest::gmock
   ${fuzzer_engine})
 
 add_test(NAME Fuzzer.ShortRunOfEveryTarget

@@ -19,5 +19,6 @@ struct FuzzTarget {
 std::vector<FuzzTarget> list_link_targets();
 std::vector<FuzzTarget> list_group_targets();
 std::vector<FuzzTarget> list_format_targets();
+std::vector<FuzzTarget> list_radius_targets();
 
 }  // namespace stackbond

@@ -51,6 +51,23 @@ TEST_F(InitTest, WritesPrivateFilesThatEveryProgramAccepts) {
   }
 }
 
+TEST_F(InitTest, WritesTheRadiusFilesOfTheNamedHosts) {
+  write_file_atomically(directory_ / "secret", "shared secret\r\n");
+  const auto add_radius = [this](const std::string& keys) {
+    run_init("version = 1", "version = 1\nradius = { nas_address = '10.0.0.2', secret_file = '" +
+                                (directory_ / "secret").string() + "', " + keys + " }");
+  };
+  add_radius(R"(hosts = ['core-2'], accounting_servers = ['[fd00::4]:1813'], password = 'a"b\')");
+  const radius::Config config = radius::read_config(ConfigFile(directory_ / "hosts/core-2/radius.toml"));
+  EXPECT_EQ(config.options.secret, "shared secret");
+  EXPECT_EQ(config.options.password, R"(a"b\)");
+  EXPECT_THAT(config.options.coa_clients, testing::ElementsAre(IpAddress::parse("fd00::4")));
+  EXPECT_FALSE(exists(directory_ / "hosts/core-1/radius.secret"));
+  EXPECT_THAT([&] { add_radius("hosts = ['core-2']"); }, ThrowsMessage<ConfigError>(HasSubstr("or both")));
+  EXPECT_THAT([&] { add_radius("hosts = ['core-9'], accounting_servers = ['10.0.0.4:1813']"); },
+              ThrowsMessage<ConfigError>(HasSubstr("expected the name of a host")));
+}
+
 TEST_F(InitTest, KeepsTheKeysWhenAHostIsAdded) {
   run_init();
   const ServerConfig first = read_server("core-1");

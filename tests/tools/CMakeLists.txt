@@ -4,7 +4,7 @@ add_test(NAME SkipCheck.NoTestIsSkippedOrDisabled COMMAND ${CMAKE_CURRENT_SOURCE
 set_tests_properties(SkipCheck.NoTestIsSkippedOrDisabled PROPERTIES LABELS tools)
 
 if(CMAKE_BUILD_TYPE STREQUAL Release)
-  set(programs stackbond-agent stackbond-gateway stackbond-lab stackbond-ledger stackbond-server stackbondctl)
+  set(programs stackbond-agent stackbond-gateway stackbond-lab stackbond-ledger stackbond-radius stackbond-server stackbondctl)
   list(TRANSFORM programs PREPEND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/)
   add_test(NAME Hardening.ReleaseProgramsHaveEveryProtection COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/hardening_test.sh ${programs})
   set_tests_properties(Hardening.ReleaseProgramsHaveEveryProtection PROPERTIES LABELS tools)

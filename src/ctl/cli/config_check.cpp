@@ -4,6 +4,7 @@
 
 #include "agent/daemon/agent_config.h"
 #include "ctl/cli/context.h"
+#include "ctl/radius_config.h"
 #include "ctl/setup/group_plan.h"
 #include "gateway/daemon/gateway_config.h"
 #include "server/daemon/server_config.h"
@@ -25,6 +26,7 @@ const std::vector<ConfigKind> config_kinds{
     {"gateway", {"trunk_address", "core_port"}, read_gateway_config},
     {"agent", {"subscriber_id", "private_key_file", "channels"}, read_agent_config},
     {"ledger", {"endpoint", "data_directory"}, supervisor::read_supervisor_config},
+    {"radius", {"authorization_servers", "accounting_servers", "nas_address"}, radius::read_config},
     {"plan", {"hosts", "published_address"}, read_group_plan},
     {"ctl", {}, [](const ConfigFile& file) { read_config(file.get_path()); }}};
 

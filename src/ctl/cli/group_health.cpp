@@ -156,6 +156,23 @@ Json assess_ledger(const GroupObservation& observation, ProblemList& problems) {
           {"data_age_s", observation.ledger_age ? Json(to_seconds(*observation.ledger_age)) : Json()}};
 }
 
+Json assess_radius(const GroupObservation& observation, ProblemList& problems) {
+  const WallTime read_time = read_wall_clock() - observation.ledger_age.value_or(Duration{});
+  const Json instances = describe_radius_instances(observation.layout.radius_instances, read_time);
+  size_t ready_count = 0;
+  for (const Json& instance : instances) {
+    const std::string name = instance["name"];
+    if (instance["state"] == "down") {
+      problems.add_problem(ProblemCode::radius, name, fmt::format("stackbond-radius on {} is down", name));
+      continue;
+    }
+    ++ready_count;
+    for (const auto& problem : instance["problems"].items())
+      problems.add_problem(ProblemCode::radius, name + " " + problem.key(), problem.value());
+  }
+  return {{"total", instances.size()}, {"ready", ready_count}};
+}
+
 // The ledger calls a bundle active until a surviving server evicts its owner, so only an owner's answer confirms it.
 Json count_bundles(const GroupObservation& observation) {
   std::map<std::string, uint64_t> counts = observation.census.bundle_counts;
@@ -206,6 +223,7 @@ Json assess_group(const GroupObservation& observation) {
     problems.add_problem(ProblemCode::pool_without_gateway, "", warning);
   }
   health["ledger"] = assess_ledger(observation, problems);
+  health["radius"] = assess_radius(observation, problems);
   health["bundles"] = count_bundles(observation);
   health["addresses"] = {{"bound", observation.census.bound_address_count},
                          {"capacity", observation.layout.address_capacity}};

@@ -74,7 +74,8 @@ void observe_gateways(const Context& context, GroupObservation& observation) {
 
 }  // namespace
 
-GroupLayout::GroupLayout(LedgerClient& client) : group(client), address_capacity(sum_pool_capacities(client)) {
+GroupLayout::GroupLayout(LedgerClient& client)
+    : group(client), address_capacity(sum_pool_capacities(client)), radius_instances(read_radius_instances(client)) {
   warn_of_unknown_gateways(client, group.gateways, pool_warnings);
 }
 

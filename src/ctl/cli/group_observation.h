@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "ctl/cli/group_view.h"
+#include "ctl/cli/radius_commands.h"
 
 namespace stackbond::ctl {
 
@@ -15,6 +16,7 @@ struct GroupLayout {
   uint64_t address_capacity = 0;
   // From warn_of_unknown_gateways().
   std::vector<std::string> pool_warnings;
+  RadiusInstances radius_instances;
 };
 
 // The ledger's bundle records, counted.

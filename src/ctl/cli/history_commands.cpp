@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "ctl/cli/subscriber_usage.h"
 #include "ctl/history.h"
 #include "ctl/subscriber_change.h"
 
@@ -117,6 +118,8 @@ void add_history_commands(CLI::App& address_group, CLI::App& history_group, cons
   list->add_option("NAME", arguments->name, "Only those of the subscribers of this name");
   list->add_option_function<std::string>("--since", store_time, "Only those from this RFC 3339 time on");
 
+  host.add_command(history_group, "snapshot-usage", "Store the subscribers' totals, unless that has been done today",
+                   [connect = host.connect_to_group] { return run_usage_snapshot(connect()); });
   host.add_command(history_group, "prune", "Delete the history that is older than the retention",
                    [=] { return run_history_prune(get_ledger(), arguments->retention_day_count); })
       ->add_option("--retention-days", arguments->retention_day_count, "Changes the retention, for later runs too")

@@ -1,5 +1,6 @@
 #include "ctl/cli/ledger_mirror.h"
 
+#include "ctl/radius_records.h"
 #include "ledger/keys.h"
 
 namespace stackbond::ctl {
@@ -12,7 +13,7 @@ constexpr Duration max_current_age = 2s;
 
 LedgerMirror::LedgerMirror(Context& context) : context_(context), layout_(context.ledger) {
   context.store.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& update) { apply_update(update); });
-  for (const std::string_view prefix : {group_prefix, pool_prefix}) {
+  for (const std::string_view prefix : {group_prefix, pool_prefix, radius::instance_prefix}) {
     context.store.start_watch(std::string(prefix), [this](const WatchUpdate&) { has_layout_changed_ = true; });
   }
 }
@@ -42,6 +43,11 @@ std::optional<Duration> LedgerMirror::get_age() const {
   const std::lock_guard lock(mutex_);
   const Duration age = read_monotonic_clock() - current_time_;
   return age > max_current_age ? std::optional(age) : std::nullopt;
+}
+
+bool LedgerMirror::has_records() const {
+  const std::lock_guard lock(mutex_);
+  return records_.has_value();
 }
 
 void LedgerMirror::apply_update(const WatchUpdate& update) {

@@ -20,6 +20,8 @@ class LedgerMirror {
   [[nodiscard]] GroupLayout get_layout() const;
   // Returns the age of the copy, or nothing while it is current.
   [[nodiscard]] std::optional<Duration> get_age() const;
+  // Returns whether the first copy is complete.
+  [[nodiscard]] bool has_records() const;
   // Returns the result of `read(records)`. Throws std::runtime_error until the first copy is complete.
   auto read_records(const auto& read) const {
     const std::lock_guard lock(mutex_);

@@ -13,6 +13,7 @@
 #include "ctl/cli/maintenance_commands.h"
 #include "ctl/cli/outage_policy_commands.h"
 #include "ctl/cli/provisioning_commands.h"
+#include "ctl/cli/radius_commands.h"
 #include "ctl/cli/setup_commands.h"
 #include "ctl/cli/show_commands.h"
 #include "ctl/cli/subscriber_arguments.h"
@@ -57,6 +58,7 @@ class CommandLine {
                          host);
     add_outage_policy_commands(
         add_group("outage-policy", "Choose whether sites without service use their uplinks directly"), host);
+    add_radius_commands(add_group("radius", "Inspect the connection to RADIUS"), host);
     add_inspection_commands(app_, add_group("show", "Inspect the running group"), host);
     add_maintenance_commands();
   }

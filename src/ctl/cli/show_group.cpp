@@ -40,6 +40,8 @@ Report run_show_status(Context& context) {
   };
   Report report{.json = assess_group(observe_group(context, GroupLayout(context.ledger), read_census))};
   report.text = format_status(report.json);
+  if (const Json& radius = report.json["radius"]; radius["total"] > 0)
+    report.text += fmt::format("radius:    {} of {} ready\n", radius["ready"].dump(), radius["total"].dump());
   for (const Json& problem : report.json["problems"]) report.warnings.push_back(problem["message"]);
   if (const auto warning = find_ledger_security_warning(context.ledger_options)) report.warnings.push_back(*warning);
   return report;

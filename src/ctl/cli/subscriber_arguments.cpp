@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "ctl/cli/subscriber_commands.h"
+#include "ctl/cli/subscriber_usage.h"
 #include "ctl/subscriber_csv.h"
 
 namespace stackbond::ctl {
@@ -61,9 +62,16 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     add_separator_option(import_command);
     add_separator_option(add_command("export", "Print the subscribers as CSV",
                                      [this] { return run_subscriber_export(get_ledger(), csv_options_.separator); }));
-    add_separator_option(add_command("usage", "Print each subscriber's byte and packet totals as CSV", [this] {
-      return run_subscriber_usage(connect_to_group_(), csv_options_.separator);
-    }));
+    CLI::App& usage = add_command("usage", "Print each subscriber's byte and packet totals as CSV", [this] {
+      return run_subscriber_usage(connect_to_group_(), period_, csv_options_.separator);
+    });
+    add_separator_option(usage);
+    usage.add_option_function<std::string>(
+        "--from", [this](const std::string& text) { period_.start_date = parse_date(text); },
+        "Count from the start of this day, YYYY-MM-DD");
+    usage.add_option_function<std::string>(
+        "--to", [this](const std::string& text) { period_.end_date = parse_date(text); },
+        "Count until the start of this day, YYYY-MM-DD");
     CLI::App& list =
         add_command("list", "List the subscribers", [this] { return run_subscriber_list(get_ledger(), page_); });
     list.add_flag("--all", page_.includes_removed, "Include removed subscribers");
@@ -189,6 +197,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
   int valid_day_count_ = 30;
   CsvOptions csv_options_;
   SubscriberPage page_;
+  UsagePeriod period_;
   AgentConfigValues agent_{.routes = parse_prefix_list("0.0.0.0/0 ::/0")};
   std::string server_;
   std::optional<Key> group_public_key_;

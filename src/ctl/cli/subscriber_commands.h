@@ -24,8 +24,6 @@ Report run_subscriber_import(LedgerClient& client, const std::vector<SubscriberC
 Report run_subscriber_remove(LedgerClient& client, const std::string& name);
 Report run_subscriber_list(LedgerClient& client, const SubscriberPage& page);
 Report run_subscriber_export(LedgerClient& client, char separator);
-// Throws std::runtime_error unless every gateway answers.
-Report run_subscriber_usage(Context& context, char separator);
 // Reads one name per line, with the same exceptions as read_subscriber_file().
 std::vector<SubscriberChange> read_name_file(const std::string& path);
 // Gives each subscriber a new one-time token. `token` needs no subscriber_id and no secret.

@@ -1,61 +1,77 @@
+#include "ctl/cli/subscriber_usage.h"
+
 #include <fmt/ranges.h>
 
-#include "ctl/cli/group_view.h"
-#include "ctl/cli/subscriber_commands.h"
 #include "ctl/csv.h"
 
 namespace stackbond::ctl {
 namespace {
 
-using BundleRecords = std::map<BundleId, ledger::BundleRecord>;
-using CounterMap = std::map<BundleId, management::BundleCounters>;
+struct UsageQuery {
+  QueryTarget gateway;
+  std::vector<BundleId> bundle_ids;
+};
 
-// A bill must not rest on a partial answer, so anything missing throws.
-void read_shard_counters(const Context& context, const QueryTarget& target, const std::vector<BundleId>& bundle_ids,
-                         CounterMap& counters) {
-  std::vector<std::string> errors;
-  const OptionalResponse response = query_targets(context, {target}, bundle_ids, errors).front();
-  if (!response) throw std::runtime_error(fmt::format("the usage is incomplete: {}", fmt::join(errors, "; ")));
-  if (response->bundle_counters_size() != std::ssize(bundle_ids)) {
-    throw std::runtime_error(fmt::format("the usage is incomplete: {} has the counters of {} of {} subscribers",
-                                         target.name, response->bundle_counters_size(), bundle_ids.size()));
+void run_usage_query(const Context& context, const UsageQuery& query, UsageMap& totals,
+                     std::vector<std::string>& errors) {
+  const OptionalResponse response = query_targets(context, {query.gateway}, query.bundle_ids, errors).front();
+  if (!response) return;
+  if (response->bundle_counters_size() != std::ssize(query.bundle_ids)) {
+    errors.push_back(fmt::format("{} has the counters of {} of {} subscribers", query.gateway.name,
+                                 response->bundle_counters_size(), query.bundle_ids.size()));
   }
-  for (const management::BundleCounters& entry : response->bundle_counters())
-    counters[BundleId{entry.bundle_id()}] = entry;
-}
-
-CounterMap read_counters(Context& context, const BundleRecords& records) {
-  std::map<uint32_t, std::vector<BundleId>> ids_by_shard;
-  for (const auto& [id, record] : records) {
-    // A bundle without an epoch has never carried a packet.
-    if (record.gateway_id() != 0 && record.epoch() != 0) ids_by_shard[record.gateway_id()].push_back(id);
+  for (const management::BundleCounters& counters : response->bundle_counters()) {
+    provisioning::UsageTotals& usage = totals[BundleId{counters.bundle_id()}];
+    usage.set_down_bytes(counters.down().delivered_bytes());
+    usage.set_up_bytes(counters.up().delivered_bytes());
+    usage.set_down_packets(counters.down().delivered_packets());
+    usage.set_up_packets(counters.up().delivered_packets());
   }
-  const GroupView view(context.ledger);
-  CounterMap counters;
-  for (const auto& [shard_id, bundle_ids] : ids_by_shard) {
-    const std::optional<QueryTarget> target = view.find_gateway_target(records.at(bundle_ids.front()));
-    if (!target) throw std::runtime_error(fmt::format("the usage is incomplete: no gateway serves shard {}", shard_id));
-    read_shard_counters(context, *target, bundle_ids, counters);
-  }
-  return counters;
 }
 
 }  // namespace
 
-Report run_subscriber_usage(Context& context, char separator) {
-  const BundleRecords records = context.ledger.list_bundles();
-  CounterMap counters = read_counters(context, records);
+UsageMap query_usage(const Context& context, const GroupView& group, const BundleRecords& records,
+                     std::vector<std::string>& errors) {
+  UsageMap totals;
+  std::map<std::string, UsageQuery> queries_by_address;
+  std::set<uint32_t> unserved_shard_ids;
+  for (const auto& [id, record] : records) {
+    if (record.gateway_id() == 0 || record.epoch() == 0) {
+      // The bundle has never carried a packet.
+      totals.try_emplace(id);
+    } else if (const std::optional<QueryTarget> gateway = group.find_gateway_target(record)) {
+      queries_by_address.try_emplace(gateway->address, UsageQuery{*gateway}).first->second.bundle_ids.push_back(id);
+    } else if (unserved_shard_ids.insert(record.gateway_id()).second) {
+      errors.push_back(fmt::format("no gateway serves shard {}", record.gateway_id()));
+    }
+  }
+  for (const auto& [address, query] : queries_by_address) run_usage_query(context, query, totals, errors);
+  return totals;
+}
+
+UsageMap query_complete_usage(Context& context, const BundleRecords& records) {
+  std::vector<std::string> errors;
+  UsageMap totals = query_usage(context, GroupView(context.ledger), records, errors);
+  if (!errors.empty()) throw std::runtime_error(fmt::format("the usage is incomplete: {}", fmt::join(errors, "; ")));
+  return totals;
+}
+
+Report run_subscriber_usage(Context& context, const UsagePeriod& period, char separator) {
+  if (period.start_date && period.end_date && *period.start_date >= *period.end_date)
+    throw std::invalid_argument("expected a later date for --to than for --from, because the period excludes its end");
   const CsvRow keys{"name", "id", "removed", "down_bytes", "up_bytes", "down_packets", "up_packets"};
   Report report{{{"usage", Json::array()}}, format_csv_row(keys, separator)};
+  const auto read_snapshot = [&](absl::CivilDay date) {
+    return read_usage_snapshot(context.ledger, date, report.warnings);
+  };
+  UsageMap start_totals = period.start_date ? read_snapshot(*period.start_date) : UsageMap();
+  const BundleRecords records = context.ledger.list_bundles();
+  UsageMap end_totals = period.end_date ? read_snapshot(*period.end_date) : query_complete_usage(context, records);
   for (const auto& [id, record] : records) {
-    const management::BundleCounters& entry = counters[id];
-    const Json values{record.name(),
-                      to_underlying(id),
-                      record.is_removed(),
-                      entry.down().delivered_bytes(),
-                      entry.up().delivered_bytes(),
-                      entry.down().delivered_packets(),
-                      entry.up().delivered_packets()};
+    const provisioning::UsageTotals usage = subtract_usage(end_totals[id], start_totals[id]);
+    const Json values{record.name(),    to_underlying(id),    record.is_removed(), usage.down_bytes(),
+                      usage.up_bytes(), usage.down_packets(), usage.up_packets()};
     Json& row = report.json["usage"].emplace_back();
     CsvRow cells;
     for (size_t index = 0; index < keys.size(); ++index)
@@ -63,6 +79,12 @@ Report run_subscriber_usage(Context& context, char separator) {
     report.text += format_csv_row(cells, separator);
   }
   return report;
+}
+
+Report run_usage_snapshot(Context& context) {
+  const bool is_new = store_usage_snapshot(
+      context.ledger, [&context] { return query_complete_usage(context, context.ledger.list_bundles()); });
+  return {{{"stored", is_new}}, is_new ? "stored today's usage snapshot\n" : "today's usage snapshot exists\n"};
 }
 
 }  // namespace stackbond::ctl

@@ -143,6 +143,11 @@ group_public_key = "{}"
                      encode_key(KeyPair::from_private_key(identity_key).public_key));
 }
 
+std::string format_radius_config(const radius::GroupOptions& options, const HostPlan& host) {
+  return fmt::format("name = \"{}\"\ngroup_key_file = \"group.key\"\ncoa_address = \"{}\"\n{}", host.name,
+                     format_address(host, coa_port), radius::format_group_options(options, "radius.secret"));
+}
+
 Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::filesystem::path& secrets) {
   const CertifiedKey authority{read_whole_file(secrets / "ledger-ca.crt"), read_whole_file(secrets / "ledger-ca.key")};
   const CertifiedKey host_key = issue_host_certificate(authority, host.name, host.address);
@@ -172,6 +177,10 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
       files["server.ip"] += fmt::format("address replace {} dev lo\n", address.to_string());
     files["identity.key"] = read_whole_file(secrets / "identity.key");
   }
+  if (host.is_radius_client) {
+    add_config("radius.toml", format_radius_config(plan.radius.value(), host));
+    files["radius.secret"] = plan.radius.value().secret + '\n';
+  }
   return files;
 }
 
@@ -198,6 +207,7 @@ std::vector<std::string> list_host_services(const HostPlan& host) {
   if (host.is_ledger_member) services.emplace_back("stackbond-ledger");
   if (host.is_gateway) services.emplace_back("stackbond-gateway");
   if (host.is_server) services.emplace_back("stackbond-server");
+  if (host.is_radius_client) services.emplace_back("stackbond-radius");
   return services;
 }
 

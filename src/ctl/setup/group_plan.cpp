@@ -150,6 +150,15 @@ void check_roles(const ConfigValue& hosts, const GroupPlan& plan) {
     hosts.throw_error("several gateways need bgp, because a static route cannot follow a shard to another gateway");
 }
 
+void read_radius(const ConfigValue& table, GroupPlan& plan) {
+  plan.radius = radius::read_group_options(table);
+  for (const ConfigValue& value : table.get("hosts").to_array(1, max_host_count)) {
+    const auto host = std::ranges::find(plan.hosts, value.to_string(), &HostPlan::name);
+    if (host == plan.hosts.end()) value.throw_error("expected the name of a host");
+    host->is_radius_client = true;
+  }
+}
+
 }  // namespace
 
 GroupPlan read_group_plan(const ConfigFile& file) {
@@ -175,6 +184,7 @@ GroupPlan read_group_plan(const ConfigFile& file) {
   const ConfigValue hosts = root.get("hosts");
   for (const ConfigValue& table : hosts.to_array(1, max_host_count)) plan.hosts.push_back(read_host(table, plan));
   check_roles(hosts, plan);
+  if (const auto table = root.find("radius")) read_radius(*table, plan);
   file.reject_unknown_keys();
   return plan;
 }

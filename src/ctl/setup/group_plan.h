@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/config_file.h"
+#include "ctl/radius_config.h"
 
 namespace stackbond {
 
@@ -26,6 +27,7 @@ struct HostPlan {
   bool is_ledger_member = false;
   bool is_server = false;
   bool is_gateway = false;
+  bool is_radius_client = false;
 };
 
 struct BgpPlan {
@@ -48,6 +50,7 @@ struct GroupPlan {
   std::optional<BgpPlan> bgp;
   // The gateways' interface toward the router, if the core port is Geneve.
   std::optional<std::string> geneve_device;
+  std::optional<radius::GroupOptions> radius;
   std::vector<HostPlan> hosts;
   // TOML text that is copied into each server's or gateway's file.
   std::string server_settings;

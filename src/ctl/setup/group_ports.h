@@ -8,6 +8,7 @@ namespace stackbond {
 
 // A ledger member also uses the next three.
 inline constexpr uint16_t ledger_port = 2379;
+inline constexpr uint16_t coa_port = 3799;
 inline constexpr uint16_t control_port = 4701;
 inline constexpr uint16_t tunnel_port = 4702;
 inline constexpr uint16_t trunk_port = 4703;

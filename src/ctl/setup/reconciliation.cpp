@@ -7,6 +7,7 @@
 
 #include "ctl/ledger_client.h"
 #include "ctl/provisioning_keys.h"
+#include "ctl/radius_records.h"
 #include "ledger/keys.h"
 #include "ledger/shard_layout.h"
 #include "ledger/shard_notice.h"
@@ -203,6 +204,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     extract_prefix(contents, index_prefix);
   for (const std::string_view key : {rebalance_key, allocation_cursors_key}) contents.erase(std::string(key));
   extract_prefix(contents, std::string(ledger_prefix) + "notices/");
+  extract_prefix(contents, radius::accounting_prefix);
   evict_members(contents);
   restore_shards(knowledge, stamp.time, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};

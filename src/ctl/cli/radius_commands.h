@@ -1,0 +1,24 @@
+#pragma once
+
+#include "ctl/cli/report.h"
+#include "ctl/ledger_client.h"
+#include "ledger/radius.pb.h"
+
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+}
+
+namespace stackbond::ctl {
+
+struct CommandHost;
+
+// By name.
+using RadiusInstances = std::map<std::string, radius::InstanceStatus>;
+
+RadiusInstances read_radius_instances(LedgerClient& client);
+// Returns objects with "name", "state", "problems" and the counters. The state is "leader", "standby" or "down".
+Json describe_radius_instances(const RadiusInstances& instances, WallTime now);
+
+void add_radius_commands(CLI::App& group, const CommandHost& host);
+
+}  // namespace stackbond::ctl

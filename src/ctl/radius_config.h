@@ -1,0 +1,46 @@
+#pragma once
+
+// The configuration file of stackbond-radius. Each function throws ConfigError.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/config_file.h"
+#include "base/time.h"
+#include "crypto/group_keyring.h"
+#include "ledger/etcd/etcd_options.h"
+
+namespace stackbond::radius {
+
+// The keys that are the same on every host, and form the table `radius` of a plan.
+struct GroupOptions {
+  // In the order of preference. An empty list turns the function off.
+  std::vector<SocketAddress> authorization_servers;
+  std::vector<SocketAddress> accounting_servers;
+  std::vector<IpAddress> coa_clients;
+  std::string secret;
+  // A server identifies a session by these two as well, so they must not depend on the host that sends a request.
+  IpAddress nas_address;
+  std::string nas_identifier = "stackbond";
+  // The User-Password of every subscriber. If it is empty, the subscriber's name is sent.
+  std::string password;
+  Duration authorization_interval = 3600s;
+  Duration interim_interval = 600s;
+};
+
+struct Config {
+  std::string name;
+  GroupOptions options;
+  std::optional<SocketAddress> coa_address;
+  std::filesystem::path group_key_path;
+  GroupKeyring group_key;
+  EtcdOptions ledger;
+};
+
+GroupOptions read_group_options(const ConfigValue& table);
+// Returns the TOML lines that read_group_options() reads, with the secret in `secret_file`.
+std::string format_group_options(const GroupOptions& options, std::string_view secret_file);
+Config read_config(const ConfigFile& file);
+
+}  // namespace stackbond::radius

@@ -1,0 +1,134 @@
+#include "ctl/usage_snapshots.h"
+
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include "ctl/subscriber_change.h"
+
+namespace stackbond {
+namespace {
+
+using provisioning::UsageTotals;
+
+// Followed by a date. Each holds a UsageSnapshot.
+constexpr std::string_view snapshot_prefix = "/stackbond/v1/history/usage_snapshots/";
+// Consecutive subscriber identifiers in one UsageChunk.
+constexpr uint32_t usage_chunk_size = 1024;
+constexpr std::chrono::days daily_snapshot_retention{62};
+constexpr std::chrono::minutes max_snapshot_delay{5};
+
+std::string make_chunk_prefix(absl::CivilDay date) {
+  return fmt::format("/stackbond/v1/history/usage/{}/", absl::FormatCivilTime(date));
+}
+
+absl::CivilDay to_local_date(WallTime time) {
+  return absl::ToCivilDay(absl::FromUnixMicros(to_stored_time(time)), absl::LocalTimeZone());
+}
+
+UsageTotals combine_usage(const UsageTotals& first, const UsageTotals& second, const auto& combine_values) {
+  UsageTotals result;
+  result.set_down_bytes(combine_values(first.down_bytes(), second.down_bytes()));
+  result.set_up_bytes(combine_values(first.up_bytes(), second.up_bytes()));
+  result.set_down_packets(combine_values(first.down_packets(), second.down_packets()));
+  result.set_up_packets(combine_values(first.up_packets(), second.up_packets()));
+  return result;
+}
+
+std::map<absl::CivilDay, KeyValue> list_snapshots(LedgerClient& client) {
+  std::map<absl::CivilDay, KeyValue> entries;
+  for (const KeyValue& entry : client.read_prefix(std::string(snapshot_prefix)))
+    entries[parse_date(entry.key.substr(snapshot_prefix.size()))] = entry;
+  return entries;
+}
+
+bool is_complete_snapshot(const KeyValue& entry) {
+  return parse_ledger_record<provisioning::UsageSnapshot>(entry).time() != 0;
+}
+
+// A chunk never changes once it exists, so concurrent writers leave one snapshot.
+void create_missing_chunks(LedgerClient& client, absl::CivilDay date, const UsageMap& totals) {
+  std::map<uint32_t, provisioning::UsageChunk> chunks;
+  for (const auto& [id, usage] : totals)
+    (*chunks[to_underlying(id) / usage_chunk_size].mutable_totals())[to_underlying(id)] = usage;
+  for (const auto& [index, chunk] : chunks) {
+    const KeyValue missing_entry{.key = make_chunk_prefix(date) + std::to_string(index)};
+    client.commit_transactions({make_replacement(missing_entry, chunk.SerializeAsString())});
+  }
+}
+
+}  // namespace
+
+UsageTotals subtract_usage(const UsageTotals& total, const UsageTotals& base) {
+  return combine_usage(total, base, [](uint64_t value, uint64_t offset) { return value - std::min(value, offset); });
+}
+
+UsageTotals add_usage(const UsageTotals& first, const UsageTotals& second) {
+  return combine_usage(first, second, std::plus());
+}
+
+absl::CivilDay parse_date(const std::string& text) {
+  absl::CivilDay date;
+  if (!absl::ParseCivilTime(text, &date) || date.year() < 1970 || date.year() > 9999)
+    throw std::invalid_argument(fmt::format("invalid date {}: expected YYYY-MM-DD", quote_input(text)));
+  return date;
+}
+
+bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>& read_totals) {
+  const absl::CivilDay date = to_local_date(client.create_stamp().time);
+  const std::string key = std::string(snapshot_prefix) + absl::FormatCivilTime(date);
+  provisioning::UsageSnapshot snapshot;
+  snapshot.set_scheduled_time(absl::ToUnixMicros(absl::FromCivil(date, absl::LocalTimeZone())));
+  // The key precedes the chunks, so that prune_usage_snapshots() finds those of an interrupted call.
+  client.commit_transactions({make_replacement({.key = key}, snapshot.SerializeAsString())});
+  const KeyValue entry = client.read_keys({key}).front();
+  if (is_complete_snapshot(entry)) return false;
+  create_missing_chunks(client, date, read_totals());
+  snapshot.set_time(to_stored_time(client.create_stamp().time));
+  client.commit_transactions({make_replacement(entry, snapshot.SerializeAsString())});
+  return true;
+}
+
+UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vector<std::string>& warnings) {
+  std::map<absl::CivilDay, KeyValue> entries = list_snapshots(client);
+  std::erase_if(entries, [](const auto& entry) { return !is_complete_snapshot(entry.second); });
+  const auto next = entries.lower_bound(date);
+  if (next == entries.end() || next->first != date) {
+    throw std::runtime_error(
+        fmt::format("the ledger has no usage snapshot of {}; previous: {}, next: {}", absl::FormatCivilTime(date),
+                    next != entries.begin() ? absl::FormatCivilTime(std::prev(next)->first) : "none",
+                    next != entries.end() ? absl::FormatCivilTime(next->first) : "none"));
+  }
+  const auto snapshot = parse_ledger_record<provisioning::UsageSnapshot>(next->second);
+  if (to_wall_time(snapshot.time()) > to_wall_time(snapshot.scheduled_time()) + max_snapshot_delay) {
+    warnings.push_back(fmt::format("the usage snapshot of {} was taken late, at {}", absl::FormatCivilTime(date),
+                                   format_wall_time(to_wall_time(snapshot.time()))));
+  }
+  UsageMap totals;
+  for (const KeyValue& entry : client.read_prefix(make_chunk_prefix(date))) {
+    const auto chunk = parse_ledger_record<provisioning::UsageChunk>(entry);
+    for (const auto& [id, usage] : chunk.totals()) totals[BundleId{id}] = usage;
+  }
+  return totals;
+}
+
+size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon) {
+  const absl::CivilDay first_daily_date = to_local_date(client.create_stamp().time - daily_snapshot_retention);
+  absl::CivilMonth last_kept_month;
+  size_t deleted_count = 0;
+  for (const auto& [date, entry] : list_snapshots(client)) {
+    const bool is_first_of_month = absl::CivilMonth(date) != last_kept_month && is_complete_snapshot(entry);
+    if (date >= to_local_date(horizon) && (date >= first_daily_date || is_first_of_month)) {
+      if (is_first_of_month) last_kept_month = absl::CivilMonth(date);
+      continue;
+    }
+    // An interrupted deletion must not leave a snapshot that counts as complete.
+    client.commit_transactions({make_replacement(entry, "")});
+    for (const KeyValue& chunk : client.read_prefix(make_chunk_prefix(date)))
+      client.commit_transactions({make_replacement(chunk, std::nullopt)});
+    client.commit_transactions({make_replacement(client.read_keys({entry.key}).front(), std::nullopt)});
+    ++deleted_count;
+  }
+  return deleted_count;
+}
+
+}  // namespace stackbond

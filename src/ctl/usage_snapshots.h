@@ -1,0 +1,33 @@
+#pragma once
+
+// Daily snapshots of the subscribers' totals in the ledger. The usage of a period is the difference of two of them.
+
+#include <absl/time/civil_time.h>
+
+#include <functional>
+#include <map>
+
+#include "ctl/ledger_client.h"
+
+namespace stackbond {
+
+using UsageMap = std::map<BundleId, provisioning::UsageTotals>;
+
+// Returns `total` - `base` for each field, or 0 where `base` is higher.
+provisioning::UsageTotals subtract_usage(const provisioning::UsageTotals& total, const provisioning::UsageTotals& base);
+provisioning::UsageTotals add_usage(const provisioning::UsageTotals& first, const provisioning::UsageTotals& second);
+
+// Parses YYYY-MM-DD. Throws std::invalid_argument.
+absl::CivilDay parse_date(const std::string& text);
+
+// Stores the result of `read_totals` as the snapshot of the current day in the local time zone. Returns false if that
+// day has one already.
+bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>& read_totals);
+
+// Throws std::runtime_error if `date` has no snapshot. Adds to `warnings` if it was taken late.
+UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vector<std::string>& warnings);
+
+// Deletes the snapshots before `horizon`, and after 62 days all but the first of each month. Returns their number.
+size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon);
+
+}  // namespace stackbond

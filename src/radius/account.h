@@ -1,0 +1,27 @@
+#pragma once
+
+// The accounting sessions of one subscriber. Each byte of its totals is assigned to exactly one session.
+
+#include "ctl/provisioning.h"
+#include "ctl/radius_config.h"
+#include "ledger/radius.pb.h"
+#include "radius/packet.h"
+
+namespace stackbond::radius {
+
+// Bounds an account during a RADIUS outage. The last of so many sessions stays open, and takes all further usage.
+inline constexpr int max_unacknowledged_session_count = 16;
+
+// Assigns new usage to the open session, and stops and starts sessions to match `record`. Totals that are lower than
+// earlier ones, as after the failure of a gateway, add nothing.
+void update_account(Account& account, const ledger::BundleRecord& record, const provisioning::UsageTotals& totals,
+                    WallTime now);
+
+// Returns the Start, the Stop or an Interim-Update of the oldest session, which must exist.
+Packet make_accounting_request(const GroupOptions& options, BundleId id, const std::string& name,
+                               const Account& account, WallTime now);
+
+// Records the response to that request. Returns false if the account has nothing further to report.
+bool acknowledge_request(Account& account);
+
+}  // namespace stackbond::radius

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "radius/client.h"
+#include "radius/schedule.h"
+
+namespace stackbond::radius {
+
+// Reports the subscribers' sessions to RADIUS. It writes each figure to the ledger by compare-and-swap before it sends
+// it, so a successor continues the same sessions with figures that are no lower. Its functions throw LedgerTimeout,
+// after which the object must be discarded.
+class Accountant {
+ public:
+  // Returns the gateways' totals. It omits the subscribers whose gateway does not answer.
+  using UsageQuery = std::function<UsageMap(const BundleRecords&)>;
+
+  Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage);
+
+  Schedule& get_schedule() { return schedule_; }
+  // Updates the accounts of the result of Schedule::take_due_subscribers(), and sends one batch of requests.
+  void process_subscribers(const BundleRecords& records, TimePoint now);
+
+ private:
+  struct Entry {
+    Account account;
+    Revision revision = 0;
+    std::string name;
+    bool is_queued = false;
+  };
+
+  // Returns false if that is not possible yet.
+  bool exclude_earlier_usage();
+  bool announce_origin();
+  void copy_classes(std::map<BundleId, Account>& accounts);
+  // Returns the subscribers whose account is now as given. The others' entries are refreshed.
+  std::vector<BundleId> store_accounts(const std::map<BundleId, Account>& accounts);
+  void enqueue_subscriber(BundleId id);
+  void send_requests();
+
+  GroupOptions options_;
+  LedgerClient& ledger_;
+  Exchange exchange_;
+  UsageQuery query_usage_;
+  Schedule schedule_;
+  KeyValue origin_entry_;
+  absl::flat_hash_map<BundleId, Entry> entries_;
+  // The subscribers that have a request to send.
+  std::deque<BundleId> queue_;
+};
+
+}  // namespace stackbond::radius

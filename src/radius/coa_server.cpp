@@ -1,0 +1,155 @@
+#include "radius/coa_server.h"
+
+#include <set>
+
+#include "ctl/provisioning_keys.h"
+#include "ctl/radius_records.h"
+#include "radius/authorizer.h"
+#include "radius/settings.h"
+
+namespace stackbond::radius {
+namespace {
+
+constexpr Duration response_cache_time = 30s;
+// RFC 5176, section 6.3.
+constexpr std::chrono::seconds max_timestamp_offset = 300s;
+
+// RFC 5176, section 3.5.
+enum class ErrorCause : uint16_t {
+  unsupported_attribute = 401,
+  missing_attribute = 402,
+  nas_identification_mismatch = 403,
+  unsupported_service = 405,
+  invalid_attribute_value = 407,
+  session_context_not_found = 503,
+};
+
+struct Refusal : std::runtime_error {
+  Refusal(ErrorCause error_cause, const std::string& message) : std::runtime_error(message), cause(error_cause) {}
+
+  ErrorCause cause;
+};
+
+// Those that request no change.
+const std::set<std::string> identification_attributes{
+    "Acct-Session-Id", "Acct-Terminate-Cause", "Event-Timestamp", "Framed-IP-Address", "NAS-IP-Address",
+    "NAS-Identifier",  "NAS-IPv6-Address",     "Proxy-State",     "Reply-Message",     "State",
+    "User-Name"};
+
+}  // namespace
+
+std::optional<std::string> CoaServer::handle_datagram(const BlockingSocket::Datagram& datagram, TimePoint now) {
+  try {
+    const Packet request = authenticate_request(datagram);
+    std::erase_if(recent_responses_, [&](const auto& entry) { return now - entry.second.time > response_cache_time; });
+    if (!recent_responses_.contains(datagram))
+      recent_responses_.insert({datagram, {codec_.encode_response(answer_request(request), datagram.bytes), now}});
+    return recent_responses_.at(datagram).bytes;
+  } catch (const std::invalid_argument& error) {
+    status_.count_event(Event::invalid);
+    spdlog::warn("discarded a RADIUS packet: source={} cause={}", datagram.source.to_string(), error.what());
+    return std::nullopt;
+  }
+}
+
+Packet CoaServer::authenticate_request(const BlockingSocket::Datagram& datagram) const {
+  if (std::ranges::count(options_.coa_clients, datagram.source.address) == 0)
+    throw std::invalid_argument("the source is not in coa_clients");
+  Packet request = codec_.decode_request(datagram.bytes);
+  if (request.code != Code::coa_request && request.code != Code::disconnect_request)
+    throw std::invalid_argument("the packet is neither a CoA-Request nor a Disconnect-Request");
+  if (const std::optional<std::string> timestamp = request.find_value("Event-Timestamp")) {
+    const WallTime time{std::chrono::seconds(std::stoll(*timestamp))};
+    if (std::chrono::abs(time - ledger_.create_stamp().time) > max_timestamp_offset) {
+      throw std::invalid_argument(
+          fmt::format("Event-Timestamp differs from the clock by over {} s", max_timestamp_offset.count()));
+    }
+  }
+  return request;
+}
+
+Packet CoaServer::answer_request(const Packet& request) {
+  const bool is_coa = request.code == Code::coa_request;
+  const char* kind = is_coa ? "CoA" : "Disconnect";
+  Packet response{is_coa ? Code::coa_ack : Code::disconnect_ack};
+  std::ranges::copy_if(request.attributes, std::back_inserter(response.attributes),
+                       [](const Attribute& echoed) { return echoed.name == "State" || echoed.name == "Proxy-State"; });
+  const auto refuse_request = [&](ErrorCause cause, const char* message) {
+    status_.count_event(Event::coa_nak);
+    spdlog::warn("refused a {} request: cause={}", kind, message);
+    response.code = is_coa ? Code::coa_nak : Code::disconnect_nak;
+    response.attributes.push_back({"Error-Cause", std::to_string(static_cast<int>(cause))});
+  };
+  try {
+    check_attributes(request);
+    const Subscriber subscriber = find_session(request);
+    if (is_coa) {
+      change_authorization(subscriber, request);
+    } else {
+      apply_changes(ledger_,
+                    {{.name = subscriber.record.name(), .ended_session_id = subscriber.record.session().id()}});
+    }
+    status_.count_event(Event::coa_ack);
+    spdlog::info("applied a {} request: subscriber={}", kind, subscriber.record.name());
+  } catch (const LedgerTimeout&) {
+    // The change may still apply, and a NAK would promise that it does not.
+    throw;
+  } catch (const Refusal& refusal) {
+    refuse_request(refusal.cause, refusal.what());
+  } catch (const std::exception& error) {
+    refuse_request(ErrorCause::invalid_attribute_value, error.what());
+  }
+  return response;
+}
+
+void CoaServer::check_attributes(const Packet& request) const {
+  const std::vector<Attribute> nas_attributes = make_request(request.code, options_).attributes;
+  for (const Attribute& attribute : request.attributes) {
+    const std::string& name = attribute.name;
+    if (!identification_attributes.contains(name) && (request.code != Code::coa_request || !is_setting(name))) {
+      throw Refusal(name == "Service-Type" ? ErrorCause::unsupported_service : ErrorCause::unsupported_attribute,
+                    name + " is not supported");
+    }
+    if (name.starts_with("NAS-") && std::ranges::count(nas_attributes, attribute) == 0)
+      throw Refusal(ErrorCause::nas_identification_mismatch, name + " is not that of this group");
+  }
+}
+
+Subscriber CoaServer::find_session(const Packet& request) {
+  const std::optional<std::string> name = request.find_value("User-Name");
+  const std::optional<std::string> session_id = request.find_value("Acct-Session-Id");
+  const std::optional<std::string> address = request.find_value("Framed-IP-Address");
+  if (!name && !session_id && !address)
+    throw Refusal(ErrorCause::missing_attribute, "expected User-Name, Acct-Session-Id or Framed-IP-Address");
+  const std::string id_text =
+      session_id ? session_id->substr(0, session_id->find('-'))
+                 : ledger_.read_keys({name ? make_name_key(*name) : make_binding_key(*address)}).front().value;
+  const BundleId id{parse_key_id(id_text).value_or(0)};
+  const std::vector<KeyValue> entries = ledger_.read_keys({make_bundle_key(id), make_account_key(id)});
+  Subscriber subscriber{id, parse_ledger_record<ledger::BundleRecord>(entries[0])};
+  const auto account = parse_ledger_record<Account>(entries[1]);
+  const uint64_t online_session_id = get_online_session_id(subscriber.record);
+  const AccountingSession* session = find_open_session(account);
+  const bool is_accounted = session != nullptr && session->bundle_session_id() == online_session_id;
+  if (online_session_id == 0 || (name && name != subscriber.record.name()) ||
+      (address && parse_ipv4_address(*address) != subscriber.record.ipv4_address()) ||
+      (session_id && (!is_accounted || session_id != format_session_id(id, *session)))) {
+    throw Refusal(ErrorCause::session_context_not_found,
+                  "no session matches " + quote_input(name.value_or(session_id.value_or(address.value_or("")))));
+  }
+  return subscriber;
+}
+
+void CoaServer::change_authorization(const Subscriber& subscriber, const Packet& request) {
+  Settings settings = parse_settings(request);
+  // In this request, the address only identifies the session.
+  settings.clear_ipv4_address();
+  const KeyValue entry = ledger_.read_keys({make_authorization_key(subscriber.id)}).front();
+  auto authorization = parse_ledger_record<Authorization>(entry);
+  *authorization.mutable_coa_settings() = merge_settings(authorization.coa_settings(), settings);
+  authorization.set_coa_session_id(subscriber.record.session().id());
+  commit_authorizations(ledger_, {make_change(subscriber.record.name(), {}, settings)},
+                        {make_replacement(entry, authorization.SerializeAsString())});
+}
+
+}  // namespace stackbond::radius

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "ctl/provisioning.h"
+#include "ctl/radius_config.h"
+#include "radius/blocking_socket.h"
+#include "radius/packet.h"
+#include "radius/status.h"
+
+namespace stackbond::radius {
+
+// Answers CoA and Disconnect requests (RFC 5176) by changing the ledger, so any instance can do it.
+class CoaServer {
+ public:
+  CoaServer(GroupOptions options, LedgerClient& ledger, Status& status)
+      : options_(std::move(options)), codec_(options_.secret), ledger_(ledger), status_(status) {}
+
+  // Returns the response. A datagram that is not an authentic request gets none, and is logged with the cause.
+  std::optional<std::string> handle_datagram(const BlockingSocket::Datagram& datagram, TimePoint now);
+
+ private:
+  struct CachedResponse {
+    std::string bytes;
+    TimePoint time;
+  };
+
+  // Throws std::invalid_argument.
+  [[nodiscard]] Packet authenticate_request(const BlockingSocket::Datagram& datagram) const;
+  Packet answer_request(const Packet& request);
+  void check_attributes(const Packet& request) const;
+  Subscriber find_session(const Packet& request);
+  void change_authorization(const Subscriber& subscriber, const Packet& request);
+
+  GroupOptions options_;
+  Codec codec_;
+  LedgerClient& ledger_;
+  Status& status_;
+  // A retransmitted Disconnect-Request must not end the site's next session.
+  std::map<BlockingSocket::Datagram, CachedResponse> recent_responses_;
+};
+
+}  // namespace stackbond::radius

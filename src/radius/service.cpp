@@ -1,0 +1,193 @@
+#include "radius/service.h"
+
+#include <thread>
+
+#include "ctl/cli/ledger_mirror.h"
+#include "ctl/radius_records.h"
+#include "net/group_key_watcher.h"
+#include "net/service_notifier.h"
+#include "radius/accountant.h"
+#include "radius/authorizer.h"
+#include "radius/coa_server.h"
+#include "radius/leader_lease.h"
+
+namespace stackbond::radius {
+namespace {
+
+// With max_batch_size, this limits each function to 1,000 subscribers per second, which leaves the ledger to the joins.
+constexpr Duration batch_interval = 250ms;
+constexpr Duration restart_delay = 1s;
+
+// What the threads of the process share.
+struct Environment {
+  const Config& config;
+  Codec codec{config.options.secret};
+  Status status;
+};
+
+// One thread's connection to the ledger.
+struct Connection : ctl::Context {
+  explicit Connection(const Config& config)
+      : ctl::Context({.group_key = config.group_key, .ledger = config.ledger}, LeaderLease::lease_time, 1s) {
+    ledger.create_stamp = [actor = "RADIUS via " + config.name] { return ChangeStamp{read_wall_clock(), actor}; };
+  }
+};
+
+using Task = std::function<void(Connection&, const std::stop_token&)>;
+
+// All state of a task derives from the ledger, so after any failure it starts over with a new connection.
+std::jthread start_task(Environment& environment, const char* name, Task task) {
+  return std::jthread([&environment, name, task = std::move(task)](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      try {
+        Connection connection(environment.config);
+        task(connection, stop_token);
+      } catch (const std::exception& error) {
+        environment.status.set_problem(name, fmt::format("RADIUS {} has failed: {}", name, error.what()));
+        std::this_thread::sleep_for(restart_delay);
+      }
+    }
+  });
+}
+
+// Runs authorization and accounting while this instance holds the lease.
+class Leader {
+ public:
+  Leader(Environment& environment, const LeaderLease& lease)
+      : environment_(environment),
+        options_(environment.config.options),
+        lease_(lease),
+        connection_(environment.config) {}
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+  ~Leader() {
+    for (std::jthread& thread : threads_) thread.request_stop();
+    threads_.clear();
+    environment_.status.clear_problems();
+  }
+
+  void follow_ledger() {
+    mirror_.follow_ledger();
+    if (!threads_.empty() || !mirror_.has_records()) return;
+    if (!options_.authorization_servers.empty())
+      threads_.push_back(start_task(environment_, "authorization", std::bind_front(&Leader::run_authorizer, this)));
+    if (!options_.accounting_servers.empty())
+      threads_.push_back(start_task(environment_, "accounting", std::bind_front(&Leader::run_accountant, this)));
+  }
+
+ private:
+  Exchange make_exchange(const std::vector<SocketAddress>& servers, const std::stop_token& stop_token) {
+    const auto may_send = [this, stop_token] {
+      return !stop_token.stop_requested() && lease_.is_valid(read_monotonic_clock());
+    };
+    return std::bind_front(&Client::exchange_packets,
+                           Client({servers, may_send}, environment_.codec, environment_.status));
+  }
+
+  void run_batches(auto& processor, const char* name, const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const TimePoint now = read_monotonic_clock();
+      const BundleRecords due_records = mirror_.read_records(
+          [&](const BundleRecords& records) { return processor.get_schedule().take_due_subscribers(records, now); });
+      if (lease_.is_valid(now)) processor.process_subscribers(due_records, now);
+      environment_.status.set_problem(name, "");
+      std::this_thread::sleep_until(now + batch_interval);
+    }
+  }
+
+  void run_authorizer(Connection& connection, const std::stop_token& stop_token) {
+    Authorizer authorizer(options_, connection.ledger, make_exchange(options_.authorization_servers, stop_token),
+                          environment_.status);
+    run_batches(authorizer, "authorization", stop_token);
+  }
+
+  void run_accountant(Connection& connection, const std::stop_token& stop_token) {
+    TimePoint last_error_time = distant_past;
+    const auto query_usage = [&](const BundleRecords& records) {
+      std::vector<std::string> errors;
+      UsageMap totals = ctl::query_usage(connection, mirror_.get_layout().group, records, errors);
+      if (!errors.empty()) {
+        last_error_time = read_monotonic_clock();
+        environment_.status.set_problem("usage", "RADIUS accounting is delayed: " + errors.front());
+      } else if (read_monotonic_clock() - last_error_time > status_interval) {
+        environment_.status.set_problem("usage", "");
+      }
+      return totals;
+    };
+    Accountant accountant(options_, connection.ledger, make_exchange(options_.accounting_servers, stop_token),
+                          query_usage);
+    run_batches(accountant, "accounting", stop_token);
+  }
+
+  Environment& environment_;
+  const GroupOptions& options_;
+  const LeaderLease& lease_;
+  Connection connection_;
+  ctl::LedgerMirror mirror_{connection_};
+  std::vector<std::jthread> threads_;
+};
+
+void store_status(const Environment& environment, LedgerClient& ledger, bool is_leader) {
+  InstanceStatus status = environment.status.to_record();
+  status.set_time(to_stored_time(read_wall_clock()));
+  status.set_is_leader(is_leader);
+  const KeyValue entry = ledger.read_keys({std::string(instance_prefix) + environment.config.name}).front();
+  ledger.commit_transactions({make_replacement(entry, status.SerializeAsString())});
+}
+
+void run_election(Environment& environment, Connection& connection, const std::stop_token& stop_token) {
+  LeaderLease lease(connection.ledger, environment.config.name);
+  std::optional<Leader> leader;
+  for (TimePoint status_time = distant_past; !stop_token.stop_requested(); std::this_thread::sleep_for(100ms)) {
+    const TimePoint now = read_monotonic_clock();
+    const bool is_leader = lease.poll(now);
+    environment.status.set_problem("election", "");
+    if (is_leader != leader.has_value()) {
+      spdlog::info("this instance is now {}", is_leader ? "the leader" : "a standby");
+      leader.reset();
+      if (is_leader) leader.emplace(environment, lease);
+      status_time = distant_past;
+    }
+    if (leader) leader->follow_ledger();
+    if (now - status_time < status_interval) continue;
+    store_status(environment, connection.ledger, is_leader);
+    status_time = now;
+  }
+  leader.reset();
+  lease.release_lease();
+  store_status(environment, connection.ledger, false);
+}
+
+void run_coa_server(Environment& environment, const BlockingSocket& socket, Connection& connection,
+                    const std::stop_token& stop_token) {
+  CoaServer server(environment.config.options, connection.ledger, environment.status);
+  while (!stop_token.stop_requested()) {
+    // This notices a restored ledger before a request does.
+    connection.store.run_callbacks();
+    environment.status.set_problem("CoA", "");
+    const std::optional<BlockingSocket::Datagram> request = socket.receive_datagram(batch_interval);
+    if (const auto response = request ? server.handle_datagram(*request, read_monotonic_clock()) : std::nullopt)
+      socket.send_datagram(request->source, *response);
+  }
+}
+
+}  // namespace
+
+void run_service(const Config& config, int termination_descriptor) {
+  Environment environment{config};
+  const GroupKeyWatcher key_watcher(config.group_key_path, config.group_key);
+  std::optional<BlockingSocket> coa_socket;
+  std::jthread coa_thread;
+  if (config.coa_address) {
+    coa_socket.emplace(*config.coa_address);
+    coa_thread =
+        start_task(environment, "CoA", std::bind_front(run_coa_server, std::ref(environment), std::cref(*coa_socket)));
+  }
+  const std::jthread election_thread =
+      start_task(environment, "election", std::bind_front(run_election, std::ref(environment)));
+  notify_service_manager("READY=1");
+  while (!wait_until_readable(termination_descriptor, 3600s)) {
+  }
+}
+
+}  // namespace stackbond::radius

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "ctl/radius_config.h"
+
+namespace stackbond::radius {
+
+// Runs until `termination_descriptor` is readable.
+void run_service(const Config& config, int termination_descriptor);
+
+}  // namespace stackbond::radius

@@ -1,0 +1,73 @@
+#include "ctl/usage_snapshots.h"
+
+#include <absl/time/time.h>
+#include <gmock/gmock.h>
+
+#include "ctl/history.h"
+#include "tests/support/memory_store.h"
+
+namespace stackbond {
+namespace {
+
+class UsageSnapshotTest : public testing::Test {
+ protected:
+  UsageSnapshotTest() {
+    client_.create_stamp = [this] {
+      return ChangeStamp{to_wall_time(absl::ToUnixMicros(absl::FromCivil(local_time_, absl::LocalTimeZone())))};
+    };
+  }
+
+  bool store_snapshot(uint64_t down_bytes) {
+    UsageMap totals;
+    for (const uint32_t id : {1, 5000}) totals[BundleId{id}].set_down_bytes(down_bytes);
+    return store_usage_snapshot(client_, [&] { return totals; });
+  }
+
+  // Returns the bytes of the last subscriber, or the error.
+  std::string read_snapshot(const std::string& date) {
+    try {
+      return std::to_string(read_usage_snapshot(client_, parse_date(date), warnings_).at(BundleId{5000}).down_bytes());
+    } catch (const std::exception& error) {
+      return error.what();
+    }
+  }
+
+  MemoryStore store_;
+  LedgerClient client_{store_, [this](const auto&) { store_.run_callbacks(); }};
+  absl::CivilHour local_time_{2026, 1, 1, 0};
+  std::vector<std::string> warnings_;
+};
+
+TEST_F(UsageSnapshotTest, KeepsTheFirstSnapshotOfADay) {
+  EXPECT_TRUE(store_snapshot(1));
+  ++local_time_;
+  EXPECT_FALSE(store_snapshot(2));
+  EXPECT_EQ(read_snapshot("2026-01-01"), "1");
+  EXPECT_TRUE(warnings_.empty());
+  EXPECT_THAT(read_snapshot("2026-01-02"), testing::EndsWith("previous: 2026-01-01, next: none"));
+  EXPECT_THAT(read_snapshot("2026-02-30"), testing::StartsWith("invalid date"));
+}
+
+TEST_F(UsageSnapshotTest, CompletesAFailedSnapshotLaterAndWarnsOfIt) {
+  EXPECT_ANY_THROW(store_usage_snapshot(client_, []() -> UsageMap { throw std::runtime_error("no gateway"); }));
+  EXPECT_THAT(read_snapshot("2026-01-01"), testing::HasSubstr("no usage snapshot"));
+  ++local_time_;
+  EXPECT_TRUE(store_snapshot(2));
+  EXPECT_EQ(read_snapshot("2026-01-01"), "2");
+  EXPECT_THAT(warnings_, testing::ElementsAre(testing::HasSubstr("taken late")));
+}
+
+TEST_F(UsageSnapshotTest, KeepsRecentDaysAndTheFirstOfEachMonth) {
+  for (int day = 0; day < 150; ++day, local_time_ += 24) {
+    store_snapshot(day);
+    prune_history(client_, 130);
+  }
+  EXPECT_THAT(read_snapshot("2026-01-01"), testing::EndsWith("previous: none, next: 2026-02-01"));
+  EXPECT_EQ(read_snapshot("2026-02-01"), "31");
+  EXPECT_THAT(read_snapshot("2026-02-02"), testing::EndsWith("previous: 2026-02-01, next: 2026-03-01"));
+  EXPECT_EQ(read_snapshot("2026-04-02"), "91");
+  EXPECT_TRUE(client_.read_prefix("/stackbond/v1/history/usage/2026-02-02").empty());
+}
+
+}  // namespace
+}  // namespace stackbond

@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "ctl/radius_records.h"
+#include "ctl/setup/reconciliation.h"
+#include "radius/account.h"
+#include "radius/accountant.h"
+#include "tests/radius/radius_group.h"
+
+namespace stackbond::radius {
+namespace {
+
+using testing::ElementsAre;
+
+class AccountingTest : public testing::Test, protected RadiusGroup {
+ protected:
+  struct Session {
+    uint64_t down_bytes = 0;
+    bool has_stopped = false;
+  };
+
+  std::unique_ptr<Accountant> start_accountant() {
+    const auto exchange = [this](const std::vector<Packet>& requests) {
+      std::vector<std::optional<Packet>> responses(requests.size());
+      for (size_t index = 0; index < requests.size() && is_server_up_; ++index) {
+        record_request(codec_.decode_request(codec_.encode_request(requests[index], 0)));
+        if (!loses_responses_) responses[index] = Packet{Code::accounting_response};
+      }
+      return responses;
+    };
+    const auto query_usage = [this](const BundleRecords& records) {
+      UsageMap totals;
+      for (const auto& [id, record] : records) totals[id].set_down_bytes(record.name() == "farm" ? down_bytes_ : 0);
+      return is_gateway_up_ ? totals : UsageMap();
+    };
+    return std::make_unique<Accountant>(options, ledger, exchange, query_usage);
+  }
+
+  void record_request(const Packet& request) {
+    const std::string type = request.find_value("Acct-Status-Type").value();
+    types_.push_back(
+        std::map<std::string, std::string>{{"1", "start"}, {"2", "stop"}, {"3", "interim"}, {"7", "on"}}[type]);
+    const std::string id = request.find_value("Acct-Session-Id").value() + request.find_value("Class").value_or("");
+    if (types_.back() == "start") sessions_.try_emplace(id);
+    if (!request.find_value("Acct-Output-Octets")) return;
+    const uint64_t byte_count = (std::stoull(request.find_value("Acct-Output-Gigawords").value()) << 32) +
+                                std::stoull(request.find_value("Acct-Output-Octets").value());
+    Session& session = sessions_.at(id);
+    EXPECT_GE(byte_count, session.down_bytes);
+    EXPECT_TRUE(!session.has_stopped || (types_.back() == "stop" && byte_count == session.down_bytes));
+    session = {byte_count, types_.back() == "stop"};
+  }
+
+  void run_seconds(int count) {
+    for (int index = 0; index < count; ++index) run_batch(*accountant_, 1s);
+  }
+
+  uint64_t sum_sessions() {
+    uint64_t byte_count = 0;
+    for (const auto& [id, session] : sessions_) byte_count += session.down_bytes;
+    return byte_count;
+  }
+
+  void set_class(const std::string& value) {
+    Authorization authorization;
+    authorization.add_classes(value);
+    store.write_key(make_authorization_key(BundleId{1}), authorization.SerializeAsString());
+  }
+
+  Codec codec_{"secret"};
+  bool is_server_up_ = true;
+  bool loses_responses_ = false;
+  bool is_gateway_up_ = true;
+  uint64_t down_bytes_ = 0;
+  std::vector<std::string> types_;
+  std::map<std::string, Session> sessions_;
+  std::unique_ptr<Accountant> accountant_ = start_accountant();
+};
+
+TEST_F(AccountingTest, ReportsASessionWithoutTheUsageBeforeAccountingBegan) {
+  down_bytes_ = 500;
+  set_session(7);
+  run_seconds(5);
+  down_bytes_ += uint64_t{5} << 32;
+  run_seconds(600);
+  EXPECT_EQ(sum_sessions(), uint64_t{5} << 32);
+  set_session(0);
+  run_seconds(1);
+  down_bytes_ += 9;
+  run_seconds(700);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "interim", "stop"));
+  EXPECT_EQ(sum_sessions(), (uint64_t{5} << 32) + 9);
+}
+
+TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {
+  run_seconds(5);
+  const Revision revision = store.get_revision();
+  run_seconds(700);
+  EXPECT_EQ(store.get_revision(), revision);
+}
+
+TEST_F(AccountingTest, KeepsTheClassThatASessionStartedWith) {
+  set_class("0xaa");
+  set_session(7);
+  run_seconds(5);
+  set_class("0xbb");
+  run_seconds(600);
+  EXPECT_THAT(sessions_, ElementsAre(testing::Key(testing::EndsWith("0xaa"))));
+  EXPECT_EQ(types_.back(), "interim");
+}
+
+TEST_F(AccountingTest, ReportsNoUsageTwiceAfterARestore) {
+  set_session(7);
+  run_seconds(5);
+  LedgerContents backup;
+  for (const KeyValue& entry : ledger.read_prefix(std::string(ledger_prefix))) backup[entry.key] = entry.value;
+  set_session(8);
+  run_seconds(5);
+  down_bytes_ += 100;
+  run_seconds(600);
+  for (const KeyValue& entry : ledger.read_prefix(std::string(ledger_prefix)))
+    store.apply_transaction(make_replacement(entry, std::nullopt));
+  for (const auto& [key, value] : reconcile_backup(backup, {}, ledger.create_stamp()).contents)
+    store.write_key(key, value);
+  set_session(9);
+  accountant_ = start_accountant();
+  run_seconds(5);
+  down_bytes_ += 1;
+  run_seconds(600);
+  EXPECT_EQ(sum_sessions(), 101);
+  EXPECT_EQ(std::ranges::count(types_, "on"), 2);
+}
+
+TEST_F(AccountingTest, MergesSessionsDuringALongOutage) {
+  run_seconds(1);
+  is_server_up_ = false;
+  for (uint64_t session_id = 1; session_id <= 40; ++session_id) {
+    set_session(session_id);
+    down_bytes_ += 100;
+    run_seconds(4);
+  }
+  EXPECT_EQ(parse_ledger_record<Account>(store.read_key(make_account_key(BundleId{1}))).sessions_size(),
+            max_unacknowledged_session_count);
+  is_server_up_ = true;
+  run_seconds(40);
+  EXPECT_EQ(sum_sessions(), 4000);
+}
+
+TEST_F(AccountingTest, SessionsAddUpToTheUsageThroughRandomFailures) {
+  options.interim_interval = 3s;
+  std::unique_ptr<Accountant> previous_leader = start_accountant();
+  accountant_ = start_accountant();
+  run_seconds(1);
+  std::mt19937_64 random(1);
+  uint64_t total = 0;
+  for (int round = 0; round < 30; ++round) {
+    for (int step = 0; step < 100; ++step) {
+      total += random() % (uint64_t{1} << 32);
+      // A gateway that has taken over has older totals until the owners report to it.
+      down_bytes_ = random() % 5 == 0 ? total - random() % (total / 2) : total;
+      is_gateway_up_ = random() % 5 != 0;
+      is_server_up_ = random() % 10 == 0 ? !is_server_up_ : is_server_up_;
+      loses_responses_ = random() % 5 == 0;
+      store.repeats_transaction = [&](const Transaction&) { return random() % 5 == 0; };
+      if (random() % 6 == 0) set_session(random() % 3);
+      if (random() % 15 == 0) previous_leader = std::exchange(accountant_, start_accountant());
+      run_seconds(1);
+      // A leader that was paused completes its batch, but its expired lease lets it send nothing.
+      const bool was_server_up = std::exchange(is_server_up_, false);
+      if (random() % 10 == 0) run_batch(*previous_leader, {});
+      is_server_up_ = was_server_up;
+    }
+    down_bytes_ = total;
+    is_gateway_up_ = is_server_up_ = true;
+    loses_responses_ = false;
+    store.repeats_transaction = {};
+    run_seconds(50);
+    ASSERT_EQ(sum_sessions(), total) << "round " << round;
+  }
+}
+
+}  // namespace
+}  // namespace stackbond::radius

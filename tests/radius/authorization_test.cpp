@@ -1,0 +1,178 @@
+#include <gmock/gmock.h>
+
+#include "ctl/radius_records.h"
+#include "radius/authorizer.h"
+#include "radius/coa_server.h"
+#include "tests/radius/radius_group.h"
+
+namespace stackbond::radius {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class AuthorizationTest : public testing::Test, protected RadiusGroup {
+ protected:
+  void accept_farm(std::vector<Attribute> attributes) {
+    answers_["farm"] = Packet{Code::access_accept, std::move(attributes)};
+    run_batch(authorizer_, options.authorization_interval);
+  }
+
+  std::string read_error() {
+    return parse_ledger_record<Authorization>(store.read_key(make_authorization_key(BundleId{1}))).error();
+  }
+
+  // Returns "ack", the Error-Cause, or "none" if there is no response.
+  std::string send_datagram(const std::string& bytes) {
+    const std::optional<std::string> response = coa_server_.handle_datagram({coa_client, bytes}, now);
+    return response ? codec_.decode_response(*response, bytes).find_value("Error-Cause").value_or("ack") : "none";
+  }
+
+  std::string send_request(Code code, std::vector<Attribute> attributes) {
+    return send_datagram(codec_.encode_request({code, std::move(attributes)}, 1));
+  }
+
+  Codec codec_{options.secret};
+  std::map<std::string, std::optional<Packet>> answers_;
+  Authorizer authorizer_{options, ledger,
+                         [this](const std::vector<Packet>& requests) {
+                           std::vector<std::optional<Packet>> responses(requests.size());
+                           std::ranges::transform(requests, responses.begin(), [&](const Packet& request) {
+                             return answers_[request.find_value("User-Name").value()];
+                           });
+                           return responses;
+                         },
+                         status};
+  CoaServer coa_server_{options, ledger, status};
+};
+
+TEST_F(AuthorizationTest, AppliesAnAnswerAndRemovesWhatDisappearsFromIt) {
+  accept_farm({{"Framed-IP-Address", "10.0.1.9"},
+               {"Framed-Route", "203.0.113.0/29 0.0.0.0 1"},
+               {"Delegated-IPv6-Prefix", "2001:db8:5::/56"},
+               {"Mikrotik-Rate-Limit", "512k/1.5M 1M/2M"}});
+  EXPECT_EQ(read_record().ipv4_address(), parse_ipv4_address("10.0.1.9"));
+  EXPECT_THAT(read_record().routed_prefixes(), ElementsAre("2001:db8:5::/56", "203.0.113.0/29"));
+  EXPECT_EQ(std::pair(read_record().up_rate_kbps(), read_record().down_rate_kbps()), std::pair(512U, 1500U));
+  accept_farm({{"Framed-IP-Address", "255.255.255.254"}, {"WISPr-Bandwidth-Max-Down", "2000000"}});
+  EXPECT_EQ(read_record().ipv4_address(), parse_ipv4_address("10.0.1.9"));
+  EXPECT_THAT(read_record().routed_prefixes(), IsEmpty());
+  EXPECT_EQ(std::pair(read_record().up_rate_kbps(), read_record().down_rate_kbps()), std::pair(0U, 2000U));
+}
+
+TEST_F(AuthorizationTest, NeitherAnOutageNorTheSameAnswerWritesAnything) {
+  accept_farm({{"Mikrotik-Rate-Limit", "1M"}});
+  const Revision revision = store.get_revision();
+  accept_farm({{"Mikrotik-Rate-Limit", "1000k/1000000"}});
+  answers_.clear();
+  run_batch(authorizer_, options.authorization_interval);
+  EXPECT_EQ(store.get_revision(), revision);
+}
+
+TEST_F(AuthorizationTest, SuspendsARejectedSubscriberAndAsksAgainAfterAMinute) {
+  accept_farm({});
+  answers_["farm"] = Packet{Code::access_reject};
+  set_session(7);
+  run_batch(authorizer_, 1s);
+  EXPECT_TRUE(read_record().is_suspended());
+  run_batch(authorizer_, 1s);
+  answers_["farm"] = Packet{Code::access_accept};
+  run_batch(authorizer_, 60s);
+  EXPECT_FALSE(read_record().is_suspended());
+}
+
+TEST_F(AuthorizationTest, ANewRateKeepsTheOperatorsOtherSettings) {
+  accept_farm({});
+  apply_changes(ledger, {{.name = "farm", .up_rate_kbps = 700, .is_suspended = true}});
+  accept_farm({{"WISPr-Bandwidth-Max-Down", "2000000"}});
+  EXPECT_TRUE(read_record().is_suspended());
+  EXPECT_EQ(std::pair(read_record().up_rate_kbps(), read_record().down_rate_kbps()), std::pair(700U, 2000U));
+}
+
+TEST_F(AuthorizationTest, AnUnusableAnswerChangesNothingAndDelaysNobodyElse) {
+  answers_["mill"] = Packet{Code::access_accept, {{"Mikrotik-Rate-Limit", "3M"}}};
+  const std::string record = read_record().SerializeAsString();
+  for (const Attribute& attribute : std::vector<Attribute>{{"Framed-IP-Address", "10.0.0.3"},
+                                                           {"Framed-IP-Address", "192.0.2.77"},
+                                                           {"Framed-Route", "10.0.0.0/24"},
+                                                           {"Framed-Route", "203.0.113.0"},
+                                                           {"Mikrotik-Rate-Limit", "nan"},
+                                                           {"Mikrotik-Rate-Limit", "1M/"},
+                                                           {"WISPr-Bandwidth-Max-Up", "400"}}) {
+    accept_farm({{"WISPr-Bandwidth-Max-Down", "2000000"}, attribute});
+    EXPECT_THAT(read_error(), HasSubstr(attribute.value));
+    EXPECT_EQ(read_record().SerializeAsString(), record);
+    EXPECT_EQ(read_record("mill").down_rate_kbps(), 3000);
+    EXPECT_EQ(status.to_record().problems_size(), 1);
+  }
+  accept_farm({});
+  EXPECT_EQ(read_error(), "");
+  EXPECT_EQ(status.to_record().problems_size(), 0);
+}
+
+TEST_F(AuthorizationTest, ACoaRequestLastsForItsSession) {
+  set_session(7);
+  accept_farm({{"Mikrotik-Rate-Limit", "9M"}});
+  EXPECT_EQ(send_request(
+                Code::coa_request,
+                {{"Framed-IP-Address", "10.0.0.2"}, {"Mikrotik-Rate-Limit", "1M"}, {"Framed-Route", "203.0.113.0/29"}}),
+            "ack");
+  accept_farm({{"Mikrotik-Rate-Limit", "9M"}});
+  EXPECT_EQ(read_record().down_rate_kbps(), 1000);
+  set_session(8);
+  run_batch(authorizer_, 1s);
+  EXPECT_EQ(read_record().down_rate_kbps(), 9000);
+  EXPECT_THAT(read_record().routed_prefixes(), IsEmpty());
+}
+
+TEST_F(AuthorizationTest, ARetransmittedDisconnectRequestEndsOneSession) {
+  set_session(7);
+  EXPECT_EQ(send_request(Code::disconnect_request, {{"User-Name", "farm"}}), "ack");
+  EXPECT_FALSE(read_record().has_session());
+  set_session(8);
+  EXPECT_EQ(send_request(Code::disconnect_request, {{"User-Name", "farm"}}), "ack");
+  EXPECT_EQ(read_record().session().id(), 8);
+}
+
+TEST_F(AuthorizationTest, FindsOnlyTheCurrentSessionByItsIdentifier) {
+  set_session(7);
+  Account account;
+  account.add_sessions()->set_bundle_session_id(7);
+  account.mutable_sessions(0)->set_start_time(0xabc);
+  store.write_key(make_account_key(BundleId{1}), account.SerializeAsString());
+  EXPECT_EQ(send_request(Code::disconnect_request, {{"Acct-Session-Id", "1-abb"}}), "503");
+  EXPECT_EQ(send_request(Code::disconnect_request, {{"Acct-Session-Id", "1-abc"}, {"User-Name", "mill"}}), "503");
+  EXPECT_EQ(send_request(Code::disconnect_request, {{"Acct-Session-Id", "1-abc"}, {"NAS-IP-Address", "192.0.2.2"}}),
+            "ack");
+}
+
+TEST_F(AuthorizationTest, ARefusedRequestChangesNothing) {
+  set_session(7);
+  const Revision revision = store.get_revision();
+  const Attribute farm{"User-Name", "farm"};
+  const Attribute rate{"Mikrotik-Rate-Limit", "1M"};
+  EXPECT_EQ(send_request(Code::disconnect_request, {farm, rate}), "401");
+  EXPECT_EQ(send_request(Code::coa_request, {rate}), "402");
+  EXPECT_EQ(send_request(Code::coa_request, {farm, rate, {"NAS-Identifier", "other"}}), "403");
+  EXPECT_EQ(send_request(Code::coa_request, {farm, {"Service-Type", "17"}}), "405");
+  EXPECT_EQ(send_request(Code::coa_request, {farm, rate, {"Framed-Route", "10.0.0.0/24"}}), "407");
+  EXPECT_EQ(send_request(Code::coa_request, {{"User-Name", "mill"}, rate}), "503");
+  EXPECT_EQ(send_request(Code::coa_request, {farm, rate, {"Framed-IP-Address", "10.0.0.3"}}), "503");
+  EXPECT_EQ(send_request(Code::coa_request, {farm, rate, {"Event-Timestamp", "1799999000"}}), "none");
+  EXPECT_EQ(send_request(Code::accounting_request, {farm}), "none");
+  EXPECT_EQ(send_datagram(Codec("other").encode_request({Code::disconnect_request, {farm}}, 1)), "none");
+  const std::string valid = codec_.encode_request({Code::disconnect_request, {farm}}, 1);
+  for (size_t index = 0; index < valid.size(); ++index) {
+    std::string changed = valid;
+    changed[index] ^= 1;
+    EXPECT_EQ(send_datagram(changed), "none");
+    EXPECT_EQ(send_datagram(valid.substr(0, index)), "none");
+  }
+  coa_client.address = IpAddress::from_ipv4(0xc000'0209);
+  EXPECT_EQ(send_datagram(valid), "none");
+  EXPECT_EQ(store.get_revision(), revision);
+}
+
+}  // namespace
+}  // namespace stackbond::radius

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "ctl/provisioning.h"
+#include "ctl/radius_config.h"
+#include "ledger/keys.h"
+#include "radius/status.h"
+#include "tests/support/memory_store.h"
+
+namespace stackbond::radius {
+
+// A ledger in memory with the subscribers "farm" (1, 10.0.0.2) and "mill" (2, 10.0.0.3), and a virtual clock.
+struct RadiusGroup {
+  RadiusGroup() {
+    ledger.create_stamp = [this] { return ChangeStamp{WallTime(1'800'000'000s) + now.time_since_epoch(), "test"}; };
+    add_pool(ledger, {parse_prefix("10.0.0.0/23"), parse_prefix("2001:db8::/48"), GatewayId{1}});
+    apply_changes(ledger, {{.name = "farm", .public_key = Key{1}, .ipv4_address = parse_ipv4_address("10.0.0.2")},
+                           {.name = "mill", .public_key = Key{2}, .ipv4_address = parse_ipv4_address("10.0.0.3")}});
+  }
+
+  ledger::BundleRecord read_record(const std::string& name = "farm") { return find_subscriber(ledger, name)->record; }
+
+  // Writes what an owner does. A `session_id` of 0 releases the bundle.
+  void set_session(uint64_t session_id) {
+    ledger::BundleRecord record = read_record();
+    record.set_owner_id(session_id != 0 ? 1 : 0);
+    if (session_id != 0) record.mutable_session()->set_id(session_id);
+    store.write_key(make_bundle_key(BundleId{1}), record.SerializeAsString());
+  }
+
+  // Lets an Authorizer or an Accountant process what is due after `delay`.
+  void run_batch(auto& processor, Duration delay) {
+    now += delay;
+    processor.process_subscribers(processor.get_schedule().take_due_subscribers(ledger.list_bundles(), now), now);
+  }
+
+  MemoryStore store;
+  LedgerClient ledger{store, [this](const auto&) { store.run_callbacks(); }};
+  TimePoint now;
+  SocketAddress coa_client{IpAddress::from_ipv4(0xc000'0201), 40000};
+  GroupOptions options{.authorization_servers = {coa_client},
+                       .coa_clients = {coa_client.address},
+                       .secret = "secret",
+                       .nas_address = IpAddress::from_ipv4(0xc000'0202)};
+  Status status;
+};
+
+}  // namespace stackbond::radius
