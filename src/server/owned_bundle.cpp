@@ -43,6 +43,9 @@ void OwnedBundle::handle_trunk_disconnected() {
   }
   if (!link_) return;
   account_->apply_checkpoint(link_->get_queue_dropped_count(), sent_bytes_, link_->get_site_report());
+  if (held_records_ && held_records_->release_count == trunk_.get_release_count()) {
+    forwarded_below_ = held_records_->first_sequence;
+  }
   if (const auto position = account_->get_position(); position && forwarded_below_) {
     account_->record_undelivered({*position, *forwarded_below_}, LossReason::unconfirmed);
   }
@@ -59,6 +62,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   if (record.term != term_ || link_) return;
   account_ = record.account;
   forwarded_below_ = account_->get_position();
+  held_records_.reset();
   last_checkpoint_ = {};
   term_start_time_ = now;
   sent_bytes_ = 0;
@@ -220,13 +224,20 @@ void OwnedBundle::deliver_packet(SequenceNumber sequence, ByteView packet) {
     return skip_packets({sequence, sequence + 1}, LossReason::rate_plan);
   }
   upstream_limiter_.charge_packet(packet.size(), receive_time_);
-  forwarded_below_ = sequence + 1;
+  record_forwarded(sequence + 1);
   trunk_.send_record(trunk::UpstreamPacket{get_id(), get_epoch(), sequence, packet});
 }
 
 void OwnedBundle::skip_packets(SequenceRange range, LossReason reason) {
-  forwarded_below_ = range.end;
+  record_forwarded(range.end);
   trunk_.send_record(trunk::Skip{get_id(), get_epoch(), range, reason});
+}
+
+void OwnedBundle::record_forwarded(SequenceNumber end) {
+  if (trunk_.is_holding() && (!held_records_ || held_records_->release_count != trunk_.get_release_count())) {
+    held_records_ = {forwarded_below_, trunk_.get_release_count()};
+  }
+  forwarded_below_ = end;
 }
 
 management::OwnedBundle OwnedBundle::describe(TimePoint now) const {

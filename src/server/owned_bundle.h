@@ -95,6 +95,12 @@ class OwnedBundle final : private LinkListener {
   //   flushed    The control thread is awarding the bundle.
   enum class HandoverState : uint8_t { none, holding, returning, flushing, flushed };
 
+  // The first upstream record that the trunk holds, while TrunkClient::get_release_count() is `release_count`.
+  struct HeldRecords {
+    std::optional<SequenceNumber> first_sequence;
+    uint32_t release_count = 0;
+  };
+
   MutableByteView append_datagram(ChannelIndex channel, size_t size) override;
   [[nodiscard]] bool is_relayed(ChannelIndex channel) const override {
     return channels_[channel] && channels_[channel]->is_relayed;
@@ -103,6 +109,7 @@ class OwnedBundle final : private LinkListener {
   void skip_packets(SequenceRange range, LossReason reason) override;
   void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override { sent_bytes_ += packet.size(); }
 
+  void record_forwarded(SequenceNumber end);
   void set_channel_path(ChannelIndex index, const ChannelPath& channel, TimePoint now);
   void acknowledge_packets(TimePoint now);
   // The traffic keys are used up, or the site occupies memory with data that cannot be delivered.
@@ -135,7 +142,7 @@ class OwnedBundle final : private LinkListener {
   uint64_t datagram_count_ = 0;
   // The downstream packets that have received a sequence number in this term.
   uint64_t sent_bytes_ = 0;
-  // Every lower upstream sequence number of this term has been sent to the gateway.
+  // Every lower upstream sequence number of this term has been given to the trunk.
   std::optional<SequenceNumber> forwarded_below_;
   // The burst covers what reassembly releases at once after a repair, and the round trip of a TCP sender.
   RateLimiter upstream_limiter_{250ms};
@@ -146,6 +153,7 @@ class OwnedBundle final : private LinkListener {
   std::array<std::optional<ChannelPath>, max_channel_count> channels_;
   // A copy of the gateway's account.
   std::optional<BundleAccount> account_;
+  std::optional<HeldRecords> held_records_;
   InstallBundle installation_;
   uint32_t claim_count_ = 0;
   RatePlan rate_plan_;

@@ -14,7 +14,13 @@ bool TrunkClient::is_reachable() const {
 }
 
 bool TrunkClient::is_congested() const {
-  return (state_ == State::open ? connection_->get_backlog_size() : held_messages_.byte_count) > max_backlog_size;
+  return (state_ == State::open ? connection_->get_backlog_size() : 0) + held_messages_.byte_count > max_backlog_size;
+}
+
+void TrunkClient::release_records() {
+  ++release_count_;
+  held_writer_.flush(held_messages_);
+  for (const Bytes& message : std::exchange(held_messages_, {}).messages) connection_->send_message(message);
 }
 
 void TrunkSet::set_address(ShardId shard_id, const SocketAddress& address) {
@@ -44,6 +50,11 @@ std::vector<ShardId> TrunkSet::list_late_shards() const {
 void TrunkSet::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   TrunkConnection* const connection = find_connection(stream_id);
   if (connection == nullptr) return;
+  if (connection->is_suspected()) {
+    for (auto& [shard_id, client] : clients_) {
+      if (client.connection_ == connection && client.state_ == State::open) client.release_records();
+    }
+  }
   const auto handle_message = [&](ByteView message) {
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
     return signal ? handle_signal(*connection, *signal) : callbacks_.handle_message(message);
@@ -70,8 +81,7 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
       return true;
     case trunk::SignalKind::resume:
       if (client.state_ != State::resuming) return false;
-      client.held_writer_.flush(client.held_messages_);
-      for (const Bytes& message : std::exchange(client.held_messages_, {}).messages) connection.send_message(message);
+      client.release_records();
       client.state_ = State::open;
       return true;
     case trunk::SignalKind::suspend:
@@ -108,8 +118,8 @@ TimePoint TrunkSet::poll(TimePoint now) {
   }
   const TimePoint flush_time = pending_connections_.write_due(
       now, [](StreamId /*stream_id*/) { return false; },
-      [this](StreamId stream_id) {
-        if (TrunkConnection* const connection = find_connection(stream_id)) connection->flush_records();
+      [&](StreamId stream_id) {
+        if (TrunkConnection* const connection = find_connection(stream_id)) connection->flush_records(now);
       });
   return std::min(flush_time, next_tick_time_);
 }

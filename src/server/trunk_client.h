@@ -16,11 +16,15 @@ class TrunkClient {
   // Requires is_connected().
   template <typename Record>
   void send_record(const Record& record) {
-    if (state_ == State::open) [[likely]]
+    if (!is_holding()) [[likely]]
       return connection_->send_record(record);
     held_writer_.append_record(record, held_messages_);
   }
 
+  // Records wait during a handover and while the gateway is suspected. No gateway sees them if the terms end meanwhile.
+  [[nodiscard]] bool is_holding() const { return state_ != State::open || connection_->is_suspected(); }
+  // Rises whenever the held records are sent.
+  [[nodiscard]] uint32_t get_release_count() const { return release_count_; }
   [[nodiscard]] bool is_connected() const { return state_ != State::closed && state_ != State::opening; }
   // Returns whether the trunk has recently carried data in both directions. An unreachable trunk stays connected for a
   // while longer.
@@ -47,7 +51,10 @@ class TrunkClient {
     void send_message(ByteView message) { byte_count += messages.emplace_back(message.begin(), message.end()).size(); }
   };
 
+  void release_records();
+
   State state_ = State::closed;
+  uint32_t release_count_ = 0;
   // Null while `closed` or `detached`.
   TrunkConnection* connection_ = nullptr;
   trunk::Token token_{};

@@ -8,6 +8,8 @@ constexpr int connect_timeout_tick_count = 2 * TrunkConnection::unreachable_tick
 constexpr Duration max_silence = 10s;
 // Less credit than this waits for other records.
 constexpr uint64_t min_credit_bytes = trunk::min_window_size / 4;
+// A gateway confirms upstream packets after its batching delays, which are half of this.
+constexpr Duration suspicion_delay = timing::heartbeat_interval / 2;
 
 }  // namespace
 
@@ -22,6 +24,8 @@ TrunkConnection::TrunkConnection(const SocketAddress& address, const GroupKeyrin
 
 bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message) {
   last_receive_time_ = now;
+  unanswered_flush_time_ = no_deadline;
+  is_suspected_ = false;
   is_handling_data_ = true;
   const bool is_valid = stream_.handle_data(data, [&](ByteView message) {
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
@@ -68,10 +72,14 @@ bool TrunkConnection::take_flush_request() {
   return has_output && !std::exchange(has_requested_flush_, true);
 }
 
-void TrunkConnection::flush_records() {
+void TrunkConnection::flush_records(TimePoint now) {
   has_requested_flush_ = false;
   if (std::exchange(credited_bytes_, handled_bytes_) != handled_bytes_) send_record(trunk::Credit{handled_bytes_});
   writer_.flush(stream_);
+  unanswered_flush_time_ = std::min(unanswered_flush_time_, now);
+  if (now - unanswered_flush_time_ < suspicion_delay || std::exchange(is_suspected_, true)) return;
+  // Credits and checkpoints have no answer of their own.
+  if (unanswered_tick_count_ == 0) stream_.send_message({});
 }
 
 }  // namespace stackbond

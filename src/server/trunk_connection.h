@@ -34,11 +34,13 @@ class TrunkConnection {
   void send_message(ByteView message);
   // Returns true once after each flush_records(), as soon as there is something to send.
   bool take_flush_request();
-  void flush_records();
+  void flush_records(TimePoint now);
 
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] bool is_handling_data() const { return is_handling_data_; }
+  // Returns whether the gateway has left records unanswered. Further ones would be in doubt if it has failed.
+  [[nodiscard]] bool is_suspected() const { return is_suspected_; }
   [[nodiscard]] bool is_reachable() const { return silent_tick_count_ <= unreachable_tick_count; }
   // Returns whether a heartbeat or the bundles at the gateway wait for too long, although records may still trickle.
   [[nodiscard]] bool is_late() const { return is_starved_ || unanswered_tick_count_ > unreachable_tick_count; }
@@ -49,6 +51,7 @@ class TrunkConnection {
   bool is_handling_data_ = false;
   bool is_established_ = false;
   bool is_starved_ = false;
+  bool is_suspected_ = false;
   bool has_requested_flush_ = false;
   // Since the latest answer to a heartbeat.
   int unanswered_tick_count_ = 0;
@@ -65,6 +68,8 @@ class TrunkConnection {
   uint64_t handled_bytes_ = 0;
   uint64_t credited_bytes_ = 0;
   TimePoint last_receive_time_;
+  // The first flush_records() since then.
+  TimePoint unanswered_flush_time_ = no_deadline;
 };
 
 }  // namespace stackbond

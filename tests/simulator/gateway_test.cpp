@@ -53,6 +53,8 @@ TEST_P(GatewayFaultTest, StandbyTakesOverAndTheShardReturns) {
   EXPECT_EQ(report["stall_ms"]["gateway_faulted"]["count"], 2);
   EXPECT_LT(report["stall_ms"]["gateway_faulted"]["max"], 1000);
   EXPECT_LT(report["stall_ms"]["unaffected"]["max"], 100);
+  // The owners stop sending to the silent gateway, so two sites lose less than 100 ms of their 50 packets a second.
+  EXPECT_LT(report["traffic"]["up"]["lost_packets"], 10);
   EXPECT_EQ(report["sites"]["owner_changes"], 0);
   EXPECT_EQ(report["sites"]["unchecked"], 0);
 }
