@@ -38,8 +38,10 @@ struct DeploymentHistory {
   std::vector<std::pair<ServerId, Interval>> server_impairments;
   std::vector<std::pair<GatewayId, Interval>> gateway_impairments;
   std::vector<std::pair<GatewayId, Interval>> gateway_faults;
+  std::vector<std::pair<GatewayId, Interval>> gateway_crashes;
   // In the order of time.
   std::vector<std::pair<Duration, ShardObserved>> shard_records;
+  std::vector<std::pair<Duration, RouteObserved>> routes;
 };
 
 // Returns the intervals of `entries` that have `key`, or without one all of them.

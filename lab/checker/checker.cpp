@@ -95,8 +95,7 @@ class SiteChecks {
     const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
     const CounterAllowance allowance{continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
                                      has_lost_power && !intervals.empty()};
-    std::vector<Interval> down_intervals =
-        find_core_link_outages(history, continuity_.get_shard(), context.plan.scenario);
+    std::vector<Interval> down_intervals = find_dead_routes(history, continuity_.get_shard(), context.plan.scenario);
     down_intervals.insert(down_intervals.end(), intervals.begin(), intervals.end());
     LossBounds down = get_loss_bounds(Direction::down, allowance.is_settled, down_intervals, context);
     if (has_gateway_fault) {
@@ -180,6 +179,7 @@ class Sink final : public EventSink {
   void handle_event(const Event& event, const ShardObserved& data) {
     history_.shard_records.emplace_back(event.time, data);
   }
+  void handle_event(const Event& event, const RouteObserved& data) { history_.routes.emplace_back(event.time, data); }
 
   void handle_event(const Event& event, const ServiceOutage& data) {
     history_.outages.emplace_back(data.kind, Interval{event.time, data.end});
@@ -195,6 +195,7 @@ class Sink final : public EventSink {
 
   void handle_event(const Event& event, const GatewayFaulted& data) {
     history_.gateway_faults.emplace_back(data.gateway, Interval{event.time, data.end});
+    if (data.is_crash != 0) history_.gateway_crashes.push_back(history_.gateway_faults.back());
   }
 
   void handle_event(const Event& event, const LimitExceeded& data) {

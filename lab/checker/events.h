@@ -212,6 +212,8 @@ struct GatewayImpaired {
 struct GatewayFaulted {
   Duration end{};
   GatewayId gateway{};
+  // The fault ended the process.
+  uint8_t is_crash = 0;
 };
 
 // The values of ledger::ShardRecord::Source.
@@ -227,6 +229,13 @@ struct ShardObserved {
   uint64_t tenure = 0;
 };
 
+// From the event's time on, the core sent the shard's packets to this gateway, or with 0 to none. Without such events
+// the checker assumes the holder.
+struct RouteObserved {
+  ShardId shard{};
+  GatewayId gateway{};
+};
+
 // A server reported more bundles or channels than its limit.
 struct LimitExceeded {
   ServerId server{};
@@ -239,7 +248,7 @@ using EventData =
                  SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
                  TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
                  ShardAssigned, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketsCounted,
-                 OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused>;
+                 OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused, RouteObserved>;
 
 struct Event {
   Duration time{};

@@ -19,6 +19,8 @@ constexpr Duration load_duration = 1s;
 constexpr Duration route_change_duration = 200ms;
 // A previous holder forwards packets for at most this long.
 constexpr Duration forwarding_duration = 3s;
+// A gateway has connected to the servers again this long after a fault.
+constexpr Duration reconnection_duration = 1s;
 // A bundle may be without an owner for this long after another fault.
 constexpr Duration recovery_duration = 3s;
 
@@ -38,6 +40,44 @@ std::vector<Period> list_periods(const DeploymentHistory& history, ShardId shard
   if (periods.empty())
     periods.push_back({{.shard = shard, .holder = static_cast<GatewayId>(shard)}, {Duration::min(), Duration::max()}});
   return periods;
+}
+
+// Returns each gateway to which the core sent the shard's packets, and when.
+std::vector<std::pair<GatewayId, Interval>> list_routes(const DeploymentHistory& history, ShardId shard) {
+  std::vector<std::pair<GatewayId, Interval>> routes;
+  for (const auto& [time, route] : history.routes) {
+    if (route.shard != shard) continue;
+    if (!routes.empty()) routes.back().second.end = time;
+    routes.push_back({route.gateway, {time, Duration::max()}});
+  }
+  if (!routes.empty()) return routes;
+  for (const auto& [record, interval] : list_periods(history, shard)) {
+    const Duration end = std::min(interval.end, Duration::max() - route_change_duration) + route_change_duration;
+    routes.push_back({record.holder, {interval.begin, end}});
+  }
+  return routes;
+}
+
+// Returns the intervals in which a packet that the core sent to `gateway` can be known to no surviving process.
+std::vector<Interval> find_dead_intervals(const DeploymentHistory& history, GatewayId gateway,
+                                          const Scenario& scenario) {
+  std::vector<Interval> intervals = select_intervals(history.gateway_crashes, gateway);
+  std::vector<Interval> impairments = select_intervals(history.gateway_impairments, gateway);
+  std::ranges::sort(impairments, std::greater(), &Interval::end);
+  for (Interval& crash : intervals) {
+    for (const Interval& impairment : impairments) {
+      if (impairment.end > crash.begin - reconnection_duration) crash.begin = std::min(crash.begin, impairment.begin);
+    }
+  }
+  for (const Fault& fault : scenario.faults) {
+    const bool cuts_link =
+        fault.is_gateway_fault() && fault.peers == PartitionPeers::core && fault.direction != FaultDirection::outbound;
+    if ((cuts_link || fault.kind == FaultKind::gateway_route_loss) &&
+        gateway == static_cast<GatewayId>(fault.gateway_index + 1)) {
+      intervals.push_back(get_fault_interval(scenario, fault));
+    }
+  }
+  return intervals;
 }
 
 // Returns the earliest start of a fault that overlaps `interval`, of `gateway` or of any gateway.
@@ -111,20 +151,14 @@ bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration
          std::ranges::none_of(select_intervals(history.outages), is_recent);
 }
 
-std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, ShardId shard,
-                                             const Scenario& scenario) {
+std::vector<Interval> find_dead_routes(const DeploymentHistory& history, ShardId shard, const Scenario& scenario) {
   std::vector<Interval> outages;
-  for (const Fault& fault : scenario.faults) {
-    const bool cuts_link =
-        fault.is_gateway_fault() && fault.peers == PartitionPeers::core && fault.direction != FaultDirection::outbound;
-    if (!cuts_link && fault.kind != FaultKind::gateway_route_loss) continue;
-    for (const Period& period : list_periods(history, shard)) {
-      const Duration route_end =
-          std::min(period.interval.end, Duration::max() - route_change_duration) + route_change_duration;
-      const Interval interval = get_fault_interval(scenario, fault).intersect({period.interval.begin, route_end});
-      if (period.record.holder != static_cast<GatewayId>(fault.gateway_index + 1) || interval.begin >= interval.end)
-        continue;
-      outages.push_back({interval.begin - takeover_duration, interval.end + takeover_duration});
+  for (const auto& [gateway, route] : list_routes(history, shard)) {
+    for (const Interval& fault :
+         gateway == GatewayId{} ? std::vector{route} : find_dead_intervals(history, gateway, scenario)) {
+      const Interval interval = fault.intersect(route);
+      if (fault.overlaps(route))
+        outages.push_back({interval.begin - takeover_duration, interval.end + takeover_duration});
     }
   }
   return outages;

@@ -17,8 +17,9 @@ std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, 
 // long enough.
 bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time);
 
-// Returns the intervals in which the shard's packets reached no host, because its holder had no core link or no route.
-std::vector<Interval> find_core_link_outages(const DeploymentHistory& history, ShardId shard, const Scenario& scenario);
+// Returns the intervals in which the shard's packets reached no process that could count them: the core had no route,
+// or one to a gateway that had lost its link or that crashed before it reached a server.
+std::vector<Interval> find_dead_routes(const DeploymentHistory& history, ShardId shard, const Scenario& scenario);
 
 // Returns the faults of the shard's holder during which no standby could replace it.
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, ShardId shard);

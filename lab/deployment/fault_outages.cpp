@@ -162,7 +162,9 @@ void record_selection(const Scenario& scenario, const FaultSelection& selection,
       fault.filter_scope == FilterScope::fabric && fault.drop_rule.loss_percent >= 100 * min_failed_loss_probability;
   for (size_t index = 0; index < count_gateways(scenario); ++index) {
     if (!fails_whole_fabric && (!fault.is_gateway_fault() || index != fault.gateway_index)) continue;
-    sink.record_event({fault.start, 0, GatewayFaulted{interval.end, static_cast<GatewayId>(index + 1)}});
+    sink.record_event({fault.start, 0,
+                       GatewayFaulted{interval.end, static_cast<GatewayId>(index + 1),
+                                      static_cast<uint8_t>(fault.kind == FaultKind::gateway_crash)}});
     record_impairment(get_gateway_host(index), interval, sink);
   }
   for (const size_t index : selection.server_indexes) {

@@ -49,14 +49,28 @@ void CoreRoutes::update_routes() {
     peer.routes = routes;
     has_change = true;
   }
-  for (size_t index = 0; has_change && index < blocks_.size(); ++index) {
+  for (size_t index = 0; index < blocks_.size(); ++index) {
     ShardRoute& route = routes_[index];
+    const bool is_dead = route.block && (!gateways_[*route.block].is_running() ||
+                                         gateways_[*route.block].get_start_count() != route.start_count);
+    if (!has_change && !is_dead) continue;
     const std::optional<size_t> gateway_index = select_gateway(blocks_[index].ipv4_prefix, route.block);
-    if (gateway_index && std::exchange(route.block, gateway_index) != gateway_index) {
-      spdlog::debug("core: route of shard_id={} to gateway_id={}", index + 1, *gateway_index + 1);
-    }
+    if ((gateway_index || is_dead) && std::exchange(route.block, gateway_index) != gateway_index) report_route(index);
+    if (gateway_index) route.start_count = gateways_[*gateway_index].get_start_count();
     route.standby_probe = select_gateway({blocks_[index].get_standby_probe_address(), 32}, route.standby_probe);
   }
+}
+
+void CoreRoutes::observe_routes(std::function<void(ShardId, GatewayId)> handle_route) {
+  handle_route_ = std::move(handle_route);
+  for (size_t index = 0; index < blocks_.size(); ++index) report_route(index);
+}
+
+void CoreRoutes::report_route(size_t shard_index) const {
+  const std::optional<size_t> gateway_index = routes_[shard_index].block;
+  const size_t gateway_id = gateway_index ? *gateway_index + 1 : 0;
+  spdlog::debug("core: route of shard_id={} to gateway_id={}", shard_index + 1, gateway_id);
+  if (handle_route_) handle_route_(blocks_[shard_index].shard_id, static_cast<GatewayId>(gateway_id));
 }
 
 // Among equal routes the oldest stays.

@@ -19,8 +19,10 @@ class CoreRoutes {
   // The core has no BGP session with these gateways.
   void set_unannounced_gateways(std::set<size_t> indexes) { unannounced_indexes_ = std::move(indexes); }
   // Sends the IPv4 `packet` to the gateway that its destination is routed to. A block that no gateway announces keeps
-  // its last route, so that the checker can expect every packet at a gateway's host.
+  // its last route while that process runs, so that the checker can expect those packets to be counted.
   void route_packet(ByteView packet);
+  // Reports every shard's gateway, or 0, now and after each change.
+  void observe_routes(std::function<void(ShardId, GatewayId)> handle_route);
 
   [[nodiscard]] const std::vector<PoolBlock>& get_blocks() const { return blocks_; }
 
@@ -35,9 +37,12 @@ class CoreRoutes {
   struct ShardRoute {
     std::optional<size_t> block;
     std::optional<size_t> standby_probe;
+    // Of the process that last announced the block.
+    uint64_t start_count = 0;
   };
 
   void update_routes();
+  void report_route(size_t shard_index) const;
   [[nodiscard]] std::optional<size_t> select_gateway(const IpPrefix& prefix, std::optional<size_t> current_index) const;
 
   EventQueue& events_;
@@ -46,6 +51,7 @@ class CoreRoutes {
   std::set<size_t> unannounced_indexes_;
   std::vector<Peer> peers_;
   std::vector<ShardRoute> routes_;
+  std::function<void(ShardId, GatewayId)> handle_route_;
 };
 
 }  // namespace stackbond::lab

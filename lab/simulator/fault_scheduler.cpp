@@ -79,7 +79,9 @@ void FaultScheduler::record_faults(std::span<const DeploymentState> states, Even
     for (const FabricHost host : std::set{disturbance.host, has_peer ? disturbance.peer : disturbance.host}) {
       record_impairment(host, interval, sink);
       if (host.role != FabricHost::Role::gateway) continue;
-      sink.record_event({start, 0, GatewayFaulted{interval.end, static_cast<GatewayId>(host.index + 1)}});
+      sink.record_event({start, 0,
+                         GatewayFaulted{interval.end, static_cast<GatewayId>(host.index + 1),
+                                        static_cast<uint8_t>(disturbance.kind == DisturbanceKind::process_kill)}});
     }
   }
 }

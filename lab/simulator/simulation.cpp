@@ -94,6 +94,9 @@ void Simulation::follow_shards() {
     spdlog::debug("ledger: shard_id={} holder_id={} standby_id={}", shard_id, record.holder_id(), record.standby_id());
     record_shard_record(static_cast<ShardId>(shard_id), record, get_elapsed_time(), *this);
   };
+  group_.core.observe_routes([this](ShardId shard_id, GatewayId gateway_id) {
+    record_event({get_elapsed_time(), 0, RouteObserved{shard_id, gateway_id}});
+  });
   LedgerModel& ledger = group_.infrastructure.ledger;
   for (const KeyValue& entry : ledger.read_prefix(shard_prefix)) follow_record(entry);
   ledger.add_observer(std::string(shard_prefix), [this, follow_record](const KeyValue& entry) {

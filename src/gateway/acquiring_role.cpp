@@ -41,6 +41,7 @@ void AcquiringRole::propose_tenure() {
   record.set_trunk_address(options.get_own_address().to_string());
   record.set_is_takeover_allowed(true);
   record.set_source(source_);
+  record.set_first_tenure(predecessor_ ? shard_.record.get_record().first_tenure() : record.tenure());
   *record.mutable_outages() = shard_.record.get_record().outages();
   shard_.record.commit_record(record, {NoticeReader::make_barrier(shard_.id, tenure_)});
 }
@@ -79,6 +80,7 @@ TimePoint AcquiringRole::poll() {
 void AcquiringRole::start_loading() {
   ShardContext& context = shard_.context;
   commit_time_ = context.now;
+  shard_.replicator.set_first_tenure(Incarnation{shard_.record.get_record().first_tenure()});
   spdlog::info("acquired a shard: shard_id={} source={}", to_underlying(shard_.id),
                ledger::ShardRecord::Source_Name(source_));
   if (source_ == ledger::ShardRecord::HANDOVER) {

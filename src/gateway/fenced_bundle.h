@@ -30,7 +30,7 @@ struct alignas(cache_line_size) FencedBundle {
   GatewayTrunk* trunk = nullptr;
   // Null unless downstream packets wait or are held. The DownstreamSender owns it.
   BundleQueue* queue = nullptr;
-  // The downstream packets that this gateway has read since it imported the bundle.
+  // The downstream packets that the shard's holders have read since its first_tenure began.
   uint64_t read_count = 0;
   // Null unless the owner's records wait. It ends with the term.
   std::unique_ptr<RecordBacklog> backlog;

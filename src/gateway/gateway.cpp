@@ -27,6 +27,9 @@ class Gateway::Impl {
         context_{options_, store, streams, acceptor_, random, core_port} {
     context_.forwarder.set_claim_hook(
         [this](ShardId shard_id, BundleId bundle_id) { shards_.at(shard_id).prepare_claim(bundle_id); });
+    context_.witnesses.set_count_handler([this](const witness::Counts& counts) {
+      if (shards_.contains(counts.shard_id)) shards_.at(counts.shard_id).handle_returned_counts(counts);
+    });
     if (options_.thread_index == 0) register_gateway(0);
   }
 
@@ -78,7 +81,7 @@ class Gateway::Impl {
       if (std::exchange(announcements_[shard_id], announcement) != announcement) has_route_change_ = true;
       if (shard.take_prefix_change()) has_route_change_ = true;
     }
-    return std::min(deadline, context_.forwarder.poll(now));
+    return std::min({deadline, context_.witnesses.poll(), context_.forwarder.poll(now)});
   }
 
   void start_shutdown(TimePoint now, Duration timeout) {
@@ -171,6 +174,8 @@ class Gateway::Impl {
       case StreamPurpose::trunk:
         context_.health.record_trunk_message(stream_id, message.empty());
         return context_.forwarder.handle_trunk_message(stream_id, stream, message, context_.now);
+      case StreamPurpose::witness:
+        break;
     }
     return false;
   }

@@ -12,8 +12,8 @@ constexpr Duration forwarding_silence_timeout = 3s;
 HolderLink::HolderLink(ShardState& shard, const SocketAddress& address)
     : shard_(shard),
       tenure_(shard.record.get_tenure()),
-      stream_(shard.context, address,
-              standby::encode_message<standby::StandbyRecords>(standby::Offer{shard.id, shard.get_self_id(), tenure_}),
+      stream_(shard.context, address, StreamPurpose::standby,
+              standby::StandbyRecords::encode_message(standby::Offer{shard.id, shard.get_self_id(), tenure_}),
               [this](ByteView message) { return handle_message(message); }) {}
 
 bool HolderLink::handle_message(ByteView message) {
@@ -29,7 +29,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;
   shard_.replicator.get_fence().set_unattributed_count(heartbeat.unattributed_count);
-  stream_.send_message(standby::encode_message<standby::StandbyRecords>(
+  stream_.send_message(standby::StandbyRecords::encode_message(
       standby::Grant{.send_time = heartbeat.send_time,
                      .record_revision = static_cast<uint64_t>(shard_.record.get_revision()),
                      .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
@@ -55,12 +55,13 @@ void HolderLink::handle_record(const standby::Handover& handover) {
 void HolderLink::handle_record(const standby::ForwardedPacket& record) {
   // The core's route has returned to the previous holder, so this packet is newer than those.
   if (shard_.context.now > handover_time_) shard_.core_packets.drop_packets_before(handover_time_);
+  shard_.reporter.count_pending_packets(record.bundle_id, 1);
   shard_.forwarded_packets.add_packet(record.bundle_id, record.packet);
 }
 
 void HolderLink::handle_record(const standby::ForwardingFinished& record) {
   set_phase(Phase::finished);
-  stream_.send_message(standby::encode_message<standby::StandbyRecords>(record));
+  stream_.send_message(standby::StandbyRecords::encode_message(record));
 }
 
 void HolderLink::set_phase(Phase phase) {
@@ -75,7 +76,7 @@ TimePoint HolderLink::poll() {
       shard_.record.get_holder_id() == shard_.get_self_id() && shard_.context.health.is_path_down();
   if (phase_ == Phase::handed_over && (shard_.core_packets.get_last_arrival_time() >= phase_time_ || has_lost_path)) {
     set_phase(Phase::route_changed);
-    stream_.send_message(standby::encode_message<standby::StandbyRecords>(standby::RouteChanged{}));
+    stream_.send_message(standby::StandbyRecords::encode_message(standby::RouteChanged{}));
   }
   const TimePoint deadline =
       std::max(get_silence_deadline(), shard_.context.health.get_stall_end_time() + standby::heartbeat_interval);

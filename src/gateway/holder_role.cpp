@@ -51,7 +51,7 @@ TimePoint HolderRole::poll() {
       (link_->is_closed() || context_.now - std::max(lease_start_, link_->get_start_time()) > standby_link_timeout)) {
     close_link();
   }
-  shard_.reporter.apply_dropped_counts();
+  shard_.reporter.apply_dropped_counts(tenure_);
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
   if (!is_suspending()) {
     compare_trunks();
@@ -67,7 +67,14 @@ TimePoint HolderRole::poll() {
     }
   }
   context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
-  return link_ ? std::min(deadline, link_->poll()) : deadline;
+  return std::min(deadline, link_ ? link_->poll() : collect_totals());
+}
+
+// The witnesses need the totals most while no standby receives the changes.
+TimePoint HolderRole::collect_totals() {
+  if (context_.now < next_collection_time_) return next_collection_time_;
+  shard_.replicator.export_changes(standby::max_replication_batch_size, nullptr);
+  return next_collection_time_ = context_.now + standby::heartbeat_interval;
 }
 
 TimePoint HolderRole::release_queued_packets() {
@@ -113,7 +120,7 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
     record.clear_is_standby_unfit();
     shard_.record.commit_record(record);
   }
-  stream.send_message(standby::encode_message<standby::HolderRecords>(standby::Refusal{}));
+  stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
 }
 
 size_t HolderRole::get_standby_rank(GatewayId gateway_id) const {

@@ -36,6 +36,7 @@ class HolderRole {
 
  private:
   TimePoint release_queued_packets();
+  TimePoint collect_totals();
   void compare_trunks();
   void update_standby();
   void record_standby_fitness();
@@ -59,6 +60,7 @@ class HolderRole {
   std::unique_ptr<HolderLink> predecessor_;
   OutageRecorder outages_;
   std::unique_ptr<StandbyLink> link_;
+  TimePoint next_collection_time_ = distant_past;
   TimePoint lease_start_ = distant_past;
   // When this thread last did not have far fewer working trunks than the standby, and when the standby last did.
   TimePoint adequate_trunks_time_;

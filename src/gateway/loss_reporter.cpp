@@ -3,62 +3,129 @@
 namespace stackbond {
 namespace {
 
-// The owners have claimed their bundles at the successor by then, and the shard has not yet returned.
-constexpr Duration read_count_delay = timing::resume_limit / 2;
 constexpr Duration report_interval = standby::lease_duration;
-// Keeps a report far below max_stream_message_size.
-constexpr size_t max_report_count = 8192;
+// Each end of another gateway's process can add a source.
+constexpr size_t max_source_count = 64;
 
 }  // namespace
 
+void LossReporter::count_pending_packets(BundleId bundle_id, uint64_t count) {
+  pending_counts_[bundle_id] += count;
+  ++version_;
+}
+
 void LossReporter::count_dropped_packets(BundleId bundle_id, uint64_t count) {
   context_.counters[GatewayCounter::misrouted_packets] += count;
+  if (const auto entry = pending_counts_.find(bundle_id); entry != pending_counts_.end()) {
+    entry->second -= std::min(entry->second, count);
+  }
   dropped_counts_[bundle_id] += count;
+  ++version_;
 }
 
-void LossReporter::record_replaced_tenure(Incarnation tenure, Incarnation successor_tenure) {
-  replaced_tenure_ = tenure;
-  successor_tenure_ = successor_tenure;
-  read_counts_ = context_.forwarder.get_replicator(shard_id_).list_read_counts();
-  next_report_time_ = context_.now + read_count_delay;
+void LossReporter::count_unconfirmed_packets(BundleId bundle_id, uint64_t count) {
+  count_dropped_packets(bundle_id, count);
+  are_dropped_counts_exact_ = false;
 }
 
-void LossReporter::poll(const ShardRecordCopy& record) {
-  if (record.get_tenure() != successor_tenure_) read_counts_.clear();
+void LossReporter::clear_pending_counts() {
+  if (pending_counts_.empty()) return;
+  pending_counts_.clear();
+  ++version_;
+}
+
+void LossReporter::send_report(const ShardRecordCopy& record) {
   if (stream_ && (stream_->is_closed() || context_.now >= stream_->get_receive_time() + report_interval)) {
     stream_.reset();
   }
-  if (!report_ && read_counts_.empty() && dropped_counts_.empty()) return;
-  if (stream_ || context_.now < next_report_time_) return;
+  if (!has_unreported_drops() || stream_ || context_.now < next_report_time_) return;
   const std::optional<SocketAddress> address = SocketAddress::parse(record.get_record().trunk_address());
   if (!address) return;
-  if (!report_) prepare_report();
+  if (!report_) prepare_report(record.get_tenure());
+  if (report_->exact_tenure != record.get_tenure()) report_->exact_tenure = {};
   next_report_time_ = context_.now + report_interval;
-  stream_.emplace(context_, *address, standby::encode_message<standby::StandbyRecords>(*report_), [this](ByteView) {
-    report_.reset();
-    if (!read_counts_.empty()) next_report_time_ = context_.now;
-    return false;
-  });
+  stream_.emplace(context_, *address, StreamPurpose::standby, standby::StandbyRecords::encode_message(*report_),
+                  [this](ByteView) {
+                    report_.reset();
+                    ++version_;
+                    return false;
+                  });
 }
 
-void LossReporter::prepare_report() {
-  standby::LossReport& report = report_.emplace(standby::LossReport{shard_id_, replaced_tenure_});
-  for (; !read_counts_.empty() && report.read_counts.size() < max_report_count; read_counts_.pop_back()) {
-    report.read_counts.push_back(read_counts_.back());
-  }
-  while (!dropped_counts_.empty() && report.dropped_counts.size() < max_report_count) {
+void LossReporter::prepare_report(Incarnation tenure) {
+  standby::LossReport& report = report_.emplace(standby::LossReport{
+      shard_id_, context_.witnesses.get_sender(), ++version_, are_dropped_counts_exact_ ? tenure : Incarnation{}});
+  while (!dropped_counts_.empty() && report.dropped_counts.size() < witness::max_counts_per_record) {
     const auto node = dropped_counts_.extract(dropped_counts_.begin());
     report.dropped_counts.push_back({node.key(), node.mapped()});
   }
+  if (dropped_counts_.empty()) are_dropped_counts_exact_ = true;
 }
 
-void LossReporter::apply_dropped_counts() {
+void LossReporter::apply_dropped_counts(Incarnation tenure) {
   stream_.reset();
-  read_counts_.clear();
-  while (report_ || !dropped_counts_.empty()) {
-    if (!report_) prepare_report();
-    context_.forwarder.get_replicator(shard_id_).apply_loss_report(*std::exchange(report_, std::nullopt));
+  for (; has_unreported_drops(); ++version_) {
+    if (!report_) prepare_report(tenure);
+    apply_report(*std::exchange(report_, std::nullopt), tenure);
   }
+}
+
+void LossReporter::apply_report(const standby::LossReport& report, Incarnation tenure) {
+  Source& source = get_source(report.source);
+  if (report.number <= source.report_number) return;
+  source.report_number = report.number;
+  const GatewayEvent event = report.exact_tenure == tenure ? GatewayEvent::queue_dropped : GatewayEvent::unconfirmed;
+  for (auto [bundle_id, packet_count] : report.dropped_counts) {
+    // A source that was only paused reports the packets that the witnesses have returned meanwhile.
+    if (const auto returned = source.counts.find(bundle_id); returned != source.counts.end()) {
+      const uint64_t known_count = std::min(returned->second, packet_count);
+      returned->second -= known_count;
+      packet_count -= known_count;
+    }
+    replicator_.count_foreign_packets(bundle_id, event, packet_count);
+  }
+}
+
+void LossReporter::apply_returned_counts(const witness::Counts& record) {
+  if (record.kind == witness::CountKind::total) return replicator_.apply_earlier_totals(record.counts);
+  Source& source = get_source(record.source);
+  if (record.version < source.version) return;
+  source.version = record.version;
+  for (const auto& [bundle_id, packet_count] : record.counts) {
+    uint64_t& known_count = source.counts[bundle_id];
+    if (packet_count <= known_count) continue;
+    replicator_.count_foreign_packets(bundle_id, GatewayEvent::unconfirmed,
+                                      packet_count - std::exchange(known_count, packet_count));
+  }
+}
+
+LossReporter::Source& LossReporter::get_source(Incarnation source) {
+  if (sources_.size() > max_source_count) sources_.clear();
+  return sources_[source];
+}
+
+void LossReporter::update_witnesses() {
+  WitnessLinks& witnesses = context_.witnesses;
+  if (replicator_.has_totals() && witnesses.has_responsive_keeper()) {
+    for (const auto& [source, totals] : replicator_.take_totals()) {
+      witness::send_counts({shard_id_, witness::CountKind::total, source}, totals, witnesses);
+    }
+  }
+  if (version_ == 0 || sent_versions_ == std::pair(version_, witnesses.get_keeper_version())) return;
+  if (context_.now >= next_send_time_ || context_.is_stopping) send_unreported_counts();
+}
+
+void LossReporter::send_unreported_counts() {
+  WitnessLinks& witnesses = context_.witnesses;
+  sent_versions_ = {version_, witnesses.get_keeper_version()};
+  next_send_time_ = context_.now + timing::heartbeat_interval / 2;
+  std::map<BundleId, uint64_t> counts = dropped_counts_;
+  for (const auto& [bundle_id, packet_count] : pending_counts_) counts[bundle_id] += packet_count;
+  if (report_) {
+    for (const auto& [bundle_id, packet_count] : report_->dropped_counts) counts[bundle_id] += packet_count;
+  }
+  witness::send_counts({shard_id_, witness::CountKind::unreported, witnesses.get_sender(), version_}, counts,
+                       witnesses);
 }
 
 }  // namespace stackbond

@@ -8,35 +8,58 @@
 
 namespace stackbond {
 
-// Counts the downstream packets of a shard that ended at this gateway while it was not the holder, and delivers those
-// counts to whichever gateway holds the shard.
+// Gets every downstream packet of a shard that has reached this gateway into the holder's accounts. It reports drops to
+// the holder, and leaves a copy of its counts with the witnesses in case this gateway fails first.
 class LossReporter {
  public:
   LossReporter(ShardContext& context, ShardId shard_id) : context_(context), shard_id_(shard_id) {}
 
+  // A packet is *pending* from its arrival until it is dropped, or until every pending packet has reached an account.
+  void count_pending_packets(BundleId bundle_id, uint64_t count);
   void count_dropped_packets(BundleId bundle_id, uint64_t count);
-  // `successor_tenure` has replaced `tenure` while this gateway was paused or cut off. Only this gateway knows of the
-  // packets that the core sent until its route changed, and only that successor can compare the totals with its own.
-  void record_replaced_tenure(Incarnation tenure, Incarnation successor_tenure);
+  // Like count_dropped_packets(), for packets that may have been delivered.
+  void count_unconfirmed_packets(BundleId bundle_id, uint64_t count);
+  void clear_pending_counts();
 
   // While another gateway holds the shard.
-  void poll(const ShardRecordCopy& record);
-  // While this gateway holds the shard.
-  void apply_dropped_counts();
+  void send_report(const ShardRecordCopy& record);
+  [[nodiscard]] bool has_unreported_drops() const { return report_ || !dropped_counts_.empty(); }
+  // While this gateway holds the shard in `tenure`.
+  void apply_dropped_counts(Incarnation tenure);
+  void apply_report(const standby::LossReport& report, Incarnation tenure);
+  void apply_returned_counts(const witness::Counts& record);
+  // In every role.
+  void update_witnesses();
 
  private:
-  void prepare_report();
+  struct Source {
+    uint64_t report_number = 0;
+    // The `unreported` counts that witnesses have returned.
+    uint64_t version = 0;
+    std::map<BundleId, uint64_t> counts;
+  };
+
+  void prepare_report(Incarnation tenure);
+  Source& get_source(Incarnation source);
+  void send_unreported_counts();
 
   ShardContext& context_;
   ShardId shard_id_;
+  Replicator& replicator_ = context_.forwarder.get_replicator(shard_id_);
+  absl::flat_hash_map<BundleId, uint64_t> pending_counts_;
   std::map<BundleId, uint64_t> dropped_counts_;
-  Incarnation replaced_tenure_{};
-  Incarnation successor_tenure_{};
-  std::vector<standby::BundleCount> read_counts_;
+  bool are_dropped_counts_exact_ = true;
   TimePoint next_report_time_ = distant_past;
   // It stays until the holder has answered.
   std::optional<standby::LossReport> report_;
   std::optional<OutgoingStream> stream_;
+
+  // Rises with each change of the three sets of counts above.
+  uint64_t version_ = 0;
+  // That version and the count keepers' at the latest send_unreported_counts().
+  std::pair<uint64_t, uint64_t> sent_versions_;
+  TimePoint next_send_time_ = distant_past;
+  std::map<Incarnation, Source> sources_;
 };
 
 }  // namespace stackbond

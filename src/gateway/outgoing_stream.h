@@ -4,15 +4,15 @@
 
 namespace stackbond {
 
-// A connection to the holder of a shard. The Gateway finds it in ShardContext::outgoing_streams.
+// A connection to the holder of a shard or to a witness. The Gateway finds it in ShardContext::outgoing_streams.
 class OutgoingStream {
  public:
   // Sends `first_message` once the peer has answered. `handle_message` returns false to close the connection.
-  OutgoingStream(ShardContext& context, const SocketAddress& address, Bytes first_message,
+  OutgoingStream(ShardContext& context, const SocketAddress& address, StreamPurpose purpose, Bytes first_message,
                  std::function<bool(ByteView)> handle_message)
       : context_(context),
         stream_id_(context.streams.connect_stream(address)),
-        stream_(context.options.group_key, StreamPurpose::standby, context.streams, stream_id_, context.random),
+        stream_(context.options.group_key, purpose, context.streams, stream_id_, context.random),
         first_message_(std::move(first_message)),
         handle_message_(std::move(handle_message)),
         receive_time_(context.now) {

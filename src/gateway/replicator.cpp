@@ -24,6 +24,7 @@ standby::BundleState describe_bundle(const FencedBundle& bundle) {
           .trunk_token = bundle.trunk_token,
           .is_released = bundle.is_released,
           .held_count = count_queued_packets(bundle),
+          .read_count = bundle.read_count,
           .addresses = bundle.addresses,
           .routed_prefixes = view_bytes(bundle.routed_prefixes),
           .sequence_error_count = bundle.sequence_error_count,
@@ -33,8 +34,13 @@ standby::BundleState describe_bundle(const FencedBundle& bundle) {
 }  // namespace
 
 void Replicator::export_changes(size_t max_count, const StateHandler& handle_state) {
-  fence_->get_changes().take_replica_changes(
-      max_count, [&](const FencedBundle& bundle) { handle_state(describe_bundle(bundle)); });
+  // The totals accumulate while no witness answers.
+  const auto totals = totals_.find(first_tenure_);
+  if (totals != totals_.end() && totals->second.size() > 2 * fence_->get_bundle_count()) collect_all_totals();
+  fence_->get_changes().take_replica_changes(max_count, [&](const FencedBundle& bundle) {
+    collect_total(bundle);
+    if (handle_state) handle_state(describe_bundle(bundle));
+  });
 }
 
 void Replicator::export_chunk(uint32_t chunk_index, const StateHandler& handle_state) {
@@ -61,7 +67,8 @@ void Replicator::import_bundle(const standby::BundleState& state) {
   bundle.replica_held_count = state.held_count;
   bundle.sequence_error_count = state.sequence_error_count;
   bundle.account = state.account;
-  bundle.read_count = 0;
+  // A handover forwards the held packets, so they are read again.
+  bundle.read_count = state.read_count - std::min(state.read_count, state.held_count);
   bundle.recovered_tenure.reset();
   bundle.expected_sequence = bundle.account.get_position();
   fence_->set_routed_prefixes(bundle, to_byte_string(state.routed_prefixes));
@@ -69,10 +76,10 @@ void Replicator::import_bundle(const standby::BundleState& state) {
 }
 
 void Replicator::start_recovery(Incarnation tenure) {
-  recovered_tenure_ = tenure;
   for (FencedBundle& bundle : fence_->get_bundles()) {
     if (bundle.account.is_empty() || std::exchange(bundle.recovered_tenure, tenure) == tenure) continue;
     bundle.trunk_token = {};
+    bundle.read_count = 0;
     bundle.account.start_recovery(std::exchange(bundle.replica_held_count, 0));
   }
 }
@@ -84,23 +91,25 @@ void Replicator::record_failover() {
   restart_replica();
 }
 
-std::vector<standby::BundleCount> Replicator::list_read_counts() const {
-  std::vector<standby::BundleCount> counts;
-  for (const FencedBundle& bundle : fence_->get_bundles()) {
-    if (bundle.read_count > 0) counts.push_back({bundle.id, count_downstream_packets(bundle)});
-  }
-  return counts;
+void Replicator::collect_all_totals() {
+  totals_.erase(first_tenure_);
+  for (const FencedBundle& bundle : fence_->get_bundles()) collect_total(bundle);
 }
 
-void Replicator::apply_loss_report(const standby::LossReport& report) {
-  for (const auto& [bundle_id, packet_count] : report.dropped_counts) {
-    FencedBundle* const bundle = fence_->find_bundle(bundle_id);
-    if (bundle == nullptr) continue;
-    bundle->read_count += packet_count;
-    bundle->record_event(GatewayEvent::unconfirmed, packet_count);
-  }
-  if (report.replaced_tenure != recovered_tenure_) return;
-  for (const auto& [bundle_id, packet_count] : report.read_counts) {
+void Replicator::collect_total(const FencedBundle& bundle) {
+  if (bundle.read_count > 0) totals_[first_tenure_].push_back({bundle.id, count_downstream_packets(bundle)});
+}
+
+void Replicator::count_foreign_packets(BundleId bundle_id, GatewayEvent event, uint64_t packet_count) {
+  FencedBundle* const bundle = fence_->find_bundle(bundle_id);
+  if (bundle == nullptr || packet_count == 0) return;
+  bundle->read_count += packet_count;
+  bundle->record_event(event, packet_count);
+  collect_total(*bundle);
+}
+
+void Replicator::apply_earlier_totals(std::span<const witness::BundleCount> totals) {
+  for (const auto& [bundle_id, packet_count] : totals) {
     FencedBundle* const bundle = fence_->find_bundle(bundle_id);
     if (bundle == nullptr) continue;
     const uint64_t read_count = packet_count + bundle->read_count;

@@ -1,16 +1,19 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "gateway/epoch_fence.h"
 #include "gateway/standby_records.h"
 
 namespace stackbond {
 
-// Copies the state of one shard's fence to its standby and to the ledger, and continues from such a copy.
+// Copies the state of one shard's fence to its standby, the ledger and the witnesses, and continues from such a copy.
 class Replicator {
  public:
   using StateHandler = std::function<void(const standby::BundleState&)>;
+  // By first tenure.
+  using Totals = std::map<Incarnation, std::vector<witness::BundleCount>>;
 
   explicit Replicator(EpochFence& fence) : fence_(&fence) {}
 
@@ -18,6 +21,7 @@ class Replicator {
 
   // To the standby.
   void restart_replica() { fence_->get_changes().restart_replica(fence_->get_bundles()); }
+  // `handle_state` may be empty.
   void export_changes(size_t max_count, const StateHandler& handle_state);
   [[nodiscard]] bool is_replica_complete() const { return fence_->get_changes().is_replica_complete(); }
 
@@ -34,15 +38,24 @@ class Replicator {
   // Tells every bundle's account that downstream packets went uncounted.
   void record_failover();
 
-  // At a holder that a takeover has replaced: how many downstream packets of each bundle the shard has read in all.
-  [[nodiscard]] std::vector<standby::BundleCount> list_read_counts() const;
-  // Counts the packets that only the sender of `report` has seen as `unconfirmed`, because a report can be repeated.
-  void apply_loss_report(const standby::LossReport& report);
+  // To the witnesses. export_changes() also collects the totals of its bundles.
+  void set_first_tenure(Incarnation tenure) { first_tenure_ = tenure; }
+  [[nodiscard]] Incarnation get_first_tenure() const { return first_tenure_; }
+  void collect_all_totals();
+  [[nodiscard]] bool has_totals() const { return !totals_.empty(); }
+  Totals take_totals() { return std::exchange(totals_, {}); }
+
+  // These two count packets that only another process has seen.
+  void count_foreign_packets(BundleId bundle_id, GatewayEvent event, uint64_t packet_count);
+  // `totals` are from a holder before the first tenure.
+  void apply_earlier_totals(std::span<const witness::BundleCount> totals);
 
  private:
+  void collect_total(const FencedBundle& bundle);
+
   EpochFence* fence_;
-  // The tenure of start_recovery(), or 0.
-  Incarnation recovered_tenure_{};
+  Incarnation first_tenure_{};
+  Totals totals_;
 };
 
 }  // namespace stackbond

@@ -26,6 +26,8 @@ class ServiceHealth {
 
   // Returns when the thread last resumed from a stall. Silence before that proves nothing about other processes.
   [[nodiscard]] TimePoint get_stall_end_time() const { return stall_end_time_; }
+  // Returns the time since `last_time` or since that stall, whichever is shorter.
+  [[nodiscard]] Duration measure_silence(TimePoint last_time) const;
   // A packet that the thread has read before this time may have waited during that stall.
   [[nodiscard]] TimePoint get_stale_packet_time() const { return stall_end_time_ + timing::heartbeat_interval; }
   [[nodiscard]] TimePoint get_last_no_quorum_time() const { return last_no_quorum_time_; }
@@ -51,7 +53,6 @@ class ServiceHealth {
     TimePoint late_time = distant_past;
   };
 
-  [[nodiscard]] Duration measure_silence(TimePoint last_time) const;
   void detect_lateness(StreamId stream_id, Trunk& trunk);
 
   const StreamTransport& streams_;

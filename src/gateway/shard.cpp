@@ -17,6 +17,8 @@ constexpr Duration handover_timeout = timing::commit_timeout + standby::lease_du
 constexpr Duration announcement_overlap = 40ms;
 // A new holder's probes need the standby's route until the core prefers this gateway.
 constexpr Duration standby_route_overlap = timing::stall_timeout;
+// How long a stopping gateway waits for a witness that takes the totals of a lost shard.
+constexpr Duration witness_wait_timeout = 2 * timing::stall_timeout;
 // A packet that waits longer for a takeover or a handover to begin is dropped and counted.
 constexpr Duration max_packet_age = timing::stall_timeout;
 
@@ -35,7 +37,7 @@ TimePoint Shard::poll() {
   if (has_role<IdleRole>() || has_role<StandbyRole>()) {
     state_.core_packets.drop_packets_before(context_.now - max_packet_age);
   }
-  if (!is_named_holder()) state_.reporter.poll(state_.record);
+  report_counts();
   update_diversion();
   context_.forwarder.set_probe_address(state_.id, find_probe_address());
   const TimePoint probe_time =
@@ -55,10 +57,24 @@ void Shard::follow_ledger() {
 
 // A takeover can also replace a holder whose handover has not arrived.
 void Shard::end_served_tenure() {
-  const Incarnation tenure = std::exchange(served_tenure_, {});
-  if (is_named_holder() || state_.record.get_record().source() == ledger::ShardRecord::HANDOVER) return;
+  served_tenure_ = {};
+  if (is_named_holder() ||
+      Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure())
+    return;
   context_.forwarder.close_shard(state_.id);
-  state_.reporter.record_replaced_tenure(tenure, state_.record.get_tenure());
+  // Only this gateway knows of the packets that the core sent until its route changed.
+  state_.replicator.collect_all_totals();
+}
+
+void Shard::report_counts() {
+  if (state_.core_packets.empty() && state_.forwarded_packets.empty() && !has_role<ForwardingRole>() &&
+      !context_.is_stopping) {
+    state_.reporter.clear_pending_counts();
+  }
+  if (!is_named_holder()) state_.reporter.send_report(state_.record);
+  state_.reporter.update_witnesses();
+  context_.witnesses.set_held_shard(
+      {state_.id, is_serving() ? served_tenure_ : Incarnation{}, state_.replicator.get_first_tenure()});
 }
 
 TimePoint Shard::plan_offer() const {
@@ -179,7 +195,8 @@ void Shard::update_diversion() {
 }
 
 void Shard::divert_packet(BundleId bundle_id, ByteView packet) {
-  // A stopping gateway's accounts must stop changing. Its successor records a failover.
+  state_.reporter.count_pending_packets(bundle_id, 1);
+  // A stopping gateway's accounts must stop changing.
   if (context_.is_stopping) return;
   if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
     return forwarding->link->forward_packet(bundle_id, packet);
@@ -188,22 +205,27 @@ void Shard::divert_packet(BundleId bundle_id, ByteView packet) {
 }
 
 void Shard::count_dropped_packets(BundleId bundle_id, uint64_t count) {
-  if (!is_serving()) return state_.reporter.count_dropped_packets(bundle_id, count);
-  context_.forwarder.count_dropped_packets(state_.id, bundle_id, count);
+  if (is_serving()) return context_.forwarder.count_dropped_packets(state_.id, bundle_id, count);
+  state_.reporter.count_pending_packets(bundle_id, count);
+  state_.reporter.count_dropped_packets(bundle_id, count);
 }
 
 void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_notice(bundle_id); }
 
 void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
   if (auto* holder = std::get_if<HolderRole>(&role_)) return holder->handle_offer(stream_id, stream, offer);
-  stream.send_message(standby::encode_message<standby::HolderRecords>(standby::Refusal{}));
+  stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
 }
 
 bool Shard::handle_loss_report(SecureStream& stream, const standby::LossReport& report) {
   if (!is_serving()) return false;
-  state_.replicator.apply_loss_report(report);
+  state_.reporter.apply_report(report, served_tenure_);
   stream.send_message({});
   return true;
+}
+
+void Shard::handle_returned_counts(const witness::Counts& counts) {
+  if (is_serving()) state_.reporter.apply_returned_counts(counts);
 }
 
 StandbyLink* Shard::find_standby_link(StreamId stream_id) const {
@@ -240,6 +262,8 @@ Shard::Announcement Shard::get_announcement() const {
     return {now < holder->get_lease_deadline() ? preferred : backup,
             now < holder->get_start_time() + standby_route_overlap};
   }
+  // Without the bundles' addresses, this gateway could not count the shard's packets.
+  if (state_.replicated_tenure == Incarnation{}) return {none, has_role<AcquiringRole>() || state_.is_named_standby()};
   if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
     return {acquiring->is_committed() ? preferred : backup, true};
   }
@@ -311,7 +335,9 @@ bool Shard::is_blocked_by_ledger() const {
 }
 
 bool Shard::is_saved() const {
-  return !is_serving() || state_.accounts.is_idle(state_.replicator) || !context_.store.has_quorum();
+  if (is_serving()) return state_.accounts.is_idle(state_.replicator) || !context_.store.has_quorum();
+  if (state_.replicator.has_totals() && context_.now < state_.change_time + witness_wait_timeout) return false;
+  return is_named_holder() || !state_.reporter.has_unreported_drops();
 }
 
 void Shard::add_status(management::GatewayStatus& status) const {

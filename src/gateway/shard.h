@@ -55,6 +55,7 @@ class Shard {
   // These two return false if the stream should be closed.
   bool handle_loss_report(SecureStream& stream, const standby::LossReport& report);
   bool handle_standby_message(StreamId stream_id, ByteView message);
+  void handle_returned_counts(const witness::Counts& counts);
   void handle_stream_closed(StreamId stream_id);
   void prepare_claim(BundleId bundle_id);
   // Counts downstream packets that this host has dropped before the thread read them.
@@ -82,7 +83,7 @@ class Shard {
   [[nodiscard]] bool is_drained() const;
   // Returns whether the shard's traffic depends on this process until the other gateway has a ledger quorum.
   [[nodiscard]] bool is_blocked_by_ledger() const;
-  // Returns whether the ledger has the accounts, or cannot take them.
+  // Returns whether this gateway's counts would survive it, or nobody can take them.
   [[nodiscard]] bool is_saved() const;
   void add_status(management::GatewayStatus& status) const;
 
@@ -94,6 +95,7 @@ class Shard {
 
   void follow_ledger();
   void end_served_tenure();
+  void report_counts();
   [[nodiscard]] TimePoint plan_offer() const;
   [[nodiscard]] TimePoint plan_acquisition() const;
   [[nodiscard]] bool is_acquisition_due() const;

@@ -6,11 +6,10 @@
 #include "gateway/gateway.h"
 #include "gateway/service_health.h"
 #include "gateway/shard_directory.h"
+#include "gateway/witness_links.h"
 #include "wire/stream_acceptor.h"
 
 namespace stackbond {
-
-class OutgoingStream;
 
 // What the shards of one gateway thread share.
 struct ShardContext {
@@ -26,6 +25,7 @@ struct ShardContext {
   ShardDirectory directory{store, options.gateway_id};
   ServiceHealth health{streams};
   absl::flat_hash_map<StreamId, OutgoingStream*> outgoing_streams;
+  WitnessLinks witnesses{*this};
   // How many more notices the shards may handle in this poll.
   size_t notice_budget = 0;
   // In all PacketQueue objects.

@@ -27,6 +27,7 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
   const size_t previous_shard_count = shards_.size();
   if (update.is_snapshot) {
     gateways_.clear();
+    server_addresses_.clear();
     is_drained_ = false;
   }
   for (const KeyValue& entry : update.entries) {
@@ -34,12 +35,20 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
     const auto id = static_cast<uint16_t>(parse_key_id(entry.key).value_or(0));
     if (id == 0) continue;
     if (entry.key.starts_with(shard_prefix) && entry.revision != 0) shards_[ShardId{id}].record = entry;
+    if (entry.key.starts_with(member_prefix)) apply_member(static_cast<ServerId>(id), entry);
     if (!entry.key.starts_with(gateway_prefix)) continue;
     gateways_.erase(GatewayId{id});
     if (entry.revision != 0) gateways_[GatewayId{id}] = parse_gateway_description(entry.value);
   }
   has_group_ = true;
   if (gateways_ != previous_gateways || shards_.size() != previous_shard_count) update_placement();
+}
+
+void ShardDirectory::apply_member(ServerId server_id, const KeyValue& entry) {
+  server_addresses_.erase(server_id);
+  ledger::MemberRecord record;
+  if (!record.ParseFromString(entry.value) || record.has_left()) return;
+  if (const auto address = SocketAddress::parse(record.control_address())) server_addresses_[server_id] = *address;
 }
 
 void ShardDirectory::apply_pool_update(const WatchUpdate& update) {

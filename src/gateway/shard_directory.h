@@ -9,7 +9,7 @@
 
 namespace stackbond {
 
-// One gateway's copy of the ledger's gateways, pools and shards, and the placement that follows from them.
+// One gateway's copy of the ledger's servers, gateways, pools and shards, and the placement that follows from them.
 class ShardDirectory {
  public:
   struct Entry {
@@ -34,6 +34,8 @@ class ShardDirectory {
   [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
   [[nodiscard]] bool is_registered(GatewayId gateway_id) const { return gateways_.contains(gateway_id); }
   [[nodiscard]] bool share_host(GatewayId first_id, GatewayId second_id) const;
+  // Returns the control address of each server that has not left the group.
+  [[nodiscard]] const std::map<ServerId, SocketAddress>& get_server_addresses() const { return server_addresses_; }
 
   // Returns the index of `gateway_id` in the shard's ranking, or its size for an unknown gateway.
   [[nodiscard]] size_t get_rank(ShardId shard_id, GatewayId gateway_id) const;
@@ -42,11 +44,13 @@ class ShardDirectory {
 
  private:
   void apply_group_update(const WatchUpdate& update);
+  void apply_member(ServerId server_id, const KeyValue& entry);
   void apply_pool_update(const WatchUpdate& update);
   void update_placement();
 
   GatewayId self_id_;
   std::map<GatewayId, GatewayDescription> gateways_;
+  std::map<ServerId, SocketAddress> server_addresses_;
   // By the index in the key. A pool is never removed or changed.
   std::map<uint32_t, ledger::PoolRecord> pools_;
   std::map<ShardId, Entry> shards_;

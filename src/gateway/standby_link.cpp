@@ -3,8 +3,6 @@
 namespace stackbond {
 namespace {
 
-// One heartbeat carries this many bundles at most, which takes about a millisecond.
-constexpr size_t max_replication_batch_size = 2048;
 constexpr size_t max_replication_backlog_size = size_t{4} << 20;
 constexpr size_t max_forwarding_backlog_size = size_t{64} << 20;
 // Forwarding ends after this much silence from the core, before and after the standby has seen the route change.
@@ -54,7 +52,7 @@ void StandbyLink::handle_record(const standby::ForwardingFinished& /*record*/) {
 void StandbyLink::handle_stream_closed() {
   stream_ = nullptr;
   for (const auto& [bundle_id, count] : std::exchange(forwarded_counts_, {})) {
-    shard_.reporter.count_dropped_packets(bundle_id, count);
+    shard_.reporter.count_unconfirmed_packets(bundle_id, count);
   }
 }
 
@@ -76,7 +74,7 @@ TimePoint StandbyLink::poll_replication() {
   if (context_.now < next_heartbeat_time_) return next_heartbeat_time_;
   next_heartbeat_time_ = context_.now + standby::heartbeat_interval;
   if (context_.streams.get_backlog_size(stream_id_) < max_replication_backlog_size) {
-    send_bundles(max_replication_batch_size);
+    send_bundles(standby::max_replication_batch_size);
   }
   if (unanswered_heartbeat_count_ >= standby::max_unanswered_heartbeat_count) return next_heartbeat_time_;
   ++unanswered_heartbeat_count_;

@@ -4,11 +4,13 @@
 // gateway connects, and starts with an Offer or a LossReport.
 
 #include "base/timing.h"
-#include "wire/trunk.h"
+#include "wire/witness.h"
 
 namespace stackbond::standby {
 
 inline constexpr Duration heartbeat_interval = timing::heartbeat_interval;
+// One heartbeat carries this many bundles at most, which takes about a millisecond.
+inline constexpr size_t max_replication_batch_size = 2048;
 // Each heartbeat postpones a takeover, also one whose answer cannot reach a holder that receives nothing.
 inline constexpr int max_unanswered_heartbeat_count = 4;
 // After so much silence, the holder removes its standby from the record and the standby prepares a takeover.
@@ -55,21 +57,19 @@ struct RouteChanged {
   STACKBOND_FIELDS();
 };
 
-struct BundleCount {
-  BundleId bundle_id{};
-  uint64_t packet_count = 0;
-  STACKBOND_FIELDS(bundle_id, packet_count);
-};
-
 // Downstream packets that have reached another gateway than the holder. The holder answers with an empty message.
 struct LossReport {
   ShardId shard_id{};
-  // How many packets of each bundle the shard had read in all when a takeover replaced this tenure.
-  Incarnation replaced_tenure{};
-  std::vector<BundleCount> read_counts;
+  // See witness::Heartbeat::sender.
+  Incarnation source{};
+  // Rises with each report of the source, and stays the same in a repeat.
+  uint64_t number = 0;
+  // The only tenure that can have received the report, or 0 if there are several or some packets may have been
+  // delivered.
+  Incarnation exact_tenure{};
   // What the sender has dropped while it did not hold the shard.
-  std::vector<BundleCount> dropped_counts;
-  STACKBOND_FIELDS(shard_id, replaced_tenure, read_counts, dropped_counts);
+  std::vector<witness::BundleCount> dropped_counts;
+  STACKBOND_FIELDS(shard_id, source, number, exact_tenure, dropped_counts);
 };
 
 struct Refusal {
@@ -96,13 +96,14 @@ struct BundleState {
   bool is_released = false;
   // The packets in its BundleQueue.
   uint64_t held_count = 0;
+  uint64_t read_count = 0;
   SubscriberAddresses addresses;
   // Separated by spaces.
   ByteView routed_prefixes;
   uint64_t sequence_error_count = 0;
   BundleAccount account;
-  STACKBOND_FIELDS(bundle_id, epoch, incarnation, min_claim_index, trunk_token, is_released, held_count, addresses,
-                   routed_prefixes, sequence_error_count, account);
+  STACKBOND_FIELDS(bundle_id, epoch, incarnation, min_claim_index, trunk_token, is_released, held_count, read_count,
+                   addresses, routed_prefixes, sequence_error_count, account);
 };
 
 // The holder writes nothing more to the core, and the replica is exact.
@@ -133,13 +134,5 @@ struct ForwardingFinished {
 
 using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished>;
 using HolderRecords = trunk::RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished>;
-
-// Returns a message that consists of `record`.
-template <typename Records, typename Record>
-Bytes encode_message(const Record& record) {
-  Bytes message = encode_to_bytes(record);
-  message.insert(message.begin(), Records::template get_type<Record>());
-  return message;
-}
 
 }  // namespace stackbond::standby

@@ -1,5 +1,6 @@
 #include "server/query_service.h"
 
+#include "ledger/keys.h"
 #include "wire/readiness.h"
 
 namespace stackbond {
@@ -9,7 +10,7 @@ constexpr int max_query_bundle_count = 500;
 
 }  // namespace
 
-QueryService::QueryService(const ServerOptions& options, StreamTransport& streams, const ControlContext& context,
+QueryService::QueryService(const ServerOptions& options, StreamTransport& streams, ControlContext& context,
                            const PartitionCache& cache, std::function<void(management::ServerStatus&)> fill_status,
                            std::function<void(uint16_t, WorkerCommand)> post_command)
     : context_(context),
@@ -20,9 +21,14 @@ QueryService::QueryService(const ServerOptions& options, StreamTransport& stream
       acceptor_(
           options.group_key, streams, context.random,
           [this](StreamId stream_id, SecureStream& stream, ByteView message) {
-            return handle_request(stream_id, stream, message);
+            return stream.get_purpose() == StreamPurpose::witness
+                       ? witness_.handle_message(stream_id, stream, message, context_.now)
+                       : handle_request(stream_id, stream, message);
           },
-          [this](StreamId stream_id) { queries_.erase(stream_id); }) {}
+          [this](StreamId stream_id) { queries_.erase(stream_id); }) {
+  context.start_watch(std::string(shard_prefix),
+                      [this](const WatchUpdate& update) { witness_.apply_shard_records(update); });
+}
 
 bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream, ByteView message) {
   management::Request request;

@@ -5,19 +5,21 @@
 
 #include "group/partition_cache.h"
 #include "server/server_options.h"
+#include "server/shard_witness.h"
 #include "server/worker_messages.h"
 #include "wire/stream_acceptor.h"
 
 namespace stackbond {
 
-// Answers management queries. The state of a bundle's channels comes from its worker.
+// Answers management queries. The state of a bundle's channels comes from its worker. The gateways reach
+// the ShardWitness through the same listener.
 class QueryService {
  public:
   using RecordSource = std::function<void(const management::RecordRequest&, management::RecordPage&)>;
   // Fills owned_bundle_ids.
   using BundleSource = std::function<void(management::Response&)>;
 
-  QueryService(const ServerOptions& options, StreamTransport& streams, const ControlContext& context,
+  QueryService(const ServerOptions& options, StreamTransport& streams, ControlContext& context,
                const PartitionCache& cache, std::function<void(management::ServerStatus&)> fill_status,
                std::function<void(uint16_t worker_index, WorkerCommand)> post_command);
 
@@ -42,6 +44,7 @@ class QueryService {
   std::function<void(uint16_t, WorkerCommand)> post_command_;
   RecordSource fill_record_page_;
   BundleSource fill_owned_ids_;
+  ShardWitness witness_;
   StreamAcceptor acceptor_;
   // A connection has one query at a time.
   std::map<StreamId, Query> queries_;

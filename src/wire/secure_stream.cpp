@@ -129,7 +129,7 @@ struct SecureStream::State {
       return false;
     }
     const auto peer_purpose = reader.read<StreamPurpose>();
-    if (is_connecting_side ? peer_purpose != purpose : peer_purpose > StreamPurpose::standby) return false;
+    if (is_connecting_side ? peer_purpose != purpose : peer_purpose > StreamPurpose::witness) return false;
     purpose = peer_purpose;
     if (!is_connecting_side) send_hello();
 

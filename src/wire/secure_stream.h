@@ -11,7 +11,7 @@
 
 namespace stackbond {
 
-enum class StreamPurpose : uint8_t { trunk, management, standby };
+enum class StreamPurpose : uint8_t { trunk, management, standby, witness };
 
 // Covers the messages of every purpose. It rises when two releases can no longer read each other's.
 inline constexpr uint8_t stream_version = 3;

@@ -150,6 +150,14 @@ struct RecordList {
     return static_cast<uint8_t>(std::ranges::find(matches, true) - matches.begin());
   }
 
+  // Returns a message that consists of `record`.
+  template <typename Record>
+  static Bytes encode_message(const Record& record) {
+    Bytes message = encode_to_bytes(record);
+    message.insert(message.begin(), get_type<Record>());
+    return message;
+  }
+
   // Calls `handle_record` for each record of `message`. Returns false at the first malformed one.
   template <typename Handler>
   static bool parse_message(ByteView message, Handler&& handle_record) {

@@ -42,10 +42,12 @@ class ShardRoleTest : public testing::Test {
     for (size_t index = 0; index < count; ++index) node.gateway->handle_core_packet(make_ip_packet(address, address));
   }
 
-  uint64_t count_lost_packets(GatewayGroup::Node& node) {
+  uint64_t count_lost_packets(GatewayGroup::Node& node) { return read_down_counters(node).lost_packets(); }
+
+  management::DirectionCounters read_down_counters(GatewayGroup::Node& node) {
     management::Request request;
     request.add_bundle_ids(1);
-    return group.query_gateway(node, request).bundle_counters().at(0).down().lost_packets();
+    return group.query_gateway(node, request).bundle_counters().at(0).down();
   }
 
   Duration measure_until_serving(GatewayGroup::Node& node) {
@@ -204,7 +206,8 @@ TEST_F(ShardRoleTest, ShutdownWaitsUntilTheCorePortIsEmpty) {
 TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
   send_core_packets(second, 5);
   group.run_for(1200ms);
-  EXPECT_EQ(count_lost_packets(first), 5);
+  EXPECT_EQ(read_down_counters(first).queue_dropped_packets(), 5);
+  EXPECT_EQ(count_lost_packets(first), 0);
 }
 
 TEST_F(ShardRoleTest, SuccessorDropsPacketsThatTheHolderMayHaveOvertaken) {

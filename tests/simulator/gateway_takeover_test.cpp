@@ -53,6 +53,37 @@ TEST(LossReportTest, IsRepeatedOnTheNextConnection) {
   EXPECT_EQ(count_declared_packets(read_counters_at_home(simulation)), count_missing_packets(report));
 }
 
+class StandbyCrashTest : public testing::TestWithParam<Duration> {};
+
+// Without a quorum the standby only queues and drops what the core sends it, and the holder cannot hear its reports.
+TEST_P(StandbyCrashTest, LeavesThePacketsOfAPausedHolderCounted) {
+  SimulationPlan plan = make_single_site_plan();
+  add_fault(plan, FaultKind::ledger_stop, 1s, 6s);
+  add_fault(plan, FaultKind::gateway_pause, 2s, GetParam() + 20ms);
+  add_fault(plan, FaultKind::gateway_crash, 2s + GetParam(), std::nullopt).gateway_index = 1;
+  Simulation simulation(plan);
+  const Report report = finish_and_expect_pass(simulation);
+  // The core sends 900 packets per second, and to the dead host for the 200 ms of BFD.
+  EXPECT_GT(count_missing_packets(report), 600);
+  EXPECT_NEAR(count_declared_packets(read_counters_at_home(simulation)), count_missing_packets(report), 250);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, StandbyCrashTest, testing::Values(1s, 3s));
+
+TEST(LossReportTest, SurvivesACrashOfTheOnlyGatewayWithoutACheckpoint) {
+  SimulationPlan plan = make_single_site_plan();
+  plan.scenario.servers.gateway_count = 1;
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::ledger_stop, 1s, 7s);
+  add_fault(plan, FaultKind::server_crash, 2s, std::nullopt, {0});
+  add_fault(plan, FaultKind::gateway_crash, 7900ms, 10ms);
+  Simulation simulation(plan);
+  const Report report = finish_and_expect_pass(simulation);
+  // The bundle has no owner for 5.9 s before the crash, and the shard no gateway for under 1 s after it.
+  EXPECT_GT(count_missing_packets(report), 4000);
+  EXPECT_GT(7 * count_declared_packets(read_counters_at_home(simulation)), 6 * count_missing_packets(report));
+}
+
 class OneWayPartitionTest : public testing::TestWithParam<std::tuple<PartitionPeers, FaultDirection>> {};
 
 TEST_P(OneWayPartitionTest, StallsTheShardLikeAnyGatewayFaultAndCountsTheLoss) {

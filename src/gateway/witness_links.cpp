@@ -1,0 +1,104 @@
+#include "gateway/witness_links.h"
+
+#include "gateway/outgoing_stream.h"
+
+namespace stackbond {
+namespace {
+
+constexpr size_t count_keeper_count = 3;
+constexpr int max_unanswered_count = standby::response_timeout / witness::heartbeat_interval;
+// Bounds how long TCP's retransmission backoff can hide that a server has returned.
+constexpr Duration witness_link_timeout = timing::stall_timeout;
+
+}  // namespace
+
+WitnessLinks::WitnessLinks(ShardContext& context)
+    : context_(context), sender_(Incarnation{context.random.generate_uint64() | 1}) {}
+
+WitnessLinks::~WitnessLinks() = default;
+
+void WitnessLinks::set_held_shard(const witness::HeldShard& shard) {
+  if (shard.tenure == Incarnation{}) {
+    held_shards_.erase(shard.shard_id);
+  } else {
+    held_shards_[shard.shard_id] = shard;
+  }
+}
+
+TimePoint WitnessLinks::poll() {
+  if (context_.now < next_heartbeat_time_) return next_heartbeat_time_;
+  const std::map<ServerId, SocketAddress>& addresses = context_.directory.get_server_addresses();
+  std::erase_if(links_, [&](const auto& entry) { return !addresses.contains(entry.first); });
+  for (const auto& [server_id, address] : addresses) maintain_connection(links_[server_id], address);
+  select_count_keepers();
+  for (auto& [server_id, link] : links_) {
+    if (!is_established(link) || link.unanswered_count >= max_unanswered_count) continue;
+    ++link.unanswered_count;
+    link.stream->send_message(make_heartbeat(link));
+  }
+  return next_heartbeat_time_ = context_.now + witness::heartbeat_interval;
+}
+
+void WitnessLinks::maintain_connection(Link& link, const SocketAddress& address) {
+  if (link.stream && !link.stream->is_closed() &&
+      context_.health.measure_silence(link.stream->get_receive_time()) < witness_link_timeout) {
+    return;
+  }
+  link.answered_time = distant_past;
+  link.unanswered_count = 1;
+  link.stream = std::make_unique<OutgoingStream>(
+      context_, address, StreamPurpose::witness, make_heartbeat(link), [this, &link](ByteView message) {
+        return witness::Records::parse_message(message, [&]<typename Record>(const Record& record) {
+          if constexpr (std::is_same_v<Record, witness::Answer>) handle_answer(link, record);
+          if constexpr (std::is_same_v<Record, witness::Counts>) handle_counts_(record);
+        });
+      });
+}
+
+// A silent count keeper is replaced only by a responsive server.
+void WitnessLinks::select_count_keepers() {
+  std::vector<Link*> links;
+  for (auto& [server_id, link] : links_) links.push_back(&link);
+  if (links.empty()) return;
+  std::ranges::rotate(links, links.begin() + static_cast<ptrdiff_t>(to_underlying(sender_) / 2 % links.size()));
+  std::ranges::stable_sort(links, std::greater(),
+                           [this](const Link* link) { return std::pair(is_responsive(*link), link->is_count_keeper); });
+  for (size_t index = 0; index < links.size(); ++index) {
+    const bool is_keeper = index < count_keeper_count;
+    if (std::exchange(links[index]->is_count_keeper, is_keeper) != is_keeper) ++keeper_version_;
+  }
+}
+
+Bytes WitnessLinks::make_heartbeat(const Link& link) const {
+  witness::Heartbeat heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), sender_,
+                               link.is_count_keeper};
+  for (const auto& [shard_id, shard] : held_shards_) heartbeat.shards.push_back(shard);
+  return witness::Records::encode_message(heartbeat);
+}
+
+void WitnessLinks::handle_answer(Link& link, const witness::Answer& answer) {
+  if (link.answered_time == distant_past && link.is_count_keeper) ++keeper_version_;
+  link.answered_time = std::min(TimePoint(Duration(answer.send_time)), context_.now);
+  --link.unanswered_count;
+}
+
+void WitnessLinks::send_message(ByteView message) {
+  for (auto& [server_id, link] : links_) {
+    if (link.is_count_keeper && is_established(link)) link.stream->send_message(message);
+  }
+}
+
+bool WitnessLinks::has_responsive_keeper() const {
+  return std::ranges::any_of(
+      links_, [this](const auto& entry) { return entry.second.is_count_keeper && is_responsive(entry.second); });
+}
+
+bool WitnessLinks::is_established(const Link& link) {
+  return link.answered_time != distant_past && !link.stream->is_closed();
+}
+
+bool WitnessLinks::is_responsive(const Link& link) const {
+  return is_established(link) && context_.now - link.answered_time <= timing::silence_timeout;
+}
+
+}  // namespace stackbond

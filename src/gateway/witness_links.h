@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "wire/witness.h"
+
+namespace stackbond {
+
+class OutgoingStream;
+struct ShardContext;
+
+// One gateway thread's connections to all servers, for the protocol of wire/witness.h.
+class WitnessLinks {
+ public:
+  explicit WitnessLinks(ShardContext& context);
+  WitnessLinks(const WitnessLinks&) = delete;
+  WitnessLinks& operator=(const WitnessLinks&) = delete;
+  ~WitnessLinks();
+
+  void set_count_handler(std::function<void(const witness::Counts&)> handler) { handle_counts_ = std::move(handler); }
+  // A `tenure` of 0 means that the thread does not hold the shard.
+  void set_held_shard(const witness::HeldShard& shard);
+  TimePoint poll();
+
+  // A few witnesses, the *count keepers*, receive the thread's witness::Counts.
+  void send_message(ByteView message);
+  [[nodiscard]] bool has_responsive_keeper() const;
+  // Rises when a count keeper may lack earlier records.
+  [[nodiscard]] uint64_t get_keeper_version() const { return keeper_version_; }
+  [[nodiscard]] Incarnation get_sender() const { return sender_; }
+
+ private:
+  struct Link {
+    // Null before the first attempt.
+    std::unique_ptr<OutgoingStream> stream;
+    // The send time of the latest answered heartbeat on `stream`.
+    TimePoint answered_time = distant_past;
+    int unanswered_count = 0;
+    bool is_count_keeper = false;
+  };
+
+  void maintain_connection(Link& link, const SocketAddress& address);
+  void select_count_keepers();
+  [[nodiscard]] Bytes make_heartbeat(const Link& link) const;
+  void handle_answer(Link& link, const witness::Answer& answer);
+  [[nodiscard]] static bool is_established(const Link& link);
+  [[nodiscard]] bool is_responsive(const Link& link) const;
+
+  ShardContext& context_;
+  Incarnation sender_;
+  std::function<void(const witness::Counts&)> handle_counts_;
+  std::map<ServerId, Link> links_;
+  std::map<ShardId, witness::HeldShard> held_shards_;
+  TimePoint next_heartbeat_time_ = distant_past;
+  uint64_t keeper_version_ = 0;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "ledger/store.h"
+#include "wire/witness.h"
+
+namespace stackbond {
+
+// This server's part in the gateways' failover, as wire/witness.h describes it.
+class ShardWitness {
+ public:
+  // `update` is from a watch of shard_prefix.
+  void apply_shard_records(const WatchUpdate& update);
+  // Returns false if `message` is malformed.
+  bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now);
+
+ private:
+  struct KeptCounts {
+    witness::CountKind kind{};
+    uint64_t version = 0;
+    absl::flat_hash_map<BundleId, uint64_t> counts;
+    // The latest message from the source, and how many heartbeats the holder's connection has carried since.
+    TimePoint source_time;
+    int holder_heartbeat_count = 0;
+  };
+
+  struct Shard {
+    Incarnation tenure{};
+    StreamId holder_stream_id{};
+    std::map<Incarnation, KeptCounts> counts_by_source;
+  };
+
+  void handle_heartbeat(StreamId stream_id, SecureStream& stream, const witness::Heartbeat& heartbeat, TimePoint now);
+  void keep_counts(const witness::Counts& record, TimePoint now);
+  static void return_counts(ShardId shard_id, Shard& shard, StreamId stream_id, SecureStream& stream);
+
+  std::map<ShardId, Shard> shards_;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,80 @@
+#pragma once
+
+// The records between a gateway thread and a server's control thread, in the encoding of a trunk. The gateway connects.
+// The server is a *witness* of every shard: it keeps packet counts that would otherwise end with a gateway.
+
+#include "wire/trunk.h"
+
+namespace stackbond::witness {
+
+inline constexpr Duration heartbeat_interval = 2 * timing::heartbeat_interval;
+
+// A shard that the sender holds.
+struct HeldShard {
+  ShardId shard_id{};
+  Incarnation tenure{};
+  // See ledger::ShardRecord. It is 0 until the sender serves the shard.
+  Incarnation first_tenure{};
+  STACKBOND_FIELDS(shard_id, tenure, first_tenure);
+
+  friend bool operator==(const HeldShard&, const HeldShard&) = default;
+};
+
+struct Heartbeat {
+  // The sender's clock in microseconds.
+  uint64_t send_time = 0;
+  // A random number that the thread draws at its start.
+  Incarnation sender{};
+  // False if other witnesses keep the sender's `unreported` counts.
+  bool is_count_keeper = false;
+  std::vector<HeldShard> shards;
+  STACKBOND_FIELDS(send_time, sender, is_count_keeper, shards);
+};
+
+struct Answer {
+  // That of the answered Heartbeat.
+  uint64_t send_time = 0;
+  STACKBOND_FIELDS(send_time);
+};
+
+struct BundleCount {
+  BundleId bundle_id{};
+  uint64_t packet_count = 0;
+  STACKBOND_FIELDS(bundle_id, packet_count);
+};
+
+// total       All downstream packets in the bundle's account. The source is the holder's `first_tenure`.
+// unreported  The downstream packets that have reached a thread and no account. The source is that `sender`.
+STACKBOND_NAMED_ENUM(CountKind, total, unreported);
+
+// From a gateway: keep these counts. From a witness to the shard's holder: their source has fallen silent.
+struct Counts {
+  ShardId shard_id{};
+  CountKind kind{};
+  Incarnation source{};
+  // A higher version replaces the source's counts, and records with the same version merge by the maximum.
+  uint64_t version = 0;
+  std::vector<BundleCount> counts;
+  STACKBOND_FIELDS(shard_id, kind, source, version, counts);
+};
+
+using Records = trunk::RecordList<Heartbeat, Answer, Counts>;
+
+// Keeps a message far below max_stream_message_size.
+inline constexpr size_t max_counts_per_record = 4096;
+
+// Sends at least one record. `counts` has pairs of a BundleId and a packet count, and `record.counts` is ignored.
+template <typename Range, typename Stream>
+void send_counts(Counts record, const Range& counts, Stream& stream) {
+  auto position = counts.begin();
+  do {
+    record.counts.clear();
+    for (; position != counts.end() && record.counts.size() < max_counts_per_record; ++position) {
+      const auto& [bundle_id, packet_count] = *position;
+      record.counts.push_back({bundle_id, packet_count});
+    }
+    stream.send_message(Records::encode_message(record));
+  } while (position != counts.end());
+}
+
+}  // namespace stackbond::witness
