@@ -15,6 +15,14 @@ constexpr size_t channel_read_size = size_t{16} << 10;
 // Fits IPv6's minimum MTU. Path MTU discovery fails behind ECMP, which sends the ICMP message to another server.
 constexpr int channel_segment_size = 1220;
 
+// Above one retransmission in this many bytes, CUBIC gets under 10 Mbit/s at a round trip of 40 ms.
+constexpr uint64_t min_bytes_per_retransmission = uint64_t{1} << 20;
+
+// On a kernel without `algorithm`, the current one stays.
+void select_congestion_control(const FileDescriptor& descriptor, std::string_view algorithm) {
+  setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
+}
+
 // Accepted sockets inherit the options.
 FileDescriptor open_channel_socket(const IpAddress& address) {
   FileDescriptor descriptor = open_socket(address, SOCK_STREAM);
@@ -22,6 +30,7 @@ FileDescriptor open_channel_socket(const IpAddress& address) {
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_MAXSEG, channel_segment_size, "TCP_MAXSEG");
   set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, DatagramStream::max_queue_size,
                     "TCP_NOTSENT_LOWAT");
+  select_congestion_control(descriptor, "cubic");
   const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
   check_system_call(setsockopt(descriptor.get(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close),
                     "cannot set the socket option SO_LINGER");
@@ -76,10 +85,22 @@ void DatagramStream::flush() {
 
 // A failed socket is also readable, so read_input() reports it.
 void DatagramStream::write_output() {
-  const ssize_t size = send(descriptor_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
-  output_.erase(output_.begin(), output_.begin() + std::max<ssize_t>(size, 0));
+  const ssize_t size = std::max<ssize_t>(send(descriptor_.get(), output_.data(), output_.size(), MSG_NOSIGNAL), 0);
+  output_.erase(output_.begin(), output_.begin() + size);
+  written_size_ += size;
+  if (std::cmp_less(written_size_ % min_bytes_per_retransmission, size)) check_loss_rate();
   is_blocked_ = !output_.empty();
   loop_.set_write_interest(descriptor_.get(), is_blocked_);
+}
+
+// The link keeps queues short, so a loss is random. CUBIC then starves the channel. BBR does not, but it halts the
+// stream for 200 ms every 10 s, which a call notices (journal/tcp_fallback.md).
+void DatagramStream::check_loss_rate() const {
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  if (information.tcpi_total_retrans * min_bytes_per_retransmission > written_size_)
+    select_congestion_control(descriptor_, "bbr");
 }
 
 void DatagramStream::read_input() {

@@ -43,6 +43,7 @@ class DatagramStream {
  private:
   void read_input();
   void write_output();
+  void check_loss_rate() const;
   void close_socket();
 
   EventLoop& loop_;
@@ -50,6 +51,7 @@ class DatagramStream {
   Handlers handlers_;
   DatagramStreamParser parser_;
   Bytes output_;
+  uint64_t written_size_ = 0;
   // The kernel did not accept all of the latest write.
   bool is_blocked_ = false;
 };

@@ -94,6 +94,12 @@ class DeploymentTest(unittest.TestCase):
         wait_until("a router advertisement", lambda: lan_host.run_script("ip -6 route show default"))
         return lan_host, lan_host.run_script("ip -6 -brief address show scope global").split()[2].partition("/")[0]
 
+    def block_udp(self, *matches: str) -> None:
+        """Makes the Internet drop the UDP packets that have one of the nftables `matches`, and no others."""
+        rules = "".join(f"{match} meta l4proto udp drop; " for match in matches)
+        self.internet.run_script(f"""nft 'flush ruleset
+            table inet carrier {{ chain block_udp {{ type filter hook forward priority 0; {rules} }}; }}'""")
+
     def start_stream(self, site_name: str, subscriber_name: str) -> None:
         address = self.read_bundles()[subscriber_name]["address"]
         self.open_stream(self.hosts[site_name], address, self.internet, INTERNET_ADDRESS)

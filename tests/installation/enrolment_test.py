@@ -3,6 +3,8 @@
 from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
 from virtual_network import wait_until
 
+PAST_CTL_COMMAND = "faketime --exclude-monotonic -f -31d stackbondctl"
+
 
 class EnrolmentTest(DeploymentTest):
     def check_refusal(self, token: str, expected_message: str, options: str = "--interface wan0") -> None:
@@ -13,11 +15,13 @@ class EnrolmentTest(DeploymentTest):
         self.assertEqual(self.run_ctl("subscriber list"), subscribers)
         self.hosts["site-2"].run_script("test ! -e /etc/stackbond/agent.toml -a ! -e /etc/stackbond/site.key")
 
-    def issue_token(self) -> str:
-        return self.core.run_script("stackbondctl subscriber token dairy").splitlines()[1].split(",")[1]
+    def issue_token(self, ctl_command: str = "stackbondctl") -> str:
+        return self.core.run_script(f"{ctl_command} subscriber token dairy").splitlines()[1].split(",")[1]
 
     def test_router_enrols_and_is_replaced(self) -> None:
-        self.run_blocks(read_guide_blocks("deployment.md", "[1-5]"))
+        # The certificates must be valid at the time at which the expired token is issued.
+        self.run_blocks([block.replace("stackbondctl init", f"{PAST_CTL_COMMAND} init")
+                         for block in read_guide_blocks("deployment.md", "[1-5]")])
         self.run_blocks(read_guide_blocks("enrolment.md"))
         wait_until("the site joins", lambda: self.read_agent_status()["addresses"])
         self.start_stream("site", "dairy")
@@ -31,9 +35,11 @@ class EnrolmentTest(DeploymentTest):
         replacement.run_script("apt-get install --yes ./stackbond-agent_*.deb")
         self.check_refusal(used_token, "used_token")
         self.check_refusal(used_token[:-2], "mistyped")
+        self.check_refusal(self.issue_token(PAST_CTL_COMMAND), "expired_token")
         token = self.issue_token()
         self.check_refusal(used_token, "wrong_token")
         self.check_refusal(token, "channels", "--interface wan0" + ",wan1" * 8)
+        self.check_refusal(token, "none of the interfaces", "--interface eth9 --timeout 1")
         self.check_service(bundles)
 
         replacement.run_script("ip link set wan0 down")

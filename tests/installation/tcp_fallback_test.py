@@ -9,12 +9,6 @@ from virtual_network import INTERNET_ADDRESS, wait_until
 class TcpFallbackTest(DeploymentTest):
     subscriber_name = "farm"
 
-    def block_udp(self, *matches: str) -> None:
-        """Makes the Internet drop the UDP packets that have one of the nftables `matches`, and no others."""
-        rules = "".join(f"{match} meta l4proto udp drop; " for match in matches)
-        self.internet.run_script(f"""nft 'flush ruleset
-            table inet carrier {{ chain block_udp {{ type filter hook forward priority 0; {rules} }}; }}'""")
-
     def list_channels(self, key: str) -> list[str]:
         return [channel[key] for channel in self.run_ctl(f"show bundle {self.subscriber_name}")["channels"]]
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
 from virtual_machine import VirtualMachine
-from virtual_network import CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, Host, wait_until
+from virtual_network import CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, Host, connect_hosts, wait_until
 
 DOWNLOAD_SIZE = 8 << 20
 UPLOAD_SIZE = 2 << 20
@@ -52,6 +52,7 @@ class StaticAgentTest(VirtualMachineTest):
         self.internet.run_script("dnsmasq --no-resolv --host-record=bond.example.net,192.0.2.1,2001:db8::1")
         self.start_web_server()
         shutil.copy(self.network.package_directory / f"stackbond-agent-{architecture}.tar.gz", self.site.home)
+        connect_hosts(self.site, "lan0", self.network.add_host("lan"), "eth0")
         self.site = self.boot_machine("site", architecture, "busybox", memory_mib=128)
         self.site.run_script("""echo nameserver 172.16.2.1 > /etc/resolv.conf
                                 sed -i s/192.0.2.1/bond.example.net/ stackbond-files/agent.toml""")
@@ -70,6 +71,35 @@ class StaticAgentTest(VirtualMachineTest):
         owner = self.read_bundles()["farm"]["owner"]
         self.hosts[owner].run_script("systemctl kill stackbond-server")
         self.site.run_script("ip link set wan1 down")
+        self.check_transfers(self.site)
+        self.check_outage_policy()
+
+    def wait_for_status(self, pattern: str) -> None:
+        wait_until(pattern, lambda: re.search(pattern, self.site.try_script("stackbond-agent status").stdout))
+
+    def check_outage_policy(self) -> None:
+        """BusyBox has no NAT, so the Internet routes the LAN to the uplink. The site returns to the bundle over TCP."""
+        lan_host = self.hosts["lan"]
+        self.site.run_script("""ip address add 192.168.1.1/24 dev lan0; ip address add fd01::1/64 dev lan0
+                                sysctl -w net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1""")
+        lan_host.run_script("""ip address add 192.168.1.2/24 dev eth0; ip route add default via 192.168.1.1
+                               ip address add fd01::2/64 dev eth0; ip route add default via fd01::1""")
+        self.internet.run_script("""ip route add 192.168.1.0/24 via 172.16.2.2
+                                    ip route add fd01::/64 via 2001:db8:8000:2::2""")
+        self.run_ctl("outage-policy set --fallback-after 5")
+        self.wait_for_status("after 5 s")
+        self.internet.run_script("ip route add blackhole 192.0.2.1; ip route add blackhole 2001:db8::1")
+        lan_host.run_script(f"ping -c 1 -w 30 {INTERNET_ADDRESS}; ping -c 1 -w 30 {INTERNET_IPV6_ADDRESS}")
+
+        self.run_ctl("subscriber suspend farm")
+        self.block_udp("")
+        self.internet.run_script("ip route delete 192.0.2.1; ip route delete 2001:db8::1")
+        self.wait_for_status("LAN traffic: blocked")
+        self.assertIn("is_refused = true", self.site.run_script("cat /etc/stackbond/stackbond0.state"))
+        for address in INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS:
+            self.assertIn("unreachable", lan_host.try_script(f"ping -c 1 -w 30 {address}").stdout.lower())
+        self.run_ctl("subscriber resume farm")
+        self.wait_for_status("wan0 +up +tcp")
         self.check_transfers(self.site)
 
     def test_amd64(self) -> None:
@@ -113,6 +143,15 @@ class DebianKernelTest(VirtualMachineTest):
                                 curl --fail --retry 30 --retry-delay 1 --retry-connrefused http://127.0.0.1:4706/""")
         restart_counts = self.core.run_script("systemctl show --value --property NRestarts 'stackbond-*.service'")
         self.assertEqual(set(restart_counts.split()), {"0"})
+
+    def test_agent_under_systemd(self) -> None:
+        self.site = self.boot_machine("site", "amd64", "debian", memory_mib=1024)
+        self.block_udp("")
+        self.deploy_group()
+        self.assertIn(" bbr ", self.site.run_script("ss --tcp --info dport 4700"))
+        self.run_ctl("outage-policy set --fallback-after 30")
+        script = "grep 'fallback_delay_s = 30' /var/lib/stackbond-agent/stackbond0.state"
+        wait_until("the agent has stored the policy", lambda: self.site.try_script(script).returncode == 0)
 
     def test_plain_ip_port_under_systemd(self) -> None:
         self.deploy_group()

@@ -9,6 +9,9 @@ import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TypeVar
+
+Result = TypeVar("Result")
 
 ROUTER_ADDRESSES = {"router-1": "10.0.0.253", "router-2": "10.0.0.254"}
 INTERNET_ADDRESS = "198.51.100.1"
@@ -60,16 +63,20 @@ class Host:
     def read_log(self, service: str) -> str:
         return (self.home / f"{service}.log").read_text()
 
-    def open_udp_socket(self, address: str) -> socket.socket:
-        def open_in_namespace() -> socket.socket:
+    def call_in_network(self, function: Callable[[], Result]) -> Result:
+        def enter_and_call() -> Result:
             with open(self.namespace_directory / "net") as namespace:
                 assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
-            udp_socket = socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_DGRAM)
-            udp_socket.bind((address, 0))
-            return udp_socket
+            return function()
 
         with ThreadPoolExecutor(1) as thread:
-            return thread.submit(open_in_namespace).result()
+            return thread.submit(enter_and_call).result()
+
+    def open_udp_socket(self, address: str) -> socket.socket:
+        family = socket.AF_INET6 if ":" in address else socket.AF_INET
+        udp_socket = self.call_in_network(lambda: socket.socket(family, socket.SOCK_DGRAM))
+        udp_socket.bind((address, 0))
+        return udp_socket
 
 
 def connect_hosts(first: Host, first_interface: str, second: Host, second_interface: str) -> None:

@@ -144,6 +144,7 @@ class AgentDaemon final : private AgentListener {
   }
 
   void request_new_port(ChannelIndex channel) override { uplinks_[channel].change_port(); }
+  void restore_previous_port(ChannelIndex channel) override { uplinks_[channel].restore_previous_port(); }
 
   [[nodiscard]] ByteView get_channel_report() const override { return channel_report_; }
 

@@ -139,7 +139,7 @@ void enrol_site(const EnrolmentArguments& arguments) {
   const std::filesystem::path key_path = directory / "site.key";
   if (exists(config_path)) throw std::runtime_error(config_path.string() + " exists; delete it to enrol again");
   for (const std::string& name : arguments.interfaces) {
-    if (if_nametoindex(name.c_str()) == 0) spdlog::warn("interface {} does not exist", name);
+    if (if_nametoindex(name.c_str()) == 0) fmt::print(stderr, "warning: interface {} does not exist\n", name);
   }
   // The key is on the disk before the group knows it, so that a repeat after a crash or a lost reply has the same one.
   const std::filesystem::path pending_key_path =
@@ -161,6 +161,9 @@ void enrol_site(const EnrolmentArguments& arguments) {
   const std::optional<EnrolmentResult> result =
       EnrolmentClient(*token, keys, arguments.interfaces)
           .exchange_datagrams(read_monotonic_clock() + std::chrono::seconds(arguments.timeout_s));
+  if (!result &&
+      std::ranges::none_of(arguments.interfaces, [](const auto& name) { return if_nametoindex(name.c_str()) != 0; }))
+    throw std::runtime_error("none of the interfaces in --interface exists; `ip link` lists them");
   if (result.value_or(EnrolmentResult::unavailable) == EnrolmentResult::unavailable) {
     throw std::runtime_error(fmt::format("{} {} within {} s; repeat this command", token->server.to_string(),
                                          result ? "did not reach its ledger" : "did not answer", arguments.timeout_s));

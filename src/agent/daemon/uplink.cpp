@@ -56,16 +56,20 @@ void Uplink::log_silence() {
 }
 
 void Uplink::change_port() {
+  previous_port_.reset();
   if (!is_available()) return;
   if (transport_ == ChannelTransport::tcp) return tcp_dialer_.request_new_connection(read_monotonic_clock());
   selector_.handle_silence(read_monotonic_clock());
   log_silence();
   std::shared_ptr<Port> port = try_open_port(server_index_);
   if (!port) return;
+  previous_port_ = current_port_;
   retire_current_port();
   current_port_ = std::move(port);
   spdlog::debug("channel {} dials {} from a new port", channel_, current_port_->server_address.to_string());
 }
+
+void Uplink::restore_previous_port() { select_retired_port(std::exchange(previous_port_, {}).lock()); }
 
 void Uplink::record_failure(UplinkFailure failure) {
   if (failure.message != failure_.message) spdlog::warn("channel {} cannot dial: {}", channel_, failure.message);
@@ -142,11 +146,14 @@ void Uplink::select_answered_port(const std::shared_ptr<Port>& port) {
   silence_start_time_ = no_deadline;
   is_silence_logged_ = false;
   if (is_current_port_answered_ || !is_available()) return;
-  if (std::erase(retired_ports_, port) > 0) {
-    retire_current_port();
-    current_port_ = port;
-  }
+  select_retired_port(port);
   is_current_port_answered_ = port == current_port_;
+}
+
+void Uplink::select_retired_port(const std::shared_ptr<Port>& port) {
+  if (std::erase(retired_ports_, port) == 0) return;
+  retire_current_port();
+  current_port_ = port;
 }
 
 void Uplink::retire_current_port() {

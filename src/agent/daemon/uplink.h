@@ -43,6 +43,8 @@ class Uplink {
   [[nodiscard]] ChannelTransport get_transport() const { return transport_; }
   // Continues from a new source port, to a newly chosen server address.
   void change_port();
+  // Undoes the latest change_port(). The new port still receives.
+  void restore_previous_port();
 
   // An unavailable uplink discards the datagram.
   MutableByteView append_datagram(size_t size);
@@ -69,6 +71,7 @@ class Uplink {
   bool read_port(const std::shared_ptr<Port>& port);
   void handle_udp_datagram(const std::shared_ptr<Port>& port, ByteView datagram, TimePoint now);
   void select_answered_port(const std::shared_ptr<Port>& port);
+  void select_retired_port(const std::shared_ptr<Port>& port);
   void retire_current_port();
   void retire_port(std::shared_ptr<Port> port);
   void log_silence();
@@ -90,6 +93,8 @@ class Uplink {
   UplinkState state_;
   UplinkFailure failure_;
   std::shared_ptr<Port> current_port_;
+  // The one that the latest change_port() replaced, if any.
+  std::weak_ptr<Port> previous_port_;
   bool is_current_port_answered_ = false;
   // The first change of port since the latest answer.
   TimePoint silence_start_time_ = no_deadline;

@@ -49,7 +49,7 @@ absl::Time parse_history_time(std::string_view name, const std::string& text, ab
       absl::CHexEscape(text)));
 }
 
-// The scale starts at 0. A dot is a step without data.
+// The scale runs from 0 to at least 1, so that keepalives do not look like load. A dot is a step without data.
 std::string format_sparkline(const Json& values) {
   static constexpr std::array bars{"_", "▁", "▂", "▃", "▄", "▅", "▆", "▇", "█"};
   std::vector<double> numbers;
@@ -58,7 +58,7 @@ std::string format_sparkline(const Json& values) {
   const auto [minimum, maximum] = std::ranges::minmax(numbers);
   std::string text;
   for (const Json& value : values) {
-    const double share = value > 0 ? value.get<double>() / maximum : 0;
+    const double share = value > 0 ? value.get<double>() / std::max(maximum, 1.0) : 0;
     text += value.is_null() ? "·" : bars.at(std::lround(share * (bars.size() - 1)));
   }
   return fmt::format("{}  {:.1f} to {:.1f}", text, minimum, maximum);
