@@ -53,8 +53,6 @@ class SiteChecks {
                              event.sequence_error_count);
   }
 
-  void handle_event(const PacketsCounted& event, const CheckContext& /*context*/) { recorded_counts_.push_back(event); }
-
   // `unattributed_counts` has the packets per shard that its unattributed_packets have excused so far.
   void finish(const DeploymentHistory& history, std::map<ShardId, uint64_t>& unattributed_counts,
               const CheckContext& context) {
@@ -65,8 +63,7 @@ class SiteChecks {
     }
     const bool is_unreadable =
         !counter_read_time_ && !is_shard_readable(history, continuity_.get_shard(), context.time);
-    // A site host's record has no times of single packets.
-    if (!history.gateway_faults.empty() && (is_unreadable || !recorded_counts_.empty())) {
+    if (!history.gateway_faults.empty() && is_unreadable) {
       ++context.findings.sites[SiteCounter::unchecked];
       upstream_.finish(UINT64_MAX, context);
     } else {
@@ -78,8 +75,10 @@ class SiteChecks {
     continuity_.finish(history, context);
   }
 
-  [[nodiscard]] const PacketMatcher& get_matcher(Direction direction) const {
-    return direction == Direction::up ? upstream_.get_matcher() : downstream_.get_matcher();
+  void prefetch_state(Direction direction, uint32_t packet_id, int level) const {
+    if (level == 0) continuity_.prefetch_state();
+    direction == Direction::up ? upstream_.prefetch_state(packet_id, level)
+                               : downstream_.prefetch_state(packet_id, level);
   }
   [[nodiscard]] std::span<const AddressLease> get_leases() const { return ownership_.get_leases(); }
 
@@ -97,7 +96,7 @@ class SiteChecks {
                                      has_lost_power && !intervals.empty()};
     std::vector<Interval> down_intervals = find_dead_routes(history, continuity_.get_shard(), context.plan.scenario);
     down_intervals.insert(down_intervals.end(), intervals.begin(), intervals.end());
-    LossBounds down = get_loss_bounds(Direction::down, allowance.is_settled, down_intervals, context);
+    LossBounds down = downstream_.compute_loss_bounds(down_intervals);
     if (has_gateway_fault) {
       const uint64_t available_count =
           counters_.down.unattributed_count - std::min(counters_.down.unattributed_count, unattributed_count);
@@ -107,20 +106,11 @@ class SiteChecks {
       unattributed_count += count;
     }
     check_counters(counters_.down, down, allowance, context);
-    check_counters(counters_.up, get_loss_bounds(Direction::up, allowance.is_settled, intervals, context), allowance,
-                   context);
+    check_counters(counters_.up, upstream_.compute_loss_bounds(context.time, allowance.is_settled, intervals),
+                   allowance, context);
     upstream_.finish(
         has_gateway_failed ? (allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count) : 0,
         context);
-  }
-
-  LossBounds get_loss_bounds(Direction direction, bool is_settled, std::span<const Interval> uncounted_intervals,
-                             const CheckContext& context) {
-    for (const PacketsCounted& counted : recorded_counts_) {
-      if (counted.direction == direction && (counted.is_settled != 0) == is_settled) return counted.bounds;
-    }
-    return direction == Direction::up ? upstream_.compute_loss_bounds(context.time, is_settled, uncounted_intervals)
-                                      : downstream_.compute_loss_bounds(uncounted_intervals);
   }
 
   UpstreamCheck upstream_;
@@ -131,7 +121,6 @@ class SiteChecks {
   // Counters that an operator cannot read count nothing.
   PerDirection<CountersRead> counters_{{Direction::down}, {Direction::up}};
   std::optional<Duration> counter_read_time_;
-  std::vector<PacketsCounted> recorded_counts_;
 };
 
 class Sink final : public EventSink {
@@ -164,9 +153,9 @@ class Sink final : public EventSink {
 
   void prefetch_state(const Event& event, int level) const {
     if (const auto* offer = std::get_if<PacketOffered>(&event.data)) {
-      sites_.at(event.site_index).get_matcher(offer->direction).prefetch_state(offer->packet.id, level);
+      sites_.at(event.site_index).prefetch_state(offer->direction, offer->packet.id, level);
     } else if (const auto* delivery = std::get_if<PacketDelivered>(&event.data)) {
-      sites_.at(event.site_index).get_matcher(delivery->direction).prefetch_state(delivery->packet.id, level);
+      sites_.at(event.site_index).prefetch_state(delivery->direction, delivery->packet.id, level);
     }
   }
 

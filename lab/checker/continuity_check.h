@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "lab/checker/excuses.h"
 #include "lab/checker/packet_check.h"
 
@@ -43,6 +44,8 @@ class ContinuityCheck {
   [[nodiscard]] bool has_lost_power() const { return has_lost_power_; }
   // True if the site had a session, one term and no outage for long enough to settle its counters by `context.time`.
   [[nodiscard]] bool is_settled(const DeploymentHistory& history, const CheckContext& context) const;
+  // Starts to load what each packet needs.
+  void prefetch_state() const { prefetch_object(undelivered_offer_count_); }
 
  private:
   // The start of a term, or with no_server a loss of power.

@@ -137,18 +137,7 @@ struct CountersRead {
   uint64_t unattributed_count = 0;
 };
 
-// What the checker knows about the packets of one site and direction that did not arrive.
-struct LossBounds {
-  uint64_t delivered_count = 0;
-  // The loss counter must be at least the first and, without `unconfirmed`, at most the second.
-  uint64_t min_lost_count = 0;
-  uint64_t max_lost_count = 0;
-  // The same for the sum of the loss counter and the queue drops.
-  uint64_t min_missing_count = 0;
-  uint64_t max_missing_count = 0;
-};
-
-// A site host checks its packets itself. In its record, the next four events replace those of single packets.
+// A site host checks its packets itself. In its record, the next six events replace those of single packets.
 
 // A PacketOffered that begins a wait for a delivery.
 struct FlowOffered {
@@ -169,11 +158,27 @@ struct FlowContinued {
   Direction direction{};
 };
 
-// The bounds at the end of the run, for the case that the site is settled or that it is not.
+// A packet that was offered at the event's time has not arrived by the end of the run.
+struct PacketMissing {
+  Direction direction{};
+  // These two are upstream only (see MissingPacket).
+  uint8_t is_numbered = 0;
+  Duration skip_time{};
+};
+
+// An upstream packet was skipped sooner after `number_time` than is allowed without a gateway's failure.
+struct PacketSkippedEarly {
+  SequenceNumber sequence = 0;
+  Duration number_time{};
+};
+
+// The totals at the end of the run.
 struct PacketsCounted {
   Direction direction{};
-  uint8_t is_settled = 0;
-  LossBounds bounds;
+  uint64_t delivered_count = 0;
+  // What the agent has skipped (down) or dropped (up), and the part of the latter in its latest session.
+  uint64_t discarded_count = 0;
+  uint64_t session_dropped_count = 0;
 };
 
 // The remaining events concern the whole deployment, and their site index is ignored.
@@ -243,12 +248,12 @@ struct LimitExceeded {
   uint32_t limit = 0;
 };
 
-using EventData =
-    std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped, PacketsAcknowledged,
-                 SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
-                 TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
-                 ShardAssigned, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketsCounted,
-                 OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused, RouteObserved>;
+using EventData = std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped,
+                               PacketsAcknowledged, SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted,
+                               JoinAccepted, JoinRefused, TcpDataRead, OwnerObserved, CountersRead, ServerFaulted,
+                               ServiceOutage, ShardObserved, LimitExceeded, ShardAssigned, GatewayFaulted, FlowOffered,
+                               FlowDelivered, FlowContinued, PacketMissing, PacketSkippedEarly, PacketsCounted,
+                               OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused, RouteObserved>;
 
 struct Event {
   Duration time{};

@@ -33,8 +33,7 @@ STACKBOND_NAMED_ENUM(TrafficCounter, offered_bytes, delivered_bytes, measured_by
 // sessions        Accepted sessions.
 // address_changes Sessions whose addresses differ from those of the site's previous session.
 // owner_changes   Terms whose owner differs from that of the session's previous term.
-// unchecked       Sites whose counters were not checked, because a gateway fault left them unreadable at the end, or
-//                 occurred in a run on many hosts.
+// unchecked       Sites whose counters were not checked, because a gateway fault left them unreadable at the end.
 STACKBOND_NAMED_ENUM(SiteCounter, connected, refused, sessions, address_changes, owner_changes, unchecked);
 
 // excused Joins that took over 1 s only because their channel had an outage.

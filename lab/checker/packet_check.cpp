@@ -148,6 +148,37 @@ void UpstreamCheck::handle_event(const SessionStarted& /*event*/, const CheckCon
   sessions_.push_back({.start_time = context.time});
 }
 
+void UpstreamCheck::handle_event(const PacketMissing& event, const CheckContext& context) {
+  if (event.direction != Direction::up) return;
+  matcher_.import_packet({.offer_time = context.time,
+                          .session_index = event.is_numbered != 0 && !sessions_.empty() ? 0 : MissingPacket::no_session,
+                          .skip_time = event.skip_time});
+}
+
+void UpstreamCheck::handle_event(const PacketsCounted& event, const CheckContext& /*context*/) {
+  if (event.direction != Direction::up) return;
+  matcher_.import_delivered_count(event.delivered_count);
+  dropped_count_ = event.discarded_count;
+  if (!sessions_.empty()) sessions_.back().dropped_count = event.session_dropped_count;
+}
+
+void UpstreamCheck::handle_event(const PacketSkippedEarly& event, const CheckContext& context) {
+  early_skips_.push_back({context.time, {.sequence = event.sequence, .time = event.number_time}});
+}
+
+void UpstreamCheck::export_state(uint32_t site_index, EventSink& sink) {
+  for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
+    const uint8_t is_numbered = packet.session_index != MissingPacket::no_session ? 1 : 0;
+    sink.record_event({packet.offer_time, site_index, PacketMissing{Direction::up, is_numbered, packet.skip_time}});
+  }
+  for (const auto& [time, packet] : early_skips_) {
+    sink.record_event({time, site_index, PacketSkippedEarly{packet.sequence, packet.time}});
+  }
+  const PacketsCounted counted{Direction::up, matcher_.get_delivered_count(), dropped_count_,
+                               sessions_.empty() ? 0 : sessions_.back().dropped_count};
+  sink.record_event({{}, site_index, counted});
+}
+
 void UpstreamCheck::finish(uint64_t unconfirmed_count, const CheckContext& context) {
   uint64_t lost_count = 0;
   std::pair<uint32_t, SequenceNumber> first_lost{UINT32_MAX, 0};
@@ -222,6 +253,23 @@ void DownstreamCheck::handle_event(const TermStarted& event, const CheckContext&
   }
   term_ = event.term;
   next_sequence_ = 0;
+}
+
+void DownstreamCheck::handle_event(const PacketMissing& event, const CheckContext& context) {
+  if (event.direction == Direction::down) matcher_.import_packet({.offer_time = context.time});
+}
+
+void DownstreamCheck::handle_event(const PacketsCounted& event, const CheckContext& /*context*/) {
+  if (event.direction != Direction::down) return;
+  matcher_.import_delivered_count(event.delivered_count);
+  skipped_count_ = event.discarded_count;
+}
+
+void DownstreamCheck::export_state(uint32_t site_index, EventSink& sink) {
+  for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
+    sink.record_event({packet.offer_time, site_index, PacketMissing{Direction::down}});
+  }
+  sink.record_event({{}, site_index, PacketsCounted{Direction::down, matcher_.get_delivered_count(), skipped_count_}});
 }
 
 void DownstreamCheck::advance_sequence(SequenceRange range, const CheckContext& context) {

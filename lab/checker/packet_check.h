@@ -9,19 +9,29 @@
 
 namespace stackbond::lab {
 
+// What the checker knows about the packets of one site and direction that did not arrive.
+struct LossBounds {
+  uint64_t delivered_count = 0;
+  // The loss counter must be at least the first and, without `unconfirmed`, at most the second.
+  uint64_t min_lost_count = 0;
+  uint64_t max_lost_count = 0;
+  // The same for the sum of the loss counter and the queue drops.
+  uint64_t min_missing_count = 0;
+  uint64_t max_missing_count = 0;
+};
+
 // Matches the deliveries of one site and direction with its offers: payload, duplicates and order within each flow.
 class PacketMatcher {
  public:
   void add_offer(const PacketOffered& event, const CheckContext& context);
   // Returns the offer of a packet's first delivery, and nothing for a duplicate or a corrupt packet.
   std::optional<MissingPacket> match_delivery(const PacketDelivered& event, const CheckContext& context);
+  void import_packet(const MissingPacket& packet) { missing_.add_packet(next_id_++, packet); }
+  void import_delivered_count(uint64_t count) { delivered_count_ = count; }
 
   [[nodiscard]] MissingPackets& get_missing() { return missing_; }
   [[nodiscard]] uint64_t get_delivered_count() const { return delivered_count_; }
-  // Starts to load one of two levels of the state that an event of packet `id` needs (see PrefetchPipeline).
-  void prefetch_state(uint32_t id, int level) const {
-    level == 0 ? prefetch_object(*this) : missing_.prefetch_packet(id);
-  }
+  void prefetch_packet(uint32_t id) const { missing_.prefetch_packet(id); }
 
  private:
   MissingPackets missing_;
@@ -35,12 +45,22 @@ class PacketMatcher {
 class UpstreamCheck {
  public:
   void handle_offer(const PacketOffered& event, const CheckContext& context) { matcher_.add_offer(event, context); }
-  [[nodiscard]] const PacketMatcher& get_matcher() const { return matcher_; }
+  // Starts to load one of two levels of the state that an event of packet `id` needs (see PrefetchPipeline).
+  void prefetch_state(uint32_t id, int level) const {
+    if (level == 0) return prefetch_object(*this);
+    matcher_.prefetch_packet(id);
+    if (!sessions_.empty()) prefetch_object(sessions_.back());
+  }
   std::optional<MissingPacket> handle_delivery(const PacketDelivered& event, const CheckContext& context);
   void handle_event(const PacketNumbered& event, const CheckContext& context);
   void handle_event(const PacketDropped& event, const CheckContext& context);
   void handle_event(const PacketsAcknowledged& event, const CheckContext& context);
   void handle_event(const SessionStarted& event, const CheckContext& context);
+  void handle_event(const PacketMissing& event, const CheckContext& context);
+  void handle_event(const PacketsCounted& event, const CheckContext& context);
+  void handle_event(const PacketSkippedEarly& event, const CheckContext& context);
+  // Records the events that give another instance the same loss bounds and early skips.
+  void export_state(uint32_t site_index, EventSink& sink);
 
   // Reports what only the end of the run can show. A gateway's failure has skipped up to `unconfirmed_count` packets.
   void finish(uint64_t unconfirmed_count, const CheckContext& context);
@@ -86,10 +106,16 @@ class UpstreamCheck {
 class DownstreamCheck {
  public:
   void handle_offer(const PacketOffered& event, const CheckContext& context) { matcher_.add_offer(event, context); }
-  [[nodiscard]] const PacketMatcher& get_matcher() const { return matcher_; }
+  void prefetch_state(uint32_t id, int level) const {
+    level == 0 ? prefetch_object(*this) : matcher_.prefetch_packet(id);
+  }
   std::optional<MissingPacket> handle_delivery(const PacketDelivered& event, const CheckContext& context);
   void handle_event(const PacketsSkipped& event, const CheckContext& context);
   void handle_event(const TermStarted& event, const CheckContext& context);
+  void handle_event(const PacketMissing& event, const CheckContext& context);
+  void handle_event(const PacketsCounted& event, const CheckContext& context);
+  // Records the events that give another instance the same loss bounds.
+  void export_state(uint32_t site_index, EventSink& sink);
 
   // The packets offered in `uncounted_intervals` need not be counted.
   LossBounds compute_loss_bounds(std::span<const Interval> uncounted_intervals = {});

@@ -23,7 +23,8 @@ void add_lab_pools(LedgerClient& client, const DeploymentOptions& options) {
   const size_t gateway_count = options.get_gateway_count();
   const size_t thread_count = settings.gateway_thread_count;
   // One shard each is enough for two gateways of one thread, and listed hosts may have one core for each gateway.
-  if (!settings.shard_count && !options.listed_hosts && (gateway_count > 2 || thread_count > 1)) {
+  const bool has_one_core = !options.listed_hosts || options.listed_hosts->cores.size() == 1;
+  if (!settings.shard_count && has_one_core && (gateway_count > 2 || thread_count > 1)) {
     settings.shard_count = choose_shard_count({get_ipv4_pool(0, 1)});
   }
   for (const Pool& pool : list_lab_pools(settings, gateway_count)) add_pool(client, pool);

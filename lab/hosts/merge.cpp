@@ -138,7 +138,7 @@ class Merge {
     Findings findings;
     for (HostId id{HostRole::sites}; id.index < count_hosts(id.role); ++id.index) {
       const Json& content = get_only_record(id).content;
-      findings += replay_site_record(content, plan_, selections_, sink);
+      findings += replay_site_record(content, plan_, sink);
       shards_.push_back(content.at("statistics"));
       clock_error_ = std::max(clock_error_, Duration(content.at("clock_error_us").get<int64_t>()));
     }

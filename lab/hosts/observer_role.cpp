@@ -8,6 +8,7 @@
 #include "lab/checker/observations.h"
 #include "lab/deployment/configuration.h"
 #include "lab/deployment/lab_provisioning.h"
+#include "lab/deployment/shard_watcher.h"
 #include "lab/hosts/roles.h"
 #include "lab/hosts/run_leader.h"
 #include "lab/workload/workload.h"
@@ -48,6 +49,7 @@ class HostObserver {
   HostRecord observe_run() {
     const TimePoint deadline = read_monotonic_clock() + run_.options.startup_timeout;
     provision_sites();
+    const ShardWatcher shards(run_.deployment, nullptr);
     wait_for_hosts(deadline);
     start_run();
     poll_servers();
@@ -56,6 +58,9 @@ class HostObserver {
     leader_.publish_phase(RunPhase::counters_read);
     read_servers();
     read_ledger();
+    for (const auto& [time, shard_id, record] : shards.get_changes()) {
+      record_shard_record(shard_id, record, time - start_time_, events_);
+    }
     leader_.publish_phase(RunPhase::finished);
     content_["events"] = events_.encode_events();
     return {.id = run_.options.id, .run_id = leader_.get_run_id(), .content = std::move(content_)};

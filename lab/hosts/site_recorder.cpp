@@ -102,37 +102,24 @@ void SiteRecorder::keep_event(Duration time, size_t site_index, const EventData&
 }
 
 Json SiteRecorder::finish() {
-  const Duration end = get_run_end(plan_.scenario);
-  // Whether a gateway has failed is not known here, so the record has the findings for both cases.
-  Findings findings_after_gateway_fault = findings_;
   size_t site_index = shard_index_;
   for (Site& site : sites_) {
     for (const Direction direction : both_directions) {
       record_gap_start(site.interactive_flows[direction], direction, site_index);
       record_tcp_bytes(site, direction, site_index);
     }
-    for (const uint8_t is_settled : {0, 1}) {
-      // Only a site that had a session can be settled.
-      const LossBounds up = site.upstream.compute_loss_bounds(end, is_settled != 0 && site.has_had_session);
-      keep_event(end, site_index, PacketsCounted{Direction::up, is_settled, up});
-      keep_event(end, site_index, PacketsCounted{Direction::down, is_settled, site.downstream.compute_loss_bounds()});
-    }
-    site.upstream.finish(0, {plan_, findings_, site_index, end});
-    site.upstream.finish(UINT64_MAX, {plan_, findings_after_gateway_fault, site_index, end});
+    site.upstream.export_state(static_cast<uint32_t>(site_index), events_);
+    site.downstream.export_state(static_cast<uint32_t>(site_index), events_);
+    // The merge judges the early skips, because it knows the gateways' faults.
+    site.upstream.finish(UINT64_MAX, {plan_, findings_, site_index, get_run_end(plan_.scenario)});
     site_index += shard_count_;
   }
-  return {{"events", events_.encode_events()},
-          {"findings", findings_},
-          {"findings_after_gateway_fault", findings_after_gateway_fault}};
+  return {{"events", events_.encode_events()}, {"findings", findings_}};
 }
 
-Findings replay_site_record(const Json& content, const RunPlan& plan, std::span<const FaultSelection> selections,
-                            EventSink& sink) {
+Findings replay_site_record(const Json& content, const RunPlan& plan, EventSink& sink) {
   replay_encoded_events(content.at("events"), plan.sites.size(), sink);
-  const bool has_gateway_failed = std::ranges::any_of(selections, [&](const FaultSelection& selection) {
-    return plan.scenario.faults[selection.fault_index].is_gateway_fault();
-  });
-  return content.at(has_gateway_failed ? "findings_after_gateway_fault" : "findings");
+  return content.at("findings");
 }
 
 }  // namespace stackbond::lab

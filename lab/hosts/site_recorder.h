@@ -10,7 +10,7 @@
 namespace stackbond::lab {
 
 // Checks every packet of one site host, and keeps only the events that the merge needs for the other promises: those
-// of sessions, terms and joins, the long gaps of interactive flows, and each site's packet counts.
+// of sessions, terms and joins, the long gaps of interactive flows, and the packets that never arrived.
 class SiteRecorder final : public EventSink {
  public:
   // Records the sites whose index modulo `shard_count` is `shard_index`.
@@ -60,9 +60,7 @@ class SiteRecorder final : public EventSink {
   EventBuffer events_;
 };
 
-// Passes the events of SiteRecorder::finish() to `sink`, and returns what the checks of packets have found. That
-// depends on whether `selections` has a gateway fault.
-Findings replay_site_record(const Json& content, const RunPlan& plan, std::span<const FaultSelection> selections,
-                            EventSink& sink);
+// Passes the events of SiteRecorder::finish() to `sink`, and returns what the checks of packets have found.
+Findings replay_site_record(const Json& content, const RunPlan& plan, EventSink& sink);
 
 }  // namespace stackbond::lab

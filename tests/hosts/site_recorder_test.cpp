@@ -29,6 +29,7 @@ class SiteRecorderTest : public HistoryTest {
     Checker checker(plan_);
     EventSink& sink = checker.add_sink();
     Findings findings = record_events(sink);
+    for (const Event& event : deployment_events_) sink.record_event(event);
     sink.record_event({35s, 0, down_});
     sink.record_event({35s, 0, up_});
     record_deployment_faults(plan_.scenario, selections_, {}, sink);
@@ -44,7 +45,7 @@ class SiteRecorderTest : public HistoryTest {
     SiteRecorder recorder(plan_, 0, plan_.sites.size());
     for (const Event& event : events_) recorder.record_event(event);
     content_ = Json::from_cbor(Json::to_cbor(recorder.finish()));
-    findings_ = check_history([&](EventSink& sink) { return replay_site_record(content_, plan_, selections_, sink); });
+    findings_ = check_history([&](EventSink& sink) { return replay_site_record(content_, plan_, sink); });
     EXPECT_EQ(findings_.violations, expected.violations);
     EXPECT_EQ(findings_.joins, expected.joins);
     EXPECT_EQ(findings_.longest_stall, expected.longest_stall);
@@ -66,6 +67,7 @@ class SiteRecorderTest : public HistoryTest {
 
   RunPlan plan_ = make_sample_plan({}, crash_text);
   std::vector<FaultSelection> selections_{{0, {0}}};
+  std::vector<Event> deployment_events_;
   CountersRead down_{Direction::down};
   CountersRead up_{Direction::up};
   uint32_t next_id_ = 0;
@@ -73,11 +75,11 @@ class SiteRecorderTest : public HistoryTest {
   Json content_;
 };
 
-TEST_F(SiteRecorderTest, MeasuresAStallExactlyAndOmitsTheOtherPackets) {
+TEST_F(SiteRecorderTest, MeasuresAStallExactlyAndOmitsTheDeliveredPackets) {
   stall_after_crash(2s);
   EXPECT_EQ(check_both_ways(), Violations{});
   EXPECT_EQ(findings_.stalls[to_underlying(StallClass::owner_faulted)].get_max(), 2020ms);
-  EXPECT_LT(content_["events"].get_binary().size(), 1000) << events_.size() << " events";
+  EXPECT_LT(content_["events"].get_binary().size(), 1000 + 30 * down_.lost_count) << events_.size() << " events";
 }
 
 TEST_F(SiteRecorderTest, FindsALongStall) {
@@ -95,6 +97,33 @@ TEST_F(SiteRecorderTest, FindsWrongCounters) {
   down_.lost_count -= 3;
   up_.lost_count = 2;
   EXPECT_EQ(check_both_ways(), (Violations{{"uncounted_loss", 3}, {"overcounted_loss", 2}}));
+}
+
+TEST_F(SiteRecorderTest, ExcusesOnlyWhatTheCoreSentToADeadGateway) {
+  plan_ = make_sample_plan({}, "[[faults]]\nkind = 'gateway_crash'\nat_s = 10\nduration_s = 5\n");
+  selections_ = {{0, {}}};
+  deployment_events_ = {{0s, 0, ShardAssigned{ShardId{1}}},
+                        {0s, 0, ShardObserved{ShardId{1}, GatewayId{1}, GatewayId{2}, StateSource::ledger, 1}},
+                        {10500ms, 0, ShardObserved{ShardId{1}, GatewayId{2}, {}, StateSource::replica, 2}}};
+  send_interactive_packets(10s, true);
+  send_interactive_packets(10500ms, false);
+  down_.lost_count = 0;
+  down_.failover_count = 1;
+  send_interactive_packets(20s, true);
+  send_interactive_packets(time_ + 60ms, false);
+  send_interactive_packets(30s, true);
+  EXPECT_EQ(check_both_ways(), Violations{});
+  down_.lost_count = 0;
+  EXPECT_EQ(check_both_ways(), (Violations{{"uncounted_loss", 3}}));
+}
+
+TEST_F(SiteRecorderTest, FindsAnEarlySkip) {
+  send_upstream(2);
+  deliver_upstream(1);
+  up_.delivered_count = 1;
+  up_.lost_count = 1;
+  stall_after_crash(1s);
+  EXPECT_EQ(check_both_ways(), (Violations{{"early_skip", 1}}));
 }
 
 TEST_F(SiteRecorderTest, FindsDuplicatesAndAcknowledgedLoss) {

@@ -188,6 +188,7 @@ TEST_F(MultiHostTest, FollowsAGatewayTakeoverWhileSiteHostsDialTwoServers) {
   const Report report = merge_records(records_, directory_ / "faults.toml");
   EXPECT_EQ(get_exit_status(report), 0) << format_summary(report);
   EXPECT_EQ(report["gateway_counters"]["takeovers"], 1);
+  EXPECT_EQ(report["sites"]["unchecked"], 0);
   // Without a new route, the shard's downstream flows would stall until it returns to its home.
   EXPECT_GT(report["stall_ms"]["gateway_faulted"]["max"], 400);
   EXPECT_LT(report["stall_ms"]["gateway_faulted"]["max"], 3000);
