@@ -12,8 +12,10 @@ namespace {
 // Bounds the time until a thread sees a stop request.
 constexpr Duration max_wait = 50ms;
 
-// Covers a site's agent, its packets in flight and the checker's records.
+// Covers a site's agent and the checker's records.
 constexpr size_t heap_size_per_site = size_t{96} << 10;
+// The channels and the agents hold about this much of the traffic.
+constexpr double buffered_seconds = 0.5;
 
 // Touches and frees `size` bytes, which the allocator keeps for this thread. On a virtual machine the first access to a
 // page can take so long that a growing heap makes the generator late.
@@ -42,7 +44,9 @@ void WorkloadLoop::add_tcp_site(size_t site_index, const std::function<IpAddress
 }
 
 void WorkloadLoop::prepare_thread() const {
-  prefault_heap(heap_size_per_site * plan_.sites.size() / options_.shard_count);
+  const PerDirection<double>& rate_mbps = plan_.scenario.traffic.rate_mbps;
+  const auto buffered_size = static_cast<size_t>((rate_mbps.down + rate_mbps.up) * 1e6 / 8 * buffered_seconds);
+  prefault_heap((heap_size_per_site * plan_.sites.size() + buffered_size) / options_.shard_count);
 }
 
 void WorkloadLoop::run_workload(TimePoint start_time, const std::stop_token& stop_token) {
