@@ -8,7 +8,9 @@ namespace stackbond {
 // Logs how many datagrams a socket has lost in each direction, at most once per interval.
 class UdpDropLog {
  public:
-  void log_new_drops(const UdpSocket& socket, const UdpSendCounters& send_counters, TimePoint now);
+  // Returns true once per interval. The caller then calls log_new_drops() with its totals.
+  bool start_interval(TimePoint now);
+  void log_new_drops(const SocketAddress& address, uint32_t receive_drop_count, const UdpSendCounters& send_counters);
 
  private:
   TimePoint next_log_time_ = distant_past;

@@ -28,7 +28,8 @@ class UdpEndpoint {
 
   // Returns the result of UdpSender::flush().
   std::span<const uint32_t> flush(TimePoint now) {
-    drop_log_.log_new_drops(socket_, sender_.get_counters(), now);
+    if (drop_log_.start_interval(now))
+      drop_log_.log_new_drops(socket_.get_local_address(), socket_.get_receive_drop_count(), sender_.get_counters());
     return sender_.flush();
   }
 

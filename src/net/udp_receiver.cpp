@@ -18,6 +18,13 @@ T read_control_value(const cmsghdr* control) {
 
 }  // namespace
 
+void split_segments(const ReceivedDatagram& batch, size_t segment_size, std::vector<ReceivedDatagram>& datagrams) {
+  ByteView remaining = batch.payload;
+  for (; segment_size > 0 && remaining.size() > segment_size; remaining = remaining.subspan(segment_size))
+    datagrams.push_back({batch.path, remaining.first(segment_size)});
+  datagrams.push_back({batch.path, remaining});
+}
+
 UdpReceiver::UdpReceiver(size_t max_message_count)
     : buffers_(new uint8_t[max_message_count * buffer_stride]),
       slots_(max_message_count),
@@ -50,23 +57,19 @@ std::span<const ReceivedDatagram> UdpReceiver::receive_batch(const UdpSocket& so
 
 void UdpReceiver::split_message(size_t index, const SocketAddress& local_address) {
   msghdr& header = messages_[index].msg_hdr;
-  ByteView remaining(&buffers_[index * buffer_stride], messages_[index].msg_len);
+  const ByteView payload(&buffers_[index * buffer_stride], messages_[index].msg_len);
   DatagramPath path{local_address, from_native_address(&slots_[index].source.generic)};
-  size_t segment_size = remaining.size();
+  size_t segment_size = 0;
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
     if (control->cmsg_level == IPPROTO_UDP && control->cmsg_type == UDP_GRO) {
-      segment_size = std::max(1, read_control_value<int>(control));
+      segment_size = read_control_value<int>(control);
     } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
       path.local.address = IpAddress::from_ipv4(ntohl(read_control_value<in_pktinfo>(control).ipi_addr.s_addr));
     } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
       path.local.address = IpAddress::from_bytes(read_control_value<in6_pktinfo>(control).ipi6_addr.s6_addr);
     }
   }
-  while (remaining.size() > segment_size) {
-    datagrams_.push_back({path, remaining.first(segment_size)});
-    remaining = remaining.subspan(segment_size);
-  }
-  datagrams_.push_back({path, remaining});
+  split_segments({path, payload}, segment_size, datagrams_);
 }
 
 }  // namespace stackbond

@@ -20,6 +20,9 @@ struct ReceivedDatagram {
   ByteView payload;
 };
 
+// Appends the datagrams of a GRO batch to `datagrams`. A `segment_size` of 0 means a single datagram.
+void split_segments(const ReceivedDatagram& batch, size_t segment_size, std::vector<ReceivedDatagram>& datagrams);
+
 // The buffers for recvmmsg(). One instance serves all sockets of a thread.
 class UdpReceiver {
  public:

@@ -205,7 +205,11 @@ void UdpSender::send_separately(const Batch& batch) {
 }
 
 void UdpSender::record_failure(uint32_t index) {
-  counters_.last_error_number = errno;
+  if (errno == EMSGSIZE && !socket_.is_fragmentation_allowed()) {
+    ++counters_.oversized_datagrams;
+  } else {
+    counters_.last_error_number = errno;
+  }
   ++counters_.failed_datagrams;
   failed_indexes_.push_back(index);
 }

@@ -33,6 +33,9 @@ struct UdpSendCounters {
   // The messages that left through the frame socket.
   uint64_t sent_frames = 0;
   uint64_t failed_datagrams = 0;
+  // Those of them that exceeded the interface's MTU, which is a normal result of an MTU probe.
+  uint64_t oversized_datagrams = 0;
+  // Of the latest other failure.
   int last_error_number = 0;
 };
 

@@ -116,7 +116,7 @@ TEST_P(UdpFamilyTest, RejectsOnlyTheDatagramsAboveTheMtuByDefault) {
   UdpSender sender(socket);
   for (const size_t size : {3000, 3000, 10}) sender.send_datagram(get_path_to(socket), Bytes(size));
   EXPECT_THAT(sender.flush(), ElementsAre(0, 1));
-  EXPECT_EQ(sender.get_counters().last_error_number, EMSGSIZE);
+  EXPECT_EQ(sender.get_counters().oversized_datagrams, 2);
   EXPECT_THAT(receive_payloads(socket, 1), ElementsAre(Bytes(10)));
 }
 

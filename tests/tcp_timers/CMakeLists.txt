@@ -1,1 +1,1 @@
-stackbond_add_tests(tcp_timers stackbond_net_backport)
+stackbond_add_tests(tcp_timers stackbond_net_bpf)

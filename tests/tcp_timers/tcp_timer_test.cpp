@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "net/backport/tcp_timer_backport.h"
+#include "net/bpf/tcp_timer_backport.h"
 #include "net/tcp_transport.h"
 #include "tests/net/private_network.h"
 

@@ -1,5 +1,5 @@
-stackbond_add_library(gateway_daemon . stackbond_gateway stackbond_monitoring stackbond_etcd stackbond_net_backport
+stackbond_add_library(gateway_daemon . stackbond_gateway stackbond_monitoring stackbond_etcd stackbond_net_bpf
   PkgConfig::bpf)
-stackbond_embed_bpf_program(stackbond_gateway_daemon core_port core_maps.h)
+stackbond_embed_bpf_program(stackbond_gateway_daemon core_port core_maps.h ../../net/bpf/ring_capacity.bpf.h)
 add_executable(stackbond-gateway main.cpp)
 target_link_libraries(stackbond-gateway PRIVATE stackbond_gateway_daemon)

@@ -16,6 +16,7 @@
 // clang-format on
 
 #include "core_maps.h"
+#include "net/bpf/ring_capacity.bpf.h"
 
 // A bundle may exceed its rate by the packets of this time.
 static const __u64 burst_ns = 40000000;
@@ -23,7 +24,7 @@ static const __u64 burst_ns = 40000000;
 static const __u32 congested_interval_ns = 1000000;
 static const __u64 ipv4_key_prefix = 0xffffffff00000000;
 
-enum { max_record_size = 0xffff, max_segment_size = 0x3fff, max_batch_datagram_count = 128, group_datagram_count = 16 };
+enum { max_segment_size = 0x3fff, max_batch_datagram_count = 128, group_datagram_count = 16 };
 enum { ecn_not_capable, ecn_capable_1, ecn_capable_0, ecn_congested };
 // `foreign` means an address outside the pools that no bundle has, or a malformed packet.
 enum verdict { verdict_taken, verdict_multicast, verdict_unassigned, verdict_foreign };
@@ -141,38 +142,14 @@ union record_word {
   __u64 bits;
 };
 
-// Each call gives the verifier a new value. That of Linux 6.1 derives wrong bounds from a long series of comparisons.
-static __always_inline __u64 read_record_size(__u64 record_bits) {
-  barrier_var(record_bits);
-  return (union record_word){.bits = record_bits}.fields.size;
-}
-
-// Returns the first of a series of sizes that holds the packet: steps of 128 bytes up to the MTU, then eight steps for
-// each doubling. The verifier needs a constant for a reservation, and finds one on each path.
-static __always_inline __u64 select_capacity(__u64 record_bits) {
-#pragma unroll
-  for (__u64 index = 0; index < 55; ++index) {
-    __u64 capacity = index < 12 ? 112 + 128 * index : (9 + index % 8) << (6 + index / 8);
-    if (read_record_size(record_bits) > capacity) continue;
-    barrier_var(capacity);
-    return capacity;
-  }
-  return max_record_size + 1;
-}
-
 // Returns 0 if the ring has no room.
 __noinline int copy_to_ring(struct __sk_buff* packet, __u32 ring_index, __u32 offset, __u64 record_bits) {
   void* ring = find_element(&rings, ring_index);
   if (!ring) return 0;
-  const __u64 capacity = select_capacity(record_bits);
-  // The verifier must see that the size is not 0.
-  __u64 last_index = read_record_size(record_bits) - 1;
-  barrier_var(last_index);
-  if (last_index >= capacity) return 0;
-  __u64* record = bpf_ringbuf_reserve(ring, sizeof *record + capacity, 0);
+  const __u64 size = (union record_word){.bits = record_bits}.fields.size;
+  __u64* record = reserve_packet_record(ring, sizeof *record, packet, offset, size);
   if (!record) return 0;
   *record = record_bits;
-  bpf_skb_load_bytes(packet, offset, record + 1, last_index + 1);
   bpf_ringbuf_submit(record, 0);
   return 1;
 }

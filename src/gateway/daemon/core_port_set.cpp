@@ -9,7 +9,7 @@
 
 #include "gateway/daemon/core_link.h"
 #include "gateway/daemon/destination_table.h"
-#include "gateway/daemon/ring_reader.h"
+#include "net/bpf/ring_reader.h"
 #include "net/native_address.h"
 #include "wire/ip_packet.h"
 #include "wire/offloaded_packet.h"
@@ -171,7 +171,7 @@ class CorePortSet::Port final : public CoreInterface {
     const auto read_ring = [&](RingReader& ring) {
       bool has_more = true;
       while (has_more && count < max_count) {
-        has_more = ring.read_batch(
+        has_more = ring.read_batch<ring_record>(
             [&](const ring_record& record, ByteView bytes) { append_input(record, bytes, flush_input); });
         flush_input();
         ring.release_batch();

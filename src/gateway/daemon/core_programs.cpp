@@ -2,12 +2,10 @@
 
 #include <bpf/bpf.h>
 #include <core_port.skel.h>
-#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <atomic>
-#include <system_error>
 
 #include "crypto/keys.h"
 #include "wire/path_probe.h"
@@ -18,17 +16,6 @@ namespace {
 static_assert(core_probe_port == path_probe_port);
 static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 32 && sizeof(ring_record) == 8);
 
-constexpr std::string_view capability_hint = " (it needs CAP_BPF and CAP_NET_ADMIN)";
-
-// libbpf warns about expected errors too, such as a qdisc that exists. The verifier's log is one of these messages.
-[[gnu::format(printf, 2, 0)]] int log_libbpf_message(libbpf_print_level level, const char* format, va_list arguments) {
-  char* text = nullptr;
-  if (level != LIBBPF_WARN || vasprintf(&text, format, arguments) < 0) return 0;
-  const std::unique_ptr<char, decltype(&std::free)> owner(text, &std::free);
-  spdlog::warn("{}", text);
-  return 0;
-}
-
 prefix_key make_prefix_key(const IpPrefix& prefix) {
   const IpAddress& address = prefix.address;
   const uint64_t bits = address.is_ipv4() ? uint64_t{UINT32_MAX} << 32 | address.to_ipv4() : address.get_word(0);
@@ -36,20 +23,6 @@ prefix_key make_prefix_key(const IpPrefix& prefix) {
 }
 
 }  // namespace
-
-void MemoryUnmapper::operator()(void* address) const { munmap(address, size); }
-
-int check_bpf_call(int result, const std::string& action) {
-  if (result >= 0) return result;
-  throw std::system_error(-result, std::generic_category(),
-                          action + std::string(result == -EPERM ? capability_hint : ""));
-}
-
-MappedMemory map_bpf_memory(int map_descriptor, size_t offset, size_t size, int protection) {
-  void* address = mmap(nullptr, size, protection, MAP_SHARED, map_descriptor, static_cast<off_t>(offset));
-  if (address == MAP_FAILED) throw_system_error("cannot map the BPF map");
-  return {address, {size}};
-}
 
 CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer)
     : first_probe_token_(SystemRandom().generate_uint64()), object_(core_port_bpf__open(), core_port_bpf__destroy) {
@@ -67,7 +40,7 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddr
   bpf_map__set_inner_map_fd(object_->maps.rings, rings_.at(0).get());
   // Its verification takes the longest.
   bpf_program__set_autoload(object_->progs.sb_receive_geneve, geneve_peer != IpAddress{});
-  libbpf_set_print(log_libbpf_message);
+  enable_libbpf_logging();
   const int result = core_port_bpf__load(object_.get());
   libbpf_set_print(nullptr);
   check_bpf_call(result, "cannot load the BPF programs");

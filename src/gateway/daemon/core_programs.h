@@ -8,23 +8,12 @@
 #include "base/address.h"
 #include "base/time.h"
 #include "gateway/daemon/core_maps.h"
+#include "net/bpf/bpf_calls.h"
 #include "net/file_descriptor.h"
 
 struct core_port_bpf;
 
 namespace stackbond {
-
-struct MemoryUnmapper {
-  size_t size = 0;
-
-  void operator()(void* address) const;
-};
-
-using MappedMemory = std::unique_ptr<void, MemoryUnmapper>;
-
-// These two throw std::system_error. libbpf returns a negative errno value.
-int check_bpf_call(int result, const std::string& action);
-MappedMemory map_bpf_memory(int map_descriptor, size_t offset, size_t size, int protection);
 
 enum class CoreProgram : uint8_t { receive_frame, receive_tun, receive_geneve, deadline, deadline_tun };
 

@@ -8,7 +8,7 @@
 #include "base/timing.h"
 #include "gateway/daemon/core_address_watcher.h"
 #include "gateway/daemon/gateway_thread.h"
-#include "net/backport/tcp_timer_backport.h"
+#include "net/bpf/tcp_timer_backport.h"
 #include "net/group_key_watcher.h"
 #include "net/route_announcer.h"
 #include "net/service_notifier.h"

@@ -1,4 +1,4 @@
-stackbond_add_library(server_daemon . stackbond_server stackbond_monitoring stackbond_etcd stackbond_net_backport)
+stackbond_add_library(server_daemon . stackbond_server stackbond_monitoring stackbond_etcd stackbond_net_bpf)
 add_executable(stackbond-server main.cpp)
 target_link_libraries(stackbond-server PRIVATE stackbond_server_daemon)
 stackbond_use_huge_page_allocator(stackbond-server narenas:4)

@@ -5,10 +5,11 @@
 #include <sys/signalfd.h>
 
 #include "ledger/etcd/etcd_store.h"
-#include "net/backport/tcp_timer_backport.h"
+#include "net/bpf/tcp_timer_backport.h"
 #include "net/group_key_watcher.h"
 #include "net/route_announcer.h"
 #include "net/service_notifier.h"
+#include "net/udp_endpoint.h"
 #include "server/control_plane.h"
 #include "server/daemon/limit_reloader.h"
 #include "server/daemon/worker_thread.h"

@@ -12,10 +12,6 @@ namespace {
 // At most the timer slack of a channel's pacing.
 constexpr Duration batch_interval = 2ms;
 constexpr size_t queue_capacity = 8192;
-// A worker reads its sites' datagrams before it sends more. They carry the receipts, without which it would repair and
-// probe in vain, and one poll answers everything that a bundle has received. Only a flood reaches this budget, which
-// takes about 5 ms.
-constexpr size_t max_datagrams_per_read = 2048;
 // Trunks and commands wait while the bundles have work left, so an overload queues at the gateways. This bound keeps
 // the trunks' heartbeats and the calls on time.
 constexpr Duration max_backlog_duration = 8ms;
@@ -60,7 +56,8 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                            ChannelQuota& channel_quota)
     : loop_(batch_interval),
       frame_socket_(open_frame_socket(options)),
-      tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get())),
+      tunnel_endpoint_(std::move(sockets.tunnel_socket), get_tunnel_sender_options(options, frame_socket_.get()),
+                       receiver_, std::bind_front(&WorkerThread::handle_tunnel_datagrams, this)),
       trunks_(loop_,
               {[this](StreamId id, ByteView data) { worker_.handle_stream_data(id, data, read_monotonic_clock()); },
                [this](StreamId id) { worker_.handle_stream_closed(id, read_monotonic_clock()); }}),
@@ -79,7 +76,8 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                .post_event = [this](WorkerEvent event) { events_.push(std::move(event)); },
                .get_event_backlog = [this] { return events_.get_backlog_size(); }}) {
   for (UdpSocket& socket : sockets.site_sockets) {
-    site_endpoints_.emplace_back(std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()});
+    site_endpoints_.emplace_back(std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()}, receiver_,
+                                 std::bind_front(&WorkerThread::handle_site_datagrams, this));
   }
   add_descriptors();
   thread_ = std::thread(&WorkerThread::run, this, worker_index);
@@ -91,38 +89,28 @@ WorkerThread::~WorkerThread() {
 }
 
 MutableByteView WorkerThread::append_datagram(const DatagramPath& path, size_t size) {
-  for (UdpEndpoint& endpoint : site_endpoints_) {
-    if (endpoint.get_socket().get_local_address() == path.local)
-      return endpoint.get_sender().append_datagram(path, size);
+  for (WorkerEndpoint& endpoint : site_endpoints_) {
+    if (endpoint.get_local_address() == path.local) return endpoint.get_sender().append_datagram(path, size);
   }
   if (get_transport(path) == ChannelTransport::tcp) return tcp_channels_.append_datagram(path, size);
   // Only a peer with an outdated view names another local address. The site drops the datagram by its source.
-  UdpEndpoint& endpoint = site_endpoints_.front();
-  return endpoint.get_sender().append_datagram({endpoint.get_socket().get_local_address(), path.remote}, size);
+  WorkerEndpoint& endpoint = site_endpoints_.front();
+  return endpoint.get_sender().append_datagram({endpoint.get_local_address(), path.remote}, size);
 }
 
-bool WorkerThread::read_site_datagrams(const UdpEndpoint& endpoint) {
-  return receiver_.receive_batches(endpoint.get_socket(), max_datagrams_per_read,
-                                   [this](auto datagrams, TimePoint now) {
-                                     for (const ReceivedDatagram& datagram : datagrams)
-                                       worker_.prefetch_ingress_state(datagram.payload);
-                                     for (const ReceivedDatagram& datagram : datagrams)
-                                       worker_.handle_site_datagram(datagram.path, datagram.payload, now);
-                                   });
+void WorkerThread::handle_site_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
+  for (const ReceivedDatagram& datagram : datagrams) worker_.prefetch_ingress_state(datagram.payload);
+  for (const ReceivedDatagram& datagram : datagrams) worker_.handle_site_datagram(datagram.path, datagram.payload, now);
 }
 
-bool WorkerThread::read_tunnel_datagrams() {
-  return tunnel_endpoint_.receive_datagrams(
-      receiver_, max_datagrams_per_read,
-      [this](const auto& datagram, TimePoint now) { worker_.handle_tunnel_datagram(datagram.payload, now); });
+void WorkerThread::handle_tunnel_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
+  for (const ReceivedDatagram& datagram : datagrams) worker_.handle_tunnel_datagram(datagram.payload, now);
 }
 
 void WorkerThread::add_descriptors() {
-  for (const UdpEndpoint& endpoint : site_endpoints_) {
-    loop_.add_reader(endpoint.get_socket().get_descriptor(),
-                     [this, &endpoint] { return read_site_datagrams(endpoint); });
-  }
-  loop_.add_reader(tunnel_endpoint_.get_socket().get_descriptor(), [this] { return read_tunnel_datagrams(); });
+  for (WorkerEndpoint& endpoint : site_endpoints_)
+    loop_.add_reader(endpoint.get_descriptor(), [&endpoint] { return endpoint.read_datagrams(); });
+  loop_.add_reader(tunnel_endpoint_.get_descriptor(), [this] { return tunnel_endpoint_.read_datagrams(); });
   loop_.add_reader(commands_.get_descriptor(), [this] {
     return commands_.consume_messages(max_commands_per_iteration, [this](WorkerCommand command) {
       worker_.handle_command(std::move(command), read_monotonic_clock());
@@ -137,8 +125,8 @@ void WorkerThread::run(uint16_t worker_index) {
     const TimePoint end_time = read_monotonic_clock() + max_backlog_duration;
     TimePoint deadline = poll_and_flush();
     while (worker_.has_backlog() && read_monotonic_clock() < end_time) {
-      for (const UdpEndpoint& endpoint : site_endpoints_) read_site_datagrams(endpoint);
-      read_tunnel_datagrams();
+      for (WorkerEndpoint& endpoint : site_endpoints_) endpoint.read_datagrams();
+      tunnel_endpoint_.read_datagrams();
       deadline = poll_and_flush();
     }
     if (worker_.has_backlog()) loop_.report_backlog();
@@ -152,7 +140,7 @@ TimePoint WorkerThread::poll_and_flush() {
   const TimePoint deadline = worker_.poll(now);
   trunks_.flush();
   tunnel_endpoint_.flush(now);
-  for (UdpEndpoint& endpoint : site_endpoints_) endpoint.flush(now);
+  for (WorkerEndpoint& endpoint : site_endpoints_) endpoint.flush(now);
   return std::min({deadline, tcp_channels_.flush(now), events_.flush(now)});
 }
 

@@ -7,8 +7,8 @@
 #include "net/event_loop.h"
 #include "net/message_queue.h"
 #include "net/tcp_transport.h"
-#include "net/udp_endpoint.h"
 #include "server/daemon/tcp_channel_listener.h"
+#include "server/daemon/worker_endpoint.h"
 #include "server/worker.h"
 
 namespace stackbond {
@@ -41,9 +41,8 @@ class WorkerThread final : private DatagramSender {
   // Sends to a site from the socket of `path.local`.
   MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
 
-  // These two return whether they have left datagrams unread.
-  bool read_site_datagrams(const UdpEndpoint& endpoint);
-  bool read_tunnel_datagrams();
+  void handle_site_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
+  void handle_tunnel_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
   void add_descriptors();
   void run(uint16_t worker_index);
   TimePoint poll_and_flush();
@@ -53,8 +52,8 @@ class WorkerThread final : private DatagramSender {
   UdpReceiver receiver_;
   // Null if the UDP sockets send everything.
   std::unique_ptr<FrameSocket> frame_socket_;
-  std::deque<UdpEndpoint> site_endpoints_;
-  UdpEndpoint tunnel_endpoint_;
+  std::deque<WorkerEndpoint> site_endpoints_;
+  WorkerEndpoint tunnel_endpoint_;
   TcpTransport trunks_;
   TcpChannelTable tcp_channels_;
   MessageQueue<WorkerCommand> commands_;

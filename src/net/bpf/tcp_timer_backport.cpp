@@ -1,4 +1,4 @@
-#include "net/backport/tcp_timer_backport.h"
+#include "net/bpf/tcp_timer_backport.h"
 
 #include <fcntl.h>
 #include <netinet/in.h>

@@ -2,8 +2,9 @@
 
 #include <atomic>
 
+#include "base/bytes.h"
 #include "base/prefetch.h"
-#include "gateway/daemon/core_programs.h"
+#include "net/bpf/bpf_calls.h"
 
 namespace stackbond {
 
@@ -14,9 +15,9 @@ class RingReader {
   // Throws std::system_error.
   RingReader(int ring_descriptor, uint32_t ring_size);
 
-  // Calls `handle_record(const ring_record&, ByteView packet)` for the next records. They are valid until
-  // release_batch(), which must precede the next call. Returns true if it has left some in the ring.
-  template <typename Handler>
+  // Calls `handle_record(const Record&, ByteView packet)` for the next records, each with `Record::size` bytes. They
+  // are valid until release_batch(), which must precede the next call. Returns true if it has left some in the ring.
+  template <typename Record, typename Handler>
   bool read_batch(const Handler& handle_record) {
     const uint64_t end_position = get_position(producer_pages_).load(std::memory_order_acquire);
     const uint64_t batch_end_position = std::min(end_position, position_ + batch_size);
@@ -29,7 +30,7 @@ class RingReader {
       const uint8_t* header = get_data(position_);
       const uint32_t size = reinterpret_cast<const std::atomic<uint32_t>*>(header)->load(std::memory_order_acquire);
       if ((size & busy_bit) != 0) return false;
-      const auto& record = *reinterpret_cast<const ring_record*>(header + header_size);
+      const auto& record = *reinterpret_cast<const Record*>(header + header_size);
       handle_record(record, ByteView(header + header_size + sizeof record, record.size));
       position_ += (header_size + size + 7) & ~7U;
     }

@@ -1,4 +1,4 @@
-#include "gateway/daemon/ring_reader.h"
+#include "net/bpf/ring_reader.h"
 
 #include <sys/mman.h>
 #include <unistd.h>

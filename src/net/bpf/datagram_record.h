@@ -1,0 +1,21 @@
+#pragma once
+
+// The memory that datagram_ring.bpf.c shares with DatagramRing. This header is both C and C++.
+
+#include <linux/types.h>
+
+// NOLINTBEGIN(modernize-avoid-c-arrays, readability-identifier-naming)
+
+// Precedes the payload of one UDP datagram or one GRO batch.
+struct datagram_record {
+  // CLOCK_MONOTONIC, at the latest timer tick.
+  __u64 arrival_time_ns;
+  // An IPv4 address has its IPv4-mapped form.
+  __be32 source_address[4];
+  __be16 source_port;
+  __u16 size;
+  // 0 for a single datagram.
+  __u16 segment_size;
+};
+
+// NOLINTEND(modernize-avoid-c-arrays, readability-identifier-naming)

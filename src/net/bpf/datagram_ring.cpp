@@ -1,0 +1,57 @@
+#include "net/bpf/datagram_ring.h"
+
+#include <datagram_ring.skel.h>
+
+#include <bit>
+
+#include "net/bpf/datagram_record.h"
+#include "net/socket_calls.h"
+
+namespace stackbond {
+namespace {
+
+auto load_ring_program(uint32_t ring_size) {
+  enable_libbpf_logging();
+  std::unique_ptr<datagram_ring_bpf, void (*)(datagram_ring_bpf*)> object(datagram_ring_bpf__open(),
+                                                                          datagram_ring_bpf__destroy);
+  if (!object) throw_system_error("cannot open the BPF program");
+  bpf_map__set_max_entries(object->maps.ring, ring_size);
+  check_bpf_call(datagram_ring_bpf__load(object.get()), "cannot load the BPF program");
+  return object;
+}
+
+}  // namespace
+
+DatagramRing::DatagramRing(const UdpSocket& socket, uint32_t ring_size)
+    : object_(load_ring_program(ring_size)),
+      reader_(get_descriptor(), ring_size),
+      local_address_(socket.get_local_address()) {
+  set_socket_option(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_BPF, bpf_program__fd(object_->progs.sb_receive_udp),
+                    "SO_ATTACH_BPF");
+}
+
+int DatagramRing::get_descriptor() const { return bpf_map__fd(object_->maps.ring); }
+
+std::span<const ReceivedDatagram> DatagramRing::read_batch(TimePoint oldest_time) {
+  datagrams_.clear();
+  has_more_ = reader_.read_batch<datagram_record>([&](const datagram_record& record, ByteView payload) {
+    if (TimePoint(std::chrono::microseconds(record.arrival_time_ns / 1000)) < oldest_time) {
+      ++expired_count_;
+      return;
+    }
+    const SocketAddress source{std::bit_cast<IpAddress>(record.source_address), ntohs(record.source_port)};
+    split_segments({{local_address_, source}, payload}, record.segment_size, datagrams_);
+  });
+  return datagrams_;
+}
+
+bool DatagramRing::release_batch() {
+  reader_.release_batch();
+  return has_more_;
+}
+
+uint32_t DatagramRing::get_drop_count() const {
+  return std::atomic_ref(object_->bss->drop_count).load(std::memory_order_relaxed) + expired_count_;
+}
+
+}  // namespace stackbond

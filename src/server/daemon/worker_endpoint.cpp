@@ -1,0 +1,55 @@
+#include "server/daemon/worker_endpoint.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/timing.h"
+
+namespace stackbond {
+namespace {
+
+constexpr uint32_t ring_size = 8 << 20;
+// A worker reads its sites' datagrams before it sends more. They carry the receipts, without which it would repair and
+// probe in vain, and one poll answers everything that a bundle has received. Only a flood reaches this budget, which
+// takes a few milliseconds.
+constexpr size_t max_datagrams_per_read = 2048;
+// After this long a site has timed a datagram out and sends its content again. It would take a receipt for the first
+// copy as a sign of a long queue in its channel, and lower its rate for seconds.
+constexpr Duration max_datagram_age = 3 * timing::heartbeat_interval;
+
+}  // namespace
+
+WorkerEndpoint::WorkerEndpoint(UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver,
+                               BatchHandler handle_batch)
+    : socket_(std::move(socket)),
+      sender_(socket_, options),
+      receiver_(receiver),
+      handle_batch_(std::move(handle_batch)) {
+  try {
+    ring_.emplace(socket_, ring_size);
+  } catch (const std::system_error& error) {
+    spdlog::warn("socket {}: receiving with system calls, which takes more CPU time: {}",
+                 get_local_address().to_string(), error.what());
+  }
+}
+
+bool WorkerEndpoint::read_datagrams() {
+  if (!ring_) return receiver_.receive_batches(socket_, max_datagrams_per_read, std::ref(handle_batch_));
+  for (size_t count = 0; count < max_datagrams_per_read;) {
+    const TimePoint now = read_monotonic_clock();
+    const std::span<const ReceivedDatagram> datagrams = ring_->read_batch(now - max_datagram_age);
+    count += datagrams.size();
+    handle_batch_(datagrams, now);
+    if (!ring_->release_batch()) return false;
+  }
+  return true;
+}
+
+void WorkerEndpoint::flush(TimePoint now) {
+  if (drop_log_.start_interval(now)) {
+    drop_log_.log_new_drops(get_local_address(), ring_ ? ring_->get_drop_count() : socket_.get_receive_drop_count(),
+                            sender_.get_counters());
+  }
+  sender_.flush();
+}
+
+}  // namespace stackbond

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+
+#include "net/bpf/datagram_ring.h"
+#include "net/udp_drop_log.h"
+
+namespace stackbond {
+
+// A worker's site or tunnel socket. It receives through a DatagramRing if the process may load one.
+class WorkerEndpoint {
+ public:
+  using BatchHandler = std::function<void(std::span<const ReceivedDatagram>, TimePoint now)>;
+
+  // `receiver` must outlive the endpoint.
+  WorkerEndpoint(UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver, BatchHandler handle_batch);
+  WorkerEndpoint(const WorkerEndpoint&) = delete;
+  WorkerEndpoint& operator=(const WorkerEndpoint&) = delete;
+
+  [[nodiscard]] const SocketAddress& get_local_address() const { return socket_.get_local_address(); }
+  [[nodiscard]] int get_descriptor() const { return ring_ ? ring_->get_descriptor() : socket_.get_descriptor(); }
+  [[nodiscard]] UdpSender& get_sender() { return sender_; }
+
+  // Returns whether it has left datagrams unread.
+  bool read_datagrams();
+  void flush(TimePoint now);
+
+ private:
+  UdpSocket socket_;
+  UdpSender sender_;
+  UdpDropLog drop_log_;
+  std::optional<DatagramRing> ring_;
+  UdpReceiver& receiver_;
+  BatchHandler handle_batch_;
+};
+
+}  // namespace stackbond
