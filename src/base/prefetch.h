@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <utility>
 
 namespace stackbond {
 
@@ -16,6 +17,7 @@ inline void prefetch_line(const void* address) {
 
 inline void prefetch_memory(const void* address, size_t size) {
   const auto* const begin = static_cast<const char*>(address);
+#pragma GCC unroll 4
   for (size_t offset = 0; offset < size; offset += cache_line_size) prefetch_line(begin + offset);
   // An unaligned range can end in one more line.
   if (size > alignof(std::max_align_t)) prefetch_line(begin + size - 1);
@@ -63,5 +65,19 @@ class PrefetchPipeline {
   size_t handled_count_ = 0;
   size_t step_ = 0;
 };
+
+// Calls handle_item(index) for each item, after prefetch_item(index, level) for each of its levels.
+template <int LevelCount, typename Prefetcher, typename Handler>
+void run_prefetch_pipeline(size_t item_count, size_t distance, Prefetcher prefetch_item, Handler handle_item) {
+  if (item_count == 0) return;
+  for (size_t step = 0; step < item_count + LevelCount * distance; ++step) {
+    // With a constant level, inlining leaves only the prefetch instructions of that level.
+    [&]<int... Levels>(std::integer_sequence<int, Levels...>) __attribute__((flatten)) {
+      ((step - Levels * distance < item_count ? prefetch_item(step - Levels * distance, Levels) : void()), ...);
+    }
+    (std::make_integer_sequence<int, LevelCount>());
+    if (step >= LevelCount * distance) handle_item(step - LevelCount * distance);
+  }
+}
 
 }  // namespace stackbond

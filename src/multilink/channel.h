@@ -13,15 +13,20 @@ namespace stackbond {
 
 // Everything that one end of a link knows about one channel.
 struct Channel {
-  Channel(ChannelIndex channel_index, SentLogListener& listener, const DelayEstimator& return_delay, TimePoint now)
-      : index(channel_index), last_receive_time(now), last_send_time(now), sender(listener, return_delay) {}
+  Channel(ChannelIndex channel_index, SendBuffer& buffer, SentLogListener& listener, const DelayEstimator& return_delay,
+          TimePoint now)
+      : index(channel_index), last_receive_time(now), last_send_time(now), sender(buffer, listener, return_delay) {}
 
   // The agent has the channel open.
   [[nodiscard]] bool is_active() const { return is_open && is_configured; }
   [[nodiscard]] bool is_usable() const { return is_active() && sender.has_delay() && !sender.is_stalled(); }
+  // The channel's work depends on the queue or on other channels.
+  [[nodiscard]] bool needs_every_poll() const {
+    return sender.is_waiting() || sender.is_stalled() || path.is_probing() || partial;
+  }
   // The channel works, and has nothing in flight, to send or to report.
   [[nodiscard]] bool is_quiescent(TimePoint now) const {
-    return is_joined && sender.is_idle() && !path.is_probing() && answer_deadline == no_deadline && !partial &&
+    return is_joined && !sender.has_data_in_flight() && !needs_every_poll() && answer_deadline == no_deadline &&
            !needs_answer && !needs_probe && !needs_null_datagram && !arrivals.needs_receipt(/*is_answer=*/true, now);
   }
 
@@ -77,8 +82,5 @@ struct Channel {
   uint64_t reported_sent_bytes = 0;
   uint64_t reported_received_bytes = 0;
 };
-
-// The channels that a link has seen, in ascending order of index.
-using ChannelList = boost::container::static_vector<std::unique_ptr<Channel>, max_channel_count>;
 
 }  // namespace stackbond

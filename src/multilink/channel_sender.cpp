@@ -66,13 +66,28 @@ PathHint ChannelSender::get_hint() const {
       .max_datagram_size = static_cast<uint16_t>(mtu_prober_.is_measured() ? mtu_prober_.get_max_size() : 0)};
 }
 
-void ChannelSender::start_burst(bool carries_slow_start, TimePoint now) {
+ChannelSender::Burst ChannelSender::start_burst(bool carries_slow_start, TimePoint now) {
   carries_slow_start_ = carries_slow_start;
   is_burst_limited_ = is_waiting_ || now <= next_send_time_ + timer_slack;
+  Burst burst = start_control_burst(now);
+  burst.window = get_window(now);
+  burst.max_window = controller_.get_max_window(get_base_feedback_delay());
+  return burst;
 }
 
-bool ChannelSender::can_continue_burst(TimePoint now) const {
-  return next_send_time_ < now + burst_duration && has_window(now);
+ChannelSender::Burst ChannelSender::start_control_burst(TimePoint now) {
+  // The scheduler assumes that the queue of an unused channel has drained. The timeouts must too, or they stay as long
+  // as the stall that delayed the latest sample.
+  if (!is_stalled_ && !has_data_in_flight()) {
+    const Duration expected_delay = get_forward_delay(now);
+    if (forward_delay_.get_mean() - expected_delay > max_stale_delay) forward_delay_.assume(expected_delay);
+  }
+  if (log_.forget_before(now - record_lifetime)) mtu_prober_.cancel_probes();
+  return {.now = now, .microseconds_per_byte = 1e6 / controller_.get_pacing_rate(carries_slow_start_, now)};
+}
+
+bool ChannelSender::can_continue_burst(const Burst& burst) const {
+  return next_send_time_ < burst.now + burst_duration && log_.get_in_flight_bytes() < burst.window;
 }
 
 TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now) {
@@ -80,29 +95,24 @@ TimePoint ChannelSender::set_waiting(bool is_waiting, TimePoint now) {
   return is_waiting && has_window(now) ? std::max(next_send_time_, now + 1us) : no_deadline;
 }
 
-ReceiptMode ChannelSender::select_receipt_mode(TimePoint now) {
-  const bool needs_window = log_.get_in_flight_bytes() > controller_.get_max_window(get_base_feedback_delay()) / 2;
+ReceiptMode ChannelSender::select_receipt_mode(const Burst& burst) {
+  const TimePoint now = burst.now;
+  const bool needs_window = log_.get_in_flight_bytes() > burst.max_window / 2;
   if ((needs_window || (is_waiting_ && controller_.is_accelerating())) &&
       now - last_immediate_time_ >= immediate_receipt_interval) {
     last_immediate_time_ = now;
     return ReceiptMode::immediate;
   }
-  return log_.get_in_flight_bytes() < get_window(now) / 2 && !is_waiting_ ? ReceiptMode::relaxed : ReceiptMode::normal;
+  return log_.get_in_flight_bytes() < burst.window / 2 && !is_waiting_ ? ReceiptMode::relaxed : ReceiptMode::normal;
 }
 
-uint64_t ChannelSender::add_datagram(SentDatagram datagram, std::span<const Piece> pieces) {
-  const TimePoint now = datagram.send_time;
-  // The scheduler assumes that the queue of an unused channel has drained. The timeouts must too, or they stay as long
-  // as the stall that delayed the latest sample.
-  if (!is_stalled_ && log_.get_in_flight_bytes() == 0) {
-    const Duration expected_delay = get_forward_delay(now);
-    if (forward_delay_.get_mean() - expected_delay > max_stale_delay) forward_delay_.assume(expected_delay);
-  }
-  if (log_.forget_before(now - record_lifetime)) mtu_prober_.cancel_probes();
-  const double seconds = static_cast<double>(datagram.size + ipv4_and_udp_header_size) /
-                         controller_.get_pacing_rate(carries_slow_start_, now);
-  next_send_time_ = std::max(next_send_time_, now - timer_slack) + Duration(std::lround(seconds * 1e6));
-  datagram.burst_time = std::max(next_send_time_ - now, Duration::zero());
+uint64_t ChannelSender::add_datagram(const Burst& burst, SentDatagram datagram, std::span<const Piece> pieces) {
+  const auto wire_size = static_cast<int>(datagram.size + ipv4_and_udp_header_size);
+  // NOLINTNEXTLINE(bugprone-incorrect-roundings): the value is positive, and std::lround() is a library call.
+  const Duration duration(static_cast<Duration::rep>(wire_size * burst.microseconds_per_byte + 0.5));
+  next_send_time_ = std::max(next_send_time_, burst.now - timer_slack) + duration;
+  datagram.send_time = burst.now;
+  datagram.burst_time = std::max(next_send_time_ - burst.now, Duration::zero());
   datagram.is_light = log_.get_in_flight_bytes() <= 2 * max_packet_size && !is_stalled_;
   datagram.is_limited = is_burst_limited_ && !pieces.empty();
   const uint64_t number = log_.get_next_number();
@@ -135,7 +145,10 @@ bool ChannelSender::handle_receipt(const ChannelReceipt& receipt, TimePoint peer
 
 TimePoint ChannelSender::get_deadline() const {
   if (log_.get_in_flight_bytes() == 0) return no_deadline;
-  const TimePoint deadline = log_.get_deadline(get_probe_timeout(), get_data_timeout());
+  TimePoint deadline = log_.get_data_receipt_time();
+  if (deadline != no_deadline) deadline += get_data_timeout();
+  if (log_.get_probe_receipt_time() != no_deadline)
+    deadline = std::min(deadline, log_.get_probe_receipt_time() + get_probe_timeout());
   // How long a burst takes on a channel of unknown rate is unknown too, so none is overdue while receipts arrive.
   if (controller_.is_measured() || is_stalled_) return deadline;
   return std::max(deadline, last_sample_time_ + max_thin_line_receipt_gap);

@@ -10,9 +10,18 @@ namespace stackbond {
 // The sending direction of one channel: its measurements, pacing and timeouts.
 class ChannelSender {
  public:
+  // What the datagrams that leave together have in common. Only a receipt or the time changes it.
+  struct Burst {
+    TimePoint now;
+    double microseconds_per_byte = 0;
+    size_t window = 0;
+    // The value of RateController::get_max_window().
+    size_t max_window = 0;
+  };
+
   // `return_delay` is the delay of the channels on which the peer sends receipts.
-  ChannelSender(SentLogListener& listener, const DelayEstimator& return_delay)
-      : log_(listener), return_delay_(return_delay) {}
+  ChannelSender(SendBuffer& buffer, SentLogListener& listener, const DelayEstimator& return_delay)
+      : log_(buffer, listener), return_delay_(return_delay) {}
 
   // Forgets the datagrams of the previous term and keeps the measurements as assumptions.
   void start_term();
@@ -22,15 +31,17 @@ class ChannelSender {
 
   // Pacing. A burst starts when is_ready() and lasts while can_continue_burst().
   [[nodiscard]] bool is_ready(TimePoint now) const { return next_send_time_ <= now && has_window(now); }
-  void start_burst(bool carries_slow_start, TimePoint now);
-  [[nodiscard]] bool can_continue_burst(TimePoint now) const;
+  Burst start_burst(bool carries_slow_start, TimePoint now);
+  // For a datagram that does not wait for the pacing.
+  Burst start_control_burst(TimePoint now);
+  [[nodiscard]] bool can_continue_burst(const Burst& burst) const;
   // Records whether data waits for this channel. Returns when it may be sent, unless that takes a receipt.
   TimePoint set_waiting(bool is_waiting, TimePoint now);
   // Returns the longest receipt mode with which the next datagram's receipt is in time for the rate controller.
-  ReceiptMode select_receipt_mode(TimePoint now);
+  ReceiptMode select_receipt_mode(const Burst& burst);
 
   // Completes `datagram`, records it and returns its number.
-  uint64_t add_datagram(SentDatagram datagram, std::span<const Piece> pieces);
+  uint64_t add_datagram(const Burst& burst, SentDatagram datagram, std::span<const Piece> pieces);
   // `peer_time` is the time of the receipt according to PeerClock. Returns whether the receipt settles a datagram.
   bool handle_receipt(const ChannelReceipt& receipt, TimePoint peer_time, TimePoint now);
   // A timestamp of the peer took `delay` on this channel.
@@ -51,7 +62,8 @@ class ChannelSender {
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   // Returns whether the latest sample has waited behind traffic that is not the link's.
   [[nodiscard]] bool has_foreign_queue() const { return has_foreign_queue_; }
-  [[nodiscard]] bool is_idle() const { return log_.get_in_flight_bytes() == 0 && !is_waiting_ && !is_stalled_; }
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  [[nodiscard]] bool has_data_in_flight() const { return log_.get_in_flight_bytes() > 0; }
   [[nodiscard]] bool has_delay() const { return forward_delay_.is_known(); }
   // Returns whether a receipt has confirmed a datagram in this term.
   [[nodiscard]] bool is_confirmed() const { return forward_delay_.has_sample(); }
@@ -76,7 +88,9 @@ class ChannelSender {
 
  private:
   [[nodiscard]] size_t get_window(TimePoint now) const;
-  [[nodiscard]] bool has_window(TimePoint now) const { return log_.get_in_flight_bytes() < get_window(now); }
+  [[nodiscard]] bool has_window(TimePoint now) const {
+    return !has_data_in_flight() || log_.get_in_flight_bytes() < get_window(now);
+  }
   [[nodiscard]] Duration get_forward_delay(TimePoint now) const;
   // Falls while the channel is unused.
   [[nodiscard]] double get_recent_loss_fraction(TimePoint now) const;

@@ -7,66 +7,105 @@
 
 namespace stackbond {
 
-// The channels of a link. A light load uses one or two of them, and the state of the others is not in the cache. Those
-// are therefore marked as dormant, and a poll visits only the rest (journal/dormant_channels.md).
+// The channels of a link. A light load uses one or two of them, and the state of the others is not in the cache. The
+// set therefore has their deadlines, and a poll visits only those that are awake (journal/dormant_channels.md).
 class ChannelSet {
- public:
-  using Selection = boost::container::static_vector<Channel*, max_channel_count>;
+  using Channels = std::array<std::unique_ptr<Channel>, max_channel_count>;
 
-  [[nodiscard]] auto begin() const { return channels_.begin(); }
-  [[nodiscard]] auto end() const { return channels_.end(); }
+ public:
+  // Some channels in ascending order of index. It is its own iterator.
+  class Selection {
+   public:
+    using value_type = Channel*;
+    using difference_type = int;
+
+    Selection() = default;
+    Selection(const Channels& channels, ChannelMask mask) : channels_(&channels), mask_(mask) {}
+
+    [[nodiscard]] Selection begin() const { return *this; }
+    [[nodiscard]] static Selection end() { return {}; }
+    Channel* operator*() const { return (*channels_)[std::countr_zero(mask_)].get(); }
+    Selection& operator++() {
+      mask_ &= mask_ - 1;
+      return *this;
+    }
+    Selection operator++(int) { return std::exchange(*this, ++begin()); }
+    bool operator==(const Selection& other) const { return mask_ == other.mask_; }
+
+   private:
+    const Channels* channels_ = nullptr;
+    unsigned mask_ = 0;
+  };
+
+  ChannelSet() { deadlines_.fill(no_deadline); }
+
+  [[nodiscard]] Selection select_channels(ChannelMask mask) const {
+    return {channels_, ChannelMask(mask & known_mask_)};
+  }
+  [[nodiscard]] Selection begin() const { return {channels_, known_mask_}; }
+  [[nodiscard]] static Selection end() { return {}; }
 
   // Returns null if the link has not seen `index`.
   [[nodiscard]] Channel* find_channel(ChannelIndex index) const {
-    const bool is_known = index < max_channel_count && (known_mask_ & get_channel_bit(index)) != 0;
-    return is_known ? channels_[positions_[index]].get() : nullptr;
+    return index < max_channel_count ? channels_[index].get() : nullptr;
   }
 
   [[nodiscard]] bool has_working_channel() const {
-    return std::ranges::any_of(channels_,
-                               [](const auto& channel) { return channel->is_joined && channel->is_usable(); });
+    return std::ranges::any_of(*this,
+                               [](const Channel* channel) { return channel->is_joined && channel->is_usable(); });
   }
 
   Channel& add_channel(std::unique_ptr<Channel> channel) {
-    known_mask_ |= get_channel_bit(channel->index);
-    awake_mask_ |= get_channel_bit(channel->index);
-    const auto position = channels_.begin() + positions_[channel->index];
-    for (size_t index = channel->index + 1U; index < max_channel_count; ++index) ++positions_[index];
-    return **channels_.insert(position, std::move(channel));
+    const ChannelIndex index = channel->index;
+    known_mask_ |= get_channel_bit(index);
+    wake_channel(index);
+    return *(channels_[index] = std::move(channel));
   }
 
-  // Returns the channels that are not dormant, in ascending order of index.
-  [[nodiscard]] Selection list_awake() const {
-    Selection selection;
-    for (unsigned mask = awake_mask_; mask != 0; mask &= mask - 1) {
-      selection.push_back(channels_[positions_[std::countr_zero(mask)]].get());
+  // The channels that the next poll visits. Whatever gives a channel work before its deadline must wake it.
+  [[nodiscard]] Selection list_awake() const { return {channels_, awake_mask_}; }
+  // The channels that were awake since set_dormant().
+  [[nodiscard]] Selection list_used() const { return {channels_, used_mask_}; }
+  [[nodiscard]] ChannelMask get_awake_mask() const { return awake_mask_; }
+  [[nodiscard]] ChannelMask get_in_flight_mask() const { return in_flight_mask_; }
+
+  void wake_channel(ChannelIndex index) { wake_channels(get_channel_bit(index)); }
+  void wake_all() { wake_channels(known_mask_); }
+  void wake_channels(ChannelMask mask) {
+    awake_mask_ |= mask & known_mask_;
+    used_mask_ |= awake_mask_;
+  }
+
+  void wake_due_channels(TimePoint now) {
+    if (now < deadline_) return;
+    for (ChannelIndex index = 0; index < max_channel_count; ++index) {
+      if (deadlines_[index] <= now) wake_channel(index);
     }
-    return selection;
   }
 
-  // The channel must have no work before `wake_time`. Whatever gives it work earlier must wake it.
-  void set_dormant(const Channel& channel, TimePoint wake_time) {
-    awake_mask_ &= ~get_channel_bit(channel.index);
-    wake_time_ = std::min(wake_time_, wake_time);
+  // Ends a poll. It stores get_deadline(channel) for each channel that is awake, and returns the earliest deadline.
+  template <typename DeadlineGetter>
+  TimePoint update_deadlines(DeadlineGetter get_deadline) {
+    if (awake_mask_ == 0) return deadline_;
+    in_flight_mask_ &= ~awake_mask_;
+    for (const Channel* const channel : list_awake()) {
+      deadlines_[channel->index] = get_deadline(*channel);
+      if (channel->sender.has_data_in_flight()) in_flight_mask_ |= get_channel_bit(channel->index);
+      if (!channel->needs_every_poll()) awake_mask_ &= ~get_channel_bit(channel->index);
+    }
+    return deadline_ = std::ranges::min(deadlines_);
   }
 
-  void wake_channel(ChannelIndex index) { awake_mask_ |= get_channel_bit(index) & known_mask_; }
-
-  void wake_all() {
-    awake_mask_ = known_mask_;
-    wake_time_ = no_deadline;
-  }
-
-  // Returns when wake_all() is due.
-  [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
+  void set_dormant(ChannelIndex index) { used_mask_ = (used_mask_ & ~get_channel_bit(index)) | awake_mask_; }
 
  private:
   ChannelMask known_mask_ = 0;
+  ChannelMask used_mask_ = 0;
   ChannelMask awake_mask_ = 0;
-  // By channel index: the number of channels with a lower one.
-  std::array<uint8_t, max_channel_count> positions_{};
-  TimePoint wake_time_ = no_deadline;
-  ChannelList channels_;
+  ChannelMask in_flight_mask_ = 0;
+  TimePoint deadline_ = no_deadline;
+  Channels channels_;
+  std::array<TimePoint, max_channel_count> deadlines_;
 };
 
 }  // namespace stackbond

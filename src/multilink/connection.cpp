@@ -62,7 +62,8 @@ Channel& Connection::get_channel(ChannelIndex index, TimePoint now) {
   STACKBOND_CHECK(index < max_channel_count);
   channels_.wake_channel(index);
   if (Channel* const channel = channels_.find_channel(index)) return *channel;
-  auto channel = std::make_unique<Channel>(index, static_cast<SentLogListener&>(*this), return_delay_, now);
+  auto channel = std::make_unique<Channel>(index, sender_.get_source().get_buffer(),
+                                           static_cast<SentLogListener&>(*this), return_delay_, now);
   channel->is_configured = is_new_channel_configured();
   return channels_.add_channel(std::move(channel));
 }
@@ -155,6 +156,8 @@ bool Connection::apply_receipt(Channel& channel, const ReceiptFrame& receipt, Da
   }
   SendBuffer& buffer = source.get_buffer();
   buffer.advance_peer(expand_number(receipt.next_sequence, buffer.get_peer_sequence()));
+  // Their timeouts depend on the return delay.
+  channels_.wake_channels(channels_.get_in_flight_mask());
   bool has_progress = false;
   for (const ChannelReceipt& channel_receipt : receipt.channels) {
     if (Channel* const described = channels_.find_channel(channel_receipt.channel)) {
@@ -178,7 +181,7 @@ void Connection::assume_return_delay() {
 TimePoint Connection::run_timers_and_send(TimePoint now) {
   if (now >= next_maintenance_time_) run_maintenance(now);
   if (!cipher_) return no_deadline;
-  if (now >= channels_.get_wake_time()) channels_.wake_all();
+  channels_.wake_due_channels(now);
   TimePoint deadline = receiver_.skip_gaps(now);
   expire_datagrams(now);
   mark_changed_state(now);
@@ -193,10 +196,10 @@ TimePoint Connection::run_timers_and_send(TimePoint now) {
   // Sending can drop packets and release payloads.
   mark_changed_state(now);
   deadline = std::min(deadline, send_link_control(now));
-  for (Channel* const channel : channels_.list_awake()) deadline = std::min(deadline, get_channel_deadline(*channel));
   if (get_queued_bytes() > 0 || receiver_.get_reassembler().exceeds_guarantee())
     deadline = std::min(deadline, next_maintenance_time_);
-  return std::min(deadline, channels_.get_wake_time());
+  return std::min(deadline,
+                  channels_.update_deadlines([this](const Channel& channel) { return get_channel_deadline(channel); }));
 }
 
 void Connection::expire_datagrams(TimePoint now) {
@@ -237,15 +240,15 @@ void Connection::mark_changed_state(TimePoint now) {
 void Connection::run_maintenance(TimePoint now) {
   next_maintenance_time_ = now + maintenance_interval;
   sender_.run_maintenance(now - get_last_receive_time() > maintenance_interval, now);
-  for (Channel* const channel : channels_.list_awake()) {
+  for (Channel* const channel : channels_.list_used()) {
     if (now - channel->last_send_time < min_dormancy_pause || !channel->is_quiescent(now)) continue;
     channel->sender.trim();
-    channels_.set_dormant(*channel, get_channel_deadline(*channel));
+    channels_.set_dormant(channel->index);
   }
   if (now - std::max(sender_.get_last_data_time(), receiver_.get_last_data_time()) < maintenance_interval) return;
   sender_.get_source().trim();
   receiver_.get_reassembler().trim();
-  for (Channel* const channel : channels_.list_awake()) channel->sender.trim();
+  for (Channel* const channel : channels_.list_used()) channel->sender.trim();
 }
 
 void Connection::send_channel_control(Channel& channel, TimePoint now) {
@@ -258,7 +261,7 @@ void Connection::send_channel_control(Channel& channel, TimePoint now) {
   write_common_frames(datagram);
   if (channel.is_usable() && !channel.is_slow && datagram.flags.is_probe) write_state(datagram, now);
   if (datagram.flags.is_probe || datagram.flags.is_answer) receiver_.write_receipt(datagram, now);
-  send_datagram(channel, datagram, now);
+  send_single_datagram(channel, datagram, now);
 }
 
 TimePoint Connection::send_link_control(TimePoint now) {
@@ -274,7 +277,7 @@ TimePoint Connection::send_link_control(TimePoint now) {
   write_state(datagram, now);
   if (receipt_deadline != no_deadline) receiver_.write_receipt(datagram, now);
   if (paths_.has_probe_request()) write_probe_request_frame(paths_.take_probe_request(), datagram.writer);
-  if (!datagram.empty()) send_datagram(*channel, datagram, now);
+  if (!datagram.empty()) send_single_datagram(*channel, datagram, now);
   return get_deadline();
 }
 
@@ -298,7 +301,7 @@ void Connection::send_attachment(TimePoint now) {
   write_frame(attachments_.make_frame(), datagram.writer);
   datagram.state_items |= get_item_bit(StateItem::attachment);
   datagram.request_receipt(ReceiptMode::lazy);
-  send_datagram(*channel, datagram, now);
+  send_single_datagram(*channel, datagram, now);
 }
 
 Channel* Connection::select_control_channel(TimePoint now) {
@@ -346,24 +349,29 @@ void Connection::write_state(OutgoingDatagram& datagram, TimePoint now) {
   datagram.request_receipt(ReceiptMode::lazy);
 }
 
-void Connection::send_datagram(Channel& channel, OutgoingDatagram& datagram, TimePoint now) {
+ChannelBurst Connection::open_burst(Channel& channel, const ChannelSender::Burst& pacing) {
+  channels_.wake_channel(channel.index);
+  return {channel, pacing, cipher_->encode_header(channel.index, paths_.is_relayed(channel, pacing.now))};
+}
+
+void Connection::send_datagram(const ChannelBurst& burst, OutgoingDatagram& datagram) {
+  Channel& channel = burst.channel;
   datagram.pad_to(min_datagram_size_);
+  const size_t size = datagram.size();
   const MutableByteView plaintext = datagram.writer.get_written();
   plaintext[0] = encode_flags(datagram.flags);
-  const uint64_t number = channel.sender.add_datagram({.send_time = now,
-                                                       .size = static_cast<uint16_t>(datagram.size()),
-                                                       .receipt_mode = datagram.flags.receipt_mode,
-                                                       .state_items = datagram.state_items,
-                                                       .is_probe = datagram.flags.is_probe,
-                                                       .is_mtu_probe = datagram.is_mtu_probe},
+  const uint64_t number = channel.sender.add_datagram(burst.pacing,
+                                                      SentDatagram{.size = static_cast<uint16_t>(size),
+                                                                   .state_items = datagram.state_items,
+                                                                   .receipt_mode = datagram.flags.receipt_mode,
+                                                                   .is_probe = datagram.flags.is_probe,
+                                                                   .is_mtu_probe = datagram.is_mtu_probe},
                                                       {datagram.pieces.data(), datagram.pieces.size()});
-  const bool is_relayed = paths_.is_relayed(channel, now);
-  cipher_->seal_datagram(channel.index, number, is_relayed, plaintext,
-                         listener_.append_datagram(channel.index, datagram.size()));
-  channel.sent_bytes += datagram.size();
+  channel.sent_bytes += size;
   ++channel.sent_datagrams;
-  channels_.wake_channel(channel.index);
-  channel.last_send_time = now;
+  channel.last_send_time = burst.pacing.now;
+  cipher_->seal_datagram(burst.header, {channel.index, number}, plaintext,
+                         listener_.append_datagram(channel.index, size));
 }
 
 SettingsFrame Connection::make_settings(const HintsFrame& hints) const {

@@ -44,6 +44,8 @@ class Connection : protected ReassemblerListener,
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   // Starts to load one level of the state that `access` needs into the cache (see PrefetchPipeline).
   void prefetch_state(LinkAccess access, int level) const;
+  // Belongs to level 1 of LinkAccess::receive, for a datagram of `size` bytes.
+  void prefetch_for_datagram(ChannelIndex index, size_t size) const;
 
   [[nodiscard]] uint64_t get_queue_dropped_count() const { return queue_dropped_count_; }
   // The size of the packets that wait for a sequence number.
@@ -125,13 +127,10 @@ class Connection : protected ReassemblerListener,
     listener_.handle_packet_numbered(sequence, packet);
   }
   void handle_packet_dropped(ByteView packet) override;
-  void confirm_piece(const Piece& piece) override { sender_.get_source().get_buffer().confirm_piece(piece); }
-  void repair_piece(const Piece& piece, RepairCause cause) override {
-    sender_.get_source().get_buffer().repair_piece(piece, cause);
-  }
   void write_common_frames(OutgoingDatagram& datagram) override;
   void write_piggybacked_frames(OutgoingDatagram& datagram, TimePoint now) override;
-  void send_datagram(Channel& channel, OutgoingDatagram& datagram, TimePoint now) override;
+  ChannelBurst open_burst(Channel& channel, const ChannelSender::Burst& pacing) override;
+  void send_datagram(const ChannelBurst& burst, OutgoingDatagram& datagram) override;
   [[nodiscard]] bool is_peer_dense(TimePoint now) const override { return receiver_.is_peer_dense(now); }
 
   // Returns the datagram's number and fills `frames`, which then points into `plaintext`.
@@ -144,6 +143,8 @@ class Connection : protected ReassemblerListener,
   TimePoint schedule_floor(TimePoint now);
   [[nodiscard]] TimePoint get_channel_deadline(const Channel& channel) const;
   Channel* select_control_channel(TimePoint now);
+  void prefetch_for_poll(int level) const;
+  void prefetch_for_receipt(int level) const;
   void write_state(OutgoingDatagram& datagram, TimePoint now);
 
   // Before this time poll() has nothing to do. Inputs lower it.

@@ -101,7 +101,7 @@ void DataReceiver::write_receipt(OutgoingDatagram& datagram, TimePoint now) {
   receipt.timestamp = PeerClock::encode_time(now);
   receipt.next_sequence = truncate_number(reassembler_.get_next_sequence());
   receipt.window = reassembler_.get_window();
-  for (Channel* const channel : channels_.list_awake()) {
+  for (Channel* const channel : channels_.list_used()) {
     if (!channel->arrivals.needs_receipt(datagram.flags.is_answer, now)) continue;
     receipt.channels.emplace_back().channel = channel->index;
     channel->arrivals.fill_receipt(receipt.channels.back(), now);

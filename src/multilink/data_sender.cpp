@@ -100,8 +100,11 @@ Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
   Schedule schedule = make_schedule(
       {snapshots.data(), snapshots.size()},
       {scheduling_, queue.prefers_steady_channels(), needs_steady_delay, queue.get_bytes_beside_call()}, classes_);
+  const ChannelMask changed_mask =
+      (classes_.slow ^ schedule.classes.slow) | (classes_.replaceable ^ schedule.classes.replaceable);
   classes_ = schedule.classes;
-  for (const auto& channel : channels_) {
+  channels_.wake_channels(changed_mask & channels_.get_in_flight_mask());
+  for (Channel* const channel : channels_.select_channels(changed_mask)) {
     channel->is_slow = (classes_.slow & get_channel_bit(channel->index)) != 0;
     channel->sender.set_replaceable((classes_.replaceable & get_channel_bit(channel->index)) != 0);
   }
@@ -144,6 +147,7 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
     send_burst(channel, assignment.threshold_bytes, context);
     if (source_.has_duplicates()) send_duplicates(schedule, channel, now);
   }
+  source_.get_queue().distribute_batch();
   TimePoint deadline = source_.get_release_time();
   for (const Assignment& assignment : schedule.assignments) {
     Channel& channel = get_channel(assignment);
@@ -157,7 +161,7 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
 
 bool DataSender::send_on_light_route(TimePoint now) {
   if (!light_route_) return false;
-  Channel& channel = *light_route_->channel;
+  Channel& channel = *channels_.find_channel(light_route_->index);
   if (needs_steady_delay() == light_route_->needs_steady_delay && channel.is_usable() && !channel.is_slow &&
       channel.sender.is_ready(now) && source_.has_head_data() &&
       channel.sender.get_expected_delay(now) <= light_route_->max_delay &&
@@ -179,7 +183,7 @@ void DataSender::set_light_route(const Schedule& schedule, bool has_steady_delay
   Duration max_delay = first.channel.delay + max_light_route_delay_rise;
   if (schedule.assignments.size() > 1)
     max_delay = std::clamp(schedule.assignments[1].channel.delay, first.channel.delay, max_delay);
-  light_route_ = {&get_channel(first), max_delay + light_route_hysteresis, schedule.queue_limits,
+  light_route_ = {max_delay + light_route_hysteresis, schedule.queue_limits, first.channel.index,
                   source_.get_queue().prefers_steady_channels(), has_steady_delay};
 }
 
@@ -206,44 +210,39 @@ bool DataSender::has_data(const Channel& channel, size_t threshold_bytes) {
 }
 
 void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context) {
-  channel.sender.start_burst(source_.get_queue().is_in_slow_start(), context.now);
-  bool has_full_datagram = false;
-  uint64_t sent_count = 0;
-  do {
-    sent_count = channel.sent_datagrams;
-    has_full_datagram = send_data_datagram(channel, threshold_bytes, context) || has_full_datagram;
-  } while (channel.sent_datagrams > sent_count && channel.sender.can_continue_burst(context.now) &&
-           has_data(channel, threshold_bytes));
-  if (has_full_datagram) send_mtu_probes(channel, context.now);
-}
-
-bool DataSender::send_data_datagram(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context) {
   const TimePoint now = context.now;
+  const ChannelBurst burst =
+      output_.open_burst(channel, channel.sender.start_burst(source_.get_queue().is_in_slow_start(), now));
   const size_t max_size = channel.sender.get_max_datagram_size();
-  OutgoingDatagram datagram(max_size);
-  output_.write_common_frames(datagram);
-  if (channel.is_slow) {
-    source_.write_deep_data(context, threshold_bytes, channel.partial, datagram.writer, datagram.pieces);
-  } else {
-    output_.write_piggybacked_frames(datagram, now);
-    source_.write_head_data(context, datagram.writer, datagram.pieces);
-  }
-  if (datagram.empty()) return false;
-
-  datagram.request_receipt(select_receipt_mode(channel, now));
-  last_data_time_ = now;
-  // Segmentation offload needs datagrams of equal size.
-  const bool is_full = datagram.writer.get_remaining_size() < 2 * max_fragment_header_size;
-  if (is_full) datagram.pad_to(max_size);
-  output_.send_datagram(channel, datagram, now);
-  return is_full;
+  // The receipt then joins the peer's data, and the shorter mode lets a failed channel time out sooner.
+  const ReceiptMode longest_mode = output_.is_peer_dense(now) ? ReceiptMode::normal : ReceiptMode::relaxed;
+  bool has_full_datagram = false;
+  bool may_piggyback = !channel.is_slow;
+  do {
+    OutgoingDatagram datagram(max_size);
+    output_.write_common_frames(datagram);
+    if (std::exchange(may_piggyback, false)) output_.write_piggybacked_frames(datagram, now);
+    if (channel.is_slow) {
+      source_.write_deep_data(context, threshold_bytes, channel.partial, datagram.writer, datagram.pieces);
+    } else {
+      source_.write_head_data(context, datagram.writer, datagram.pieces);
+    }
+    if (datagram.empty()) break;
+    datagram.request_receipt(select_receipt_mode(burst, longest_mode));
+    // Segmentation offload needs datagrams of equal size.
+    if (datagram.writer.get_remaining_size() < 2 * max_fragment_header_size) {
+      datagram.pad_to(max_size);
+      has_full_datagram = true;
+    }
+    output_.send_datagram(burst, datagram);
+  } while (channel.sender.can_continue_burst(burst.pacing) && has_data(channel, threshold_bytes));
+  if (has_full_datagram) send_mtu_probes(channel, now);
 }
 
-ReceiptMode DataSender::select_receipt_mode(Channel& channel, TimePoint now) {
-  if (now - last_data_time_ >= lazy_receipt_pause) return ReceiptMode::lazy;
-  const ReceiptMode mode = channel.sender.select_receipt_mode(now);
-  // The receipt then joins the peer's data, and the shorter mode lets a failed channel time out sooner.
-  return output_.is_peer_dense(now) ? std::max(mode, ReceiptMode::normal) : mode;
+ReceiptMode DataSender::select_receipt_mode(const ChannelBurst& burst, ReceiptMode longest_mode) {
+  const TimePoint now = burst.pacing.now;
+  if (now - std::exchange(last_data_time_, now) >= lazy_receipt_pause) return ReceiptMode::lazy;
+  return std::max(burst.channel.sender.select_receipt_mode(burst.pacing), longest_mode);
 }
 
 void DataSender::send_duplicates(const Schedule& schedule, const Channel& first_channel, TimePoint now) {
@@ -254,7 +253,7 @@ void DataSender::send_duplicates(const Schedule& schedule, const Channel& first_
     output_.write_common_frames(datagram);
     source_.write_duplicates(datagram.writer);
     datagram.request_receipt(ReceiptMode::lazy);
-    if (!datagram.empty()) output_.send_datagram(channel, datagram, now);
+    if (!datagram.empty()) output_.send_single_datagram(channel, datagram, now);
     return;
   }
   source_.discard_duplicates();
@@ -267,7 +266,7 @@ void DataSender::send_mtu_probes(Channel& channel, TimePoint now) {
     datagram.state_items = 0;
     datagram.is_mtu_probe = true;
     datagram.pad_to(size);
-    output_.send_datagram(channel, datagram, now);
+    output_.send_single_datagram(channel, datagram, now);
     // The receipt of a small datagram behind the probes shows which of them are missing.
     channel.needs_null_datagram = true;
   }

@@ -7,6 +7,13 @@
 
 namespace stackbond {
 
+// The datagrams that leave on one channel at one time.
+struct ChannelBurst {
+  Channel& channel;
+  ChannelSender::Burst pacing;
+  EncodedChannelHeader header;
+};
+
 // What a DataSender needs from its connection.
 class DatagramOutput {
  public:
@@ -15,7 +22,11 @@ class DatagramOutput {
   virtual void write_common_frames(OutgoingDatagram& datagram) = 0;
   // Writes the state and the receipt that may join a datagram on a channel that is not slow.
   virtual void write_piggybacked_frames(OutgoingDatagram& datagram, TimePoint now) = 0;
-  virtual void send_datagram(Channel& channel, OutgoingDatagram& datagram, TimePoint now) = 0;
+  virtual ChannelBurst open_burst(Channel& channel, const ChannelSender::Burst& pacing) = 0;
+  virtual void send_datagram(const ChannelBurst& burst, OutgoingDatagram& datagram) = 0;
+  void send_single_datagram(Channel& channel, OutgoingDatagram& datagram, TimePoint now) {
+    send_datagram(open_burst(channel, channel.sender.start_control_burst(now)), datagram);
+  }
   // Returns whether the peer sends data so often that its receipts need no datagrams of their own.
   [[nodiscard]] virtual bool is_peer_dense(TimePoint now) const = 0;
 };
@@ -41,6 +52,10 @@ class DataSender {
 
   // Makes a schedule from the channels' current state, and gives them their classes.
   Schedule update_schedule(TimePoint now, bool needs_steady_delay = false);
+  // Returns the channels whose state the next send_data() will probably need.
+  [[nodiscard]] ChannelMask get_candidate_channels() const {
+    return light_route_ ? get_channel_bit(light_route_->index) : UINT8_MAX;
+  }
   [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
   [[nodiscard]] PacketSource& get_source() { return source_; }
   [[nodiscard]] const PacketSource& get_source() const { return source_; }
@@ -49,10 +64,10 @@ class DataSender {
   // The outcome of a schedule whose first channel carried everything at once. While that continues, the link sends
   // without a new schedule, which would load the state of every channel.
   struct LightRoute {
-    Channel* channel = nullptr;
     // Above this expected delay another channel may be faster.
     Duration max_delay{};
     QueueLimits queue_limits;
+    ChannelIndex index = 0;
     bool prefers_steady_channels = false;
     bool needs_steady_delay = false;
   };
@@ -75,9 +90,7 @@ class DataSender {
   PacketSource::Context prepare_queue(const ChannelSender& fastest, const QueueLimits& limits, TimePoint now);
   bool has_data(const Channel& channel, size_t threshold_bytes);
   void send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context);
-  // Returns whether the datagram was full.
-  bool send_data_datagram(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context);
-  ReceiptMode select_receipt_mode(Channel& channel, TimePoint now);
+  ReceiptMode select_receipt_mode(const ChannelBurst& burst, ReceiptMode longest_mode);
   void send_duplicates(const Schedule& schedule, const Channel& first_channel, TimePoint now);
   void send_mtu_probes(Channel& channel, TimePoint now);
 

@@ -5,7 +5,9 @@
 namespace stackbond {
 namespace {
 
-constexpr uint64_t flow_key_count = 4096;
+constexpr uint64_t flow_key_count = 1 << QueuedPacket::flow_index_bit_count;
+// A longer queue is a backlog. Its packets may wait for seconds, so they must not keep chunks of the arena in use.
+constexpr size_t max_burst_bytes = size_t{64} << 10;
 constexpr int32_t quantum = max_packet_size;
 // Bounds the work per packet when there are many flows.
 constexpr size_t max_searched_flow_count = 32;
@@ -22,6 +24,13 @@ constexpr int32_t max_call_credit = 4 * quantum;
 
 }  // namespace
 
+FlowQueue::~FlowQueue() {
+  distribute_batch();
+  for (Flow& flow : flows_) {
+    while (!flow.packets.empty()) account_.release_packet(flow.packets.pop_front());
+  }
+}
+
 void FlowQueue::set_options(const LinkOptions& options) {
   discipline_ = options.queue_discipline;
   batch_timer_.set_max_delay(options.batch_delay);
@@ -29,60 +38,77 @@ void FlowQueue::set_options(const LinkOptions& options) {
 
 void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   const FlowIdentity identity = discipline_ == QueueDiscipline::fair ? identify_flow(packet) : FlowIdentity();
-  const FlowIndex index = get_flow_index(static_cast<uint16_t>(identity.hash % flow_key_count));
+  const FlowIndex index = get_flow_index(static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count));
   Flow& flow = flows_[index];
-  PacketPtr stored = allocate_packet(packet.size(), flow);
-  if (!stored) {
-    listener_.handle_packet_dropped(packet);
-    return;
-  }
-  stored->size = static_cast<uint16_t>(packet.size());
-  stored->enqueue_time = now;
-  copy_bytes(packet, stored->get_storage());
+  const bool is_backlog = bytes_ > max_burst_bytes;
+  QueuedPacket stored{account_.store_packet(packet, is_backlog)};
+  if (!stored) stored = {store_after_drops(packet, flow)};
+  if (!stored) return listener_.handle_packet_dropped(packet);
 
-  stored->is_timed = identity.is_timed;
-  timed_packet_count_ += identity.is_timed ? 1 : 0;
   classify_arrival(flow, identity, packet.size(), now);
-  if (flow.packets.empty()) ++backlogged_flow_count_;
-  flow.packets.push_back(std::move(stored));
-  flow.bytes += packet.size();
-  flow.direct_bytes += packet.size();
+  stored.flow_index = index;
+  stored.is_timed = identity.is_timed;
+  stored.is_sparse = is_sparse(flow);
+  stored.enqueue_time = now;
+  timed_packet_count_ += identity.is_timed ? 1 : 0;
   bytes_ += packet.size();
   direct_bytes_ += packet.size();
-  if (!flow.is_scheduled) {
-    flow.is_scheduled = true;
-    flow.deficit = quantum;
-    (has_priority(flow) ? call_flows_ : new_flows_).push_back(index);
-  }
+  const bool may_follow_batch = batch_.empty() || (flow.profile.is_bulk() && !has_priority(flow));
+  if (backlogged_flow_count_ == 0 && !is_backlog && !flow.delay_floor && may_follow_batch)
+    return batch_.push_back(stored);
+  distribute_batch();
+  append_to_flow(stored);
 }
 
-FlowQueue::Dequeued FlowQueue::dequeue(const QueueLimits& limits, TimePoint now) {
-  if (Dequeued call = call_credit_ > 0 ? dequeue_call(limits, now) : Dequeued(); call.packet) return call;
-  Dequeued dequeued = dequeue_by_deficit(limits, now);
-  if (!dequeued.packet) {
+void FlowQueue::distribute_batch() {
+  for (; !batch_.empty(); batch_.discard_front(1)) append_to_flow(batch_.front());
+}
+
+void FlowQueue::append_to_flow(const QueuedPacket& packet) {
+  Flow& flow = flows_[packet.flow_index];
+  if (flow.packets.empty()) ++backlogged_flow_count_;
+  flow.packets.push_back(packet);
+  flow.bytes += packet.size;
+  flow.direct_bytes += packet.size;
+  if (std::exchange(flow.is_scheduled, true)) return;
+  flow.deficit = quantum;
+  (has_priority(flow) ? call_flows_ : new_flows_).push_back(packet.flow_index);
+}
+
+QueuedPacket FlowQueue::dequeue(const QueueLimits& limits, TimePoint now) {
+  // Queue management would do nothing to a packet that has waited for less.
+  if (!batch_.empty() && now - batch_.front().enqueue_time < min_queue_target) return pop_packet(batch_);
+  distribute_batch();
+  return dequeue_from_flows(limits, now);
+}
+
+QueuedPacket FlowQueue::dequeue_from_flows(const QueueLimits& limits, TimePoint now) {
+  if (const QueuedPacket call = call_credit_ > 0 ? dequeue_call(limits, now) : QueuedPacket()) return call;
+  const QueuedPacket packet = dequeue_by_deficit(limits, now);
+  if (!packet) {
     // Nothing else waits, so a call takes nobody's share.
     call_credit_ = max_call_credit;
     return dequeue_call(limits, now);
   }
-  call_credit_ = std::min(call_credit_ + call_weight * dequeued.packet->size, max_call_credit);
-  return dequeued;
+  call_credit_ = std::min(call_credit_ + call_weight * packet.size, max_call_credit);
+  return packet;
 }
 
-FlowQueue::Dequeued FlowQueue::dequeue_call(const QueueLimits& limits, TimePoint now) {
+QueuedPacket FlowQueue::dequeue_call(const QueueLimits& limits, TimePoint now) {
   while (!call_flows_.empty()) {
     const FlowIndex index = call_flows_.pop_front();
     Flow& flow = flows_[index];
-    PacketPtr packet = pop_managed_packet(flow, limits, now);
+    const QueuedPacket packet = pop_managed_packet(flow, limits, now);
     flow.is_scheduled = !flow.packets.empty();
     if (flow.is_scheduled) (has_priority(flow) ? call_flows_ : new_flows_).push_back(index);
     if (!packet) continue;
-    call_credit_ -= packet->size;
-    return {std::move(packet), flow.is_sparse};
+    call_credit_ -= packet.size;
+    return packet;
   }
   return {};
 }
 
-FlowQueue::Dequeued FlowQueue::dequeue_by_deficit(const QueueLimits& limits, TimePoint now) {
+QueuedPacket FlowQueue::dequeue_by_deficit(const QueueLimits& limits, TimePoint now) {
   while (!empty() && !(new_flows_.empty() && old_flows_.empty())) {
     const bool is_new = !new_flows_.empty();
     RingBuffer<FlowIndex>& list = is_new ? new_flows_ : old_flows_;
@@ -92,12 +118,12 @@ FlowQueue::Dequeued FlowQueue::dequeue_by_deficit(const QueueLimits& limits, Tim
       (has_priority(flow) ? call_flows_ : old_flows_).push_back(list.pop_front());
     } else if (get_release_time(flow, now) > now) {
       hold_flow(list.pop_front(), now);
-    } else if (PacketPtr packet = pop_managed_packet(flow, limits, now)) {
+    } else if (const QueuedPacket packet = pop_managed_packet(flow, limits, now)) {
       // A confirmed packet needs only a binding frame on the channels that the flows share here.
-      if (!packet->is_preloaded || listener_.get_preload_status(*packet) != PayloadStatus::confirmed) {
-        flow.deficit -= packet->size;
+      if (!packet.is_preloaded || listener_.get_preload_status(packet) != PayloadStatus::confirmed) {
+        flow.deficit -= packet.size;
       }
-      return {std::move(packet), flow.is_sparse};
+      return packet;
     } else if (is_new) {
       old_flows_.push_back(list.pop_front());
     } else {
@@ -117,19 +143,19 @@ size_t FlowQueue::get_flow_lead(size_t lead_bytes) const {
   return lead_bytes / std::max<size_t>(backlogged_flow_count_, 1);
 }
 
-Packet* FlowQueue::preload_packet(size_t lead_bytes) {
+QueuedPacket* FlowQueue::preload_packet(size_t lead_bytes) {
   Flow* const flow = find_preload_flow(lead_bytes);
   if (flow == nullptr) return nullptr;
   while (flow->direct_bytes_before_preload_index < get_flow_lead(lead_bytes)) {
-    flow->direct_bytes_before_preload_index += flow->packets[flow->preload_index++]->size;
+    flow->direct_bytes_before_preload_index += flow->packets[flow->preload_index++].size;
   }
-  Packet* const packet = flow->packets[flow->preload_index++].get();
-  packet->is_preloaded = true;
-  flow->direct_bytes -= packet->size;
-  direct_bytes_ -= packet->size;
+  QueuedPacket& packet = flow->packets[flow->preload_index++];
+  packet.is_preloaded = true;
+  flow->direct_bytes -= packet.size;
+  direct_bytes_ -= packet.size;
   // Staying with one flow for several packets lets one binding frame cover them.
   if (flow->preload_index % 8 == 0) ++search_position_;
-  return packet;
+  return &packet;
 }
 
 void FlowQueue::release_held_flows(TimePoint now) {
@@ -146,17 +172,21 @@ void FlowQueue::release_held_flows(TimePoint now) {
 }
 
 void FlowQueue::drop_older_than(TimePoint time) {
+  if (!batch_.empty() && batch_.front().enqueue_time < time) distribute_batch();
+  if (backlogged_flow_count_ == 0) return;
   for (Flow& flow : flows_) {
-    while (!flow.packets.empty() && flow.packets.front()->enqueue_time < time) drop_packet(pop_packet(flow));
+    while (!flow.packets.empty() && flow.packets.front().enqueue_time < time) drop_packet(pop_packet(flow));
   }
 }
 
 void FlowQueue::extract_packets(const std::function<void(ByteView, TimePoint)>& handle_packet) {
+  distribute_batch();
   for (Flow& flow : flows_) {
     while (!flow.packets.empty()) {
-      const PacketPtr packet = pop_packet(flow);
-      if (packet->is_preloaded) listener_.cancel_preload(*packet);
-      handle_packet(packet->get_bytes(), packet->enqueue_time);
+      const QueuedPacket packet = pop_packet(flow);
+      if (packet.is_preloaded) listener_.cancel_preload(packet);
+      handle_packet(packet.get_bytes(), packet.enqueue_time);
+      account_.release_packet(packet);
     }
   }
 }
@@ -170,33 +200,55 @@ void FlowQueue::run_maintenance(TimePoint now) {
       while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;
     }
   }
-  for (size_t index = 0; index < flows_.size(); ++index) {
-    Flow& flow = flows_[index];
-    if (!flow.is_allocated || flow.is_scheduled || now - flow.profile.get_last_time() < flow_timeout) continue;
-    flow_indexes_.erase(flow.key);
-    flow = Flow();
-    free_flows_.push_back(static_cast<FlowIndex>(index));
+  free_flows_.clear();
+  for (auto index = static_cast<FlowIndex>(flows_.size()); index-- > 0;) {
+    const Flow& flow = flows_[index];
+    if (flow.key != no_flow_key && now - flow.profile.get_last_time() >= flow_timeout) {
+      // The batch may have one of its packets.
+      distribute_batch();
+      if (!flow.is_scheduled) remove_flow(index);
+    }
+    if (flow.key == no_flow_key) free_flows_.push_back(index);
   }
-  if (flow_indexes_.empty() && !flows_.empty()) {
-    flows_ = std::vector<Flow>();
-    flow_indexes_.rehash(0);
-    free_flows_.clear();
-  }
+  if (flows_.empty() || free_flows_.size() < flows_.size()) return;
+  flows_ = std::vector<Flow>();
+  free_flows_ = std::vector<FlowIndex>();
+  flow_indexes_.rehash(0);
+  batch_.trim();
 }
 
 FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
-  const auto [entry, is_inserted] = flow_indexes_.try_emplace(key);
-  if (is_inserted) {
-    if (free_flows_.empty()) {
-      entry->second = static_cast<FlowIndex>(flows_.size());
-      flows_.emplace_back();
-    } else {
-      entry->second = free_flows_.pop_front();
-    }
-    flows_[entry->second].key = key;
-    flows_[entry->second].is_allocated = true;
+  // Packets of different flows alternate at random, so a search with a branch per key would be mispredicted.
+  FlowIndex end_index = 0;
+  for (FlowIndex index = 0; index < first_key_count; ++index) end_index |= first_keys_[index] == key ? index + 1 : 0;
+  if (end_index > 0) return end_index - 1;
+  const auto entry = flow_indexes_.find(key);
+  return entry == flow_indexes_.end() ? add_flow(key) : entry->second;
+}
+
+FlowQueue::FlowIndex FlowQueue::add_flow(uint16_t key) {
+  if (free_flows_.empty()) {
+    free_flows_.push_back(static_cast<FlowIndex>(flows_.size()));
+    flows_.emplace_back();
   }
-  return entry->second;
+  const FlowIndex index = free_flows_.back();
+  free_flows_.pop_back();
+  flows_[index].key = key;
+  if (index < first_key_count) {
+    first_keys_[index] = key;
+  } else {
+    flow_indexes_.emplace(key, index);
+  }
+  return index;
+}
+
+void FlowQueue::remove_flow(FlowIndex index) {
+  if (index < first_key_count) {
+    first_keys_[index] = no_flow_key;
+  } else {
+    flow_indexes_.erase(flows_[index].key);
+  }
+  flows_[index] = Flow();
 }
 
 void FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, size_t size, TimePoint now) {
@@ -204,14 +256,13 @@ void FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, size_
   if (identity.is_responsive) {
     if (!profile.is_responsive()) flow.first_responsive_time = now;
     ++flow.recent_packet_count;
-    flow.recent_bytes += size;
+    flow.recent_bytes += static_cast<uint32_t>(size);
     if (flow.delay_floor) flow.delay_floor->add_arrival(now - profile.get_last_time(), flow.packets.size(), now);
   }
   profile.add_packet(identity, size, now);
-  flow.is_sparse = flow.packets.empty() && profile.is_sparse();
   is_in_slow_start_ = profile.is_in_slow_start();
   if (identity.is_expedited) expedited_lifetime_ = 2;
-  if ((flow.is_sparse && profile.is_call()) || profile.is_tunnel_with_call()) call_lifetime_ = 2;
+  if ((is_sparse(flow) && profile.is_call()) || profile.is_tunnel_with_call()) call_lifetime_ = 2;
   if (profile.is_bulk()) {
     batch_timer_.add_bulk_packet(direct_bytes_, empty(), now);
   } else {
@@ -238,7 +289,7 @@ void FlowQueue::update_delay_floors(TimePoint now) {
 
 TimePoint FlowQueue::get_release_time(const Flow& flow, TimePoint now) const {
   if (flow.packets.empty()) return distant_past;
-  const Packet& packet = *flow.packets.front();
+  const QueuedPacket& packet = flow.packets.front();
   // If slow channels carry most of the flow, sending a payload again would save little time and fill a fast channel.
   if (packet.is_preloaded && flow.bytes > (dominance_ratio + 1) * flow.direct_bytes &&
       listener_.get_preload_status(packet) == PayloadStatus::in_flight)
@@ -251,15 +302,16 @@ void FlowQueue::hold_flow(FlowIndex index, TimePoint now) {
   release_time_ = std::min(release_time_, get_release_time(flows_[index], now) + release_granularity);
 }
 
-PacketPtr FlowQueue::allocate_packet(size_t size, const Flow& flow) {
+PacketDescriptor FlowQueue::store_after_drops(ByteView packet, const Flow& flow) {
+  distribute_batch();
   // Dropping up to this many small packets frees the memory of a large one.
   for (int drop_count = 0; drop_count < 8; ++drop_count) {
-    if (PacketPtr packet = account_.allocate(size)) return packet;
     Flow* const longest = find_longest_flow();
-    if (longest == nullptr || longest->bytes <= flow.bytes + size) break;
+    if (longest == nullptr || longest->bytes <= flow.bytes + packet.size()) break;
     drop_packet(pop_packet(*longest));
+    if (const PacketDescriptor stored = account_.store_packet(packet, /*needs_copy=*/true)) return stored;
   }
-  return nullptr;
+  return {};
 }
 
 FlowQueue::Flow* FlowQueue::find_longest_flow() {
@@ -273,55 +325,62 @@ FlowQueue::Flow* FlowQueue::find_longest_flow() {
 
 FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
   if (direct_bytes_ <= get_flow_lead(lead_bytes)) return nullptr;
+  distribute_batch();
   for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count, ++search_position_) {
     Flow& flow = flows_[search_position_ % flows_.size()];
     if (flow.preload_index < flow.packets.size() && !flow.profile.is_tunnel_with_call() &&
-        flow.direct_bytes - flow.packets.back()->size >= get_flow_lead(lead_bytes)) {
+        flow.direct_bytes - flow.packets.back().size >= get_flow_lead(lead_bytes)) {
       return &flow;
     }
   }
   return nullptr;
 }
 
-PacketPtr FlowQueue::pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now) {
+QueuedPacket FlowQueue::pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now) {
   Duration target = bytes_ < limits.target_bytes ? limits.target * short_queue_factor : limits.target;
   // The call waits behind the rest of its tunnel.
   if (flow.profile.is_tunnel_with_call()) target = min_queue_target;
   while (!flow.packets.empty()) {
-    const Duration sojourn = now - flow.packets.front()->enqueue_time;
+    const Duration sojourn = now - flow.packets.front().enqueue_time;
     const QueueVerdict verdict = flow.manager.judge_packet(sojourn, flow.bytes, target, now);
-    PacketPtr packet = pop_packet(flow);
+    const QueuedPacket packet = pop_packet(flow);
     if (verdict == QueueVerdict::send) return packet;
-    if (verdict == QueueVerdict::signal_congestion && mark_congestion(packet->get_bytes())) {
-      if (packet->is_preloaded) listener_.cancel_preload(*packet);
+    if (verdict == QueueVerdict::signal_congestion && mark_congestion(packet.get_bytes())) {
+      if (packet.is_preloaded) listener_.cancel_preload(packet);
       return packet;
     }
-    drop_packet(std::move(packet));
+    drop_packet(packet);
   }
-  return nullptr;
+  return {};
 }
 
-PacketPtr FlowQueue::pop_packet(Flow& flow) {
-  PacketPtr packet = flow.packets.pop_front();
-  if (!flow.packets.empty()) prefetch_memory(flow.packets.front().get(), sizeof(Packet) + packet->size);
-  const size_t direct_size = packet->is_preloaded ? 0 : packet->size;
+QueuedPacket FlowQueue::pop_packet(Flow& flow) {
+  const QueuedPacket packet = pop_packet(flow.packets);
+  const size_t direct_size = packet.is_preloaded ? 0 : packet.size;
   if (flow.preload_index > 0) {
     --flow.preload_index;
     flow.direct_bytes_before_preload_index -= direct_size;
   }
-  timed_packet_count_ -= packet->is_timed ? 1 : 0;
-  flow.bytes -= packet->size;
+  flow.bytes -= packet.size;
   flow.direct_bytes -= direct_size;
-  bytes_ -= packet->size;
-  direct_bytes_ -= direct_size;
-
   if (flow.packets.empty()) --backlogged_flow_count_;
   return packet;
 }
 
-void FlowQueue::drop_packet(PacketPtr packet) {
-  if (packet->is_preloaded) listener_.cancel_preload(*packet);
-  listener_.handle_packet_dropped(packet->get_bytes());
+QueuedPacket FlowQueue::pop_packet(RingBuffer<QueuedPacket>& packets) {
+  const QueuedPacket packet = packets.front();
+  packets.discard_front(1);
+  if (!packets.empty() && !packets.front().is_preloaded) prefetch_memory(packets.front().data, packets.front().size);
+  timed_packet_count_ -= packet.is_timed ? 1 : 0;
+  bytes_ -= packet.size;
+  direct_bytes_ -= packet.is_preloaded ? 0 : packet.size;
+  return packet;
+}
+
+void FlowQueue::drop_packet(const QueuedPacket& packet) {
+  if (packet.is_preloaded) listener_.cancel_preload(packet);
+  listener_.handle_packet_dropped(packet.get_bytes());
+  account_.release_packet(packet);
 }
 
 }  // namespace stackbond

@@ -22,30 +22,31 @@ class FlowQueueListener {
   virtual ~FlowQueueListener() = default;
   virtual void handle_packet_dropped(ByteView packet) = 0;
   // A preloaded packet is about to be dropped or was modified, so the peer's copy must not be used.
-  virtual void cancel_preload(const Packet& packet) = 0;
-  virtual PayloadStatus get_preload_status(const Packet& packet) = 0;
+  virtual void cancel_preload(const PacketDescriptor& packet) = 0;
+  virtual PayloadStatus get_preload_status(const PacketDescriptor& packet) = 0;
 };
 
 // The packets that have no sequence number yet. Calls go first, up to two thirds of the bytes. The other flows are
-// served by deficit round robin, and one that was empty goes first, as in RFC 8290.
+// served by deficit round robin, and one that was empty goes first, as in RFC 8290. Packets that leave in one
+// burst need no such order. While no flow has a backlog they therefore wait in one batch, in the order of their
+// arrival.
 class FlowQueue {
  public:
-  struct Dequeued {
-    PacketPtr packet;
-    // The flow had no backlog and sends few packets per second.
-    bool is_sparse = false;
-  };
-
   FlowQueue(PoolAccount& account, FlowQueueListener& listener) : account_(account), listener_(listener) {}
+  FlowQueue(const FlowQueue&) = delete;
+  FlowQueue& operator=(const FlowQueue&) = delete;
+  ~FlowQueue();
 
   void set_options(const LinkOptions& options);
 
   // If memory is short, drops packets of the longest flow or `packet` itself.
   void enqueue(ByteView packet, TimePoint now);
-  // The packet is null if none is left.
-  Dequeued dequeue(const QueueLimits& limits, TimePoint now);
+  // The result has no data if no packet is ready. Otherwise the caller releases it.
+  QueuedPacket dequeue(const QueueLimits& limits, TimePoint now);
+  // Moves the batch to the queues of its flows. Call it when the channels have not taken all of it.
+  void distribute_batch();
   // Marks and returns a packet that stays queued behind at least `lead_bytes` of packets that are not preloaded.
-  Packet* preload_packet(size_t lead_bytes);
+  QueuedPacket* preload_packet(size_t lead_bytes);
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
 
   // Returns whether a packet with FlowIdentity::is_responsive has arrived since the last maintenance.
@@ -60,8 +61,12 @@ class FlowQueue {
   void release_held_flows(TimePoint now);
   [[nodiscard]] TimePoint get_release_time() const { return release_time_; }
 
-  // Starts to load the flows (`level` 0), their rings (1) or their first packets (2).
-  void prefetch_flows(int level) const;
+  // Starts to load what enqueue() needs.
+  void prefetch_flows() const;
+  // Returns the end of the fields that a link without a backlog needs.
+  [[nodiscard]] const void* get_batch_state_end() const { return &release_time_ + 1; }
+  // Starts to load what dequeue() needs first. `level` is 0 or 1.
+  void prefetch_packets(int level) const;
 
   void drop_older_than(TimePoint time);
   // Empties the queue without a drop, flow by flow.
@@ -69,9 +74,11 @@ class FlowQueue {
   // Measures the flows and forgets unused ones. Call it about once per second.
   void run_maintenance(TimePoint now);
 
-  [[nodiscard]] bool empty() const { return backlogged_flow_count_ == 0; }
+  [[nodiscard]] bool empty() const { return bytes_ == 0; }
   // Returns whether a flow that is not held has a packet.
-  [[nodiscard]] bool has_ready_packet() const { return backlogged_flow_count_ > held_flows_.size(); }
+  [[nodiscard]] bool has_ready_packet() const {
+    return !batch_.empty() || (!empty() && backlogged_flow_count_ > held_flows_.size());
+  }
   [[nodiscard]] TimePoint get_batch_time() const { return empty() ? distant_past : batch_timer_.get_batch_time(); }
   [[nodiscard]] size_t get_bytes() const { return bytes_; }
   // Returns whether the latest packet is among the first of a responsive flow.
@@ -91,74 +98,90 @@ class FlowQueue {
  private:
   using FlowIndex = uint16_t;
 
-  struct Flow {
-    RingBuffer<PacketPtr> packets;
-    QueueManager manager;
+  static constexpr uint16_t no_flow_key = 0;
+  static constexpr FlowIndex first_key_count = 8;
+
+  // A packet that joins the batch needs only the fields before `packets`.
+  struct alignas(cache_line_size) Flow {
     FlowProfile profile;
+    // Set while the flow is a large part of a high responsive load.
+    std::unique_ptr<DelayFloor> delay_floor;
+    // These count packets with FlowIdentity::is_responsive. "Recent" is since the last maintenance.
+    uint32_t recent_bytes = 0;
+    uint32_t recent_packet_count = 0;
+    RingBuffer<QueuedPacket> packets;
     size_t bytes = 0;
     size_t direct_bytes = 0;
     // No packet from this index on is preloaded.
     size_t preload_index = 0;
     size_t direct_bytes_before_preload_index = 0;
-    // Set while the flow is a large part of a high responsive load.
-    std::unique_ptr<DelayFloor> delay_floor;
-    // These count packets with FlowIdentity::is_responsive. "Recent" is since the last maintenance.
-    TimePoint first_responsive_time;
-    size_t recent_bytes = 0;
-    uint32_t recent_packet_count = 0;
     int32_t deficit = 0;
-    uint16_t key = 0;
-    bool is_allocated = false;
+    uint16_t key = no_flow_key;
     // The flow is in call_flows_, new_flows_, old_flows_ or held_flows_.
     bool is_scheduled = false;
-    bool is_sparse = false;
+    QueueManager manager;
+    TimePoint first_responsive_time;
   };
 
   [[nodiscard]] bool has_priority(const Flow& flow) const {
     return discipline_ == QueueDiscipline::fair && flow.profile.is_call();
   }
+  [[nodiscard]] bool is_sparse(const Flow& flow) const {
+    return flow.profile.is_sparse() && (backlogged_flow_count_ == 0 || flow.packets.empty());
+  }
   FlowIndex get_flow_index(uint16_t key);
+  FlowIndex add_flow(uint16_t key);
+  void remove_flow(FlowIndex index);
   void classify_arrival(Flow& flow, const FlowIdentity& identity, size_t size, TimePoint now);
-  Dequeued dequeue_call(const QueueLimits& limits, TimePoint now);
-  Dequeued dequeue_by_deficit(const QueueLimits& limits, TimePoint now);
+  void append_to_flow(const QueuedPacket& packet);
+  QueuedPacket dequeue_from_flows(const QueueLimits& limits, TimePoint now);
+  QueuedPacket dequeue_call(const QueueLimits& limits, TimePoint now);
+  QueuedPacket dequeue_by_deficit(const QueueLimits& limits, TimePoint now);
   void update_delay_floors(TimePoint now);
   [[nodiscard]] TimePoint get_release_time(const Flow& flow, TimePoint now) const;
   void hold_flow(FlowIndex index, TimePoint now);
-  PacketPtr allocate_packet(size_t size, const Flow& flow);
+  PacketDescriptor store_after_drops(ByteView packet, const Flow& flow);
   Flow* find_longest_flow();
   Flow* find_preload_flow(size_t lead_bytes);
   [[nodiscard]] size_t get_flow_lead(size_t lead_bytes) const;
-  PacketPtr pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now);
-  PacketPtr pop_packet(Flow& flow);
-  void drop_packet(PacketPtr packet);
+  QueuedPacket pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now);
+  QueuedPacket pop_packet(Flow& flow);
+  QueuedPacket pop_packet(RingBuffer<QueuedPacket>& packets);
+  void drop_packet(const QueuedPacket& packet);
 
   PoolAccount& account_;
-  FlowQueueListener& listener_;
+  // It is empty while a flow has a backlog.
+  RingBuffer<QueuedPacket> batch_;
+  size_t bytes_ = 0;
+  size_t direct_bytes_ = 0;
+  uint32_t backlogged_flow_count_ = 0;
+  uint32_t timed_packet_count_ = 0;
   QueueDiscipline discipline_ = QueueDiscipline::fair;
   bool is_in_slow_start_ = false;
   // In maintenances: of packets with FlowIdentity::is_expedited, and of sparse flows that are not responsive.
   uint8_t expedited_lifetime_ = 0;
   uint8_t call_lifetime_ = 0;
   BatchTimer batch_timer_;
+  // The keys of the first flows. Only the others are in flow_indexes_.
+  std::array<uint16_t, first_key_count> first_keys_{};
   std::vector<Flow> flows_;
+  TimePoint release_time_ = no_deadline;
+
+  // Only a backlog, a new flow or the maintenance needs the remaining fields.
+  FlowQueueListener& listener_;
   absl::flat_hash_map<uint16_t, FlowIndex> flow_indexes_;
-  RingBuffer<FlowIndex> free_flows_;
+  // In descending order, so that the first flows are reused first.
+  std::vector<FlowIndex> free_flows_;
   RingBuffer<FlowIndex> call_flows_;
   RingBuffer<FlowIndex> new_flows_;
   RingBuffer<FlowIndex> old_flows_;
   RingBuffer<FlowIndex> held_flows_;
-  TimePoint release_time_ = no_deadline;
   TimePoint maintenance_time_ = distant_past;
   std::unique_ptr<DelayFloorLimits> floor_limits_;
   // Where the searches over flows_ continue.
   size_t search_position_ = 0;
-  size_t backlogged_flow_count_ = 0;
-  size_t timed_packet_count_ = 0;
   // Calls go first while this is positive. They spend it, and the other flows' packets restore it.
   int32_t call_credit_ = 1;
-
-  size_t bytes_ = 0;
-  size_t direct_bytes_ = 0;
 };
 
 }  // namespace stackbond

@@ -19,7 +19,7 @@ namespace stackbond {
 
 // The kinds of calls of a link, by the state that they touch.
 enum class LinkAccess : uint8_t { enqueue, acknowledge, poll, receive };
-inline constexpr int link_prefetch_level_count = 4;
+inline constexpr int link_prefetch_level_count = 3;
 
 STACKBOND_NAMED_ENUM(ChannelState, joining, up, stalled, down);
 

@@ -24,7 +24,9 @@ class OutgoingDatagram {
 
   [[nodiscard]] size_t size() const { return writer.size() + datagram_overhead; }
   [[nodiscard]] bool empty() const { return writer.size() == 1; }
-  void pad_to(size_t min_size) { write_padding(min_size - std::min(min_size, size()), writer); }
+  void pad_to(size_t min_size) {
+    if (size() < min_size) write_padding(min_size - size(), writer);
+  }
   void request_receipt(ReceiptMode mode) { flags.receipt_mode = std::max(flags.receipt_mode, mode); }
 
  private:

@@ -160,7 +160,7 @@ void OwnerLink::run_maintenance(TimePoint now) {
 }
 
 void OwnerLink::update_hints(TimePoint now) {
-  for (Channel* const channel : get_channels().list_awake()) {
+  for (Channel* const channel : get_channels().list_used()) {
     const PathHint hint = channel->sender.get_hint();
     if (!differs_significantly(hint, hints_.channels[channel->index])) continue;
     hints_.channels[channel->index] = hint;

@@ -48,6 +48,8 @@ class OwnerLink final : public Connection {
   [[nodiscard]] Bytes export_settings() const;
   void import_settings(ByteView settings, TimePoint now);
 
+  void prefetch_role_state() const { prefetch_range(&path_manager_, &hints_); }
+
  private:
   // An agent repeats its settings in every datagram until the owner has confirmed them.
   [[nodiscard]] bool accepts_frames(const Frames& frames) const override {

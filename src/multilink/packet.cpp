@@ -1,7 +1,5 @@
 #include "multilink/packet.h"
 
-#include "multilink/packet_pool.h"
-
 namespace stackbond {
 
 bool FragmentSet::insert(uint16_t begin, uint16_t end) {
@@ -20,7 +18,5 @@ bool FragmentSet::insert(uint16_t begin, uint16_t end) {
   count_ = static_cast<uint8_t>(count);
   return true;
 }
-
-void PacketDeleter::operator()(Packet* packet) const { packet->account->release(PacketPtr(packet), packet->capacity); }
 
 }  // namespace stackbond

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "multilink/payload_arena.h"
 
 namespace stackbond {
 
@@ -35,20 +36,12 @@ class FragmentSet {
   uint8_t count_ = 0;
 };
 
-// The header of a pool block. The bytes of the packet follow it.
+// A packet that a receiver stores. It is the header of a pool block, and the bytes of the packet follow it.
 struct Packet {
   PoolAccount* account = nullptr;
-  // Sender: when the packet was queued.
-  TimePoint enqueue_time;
-  // Sender: valid if is_preloaded is set.
-  uint64_t payload_id = 0;
-  // At a receiver it is 0 until the last fragment has arrived.
+  // It is 0 until the last fragment has arrived.
   uint16_t size = 0;
   uint16_t capacity = 0;
-  // Sender: the packet was given to a slow channel before it had a sequence number.
-  bool is_preloaded = false;
-  // Sender: FlowIdentity::is_timed.
-  bool is_timed = false;
   FragmentSet fragments;
 
   [[nodiscard]] MutableByteView get_storage() { return {reinterpret_cast<uint8_t*>(this + 1), capacity}; }
@@ -61,5 +54,33 @@ struct PacketDeleter {
 };
 
 using PacketPtr = std::unique_ptr<Packet, PacketDeleter>;
+
+// A packet that a sender stores. Queues hold descriptors by value, so only sending loads the packet's memory. Whoever
+// holds the last copy passes it to PoolAccount::release_packet().
+struct PacketDescriptor {
+  uint8_t* data = nullptr;
+  uint16_t size = 0;
+  // It is `none` if `data` is a pool block.
+  PayloadArena::ChunkId chunk_id = PayloadArena::ChunkId::none;
+  // The low bits of its identifier in the PayloadTable, if it has one.
+  uint16_t payload_id = 0;
+
+  [[nodiscard]] MutableByteView get_bytes() const { return {data, size}; }
+  explicit operator bool() const { return data != nullptr; }
+};
+
+// A packet that has no sequence number yet.
+struct QueuedPacket : PacketDescriptor {
+  static constexpr int flow_index_bit_count = 12;
+
+  uint16_t flow_index : flow_index_bit_count = 0;
+  // It was given to a slow channel.
+  bool is_preloaded : 1 = false;
+  // The value of FlowIdentity::is_timed.
+  bool is_timed : 1 = false;
+  // Its flow had no backlog and sends few packets per second.
+  bool is_sparse : 1 = false;
+  TimePoint enqueue_time;
+};
 
 }  // namespace stackbond

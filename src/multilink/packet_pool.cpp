@@ -2,8 +2,6 @@
 
 #include <new>
 
-#include "base/prefetch.h"
-
 namespace stackbond {
 namespace {
 
@@ -16,29 +14,17 @@ constexpr size_t max_account_bytes = size_t{64} << 20;
 
 PacketPool::~PacketPool() { free_recycled_blocks(0); }
 
-Packet* PacketPool::allocate(size_t packet_size) {
-  const size_t size_class = get_size_class(packet_size);
-  const size_t block_size = get_block_size(packet_size);
-  std::vector<void*>& free_list = free_lists_[size_class];
-  void* block = nullptr;
-  if (!free_list.empty()) {
-    block = free_list.back();
-    free_list.pop_back();
-    // A recycled block was last used a round trip ago, and the next packet will overwrite it.
-    if (!free_list.empty()) prefetch_memory(free_list.back(), block_size);
-  } else {
+void* PacketPool::allocate_block(size_t packet_size) {
+  std::vector<void*>& free_list = free_lists_[get_size_class(packet_size)];
+  if (free_list.empty()) {
+    const size_t block_size = get_block_size(packet_size);
     free_recycled_blocks(max_bytes_ - block_size);
-    block = ::operator new(block_size);
     allocated_bytes_ += block_size;
+    return ::operator new(block_size);
   }
-  used_bytes_ += block_size;
-  peak_bytes_ = std::max(peak_bytes_, used_bytes_);
-  return new (block) Packet{.capacity = capacities[size_class]};
-}
-
-void PacketPool::release(Packet* packet, size_t packet_size) {
-  used_bytes_ -= get_block_size(packet_size);
-  free_lists_[get_size_class(packet_size)].push_back(packet);
+  void* const block = free_list.back();
+  free_list.pop_back();
+  return block;
 }
 
 void PacketPool::free_recycled_blocks(size_t max_allocated_bytes) {
@@ -59,10 +45,33 @@ PacketPtr PoolAccount::allocate(size_t packet_size) {
 PacketPtr PoolAccount::allocate_from_reserve(size_t packet_size) {
   const size_t block_size = PacketPool::get_block_size(packet_size);
   if (pool_.used_bytes_ + block_size > pool_.max_bytes_) return nullptr;
-  PacketPtr packet(pool_.allocate(packet_size));
-  packet->account = this;
-  used_bytes_ += block_size;
-  return packet;
+  add_block(block_size);
+  return PacketPtr(new (pool_.allocate_block(packet_size)) Packet{
+      .account = this, .capacity = static_cast<uint16_t>(block_size - PacketPool::header_size)});
+}
+
+void PacketDeleter::operator()(Packet* packet) const {
+  packet->account->remove_block(PacketPool::get_block_size(packet->capacity));
+  packet->account->pool_.release_block(packet, packet->capacity);
+}
+
+PacketDescriptor PoolAccount::store_packet(ByteView packet, bool needs_copy) {
+  const size_t block_size = PacketPool::get_block_size(packet.size());
+  if (used_bytes_ + block_size > get_limit() || pool_.used_bytes_ + block_size > pool_.max_bytes_) return {};
+  add_block(block_size);
+  const auto size = static_cast<uint16_t>(packet.size());
+  const auto chunk_id = needs_copy ? PayloadArena::ChunkId::none : pool_.arena_.add_reference(packet.data());
+  // The arena's memory is mutable.
+  if (chunk_id != PayloadArena::ChunkId::none) return {const_cast<uint8_t*>(packet.data()), size, chunk_id};
+  const PacketDescriptor copy{static_cast<uint8_t*>(pool_.allocate_block(size)), size};
+  copy_bytes(packet, copy.get_bytes());
+  return copy;
+}
+
+void PoolAccount::release_packet(const PacketDescriptor& packet) {
+  remove_block(PacketPool::get_block_size(packet.size));
+  if (packet.chunk_id == PayloadArena::ChunkId::none) return pool_.release_block(packet.data, packet.size);
+  pool_.arena_.release_reference(packet.chunk_id);
 }
 
 size_t PoolAccount::get_limit() const {
@@ -75,10 +84,15 @@ size_t PoolAccount::get_limit() const {
 
 size_t PoolAccount::get_guarantee() const { return pool_.max_bytes_ / reserve_divisor * 3 / 4 / pool_.account_count_; }
 
-void PoolAccount::release(PacketPtr packet, size_t packet_size) {
-  if (!packet) return;
-  used_bytes_ -= PacketPool::get_block_size(packet_size);
-  pool_.release(packet.release(), packet_size);
+void PoolAccount::add_block(size_t block_size) {
+  used_bytes_ += block_size;
+  pool_.used_bytes_ += block_size;
+  pool_.peak_bytes_ = std::max(pool_.peak_bytes_, pool_.used_bytes_);
+}
+
+void PoolAccount::remove_block(size_t block_size) {
+  used_bytes_ -= block_size;
+  pool_.used_bytes_ -= block_size;
 }
 
 }  // namespace stackbond

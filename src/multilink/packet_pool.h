@@ -9,10 +9,11 @@
 namespace stackbond {
 
 // The packet memory that the links of one thread share. It must outlive them. Blocks are allocated on first use and
-// then recycled; used and recycled blocks together never exceed `max_bytes`.
+// then recycled; used and recycled blocks together never exceed `max_bytes`. A packet in the arena counts
+// like a block of its size. The arena's chunks, which also hold released packets, take at most half as much again.
 class PacketPool {
  public:
-  explicit PacketPool(size_t max_bytes) : max_bytes_(max_bytes) {}
+  explicit PacketPool(size_t max_bytes) : max_bytes_(max_bytes), arena_(max_bytes / 2) {}
   PacketPool(const PacketPool&) = delete;
   PacketPool& operator=(const PacketPool&) = delete;
   ~PacketPool();
@@ -20,20 +21,25 @@ class PacketPool {
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] size_t get_peak_bytes() const { return peak_bytes_; }
   [[nodiscard]] size_t get_max_bytes() const { return max_bytes_; }
+  [[nodiscard]] PayloadArena& get_arena() { return arena_; }
 
   // Returns the pool memory that a packet of `packet_size` bytes occupies.
-  static size_t get_block_size(size_t packet_size) { return sizeof(Packet) + capacities[get_size_class(packet_size)]; }
+  static size_t get_block_size(size_t packet_size) { return header_size + capacities[get_size_class(packet_size)]; }
 
  private:
   friend class PoolAccount;
+  friend struct PacketDeleter;
+  // Both ends of a link compute the receive window with these sizes, so they are wire format.
+  static constexpr size_t header_size = 48;
+  static_assert(sizeof(Packet) <= header_size);
   static constexpr std::array<uint16_t, 3> capacities{200, 640, max_packet_size};
 
   static size_t get_size_class(size_t packet_size) {
-    return packet_size <= capacities[0] ? 0 : packet_size <= capacities[1] ? 1 : 2;
+    return static_cast<size_t>(packet_size > capacities[0]) + static_cast<size_t>(packet_size > capacities[1]);
   }
-  // Requires that the block fits into max_bytes_ - used_bytes_.
-  Packet* allocate(size_t packet_size);
-  void release(Packet* packet, size_t packet_size);
+  // These two leave used_bytes_ to the caller. The block must fit into max_bytes_ - used_bytes_.
+  void* allocate_block(size_t packet_size);
+  void release_block(void* block, size_t packet_size) { free_lists_[get_size_class(packet_size)].push_back(block); }
   void free_recycled_blocks(size_t max_allocated_bytes);
 
   size_t max_bytes_;
@@ -43,6 +49,7 @@ class PacketPool {
   size_t account_count_ = 0;
   // Apart from the blocks, which are no longer in the cache when they are released.
   std::array<std::vector<void*>, capacities.size()> free_lists_;
+  PayloadArena arena_;
 };
 
 // One consumer's share of a pool. Every account is guaranteed an equal part of a reserve. Beyond that it
@@ -59,14 +66,20 @@ class PoolAccount {
   PacketPtr allocate(size_t packet_size);
   // Ignores get_limit() and may use the part of the pool that allocate() leaves free.
   PacketPtr allocate_from_reserve(size_t packet_size);
-  // Frees `packet`, which was allocated for `packet_size` bytes, without loading it. Does nothing if it is null.
-  void release(PacketPtr packet, size_t packet_size);
+  // Returns a descriptor without data if `packet` would exceed get_limit(). A packet in the arena's latest buffer stays
+  // there, unless `needs_copy` is set.
+  PacketDescriptor store_packet(ByteView packet, bool needs_copy);
+  void release_packet(const PacketDescriptor& packet);
   // Returns the size to which the account could grow if no other account changed.
   [[nodiscard]] size_t get_limit() const;
   [[nodiscard]] bool exceeds_guarantee() const { return used_bytes_ > 0 && used_bytes_ > get_guarantee(); }
 
  private:
+  friend struct PacketDeleter;
+
   [[nodiscard]] size_t get_guarantee() const;
+  void add_block(size_t block_size);
+  void remove_block(size_t block_size);
 
   PacketPool& pool_;
   size_t used_bytes_ = 0;

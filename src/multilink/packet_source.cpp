@@ -5,25 +5,43 @@ namespace {
 
 // Less room than this in a datagram is not worth a fragment header.
 constexpr size_t min_frame_room = 2 * max_fragment_header_size;
-constexpr uint16_t max_binding_count = 4096;
+
+// Returns whether `transmission` follows the last frame of `pieces` in one piece.
+bool continues_piece(const Transmission& transmission, const PieceList& pieces) {
+  if (pieces.empty()) return false;
+  const Piece& piece = pieces.back();
+  return piece.kind == transmission.kind && static_cast<uint32_t>(transmission.number) == piece.number + piece.count &&
+         (piece.kind == Piece::Kind::binding ? piece.count < Piece::max_count : piece.attempt == transmission.attempt);
+}
+
+Piece make_piece(const Transmission& transmission, uint16_t size) {
+  return Piece{.number = static_cast<uint32_t>(transmission.number),
+               .first_size = size,
+               .attempt = transmission.attempt,
+               .kind = transmission.kind};
+}
+
+void add_fragment(const Transmission& transmission, uint16_t size, PieceList& pieces) {
+  if (!continues_piece(transmission, pieces)) return pieces.push_back(make_piece(transmission, size));
+  ++pieces.back().count;
+  pieces.back().last_size = size;
+}
 
 // Writes binding frames, and extends the latest one instead where the numbers continue it.
 class BindingWriter {
  public:
-  void write_binding(SequenceNumber sequence, uint64_t payload_id, ByteWriter& writer, PieceList& pieces) {
-    const bool continues = !output_.empty() && pieces.back().kind == Piece::Kind::binding &&
-                           sequence == pieces.back().number + pieces.back().length &&
-                           payload_id == first_payload_id_ + pieces.back().length &&
-                           pieces.back().length < max_binding_count;
-    if (!continues) {
+  void write_binding(const Transmission& transmission, uint64_t payload_id, ByteWriter& writer, PieceList& pieces) {
+    if (continues_piece(transmission, pieces) && payload_id == first_payload_id_ + pieces.back().count) {
+      ++pieces.back().count;
+    } else {
       output_ = writer.reserve(binding_frame_size);
       first_payload_id_ = payload_id;
-      pieces.push_back({.number = sequence, .kind = Piece::Kind::binding});
+      pieces.push_back(make_piece(transmission, 0));
     }
-    Piece& piece = pieces.back();
     ByteWriter frame_writer(output_);
-    write_frame(BindingFrame{truncate_number(piece.number), truncate_number(first_payload_id_), ++piece.length},
-                frame_writer);
+    write_frame(
+        BindingFrame{truncate_number(pieces.back().number), truncate_number(first_payload_id_), pieces.back().count},
+        frame_writer);
   }
 
  private:
@@ -32,7 +50,8 @@ class BindingWriter {
 };
 
 // Writes as much of `packet` as fits, from transmission.offset on, and advances that offset.
-Piece write_fragment(Transmission& transmission, ByteView packet, ByteWriter& writer) {
+// Returns the size of the fragment.
+uint16_t write_fragment(Transmission& transmission, ByteView packet, ByteWriter& writer) {
   const ByteView rest = packet.subspan(transmission.offset);
   const size_t size =
       std::min(rest.size(), writer.get_remaining_size() - get_fragment_header_size(transmission.offset));
@@ -43,7 +62,7 @@ Piece write_fragment(Transmission& transmission, ByteView packet, ByteWriter& wr
                             .data = rest.first(size)},
               writer);
   transmission.offset += static_cast<uint16_t>(size);
-  return {transmission.number, static_cast<uint16_t>(size), transmission.attempt, transmission.kind};
+  return static_cast<uint16_t>(size);
 }
 
 }  // namespace
@@ -70,15 +89,18 @@ template <typename Starter>
 void PacketSource::write_data(std::optional<Transmission>& partial, ByteWriter& writer, PieceList& pieces,
                               Starter start_next) {
   BindingWriter binding_writer;
-  while (writer.get_remaining_size() >= min_frame_room && pieces.size() < max_data_frame_count) {
+  size_t fragment_count = 0;
+  while (writer.get_remaining_size() >= min_frame_room &&
+         std::max(pieces.size(), fragment_count) < max_data_frame_count) {
     if (!partial) partial = start_next();
     if (!partial) return;
-    if (Packet* const packet = buffer_.find_packet(*partial)) {
+    if (const ByteView packet = buffer_.find_packet(*partial); !packet.empty()) {
       if (partial->kind == Piece::Kind::binding) {
-        binding_writer.write_binding(partial->number, packet->payload_id, writer, pieces);
+        binding_writer.write_binding(*partial, buffer_.get_payload_id(partial->number), writer, pieces);
       } else {
-        pieces.push_back(write_fragment(*partial, packet->get_bytes(), writer));
-        if (partial->offset < packet->size) return;
+        add_fragment(*partial, write_fragment(*partial, packet, writer), pieces);
+        if (partial->offset < packet.size()) return;
+        ++fragment_count;
       }
     }
     partial.reset();
@@ -103,38 +125,39 @@ void PacketSource::write_deep_data(const Context& context, size_t lead_bytes, st
 }
 
 void PacketSource::cancel_transmission(const Transmission& transmission) {
-  buffer_.repair_piece({.number = transmission.number, .attempt = transmission.attempt, .kind = transmission.kind},
-                       RepairCause::timeout);
+  buffer_.repair_piece(make_piece(transmission, 0), RepairCause::timeout);
 }
 
 void PacketSource::write_duplicates(ByteWriter& writer) {
   size_t count = 0;
   for (Transmission& transmission : duplicates_) {
-    Packet* const packet = buffer_.find_packet(transmission);
-    if (packet == nullptr || packet->size + max_fragment_header_size > writer.get_remaining_size()) continue;
-    write_fragment(transmission, packet->get_bytes(), writer);
+    const ByteView packet = buffer_.find_packet(transmission);
+    if (packet.empty() || packet.size() + max_fragment_header_size > writer.get_remaining_size()) continue;
+    write_fragment(transmission, packet, writer);
     if (++count == max_data_frame_count) break;
   }
   duplicates_.clear();
 }
 
-std::optional<SequenceNumber> PacketSource::number_packet(const Context& context) {
-  if (!can_number_packet()) return std::nullopt;
-  auto [packet, is_sparse] = queue_.dequeue(context.queue_limits, context.now);
-  if (!packet) return std::nullopt;
-  rate_limiter_.charge_packet(packet->size, context.now);
+QueuedPacket PacketSource::take_packet(const Context& context) {
+  if (!can_number_packet()) return {};
+  const QueuedPacket packet = queue_.dequeue(context.queue_limits, context.now);
+  if (!packet) return packet;
+  rate_limiter_.charge_packet(packet.size, context.now);
   // The extra wait lets several packets share a timer and a system call.
   if (rate_limiter_.get_release_time() > context.now) rate_release_time_ = rate_limiter_.get_release_time() + 2ms;
-  listener_.handle_packet_numbered(buffer_.get_range().end, packet->get_bytes());
-  const SequenceNumber sequence = buffer_.add_packet(std::move(packet));
-  if (is_sparse && duplicates_sparse_flows_) duplicates_.push_back({.number = sequence, .attempt = 1});
-  return sequence;
+  const SequenceNumber sequence = buffer_.get_range().end;
+  listener_.handle_packet_numbered(sequence, packet.get_bytes());
+  if (duplicates_sparse_flows_ && packet.is_sparse) duplicates_.push_back({.number = sequence, .attempt = 1});
+  return packet;
 }
 
 std::optional<Transmission> PacketSource::start_head_transmission(const Context& context) {
-  if (auto transmission = buffer_.start_lowest_pending(context.abandon_before, context.now)) return transmission;
-  const auto sequence = number_packet(context);
-  return sequence ? std::optional(buffer_.start_transmission(*sequence, context.now)) : std::nullopt;
+  if (buffer_.has_pending()) {
+    if (auto transmission = buffer_.start_lowest_pending(context.abandon_before, context.now)) return transmission;
+  }
+  const QueuedPacket packet = take_packet(context);
+  return packet ? std::optional(buffer_.add_sent_packet(packet, context.now)) : std::nullopt;
 }
 
 std::optional<Transmission> PacketSource::start_deep_transmission(const Context& context, size_t lead_bytes) {
@@ -150,9 +173,10 @@ std::optional<Transmission> PacketSource::start_deep_transmission(const Context&
   // The packets that are numbered ahead stay pending for the faster channels.
   while (true) {
     const bool is_deep_enough = buffer_.get_pending_bytes() >= lead_bytes;
-    const auto sequence = number_packet(context);
-    if (!sequence) return std::nullopt;
-    if (is_deep_enough) return buffer_.start_transmission(*sequence, context.now);
+    const QueuedPacket packet = take_packet(context);
+    if (!packet) return std::nullopt;
+    if (is_deep_enough) return buffer_.add_sent_packet(packet, context.now);
+    buffer_.add_packet(packet);
   }
 }
 

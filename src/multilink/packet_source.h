@@ -78,8 +78,8 @@ class PacketSource final : private FlowQueueListener {
   static constexpr size_t initial_window = 512 << 10;
 
   void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
-  void cancel_preload(const Packet& packet) override { payloads_.remove_packet(packet); }
-  PayloadStatus get_preload_status(const Packet& packet) override { return payloads_.get_status(packet); }
+  void cancel_preload(const PacketDescriptor& packet) override { payloads_.remove_packet(packet); }
+  PayloadStatus get_preload_status(const PacketDescriptor& packet) override { return payloads_.get_status(packet); }
 
   [[nodiscard]] bool can_number_packet() const {
     return queue_.has_ready_packet() && rate_release_time_ == no_deadline && !buffer_.is_full(window_);
@@ -87,7 +87,8 @@ class PacketSource final : private FlowQueueListener {
   // A lost payload is sent like any other packet when it reaches the head of its flow, unless so many are lost that a
   // slow channel repairs them sooner.
   [[nodiscard]] bool has_excess_loss(size_t lead_bytes) const { return payloads_.get_lost_bytes() > lead_bytes; }
-  std::optional<SequenceNumber> number_packet(const Context& context);
+  // The caller numbers the result, unless it has no data.
+  QueuedPacket take_packet(const Context& context);
   std::optional<Transmission> start_head_transmission(const Context& context);
   std::optional<Transmission> start_deep_transmission(const Context& context, size_t lead_bytes);
   template <typename Starter>
@@ -95,18 +96,18 @@ class PacketSource final : private FlowQueueListener {
 
   PoolAccount account_;
   PacketSourceListener& listener_;
-  PayloadTable payloads_;
-  FlowQueue queue_;
-  SendBuffer buffer_;
-  // The rest of the last packet, which any channel that is not slow may carry.
-  std::optional<Transmission> head_partial_;
-  std::vector<Transmission> duplicates_;
-  RateLimiter rate_limiter_{20ms};
   // When the rate limit allows the next packet, or no_deadline if it does now.
   TimePoint rate_release_time_ = no_deadline;
+  // The rest of the last packet, which any channel that is not slow may carry.
+  std::optional<Transmission> head_partial_;
+  FlowQueue queue_;
+  PayloadTable payloads_;
+  SendBuffer buffer_;
+  RateLimiter rate_limiter_{20ms};
   size_t window_ = initial_window;
   Scheduling scheduling_ = Scheduling::late_binding;
   bool duplicates_sparse_flows_ = false;
+  std::vector<Transmission> duplicates_;
 };
 
 }  // namespace stackbond

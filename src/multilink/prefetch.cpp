@@ -1,5 +1,5 @@
-// Loads the state of a link into the cache. The levels follow its pointers: the link; its channels, keys and flows;
-// their rings; and the packets (journal/memory_latency.md).
+// Loads the state of a link into the cache. The levels follow its pointers: the link; its channels, keys and rings; and
+// the logs and the packets (journal/memory_latency.md).
 
 #include "base/prefetch.h"
 #include "multilink/connection.h"
@@ -8,69 +8,90 @@ namespace stackbond {
 namespace {
 
 // About as many datagrams or packets as one receipt confirms.
-constexpr size_t confirmed_count = 32;
+constexpr size_t confirmed_count = 16;
 constexpr size_t typical_packet_size = 1024;
 // A link with more flows is busy enough to stay in the cache.
 constexpr size_t max_flow_count = 6;
 
+void prefetch_sender(const Channel& channel) { prefetch_range(&channel, &channel.arrivals); }
+
 }  // namespace
 
 void SentLog::prefetch_records(size_t settled_count, size_t added_count) const {
-  records_.prefetch_ends(std::max<size_t>(settled_count, 1), added_count);
-  pieces_.prefetch_ends(settled_count, 2 * added_count);
-  // get_deadline() reads these.
-  for (const uint64_t number : {first_timed_ + 1, first_prompt_}) {
-    if (number < get_next_number()) prefetch_line(&records_[number - begin_]);
-  }
+  records_.prefetch_ends(settled_count, added_count);
 }
 
 void SendBuffer::prefetch_entries(size_t settled_count, size_t added_count) const {
   entries_.prefetch_ends(settled_count, added_count);
 }
 
-void FlowQueue::prefetch_flows(int level) const {
-  const auto flows = std::span(flows_).first(std::min(flows_.size(), max_flow_count));
-  if (level == 0) {
-    prefetch_memory(flows.data(), flows.size_bytes());
-    prefetch_table_entry(flow_indexes_, uint16_t{0});
-    new_flows_.prefetch_ends(0);
-    old_flows_.prefetch_ends(0);
-    return;
-  }
-  for (const Flow& flow : flows) {
-    if (level == 1) {
-      flow.packets.prefetch_ends(1);
-      continue;
+void FlowQueue::prefetch_flows() const {
+  batch_.prefetch_ends(0, 2);
+  for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) prefetch_line(&flow);
+}
+
+void FlowQueue::prefetch_packets(int level) const {
+  if (!batch_.empty()) {
+    if (level == 0) batch_.prefetch_ends(confirmed_count, 0);
+    if (level == 1) prefetch_memory(batch_.front().data, batch_.front().size);
+  } else if (!empty()) {
+    for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) {
+      if (level == 0) prefetch_object(flow);
+      if (level == 1) flow.packets.prefetch_ends(2, 0);
     }
-    if (!flow.packets.empty())
-      prefetch_memory(flow.packets.front().get(), sizeof(Packet) + std::min(flow.bytes, max_packet_size));
   }
 }
 
 void Connection::prefetch_state(LinkAccess access, int level) const {
+  switch (access) {
+    case LinkAccess::enqueue:
+      if (level == 0) prefetch_range(this, sender_.get_source().get_queue().get_batch_state_end());
+      if (level == 1) sender_.get_source().get_queue().prefetch_flows();
+      return;
+    case LinkAccess::acknowledge:
+      if (level == 0) prefetch_range(&deadline_, &state_timers_ + 1);
+      return;
+    case LinkAccess::poll:
+    case LinkAccess::receive:
+      if (level == 0) return prefetch_range(this, &attachments_);
+      if (!cipher_) return;
+      return access == LinkAccess::poll ? prefetch_for_poll(level) : prefetch_for_receipt(level);
+  }
+}
+
+void Connection::prefetch_for_poll(int level) const {
   const PacketSource& source = sender_.get_source();
-  if (access == LinkAccess::acknowledge) return level == 0 ? prefetch_range(this, &state_timers_ + 1) : void();
-  if (level == 0) {
-    return access == LinkAccess::enqueue ? prefetch_range(this, &source.get_buffer() + 1) : prefetch_object(*this);
-  }
-  if (access != LinkAccess::receive) source.get_queue().prefetch_flows(level - 1);
-  if (access == LinkAccess::enqueue || !cipher_) return;
-  const bool is_receive = access == LinkAccess::receive;
-  const size_t settled_count = is_receive ? confirmed_count : 0;
-  const size_t added_count =
-      is_receive ? 0 : std::min(source.get_queued_bytes() / typical_packet_size + 1, confirmed_count);
+  const size_t queued_bytes = source.get_queued_bytes();
+  if (queued_bytes == 0) return;
+  const size_t added_count = std::min(queued_bytes / typical_packet_size + 1, confirmed_count);
+  source.get_queue().prefetch_packets(level - 1);
   if (level == 1) {
-    for (const Channel* const channel : channels_.list_awake()) prefetch_object(*channel);
-    if (is_receive) {
-      cipher_->prefetch_receive_key(receiver_.is_in_burst() ? max_packet_size : 0);
-    } else {
-      cipher_->prefetch_send_key(source.get_queued_bytes());
-    }
-    source.get_buffer().prefetch_entries(settled_count, added_count);
+    for (const Channel* const channel : channels_.select_channels(sender_.get_candidate_channels()))
+      prefetch_sender(*channel);
+    cipher_->prefetch_send_key(queued_bytes);
+    source.get_buffer().prefetch_entries(0, added_count);
   } else if (level == 2) {
-    for (const Channel* const channel : channels_.list_awake())
-      channel->sender.prefetch_log(settled_count, added_count);
+    for (const Channel* const channel : channels_.select_channels(sender_.get_candidate_channels()))
+      channel->sender.prefetch_log(0, added_count);
   }
+}
+
+void Connection::prefetch_for_receipt(int level) const {
+  const ChannelSet::Selection channels = channels_.select_channels(channels_.get_in_flight_mask());
+  if (level == 1) {
+    for (const Channel* const channel : channels) prefetch_sender(*channel);
+    sender_.get_source().get_buffer().prefetch_entries(confirmed_count, 0);
+  } else if (level == 2) {
+    for (const Channel* const channel : channels) channel->sender.prefetch_log(confirmed_count, 0);
+  }
+}
+
+void Connection::prefetch_for_datagram(ChannelIndex index, size_t size) const {
+  const Channel* const channel = channels_.find_channel(index);
+  if (!cipher_ || channel == nullptr) return;
+  cipher_->prefetch_receive_key(size);
+  if ((channels_.get_in_flight_mask() & get_channel_bit(index)) == 0) prefetch_sender(*channel);
+  prefetch_object(channel->arrivals);
 }
 
 }  // namespace stackbond

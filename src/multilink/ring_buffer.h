@@ -42,6 +42,12 @@ class RingBuffer {
     return value;
   }
 
+  // Removes `count` elements from the front. An empty buffer starts at the same storage each time.
+  void discard_front(size_t count) requires std::is_trivially_destructible_v<T> {
+    size_ -= static_cast<uint32_t>(count);
+    head_ = size_ == 0 ? 0 : (head_ + count) & (capacity_ - 1);
+  }
+
   T pop_back() { return std::move((*this)[--size_]); }
 
   // Removes all elements and frees the storage.

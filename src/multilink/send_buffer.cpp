@@ -4,30 +4,35 @@
 
 namespace stackbond {
 
-Transmission PayloadTable::add_packet(Packet& packet) {
-  packet.payload_id = floor_ + entries_.size();
-  entries_.push_back({&packet});
+Transmission PayloadTable::add_packet(PacketDescriptor& packet) {
+  const uint64_t payload_id = floor_ + entries_.size();
+  packet.payload_id = static_cast<uint16_t>(payload_id);
+  entries_.push_back({packet.data, packet.size});
   bytes_ += PacketPool::get_block_size(packet.size);
-  return {.number = packet.payload_id, .kind = Piece::Kind::payload};
+  return {.number = payload_id, .kind = Piece::Kind::payload};
 }
 
-Packet* PayloadTable::find_packet(const Transmission& transmission) {
+ByteView PayloadTable::find_packet(const Transmission& transmission) {
   const Entry* const entry = find_entry(transmission.number);
-  return entry != nullptr && entry->attempt == transmission.attempt ? entry->packet : nullptr;
+  return entry != nullptr && entry->attempt == transmission.attempt ? ByteView(entry->data, entry->size) : ByteView();
 }
 
 void PayloadTable::confirm_piece(const Piece& piece) {
-  Entry* const entry = find_entry(piece.number);
-  if (entry == nullptr || entry->attempt != piece.attempt) return;
-  entry->confirmed_size += piece.length;
-  if (entry->confirmed_size == entry->packet->size) set_lost(*entry, false);
+  for (uint32_t index = 0; index < piece.count; ++index) {
+    Entry* const entry = find_entry(piece.number + index);
+    if (entry == nullptr || entry->attempt != piece.attempt) continue;
+    entry->confirmed_size += piece.get_size(index, entry->size);
+    if (entry->confirmed_size == entry->size) set_lost(*entry, false);
+  }
 }
 
 void PayloadTable::mark_lost(const Piece& piece) {
-  Entry* const entry = find_entry(piece.number);
-  if (entry == nullptr || entry->attempt != piece.attempt || entry->is_lost) return;
-  set_lost(*entry, true);
-  lost_ids_.push_back(piece.number);
+  for (uint32_t index = 0; index < piece.count; ++index) {
+    Entry* const entry = find_entry(piece.number + index);
+    if (entry == nullptr || entry->attempt != piece.attempt || entry->is_lost) continue;
+    set_lost(*entry, true);
+    lost_ids_.push_back(floor_ + static_cast<uint32_t>(piece.number + index - floor_));
+  }
 }
 
 Transmission PayloadTable::restart_lost_payload() {
@@ -41,52 +46,68 @@ Transmission PayloadTable::restart_lost_payload() {
   }
 }
 
-PayloadStatus PayloadTable::get_status(const Packet& packet) {
-  const Entry* const entry = find_entry(packet.payload_id);
-  if (entry == nullptr || entry->packet != &packet || entry->is_lost) return PayloadStatus::lost;
+PayloadStatus PayloadTable::get_status(const PacketDescriptor& packet) {
+  const Entry* const entry = find_entry(packet);
+  if (entry == nullptr || entry->is_lost) return PayloadStatus::lost;
   return entry->confirmed_size == packet.size ? PayloadStatus::confirmed : PayloadStatus::in_flight;
 }
 
-void PayloadTable::remove_packet(const Packet& packet) {
-  Entry* const entry = find_entry(packet.payload_id);
-  if (entry == nullptr || entry->packet != &packet) return;
+void PayloadTable::remove_packet(const PacketDescriptor& packet) {
+  Entry* const entry = find_entry(packet);
+  if (entry == nullptr) return;
   set_lost(*entry, false);
-  entry->packet = nullptr;
+  entry->data = nullptr;
   bytes_ -= PacketPool::get_block_size(packet.size);
-  for (; !entries_.empty() && entries_.front().packet == nullptr; ++floor_) entries_.pop_front();
+  for (; !entries_.empty() && entries_.front().data == nullptr; ++floor_) entries_.pop_front();
   while (!lost_ids_.empty() && lost_ids_.front() < floor_) lost_ids_.pop_front();
 }
 
 PayloadTable::Entry* PayloadTable::find_entry(uint64_t payload_id) {
-  if (payload_id - floor_ >= entries_.size()) return nullptr;
-  Entry& entry = entries_[payload_id - floor_];
-  return entry.packet == nullptr ? nullptr : &entry;
+  const auto index = static_cast<uint32_t>(payload_id - floor_);
+  return index < entries_.size() && entries_[index].data != nullptr ? &entries_[index] : nullptr;
+}
+
+PayloadTable::Entry* PayloadTable::find_entry(const PacketDescriptor& packet) {
+  Entry* const entry = find_entry(get_payload_id(packet));
+  return entry != nullptr && entry->data == packet.data ? entry : nullptr;
 }
 
 void PayloadTable::set_lost(Entry& entry, bool is_lost) {
-  if (entry.is_lost) lost_bytes_ -= entry.packet->size;
+  if (entry.is_lost) lost_bytes_ -= entry.size;
   entry.is_lost = is_lost;
-  if (is_lost) lost_bytes_ += entry.packet->size;
+  if (is_lost) lost_bytes_ += entry.size;
 }
 
-SequenceNumber SendBuffer::add_packet(PacketPtr packet) {
+SendBuffer::Entry& SendBuffer::append_entry(const QueuedPacket& packet) {
+  Entry entry{packet};
+  if (packet.is_preloaded) {
+    entry.has_payload = payloads_.get_status(packet) == PayloadStatus::confirmed;
+    if (!entry.has_payload) payloads_.remove_packet(packet);
+  }
+  outstanding_bytes_ += PacketPool::get_block_size(packet.size);
+  entries_.push_back(entry);
+  return entries_.back();
+}
+
+SequenceNumber SendBuffer::add_packet(const QueuedPacket& packet) {
   const SequenceNumber sequence = get_range().end;
-  const bool is_bound = packet->is_preloaded && payloads_.get_status(*packet) == PayloadStatus::confirmed;
-  if (packet->is_preloaded && !is_bound) payloads_.remove_packet(*packet);
-  const uint16_t size = packet->size;
-  outstanding_bytes_ += PacketPool::get_block_size(size);
-  entries_.push_back({.packet = std::move(packet), .size = size, .has_payload = is_bound});
-  set_status(sequence, Status::pending);
+  set_pending(sequence, append_entry(packet));
   return sequence;
+}
+
+Transmission SendBuffer::add_sent_packet(const QueuedPacket& packet, TimePoint now) {
+  const SequenceNumber sequence = get_range().end;
+  return start_attempt(sequence, append_entry(packet), now);
 }
 
 std::optional<Transmission> SendBuffer::start_lowest_pending(TimePoint abandon_before, TimePoint now) {
   for (pending_cursor_ = std::max(pending_cursor_, begin_); pending_count_ > 0; ++pending_cursor_) {
-    const Entry& entry = entries_[pending_cursor_ - begin_];
+    Entry& entry = entries_[pending_cursor_ - begin_];
     if (entry.status != Status::pending) continue;
     if (entry.loss_count < abandonment_loss_count || entry.first_send_time >= abandon_before)
       return start_transmission(pending_cursor_, now);
-    set_status(pending_cursor_, Status::abandoned);
+    set_status(entry, Status::abandoned);
+    raise_floor();
   }
   return std::nullopt;
 }
@@ -100,74 +121,84 @@ Transmission SendBuffer::preload_pending_behind(size_t lead_bytes) {
       entry.has_payload = true;
       pending_bytes_ -= entry.size;
       unsent_bytes_ -= entry.size;
-      return payloads_.add_packet(*entry.packet);
+      return payloads_.add_packet(entry);
     }
     preceding_bytes += entry.size;
   }
 }
 
 Transmission SendBuffer::start_transmission(SequenceNumber sequence, TimePoint now) {
-  set_status(sequence, Status::in_flight);
   Entry& entry = entries_[sequence - begin_];
-  entry.confirmed_size = 0;
-  if (entry.attempt == 0) entry.first_send_time = now;
-  if (entry.has_payload && entry.attempt == 0 && payloads_.get_status(*entry.packet) != PayloadStatus::confirmed) {
-    payloads_.remove_packet(*entry.packet);
+  set_status(entry, Status::in_flight);
+  if (entry.has_payload && entry.attempt == 0 && payloads_.get_status(entry) != PayloadStatus::confirmed) {
+    payloads_.remove_packet(entry);
     entry.has_payload = false;
   }
+  return start_attempt(sequence, entry, now);
+}
+
+Transmission SendBuffer::start_attempt(SequenceNumber sequence, Entry& entry, TimePoint now) {
+  entry.confirmed_size = 0;
+  if (entry.attempt == 0) entry.first_send_time = now;
   return {.number = sequence,
           .attempt = ++entry.attempt,
           .kind = entry.has_payload ? Piece::Kind::binding : Piece::Kind::fragment};
 }
 
-Packet* SendBuffer::find_packet(const Transmission& transmission) {
+ByteView SendBuffer::find_packet(const Transmission& transmission) {
   if (transmission.kind == Piece::Kind::payload) return payloads_.find_packet(transmission);
   const Entry* const entry = find_unsettled(transmission.number);
-  return entry != nullptr && entry->attempt == transmission.attempt ? entry->packet.get() : nullptr;
+  return entry != nullptr && entry->attempt == transmission.attempt ? entry->get_bytes() : ByteView();
 }
 
 void SendBuffer::confirm_piece(const Piece& piece) {
-  if (piece.kind == Piece::Kind::payload) {
-    payloads_.confirm_piece(piece);
-  } else if (piece.kind == Piece::Kind::binding) {
-    for (SequenceNumber sequence = piece.number; sequence < piece.number + piece.length; ++sequence) {
-      if (find_unsettled(sequence) != nullptr) set_status(sequence, Status::received);
+  if (piece.kind == Piece::Kind::payload) return payloads_.confirm_piece(piece);
+  const SequenceNumber sequence = get_sequence(piece);
+  // Usually the same receipt has reported the packets as delivered.
+  if (sequence + piece.count <= floor_) return;
+  for (size_t index = 0; index < piece.count; ++index) {
+    Entry* const entry = find_unsettled(sequence + index);
+    if (entry == nullptr) continue;
+    if (piece.kind == Piece::Kind::fragment) {
+      if (entry->attempt != piece.attempt) continue;
+      entry->confirmed_size += piece.get_size(index, entry->size);
+      if (entry->confirmed_size != entry->size) continue;
     }
-  } else if (Entry* const entry = find_unsettled(piece.number); entry != nullptr && entry->attempt == piece.attempt) {
-    entry->confirmed_size += piece.length;
-    if (entry->confirmed_size == entry->size) set_status(piece.number, Status::received);
+    set_status(*entry, Status::received);
   }
+  raise_floor();
 }
 
 void SendBuffer::repair_piece(const Piece& piece, RepairCause cause) {
-  if (piece.kind == Piece::Kind::payload) {
-    payloads_.mark_lost(piece);
-    return;
-  }
-  const bool is_binding = piece.kind == Piece::Kind::binding;
-  for (SequenceNumber sequence = piece.number; sequence < piece.number + (is_binding ? piece.length : 1); ++sequence) {
+  if (piece.kind == Piece::Kind::payload) return payloads_.mark_lost(piece);
+  const SequenceNumber first_sequence = get_sequence(piece);
+  for (SequenceNumber sequence = first_sequence; sequence < first_sequence + piece.count; ++sequence) {
     Entry* const entry = find_unsettled(sequence);
-    if (entry == nullptr || entry->status == Status::pending || (!is_binding && entry->attempt != piece.attempt))
+    if (entry == nullptr || entry->status == Status::pending ||
+        (piece.kind == Piece::Kind::fragment && entry->attempt != piece.attempt))
       continue;
     if (cause == RepairCause::loss && entry->loss_count < abandonment_loss_count) ++entry->loss_count;
-    set_status(sequence, Status::pending);
+    set_pending(sequence, *entry);
   }
 }
 
 void SendBuffer::advance_peer(SequenceNumber sequence) {
-  for (sequence = std::min(sequence, get_range().end); peer_sequence_ < sequence; ++peer_sequence_) {
-    if (find_unsettled(peer_sequence_) != nullptr) set_status(peer_sequence_, Status::received);
-    outstanding_bytes_ -= PacketPool::get_block_size(entries_[peer_sequence_ - begin_].size);
+  sequence = std::min(sequence, get_range().end);
+  if (sequence <= peer_sequence_) return;
+  for (size_t index = peer_sequence_ - begin_; index < sequence - begin_; ++index) {
+    Entry& entry = entries_[index];
+    if (!entry.is_settled()) set_status(entry, Status::received);
+    outstanding_bytes_ -= PacketPool::get_block_size(entry.size);
   }
-  for (; !retains_packets_ && begin_ < peer_sequence_; ++begin_) entries_.pop_front();
+  peer_sequence_ = sequence;
+  floor_ = std::max(floor_, sequence);
+  raise_floor();
+  if (!retains_packets_) entries_.discard_front(sequence - std::exchange(begin_, sequence));
 }
 
 void SendBuffer::release_below(SequenceNumber sequence) {
   advance_peer(sequence);
-  for (; begin_ < sequence; ++begin_) {
-    Entry entry = entries_.pop_front();
-    account_.release(std::move(entry.packet), entry.size);
-  }
+  for (; begin_ < sequence; ++begin_) account_.release_packet(entries_.pop_front());
 }
 
 void SendBuffer::restart() {
@@ -176,9 +207,9 @@ void SendBuffer::restart() {
   pending_count_ = pending_bytes_ = unsent_bytes_ = outstanding_bytes_ = 0;
   for (size_t index = 0; index < entries_.size(); ++index) {
     Entry& entry = entries_[index];
-    entry = {.packet = std::move(entry.packet), .size = entry.size};
+    entry = {static_cast<const PacketDescriptor&>(entry)};
     outstanding_bytes_ += PacketPool::get_block_size(entry.size);
-    set_status(begin_ + index, Status::pending);
+    set_pending(begin_ + index, entry);
   }
 }
 
@@ -193,24 +224,25 @@ SendBuffer::Entry* SendBuffer::find_unsettled(SequenceNumber sequence) {
   return entry.is_settled() ? nullptr : &entry;
 }
 
-void SendBuffer::set_status(SequenceNumber sequence, Status status) {
-  Entry& entry = entries_[sequence - begin_];
-  const size_t direct_size = entry.has_payload ? 0 : entry.size;
-  const size_t unsent_size = entry.attempt == 0 ? direct_size : 0;
-  if (entry.status == Status::pending) {
+void SendBuffer::set_pending(SequenceNumber sequence, Entry& entry) {
+  entry.status = Status::pending;
+  pending_cursor_ = pending_count_++ == 0 ? sequence : std::min(pending_cursor_, sequence);
+  pending_bytes_ += entry.get_direct_size();
+  unsent_bytes_ += entry.get_unsent_size();
+}
+
+void SendBuffer::set_status(Entry& entry, Status status) {
+  if (std::exchange(entry.status, status) == Status::pending) {
     --pending_count_;
-    pending_bytes_ -= direct_size;
-    unsent_bytes_ -= unsent_size;
-  }
-  entry.status = status;
-  if (status == Status::pending) {
-    pending_cursor_ = pending_count_++ == 0 ? sequence : std::min(pending_cursor_, sequence);
-    pending_bytes_ += direct_size;
-    unsent_bytes_ += unsent_size;
+    pending_bytes_ -= entry.get_direct_size();
+    unsent_bytes_ -= entry.get_unsent_size();
   }
   if (!entry.is_settled()) return;
-  if (entry.has_payload) payloads_.remove_packet(*entry.packet);
-  if (!retains_packets_) account_.release(std::move(entry.packet), entry.size);
+  if (entry.has_payload) payloads_.remove_packet(entry);
+  if (!retains_packets_) account_.release_packet(entry);
+}
+
+void SendBuffer::raise_floor() {
   while (floor_ < get_range().end && entries_[floor_ - begin_].is_settled()) ++floor_;
 }
 

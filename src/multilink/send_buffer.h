@@ -7,16 +7,24 @@
 
 namespace stackbond {
 
-// The part of a datagram that belongs to one packet, or to one run of bindings.
+// The frames of a datagram that have one kind, one attempt and consecutive numbers. Most datagrams have one piece.
 struct Piece {
   enum class Kind : uint8_t { fragment, payload, binding };
+  static constexpr uint16_t max_count = 4096;
 
-  // A payload identifier for Kind::payload, otherwise a sequence number.
-  uint64_t number = 0;
-  // Packets for Kind::binding, otherwise bytes.
-  uint16_t length = 0;
+  // The low bits of the first payload identifier for Kind::payload, and otherwise of the first sequence number.
+  uint32_t number = 0;
+  // The sizes of the first and the last fragment. Those between them are whole packets.
+  uint16_t first_size = 0;
+  uint16_t last_size = 0;
   uint16_t attempt = 0;
-  Kind kind = Kind::fragment;
+  uint16_t count : 14 = 1;
+  Kind kind : 2 = Kind::fragment;
+
+  // Returns the size of the fragment with `index`, whose packet has `packet_size` bytes.
+  [[nodiscard]] uint16_t get_size(size_t index, uint16_t packet_size) const {
+    return index == 0 ? first_size : index + 1 == count ? last_size : packet_size;
+  }
 };
 
 // One attempt to send a packet. It may span several datagrams.
@@ -38,18 +46,23 @@ class PayloadTable {
  public:
   [[nodiscard]] bool is_full(size_t window) const { return bytes_ >= window || entries_.size() >= max_window_packets; }
   // Assigns packet.payload_id.
-  Transmission add_packet(Packet& packet);
-  // Returns null if the payload was removed or sent again.
-  [[nodiscard]] Packet* find_packet(const Transmission& transmission);
+  Transmission add_packet(PacketDescriptor& packet);
+  // Returns nothing if the payload was removed or sent again.
+  [[nodiscard]] ByteView find_packet(const Transmission& transmission);
   void confirm_piece(const Piece& piece);
   // The payload is lost or overdue. It may still be confirmed.
   void mark_lost(const Piece& piece);
   [[nodiscard]] size_t get_lost_bytes() const { return lost_bytes_; }
   // Starts to send the most recently lost payload again. Requires get_lost_bytes() > 0.
   Transmission restart_lost_payload();
-  [[nodiscard]] PayloadStatus get_status(const Packet& packet);
+  [[nodiscard]] PayloadStatus get_status(const PacketDescriptor& packet);
+  // Requires that `packet` is in the table.
+  [[nodiscard]] uint64_t get_payload_id(const PacketDescriptor& packet) const {
+    static_assert(max_window_packets <= 1 << 16);
+    return floor_ + static_cast<uint16_t>(packet.payload_id - floor_);
+  }
   // Does nothing if `packet` is not in the table.
-  void remove_packet(const Packet& packet);
+  void remove_packet(const PacketDescriptor& packet);
   // Removes every payload and restarts the identifiers at 0.
   void clear() { *this = PayloadTable(); }
   void trim() {
@@ -62,14 +75,17 @@ class PayloadTable {
 
  private:
   struct Entry {
-    Packet* packet = nullptr;
+    // Null once the payload is removed.
+    const uint8_t* data = nullptr;
+    uint16_t size = 0;
     uint16_t confirmed_size = 0;
     uint16_t attempt = 0;
     bool is_lost = false;
   };
 
-  // Returns null if the payload was removed.
+  // These two return null if the payload was removed. The first uses only the low 32 bits.
   Entry* find_entry(uint64_t payload_id);
+  Entry* find_entry(const PacketDescriptor& packet);
   void set_lost(Entry& entry, bool is_lost);
 
   RingBuffer<Entry> entries_;
@@ -87,9 +103,14 @@ class SendBuffer {
   // The packets belong to `account`.
   SendBuffer(PoolAccount& account, PayloadTable& payloads, bool retains_packets)
       : account_(account), payloads_(payloads), retains_packets_(retains_packets) {}
+  SendBuffer(const SendBuffer&) = delete;
+  SendBuffer& operator=(const SendBuffer&) = delete;
+  ~SendBuffer() { release_below(get_range().end); }
 
   // Numbers `packet` and makes it pending.
-  SequenceNumber add_packet(PacketPtr packet);
+  SequenceNumber add_packet(const QueuedPacket& packet);
+  // Numbers `packet` and starts to send it.
+  Transmission add_sent_packet(const QueuedPacket& packet, TimePoint now);
   // Starts to send the lowest pending packet. Abandons those that were lost repeatedly and first sent before
   // `abandon_before`. A first loss on a slow channel can take that long to show.
   std::optional<Transmission> start_lowest_pending(TimePoint abandon_before, TimePoint now);
@@ -102,8 +123,12 @@ class SendBuffer {
   }
   // Requires that `sequence` is pending.
   Transmission start_transmission(SequenceNumber sequence, TimePoint now);
-  // Returns null if `transmission` is no longer needed.
-  [[nodiscard]] Packet* find_packet(const Transmission& transmission);
+  // Returns nothing if `transmission` is no longer needed.
+  [[nodiscard]] ByteView find_packet(const Transmission& transmission);
+  // Requires a transmission of `sequence` with Piece::Kind::binding that is still needed.
+  [[nodiscard]] uint64_t get_payload_id(SequenceNumber sequence) const {
+    return payloads_.get_payload_id(entries_[sequence - begin_]);
+  }
 
   void confirm_piece(const Piece& piece);
   // Makes the packets of `piece` pending, unless they have arrived or were sent again.
@@ -135,12 +160,11 @@ class SendBuffer {
   // An overflowing socket loses a packet several times in a row, so only this many losses point at the packet itself.
   static constexpr uint8_t abandonment_loss_count = 5;
 
-  struct Entry {
-    PacketPtr packet;
+  // Unless packets are retained, `data` is valid only until the entry is settled.
+  struct Entry : PacketDescriptor {
+    uint16_t confirmed_size = 0;
     // In the current term. The backlog that a new term resends can take longer than the repair deadline to leave.
     TimePoint first_send_time;
-    uint16_t size = 0;
-    uint16_t confirmed_size = 0;
     uint16_t attempt = 0;
     Status status = Status::in_flight;
     // The attempts that ended with RepairCause::loss, up to abandonment_loss_count.
@@ -149,11 +173,23 @@ class SendBuffer {
     bool has_payload = false;
 
     [[nodiscard]] bool is_settled() const { return status >= Status::received; }
+    // Its parts of pending_bytes_ and unsent_bytes_ while it is pending.
+    [[nodiscard]] size_t get_direct_size() const { return has_payload ? 0 : size; }
+    [[nodiscard]] size_t get_unsent_size() const { return attempt == 0 ? get_direct_size() : 0; }
   };
 
+  Entry& append_entry(const QueuedPacket& packet);
   // Returns null if `sequence` is released or settled.
   Entry* find_unsettled(SequenceNumber sequence);
-  void set_status(SequenceNumber sequence, Status status);
+  // Returns the sequence number of the first packet of `piece`.
+  [[nodiscard]] SequenceNumber get_sequence(const Piece& piece) const {
+    return begin_ + static_cast<int32_t>(piece.number - begin_);
+  }
+  static Transmission start_attempt(SequenceNumber sequence, Entry& entry, TimePoint now);
+  void set_pending(SequenceNumber sequence, Entry& entry);
+  // `status` is not `pending`. The caller raises the floor after settling entries.
+  void set_status(Entry& entry, Status status);
+  void raise_floor();
 
   PoolAccount& account_;
   PayloadTable& payloads_;

@@ -3,16 +3,18 @@
 namespace stackbond {
 
 void SentLog::add_datagram(const SentDatagram& datagram, std::span<const Piece> pieces) {
-  const Record record{datagram, static_cast<uint32_t>(pieces_begin_ + pieces_.size()),
-                      static_cast<uint8_t>(pieces.size())};
+  const uint64_t number = get_next_number();
+  const Record record{datagram, pieces.empty() ? Piece() : pieces.front(),
+                      static_cast<uint32_t>(pieces_begin_ + pieces_.size()), static_cast<uint8_t>(pieces.size())};
+  if (!record.is_prompt() && first_prompt_ == number) ++first_prompt_;
   if (record.is_timed()) {
     in_flight_bytes_ += datagram.size;
-  } else if (first_timed_ == get_next_number()) {
+    if (number <= first_timed_ + 1 || number == first_prompt_) add_receipt_time(datagram);
+  } else if (first_timed_ == number) {
     ++first_timed_;
   }
-  if (!record.is_prompt() && first_prompt_ == get_next_number()) ++first_prompt_;
   records_.push_back(record);
-  for (const Piece& piece : pieces) pieces_.push_back(piece);
+  for (size_t index = 1; index < pieces.size(); ++index) pieces_.push_back(pieces[index]);
 }
 
 const SentDatagram* SentLog::find_datagram(uint64_t number) const {
@@ -20,16 +22,13 @@ const SentDatagram* SentLog::find_datagram(uint64_t number) const {
   return &records_[number - begin_].datagram;
 }
 
-TimePoint SentLog::get_deadline(Duration probe_timeout, Duration data_timeout) const {
-  TimePoint deadline = no_deadline;
-  // A later datagram has an earlier deadline only if its receipt mode is shorter.
-  for (const uint64_t number : {first_timed_, first_timed_ + 1, first_prompt_}) {
-    if (number >= get_next_number() || !records_[number - begin_].is_timed()) continue;
-    const SentDatagram& datagram = records_[number - begin_].datagram;
-    deadline = std::min(deadline, datagram.send_time + datagram.burst_time + get_receipt_delay(datagram.receipt_mode) +
-                                      (datagram.is_probe ? probe_timeout : data_timeout));
-  }
-  return deadline;
+void SentLog::add_receipt_time(const SentDatagram& datagram) {
+  TimePoint& time = datagram.is_probe ? probe_receipt_time_ : data_receipt_time_;
+  time = std::min(time, datagram.send_time + datagram.burst_time + get_receipt_delay(datagram.receipt_mode));
+}
+
+const Piece& SentLog::get_piece(const Record& record, size_t index) const {
+  return index == 0 ? record.first_piece : pieces_[((record.piece_position - pieces_begin_) & 0xffffff) + index - 1];
 }
 
 void SentLog::mark_overdue() {
@@ -41,6 +40,7 @@ void SentLog::mark_overdue() {
     repair_record(record, RepairCause::timeout);
   }
   first_prompt_ = first_timed_;
+  probe_receipt_time_ = data_receipt_time_ = no_deadline;
   in_flight_bytes_ = 0;
 }
 
@@ -58,6 +58,7 @@ void SentLog::clear() {
   records_.clear();
   pieces_.clear();
   begin_ = first_timed_ = first_prompt_ = in_flight_bytes_ = pieces_begin_ = overdue_count_ = 0;
+  probe_receipt_time_ = data_receipt_time_ = no_deadline;
 }
 
 void SentLog::trim() {
@@ -76,9 +77,7 @@ void SentLog::resolve_record(Record& record, bool is_delivered) {
   if (record.is_overdue) --overdue_count_;
   record.is_resolved = true;
   if (is_delivered) {
-    for (uint32_t index = 0; index < record.piece_count; ++index) {
-      listener_.confirm_piece(pieces_[record.first_piece - pieces_begin_ + index]);
-    }
+    for (size_t index = 0; index < record.piece_count; ++index) buffer_.confirm_piece(get_piece(record, index));
     if (record.datagram.state_items != 0)
       listener_.confirm_state(record.datagram.state_items, record.datagram.send_time);
   } else if (!record.is_overdue) {
@@ -87,17 +86,29 @@ void SentLog::resolve_record(Record& record, bool is_delivered) {
 }
 
 void SentLog::repair_record(const Record& record, RepairCause cause) {
-  for (uint32_t index = 0; index < record.piece_count; ++index) {
-    listener_.repair_piece(pieces_[record.first_piece - pieces_begin_ + index], cause);
-  }
+  for (size_t index = 0; index < record.piece_count; ++index) buffer_.repair_piece(get_piece(record, index), cause);
   if (record.datagram.state_items != 0) listener_.repair_state(record.datagram.state_items);
 }
 
 void SentLog::remove_resolved_records() {
-  while (first_timed_ < get_next_number() && !records_[first_timed_ - begin_].is_timed()) ++first_timed_;
-  while (first_prompt_ < get_next_number() && !records_[first_prompt_ - begin_].is_prompt()) ++first_prompt_;
-  for (; !records_.empty() && records_.front().is_resolved; ++begin_) {
-    for (uint8_t count = records_.pop_front().piece_count; count > 0; --count, ++pieces_begin_) pieces_.pop_front();
+  size_t count = 0;
+  uint32_t piece_count = 0;
+  for (; count < records_.size() && records_[count].is_resolved; ++count)
+    piece_count += std::max<uint32_t>(records_[count].piece_count, 1) - 1;
+  records_.discard_front(count);
+  pieces_.discard_front(piece_count);
+  begin_ += count;
+  pieces_begin_ += piece_count;
+
+  const uint64_t end = get_next_number();
+  first_timed_ = std::max(first_timed_, begin_);
+  first_prompt_ = std::max(first_prompt_, begin_);
+  while (first_timed_ < end && !records_[first_timed_ - begin_].is_timed()) ++first_timed_;
+  while (first_prompt_ < end && !records_[first_prompt_ - begin_].is_prompt()) ++first_prompt_;
+  probe_receipt_time_ = data_receipt_time_ = no_deadline;
+  // A later datagram has an earlier deadline only if its receipt mode is shorter.
+  for (const uint64_t number : {first_timed_, first_timed_ + 1, first_prompt_}) {
+    if (number < end && records_[number - begin_].is_timed()) add_receipt_time(records_[number - begin_].datagram);
   }
 }
 

@@ -15,25 +15,22 @@ constexpr Duration get_receipt_delay(ReceiptMode mode) { return receipt_delays[t
 struct SentDatagram {
   TimePoint send_time;
   // The time that the channel needs, at the pacing rate, for this datagram and those of its burst before it.
-  Duration burst_time{};
+  std::chrono::duration<int32_t, Duration::period> burst_time{};
   uint16_t size = 0;
-  ReceiptMode receipt_mode = ReceiptMode::none;
   // The bits of the StateItem values that it carried.
   uint8_t state_items = 0;
-  bool is_probe = false;
-  bool is_mtu_probe = false;
+  ReceiptMode receipt_mode : 3 = ReceiptMode::none;
+  bool is_probe : 1 = false;
+  bool is_mtu_probe : 1 = false;
   // The rate controller was holding back more data.
-  bool is_limited = false;
+  bool is_limited : 1 = false;
   // Too little was in flight to make it wait.
-  bool is_light = false;
+  bool is_light : 1 = false;
 };
 
 class SentLogListener {
  public:
   virtual ~SentLogListener() = default;
-  virtual void confirm_piece(const Piece& piece) = 0;
-  // A confirmation may still follow.
-  virtual void repair_piece(const Piece& piece, RepairCause cause) = 0;
   virtual void confirm_state(uint8_t state_items, TimePoint send_time) = 0;
   virtual void repair_state(uint8_t state_items) = 0;
 };
@@ -41,7 +38,8 @@ class SentLogListener {
 // The datagrams of one channel whose fate is unknown. Their numbers are consecutive.
 class SentLog {
  public:
-  explicit SentLog(SentLogListener& listener) : listener_(listener) {}
+  // `buffer` learns the fate of the pieces. A confirmation may still follow the request for a repair.
+  SentLog(SendBuffer& buffer, SentLogListener& listener) : buffer_(buffer), listener_(listener) {}
 
   [[nodiscard]] uint64_t get_next_number() const { return begin_ + records_.size(); }
   void add_datagram(const SentDatagram& datagram, std::span<const Piece> pieces);
@@ -52,7 +50,8 @@ class SentLog {
   // `largest` is its expanded number. A missing datagram is lost only if it was sent at or before `lost_before`.
   template <typename Handler>
   void apply_receipt(const ChannelReceipt& receipt, uint64_t largest, TimePoint lost_before, Handler handle_result) {
-    for (size_t index = 0; index < records_.size() && begin_ + index <= largest; ++index) {
+    const size_t count = std::min<uint64_t>(records_.size(), largest + 1 - std::min(begin_, largest + 1));
+    for (size_t index = 0; index < count; ++index) {
       Record& record = records_[index];
       if (record.is_resolved) continue;
       const bool is_delivered = includes_distance(receipt, largest - begin_ - index);
@@ -63,8 +62,9 @@ class SentLog {
     remove_resolved_records();
   }
 
-  // Returns when the first receipt is overdue, given the timeouts for probes and for other datagrams.
-  [[nodiscard]] TimePoint get_deadline(Duration probe_timeout, Duration data_timeout) const;
+  // These two are no_deadline while no such datagram is in flight.
+  [[nodiscard]] TimePoint get_probe_receipt_time() const { return probe_receipt_time_; }
+  [[nodiscard]] TimePoint get_data_receipt_time() const { return data_receipt_time_; }
   // Requests the repair of everything in flight. The records stay, because their receipts may only be late.
   void mark_overdue();
   // Forgets the datagrams sent before `time` for which no timeout runs. Returns whether one was an MTU probe.
@@ -81,11 +81,12 @@ class SentLog {
  private:
   struct Record {
     SentDatagram datagram;
-    // Counts all pieces ever added, modulo 2^32.
-    uint32_t first_piece = 0;
-    uint8_t piece_count = 0;
-    bool is_resolved = false;
-    bool is_overdue = false;
+    Piece first_piece;
+    // The position of the other pieces. It counts all that pieces_ ever had, modulo 2^24.
+    uint32_t piece_position : 24 = 0;
+    uint8_t piece_count : 6 = 0;
+    bool is_resolved : 1 = false;
+    bool is_overdue : 1 = false;
 
     [[nodiscard]] bool is_timed() const {
       return !is_resolved && !is_overdue && datagram.receipt_mode != ReceiptMode::none;
@@ -94,10 +95,13 @@ class SentLog {
   };
 
   static bool includes_distance(const ChannelReceipt& receipt, uint64_t distance);
+  [[nodiscard]] const Piece& get_piece(const Record& record, size_t index) const;
+  void add_receipt_time(const SentDatagram& datagram);
   void resolve_record(Record& record, bool is_delivered);
   void repair_record(const Record& record, RepairCause cause);
   void remove_resolved_records();
 
+  SendBuffer& buffer_;
   SentLogListener& listener_;
   RingBuffer<Record> records_;
   RingBuffer<Piece> pieces_;
@@ -106,6 +110,9 @@ class SentLog {
   uint64_t first_timed_ = 0;
   // The same for the first timed record whose receipt mode is normal or immediate.
   uint64_t first_prompt_ = 0;
+  // When the first receipt of a probe, and of another datagram, would arrive on channels without delay.
+  TimePoint probe_receipt_time_ = no_deadline;
+  TimePoint data_receipt_time_ = no_deadline;
   uint32_t pieces_begin_ = 0;
   uint32_t overdue_count_ = 0;
   size_t in_flight_bytes_ = 0;

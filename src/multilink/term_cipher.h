@@ -16,16 +16,22 @@ class TermCipher {
         send_aead_(parameters.send_key),
         receive_aead_(parameters.receive_key) {}
 
-  // Fills `datagram` with the header, the encrypted `plaintext` and the tag.
-  void seal_datagram(ChannelIndex channel, uint64_t number, bool requests_relay, ByteView plaintext,
-                     MutableByteView datagram) const {
+  [[nodiscard]] EncodedChannelHeader encode_header(ChannelIndex channel, bool requests_relay) const {
     ChannelHeader header = header_;
     header.channel = channel;
     header.requests_relay = requests_relay;
-    header.datagram_number = static_cast<uint32_t>(number);
-    ByteWriter writer(datagram);
+    EncodedChannelHeader encoded;
+    ByteWriter writer(encoded);
     write_channel_header(header, writer);
-    send_aead_.seal({channel, number}, writer.get_written(), plaintext, datagram.subspan(channel_header_size));
+    return encoded;
+  }
+
+  // Fills `datagram` with `header`, its number, the encrypted `plaintext` and the tag.
+  void seal_datagram(const EncodedChannelHeader& header, Nonce nonce, ByteView plaintext,
+                     MutableByteView datagram) const {
+    copy_bytes(header, datagram);
+    set_datagram_number(nonce.counter, datagram);
+    send_aead_.seal(nonce, datagram.first(channel_header_size), plaintext, datagram.subspan(channel_header_size));
   }
 
   // Returns whether `datagram` is authentic.

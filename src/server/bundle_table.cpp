@@ -9,7 +9,7 @@ namespace {
 
 // By then the orphans have resumed and the router has withdrawn the server, so one probe moves a channel.
 constexpr Duration ingress_check_delay = 900ms;
-constexpr size_t record_prefetch_distance = 3;
+constexpr size_t record_prefetch_distance = 4;
 // One or two milliseconds of work, after which the worker reads its sockets again.
 constexpr size_t max_polled_bundle_count = 256;
 
@@ -45,27 +45,42 @@ void BundleTable::set_outage_policy(std::optional<OutagePolicy> policy, TimePoin
 void BundleTable::install_bundle(const InstallBundle& installation) {
   // The server bids only for the shards that all of its workers have reported.
   TrunkClient& trunk = trunks_.get_client(installation.shard_id);
-  Entry& entry = entries_[installation.bundle_id];
-  if (entry.bundle) {
-    entry.bundle->end_session(installation.session_id);
-    entry.bundle->release_slots();
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<SlotIndex>(slots_.size()));
+    slots_.emplace_back();
+    deadlines_.reserve_indexes(slots_.size());
   }
-  entry.bundle = std::make_unique<OwnedBundle>(installation, environment_, trunk);
-  if (trunk.is_connected()) entry.bundle->send_claim();
+  const auto [entry, is_new] = slot_indexes_.try_emplace(installation.bundle_id, free_slots_.back());
+  if (is_new) free_slots_.pop_back();
+  std::unique_ptr<OwnedBundle>& bundle = slots_[entry->second].bundle;
+  if (bundle) {
+    bundle->end_session(installation.session_id);
+    bundle->release_slots();
+  }
+  bundle = std::make_unique<OwnedBundle>(installation, environment_, trunk);
+  if (trunk.is_connected()) bundle->send_claim();
+}
+
+void BundleTable::remove_bundle(BundleId bundle_id) {
+  const std::optional<SlotIndex> index = find_slot(bundle_id);
+  if (!index) return;
+  slot_indexes_.erase(bundle_id);
+  slots_[*index].bundle.reset();
+  free_slots_.push_back(*index);
+}
+
+std::optional<BundleTable::SlotIndex> BundleTable::find_slot(BundleId bundle_id) const {
+  const auto entry = slot_indexes_.find(bundle_id);
+  return entry == slot_indexes_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 OwnedBundle* BundleTable::find_bundle(BundleId bundle_id) const {
-  const auto entry = entries_.find(bundle_id);
-  return entry == entries_.end() ? nullptr : entry->second.bundle.get();
+  const std::optional<SlotIndex> index = find_slot(bundle_id);
+  return index ? slots_[*index].bundle.get() : nullptr;
 }
 
 void BundleTable::request_poll(BundleId bundle_id) {
-  if (const auto entry = entries_.find(bundle_id); entry != entries_.end()) request_poll(bundle_id, entry->second);
-}
-
-void BundleTable::prefetch_bundle(BundleId bundle_id, LinkAccess access, int level) const {
-  if (level == 0) return prefetch_table_entry(entries_, bundle_id);
-  if (const OwnedBundle* bundle = find_bundle(bundle_id)) bundle->prefetch_state(access, level - 1);
+  if (const std::optional<SlotIndex> index = find_slot(bundle_id)) request_poll(*index);
 }
 
 void BundleTable::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
@@ -78,30 +93,25 @@ void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint /*now*/) {
 }
 
 void BundleTable::poll_due_bundles(TimePoint now) {
-  const size_t count = std::min(bundles_to_poll_.size(), max_polled_bundle_count);
-  PrefetchPipeline pipeline(count, prefetch_level_count);
-  for (size_t position = 0; position < count; ++position) {
-    pipeline.advance(
-        [this](size_t index, int level) { prefetch_bundle(bundles_to_poll_[index], LinkAccess::poll, level); });
-    const BundleId bundle_id = bundles_to_poll_[position];
-    const auto entry = entries_.find(bundle_id);
-    if (entry == entries_.end()) continue;
-    entry->second.needs_poll = false;
-    entry->second.timer.set_deadline(bundle_id, entry->second.bundle->poll(now), timers_);
-  }
-  bundles_to_poll_.erase(bundles_to_poll_.begin(), bundles_to_poll_.begin() + static_cast<ptrdiff_t>(count));
+  const size_t count = std::min(due_slots_.size(), max_polled_bundle_count);
+  run_prefetch_pipeline<OwnedBundle::prefetch_level_count>(
+      count, 1,
+      [this](size_t position, int level) {
+        if (const auto& bundle = slots_[due_slots_[position]].bundle) bundle->prefetch_state(LinkAccess::poll, level);
+      },
+      [&](size_t position) {
+        Slot& slot = slots_[due_slots_[position]];
+        slot.needs_poll = false;
+        if (slot.bundle) deadlines_.set_deadline(due_slots_[position], slot.bundle->poll(now));
+      });
+  due_slots_.erase(due_slots_.begin(), due_slots_.begin() + static_cast<ptrdiff_t>(count));
 }
 
 TimePoint BundleTable::poll(TimePoint now) {
   if (now >= ingress_check_time_) check_ingress_servers();
-  while (const auto timer = timers_.pop_expired(now)) {
-    const auto entry = entries_.find(timer->second);
-    if (entry != entries_.end() && entry->second.timer.handle_expiry(*timer, timers_, now)) {
-      request_poll(timer->second, entry->second);
-    }
-  }
+  deadlines_.remove_expired(now, [this](size_t index) { request_poll(static_cast<SlotIndex>(index)); });
   poll_due_bundles(now);
-  return std::min({has_due_bundles() ? now : timers_.get_next_deadline(), ingress_check_time_, trunks_.poll(now)});
+  return std::min({has_due_bundles() ? now : deadlines_.get_lower_bound(), ingress_check_time_, trunks_.poll(now)});
 }
 
 std::vector<ShardId> BundleTable::get_reachable_shards() const { return trunks_.list_reachable_shards(); }
@@ -117,64 +127,76 @@ TrunkSet::Callbacks BundleTable::make_trunk_callbacks() {
                 spdlog::warn("trunk disconnected: shard_id={}", to_underlying(shard_id));
                 for (OwnedBundle* bundle : list_bundles(shard_id)) bundle->handle_trunk_disconnected();
               },
-          .handle_message = [this](ByteView message) { return handle_message(message); }};
+          .handle_message = [this](ByteView message) { return handle_message(message); },
+          .allocate_buffer = [this](size_t size) { return environment_.pool.get_arena().allocate_buffer(size); }};
 }
 
 std::vector<OwnedBundle*> BundleTable::list_bundles(std::optional<ShardId> shard_id) {
   const TrunkClient* const trunk = shard_id ? &trunks_.get_client(*shard_id) : nullptr;
   std::vector<OwnedBundle*> bundles;
-  for (const auto& [bundle_id, entry] : entries_) {
-    if (trunk == nullptr || &entry.bundle->get_trunk() == trunk) bundles.push_back(entry.bundle.get());
+  for (const Slot& slot : slots_) {
+    if (slot.bundle && (trunk == nullptr || &slot.bundle->get_trunk() == trunk)) bundles.push_back(slot.bundle.get());
   }
   std::ranges::sort(bundles, {}, &OwnedBundle::get_id);
   return bundles;
 }
 
-void BundleTable::request_poll(BundleId bundle_id, Entry& entry) {
-  if (!std::exchange(entry.needs_poll, true)) bundles_to_poll_.push_back(bundle_id);
+void BundleTable::request_poll(SlotIndex index) {
+  if (!std::exchange(slots_[index].needs_poll, true)) due_slots_.push_back(index);
 }
 
 bool BundleTable::handle_message(ByteView message) {
-  accesses_.clear();
-  trunk::GatewayRecords::parse_message(message, [this]<typename Record>(const Record& record) {
-    accesses_.emplace_back(record.bundle_id, record_access<Record>);
+  const bool is_valid = trunk::GatewayRecords::parse_message(message, [this]<typename Record>(const Record& record) {
+    const std::optional<SlotIndex> index = find_slot(record.bundle_id);
+    if (!index) return;
+    if constexpr (record_access<Record> == LinkAccess::poll) {
+      handle_record_batches();
+      handle_record(*index, record);
+    } else {
+      std::get<RecordBatch<Record>>(record_batches_).emplace_back(*index, record);
+    }
   });
-  PrefetchPipeline pipeline(accesses_.size(), prefetch_level_count - 1, record_prefetch_distance);
-  return trunk::GatewayRecords::parse_message(message, [&](const auto& record) {
-    pipeline.advance([this](size_t index, int level) {
-      if (index == 0 || accesses_[index] != accesses_[index - 1])
-        prefetch_bundle(accesses_[index].first, accesses_[index].second, level);
-    });
-    handle_record(record);
-  });
+  handle_record_batches();
+  return is_valid;
+}
+
+// The two kinds concern different directions, so their order does not matter.
+void BundleTable::handle_record_batches() {
+  std::apply([this](auto&... batches) { (handle_record_batch(batches), ...); }, record_batches_);
 }
 
 template <typename Record>
-void BundleTable::handle_record(const Record& record) {
-  const auto found = entries_.find(record.bundle_id);
-  if (found == entries_.end() || found->second.bundle->get_epoch() != record.epoch) return;
-  Entry& entry = found->second;
-  if (!entry.bundle->get_trunk().is_message_source()) return;
-  entry.bundle->handle_record(record, receive_time_);
-  const TimePoint deadline =
-      record_access<Record> == LinkAccess::poll ? distant_past : entry.bundle->get_record_deadline();
-  if (deadline <= receive_time_) {
-    request_poll(record.bundle_id, entry);
-  } else if (deadline < entry.timer.get_deadline()) {
-    entry.timer.set_deadline(record.bundle_id, deadline, timers_);
-  }
+void BundleTable::handle_record_batch(RecordBatch<Record>& batch) {
+  run_prefetch_pipeline<OwnedBundle::prefetch_level_count - 1>(
+      batch.size(), record_prefetch_distance,
+      [&](size_t position, int level) {
+        if (position == 0 || batch[position].first != batch[position - 1].first)
+          slots_[batch[position].first].bundle->prefetch_state(record_access<Record>, level);
+      },
+      [&](size_t position) { handle_record(batch[position].first, batch[position].second); });
+  batch.clear();
 }
 
-void BundleTable::handle_record(const trunk::ClaimAccepted& record) {
-  OwnedBundle* const bundle = find_bundle(record.bundle_id);
-  if (bundle == nullptr || !bundle->get_trunk().is_message_source()) return;
-  bundle->handle_record(record, receive_time_);
-  request_poll(record.bundle_id);
+template <typename Record>
+void BundleTable::handle_record(SlotIndex index, const Record& record) {
+  OwnedBundle& bundle = *slots_[index].bundle;
+  if (bundle.get_epoch() != record.epoch || !bundle.get_trunk().is_message_source()) return;
+  bundle.handle_record(record, receive_time_);
+  const TimePoint deadline = record_access<Record> == LinkAccess::poll ? distant_past : bundle.get_record_deadline();
+  if (deadline <= receive_time_) return request_poll(index);
+  deadlines_.lower_deadline(index, deadline);
 }
 
-void BundleTable::handle_record(const trunk::Fenced& record) {
-  const OwnedBundle* bundle = find_bundle(record.bundle_id);
-  if (bundle == nullptr || bundle->get_epoch() != record.epoch || !bundle->get_trunk().is_message_source()) return;
+void BundleTable::handle_record(SlotIndex index, const trunk::ClaimAccepted& record) {
+  OwnedBundle& bundle = *slots_[index].bundle;
+  if (!bundle.get_trunk().is_message_source()) return;
+  bundle.handle_record(record, receive_time_);
+  request_poll(index);
+}
+
+void BundleTable::handle_record(SlotIndex index, const trunk::Fenced& record) {
+  const OwnedBundle& bundle = *slots_[index].bundle;
+  if (bundle.get_epoch() != record.epoch || !bundle.get_trunk().is_message_source()) return;
   remove_bundle(record.bundle_id);
   environment_.post_event(BundleFenced{record.bundle_id, record.epoch});
 }

@@ -17,6 +17,9 @@ class ForwardedBatch {
     TunnelRecord record;
   };
 
+  // The entries and the state of their bundles fit into the L2 cache.
+  static constexpr size_t max_entry_count = 64;
+
   ForwardedBatch() : storage_(storage_size) { entries_.reserve(max_entry_count); }
 
   [[nodiscard]] bool is_full() const {
@@ -39,8 +42,6 @@ class ForwardedBatch {
   }
 
  private:
-  // The entries and the state of their bundles fit into the L2 cache.
-  static constexpr size_t max_entry_count = 64;
   static constexpr size_t storage_size = size_t{32} << 10;
 
   std::vector<Entry> entries_;

@@ -74,7 +74,8 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                                   .send_key = announcement.derive_downstream_key(get_session_secret()),
                                   .receive_key = announcement.derive_upstream_key(get_session_secret()),
                                   .first_receive_sequence = account_->get_position()};
-  link_.emplace(environment_.options.link, parameters, environment_.pool, static_cast<LinkListener&>(*this), now);
+  link_ = std::make_unique<OwnerLink>(environment_.options.link, parameters, environment_.pool,
+                                      static_cast<LinkListener&>(*this), now);
   set_rate_plan(rate_plan_, now);
   rate_meter_.emplace(now);
   acknowledge_packets(now);
@@ -175,19 +176,28 @@ TimePoint OwnedBundle::poll_idle_timeout(TimePoint now) {
 }
 
 void OwnedBundle::prefetch_state(LinkAccess access, int level) const {
-  constexpr size_t usual_channel_count = 4;
+  constexpr size_t usual_channel_count = 2;
   if (level > 0) {
     if (!link_) return;
     link_->prefetch_state(access, level - 1);
     if (level > 1) return;
     const BundleAccount::State& account = account_->get_state();
-    if (access == LinkAccess::enqueue) prefetch_object(account.handed_count);
-    if (access == LinkAccess::acknowledge) prefetch_range(&account.position, &account.closed_down);
-  } else if (access == LinkAccess::poll || access == LinkAccess::receive) {
+    if (access == LinkAccess::enqueue) return prefetch_object(account.handed_count);
+    if (access == LinkAccess::acknowledge) prefetch_range(&account.position, &account.closed_up.queue_dropped);
+    link_->prefetch_role_state();
+  } else if (access == LinkAccess::poll) {
     prefetch_range(this, &channels_[usual_channel_count]);
+  } else if (access == LinkAccess::receive) {
+    prefetch_range(this, &channels_);
   } else {
     prefetch_range(this, &datagram_count_);
   }
+}
+
+void OwnedBundle::prefetch_for_datagram(ChannelIndex index, size_t size, int level) const {
+  prefetch_state(LinkAccess::receive, level);
+  if (level == 0) prefetch_object(channels_[index]);
+  if (level == 2 && link_) link_->prefetch_for_datagram(index, size);
 }
 
 bool OwnedBundle::probe_channels_without_ingress() {

@@ -80,7 +80,9 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] TimePoint get_record_deadline() const {
     return link_ && handover_state_ == HandoverState::none ? link_->get_deadline() : distant_past;
   }
+  // Level 0 reads nothing of the bundle.
   void prefetch_state(LinkAccess access, int level) const;
+  void prefetch_for_datagram(ChannelIndex index, size_t size, int level) const;
   static constexpr int prefetch_level_count = 1 + link_prefetch_level_count;
   void release_slots();
   // Has the agent probe each channel whose ingress server is no longer active. Returns false if there is none.
@@ -126,11 +128,12 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] Bytes export_handover() const;
   void import_handover(ByteView encoded_handover, ByteView announcement, TimePoint now);
 
-  // In the order of use: most calls need the fields up to `channels_`, and only its first entries.
+  // In the order of use. A trunk record needs the fields before `datagram_count_`, and most other calls need those up
+  // to `channels_`, and only its first entries.
   BundleEnvironment& environment_;
   TrunkClient& trunk_;
   // Exists from the gateway's acceptance of a claim until the trunk disconnects.
-  std::optional<OwnerLink> link_;
+  std::unique_ptr<OwnerLink> link_;
   BundleId id_;
   Term term_;
   HandoverState handover_state_ = HandoverState::none;

@@ -59,7 +59,8 @@ void TrunkSet::handle_stream_data(StreamId stream_id, ByteView data, TimePoint n
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
     return signal ? handle_signal(*connection, *signal) : callbacks_.handle_message(message);
   };
-  if (!connection->handle_data(data, now, std::ref(handle_message))) close_connection(*connection);
+  if (!connection->handle_data(data, now, std::ref(handle_message), callbacks_.allocate_buffer))
+    close_connection(*connection);
 }
 
 void TrunkSet::handle_stream_closed(StreamId stream_id) {

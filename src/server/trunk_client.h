@@ -77,6 +77,7 @@ class TrunkSet {
     std::function<void(ShardId)> handle_disconnected;
     // Receives trunk::GatewayRecords. Returns false if the message is malformed.
     std::function<bool(ByteView)> handle_message;
+    SecureStream::BufferAllocator allocate_buffer;
   };
 
   TrunkSet(const GroupKeyring& group_key, StreamTransport& transport, RandomSource& random, Callbacks callbacks)

@@ -22,12 +22,13 @@ TrunkConnection::TrunkConnection(const SocketAddress& address, const GroupKeyrin
       early_messages_{trunk::encode_signal({trunk::SignalKind::padding})},
       last_receive_time_(now) {}
 
-bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message) {
+bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message,
+                                  const SecureStream::BufferAllocator& allocate_buffer) {
   last_receive_time_ = now;
   unanswered_flush_time_ = no_deadline;
   is_suspected_ = false;
   is_handling_data_ = true;
-  const bool is_valid = stream_.handle_data(data, [&](ByteView message) {
+  const auto filter_message = [&](ByteView message) {
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
     if (signal && signal->kind == trunk::SignalKind::progress) {
       if (is_established_) silent_tick_count_ = 0;
@@ -44,7 +45,8 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
     }
     if (!signal) handled_bytes_ += message.size();
     return handle_message(message);
-  });
+  };
+  const bool is_valid = stream_.handle_data(data, filter_message, allocate_buffer);
   is_handling_data_ = false;
   if (!is_valid || !stream_.is_ready()) return is_valid;
   for (const Bytes& message : std::exchange(early_messages_, {})) stream_.send_message(message);

@@ -22,7 +22,8 @@ class TrunkConnection {
 
   // Passes on every message but those about the connection itself. These two return false if the connection must be
   // closed.
-  bool handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message);
+  bool handle_data(ByteView data, TimePoint now, const std::function<bool(ByteView)>& handle_message,
+                   const SecureStream::BufferAllocator& allocate_buffer);
   bool handle_tick(TimePoint now);
 
   // Requires that the gateway has answered a signal.

@@ -201,18 +201,22 @@ class Worker::Impl {
 
   void handle_forwarded_batch(TimePoint now) {
     const std::vector<ForwardedBatch::Entry>& entries = forwarded_.get_entries();
-    PrefetchPipeline pipeline(entries.size(), BundleTable::prefetch_level_count);
-    for (const auto& [ingress_id, header, record] : entries) {
-      pipeline.advance([&](size_t index, int level) {
-        bundles_.prefetch_bundle(entries[index].header.bundle_id, LinkAccess::receive, level);
-      });
-      handle_forwarded_datagram(ingress_id, header, record, now);
-    }
+    // No datagram removes a bundle.
+    boost::container::static_vector<OwnedBundle*, ForwardedBatch::max_entry_count> bundles;
+    for (const ForwardedBatch::Entry& entry : entries) bundles.push_back(bundles_.find_bundle(entry.header.bundle_id));
+    run_prefetch_pipeline<OwnedBundle::prefetch_level_count>(
+        entries.size(), 1,
+        [&](size_t index, int level) {
+          const auto& [ingress_id, header, record] = entries[index];
+          if (bundles[index] != nullptr)
+            bundles[index]->prefetch_for_datagram(header.channel, record.datagram.size(), level);
+        },
+        [&](size_t index) { handle_forwarded_datagram(bundles[index], entries[index], now); });
     forwarded_.clear();
   }
 
-  void handle_forwarded_datagram(ServerId ingress_id, const ChannelHeader& header, TunnelRecord record, TimePoint now) {
-    OwnedBundle* bundle = bundles_.find_bundle(header.bundle_id);
+  void handle_forwarded_datagram(OwnedBundle* bundle, ForwardedBatch::Entry entry, TimePoint now) {
+    auto& [ingress_id, header, record] = entry;
     if (bundle == nullptr || !bundle->has_term(header)) return handle_stale_data(ingress_id, header, record, now);
     if (bundle->get_trunk().is_congested()) return count_drop(DropReason::overload);
     if (record.kind != TunnelRecordKind::forward) {

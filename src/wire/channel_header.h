@@ -63,6 +63,13 @@ inline void write_channel_header(const ChannelHeader& header, ByteWriter& writer
   writer.write(uint32_t{header.claim_tag} << 24 | (header.datagram_number & 0xffffff));
 }
 
+using EncodedChannelHeader = std::array<uint8_t, channel_header_size>;
+
+// Replaces the number in the header of `datagram` with the low bits of `number`.
+inline void set_datagram_number(uint64_t number, MutableByteView datagram) {
+  boost::endian::store_big_u24(&datagram[channel_header_size - 3], static_cast<uint32_t>(number));
+}
+
 inline std::variant<ChannelHeader, DropReason> parse_channel_header(ByteView datagram) {
   if (datagram.size() < channel_header_size || datagram.size() > max_channel_datagram_size)
     return DropReason::malformed;

@@ -25,12 +25,6 @@ enum class FrameType : uint8_t {
 // Follows the type of padding, whose other bytes are 0.
 constexpr uint8_t attachment_marker = 1;
 
-// A fragment's type byte is fragment_type plus the three bits below it.
-constexpr uint8_t fragment_type = 0x10;
-constexpr uint8_t begin_bit = 0x01;
-constexpr uint8_t end_bit = 0x02;
-constexpr uint8_t payload_bit = 0x04;
-
 constexpr uint64_t usage_unit = 1024;
 // Five bytes of a varint.
 constexpr uint64_t max_usage_units = (uint64_t{1} << 35) - 1;
@@ -94,9 +88,10 @@ PathHint read_hint(ByteReader& reader) {
 }
 
 void read_fragment(uint8_t type, ByteReader& reader, Frames& frames) {
-  FragmentFrame frame{.is_payload = (type & payload_bit) != 0, .is_last = (type & end_bit) != 0};
+  FragmentFrame frame{.is_payload = (type & FragmentFrame::payload_bit) != 0,
+                      .is_last = (type & FragmentFrame::end_bit) != 0};
   frame.number = read_number(reader);
-  if ((type & begin_bit) == 0) frame.offset = reader.read<uint16_t>();
+  if ((type & FragmentFrame::begin_bit) == 0) frame.offset = reader.read<uint16_t>();
   frame.data = reader.read_bytes(reader.read<uint16_t>());
   if (frame.data.empty() || frame.offset + frame.data.size() > max_packet_size ||
       frames.fragments.size() == max_data_frame_count) {
@@ -261,7 +256,8 @@ bool parse_frames(ByteView plaintext, Frames& frames) {
                   (flags & answer_bit) != 0};
   while (reader.get_remaining_size() > 0) {
     const auto type = reader.read<uint8_t>();
-    if ((type & ~(begin_bit | end_bit | payload_bit)) == fragment_type) {
+    if ((type & ~(FragmentFrame::begin_bit | FragmentFrame::end_bit | FragmentFrame::payload_bit)) ==
+        FragmentFrame::base_type) {
       read_fragment(type, reader, frames);
     } else {
       read_control_frame(static_cast<FrameType>(type), reader, frames);
@@ -273,15 +269,6 @@ bool parse_frames(ByteView plaintext, Frames& frames) {
 uint8_t encode_flags(DatagramFlags flags) {
   return static_cast<uint8_t>(to_underlying(flags.receipt_mode) | (flags.is_probe ? probe_bit : 0) |
                               (flags.is_answer ? answer_bit : 0));
-}
-
-void write_frame(const FragmentFrame& frame, ByteWriter& writer) {
-  writer.write(static_cast<uint8_t>(fragment_type | (frame.offset == 0 ? begin_bit : 0) |
-                                    (frame.is_last ? end_bit : 0) | (frame.is_payload ? payload_bit : 0)));
-  write_number(frame.number, writer);
-  if (frame.offset != 0) writer.write(frame.offset);
-  writer.write(static_cast<uint16_t>(frame.data.size()));
-  writer.write_bytes(frame.data);
 }
 
 void write_frame(const BindingFrame& frame, ByteWriter& writer) {

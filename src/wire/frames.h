@@ -50,6 +50,12 @@ struct DatagramFlags {
 };
 
 struct FragmentFrame {
+  // The type byte is base_type plus these three bits.
+  static constexpr uint8_t base_type = 0x10;
+  static constexpr uint8_t begin_bit = 0x01;
+  static constexpr uint8_t end_bit = 0x02;
+  static constexpr uint8_t payload_bit = 0x04;
+
   // If set, `number` is a payload identifier. Otherwise it is a sequence number.
   bool is_payload = false;
   TruncatedNumber number{};
@@ -173,7 +179,6 @@ struct Frames {
 [[nodiscard]] bool parse_frames(ByteView plaintext, Frames& frames);
 
 uint8_t encode_flags(DatagramFlags flags);
-void write_frame(const FragmentFrame& frame, ByteWriter& writer);
 void write_frame(const BindingFrame& frame, ByteWriter& writer);
 void write_frame(const ReceiptFrame& frame, ByteWriter& writer);
 void write_frame(const AcknowledgementFrame& frame, ByteWriter& writer);
@@ -189,5 +194,18 @@ void write_probe_request_frame(ChannelMask channels, ByteWriter& writer);
 void write_padding(size_t size, ByteWriter& writer);
 
 constexpr size_t get_fragment_header_size(size_t offset) { return max_fragment_header_size - (offset == 0 ? 2 : 0); }
+
+inline void write_frame(const FragmentFrame& frame, ByteWriter& writer) {
+  const size_t header_size = get_fragment_header_size(frame.offset);
+  const MutableByteView output = writer.reserve(header_size + frame.data.size());
+  const uint32_t type = FragmentFrame::base_type | (frame.offset == 0 ? FragmentFrame::begin_bit : 0) |
+                        (frame.is_last ? FragmentFrame::end_bit : 0) |
+                        (frame.is_payload ? FragmentFrame::payload_bit : 0);
+  boost::endian::store_big_u32(output.data(), type << 24 | to_underlying(frame.number));
+  // A first fragment has its size in place of the offset.
+  boost::endian::store_big_u16(&output[4], frame.offset);
+  boost::endian::store_big_u16(&output[header_size - 2], static_cast<uint16_t>(frame.data.size()));
+  copy_bytes(frame.data, output.subspan(header_size));
+}
 
 }  // namespace stackbond

@@ -144,12 +144,13 @@ struct SecureStream::State {
     return true;
   }
 
-  bool handle_unit(ByteView unit, const MessageHandler& handle_message) {
+  bool handle_unit(ByteView unit, const MessageHandler& handle_message, const BufferAllocator& allocate_buffer) {
     if (!receiving) return handle_hello(unit);
     const size_t message_size = unit.size() - length_size - aead_tag_size;
     Bytes plaintext = plaintext_pool.acquire_buffer();
     if (plaintext.size() < message_size) plaintext.resize(message_size);
-    const MutableByteView message = MutableByteView(plaintext).first(message_size);
+    MutableByteView message = allocate_buffer ? allocate_buffer(message_size) : MutableByteView();
+    if (message.empty()) message = MutableByteView(plaintext).first(message_size);
     const bool is_valid =
         receiving->open_message(unit.first(length_size), unit.subspan(length_size), message) && handle_message(message);
     plaintext_pool.release_buffer(plaintext);
@@ -170,7 +171,8 @@ SecureStream::SecureStream(SecureStream&& other) noexcept = default;
 SecureStream& SecureStream::operator=(SecureStream&& other) noexcept = default;
 SecureStream::~SecureStream() = default;
 
-bool SecureStream::handle_data(ByteView data, const MessageHandler& handle_message) {
+bool SecureStream::handle_data(ByteView data, const MessageHandler& handle_message,
+                               const BufferAllocator& allocate_buffer) {
   State& state = *state_;
   Bytes& partial_unit = state.partial_unit;
   ByteReader reader(data);
@@ -181,7 +183,7 @@ bool SecureStream::handle_data(ByteView data, const MessageHandler& handle_messa
     if (!unit_size) return false;
     if (prefix.size() >= *unit_size) {
       const ByteView unit = partial_unit.empty() ? reader.read_bytes(*unit_size) : prefix;
-      if (!state.handle_unit(unit, handle_message)) return false;
+      if (!state.handle_unit(unit, handle_message, allocate_buffer)) return false;
       if (partial_unit.empty()) continue;
       partial_unit.clear();
       partial_unit_pool.release_buffer(partial_unit);

@@ -22,6 +22,9 @@ inline constexpr size_t max_stream_message_size = 1 << 20;
 // replayed.
 class SecureStream {
  public:
+  // Returns memory for the plaintext of one message, or nothing to let the stream use its own.
+  using BufferAllocator = std::function<MutableByteView(size_t size)>;
+
   // The connecting side passes `purpose` and sends its hello at once. The accepting side passes nothing. Both pass
   // the same `max_usage_bytes`, after which a direction changes its key.
   SecureStream(const GroupKeyring& group_key, std::optional<StreamPurpose> purpose, StreamTransport& transport,
@@ -32,7 +35,8 @@ class SecureStream {
 
   // Calls `handle_message` for each complete message; it may call send_message(). Returns false on a wrong version, a
   // wrong key, an oversized message or a false result of `handle_message`. The caller must then close the stream.
-  [[nodiscard]] bool handle_data(ByteView data, const std::function<bool(ByteView)>& handle_message);
+  [[nodiscard]] bool handle_data(ByteView data, const std::function<bool(ByteView)>& handle_message,
+                                 const BufferAllocator& allocate_buffer = {});
 
   // True once the peer's hello has arrived. Only a message proves that the peer has the key.
   [[nodiscard]] bool is_ready() const;

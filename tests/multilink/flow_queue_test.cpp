@@ -32,25 +32,33 @@ Bytes make_packet(uint8_t port, size_t size = 1000, bool is_ecn_capable = false)
 class FlowQueueTest : public testing::Test, public FlowQueueListener {
  protected:
   void handle_packet_dropped(ByteView packet) override { dropped_ports.push_back(packet[port_offset]); }
-  void cancel_preload(const Packet& /*packet*/) override {}
-  PayloadStatus get_preload_status(const Packet& /*packet*/) override { return PayloadStatus::lost; }
+  void cancel_preload(const PacketDescriptor& /*packet*/) override {}
+  PayloadStatus get_preload_status(const PacketDescriptor& /*packet*/) override { return PayloadStatus::lost; }
 
   void enqueue_packets(int count, const Bytes& packet) {
     for (; count > 0; --count) queue.enqueue(packet, now);
   }
 
-  uint8_t dequeue_port() { return queue.dequeue(limits, now).packet->get_bytes()[port_offset]; }
+  // The bytes stay valid until the next packet is queued.
+  QueuedPacket dequeue_packet() {
+    const QueuedPacket packet = queue.dequeue(limits, now);
+    if (packet) account.release_packet(packet);
+    return packet;
+  }
+
+  uint8_t dequeue_port() { return dequeue_packet().get_bytes()[port_offset]; }
 
   // Sends one packet per millisecond while `percent` of that rate arrives. Returns the number of ECN marks.
   int run_load(int percent, int duration_ms, bool is_ecn_capable = false) {
     int mark_count = 0;
     for (int step = 0; step < duration_ms; ++step) {
       enqueue_packets((step + 1) * percent / 100 - step * percent / 100, make_packet(1, 1000, is_ecn_capable));
-      const PacketPtr packet = queue.dequeue(limits, now += 1ms).packet;
+      now += 1ms;
+      const QueuedPacket packet = dequeue_packet();
       if (!packet) continue;
-      EXPECT_EQ(sum_header(packet->get_bytes()), 0xffff);
-      mark_count += packet->get_bytes()[1] == 3 ? 1 : 0;
-      last_sojourn = now - packet->enqueue_time;
+      EXPECT_EQ(sum_header(packet.get_bytes()), 0xffff);
+      mark_count += packet.get_bytes()[1] == 3 ? 1 : 0;
+      last_sojourn = now - packet.enqueue_time;
     }
     return mark_count;
   }
@@ -137,8 +145,8 @@ TEST_F(FlowQueueTest, PreloadsOnlyBehindTheLead) {
   enqueue_packets(12, make_packet(1));
   const std::array preloaded{queue.preload_packet(10'000), queue.preload_packet(10'000), queue.preload_packet(10'000)};
   EXPECT_EQ(preloaded[2], nullptr);
-  for (int count = 0; count < 10; ++count) EXPECT_FALSE(queue.dequeue(limits, now).packet->is_preloaded);
-  EXPECT_EQ(queue.dequeue(limits, now).packet.get(), preloaded[0]);
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(dequeue_packet().is_preloaded);
+  EXPECT_EQ(dequeue_packet().data, preloaded[0]->data);
 }
 
 TEST_F(FlowQueueTest, ChargesAFlowForPreloadedPacketsThatMustBeSentAgain) {
@@ -157,8 +165,8 @@ TEST_F(FlowQueueTest, BatchesADenseFlowUntilAnotherPacketArrives) {
   EXPECT_LE(queue.get_batch_time(), now);
   run_load(50, 2200);
   enqueue_packets(1, make_packet(1));
-  ASSERT_EQ(queue.dequeue(limits, now).packet->size, 1000);
-  while (queue.dequeue(limits, now).packet) {
+  ASSERT_EQ(dequeue_packet().size, 1000);
+  while (dequeue_packet()) {
   }
   enqueue_packets(1, make_packet(1));
   EXPECT_EQ(queue.get_batch_time(), now + LinkOptions().batch_delay);
@@ -170,7 +178,7 @@ TEST_F(FlowQueueTest, BatchesSlowTransfersTogetherButNeverACall) {
   queue.set_options({});
   Duration longest_wait{};
   for (int step = 0; step < 4200; ++step, now += 5ms) {
-    while (queue.dequeue(limits, now).packet) {
+    while (dequeue_packet()) {
     }
     enqueue_packets(1, make_packet(static_cast<uint8_t>(1 + step % 4), 1400));
     longest_wait = std::max(longest_wait, queue.get_batch_time() - now);

@@ -13,13 +13,13 @@ TEST(SendBufferTest, TheRepairDeadlineOfAResentPacketStartsAtItsFirstTransmissio
   PoolAccount account(pool);
   PayloadTable payloads;
   SendBuffer buffer(account, payloads, /*retains_packets=*/true);
-  PacketPtr packet = account.allocate(100);
-  packet->size = 100;
-  buffer.add_packet(std::move(packet));
+  buffer.add_packet({account.store_packet(Bytes(100), /*needs_copy=*/true)});
   const auto send_and_lose = [&](TimePoint now) {
     const std::optional<Transmission> transmission = buffer.start_lowest_pending(now - repair_deadline, now);
     if (transmission)
-      buffer.repair_piece({.number = transmission->number, .attempt = transmission->attempt}, RepairCause::loss);
+      buffer.repair_piece(
+          Piece{.number = static_cast<uint32_t>(transmission->number), .attempt = transmission->attempt},
+          RepairCause::loss);
     return transmission.has_value();
   };
   EXPECT_TRUE(send_and_lose(TimePoint(1s)));
@@ -48,13 +48,12 @@ TEST(SendBufferTest, TimeoutsAloneNeverAbandonAPacket) {
   PoolAccount account(pool);
   PayloadTable payloads;
   SendBuffer buffer(account, payloads, /*retains_packets=*/true);
-  PacketPtr packet = account.allocate(100);
-  packet->size = 100;
-  buffer.add_packet(std::move(packet));
+  buffer.add_packet({account.store_packet(Bytes(100), /*needs_copy=*/true)});
   for (TimePoint now(1s); now < TimePoint(10s); now += 300ms) {
     const std::optional<Transmission> transmission = buffer.start_lowest_pending(now - repair_deadline, now);
     ASSERT_TRUE(transmission);
-    buffer.repair_piece({.number = transmission->number, .attempt = transmission->attempt}, RepairCause::timeout);
+    buffer.repair_piece(Piece{.number = static_cast<uint32_t>(transmission->number), .attempt = transmission->attempt},
+                        RepairCause::timeout);
   }
 }
 
@@ -64,13 +63,11 @@ TEST(SendBufferTest, TheFirstRepairTakesAFastChannelEvenAfterTheDeadline) {
   PayloadTable payloads;
   SendBuffer buffer(account, payloads, /*retains_packets=*/true);
   for (int count = 0; count < 2; ++count) {
-    PacketPtr packet = account.allocate(max_packet_size);
-    packet->size = max_packet_size;
-    buffer.add_packet(std::move(packet));
+    buffer.add_packet({account.store_packet(Bytes(max_packet_size), /*needs_copy=*/true)});
   }
   ASSERT_TRUE(buffer.has_pending_behind(0));
   const Transmission lost = buffer.start_lowest_pending(distant_past, TimePoint(1s)).value();
-  buffer.repair_piece({.number = lost.number, .attempt = lost.attempt}, RepairCause::loss);
+  buffer.repair_piece(Piece{.number = static_cast<uint32_t>(lost.number), .attempt = lost.attempt}, RepairCause::loss);
   EXPECT_FALSE(buffer.has_pending_behind(0));
   const TimePoint now(1100ms + repair_deadline);
   EXPECT_EQ(buffer.start_lowest_pending(now - repair_deadline, now).value().number, lost.number);
