@@ -161,7 +161,7 @@ test-virtual-machines: package agent-static
 
 configure-release:
 	tools/install_packages.sh agent build
-	$(CONFIGURE) -B build/release -DCMAKE_BUILD_TYPE=Release -DSTACKBOND_UNITY_BUILD=tests
+	$(CONFIGURE) -B build/release -DCMAKE_BUILD_TYPE=Release -DSTACKBOND_UNITY_BUILD=tests -DSTACKBOND_OPTIMIZE_AT_LINK_TIME=ON
 
 configure-arm64:
 	tools/install_packages.sh agent cross package

@@ -19,6 +19,15 @@ endif()
 target_compile_options(stackbond_options INTERFACE
   $<$<AND:$<COMPILE_LANG_AND_ID:CXX,GNU>,$<BOOL:$<TARGET_PROPERTY:UNITY_BUILD>>>:-Wno-subobject-linkage>)
 
+# The packet paths cross several libraries (journal/per_burst_link.md). Their objects therefore also have g++'s intermediate
+# code, from which a program is optimized as a whole if it asks for that. lld cannot do it, and links all others. It saves
+# about a tenth of the time in user space. It is off by default, because each link then takes 20 s. The Makefile turns it on.
+option(STACKBOND_OPTIMIZE_AT_LINK_TIME "Optimize the server and the gateway as whole programs" OFF)
+set(uses_link_time_optimization $<AND:$<CONFIG:Release>,$<CXX_COMPILER_ID:GNU>,$<BOOL:${STACKBOND_OPTIMIZE_AT_LINK_TIME}>>)
+function(stackbond_optimize_at_link_time target)
+  target_link_options(${target} PRIVATE "$<${uses_link_time_optimization}:-flto=auto;-fuse-ld=bfd>")
+endfunction()
+
 # Saves compile time (journal/test_time.md). It is off by default, because clang-tidy, clangd and ccache cannot use g++'s
 # precompiled headers. The Makefile turns it on.
 option(STACKBOND_PRECOMPILE_HEADERS "Parse the common library headers once" OFF)
@@ -54,6 +63,9 @@ function(stackbond_add_library name directory)
     add_library(stackbond_${name} STATIC ${sources})
     target_link_libraries(stackbond_${name} PUBLIC stackbond_options ${ARGN})
     stackbond_use_precompiled_headers(stackbond_${name} library)
+    if(name MATCHES "^(base|crypto|wire|multilink|net|server|gateway)(_daemon)?$")
+      target_compile_options(stackbond_${name} PRIVATE "$<${uses_link_time_optimization}:-flto;-ffat-lto-objects>")
+    endif()
   else()
     add_library(stackbond_${name} INTERFACE)
     target_link_libraries(stackbond_${name} INTERFACE stackbond_options ${ARGN})

@@ -75,15 +75,15 @@ bool Connection::set_channel_open(Channel& channel) {
   return true;
 }
 
-void Connection::enqueue_packet(ByteView packet, TimePoint now) {
+[[gnu::flatten]] void Connection::enqueue_packet(ByteView packet, TimePoint now) {
   if (packet.empty() || packet.size() > max_packet_size) {
     handle_packet_dropped(packet);
     return request_poll();
   }
-  PacketSource& source = sender_.get_source();
-  source.get_queue().enqueue(packet, now);
+  FlowQueue& queue = sender_.get_source().get_queue();
+  queue.enqueue(packet, now);
   // A packet that only joins a batch needs no work before the batch leaves.
-  deadline_ = std::min(deadline_, source.get_batch_time());
+  deadline_ = std::min(deadline_, queue.get_batch_time());
 }
 
 void Connection::handle_packet_dropped(ByteView packet) {
@@ -265,8 +265,7 @@ void Connection::send_channel_control(Channel& channel, TimePoint now) {
 }
 
 TimePoint Connection::send_link_control(TimePoint now) {
-  const auto get_deadline = [&] { return std::min(receiver_.get_receipt_deadline(), state_timers_.get_deadline()); };
-  if (get_deadline() > now && !paths_.has_probe_request()) return get_deadline();
+  if (get_link_control_deadline() > now && !paths_.has_probe_request()) return get_link_control_deadline();
   const TimePoint receipt_deadline = receiver_.get_receipt_deadline();
   Channel* channel = select_control_channel(now);
   // Without a usable channel, state waits for one, and a receipt returns on the channel that worked last.
@@ -278,7 +277,7 @@ TimePoint Connection::send_link_control(TimePoint now) {
   if (receipt_deadline != no_deadline) receiver_.write_receipt(datagram, now);
   if (paths_.has_probe_request()) write_probe_request_frame(paths_.take_probe_request(), datagram.writer);
   if (!datagram.empty()) send_single_datagram(*channel, datagram, now);
-  return get_deadline();
+  return get_link_control_deadline();
 }
 
 void Connection::confirm_state(uint8_t state_items, TimePoint send_time) {
@@ -354,7 +353,7 @@ ChannelBurst Connection::open_burst(Channel& channel, const ChannelSender::Burst
   return {channel, pacing, cipher_->encode_header(channel.index, paths_.is_relayed(channel, pacing.now))};
 }
 
-void Connection::send_datagram(const ChannelBurst& burst, OutgoingDatagram& datagram) {
+[[gnu::flatten]] void Connection::send_datagram(const ChannelBurst& burst, OutgoingDatagram& datagram) {
   Channel& channel = burst.channel;
   datagram.pad_to(min_datagram_size_);
   const size_t size = datagram.size();

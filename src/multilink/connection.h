@@ -142,8 +142,12 @@ class Connection : protected ReassemblerListener,
   void expire_datagrams(TimePoint now);
   TimePoint schedule_floor(TimePoint now);
   [[nodiscard]] TimePoint get_channel_deadline(const Channel& channel) const;
+  [[nodiscard]] TimePoint get_link_control_deadline() const {
+    return std::min(receiver_.get_receipt_deadline(), state_timers_.get_deadline());
+  }
   Channel* select_control_channel(TimePoint now);
   void prefetch_for_poll(int level) const;
+  void prefetch_for_link_control() const;
   void prefetch_for_receipt(int level) const;
   void write_state(OutgoingDatagram& datagram, TimePoint now);
 

@@ -37,6 +37,7 @@ class DataReceiver {
   // Returns whether the peer sends data so often that its receipts need no datagrams of their own.
   [[nodiscard]] bool is_peer_dense(TimePoint now) const;
   [[nodiscard]] Reassembler& get_reassembler() { return reassembler_; }
+  [[nodiscard]] const Reassembler& get_reassembler() const { return reassembler_; }
 
  private:
   struct Receipts {

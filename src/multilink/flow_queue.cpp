@@ -226,7 +226,7 @@ FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {
   return entry == flow_indexes_.end() ? add_flow(key) : entry->second;
 }
 
-FlowQueue::FlowIndex FlowQueue::add_flow(uint16_t key) {
+[[gnu::noinline]] FlowQueue::FlowIndex FlowQueue::add_flow(uint16_t key) {
   if (free_flows_.empty()) {
     free_flows_.push_back(static_cast<FlowIndex>(flows_.size()));
     flows_.emplace_back();
@@ -302,7 +302,7 @@ void FlowQueue::hold_flow(FlowIndex index, TimePoint now) {
   release_time_ = std::min(release_time_, get_release_time(flows_[index], now) + release_granularity);
 }
 
-PacketDescriptor FlowQueue::store_after_drops(ByteView packet, const Flow& flow) {
+[[gnu::noinline]] PacketDescriptor FlowQueue::store_after_drops(ByteView packet, const Flow& flow) {
   distribute_batch();
   // Dropping up to this many small packets frees the memory of a large one.
   for (int drop_count = 0; drop_count < 8; ++drop_count) {
@@ -377,7 +377,7 @@ QueuedPacket FlowQueue::pop_packet(RingBuffer<QueuedPacket>& packets) {
   return packet;
 }
 
-void FlowQueue::drop_packet(const QueuedPacket& packet) {
+[[gnu::noinline]] void FlowQueue::drop_packet(const QueuedPacket& packet) {
   if (packet.is_preloaded) listener_.cancel_preload(packet);
   listener_.handle_packet_dropped(packet.get_bytes());
   account_.release_packet(packet);

@@ -113,8 +113,8 @@ class FlowQueue {
     size_t bytes = 0;
     size_t direct_bytes = 0;
     // No packet from this index on is preloaded.
-    size_t preload_index = 0;
-    size_t direct_bytes_before_preload_index = 0;
+    uint32_t preload_index = 0;
+    uint32_t direct_bytes_before_preload_index = 0;
     int32_t deficit = 0;
     uint16_t key = no_flow_key;
     // The flow is in call_flows_, new_flows_, old_flows_ or held_flows_.

@@ -107,7 +107,7 @@ void PacketSource::write_data(std::optional<Transmission>& partial, ByteWriter& 
   }
 }
 
-void PacketSource::write_head_data(const Context& context, ByteWriter& writer, PieceList& pieces) {
+[[gnu::flatten]] void PacketSource::write_head_data(const Context& context, ByteWriter& writer, PieceList& pieces) {
   write_data(head_partial_, writer, pieces, [&] { return start_head_transmission(context); });
 }
 

@@ -25,9 +25,17 @@ void SendBuffer::prefetch_entries(size_t settled_count, size_t added_count) cons
   entries_.prefetch_ends(settled_count, added_count);
 }
 
+void Reassembler::prefetch_next_packet(int level) const {
+  if (level == 0) packets_.slots.prefetch_ends(1);
+  if (level == 1 && !packets_.slots.empty()) prefetch_line(packets_.slots.front().get());
+}
+
 void FlowQueue::prefetch_flows() const {
   batch_.prefetch_ends(0, 2);
-  for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) prefetch_line(&flow);
+  for (const Flow& flow : std::span(flows_).first(std::min(flows_.size(), max_flow_count))) {
+    prefetch_line(&flow);
+    if (backlogged_flow_count_ > 0) prefetch_line(&flow.packets);
+  }
 }
 
 void FlowQueue::prefetch_packets(int level) const {
@@ -62,7 +70,10 @@ void Connection::prefetch_state(LinkAccess access, int level) const {
 void Connection::prefetch_for_poll(int level) const {
   const PacketSource& source = sender_.get_source();
   const size_t queued_bytes = source.get_queued_bytes();
-  if (queued_bytes == 0) return;
+  if (level == 1 && deadline_ != distant_past && receiver_.is_piggyback_due(deadline_)) {
+    for (const Channel* const channel : channels_.list_used()) prefetch_object(channel->arrivals);
+  }
+  if (queued_bytes == 0) return level == 1 ? prefetch_for_link_control() : void();
   const size_t added_count = std::min(queued_bytes / typical_packet_size + 1, confirmed_count);
   source.get_queue().prefetch_packets(level - 1);
   if (level == 1) {
@@ -76,8 +87,15 @@ void Connection::prefetch_for_poll(int level) const {
   }
 }
 
+void Connection::prefetch_for_link_control() const {
+  if (get_link_control_deadline() > deadline_) return;
+  cipher_->prefetch_send_key(0);
+  for (const Channel* const channel : channels_) prefetch_sender(*channel);
+}
+
 void Connection::prefetch_for_receipt(int level) const {
   const ChannelSet::Selection channels = channels_.select_channels(channels_.get_in_flight_mask());
+  receiver_.get_reassembler().prefetch_next_packet(level - 1);
   if (level == 1) {
     for (const Channel* const channel : channels) prefetch_sender(*channel);
     sender_.get_source().get_buffer().prefetch_entries(confirmed_count, 0);

@@ -37,6 +37,8 @@ class Reassembler {
   [[nodiscard]] TimePoint get_deadline() const;
   [[nodiscard]] Duration get_gap_timeout() const { return gap_timeout_; }
   void trim();
+  // Starts to load the slot (`level` 0) or the header (1) of the next packet.
+  void prefetch_next_packet(int level) const;
   // Returns whether the peer occupies more than its guaranteed memory.
   [[nodiscard]] bool exceeds_guarantee() const {
     return packet_account_.exceeds_guarantee() || payload_account_.exceeds_guarantee();

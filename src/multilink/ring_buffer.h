@@ -61,7 +61,7 @@ class RingBuffer {
  private:
   static constexpr uint32_t initial_capacity = 4;
 
-  void grow() {
+  [[gnu::noinline]] void grow() {
     const uint32_t capacity = capacity_ == 0 ? initial_capacity : 2 * capacity_;
     auto elements = std::make_unique<T[]>(capacity);  // NOLINT(*-avoid-c-arrays)
     for (uint32_t index = 0; index < size_; ++index) elements[index] = std::move((*this)[index]);

@@ -2,3 +2,4 @@ stackbond_add_library(server_daemon . stackbond_server stackbond_monitoring stac
 add_executable(stackbond-server main.cpp)
 target_link_libraries(stackbond-server PRIVATE stackbond_server_daemon)
 stackbond_use_huge_page_allocator(stackbond-server narenas:4)
+stackbond_optimize_at_link_time(stackbond-server)
