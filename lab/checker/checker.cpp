@@ -143,11 +143,11 @@ class Sink final : public EventSink {
   static constexpr size_t batch_size = 128;
 
   void check_batch() {
-    PrefetchPipeline pipeline(batch_.size(), /*level_count=*/2, /*distance=*/16);
-    for (const Event& event : batch_) {
-      pipeline.advance([this](size_t index, int level) { prefetch_state(batch_[index], level); });
-      std::visit([&](const auto& data) { handle_event(event, data); }, event.data);
-    }
+    run_prefetch_pipeline</*LevelCount=*/2>(
+        batch_.size(), /*distance=*/16, [this](size_t index, int level) { prefetch_state(batch_[index], level); },
+        [this](size_t index) {
+          std::visit([&](const auto& data) { handle_event(batch_[index], data); }, batch_[index].data);
+        });
     batch_.clear();
   }
 

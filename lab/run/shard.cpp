@@ -58,11 +58,12 @@ void Shard::flush_output() {
 void Shard::read_site_socket() {
   receiver_.receive_batches(site_socket_, SIZE_MAX, [this](std::span<const ReceivedDatagram> datagrams, TimePoint now) {
     statistics_.received_datagram_count += datagrams.size();
-    PrefetchPipeline pipeline(datagrams.size(), Workload::prefetch_level_count, /*distance=*/3);
-    for (const ReceivedDatagram& datagram : datagrams) {
-      pipeline.advance([&](size_t index, int level) { get_workload().prefetch_site(datagrams[index].path, level); });
-      get_workload().handle_site_datagram(datagram.path, datagram.payload, now);
-    }
+    run_prefetch_pipeline<Workload::prefetch_level_count>(
+        datagrams.size(), /*distance=*/3,
+        [&](size_t index, int level) { get_workload().prefetch_site(datagrams[index].path, level); },
+        [&](size_t index) {
+          get_workload().handle_site_datagram(datagrams[index].path, datagrams[index].payload, now);
+        });
   });
 }
 

@@ -66,12 +66,12 @@ class Workload::Impl {
   TimePoint poll(TimePoint now) {
     environment_.now = now;
     collect_tasks(now);
-    PrefetchPipeline pipeline(tasks_.size(), Site::prefetch_level_count);
+    const size_t collected_count = tasks_.size();
+    run_prefetch_pipeline<Site::prefetch_level_count>(
+        collected_count, /*distance=*/1, [this](size_t index, int level) { prefetch_task(tasks_[index], level); },
+        [this](size_t index) { run_task(tasks_[index]); });
     // A task may add another, by offering a TCP packet.
-    for (size_t task_index = 0; task_index < tasks_.size(); ++task_index) {
-      pipeline.advance([this](size_t index, int level) { prefetch_task(tasks_[index], level); });
-      run_task(tasks_[task_index]);
-    }
+    for (size_t index = collected_count; index < tasks_.size(); ++index) run_task(tasks_[index]);
     tasks_.clear();
     arrivals_.clear();
     send_due_packets();

@@ -43,29 +43,6 @@ void prefetch_object(const T& object) {
 // Prefetches for a sequence of items whose state is a tree of pointers. Level N of the tree can be prefetched only once
 // level N - 1 has arrived, so each level of an item is requested `distance` items after the previous level. Handling
 // that many items should take about as long as a load from memory.
-class PrefetchPipeline {
- public:
-  PrefetchPipeline(size_t item_count, int level_count, size_t distance = 1)
-      : item_count_(item_count), level_count_(level_count), distance_(distance) {}
-
-  // Call it before handling each item. It calls `prefetch(item_index, level)` for this item and the following ones.
-  template <typename Prefetcher>
-  void advance(Prefetcher&& prefetch) {
-    for (const size_t end = handled_count_++ + level_count_ * distance_ + 1; step_ < end; ++step_) {
-      for (int level = 0; level < level_count_; ++level) {
-        if (const size_t index = step_ - level * distance_; index < item_count_) prefetch(index, level);
-      }
-    }
-  }
-
- private:
-  size_t item_count_;
-  int level_count_;
-  size_t distance_;
-  size_t handled_count_ = 0;
-  size_t step_ = 0;
-};
-
 // Calls handle_item(index) for each item, after prefetch_item(index, level) for each of its levels.
 template <int LevelCount, typename Prefetcher, typename Handler>
 void run_prefetch_pipeline(size_t item_count, size_t distance, Prefetcher prefetch_item, Handler handle_item) {

@@ -24,6 +24,12 @@ class AgentLink final : public Connection {
   [[nodiscard]] TimePoint get_stall_start_time() const { return path_manager_.get_stall_start_time(); }
   // Returns nothing until the owner of this term has sent one.
   [[nodiscard]] std::optional<OutagePolicy> get_outage_policy() const;
+  // Extends that of Connection, for a datagram on the channel of the previous one.
+  void prefetch_state(LinkAccess access, int level) const {
+    Connection::prefetch_state(access, level);
+    if (access == LinkAccess::receive && level == 1)
+      prefetch_for_datagram(get_receiver().get_last_channel(), max_packet_size);
+  }
 
  private:
   // What the owner of the current term knows about the settings.

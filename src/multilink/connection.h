@@ -121,6 +121,7 @@ class Connection : protected ReassemblerListener,
   [[nodiscard]] DataSender& get_sender() { return sender_; }
   [[nodiscard]] const DataSender& get_sender() const { return sender_; }
   [[nodiscard]] DataReceiver& get_receiver() { return receiver_; }
+  [[nodiscard]] const DataReceiver& get_receiver() const { return receiver_; }
 
  private:
   void handle_packet_numbered(SequenceNumber sequence, ByteView packet) override {

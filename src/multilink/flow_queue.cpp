@@ -5,7 +5,7 @@
 namespace stackbond {
 namespace {
 
-constexpr uint64_t flow_key_count = 1 << QueuedPacket::flow_index_bit_count;
+constexpr uint64_t flow_key_count = 4096;
 // A longer queue is a backlog. Its packets may wait for seconds, so they must not keep chunks of the arena in use.
 constexpr size_t max_burst_bytes = size_t{64} << 10;
 constexpr int32_t quantum = max_packet_size;
@@ -41,38 +41,44 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   const FlowIndex index = get_flow_index(static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count));
   Flow& flow = flows_[index];
   const bool is_backlog = bytes_ > max_burst_bytes;
-  QueuedPacket stored{account_.store_packet(packet, is_backlog)};
-  if (!stored) stored = {store_after_drops(packet, flow)};
+  PacketDescriptor stored = account_.store_packet(packet, is_backlog);
+  if (!stored) stored = store_after_drops(packet, flow);
   if (!stored) return listener_.handle_packet_dropped(packet);
 
   classify_arrival(flow, identity, packet.size(), now);
-  stored.flow_index = index;
-  stored.is_timed = identity.is_timed;
-  stored.is_sparse = is_sparse(flow);
-  stored.enqueue_time = now;
   timed_packet_count_ += identity.is_timed ? 1 : 0;
   bytes_ += packet.size();
   direct_bytes_ += packet.size();
+  const bool is_sparse_packet = is_sparse(flow);
   const bool may_follow_batch = batch_.empty() || (flow.profile.is_bulk() && !has_priority(flow));
-  if (backlogged_flow_count_ == 0 && !is_backlog && !flow.delay_floor && may_follow_batch)
-    return batch_.push_back(stored);
-  distribute_batch();
-  append_to_flow(stored);
+  const bool joins_batch = backlogged_flow_count_ == 0 && !is_backlog && !flow.delay_floor && may_follow_batch;
+  if (!joins_batch) distribute_batch();
+  QueuedPacket& queued = joins_batch ? batch_.append_element() : append_to_flow(index, packet.size());
+  queued.data = stored.data;
+  queued.size = stored.size;
+  queued.chunk_id = stored.chunk_id;
+  queued.flow_index = index;
+  queued.is_preloaded = false;
+  queued.is_timed = identity.is_timed;
+  queued.is_sparse = is_sparse_packet;
+  queued.enqueue_time = now;
 }
 
 void FlowQueue::distribute_batch() {
-  for (; !batch_.empty(); batch_.discard_front(1)) append_to_flow(batch_.front());
+  for (; !batch_.empty(); batch_.discard_front(1))
+    append_to_flow(batch_.front().flow_index, batch_.front().size) = batch_.front();
 }
 
-void FlowQueue::append_to_flow(const QueuedPacket& packet) {
-  Flow& flow = flows_[packet.flow_index];
+QueuedPacket& FlowQueue::append_to_flow(FlowIndex index, size_t size) {
+  Flow& flow = flows_[index];
   if (flow.packets.empty()) ++backlogged_flow_count_;
-  flow.packets.push_back(packet);
-  flow.bytes += packet.size;
-  flow.direct_bytes += packet.size;
-  if (std::exchange(flow.is_scheduled, true)) return;
-  flow.deficit = quantum;
-  (has_priority(flow) ? call_flows_ : new_flows_).push_back(packet.flow_index);
+  flow.bytes += size;
+  flow.direct_bytes += size;
+  if (!std::exchange(flow.is_scheduled, true)) {
+    flow.deficit = quantum;
+    (has_priority(flow) ? call_flows_ : new_flows_).push_back(index);
+  }
+  return flow.packets.append_element();
 }
 
 QueuedPacket FlowQueue::dequeue(const QueueLimits& limits, TimePoint now) {

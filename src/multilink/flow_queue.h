@@ -133,7 +133,8 @@ class FlowQueue {
   FlowIndex add_flow(uint16_t key);
   void remove_flow(FlowIndex index);
   void classify_arrival(Flow& flow, const FlowIdentity& identity, size_t size, TimePoint now);
-  void append_to_flow(const QueuedPacket& packet);
+  // The caller fills the result.
+  QueuedPacket& append_to_flow(FlowIndex index, size_t size);
   QueuedPacket dequeue_from_flows(const QueueLimits& limits, TimePoint now);
   QueuedPacket dequeue_call(const QueueLimits& limits, TimePoint now);
   QueuedPacket dequeue_by_deficit(const QueueLimits& limits, TimePoint now);

@@ -71,15 +71,13 @@ struct PacketDescriptor {
 
 // A packet that has no sequence number yet.
 struct QueuedPacket : PacketDescriptor {
-  static constexpr int flow_index_bit_count = 12;
-
-  uint16_t flow_index : flow_index_bit_count = 0;
+  uint16_t flow_index = 0;
   // It was given to a slow channel.
-  bool is_preloaded : 1 = false;
+  bool is_preloaded = false;
   // The value of FlowIdentity::is_timed.
-  bool is_timed : 1 = false;
+  bool is_timed = false;
   // Its flow had no backlog and sends few packets per second.
-  bool is_sparse : 1 = false;
+  bool is_sparse = false;
   TimePoint enqueue_time;
 };
 

@@ -49,12 +49,15 @@ class BindingWriter {
   uint64_t first_payload_id_ = 0;
 };
 
-// Writes as much of `packet` as fits, from transmission.offset on, and advances that offset.
-// Returns the size of the fragment.
-uint16_t write_fragment(Transmission& transmission, ByteView packet, ByteWriter& writer) {
+// Returns how much of `packet` fits, from transmission.offset on.
+uint16_t get_fragment_size(const Transmission& transmission, ByteView packet, const ByteWriter& writer) {
+  return static_cast<uint16_t>(std::min(packet.size() - transmission.offset,
+                                        writer.get_remaining_size() - get_fragment_header_size(transmission.offset)));
+}
+
+// Writes the next `size` bytes of `packet`, and advances transmission.offset.
+void write_fragment(Transmission& transmission, ByteView packet, size_t size, ByteWriter& writer) {
   const ByteView rest = packet.subspan(transmission.offset);
-  const size_t size =
-      std::min(rest.size(), writer.get_remaining_size() - get_fragment_header_size(transmission.offset));
   write_frame(FragmentFrame{.is_payload = transmission.kind == Piece::Kind::payload,
                             .number = truncate_number(transmission.number),
                             .offset = transmission.offset,
@@ -62,7 +65,6 @@ uint16_t write_fragment(Transmission& transmission, ByteView packet, ByteWriter&
                             .data = rest.first(size)},
               writer);
   transmission.offset += static_cast<uint16_t>(size);
-  return static_cast<uint16_t>(size);
 }
 
 }  // namespace
@@ -98,7 +100,9 @@ void PacketSource::write_data(std::optional<Transmission>& partial, ByteWriter& 
       if (partial->kind == Piece::Kind::binding) {
         binding_writer.write_binding(*partial, buffer_.get_payload_id(partial->number), writer, pieces);
       } else {
-        add_fragment(*partial, write_fragment(*partial, packet, writer), pieces);
+        const uint16_t size = get_fragment_size(*partial, packet, writer);
+        add_fragment(*partial, size, pieces);
+        write_fragment(*partial, packet, size, writer);
         if (partial->offset < packet.size()) return;
         ++fragment_count;
       }
@@ -133,7 +137,7 @@ void PacketSource::write_duplicates(ByteWriter& writer) {
   for (Transmission& transmission : duplicates_) {
     const ByteView packet = buffer_.find_packet(transmission);
     if (packet.empty() || packet.size() + max_fragment_header_size > writer.get_remaining_size()) continue;
-    write_fragment(transmission, packet, writer);
+    write_fragment(transmission, packet, packet.size(), writer);
     if (++count == max_data_frame_count) break;
   }
   duplicates_.clear();

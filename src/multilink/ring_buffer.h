@@ -30,9 +30,13 @@ class RingBuffer {
     for (size_t index = 0; index < push_count; index += step) prefetch_line(&(*this)[size_ + index]);
   }
 
-  void push_back(T value) {
+  void push_back(T value) { append_element() = std::move(value); }
+
+  // Returns the new element, whose value is unspecified. Filling it in place is faster than a copy of a value that was
+  // just built field by field, which waits until those stores have completed.
+  T& append_element() {
     if (size_ == capacity_) grow();
-    (*this)[size_++] = std::move(value);
+    return (*this)[size_++];
   }
 
   T pop_front() {

@@ -79,14 +79,14 @@ void PayloadTable::set_lost(Entry& entry, bool is_lost) {
 }
 
 SendBuffer::Entry& SendBuffer::append_entry(const QueuedPacket& packet) {
-  Entry entry{packet};
+  Entry& entry = entries_.append_element();
+  entry = {{packet.data, packet.size, packet.chunk_id, packet.payload_id}};
   if (packet.is_preloaded) {
-    entry.has_payload = payloads_.get_status(packet) == PayloadStatus::confirmed;
-    if (!entry.has_payload) payloads_.remove_packet(packet);
+    entry.has_payload = payloads_.get_status(entry) == PayloadStatus::confirmed;
+    if (!entry.has_payload) payloads_.remove_packet(entry);
   }
   outstanding_bytes_ += PacketPool::get_block_size(packet.size);
-  entries_.push_back(entry);
-  return entries_.back();
+  return entry;
 }
 
 SequenceNumber SendBuffer::add_packet(const QueuedPacket& packet) {

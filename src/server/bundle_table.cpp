@@ -69,7 +69,7 @@ void BundleTable::remove_bundle(BundleId bundle_id) {
   free_slots_.push_back(*index);
 }
 
-std::optional<BundleTable::SlotIndex> BundleTable::find_slot(BundleId bundle_id) const {
+[[gnu::always_inline]] inline std::optional<BundleTable::SlotIndex> BundleTable::find_slot(BundleId bundle_id) const {
   const auto entry = slot_indexes_.find(bundle_id);
   return entry == slot_indexes_.end() ? std::nullopt : std::optional(entry->second);
 }
@@ -95,7 +95,7 @@ void BundleTable::handle_stream_closed(StreamId stream_id, TimePoint /*now*/) {
 void BundleTable::poll_due_bundles(TimePoint now) {
   const size_t count = std::min(due_slots_.size(), max_polled_bundle_count);
   run_prefetch_pipeline<OwnedBundle::prefetch_level_count>(
-      count, 1,
+      count, /*distance=*/1,
       [this](size_t position, int level) {
         if (const auto& bundle = slots_[due_slots_[position]].bundle) bundle->prefetch_state(LinkAccess::poll, level);
       },

@@ -34,12 +34,11 @@ TEST(SendBufferTest, AnOldPacketIsAbandonedAtItsFifthLoss) {
   PoolAccount account(pool);
   PayloadTable payloads;
   SendBuffer buffer(account, payloads, /*retains_packets=*/true);
-  PacketPtr packet = account.allocate(100);
-  packet->size = 100;
-  buffer.add_packet(std::move(packet));
+  buffer.add_packet({account.store_packet(Bytes(100), /*needs_copy=*/true)});
   int loss_count = 0;
   for (; const auto transmission = buffer.start_lowest_pending(no_deadline, TimePoint(1s)); ++loss_count)
-    buffer.repair_piece({.number = transmission->number, .attempt = transmission->attempt}, RepairCause::loss);
+    buffer.repair_piece(Piece{.number = static_cast<uint32_t>(transmission->number), .attempt = transmission->attempt},
+                        RepairCause::loss);
   EXPECT_EQ(loss_count, 5);
 }
 
