@@ -80,10 +80,10 @@ bool Connection::set_channel_open(Channel& channel) {
     handle_packet_dropped(packet);
     return request_poll();
   }
-  FlowQueue& queue = sender_.get_source().get_queue();
-  queue.enqueue(packet, now);
+  PacketSource& source = sender_.get_source();
+  source.get_queue().enqueue(packet, now);
   // A packet that only joins a batch needs no work before the batch leaves.
-  deadline_ = std::min(deadline_, queue.get_batch_time());
+  deadline_ = std::min(deadline_, source.get_batch_time());
 }
 
 void Connection::handle_packet_dropped(ByteView packet) {

@@ -53,7 +53,10 @@ void FlowQueue::prefetch_packets(int level) const {
 void Connection::prefetch_state(LinkAccess access, int level) const {
   switch (access) {
     case LinkAccess::enqueue:
-      if (level == 0) prefetch_range(this, sender_.get_source().get_queue().get_batch_state_end());
+      if (level == 0) {
+        prefetch_range(this, sender_.get_source().get_queue().get_batch_state_end());
+        sender_.get_source().get_buffer().prefetch_pending_count();
+      }
       if (level == 1) sender_.get_source().get_queue().prefetch_flows();
       return;
     case LinkAccess::acknowledge:

@@ -141,6 +141,7 @@ class SendBuffer {
   void restart();
   void trim() { entries_.trim(); }
   void prefetch_entries(size_t settled_count, size_t added_count) const;
+  void prefetch_pending_count() const { prefetch_line(&pending_count_); }
 
   // Returns the sequence numbers that were assigned and not released.
   [[nodiscard]] SequenceRange get_range() const { return {begin_, begin_ + entries_.size()}; }
