@@ -139,5 +139,18 @@ TEST_F(TcpChannelTest, ResetsAnotherProtocolAndTheOldestSilentConnection) {
   EXPECT_TRUE(wait_until([&] { return is_reset(silent_sockets.back()); })) << "after pending_lifetime";
 }
 
+TEST_F(TcpChannelTest, LimitsTheConnectionsOfOneSourceOnly) {
+  const auto is_accepted = [&](const char* source) {
+    Client client;
+    client.stream.emplace(loop_, connect_socket(source), DatagramStream::Handlers{[](ByteView) {}});
+    return is_served(client, 1);
+  };
+  int accepted_count = 0;
+  while (is_accepted("127.0.0.2")) ASSERT_LT(++accepted_count, 100 * TcpChannelListener::max_source_burst_count);
+  EXPECT_GE(accepted_count, TcpChannelListener::max_source_burst_count);
+  // One other source may share the budget.
+  EXPECT_TRUE(is_accepted("127.0.0.3") || is_accepted("127.0.0.4"));
+}
+
 }  // namespace
 }  // namespace stackbond

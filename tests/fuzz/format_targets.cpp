@@ -207,7 +207,9 @@ void run_outage_record_input(ByteView input) {
   });
 }
 
-std::vector<Bytes> make_outage_record_seeds() { return {to_bytes("fallback_delay_s = 30\nis_refused = false\n")}; }
+std::vector<Bytes> make_outage_record_seeds() {
+  return {to_bytes("fallback_delay_s = 30\nis_refused = false\nipv6_address = '2001:db8::1'\n")};
+}
 
 }  // namespace
 

@@ -84,14 +84,13 @@ class DeploymentTest(unittest.TestCase):
         return site
 
     def connect_lan(self) -> tuple[Host, str]:
-        """Follows the router recipe for the subscriber farm. Returns a host at LAN_ADDRESS, and its IPv6 address."""
+        """Follows the router recipe. Returns a host at LAN_ADDRESS, and its IPv6 address."""
         lan_host = self.network.add_host("lan")
         connect_hosts(self.site, "lan0", lan_host, "eth0")
         self.site.run_script("ip address add 192.168.1.1/24 dev lan0")
         lan_host.run_script(f"ip address add {LAN_ADDRESS}/24 dev eth0; ip route add default via 192.168.1.1")
-        block, = read_guide_blocks("site-router.md", "Connecting the LAN")
-        self.run_blocks([re.sub("prefix=.*", f"prefix={self.read_bundles()['farm']['ipv6_prefix']}", block)])
-        wait_until("a router advertisement", lambda: lan_host.run_script("ip -6 route show default"))
+        self.run_blocks(read_guide_blocks("site-router.md", "Connecting the LAN"))
+        wait_until("a router advertisement", lambda: lan_host.run_script("ip -6 address show scope global"))
         return lan_host, lan_host.run_script("ip -6 -brief address show scope global").split()[2].partition("/")[0]
 
     def block_udp(self, *matches: str) -> None:

@@ -95,6 +95,14 @@ class SiteRouterTest(DeploymentTest):
         self.internet.run_script(f"ping -c 1 -w 30 {bundle['address']}")
         self.assertNotEqual(self.internet.try_script(f"ping -c 1 -W 1 {lan_address}").returncode, 0)
 
+        self.run_ctl("subscriber set farm --address 100.64.0.50")
+        wait_until("the LAN has the new prefix",
+                   lambda: "2001:db8:100:32:" in lan_host.run_script(f"ip route get {INTERNET_IPV6_ADDRESS}"))
+        wait_until("IPv6 works", lambda: lan_host.try_script(f"ping -c 1 -W 1 {INTERNET_IPV6_ADDRESS}").returncode == 0)
+        self.site.run_script("ip link set lan0 down; ip link set lan0 up")
+        wait_until("only the new prefix returns to lan0", lambda: self.site.run_script(
+            "ip -6 -brief address show dev lan0 scope global").split()[2:] == ["2001:db8:100:32::2/64"])
+
 
 class DnsGuideTest(DeploymentTest):
     def test_site_survives_a_power_failure_of_everything(self) -> None:

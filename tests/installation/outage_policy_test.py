@@ -47,6 +47,7 @@ class OutagePolicyTest(DeploymentTest):
         """Leaves the next agent nothing but the disk."""
         self.site.run_script("""systemctl kill stackbond-agent
                                 for family in -4 -6; do while ip $family rule delete priority 4708; do :; done; done
+                                ip -6 address flush dev lan0 scope global
                                 systemctl start stackbond-agent""")
 
     def test_site_falls_back_only_as_the_operator_allows(self) -> None:

@@ -148,7 +148,12 @@ class DebianKernelTest(VirtualMachineTest):
         self.site = self.boot_machine("site", "amd64", "debian", memory_mib=1024)
         self.block_udp("")
         self.deploy_group()
-        self.assertIn(" bbr ", self.site.run_script("ss --tcp --info dport 4700"))
+        socket_script = "ss --tcp --info dport 4700"
+        self.assertNotIn(" bbr ", self.site.run_script(socket_script))
+        self.internet.run_script("""nft add rule inet carrier block_udp tcp dport 4700 numgen inc mod 100 0 drop
+                                    iperf3 --server --daemon""")
+        upload_script = f"TMPDIR=/run iperf3 -c {INTERNET_ADDRESS} -n 4M; {socket_script}"
+        wait_until("a lossy channel uses BBR", lambda: " bbr " in self.site.run_script(upload_script))
         self.run_ctl("outage-policy set --fallback-after 30")
         script = "grep 'fallback_delay_s = 30' /var/lib/stackbond-agent/stackbond0.state"
         wait_until("the agent has stored the policy", lambda: self.site.try_script(script).returncode == 0)

@@ -16,6 +16,7 @@ UplinkConfig read_uplink(const ConfigValue& table, const AgentConfig& config) {
   if (const auto value = table.find("interface")) {
     uplink.interface = read_interface_name(*value);
     if (uplink.interface == config.device) value->throw_error(config.device + " is the agent's own device");
+    if (uplink.interface == config.lan_interface) value->throw_error(uplink.interface + " is also lan_interface");
   }
   if (const auto value = table.find("source_address")) {
     uplink.source_address = value->to_ip_address();
@@ -46,6 +47,10 @@ AgentConfig read_agent_config(const ConfigFile& file) {
   options.group_public_key = read_public_key(root.get("group_public_key"));
   config.server = root.get("server").to_host_and_port();
   if (const auto value = root.find("device")) config.device = read_interface_name(*value);
+  if (const auto value = root.find("lan_interface")) {
+    config.lan_interface = read_interface_name(*value);
+    if (config.lan_interface == config.device) value->throw_error(config.device + " is the agent's own device");
+  }
   // systemd sets the variable. Elsewhere, as on OpenWrt, /var may not outlast a reboot.
   const char* const state_directory = std::getenv("STATE_DIRECTORY");
   config.state_path =

@@ -25,6 +25,8 @@ struct AgentConfig {
   HostAndPort server;
   std::string device = "stackbond0";
   std::vector<IpPrefix> routes;
+  // Gets the subscriber's IPv6 prefix. May be empty.
+  std::string lan_interface;
   bool has_policy_routing = true;
   // Channel N has the routing table and the rule priority first_routing_table + N. The number after those of all
   // possible channels is that of set_forwarding_blocked().

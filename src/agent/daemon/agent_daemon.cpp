@@ -52,6 +52,7 @@ class AgentDaemon final : private AgentListener {
     loop_.add_reader(site_interface_.get_device().get_descriptor(), [this] { return read_site_packets(); });
     loop_.add_descriptor(interface_monitor_.get_descriptor(), [this] {
       interface_monitor_.discard_notifications();
+      site_routing_.refresh_lan_address();
       refresh_uplinks();
     });
     loop_.add_descriptor(reload_signal_.get(), [this] { reload_private_key(); });

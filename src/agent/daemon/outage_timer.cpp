@@ -17,7 +17,9 @@ constexpr Duration max_contact_gap = 1s;
 
 OutageRecord parse_outage_record(const ConfigFile& file) {
   const ConfigValue root = file.get_root();
-  return {{root.get("fallback_delay_s").to_integer<uint32_t>()}, root.get("is_refused").to_bool()};
+  return {{root.get("fallback_delay_s").to_integer<uint32_t>()},
+          root.get("is_refused").to_bool(),
+          root.get("ipv6_address").to_ip_address().get_word(0)};
 }
 
 OutageRecord load_outage_record(const std::filesystem::path& path) {
@@ -31,8 +33,11 @@ OutageRecord load_outage_record(const std::filesystem::path& path) {
 
 void save_outage_record(const std::filesystem::path& path, const OutageRecord& record) {
   try {
-    write_file_atomically(path, fmt::format("# Written by stackbond-agent.\nfallback_delay_s = {}\nis_refused = {}\n",
-                                            record.policy.fallback_delay_s, record.is_refused));
+    write_file_atomically(
+        path,
+        fmt::format("# Written by stackbond-agent.\nfallback_delay_s = {}\nis_refused = {}\nipv6_address = '{}'\n",
+                    record.policy.fallback_delay_s, record.is_refused,
+                    SubscriberAddresses{.ipv6_prefix = record.ipv6_prefix}.get_ipv6_address().to_string()));
   } catch (const std::system_error& error) {
     spdlog::error("the outage policy will not outlast a restart: {}", error.what());
     unlink(path.c_str());

@@ -12,6 +12,8 @@ struct OutageRecord {
   OutagePolicy policy;
   // The group's latest answer was that the subscriber is suspended, removed or unknown.
   bool is_refused = false;
+  // That of the latest session, with which the LAN keeps its addresses during a fallback. See SubscriberAddresses.
+  uint64_t ipv6_prefix = 0;
 
   friend bool operator==(const OutageRecord&, const OutageRecord&) = default;
 };
@@ -30,6 +32,7 @@ class OutageTimer {
 
   void handle_contact(const OwnerContact& contact);
   void handle_refusal(RefusalReason reason, TimePoint now);
+  void set_ipv6_prefix(uint64_t prefix) { record_.ipv6_prefix = prefix; }
 
   // Returns no_deadline if the site must not fall back.
   [[nodiscard]] TimePoint get_fallback_time() const;

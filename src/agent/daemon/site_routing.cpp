@@ -1,5 +1,6 @@
 #include "agent/daemon/site_routing.h"
 
+#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include "agent/daemon/forwarding_block.h"
@@ -12,6 +13,7 @@ SiteRouting::SiteRouting(const AgentConfig& config, SiteInterface& site_interfac
       saved_record_(load_outage_record(config.state_path)),
       timer_(saved_record_, now) {
   set_forwarding_blocked(config_, true);
+  refresh_lan_address();
 }
 
 SiteRouting::~SiteRouting() { set_forwarding_blocked(config_, timer_.get_record().is_refused); }
@@ -22,6 +24,24 @@ void SiteRouting::set_addresses(const std::optional<SubscriberAddresses>& addres
   if (addresses) site_interface_.configure_addresses(*addresses);
   update_lan_route(now);
   if (!addresses) site_interface_.remove_addresses();
+  if (!addresses || addresses->ipv6_prefix == timer_.get_record().ipv6_prefix) return;
+  change_lan_address(&Netlink::remove_address);
+  timer_.set_ipv6_prefix(addresses->ipv6_prefix);
+  refresh_lan_address();
+}
+
+void SiteRouting::change_lan_address(void (Netlink::*operation)(unsigned, const IpPrefix&)) const {
+  const SubscriberAddresses addresses{.ipv6_prefix = timer_.get_record().ipv6_prefix};
+  if (addresses.ipv6_prefix == 0 || config_.lan_interface.empty()) return;
+  const unsigned interface_index = if_nametoindex(config_.lan_interface.c_str());
+  if (interface_index == 0) return;
+  IpPrefix address{addresses.get_ipv6_address(), 64};
+  ++address.address.bytes.back();
+  try {
+    (Netlink().*operation)(interface_index, address);
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+  }
 }
 
 TimePoint SiteRouting::poll(const OwnerContact& contact, TimePoint now) {

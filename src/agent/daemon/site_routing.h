@@ -9,7 +9,7 @@ namespace stackbond {
 // Where the LAN's packets for the configured routes go.
 STACKBOND_NAMED_ENUM(LanRoute, blocked, bundle, uplink);
 
-// Applies the session's addresses and the outage policy to the router's routes.
+// Applies the session's addresses and the outage policy to the router's routes and its LAN interface.
 class SiteRouting {
  public:
   // Both arguments must outlive this object.
@@ -22,6 +22,8 @@ class SiteRouting {
   // Nothing means that the site has no session, or that its lease has expired.
   void set_addresses(const std::optional<SubscriberAddresses>& addresses, TimePoint now);
   void handle_refusal(RefusalReason reason, TimePoint now) { timer_.handle_refusal(reason, now); }
+  // Call it when an interface or an address has changed.
+  void refresh_lan_address() { change_lan_address(&Netlink::add_address); }
   // Returns the next deadline.
   TimePoint poll(const OwnerContact& contact, TimePoint now);
 
@@ -30,6 +32,7 @@ class SiteRouting {
 
  private:
   void update_lan_route(TimePoint now);
+  void change_lan_address(void (Netlink::*operation)(unsigned, const IpPrefix&)) const;
 
   const AgentConfig& config_;
   SiteInterface& site_interface_;
