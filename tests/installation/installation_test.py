@@ -1,8 +1,6 @@
 """Installs the Debian packages by the commands of the two guides, and then damages the ledger."""
 
-import re
-
-from deployment_fixture import LAN_ADDRESS, DeploymentTest, read_guide_blocks, run_tests
+from deployment_fixture import LAN_ADDRESS, DeploymentTest, run_tests
 from numbered_stream import PAYLOAD_SIZE
 from virtual_network import CORE_NAMES, INTERNET_ADDRESS, INTERNET_IPV6_ADDRESS, wait_until
 
