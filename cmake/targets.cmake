@@ -124,8 +124,8 @@ function(stackbond_embed_bpf_program target name)
     OUTPUT ${skeleton}
     COMMAND ${BPF_COMPILER} -target bpf -mcpu=v2 -O2 -g -Wall -Werror -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=
             -I${PROJECT_SOURCE_DIR}/src -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
-            -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.c -o debug.bpf.o
-    COMMAND ${BPFTOOL} gen object ${name}.bpf.o debug.bpf.o
+            -c ${CMAKE_CURRENT_SOURCE_DIR}/${name}.bpf.c -o ${name}.debug.o
+    COMMAND ${BPFTOOL} gen object ${name}.bpf.o ${name}.debug.o
     COMMAND ${BPFTOOL} gen skeleton ${name}.bpf.o name ${name}_bpf > ${skeleton}
     DEPENDS ${name}.bpf.c ${ARGN})
   add_custom_target(${name}_skeleton DEPENDS ${skeleton})

@@ -6,7 +6,7 @@
 
 #include "base/internet_checksum.h"
 #include "lab/deployment/configuration.h"
-#include "lab/deployment/core_sockets.h"
+#include "lab/deployment/core_sender.h"
 #include "ledger/keys.h"
 #include "net/tcp_transport.h"
 #include "server/trunk_client.h"
@@ -231,17 +231,12 @@ void GatewayLoad::run_owners(const std::stop_token& stop_token, uint32_t index) 
 
 void GatewayLoad::run_core(const std::stop_token& stop_token, uint32_t index) {
   CoreSender sender(deployment_);
-  std::optional<CorePacketReceiver> packet_receiver;
-  if (deployment_.get_options().core_port != CorePortKind::geneve) packet_receiver.emplace(deployment_);
+  CoreRing* const ring = deployment_.get_core_router().find_ring();
   UdpReceiver geneve_receiver;
   // Returns false if no packet was queued.
   const auto receive_batch = [&] {
     ArrivalCounter counter(up);
-    if (packet_receiver) {
-      const std::span<const ByteView> packets = packet_receiver->receive_batch();
-      for (const ByteView packet : packets) counter.add_packet(packet);
-      return !packets.empty();
-    }
+    if (ring != nullptr) return ring->read_packets(256, [&](ByteView packet) { counter.add_packet(packet); });
     const auto datagrams = geneve_receiver.receive_batch(deployment_.get_core_router().get_geneve_socket());
     for (const ReceivedDatagram& datagram : datagrams)
       counter.add_packet(datagram.payload.subspan(geneve_position_header_size));

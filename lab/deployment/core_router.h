@@ -3,6 +3,7 @@
 #include <deque>
 #include <thread>
 
+#include "lab/deployment/core_ring.h"
 #include "lab/deployment/fabric.h"
 #include "lab/deployment/routing_table.h"
 #include "net/event_loop.h"
@@ -25,6 +26,8 @@ class CoreRouter {
   [[nodiscard]] const SharedRoutingTable& get_routes() const { return routes_; }
   // With Geneve: the socket that receives the upstream packets of all gateways.
   [[nodiscard]] const UdpSocket& get_geneve_socket() const { return sockets_.at(1); }
+  // Returns null with Geneve, or if the kernel of the core answers the sites.
+  [[nodiscard]] CoreRing* find_ring() const { return ring_.get(); }
   [[nodiscard]] std::optional<std::string> find_failure() const;
 
  private:
@@ -52,6 +55,7 @@ class CoreRouter {
   std::deque<Peer> peers_;
   // With Geneve: for probes, and for all other datagrams.
   std::vector<UdpSocket> sockets_;
+  std::unique_ptr<CoreRing> ring_;
   // Only the thread uses these two.
   GatewayRouteMap selected_routes_;
   std::set<size_t> unreachable_indexes_;

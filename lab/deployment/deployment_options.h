@@ -25,7 +25,7 @@ struct DeploymentOptions {
   size_t default_gateway_count = min_default_gateway_count;
   CorePortKind core_port = CorePortKind::geneve;
   // True: channel_prefix is local in the sites' namespace, so a socket there can send from any of its addresses with
-  // IP_PKTINFO, and a CorePacketReceiver gets the packets for the core. False: that namespace forwards, the caller
+  // IP_PKTINFO, and a CoreRing gets the packets for the core. False: that namespace forwards, the caller
   // routes channel_prefix to a device, and the core's kernel answers.
   bool has_local_channel_addresses = true;
   // Receives keys, configuration files and logs. Empty: a file system in memory that ends with this process.

@@ -105,14 +105,6 @@ void Fabric::configure_core() const {
                         fmt::format("address add {}/128 dev lo nodad", core_ipv6_address),
                         fmt::format("address add {}/64 dev eth0 nodad", format_ipv6(core_host)),
                         fmt::format("route add {} via {} mtu 1500", channel_prefix, format_ipv4(sites_host))});
-  if (options_.has_local_channel_addresses && options_.core_port != CorePortKind::geneve) {
-    // The core's IP layer, which runs on the gateway's CPU, ignores a frame for another host. A packet socket does not.
-    run_checked_command(
-        {"nft", "-f", "-"}, &core,
-        fmt::format("table netdev core {{\nchain arrival {{\ntype filter hook ingress device eth0 priority 1\n"
-                    "ip daddr {} meta pkttype set other\n}}\n}}\n",
-                    core_ipv4_prefix));
-  }
   if (options_.core_port != CorePortKind::tun) return;
   for (size_t index = 0; index < options_.get_gateway_count(); ++index) configure_tun_gateway(index);
 }

@@ -14,18 +14,18 @@ CoreReader::CoreReader(const Deployment& deployment, std::span<const Subscriber>
   for (size_t index = 0; index < subscribers.size(); ++index) {
     bundle_ids_by_address_[subscribers[index].record.ipv4_address()] = get_bundle_id(index);
   }
-  if (deployment.get_options().core_port != CorePortKind::geneve) ip_receiver_.emplace(deployment);
 }
 
 void CoreReader::read_packets(Duration batch_interval, const std::stop_token& stop_token) {
   constexpr int stop_check_interval_ms = 50;
   constexpr int max_batch_count = 64;
-  pollfd socket{ip_receiver_ ? ip_receiver_->get_descriptor() : router_.get_geneve_socket().get_descriptor(), POLLIN};
+  CoreRing* const ring = router_.find_ring();
+  pollfd socket{ring != nullptr ? ring->get_descriptor() : router_.get_geneve_socket().get_descriptor(), POLLIN};
   while (!stop_token.stop_requested()) {
     ::poll(&socket, 1, stop_check_interval_ms);
     const TimePoint start_time = read_monotonic_clock();
     int batch_count = 0;
-    while (batch_count < max_batch_count && (ip_receiver_ ? read_ip_batch(*ip_receiver_) : read_geneve_batch())) {
+    while (batch_count < max_batch_count && (ring != nullptr ? read_ip_batch(*ring) : read_geneve_batch())) {
       ++batch_count;
     }
     for (CoreInbox& inbox : inboxes_) inbox.post_packets();
@@ -43,16 +43,15 @@ bool CoreReader::read_geneve_batch() {
   return !datagrams.empty();
 }
 
-bool CoreReader::read_ip_batch(CorePacketReceiver& receiver) {
-  const std::span<const ByteView> packets = receiver.receive_batch();
+bool CoreReader::read_ip_batch(CoreRing& ring) {
+  constexpr size_t batch_size = 64;
   const TimePoint now = read_monotonic_clock();
-  for (const ByteView packet : packets) {
+  return ring.read_packets(batch_size, [&](ByteView packet) {
     const auto entry = packet.size() < min_packet_size
                            ? bundle_ids_by_address_.end()
                            : bundle_ids_by_address_.find(read_udp_packet_fields(Direction::up, packet).site_address);
     pass_packet({entry == bundle_ids_by_address_.end() ? BundleId{} : entry->second, unknown_epoch}, now, packet);
-  }
-  return !packets.empty();
+  });
 }
 
 void CoreReader::pass_packet(const GenevePosition& position, TimePoint now, ByteView packet) {
@@ -63,7 +62,8 @@ void CoreReader::pass_packet(const GenevePosition& position, TimePoint now, Byte
 }
 
 uint64_t CoreReader::count_dropped_datagrams() const {
-  return ip_receiver_ ? ip_receiver_->take_drop_count() : router_.get_geneve_socket().get_receive_drop_count();
+  const CoreRing* const ring = router_.find_ring();
+  return ring != nullptr ? ring->get_drop_count() : router_.get_geneve_socket().get_receive_drop_count();
 }
 
 }  // namespace stackbond::lab

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "lab/deployment/core_sockets.h"
+#include "lab/deployment/core_sender.h"
 #include "lab/run/core_reader.h"
 #include "lab/run/generator_report.h"
 #include "lab/run/sizing.h"

@@ -1,6 +1,5 @@
-#include "lab/deployment/core_sockets.h"
+#include "lab/deployment/core_sender.h"
 
-#include <linux/filter.h>
 #include <net/ethernet.h>
 #include <net/if.h>
 
@@ -11,8 +10,7 @@
 namespace stackbond::lab {
 namespace {
 
-// Several hundred milliseconds of traffic, so that a thread that is late loses nothing.
-constexpr int packet_socket_buffer_size = 256 << 20;
+constexpr int packet_socket_buffer_size = 16 << 20;
 constexpr size_t max_frame_count = 128;
 
 // Returns a socket that receives nothing, and the address of the core's interface.
@@ -26,16 +24,6 @@ std::pair<FileDescriptor, sockaddr_ll> open_core_packet_socket(const Deployment&
   });
   set_buffer_sizes(descriptor.get(), packet_socket_buffer_size);
   return {std::move(descriptor), address};
-}
-
-void attach_socket_program(int descriptor, int level, int option, std::vector<sock_filter> instructions) {
-  const sock_fprog program{static_cast<uint16_t>(instructions.size()), instructions.data()};
-  check_system_call(setsockopt(descriptor, level, option, &program, sizeof program),
-                    "cannot attach a program to a packet socket");
-}
-
-sock_filter load_ip_header_word(int offset) {
-  return {.code = BPF_LD | BPF_W | BPF_ABS, .k = static_cast<uint32_t>(SKF_NET_OFF + offset)};
 }
 
 }  // namespace
@@ -104,46 +92,6 @@ void CoreSender::flush() {
   for (UdpSender& sender : geneve_senders_) sender.flush();
   if (!messages_.empty()) send_frames();
   table_ = routes_.get_table();
-}
-
-CorePacketReceiver::CorePacketReceiver(const Deployment& deployment) {
-  constexpr int source_offset = 12;
-  constexpr int destination_offset = 16;
-  constexpr int fanout_group_id = 1;
-  auto [descriptor, address] = open_core_packet_socket(deployment);
-  socket_ = std::move(descriptor);
-  const IpPrefix prefix = IpPrefix::parse(core_ipv4_prefix).value_or(IpPrefix{});
-  attach_socket_program(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER,
-                        {load_ip_header_word(destination_offset),
-                         {.code = BPF_ALU | BPF_AND | BPF_K, .k = UINT32_MAX << (32 - prefix.length)},
-                         {.code = BPF_JMP | BPF_JEQ | BPF_K, .jf = 1, .k = prefix.address.to_ipv4()},
-                         {.code = BPF_RET | BPF_K, .k = UINT16_MAX},
-                         {.code = BPF_RET | BPF_K, .k = 0}});
-  check_system_call(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-                    "cannot bind a packet socket");
-  set_socket_option(socket_.get(), SOL_PACKET, PACKET_FANOUT, PACKET_FANOUT_CBPF << 16 | fanout_group_id,
-                    "PACKET_FANOUT");
-  attach_socket_program(socket_.get(), SOL_PACKET, PACKET_FANOUT_DATA,
-                        {load_ip_header_word(source_offset), {.code = BPF_RET | BPF_A}});
-  for (size_t index = 0; index < batch_size; ++index) {
-    vectors_[index] = {&buffer_[index * max_packet_size], max_packet_size};
-    messages_[index].msg_hdr = {.msg_iov = &vectors_[index], .msg_iovlen = 1};
-  }
-}
-
-std::span<const ByteView> CorePacketReceiver::receive_batch() {
-  packets_.clear();
-  const int count = recvmmsg(socket_.get(), messages_.data(), messages_.size(), 0, nullptr);
-  for (int index = 0; index < count; ++index)
-    packets_.emplace_back(&buffer_[index * max_packet_size], messages_[index].msg_len);
-  return packets_;
-}
-
-uint64_t CorePacketReceiver::take_drop_count() const {
-  tpacket_stats statistics{};
-  socklen_t size = sizeof statistics;
-  getsockopt(socket_.get(), SOL_PACKET, PACKET_STATISTICS, &statistics, &size);
-  return statistics.tp_drops;
 }
 
 }  // namespace stackbond::lab

@@ -1,7 +1,5 @@
 #pragma once
 
-// How a load generator plays the core behind the router, with any kind of port.
-
 #include <linux/if_packet.h>
 
 #include <deque>
@@ -41,30 +39,6 @@ class CoreSender {
   Bytes buffer_;
   std::vector<iovec> vectors_;
   std::vector<mmsghdr> messages_;
-};
-
-// Receives a share of the plain IPv4 packets that the gateways write to core_ipv4_prefix. The receivers of a deployment
-// divide them by their source address, so each site's packets stay in their order of arrival.
-class CorePacketReceiver {
- public:
-  explicit CorePacketReceiver(const Deployment& deployment);
-  CorePacketReceiver(const CorePacketReceiver&) = delete;
-  CorePacketReceiver& operator=(const CorePacketReceiver&) = delete;
-
-  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  // Returns an empty batch if no packet is queued. The result is valid until the next call.
-  std::span<const ByteView> receive_batch();
-  // Returns the packets that found the socket full since the previous call.
-  [[nodiscard]] uint64_t take_drop_count() const;
-
- private:
-  static constexpr size_t batch_size = 64;
-
-  FileDescriptor socket_;
-  Bytes buffer_ = Bytes(batch_size * max_packet_size);
-  std::array<iovec, batch_size> vectors_{};
-  std::array<mmsghdr, batch_size> messages_{};
-  std::vector<ByteView> packets_;
 };
 
 }  // namespace stackbond::lab
