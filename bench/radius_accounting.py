@@ -20,6 +20,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests/installation"))
 from radius_detail import index_usage, parse_records, sum_accounted_bytes  # noqa: E402
 
 SERVER_CONFIG = """
+max_requests = 16384
 thread pool {{
 }}
 client lab {{
@@ -81,7 +82,7 @@ class RadiusLab:
             assert self.lab.poll() is None, "the lab has ended"
             time.sleep(0.1)
         self.config = tomllib.loads((self.directory / "ctl.toml").read_text())
-        self.namespace_command = ["ip", "netns", "exec", self.config["network_namespace"]]
+        self.namespace_command = ["nsenter", "--net=" + self.config["network_namespace"]]
 
     def start_process(self, command: list[Any]) -> subprocess.Popen[bytes]:
         process = self.stack.enter_context(subprocess.Popen(command))
@@ -107,10 +108,10 @@ class RadiusLab:
     def wait_for_equal_totals(self) -> bool:
         while self.lab.poll() is None:
             time.sleep(3)
+            records = parse_records((self.directory / "detail").read_text())
             if not (report := self.query_group("subscriber", "usage")):
                 continue
             usage = index_usage(report["usage"])
-            records = parse_records((self.directory / "detail").read_text())
             accounted = sum_accounted_bytes(records)
             mismatch_count = len({name for name, _ in (usage - accounted) + (accounted - usage)})
             print(f"{len(records)} records; {accounted.total()} of {usage.total()} bytes, "

@@ -25,7 +25,7 @@ scrape_configs:
     authorization:
       credentials_file: monitoring.token
     static_configs:
-      - targets: ["10.0.1.1:4705"]
+      - targets: ["10.0.0.1:4705", "10.0.0.2:4705", "10.0.0.3:4705"]
 
   # `stackbondctl web` on the host of Prometheus. Most alerts come from it.
   - job_name: stackbond-health

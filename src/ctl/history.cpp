@@ -1,5 +1,7 @@
 #include "ctl/history.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
@@ -206,15 +208,25 @@ size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count) {
   return deletions.size() + prune_usage_snapshots(client, *horizon);
 }
 
-WallTime parse_wall_time(const std::string& text) {
+WallTime parse_wall_time(const std::string& text, WallTime now) {
+  if (text == "now") return now;
+  constexpr std::string_view units = "mhd";
+  constexpr std::array<int64_t, 3> unit_minutes{1, 60, 1440};
+  const size_t unit_index = text.empty() ? std::string_view::npos : units.find(text.back());
+  uint32_t count = 0;
+  if (unit_index != std::string_view::npos && absl::SimpleAtoi(text.substr(0, text.size() - 1), &count)) {
+    const std::chrono::minutes age(count * unit_minutes.at(unit_index));
+    return age < std::chrono::floor<std::chrono::minutes>(now.time_since_epoch()) ? now - age : WallTime();
+  }
+  // RFC 3339 allows a space between the date and the time.
+  const std::string normalized_text = absl::StrReplaceAll(absl::StripAsciiWhitespace(text), {{" ", "T"}});
   absl::Time time;
-  const bool is_valid = absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) && time >= absl::UnixEpoch() &&
-                        absl::ToCivilYear(time, absl::UTCTimeZone()).year() <= 9999;
+  const bool is_valid = absl::ParseTime(absl::RFC3339_full, normalized_text, &time, nullptr) &&
+                        time >= absl::UnixEpoch() && absl::ToCivilYear(time, absl::UTCTimeZone()).year() <= 9999;
   if (!is_valid) {
-    throw std::invalid_argument(
-        fmt::format("invalid time {}: expected RFC 3339 with a time zone, such as 2026-03-01T18:30:00Z or "
-                    "2026-03-01T19:30:00+01:00",
-                    quote_input(text)));
+    throw std::invalid_argument(fmt::format(
+        "expected a time such as 2027-01-07T21:00:00+01:00, with its zone, or an age such as 90m, 12h or 7d, got {}",
+        quote_input(text)));
   }
   return to_wall_time(absl::ToUnixMicros(time));
 }

@@ -54,7 +54,7 @@ provisioning::HistoryRetention read_history_retention(LedgerClient& client);
 // per day.
 size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count);
 
-// The text form is that of RFC 3339.
-WallTime parse_wall_time(const std::string& text);
+// Parses a time in the form of RFC 3339, an age such as "90m", "12h" or "7d", or "now".
+WallTime parse_wall_time(const std::string& text, WallTime now = read_wall_clock());
 
 }  // namespace stackbond

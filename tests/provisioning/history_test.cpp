@@ -150,7 +150,10 @@ TEST_F(HistoryTest, PrunesOnlyWhatHasEndedBeforeTheRetention) {
   EXPECT_EQ(to_wall_time(read_history_retention(client_).pruned_time()), WallTime(days(1005)));
 }
 
-TEST(WallTime, ParsesOnlyRfc3339) {
+TEST(WallTime, ParsesOnlyRfc3339AndAges) {
+  EXPECT_EQ(parse_wall_time("90m", parse_wall_time("2026-03-01 19:30:00+01:00")),
+            parse_wall_time("2026-03-01T17:00:00Z"));
+  EXPECT_EQ(parse_wall_time("4000000000d"), WallTime());
   EXPECT_EQ(format_wall_time(parse_wall_time("2026-03-01T19:30:00.25+01:00")), "2026-03-01T18:30:00.250000Z");
   for (const char* text :
        {"", "2026-03-01", "2026-03-01T19:30:00", "2026-02-30T00:00:00Z", "infinite-past", "infinite-future"})

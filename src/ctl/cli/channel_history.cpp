@@ -1,11 +1,10 @@
 #include "ctl/cli/channel_history.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <cmath>
 
+#include "ctl/history.h"
 #include "monitoring/channel_metrics.h"
 
 namespace stackbond::ctl {
@@ -33,20 +32,12 @@ constexpr std::array history_quantities{
                     "sum by (channel) (rate(stackbond_channel_down_datagrams_total{1})), 100)"}};
 
 absl::Time parse_history_time(std::string_view name, const std::string& text, absl::Time now) {
-  if (text == "now") return now;
-  absl::Time time;
-  if (absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) && time >= absl::UnixEpoch())
-    return std::min(time, now);
-  constexpr std::string_view units = "mhd";
-  constexpr std::array unit_minutes{1, 60, 24 * 60};
-  const size_t unit_index = text.empty() ? std::string_view::npos : units.find(text.back());
-  uint32_t count = 0;
-  if (unit_index != std::string_view::npos && absl::SimpleAtoi(text.substr(0, text.size() - 1), &count)) {
-    return std::max(now - absl::Minutes(count) * unit_minutes.at(unit_index), absl::UnixEpoch());
+  try {
+    const WallTime time = parse_wall_time(text, to_wall_time(absl::ToUnixMicros(now)));
+    return std::min(absl::FromUnixMicros(to_stored_time(time)), now);
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(fmt::format("{}: {}", name, error.what()));
   }
-  throw std::invalid_argument(fmt::format(
-      R"({}: expected a time such as 2027-01-07T21:00:00+01:00, or an age such as 90m, 12h or 7d, got "{}")", name,
-      absl::CHexEscape(text)));
 }
 
 // The scale runs from 0 to at least 1, so that keepalives do not look like load. A dot is a step without data.
