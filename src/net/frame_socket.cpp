@@ -14,7 +14,8 @@
 namespace stackbond {
 namespace {
 
-constexpr size_t max_linear_size = 2048;
+// With the kernel's metadata, such a frame fits the largest slab object of 8 KiB, which costs less than separate pages.
+constexpr size_t max_linear_size = 7800;
 
 }  // namespace
 
@@ -62,7 +63,7 @@ bool FrameSocket::write_header(const DatagramPath& path, size_t payload_size, si
   const OffloadHeader offload{
       .flags = OffloadHeader::needs_checksum,
       .segmentation_type = is_segmented ? OffloadHeader::udp_segmentation : uint8_t{0},
-      .linear_size = static_cast<uint16_t>(is_segmented || frame_size > max_linear_size ? writer.size() : frame_size),
+      .linear_size = static_cast<uint16_t>(frame_size > max_linear_size ? writer.size() : frame_size),
       .segment_size = static_cast<uint16_t>(is_segmented ? segment_size : 0),
       .checksum_start = udp_offset,
       .checksum_offset = offsetof(udphdr, check)};

@@ -43,20 +43,30 @@ bool is_segmentation_error(int error_number) {
 }  // namespace
 
 UdpSender::UdpSender(const UdpSocket& socket, const UdpSenderOptions& options)
-    : socket_(socket), options_(options), buffer_(queue_byte_capacity) {
+    : socket_(socket), options_(options), buffer_(queue_byte_capacity + max_udp_payload_size) {
   // Messages point into these.
   batches_.reserve(queue_datagram_capacity);
   vectors_.reserve(3 * queue_datagram_capacity);
 }
 
 bool UdpSender::has_capacity(size_t size) const {
-  return datagrams_.size() < queue_datagram_capacity && buffer_used_size_ + size <= buffer_.size();
+  return datagrams_.size() < queue_datagram_capacity && buffer_used_size_ + size <= queue_byte_capacity;
+}
+
+// A flush inside a run of one path would split its GSO batch, so the run may exceed queue_byte_capacity.
+bool UdpSender::can_continue_run(const DatagramPath& path, size_t size) const {
+  return datagrams_.size() < queue_datagram_capacity && buffer_used_size_ + size <= buffer_.size() &&
+         datagrams_.back().path == path;
 }
 
 MutableByteView UdpSender::append_datagram(const DatagramPath& path, size_t size) {
-  STACKBOND_CHECK(size <= buffer_.size());
-  if (!has_capacity(size)) flush();
-  datagrams_.push_back({path, static_cast<uint32_t>(buffer_used_size_), static_cast<uint32_t>(size), traffic_class_});
+  STACKBOND_CHECK(size <= queue_byte_capacity);
+  if (!has_capacity(size) && !can_continue_run(path, size)) flush();
+  Datagram& datagram = datagrams_.emplace_back();
+  datagram.path = path;
+  datagram.offset = static_cast<uint32_t>(buffer_used_size_);
+  datagram.size = static_cast<uint32_t>(size);
+  datagram.traffic_class = traffic_class_;
   buffer_used_size_ += size;
   return MutableByteView(buffer_).subspan(buffer_used_size_ - size, size);
 }
@@ -66,7 +76,11 @@ std::span<const uint32_t> UdpSender::flush() {
   if (datagrams_.empty()) return {};
   if (options_.frame_socket != nullptr) options_.frame_socket->start_batch();
   batch_table_.assign(std::bit_ceil(2 * datagrams_.size()), no_index);
-  for (uint32_t index = 0; index < datagrams_.size(); ++index) add_to_batch(index);
+  for (uint32_t index = 0; index < datagrams_.size();) {
+    const DatagramPath& path = datagrams_[index].path;
+    uint32_t& batch_index = find_batch_index(path);
+    while (index < datagrams_.size() && datagrams_[index].path == path) add_to_batch(index++, batch_index);
+  }
   for (Batch& batch : batches_) messages_.push_back({.msg_hdr = build_message(batch)});
   send_messages();
   counters_.sent_datagrams += datagrams_.size() - failed_indexes_.size();
@@ -78,14 +92,17 @@ std::span<const uint32_t> UdpSender::flush() {
   return failed_indexes_;
 }
 
-void UdpSender::add_to_batch(uint32_t index) {
-  const Datagram& datagram = datagrams_[index];
+uint32_t& UdpSender::find_batch_index(const DatagramPath& path) {
   const size_t mask = batch_table_.size() - 1;
-  size_t slot = hash_path(datagram.path) & mask;
-  while (batch_table_[slot] != no_index && datagrams_[batches_[batch_table_[slot]].first_index].path != datagram.path) {
+  size_t slot = hash_path(path) & mask;
+  while (batch_table_[slot] != no_index && datagrams_[batches_[batch_table_[slot]].first_index].path != path) {
     slot = (slot + 1) & mask;
   }
-  uint32_t& batch_index = batch_table_[slot];
+  return batch_table_[slot];
+}
+
+void UdpSender::add_to_batch(uint32_t index, uint32_t& batch_index) {
+  const Datagram& datagram = datagrams_[index];
   if (batch_index != no_index && can_extend(batches_[batch_index], datagram)) {
     Batch& batch = batches_[batch_index];
     datagrams_[batch.last_index].next_index = index;

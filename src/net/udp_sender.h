@@ -51,7 +51,7 @@ class UdpSender final : public DatagramSender {
   MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
   // Sets the DSCP and the ECN field of the datagrams that are appended from now on. A frame socket ignores it.
   void set_traffic_class(uint8_t traffic_class) { traffic_class_ = traffic_class; }
-  // Returns false if append_datagram() would call flush().
+  // Returns false if append_datagram() could call flush().
   [[nodiscard]] bool has_capacity(size_t size) const;
 
   // Sends the queue. Returns the queue indexes of the rejected datagrams, valid until the next call on this sender.
@@ -82,7 +82,10 @@ class UdpSender final : public DatagramSender {
     alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(int))> control;
   };
 
-  void add_to_batch(uint32_t index);
+  [[nodiscard]] bool can_continue_run(const DatagramPath& path, size_t size) const;
+  // Returns the entry of batch_table_ for `path`.
+  uint32_t& find_batch_index(const DatagramPath& path);
+  void add_to_batch(uint32_t index, uint32_t& batch_index);
   [[nodiscard]] bool can_extend(const Batch& batch, const Datagram& datagram) const;
   [[nodiscard]] uint32_t read_selector(const Datagram& datagram) const;
   void append_payload_vectors(const Batch& batch);

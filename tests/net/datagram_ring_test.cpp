@@ -53,10 +53,13 @@ TEST_P(DatagramRingTest, KeepsBoundariesOrderAndAddressesWhileTheRingWraps) {
   }
 }
 
-TEST_P(DatagramRingTest, IsReadableOnlyWhileItHasDatagrams) {
+TEST_P(DatagramRingTest, IsReadableUntilAnEmptyBatch) {
   send_payloads({Bytes(100)});
   EXPECT_TRUE(wait_until_readable(10'000));
   read_payloads(1);
+  EXPECT_TRUE(wait_until_readable(0));
+  EXPECT_TRUE(ring.read_batch(distant_past).empty());
+  ring.release_batch();
   EXPECT_FALSE(wait_until_readable(0));
 }
 

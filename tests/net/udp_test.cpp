@@ -33,6 +33,15 @@ TEST(UdpSenderTest, CoalescesInterleavedPaths) {
   EXPECT_THAT(receive_payloads(destinations[1], 3), ElementsAre(Bytes(100, 1), Bytes(100, 3), Bytes(100, 5)));
 }
 
+TEST(UdpSenderTest, AFullQueueSplitsNoBatch) {
+  const UdpSocket source = open_loopback_socket();
+  const std::array destinations{open_loopback_socket(), open_loopback_socket(), open_loopback_socket()};
+  UdpSender sender(source);
+  for (size_t index = 0; index < 120; ++index) sender.send_datagram(get_path_to(destinations[index / 40]), Bytes(1400));
+  sender.flush();
+  EXPECT_EQ(sender.get_counters().sent_messages, 3);
+}
+
 TEST(UdpSenderTest, KeepsBoundariesAndOrderOfRandomSizes) {
   const UdpSocket source = open_loopback_socket();
   const std::array destinations{open_loopback_socket(), open_loopback_socket(), open_loopback_socket()};

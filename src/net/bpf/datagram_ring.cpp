@@ -46,7 +46,11 @@ std::span<const ReceivedDatagram> DatagramRing::read_batch(TimePoint oldest_time
 }
 
 bool DatagramRing::release_batch() {
-  reader_.release_batch();
+  if (datagrams_.empty()) {
+    reader_.release_batch();
+  } else {
+    reader_.release_batch_and_keep_polling();
+  }
   return has_more_;
 }
 

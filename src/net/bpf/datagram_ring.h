@@ -14,7 +14,7 @@ class DatagramRing {
   // `ring_size` is a power of two of at least 128 KiB. Throws std::system_error, also without CAP_BPF.
   DatagramRing(const UdpSocket& socket, uint32_t ring_size);
 
-  // Readable while the ring has datagrams.
+  // Readable from the arrival of a datagram until an empty batch is released.
   [[nodiscard]] int get_descriptor() const;
   // Returns the next datagrams, which are valid until release_batch(). Drops those that arrived before `oldest_time`.
   std::span<const ReceivedDatagram> read_batch(TimePoint oldest_time);

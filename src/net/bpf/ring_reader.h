@@ -38,6 +38,9 @@ class RingReader {
   }
 
   void release_batch() { get_position(consumer_page_).store(position_); }
+  // Keeps the batch's last bytes until the next release, so the ring stays readable. The kernel then raises no
+  // interrupt for the next record, which would cost as much as several packets.
+  void release_batch_and_keep_polling() { get_position(consumer_page_).store(position_ - header_size); }
 
  private:
   // BPF_RINGBUF_BUSY_BIT and BPF_RINGBUF_HDR_SZ.
