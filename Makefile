@@ -82,6 +82,7 @@ bench: build
 	$(SUDO) bench/agent_cost.py
 	-$(SUDO) bench/matrix.py
 	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml
+	$(SUDO) bench/overload.py $(SCENARIO_DIRECTORY)/overload_calls.toml
 	$(SUDO) bench/data_paths.py $(SCENARIO_DIRECTORY)/efficiency.toml
 
 test:

@@ -97,6 +97,8 @@ class SiteChecks {
     std::vector<Interval> down_intervals = find_dead_routes(history, continuity_.get_shard(), context.plan.scenario);
     down_intervals.insert(down_intervals.end(), intervals.begin(), intervals.end());
     LossBounds down = downstream_.compute_loss_bounds(down_intervals);
+    context.findings.site_deliveries.push_back(
+        {context.get_site().bursts.down.mean_rate, down.delivered_count, down.max_missing_count});
     if (has_gateway_fault) {
       const uint64_t available_count =
           counters_.down.unattributed_count - std::min(counters_.down.unattributed_count, unattributed_count);

@@ -28,6 +28,7 @@ Findings& Findings::operator+=(const Findings& other) {
   unaffected_delays_outside_faults += other.unaffected_delays_outside_faults;
   unaffected_delays_during_faults += other.unaffected_delays_during_faults;
   tcp_goodputs.insert(tcp_goodputs.end(), other.tcp_goodputs.begin(), other.tcp_goodputs.end());
+  site_deliveries.insert(site_deliveries.end(), other.site_deliveries.begin(), other.site_deliveries.end());
   return *this;
 }
 

@@ -46,6 +46,13 @@ struct TcpGoodput {
   double share_of_fastest = 0;
 };
 
+// The downstream packets of one site over the whole run.
+struct SiteDelivery {
+  double planned_rate = 0;
+  uint64_t delivered_count = 0;
+  uint64_t missing_count = 0;
+};
+
 // The verdict and the measurements of a run.
 struct Findings {
   static constexpr size_t max_example_count = 5;
@@ -73,6 +80,7 @@ struct Findings {
   Histogram unaffected_delays_outside_faults;
   Histogram unaffected_delays_during_faults;
   std::vector<TcpGoodput> tcp_goodputs;
+  std::vector<SiteDelivery> site_deliveries;
 
   void add_violation(ViolationKind kind, uint64_t count, std::string example);
   Findings& operator+=(const Findings& other);

@@ -128,6 +128,14 @@ TEST_F(StallCheck, ReportsTheShareOfLostInteractivePackets) {
   EXPECT_EQ(report.at("longest_stall_ms"), 2412);
 }
 
+TEST(LightSiteLoss, CoversTheSitesWithinTheirFairShare) {
+  Findings findings;
+  findings.traffic.down[TrafficCounter::offered_bytes] = 100;
+  findings.traffic.down[TrafficCounter::delivered_bytes] = 40;
+  findings.site_deliveries = {{5, 500, 0}, {80, 2030, 5970}, {15, 1470, 30}};
+  EXPECT_EQ(make_report(make_sample_plan(), findings, {}).at("light_site_loss_ratio"), 0.015);
+}
+
 TEST_F(StallCheck, JudgesThePartsBeforeAndAfterAnOutage) {
   events_.push_back({11s, 0, ResumptionRefused{RefusalReason::no_quorum}});
   run_owner_crash(25s);
