@@ -1,114 +1,113 @@
-/* The lease and the handover of one shard, with the roles of ShardRole in src/gateway/shard.h. Gateway 0 starts as its
- * holder and gateway 1 as its standby. Either may pause between any two steps, and a message or a commit's result may
- * be delayed for any time. The clock ticks between any two steps.
+/* The lease of one shard, with the rules of src/gateway/shard_lease.h. Gateway 0 starts as its holder and only voter,
+ * and may commit other sets of voters. Gateway 1 can be its standby, and gateway 2 cannot. Either may replace the
+ * record at any time. Every process may pause between any two steps, a witness may restart, and a message or a commit's
+ * result may be delayed for any time.
  *
- * Invariant: the core receives no packet from gateway 0 after one from gateway 1. */
+ * Invariant: the core receives no packet from gateway 0 after its successor has begun to serve. */
 
-#define LEASE 2
-#define END_TIME 7
-#define NO_TIME 255
+/* The voters beside the holder. A set of them is a bit mask. */
+#define STANDBY 0
+#define VOTER_COUNT 5
+#define HAS(set, voter) (((set) >> (voter)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define IS_MAJORITY(set, voters) (2 * (1 + COUNT((set) & (voters))) > 1 + COUNT(voters))
+#define IS_QUORUM(set, voters) (IS_MAJORITY(set, voters) || (HAS((set) & (voters), STANDBY) && ((set) & (voters)) > 1))
 
-mtype = { Idle, Standby, Acquiring, Holder, Forwarding };
-
-byte clock;
-
-/* The ledger's record. */
+/* The ledger's record. `voters` stays in it as an earlier lease when `holder` changes. */
 byte holder;
-bool has_standby;
-byte revision;
+byte voters;
 
-/* The send times of the heartbeat and the grant in flight, and whether a Handover is in flight. */
-byte heartbeat = NO_TIME;
-byte grant = NO_TIME;
-bool handover;
+/* The voters whose latest grant is valid, and those that follow the successor and grant nothing more. */
+byte grants;
+byte followers;
 
-bool has_successor_written;
+/* Gateway 0. `commit` is 0 without one in flight, 1 when sent, and 2 when applied. */
+byte known_grants;
+byte known_voters;
+byte proposed_voters;
+byte commit;
+/* The kernel's deadline of the packets that have passed the holder's own check and are not yet written. */
+mtype = { NoPacket, Pending, Expired, Never };
+mtype deadline = NoPacket;
+bool is_handed_over;
 
+bool is_successor_serving;
+
+/* A tick is the duration of a lease. */
 active proctype Clock() {
+end:
   do
-  :: atomic { clock < END_TIME -> clock++ }
-  :: break
+  :: atomic { grants = 0; known_grants = 0; deadline = (deadline == Pending -> Expired : deadline) }
   od
 }
 
-active proctype FirstGateway() {
-  mtype role = Holder;
-  bool known_standby;
-  byte known_revision;
-  /* A commit that toggles has_standby: 0 none, 1 sent, 2 applied, 3 failed. */
-  byte commit;
-  byte commit_count;
-  byte lease_end;
-  /* The kernel's deadline of the packets that have passed the holder's own check and are not yet written, or 0. */
-  byte deadline;
-  bool is_leased;
+active[VOTER_COUNT] proctype Voter() {
+  byte self = 1 << (_pid - 1);
 end:
   do
-  :: atomic { role == Holder -> heartbeat = clock }
-  :: atomic { grant != NO_TIME -> lease_end = grant + LEASE; grant = NO_TIME }
+     /* The holder counts from its heartbeat, so a delay or a loss only shortens what it knows. */
+  :: atomic { !(followers & self) -> grants = grants | self; known_grants = known_grants | self }
+  :: atomic { holder != 0 -> followers = followers | self }
+     /* A restart. */
+#ifdef WITHOUT_RESTART_GRANT
+  :: atomic { followers & self -> grants = grants & ~self }
+#else
+  :: atomic { followers & self -> grants = grants | self }
+#endif
+  od
+}
+
+active proctype Holder() {
+end:
+  do
 #ifdef WITHOUT_WRITE_BEFORE_PROPOSAL
-  :: atomic { role == Holder && commit == 0 && commit_count < 3 -> commit = 1; commit_count++ }
+  :: atomic { commit == 0 ->
 #else
-  :: atomic { role == Holder && commit == 0 && commit_count < 3 && deadline != NO_TIME -> commit = 1; commit_count++ }
+  :: atomic { commit == 0 && deadline == NoPacket ->
 #endif
-  :: atomic {
-       commit == 1 ->
-       if
-       :: revision == known_revision -> has_standby = !known_standby; revision++; commit = 2
-       :: else -> commit = 3
-       fi
-     }
-  :: atomic { commit == 2 -> known_standby = !known_standby; known_revision++; commit = 0 }
-  :: atomic {
-       role == Holder && deadline == 0 ->
-#ifdef WITHOUT_PROPOSED_STANDBY
-       is_leased = known_standby;
+       if :: proposed_voters = 0 :: proposed_voters = 3 :: proposed_voters = 30 :: proposed_voters = 31 fi;
+       commit = 1 }
+  :: atomic { commit == 1 && holder == 0 -> voters = proposed_voters; commit = 2 }
+  :: atomic { commit == 2 -> known_voters = proposed_voters; commit = 0 }
+#ifdef WITHOUT_PROPOSED_VOTERS
+  :: atomic { !is_handed_over && IS_QUORUM(known_grants, known_voters) ->
 #else
-       is_leased = known_standby || commit != 0;
+  :: atomic { !is_handed_over && IS_QUORUM(known_grants, known_voters) &&
+              IS_QUORUM(known_grants, proposed_voters) ->
 #endif
-       if
-       :: !is_leased -> deadline = NO_TIME
-       :: is_leased && clock < lease_end -> deadline = lease_end
-       :: else
-       fi;
-       is_leased = false
-     }
+       deadline = ((known_voters | proposed_voters) == 0 -> Never : Pending) }
   :: atomic {
-       deadline != 0 ->
+       deadline != NoPacket ->
 #ifdef WITHOUT_DEADLINE_FILTER
-       assert(!has_successor_written);
+       assert(!is_successor_serving);
 #else
-       assert(clock >= deadline || !has_successor_written);
+       assert(deadline == Expired || !is_successor_serving);
 #endif
-       deadline = 0
+       deadline = NoPacket
      }
      /* A handover settles the unwritten packets. A commit may still be in flight. */
-  :: atomic { role == Holder && known_standby && deadline == 0 -> role = Forwarding; handover = true }
-  :: atomic { role != Idle && holder != 0 && deadline == 0 -> role = Idle }
+  :: atomic { deadline == NoPacket -> is_handed_over = true }
   od
 }
 
-active proctype SecondGateway() {
-  mtype role = Standby;
-  bool is_named;
-  bool is_handed_over;
-  byte known_revision;
-  byte last_grant;
+active proctype Successor() {
+  byte possible;
+  atomic {
+    if
+    :: holder = 1; followers = 1 << STANDBY
+    :: holder = 2
+    fi
+  }
 end:
   do
-  :: atomic { role == Idle -> role = Standby; is_named = has_standby; known_revision = revision }
-  :: atomic { role == Standby -> is_named = has_standby; known_revision = revision }
-  :: atomic { role == Standby && heartbeat != NO_TIME -> grant = heartbeat; heartbeat = NO_TIME; last_grant = clock }
-  :: atomic { role == Standby && handover -> role = Acquiring; is_handed_over = true }
-  :: atomic { role == Standby && is_named && clock >= last_grant + LEASE -> role = Acquiring }
   :: atomic {
-       role == Acquiring ->
-       if
-       :: revision == known_revision -> holder = 1; has_standby = false; revision++; role = Holder
-       :: revision != known_revision && is_handed_over -> known_revision = revision
-       :: else -> role = Idle
-       fi
+       /* The voters whose grants may be valid. Gateway 2 does not ask the standby. */
+       possible = grants | (31 & ~followers) | (holder == 2) << STANDBY;
+#ifdef WITHOUT_STANDBY_QUORUM
+       is_successor_serving = is_successor_serving || !IS_MAJORITY(possible, voters);
+#endif
+       is_successor_serving = is_successor_serving || !IS_QUORUM(possible, voters) || (holder == 1 && is_handed_over);
+       possible = 0
      }
-  :: role == Holder -> has_successor_written = true; break
   od
 }

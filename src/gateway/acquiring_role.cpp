@@ -6,7 +6,25 @@ namespace {
 ledger::ShardRecord::Source select_source(const ShardState& shard, bool is_handover) {
   if (is_handover) return ledger::ShardRecord::HANDOVER;
   const bool has_replica = shard.record.get_revision() != 0 && shard.replicated_tenure == shard.record.get_tenure();
-  return has_replica ? ledger::ShardRecord::REPLICA : ledger::ShardRecord::LEDGER;
+  // The ledger is newer than the replica of a former standby.
+  const bool is_recent = shard.is_named_standby() || shard.record.get_holder_id() == shard.get_self_id() ||
+                         shard.context.now - shard.last_grant_time < timing::resume_limit;
+  return has_replica && is_recent ? ledger::ShardRecord::REPLICA : ledger::ShardRecord::LEDGER;
+}
+
+// This gateway's own earlier tenures have ended, because one process runs per identifier.
+void list_earlier_leases(const ShardState& shard, ledger::ShardRecord& record) {
+  const ledger::ShardRecord& previous = shard.record.get_record();
+  auto leases = previous.earlier_leases();
+  // A holder that has sent a replica had seen the end of those.
+  if (shard.replicated_tenure == shard.record.get_tenure()) leases.Clear();
+  ledger::ShardLease& latest = *leases.Add();
+  latest.set_holder_id(previous.holder_id());
+  latest.set_standby_id(previous.standby_id());
+  *latest.mutable_witness_ids() = previous.witness_ids();
+  for (const ledger::ShardLease& lease : leases) {
+    if (lease.holder_id() != 0 && lease.holder_id() != record.holder_id()) *record.add_earlier_leases() = lease;
+  }
 }
 
 }  // namespace
@@ -42,7 +60,14 @@ void AcquiringRole::propose_tenure() {
   record.set_is_takeover_allowed(true);
   record.set_source(source_);
   record.set_first_tenure(predecessor_ ? shard_.record.get_record().first_tenure() : record.tenure());
-  *record.mutable_outages() = shard_.record.get_record().outages();
+  const ledger::ShardRecord& previous = shard_.record.get_record();
+  *record.mutable_outages() = previous.outages();
+  if (!predecessor_) list_earlier_leases(shard_, record);
+  if (shard_.context.directory.get_gateway_count() > 1) {
+    for (const ServerId id : shard_.context.witnesses.get_responsive_ids()) record.add_witness_ids(to_underlying(id));
+    // Nobody can replace a holder that is the only voter.
+    if (record.witness_ids().empty()) *record.mutable_witness_ids() = previous.witness_ids();
+  }
   shard_.record.commit_record(record, {NoticeReader::make_barrier(shard_.id, tenure_)});
 }
 
@@ -67,14 +92,41 @@ TimePoint AcquiringRole::poll() {
   if (phase_ == Phase::awaiting_barrier && shard_.notices->has_barrier(tenure_)) {
     start_notice_delivery();
     // A replica has the addresses, and a claim applies its bundle's notice first.
-    phase_ = source_ == ledger::ShardRecord::REPLICA ? Phase::ready : Phase::loading_notices;
-    if (phase_ != Phase::ready) return now + 1us;
+    phase_ = source_ == ledger::ShardRecord::REPLICA ? Phase::settling : Phase::loading_notices;
+    if (phase_ != Phase::settling) return now + 1us;
   }
-  if (phase_ == Phase::loading_notices && !shard_.notices->has_stored_notice()) phase_ = Phase::ready;
+  if (phase_ == Phase::loading_notices && !shard_.notices->has_stored_notice()) phase_ = Phase::settling;
   if (phase_ != Phase::settling) return no_deadline;
-  // The previous holder's last packets reach the core first.
-  if (now >= commit_time_ + standby::core_port_delay) phase_ = Phase::ready;
-  return std::min(link_deadline, commit_time_ + standby::core_port_delay);
+  const TimePoint settling_time = find_settling_time();
+  if (now < settling_time) return std::min(link_deadline, settling_time);
+  // The core may have returned to the previous holder during the commit.
+  if (!predecessor_) shard_.core_packets.drop_packets_before(settling_time - standby::takeover_delay);
+  phase_ = Phase::ready;
+  return now;
+}
+
+void AcquiringRole::handle_offer(const standby::Offer& offer) {
+  if (offer.tenure == tenure_) first_offer_times_.try_emplace(offer.gateway_id, shard_.context.now);
+}
+
+TimePoint AcquiringRole::find_stop_time(uint32_t gateway_id) const {
+  const auto id = static_cast<GatewayId>(gateway_id);
+  if (id == shard_.get_self_id()) return shard_.last_grant_time;
+  // An operator removes only a gateway that has stopped.
+  if (shard_.is_directory_current() && !shard_.context.directory.is_registered(id)) return distant_past;
+  return first_offer_times_.contains(id) ? first_offer_times_.at(id) : no_deadline;
+}
+
+TimePoint AcquiringRole::find_settling_time() const {
+  if (predecessor_) return commit_time_ + standby::core_port_delay;
+  TimePoint grant_time = distant_past;
+  for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
+    const TimePoint quorum_time = find_quorum_time(lease, find_stop_time(lease.standby_id()), [this](ServerId id) {
+      return shard_.get_vote(id).earlier_grant_time;
+    });
+    grant_time = std::max(grant_time, std::min(quorum_time, find_stop_time(lease.holder_id())));
+  }
+  return grant_time == no_deadline ? no_deadline : grant_time + standby::takeover_delay;
 }
 
 void AcquiringRole::start_loading() {

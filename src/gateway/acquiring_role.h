@@ -7,12 +7,15 @@
 
 namespace stackbond {
 
-// This gateway commits a new tenure, and then brings the fence up to date. It grants no lease meanwhile.
+// This gateway commits a new tenure, brings the fence up to date, and waits for the end of the earlier holders'
+// leases. It grants no lease meanwhile.
 class AcquiringRole {
  public:
   // `predecessor` is the link over which the shard was handed over, or null.
   AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> predecessor);
 
+  // An offer for this tenure proves that its sender has left all earlier ones.
+  void handle_offer(const standby::Offer& offer);
   TimePoint poll();
 
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
@@ -32,6 +35,10 @@ class AcquiringRole {
   // Returns whether the accounts are complete.
   bool load_accounts();
   void start_notice_delivery();
+  // Returns since when the gateway has neither used nor granted an earlier lease, or no_deadline if that is unknown.
+  [[nodiscard]] TimePoint find_stop_time(uint32_t gateway_id) const;
+  // Returns when the last packet of an earlier holder has reached the core, or no_deadline while votes are missing.
+  [[nodiscard]] TimePoint find_settling_time() const;
 
   ShardState& shard_;
   std::unique_ptr<HolderLink> predecessor_;
@@ -41,6 +48,7 @@ class AcquiringRole {
   std::optional<ledger::ShardOutage> outage_;
   Phase phase_ = Phase::committing;
   TimePoint commit_time_;
+  std::map<GatewayId, TimePoint> first_offer_times_;
   std::optional<ScopedWatch> account_watch_;
   // The chunks that are not yet imported, once the ledger has answered.
   std::optional<std::vector<KeyValue>> account_chunks_;

@@ -71,6 +71,10 @@ class Gateway::Impl {
     if (!context_.is_draining) context_.drain_start_time = now;
     context_.is_draining = context_.directory.is_drained() || shutdown_deadline_ != no_deadline;
     if (shutdown_deadline_ != no_deadline) poll_shutdown();
+    for (const StreamId stream_id : context_.health.take_trunks_to_test()) {
+      acceptor_.find_stream(stream_id)->send_message(
+          trunk::encode_signal({trunk::SignalKind::padding, {}, trunk::Token{1}}));
+    }
     create_shards();
     context_.notice_budget = max_notices_per_poll;
     if (context_.health.is_path_down()) select_trial_shard();

@@ -49,6 +49,7 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   shard_.core_packets.drop_packets_before(handover_time_ - Duration(handover.core_silence_duration));
   if (handover.path_outage_duration) path_loss_time_ = phase_time_ - Duration(*handover.path_outage_duration);
   shard_.replicated_tenure = tenure_;
+  shard_.reporter.import_source_versions(handover.source_versions);
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }
 

@@ -26,7 +26,10 @@ class HolderLink {
   enum class Phase : uint8_t { replicating, handed_over, route_changed, finished };
 
   bool handle_message(ByteView message);
-  void handle_record(const standby::Refusal& /*refusal*/) { is_refused_ = true; }
+  void handle_record(const standby::Refusal& /*refusal*/) {
+    is_refused_ = true;
+    shard_.last_refusal_time = shard_.context.now;
+  }
   void handle_record(const standby::Heartbeat& heartbeat);
   void handle_record(const standby::BundleState& state) { shard_.replicator.import_bundle(state); }
   void handle_record(const standby::Handover& handover);

@@ -18,6 +18,11 @@ constexpr Duration return_delay = timing::resume_limit;
 constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
 // A standby that was removed for its silence ranks last for this long.
 constexpr Duration standby_penalty_duration = 2 * return_delay;
+// Bounds the commits that servers cause by coming and going, while the lease does not depend on them.
+constexpr Duration min_witness_change_interval = timing::stall_timeout;
+// A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this
+// time.
+constexpr Duration minority_timeout = 3 * standby::lease_duration;
 // A queue shrinks by this many packets per poll. More would overflow the queues of a full trunk, and none would make
 // every bundle wait for the slowest owner.
 constexpr size_t max_release_count = 2048;
@@ -42,20 +47,83 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<Ho
 
 TimePoint HolderRole::get_lease_deadline() const {
   if (shard_.record.get_tenure() != tenure_ || context_.is_stopping) return distant_past;
-  return shard_.record.may_have_standby() ? lease_start_ + standby::lease_duration : no_deadline;
+  return lease_start_ == no_deadline ? no_deadline : lease_start_ + standby::lease_duration;
 }
 
+// The voters of a proposed record count too, because that commit may have applied.
+void HolderRole::update_lease() {
+  const ShardRecordCopy& record = shard_.record;
+  const std::tuple inputs(context_.witnesses.get_vote_version(), standby_grant_time_, record.get_revision(),
+                          record.is_committing());
+  if (std::exchange(lease_inputs_, inputs) == inputs) return;
+  lease_start_ = find_lease_start(record.get_record());
+  if (const auto& proposal = record.get_proposal()) lease_start_ = std::min(lease_start_, find_lease_start(*proposal));
+}
+
+TimePoint HolderRole::find_lease_start(const ledger::ShardRecord& record) const {
+  const bool has_grant = static_cast<GatewayId>(record.standby_id()) == granting_standby_id_;
+  return find_quorum_time(record, has_grant ? standby_grant_time_ : distant_past,
+                          [this](ServerId id) { return shard_.get_vote(id).grant_time; });
+}
+
+// Silent servers stop being voters, so that further failures still leave a quorum.
+void HolderRole::update_witnesses() {
+  const TimePoint now = context_.now;
+  if (now < next_witness_check_time_ || shard_.record.is_committing() || !context_.store.has_quorum()) return;
+  next_witness_check_time_ = now + standby::heartbeat_interval;
+  if (context_.health.measure_silence(start_time_) < timing::silence_timeout) return;
+  ledger::ShardRecord record = shard_.record.get_record();
+  record.clear_witness_ids();
+  const bool is_only_gateway = context_.directory.get_gateway_count() <= 1;
+  for (const ServerId id : context_.witnesses.get_responsive_ids()) {
+    if (!is_only_gateway && shard_.get_vote(id).tenure == tenure_) record.add_witness_ids(to_underlying(id));
+  }
+  if (std::ranges::equal(record.witness_ids(), shard_.record.get_record().witness_ids()) &&
+      record.earlier_leases().empty())
+    return;
+  if (record.witness_ids().empty() && !has_standby_vote() && !is_only_gateway) return;
+  if (has_responsive_quorum()) {
+    if (now < witness_change_time_ + min_witness_change_interval) return;
+  } else if (!has_standby_vote() &&
+             context_.health.measure_silence(std::max(lease_start_, start_time_)) < minority_timeout) {
+    return;
+  }
+  witness_change_time_ = now;
+  commit_voters(std::move(record));
+}
+
+// Packets that were accepted under the present voters must leave before other voters can end the lease.
+void HolderRole::commit_voters(ledger::ShardRecord record) {
+  context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
+  context_.forwarder.poll(context_.now);
+  record.clear_earlier_leases();
+  shard_.record.commit_record(record);
+}
+
+bool HolderRole::has_standby_vote() const {
+  return has_responsive_standby() && granting_standby_id_ == shard_.record.get_standby_id();
+}
+
+bool HolderRole::is_isolated() const {
+  return !has_standby_vote() && !context_.store.has_quorum() &&
+         std::max(lease_start_, start_time_) < context_.now - standby::lease_duration;
+}
+
+bool HolderRole::has_responsive_quorum() const { return lease_start_ >= context_.now - timing::silence_timeout; }
+
 TimePoint HolderRole::poll() {
-  if (link_) lease_start_ = std::max(lease_start_, link_->get_lease_start());
-  if (link_ &&
-      (link_->is_closed() || context_.now - std::max(lease_start_, link_->get_start_time()) > standby_link_timeout)) {
+  if (link_) standby_grant_time_ = std::max(standby_grant_time_, link_->get_lease_start());
+  if (link_ && (link_->is_closed() ||
+                context_.now - std::max(standby_grant_time_, link_->get_start_time()) > standby_link_timeout)) {
     close_link();
   }
+  update_lease();
   shard_.reporter.apply_dropped_counts(tenure_);
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
   if (!is_suspending()) {
     compare_trunks();
     update_standby();
+    update_witnesses();
     // The commit of the standby goes first.
     if (!shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby())) outages_.poll();
     deadline =
@@ -66,6 +134,7 @@ TimePoint HolderRole::poll() {
       start_handover(context_.is_draining ? "drain" : "placement", planned_suspension_timeout);
     }
   }
+  update_lease();
   context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
   return std::min(deadline, link_ ? link_->poll() : collect_totals());
 }
@@ -106,11 +175,13 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
   const GatewayId standby_id = shard_.record.get_standby_id();
   const size_t rank = get_standby_rank(offer.gateway_id);
   const bool is_current = offer.tenure == tenure_ && !is_suspending();
+  // Its silence lets the sender take the shard over.
+  if (offer.gateway_id != standby_id && is_isolated()) return;
   const bool is_vacant = !shard_.record.may_have_standby();
   const bool is_best = !link_ || link_->is_closed() || rank <= get_standby_rank(link_->get_standby_id());
   if (is_current && (offer.gateway_id == standby_id || (is_vacant && is_best))) {
     close_link();
-    if (is_vacant) lease_start_ = distant_past;
+    if (std::exchange(granting_standby_id_, offer.gateway_id) != offer.gateway_id) standby_grant_time_ = distant_past;
     link_ = std::make_unique<StandbyLink>(shard_, stream_id, stream, offer.gateway_id);
     return;
   }
@@ -132,19 +203,20 @@ size_t HolderRole::get_standby_rank(GatewayId gateway_id) const {
 
 void HolderRole::close_link() {
   if (!link_) return;
-  lease_start_ = std::max(lease_start_, link_->get_lease_start());
+  standby_grant_time_ = std::max(standby_grant_time_, link_->get_lease_start());
   std::exchange(link_, nullptr)->close();
 }
 
 // A stopping gateway has left packets uncounted, so it must not hand over its accounts as exact.
 bool HolderRole::has_responsive_standby() const {
   return link_ && !link_->is_closed() && !context_.is_stopping &&
-         context_.now - lease_start_ < standby::response_timeout;
+         context_.now - standby_grant_time_ < standby::response_timeout;
 }
 
 bool HolderRole::has_working_standby() const { return has_responsive_standby() && !link_->get_grant().is_draining; }
 
 void HolderRole::update_standby() {
+  if (granting_standby_id_ != shard_.record.get_standby_id() && is_isolated()) close_link();
   if (shard_.record.is_committing()) return;
   const bool has_standby = shard_.record.may_have_standby();
   if (!has_standby && link_ && link_->get_grant().is_draining) return close_link();
@@ -157,9 +229,7 @@ void HolderRole::update_standby() {
   record.set_standby_id(has_standby ? 0 : to_underlying(link_->get_standby_id()));
   record.clear_is_standby_unfit();
   spdlog::info("changing the standby: shard_id={} standby_id={}", to_underlying(shard_.id), record.standby_id());
-  // Packets that were accepted without a deadline must leave before a standby can take over.
-  if (!has_standby) context_.forwarder.poll(context_.now);
-  shard_.record.commit_record(record);
+  commit_voters(std::move(record));
 }
 
 // A failure of the router affects every candidate, so it changes no standby.
@@ -175,12 +245,12 @@ void HolderRole::record_standby_fitness() {
 bool HolderRole::should_remove_standby() const {
   if (link_ && link_->get_grant().is_draining) return true;
   // A broken connection alone is no reason: the standby connects again within response_timeout.
-  const Duration silence = context_.now - lease_start_;
+  const Duration silence = context_.now - standby_grant_time_;
   if (silence < standby::response_timeout) return false;
   // A holder whose trunks are silent or late too may be the one with the fault. Its commit could still apply, and
   // would leave the shard without a standby to take it.
   const Forwarder& forwarder = context_.forwarder;
-  if (forwarder.get_last_trunk_message_time() < lease_start_ + standby::response_timeout / 2) return false;
+  if (forwarder.get_last_trunk_message_time() < standby_grant_time_ + standby::response_timeout / 2) return false;
   const size_t silent_count = forwarder.count_trunks_silent_since(context_.now - standby::response_timeout / 2);
   return silence >= standby_link_timeout ||
          (2 * silent_count <= forwarder.get_trunk_count() &&

@@ -37,6 +37,10 @@ class HolderRole {
  private:
   TimePoint release_queued_packets();
   TimePoint collect_totals();
+  void update_lease();
+  [[nodiscard]] TimePoint find_lease_start(const ledger::ShardRecord& record) const;
+  void update_witnesses();
+  void commit_voters(ledger::ShardRecord record);
   void compare_trunks();
   void update_standby();
   void record_standby_fitness();
@@ -44,6 +48,10 @@ class HolderRole {
   [[nodiscard]] bool should_add_standby() const;
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const;
   void close_link();
+  [[nodiscard]] bool has_responsive_quorum() const;
+  [[nodiscard]] bool has_standby_vote() const;
+  // Returns whether this holder has lost its lease, its standby and the ledger.
+  [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] bool has_responsive_standby() const;
   [[nodiscard]] bool has_working_standby() const;
   [[nodiscard]] bool has_ready_successor() const;
@@ -61,7 +69,15 @@ class HolderRole {
   OutageRecorder outages_;
   std::unique_ptr<StandbyLink> link_;
   TimePoint next_collection_time_ = distant_past;
+  // The latest grant of the gateway that `link_` leads or last led to.
+  GatewayId granting_standby_id_{};
+  TimePoint standby_grant_time_ = distant_past;
+  // It is no_deadline while this gateway is the only voter.
   TimePoint lease_start_ = distant_past;
+  // What `lease_start_` was computed from: the votes, the standby's grant, the record and a proposal.
+  std::tuple<uint64_t, TimePoint, Revision, bool> lease_inputs_;
+  TimePoint next_witness_check_time_ = distant_past;
+  TimePoint witness_change_time_ = distant_past;
   // When this thread last did not have far fewer working trunks than the standby, and when the standby last did.
   TimePoint adequate_trunks_time_;
   TimePoint poor_standby_trunks_time_ = distant_past;

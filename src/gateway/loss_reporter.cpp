@@ -99,6 +99,20 @@ void LossReporter::apply_returned_counts(const witness::Counts& record) {
   }
 }
 
+std::vector<standby::SourceVersion> LossReporter::list_source_versions() const {
+  std::vector<standby::SourceVersion> versions;
+  versions.reserve(sources_.size());
+  for (const auto& [id, source] : sources_) versions.push_back({id, source.version});
+  return versions;
+}
+
+void LossReporter::import_source_versions(std::span<const standby::SourceVersion> versions) {
+  for (const auto& [id, version] : versions) {
+    Source& source = get_source(id);
+    source.version = std::max(source.version, version);
+  }
+}
+
 LossReporter::Source& LossReporter::get_source(Incarnation source) {
   if (sources_.size() > max_source_count) sources_.clear();
   return sources_[source];

@@ -28,6 +28,9 @@ class LossReporter {
   void apply_dropped_counts(Incarnation tenure);
   void apply_report(const standby::LossReport& report, Incarnation tenure);
   void apply_returned_counts(const witness::Counts& record);
+  // For a handover.
+  [[nodiscard]] std::vector<standby::SourceVersion> list_source_versions() const;
+  void import_source_versions(std::span<const standby::SourceVersion> versions);
   // In every role.
   void update_witnesses();
 

@@ -45,6 +45,17 @@ void ServiceHealth::update(TimePoint last_probe_return_time, bool has_quorum) {
   minimum_counts_[0] = std::min(minimum_counts_[0], working_trunk_count_);
 }
 
+std::vector<StreamId> ServiceHealth::take_trunks_to_test() {
+  std::vector<StreamId> stream_ids;
+  if (now_ < next_test_time_ || std::exchange(tested_trunk_count_, working_trunk_count_) <= working_trunk_count_)
+    return stream_ids;
+  next_test_time_ = now_ + lateness_window;
+  for (const auto& [stream_id, trunk] : trunks_) {
+    if (measure_silence(trunk.message_time) < late_heartbeat_gap) stream_ids.push_back(stream_id);
+  }
+  return stream_ids;
+}
+
 Duration ServiceHealth::measure_silence(TimePoint last_time) const {
   return now_ - std::max(last_time, stall_end_time_);
 }

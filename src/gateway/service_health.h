@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <vector>
 
 #include "base/io.h"
 #include "base/timing.h"
@@ -21,6 +22,9 @@ class ServiceHealth {
   // that is slow in either direction has long gaps between them.
   void record_trunk_message(StreamId stream_id, bool is_heartbeat);
   void remove_trunk(StreamId stream_id) { trunks_.erase(stream_id); }
+  // After a trunk has stopped working, returns the others once. A fault of large packets shows only on those that
+  // carry one.
+  std::vector<StreamId> take_trunks_to_test();
   // The thread has given a shard away because of its trunks. They may look better only because they are idle now.
   void start_hold_down();
 
@@ -66,6 +70,8 @@ class ServiceHealth {
   // The latest late_time.
   TimePoint late_time_ = distant_past;
   uint32_t working_trunk_count_ = 0;
+  uint32_t tested_trunk_count_ = 0;
+  TimePoint next_test_time_ = distant_past;
   TimePoint next_count_time_ = distant_past;
   // Of the current period and of the previous one.
   std::array<uint32_t, 2> minimum_counts_{};

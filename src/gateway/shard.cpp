@@ -31,6 +31,7 @@ Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entr
 
 TimePoint Shard::poll() {
   follow_ledger();
+  follow_votes();
   const bool has_unread_notices = state_.notices && state_.notices->poll(context_.notice_budget);
   std::optional<TimePoint> deadline;
   while (!deadline) deadline = std::visit([this](auto& role) { return poll_role(role); }, role_);
@@ -38,6 +39,7 @@ TimePoint Shard::poll() {
     state_.core_packets.drop_packets_before(context_.now - max_packet_age);
   }
   report_counts();
+  request_lease();
   update_diversion();
   context_.forwarder.set_probe_address(state_.id, find_probe_address());
   const TimePoint probe_time =
@@ -53,6 +55,17 @@ void Shard::follow_ledger() {
   state_.change_time = context_.now;
   state_.offer_time = plan_offer();
   state_.acquisition_time = plan_acquisition();
+  followed_vote_version_ = 0;
+}
+
+void Shard::follow_votes() {
+  const uint64_t version = context_.witnesses.get_vote_version();
+  if (std::exchange(followed_vote_version_, version) == version) return;
+  state_.holder_silence_time = is_named_holder() || !context_.witnesses.has_silence_report()
+                                   ? no_deadline
+                                   : find_quorum_time(state_.record.get_record(), no_deadline, [this](ServerId id) {
+                                       return state_.get_vote(id).silence_report_time;
+                                     });
 }
 
 // A takeover can also replace a holder whose handover has not arrived.
@@ -73,8 +86,14 @@ void Shard::report_counts() {
   }
   if (!is_named_holder()) state_.reporter.send_report(state_.record);
   state_.reporter.update_witnesses();
-  context_.witnesses.set_held_shard(
-      {state_.id, is_serving() ? served_tenure_ : Incarnation{}, state_.replicator.get_first_tenure()});
+}
+
+void Shard::request_lease() {
+  const auto* acquiring = std::get_if<AcquiringRole>(&role_);
+  witness::HeldShard held{state_.id};
+  if (is_serving()) held = {state_.id, served_tenure_, state_.replicator.get_first_tenure()};
+  if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
+  context_.witnesses.set_held_shard(held);
 }
 
 TimePoint Shard::plan_offer() const {
@@ -102,7 +121,7 @@ TimePoint Shard::plan_acquisition() const {
 
 bool Shard::is_acquisition_due() const {
   return context_.now >= state_.acquisition_time && !state_.record.is_committing() &&
-         (is_named_holder() || !context_.is_draining);
+         (is_named_holder() || (!context_.is_draining && state_.is_directory_current()));
 }
 
 template <typename Role, typename... Arguments>
@@ -165,11 +184,11 @@ std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
   }
   const TimePoint deadline = role.poll();
   if (!role.is_suspended()) return deadline;
+  const TimePoint lease_deadline = std::min(role.get_lease_deadline(), context_.now + standby::lease_duration);
   // Without a connection to the standby, the terms end and this gateway acquires the shard again.
   std::unique_ptr<StandbyLink> link = role.take_link();
   if (!link) return become_idle();
   link->hand_over();
-  const TimePoint lease_deadline = link->get_lease_start() + standby::lease_duration;
   return set_role<ForwardingRole>(std::move(link), context_.now, lease_deadline);
 }
 
@@ -181,6 +200,7 @@ std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
   const TimePoint deadline = role.link->poll();
   const TimePoint wait_start = std::max(role.start_time, context_.health.get_last_no_quorum_time());
   if (is_named_holder() && context_.now >= wait_start + handover_timeout) role.link->close();
+  if (state_.holder_silence_time <= context_.now - standby::response_timeout) role.link->close();
   if (role.link->is_closed()) return become_idle();
   const TimePoint overlap_end = state_.change_time + announcement_overlap;
   return context_.now < overlap_end ? std::min(deadline, overlap_end) : deadline;
@@ -214,6 +234,7 @@ void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_n
 
 void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
   if (auto* holder = std::get_if<HolderRole>(&role_)) return holder->handle_offer(stream_id, stream, offer);
+  if (auto* acquiring = std::get_if<AcquiringRole>(&role_)) acquiring->handle_offer(offer);
   stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
 }
 
@@ -259,7 +280,11 @@ Shard::Announcement Shard::get_announcement() const {
   using enum RoutePreference;
   const TimePoint now = context_.now;
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
-    return {now < holder->get_lease_deadline() ? preferred : backup,
+    // The first grants may arrive after the start.
+    return {now < std::max(holder->get_lease_deadline(), holder->get_start_time() + standby::lease_duration) &&
+                    !context_.is_stopping
+                ? preferred
+                : backup,
             now < holder->get_start_time() + standby_route_overlap};
   }
   // Without the bundles' addresses, this gateway could not count the shard's packets.

@@ -15,14 +15,14 @@ struct IdleRole {};
 struct ForwardingRole {
   std::unique_ptr<StandbyLink> link;
   TimePoint start_time;
-  // The standby may take over from then on, if the handover has not reached it.
+  // Another gateway may take over from then on, if the handover has not reached it.
   TimePoint lease_deadline;
 };
 
-//   Idle        -> Standby     the placement asks for an offer, or the record names this gateway
+//   Idle        -> Standby     the placement asks for an offer, the record names this gateway, or the holder is silent
 //   Idle        -> Acquiring   the shard has no holder, or this gateway's earlier process held it
-//   Standby     -> Acquiring   a handover, or the end of the lease
-//   Acquiring   -> Holder      the commit has applied and the fence is current
+//   Standby     -> Acquiring   a handover, or the holder's silence
+//   Acquiring   -> Holder      the commit has applied, the earlier leases have ended and the fence is current
 //   Holder      -> Forwarding  a handover
 //   any other   -> Idle        the record names another tenure, or the role's work is done
 using ShardRole = std::variant<IdleRole, StandbyRole, AcquiringRole, HolderRole, ForwardingRole>;
@@ -30,10 +30,8 @@ using ShardRole = std::variant<IdleRole, StandbyRole, AcquiringRole, HolderRole,
 // One gateway's part in one shard. The shard's ledger record names the holder and the standby. A *tenure* is one period
 // as the holder, named by a random number in that record.
 //
-// At most one gateway writes the shard's packets to the core (model/shard_lease.pml). The holder writes only under a
-// lease from the standby that the record names, and that standby replaces the record only after the lease has ended or
-// the holder has stopped. A holder without a standby needs no lease, and only a new process of the same gateway
-// replaces it, unless an operator has removed that gateway.
+// At most one gateway writes the shard's packets to the core. The holder writes only under a lease (shard_lease.h). Any
+// gateway may replace the record, and serves only after that lease has ended or its holder is known to have stopped.
 class Shard {
  public:
   enum class RoutePreference : uint8_t { none, backup, preferred };
@@ -94,8 +92,10 @@ class Shard {
   }
 
   void follow_ledger();
+  void follow_votes();
   void end_served_tenure();
   void report_counts();
+  void request_lease();
   [[nodiscard]] TimePoint plan_offer() const;
   [[nodiscard]] TimePoint plan_acquisition() const;
   [[nodiscard]] bool is_acquisition_due() const;
@@ -122,6 +122,7 @@ class Shard {
   ShardRole role_;
   // The record's revision and the directory's version at which follow_ledger() last ran.
   std::pair<Revision, uint64_t> followed_version_{-1, 0};
+  uint64_t followed_vote_version_ = 0;
   // This gateway's latest tenure, until the record names another.
   Incarnation served_tenure_{};
   bool is_diverting_ = false;

@@ -37,6 +37,7 @@ class ShardRecordCopy {
   [[nodiscard]] GatewayId get_standby_id() const { return static_cast<GatewayId>(record_.standby_id()); }
   [[nodiscard]] Incarnation get_tenure() const { return Incarnation{record_.tenure()}; }
   [[nodiscard]] bool is_committing() const { return proposal_.has_value(); }
+  [[nodiscard]] const std::optional<ledger::ShardRecord>& get_proposal() const { return proposal_; }
   // A proposed standby counts too, because that commit may have applied.
   [[nodiscard]] bool may_have_standby() const {
     return record_.standby_id() != 0 || (proposal_ && proposal_->standby_id() != 0);

@@ -4,6 +4,7 @@
 #include "gateway/address_quarantine.h"
 #include "gateway/notice_reader.h"
 #include "gateway/packet_queue.h"
+#include "gateway/shard_lease.h"
 
 namespace stackbond {
 
@@ -17,12 +18,21 @@ struct ShardState {
   }
   // Returns when this gateway should offer to be the standby. An unfit one only fills a vacancy that no other has.
   [[nodiscard]] TimePoint get_offer_time() const {
+    if (holder_silence_time != no_deadline && !context.is_draining) return holder_silence_time;
+    // The offer of an earlier holder ends its successor's wait.
+    const auto is_own_lease = [this](const auto& lease) { return lease.holder_id() == to_underlying(get_self_id()); };
+    if (std::ranges::any_of(record.get_record().earlier_leases(), is_own_lease)) return offer_time;
     if (context.is_draining || offer_time == no_deadline) return no_deadline;
     if (!is_unfit_standby()) return offer_time;
     return record.get_standby_id() == GatewayId{} ? offer_time + timing::stall_timeout : no_deadline;
   }
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const {
     return context.directory.get_standby_rank(id, record.get_holder_id(), gateway_id);
+  }
+  // A commit's result can name a gateway whose registration the directory has not read yet.
+  [[nodiscard]] bool is_directory_current() const { return placement.record.revision >= record.get_revision(); }
+  [[nodiscard]] WitnessLinks::Vote get_vote(ServerId server_id) const {
+    return context.witnesses.get_vote(server_id, id, record.get_tenure());
   }
   void start_reading_notices() {
     if (!notices) notices.emplace(context.store, id, placement.blocks);
@@ -43,6 +53,9 @@ struct ShardState {
   Incarnation replicated_tenure{};
   // An earlier process of this gateway may have granted a lease just before this one started.
   TimePoint last_grant_time = context.now;
+  // When the holder last refused an offer, and since when half of its voters have reported it as silent.
+  TimePoint last_refusal_time = distant_past;
+  TimePoint holder_silence_time = no_deadline;
   std::optional<NoticeReader> notices;
   AccountStore accounts{context, id};
   AddressQuarantine quarantine{context.store};

@@ -98,6 +98,7 @@ void StandbyLink::hand_over() {
     handover.path_outage_duration = (context_.now - probe_time).count();
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
+  handover.source_versions = shard_.reporter.list_source_versions();
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   phase_ = Phase::forwarding;

@@ -15,12 +15,12 @@ inline constexpr size_t max_replication_batch_size = 2048;
 inline constexpr int max_unanswered_heartbeat_count = 4;
 // After so much silence, the holder removes its standby from the record and the standby prepares a takeover.
 inline constexpr Duration response_timeout = max_unanswered_heartbeat_count * heartbeat_interval;
-// The holder may write to the core until this long after it sent a Heartbeat that the standby has answered. The second
-// term is for the commit that removes a failed standby.
+// The holder may write to the core until this long after it sent heartbeats that most voters have answered. The second
+// term is for the commit that removes failed voters.
 inline constexpr Duration lease_duration = response_timeout + timing::progress_timeout;
 // A packet that has passed the deadline filter reaches the core within this time.
 inline constexpr Duration core_port_delay = 30ms;
-// From the standby's last grant until its takeover. It allows a difference of 4% between two clock rates.
+// From a voter's last grant until a successor may write. It allows a difference of 4% between two clock rates.
 inline constexpr Duration takeover_delay = lease_duration + lease_duration / 25 + core_port_delay;
 
 static_assert(takeover_delay + timing::progress_timeout < timing::stall_timeout,
@@ -34,7 +34,7 @@ struct Offer {
   STACKBOND_FIELDS(shard_id, gateway_id, tenure);
 };
 
-// The standby promises not to take the shard for lease_duration. The last four fields are its ServiceHealth.
+// The standby's vote for a lease. The last four fields are its ServiceHealth.
 struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
@@ -106,6 +106,13 @@ struct BundleState {
                    addresses, routed_prefixes, sequence_error_count, account);
 };
 
+// The latest version of one source's witness::Counts that a holder has received.
+struct SourceVersion {
+  Incarnation source{};
+  uint64_t version = 0;
+  STACKBOND_FIELDS(source, version);
+};
+
 // The holder writes nothing more to the core, and the replica is exact.
 struct Handover {
   // The trunks that were suspended with no record in flight.
@@ -117,7 +124,9 @@ struct Handover {
   std::optional<uint64_t> path_outage_duration;
   // And for how many the core has sent it nothing.
   uint64_t core_silence_duration = 0;
-  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, path_outage_duration, core_silence_duration);
+  std::vector<SourceVersion> source_versions;
+  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, path_outage_duration, core_silence_duration,
+                   source_versions);
 };
 
 // After a Handover: a downstream packet that reached the previous holder.

@@ -49,17 +49,34 @@ void StandbyRole::probe_ledger() {
   }
 }
 
+// The commit overlaps with the rest of the lease, for which AcquiringRole waits.
 TimePoint StandbyRole::get_takeover_time() const {
   const ShardContext& context = shard_.context;
-  if (!shard_.is_named_standby() || !shard_.record.get_record().is_takeover_allowed() || !context.store.has_quorum()) {
-    return no_deadline;
+  if (!shard_.record.get_record().is_takeover_allowed() || !context.store.has_quorum()) return no_deadline;
+  TimePoint silence_start = shard_.holder_silence_time;
+  if (silence_start != no_deadline) {
+    silence_start = std::max({silence_start, shard_.last_grant_time, shard_.last_refusal_time}) +
+                    static_cast<int>(shard_.get_standby_rank(shard_.get_self_id())) * offer_retry_delay;
   }
-  const Duration delay = standby::takeover_delay + (shard_.replicated_tenure == tenure_ ? 0s : delay_without_replica);
-  return std::max(shard_.last_grant_time + delay, context.health.get_stall_end_time() + stall_recovery_time);
+  if (shard_.is_named_standby()) {
+    silence_start = std::min(
+        silence_start, shard_.last_grant_time + (shard_.replicated_tenure == tenure_ ? 0s : delay_without_replica));
+  }
+  if (silence_start == no_deadline) return no_deadline;
+  return std::max(silence_start + standby::lease_duration, context.health.get_stall_end_time() + stall_recovery_time);
+}
+
+// Otherwise the commit would stop a holder that may be working, and its successor could not start.
+bool StandbyRole::can_reach_voters() const {
+  const std::vector<ServerId>& ids = shard_.context.witnesses.get_responsive_ids();
+  const auto to_time = [](bool is_reachable) { return is_reachable ? distant_past : no_deadline; };
+  return find_quorum_time(shard_.record.get_record(), to_time(shard_.is_named_standby()),
+                          [&](ServerId id) { return to_time(std::ranges::binary_search(ids, id)); }) != no_deadline;
 }
 
 bool StandbyRole::is_takeover_due() const {
-  return has_reached_ledger_ && shard_.context.now >= get_takeover_time() && !shard_.record.is_committing();
+  return has_reached_ledger_ && shard_.context.now >= get_takeover_time() && !shard_.record.is_committing() &&
+         can_reach_voters();
 }
 
 bool StandbyRole::is_obsolete() const {

@@ -17,7 +17,7 @@ class StandbyRole {
   // Returns whether the tenure has ended, or this gateway has no more reason to follow it.
   [[nodiscard]] bool is_obsolete() const;
   [[nodiscard]] bool is_handed_over() const { return link_ && link_->is_handed_over(); }
-  // Returns whether the holder's lease has ended, and a commit can apply.
+  // Returns whether the holder has been silent for a whole lease, and a takeover can succeed.
   [[nodiscard]] bool is_takeover_due() const;
   // Returns whether the holder would stall if this process ended.
   [[nodiscard]] bool is_required() const { return link_ && shard_.is_named_standby() && link_->is_standby_required(); }
@@ -27,6 +27,7 @@ class StandbyRole {
  private:
   [[nodiscard]] TimePoint get_takeover_time() const;
   [[nodiscard]] TimePoint get_offer_time() const;
+  [[nodiscard]] bool can_reach_voters() const;
   void probe_ledger();
 
   ShardState& shard_;

@@ -8,7 +8,9 @@ namespace {
 constexpr size_t count_keeper_count = 3;
 constexpr int max_unanswered_count = standby::response_timeout / witness::heartbeat_interval;
 // Bounds how long TCP's retransmission backoff can hide that a server has returned.
-constexpr Duration witness_link_timeout = timing::stall_timeout;
+constexpr Duration witness_link_timeout = 2 * timing::progress_timeout;
+// After a commit, the thread asks at this interval while the servers read it.
+constexpr Duration acquisition_heartbeat_interval = witness::heartbeat_interval / 10;
 
 }  // namespace
 
@@ -20,8 +22,8 @@ WitnessLinks::~WitnessLinks() = default;
 void WitnessLinks::set_held_shard(const witness::HeldShard& shard) {
   if (shard.tenure == Incarnation{}) {
     held_shards_.erase(shard.shard_id);
-  } else {
-    held_shards_[shard.shard_id] = shard;
+  } else if (std::exchange(held_shards_[shard.shard_id], shard).tenure != shard.tenure) {
+    next_heartbeat_time_ = acquisition_time_ = context_.now;
   }
 }
 
@@ -30,13 +32,36 @@ TimePoint WitnessLinks::poll() {
   const std::map<ServerId, SocketAddress>& addresses = context_.directory.get_server_addresses();
   std::erase_if(links_, [&](const auto& entry) { return !addresses.contains(entry.first); });
   for (const auto& [server_id, address] : addresses) maintain_connection(links_[server_id], address);
+  update_responsive_ids();
   select_count_keepers();
   for (auto& [server_id, link] : links_) {
     if (!is_established(link) || link.unanswered_count >= max_unanswered_count) continue;
     ++link.unanswered_count;
     link.stream->send_message(make_heartbeat(link));
   }
-  return next_heartbeat_time_ = context_.now + witness::heartbeat_interval;
+  const bool is_acquiring = context_.now < acquisition_time_ + timing::silence_timeout;
+  return next_heartbeat_time_ =
+             context_.now + (is_acquiring ? acquisition_heartbeat_interval : witness::heartbeat_interval);
+}
+
+WitnessLinks::Vote WitnessLinks::get_vote(ServerId server_id, ShardId shard_id, Incarnation tenure) const {
+  const auto link = links_.find(server_id);
+  if (link == links_.end()) return {};
+  const auto vote = link->second.votes.find(shard_id);
+  return vote != link->second.votes.end() && vote->second.tenure == tenure ? vote->second : Vote();
+}
+
+void WitnessLinks::update_responsive_ids() {
+  ++vote_version_;
+  responsive_ids_.clear();
+  has_silence_report_ = false;
+  for (auto& [server_id, link] : links_) {
+    if (is_responsive(link)) responsive_ids_.push_back(server_id);
+    for (auto& [shard_id, vote] : link.votes) {
+      if (!is_responsive(link)) vote.silence_report_time = no_deadline;
+      if (vote.silence_report_time != no_deadline) has_silence_report_ = true;
+    }
+  }
 }
 
 void WitnessLinks::maintain_connection(Link& link, const SocketAddress& address) {
@@ -80,6 +105,17 @@ void WitnessLinks::handle_answer(Link& link, const witness::Answer& answer) {
   if (link.answered_time == distant_past && link.is_count_keeper) ++keeper_version_;
   link.answered_time = std::min(TimePoint(Duration(answer.send_time)), context_.now);
   --link.unanswered_count;
+  ++vote_version_;
+  std::map<ShardId, Vote> previous_votes = std::exchange(link.votes, {});
+  for (const witness::Vote& vote : answer.votes) {
+    const bool is_silent = Duration(vote.grant_age) >= timing::silence_timeout;
+    const Vote& previous = previous_votes[vote.shard_id];
+    const TimePoint report_time =
+        std::min(previous.tenure == vote.tenure ? previous.silence_report_time : no_deadline, context_.now);
+    link.votes[vote.shard_id] = {vote.tenure, link.answered_time - Duration(vote.grant_age),
+                                 context_.now - Duration(vote.earlier_grant_age),
+                                 is_silent ? report_time : no_deadline};
+  }
 }
 
 void WitnessLinks::send_message(ByteView message) {

@@ -14,6 +14,16 @@ struct ShardContext;
 // One gateway thread's connections to all servers, for the protocol of wire/witness.h.
 class WitnessLinks {
  public:
+  // A witness::Vote by this thread's clock.
+  struct Vote {
+    Incarnation tenure{};
+    // The witness's latest grant to the tenure was at or after this time, and that to an earlier one at or before.
+    TimePoint grant_time = distant_past;
+    TimePoint earlier_grant_time = no_deadline;
+    // Since when a responsive witness has reported the holder as silent.
+    TimePoint silence_report_time = no_deadline;
+  };
+
   explicit WitnessLinks(ShardContext& context);
   WitnessLinks(const WitnessLinks&) = delete;
   WitnessLinks& operator=(const WitnessLinks&) = delete;
@@ -23,6 +33,14 @@ class WitnessLinks {
   // A `tenure` of 0 means that the thread does not hold the shard.
   void set_held_shard(const witness::HeldShard& shard);
   TimePoint poll();
+
+  // Returns a default Vote if the server has sent none for `tenure`.
+  [[nodiscard]] Vote get_vote(ServerId server_id, ShardId shard_id, Incarnation tenure) const;
+  [[nodiscard]] const std::vector<ServerId>& get_responsive_ids() const { return responsive_ids_; }
+  // Returns false if no vote had a silence_report_time at the latest heartbeat.
+  [[nodiscard]] bool has_silence_report() const { return has_silence_report_; }
+  // Rises when the results of those three functions may have changed.
+  [[nodiscard]] uint64_t get_vote_version() const { return vote_version_; }
 
   // A few witnesses, the *count keepers*, receive the thread's witness::Counts.
   void send_message(ByteView message);
@@ -39,9 +57,11 @@ class WitnessLinks {
     TimePoint answered_time = distant_past;
     int unanswered_count = 0;
     bool is_count_keeper = false;
+    std::map<ShardId, Vote> votes;
   };
 
   void maintain_connection(Link& link, const SocketAddress& address);
+  void update_responsive_ids();
   void select_count_keepers();
   [[nodiscard]] Bytes make_heartbeat(const Link& link) const;
   void handle_answer(Link& link, const witness::Answer& answer);
@@ -54,6 +74,10 @@ class WitnessLinks {
   std::map<ServerId, Link> links_;
   std::map<ShardId, witness::HeldShard> held_shards_;
   TimePoint next_heartbeat_time_ = distant_past;
+  TimePoint acquisition_time_ = distant_past;
+  std::vector<ServerId> responsive_ids_;
+  bool has_silence_report_ = false;
+  uint64_t vote_version_ = 0;
   uint64_t keeper_version_ = 0;
 };
 

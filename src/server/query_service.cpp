@@ -27,7 +27,7 @@ QueryService::QueryService(const ServerOptions& options, StreamTransport& stream
           },
           [this](StreamId stream_id) { queries_.erase(stream_id); }) {
   context.start_watch(std::string(shard_prefix),
-                      [this](const WatchUpdate& update) { witness_.apply_shard_records(update); });
+                      [this](const WatchUpdate& update) { witness_.apply_shard_records(update, context_.now); });
 }
 
 bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream, ByteView message) {

@@ -14,12 +14,15 @@ constexpr Duration max_count_age = std::chrono::hours(1);
 
 }  // namespace
 
-void ShardWitness::apply_shard_records(const WatchUpdate& update) {
+void ShardWitness::apply_shard_records(const WatchUpdate& update, TimePoint now) {
   for (const KeyValue& entry : update.entries) {
     ledger::ShardRecord record;
     const std::optional<uint32_t> shard_id = parse_key_id(entry.key);
     if (!shard_id || !record.ParseFromString(entry.value)) continue;
-    shards_[static_cast<ShardId>(*shard_id)].tenure = Incarnation{record.tenure()};
+    Shard& shard = shards_[static_cast<ShardId>(*shard_id)];
+    if (std::exchange(shard.tenure, Incarnation{record.tenure()}) == Incarnation{record.tenure()}) continue;
+    // An earlier process of this server may have granted a lease just before the first record was read.
+    shard.earlier_grant_time = std::min(std::exchange(shard.grant_time, now), now);
   }
 }
 
@@ -38,7 +41,7 @@ void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, co
     entry->second.source_time = now;
     entry->second.holder_heartbeat_count = 0;
   };
-  stream.send_message(witness::Records::encode_message(witness::Answer{heartbeat.send_time}));
+  stream.send_message(witness::Records::encode_message(grant_leases(heartbeat, now)));
   for (auto& [shard_id, shard] : shards_) {
     if (!heartbeat.is_count_keeper) shard.counts_by_source.erase(heartbeat.sender);
     renew_counts(shard, heartbeat.sender);
@@ -51,6 +54,20 @@ void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, co
     renew_counts(shard, held.first_tenure);
     return_counts(held.shard_id, shard, stream_id, stream);
   }
+}
+
+witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, TimePoint now) {
+  for (const witness::HeldShard& held : heartbeat.shards) {
+    Shard& shard = shards_[held.shard_id];
+    if (held.tenure == shard.tenure) shard.grant_time = now;
+  }
+  witness::Answer answer{heartbeat.send_time};
+  const auto get_age = [now](TimePoint time) { return static_cast<uint64_t>((now - time).count()); };
+  for (const auto& [shard_id, shard] : shards_) {
+    if (shard.grant_time != now && shard.grant_time > now - timing::silence_timeout) continue;
+    answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time)});
+  }
+  return answer;
 }
 
 void ShardWitness::keep_counts(const witness::Counts& record, TimePoint now) {
@@ -71,7 +88,9 @@ void ShardWitness::return_counts(ShardId shard_id, Shard& shard, StreamId stream
   const bool is_new_connection = std::exchange(shard.holder_stream_id, stream_id) != stream_id;
   for (auto& [source, kept] : shard.counts_by_source) {
     kept.holder_heartbeat_count = is_new_connection ? 0 : kept.holder_heartbeat_count + 1;
-    if (kept.holder_heartbeat_count != return_heartbeat_count) continue;
+    // Empty counts go first, so that the holder ignores an older version from a witness that has missed them.
+    if (kept.holder_heartbeat_count != (kept.counts.empty() ? return_heartbeat_count / 2 : return_heartbeat_count))
+      continue;
     const std::map<BundleId, uint64_t> sorted_counts(kept.counts.begin(), kept.counts.end());
     witness::send_counts({shard_id, kept.kind, source, kept.version}, sorted_counts, stream);
   }

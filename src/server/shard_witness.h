@@ -13,7 +13,7 @@ namespace stackbond {
 class ShardWitness {
  public:
   // `update` is from a watch of shard_prefix.
-  void apply_shard_records(const WatchUpdate& update);
+  void apply_shard_records(const WatchUpdate& update, TimePoint now);
   // Returns false if `message` is malformed.
   bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now);
 
@@ -29,11 +29,15 @@ class ShardWitness {
 
   struct Shard {
     Incarnation tenure{};
+    // Both are upper bounds.
+    TimePoint grant_time = no_deadline;
+    TimePoint earlier_grant_time;
     StreamId holder_stream_id{};
     std::map<Incarnation, KeptCounts> counts_by_source;
   };
 
   void handle_heartbeat(StreamId stream_id, SecureStream& stream, const witness::Heartbeat& heartbeat, TimePoint now);
+  witness::Answer grant_leases(const witness::Heartbeat& heartbeat, TimePoint now);
   void keep_counts(const witness::Counts& record, TimePoint now);
   static void return_counts(ShardId shard_id, Shard& shard, StreamId stream_id, SecureStream& stream);
 

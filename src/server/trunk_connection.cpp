@@ -36,6 +36,10 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
     }
     const bool is_padding = signal && signal->kind == trunk::SignalKind::padding;
     const bool is_starved = signal && signal->kind == trunk::SignalKind::starved;
+    if (is_padding && signal->token != trunk::Token{}) {
+      stream_.send_message(trunk::encode_signal({trunk::SignalKind::padding}));
+      return true;
+    }
     if (message.empty() || is_padding || is_starved) {
       is_established_ = is_established_ || is_padding;
       is_starved_ = is_starved;

@@ -1,7 +1,8 @@
 #pragma once
 
 // The records between a gateway thread and a server's control thread, in the encoding of a trunk. The gateway connects.
-// The server is a *witness* of every shard: it keeps packet counts that would otherwise end with a gateway.
+// The server is a *witness* of every shard: it votes on the holder's lease, and keeps packet counts that would
+// otherwise end with a gateway.
 
 #include "wire/trunk.h"
 
@@ -9,15 +10,13 @@ namespace stackbond::witness {
 
 inline constexpr Duration heartbeat_interval = 2 * timing::heartbeat_interval;
 
-// A shard that the sender holds.
+// A shard whose record names the sender, which asks for a lease.
 struct HeldShard {
   ShardId shard_id{};
   Incarnation tenure{};
   // See ledger::ShardRecord. It is 0 until the sender serves the shard.
   Incarnation first_tenure{};
   STACKBOND_FIELDS(shard_id, tenure, first_tenure);
-
-  friend bool operator==(const HeldShard&, const HeldShard&) = default;
 };
 
 struct Heartbeat {
@@ -31,10 +30,23 @@ struct Heartbeat {
   STACKBOND_FIELDS(send_time, sender, is_count_keeper, shards);
 };
 
+// The ages are in microseconds.
+struct Vote {
+  ShardId shard_id{};
+  // The latest that the witness has read in the ledger. It grants no lease to any other.
+  Incarnation tenure{};
+  // Of its latest grant to that tenure, and to any earlier one.
+  uint64_t grant_age = 0;
+  uint64_t earlier_grant_age = 0;
+  STACKBOND_FIELDS(shard_id, tenure, grant_age, earlier_grant_age);
+};
+
 struct Answer {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
-  STACKBOND_FIELDS(send_time);
+  // For the shards of that Heartbeat, and for those whose holder has been silent for timing::silence_timeout.
+  std::vector<Vote> votes;
+  STACKBOND_FIELDS(send_time, votes);
 };
 
 struct BundleCount {

@@ -38,8 +38,8 @@ WiredGroup::Server::Server(WiredGroup& group, uint16_t index)
                     {control_sender, management_streams, group.store_, group.random_,
                      [this](uint16_t, WorkerCommand command) { commands.push_back(std::move(command)); }},
                     group.now_) {
-  // The gateway knows each trunk by the server's stream identifier.
-  trunks.last_stream_id = uint64_t{index} << 32;
+  // The gateway knows each trunk by the server's stream identifier, and numbers its own connections from 1.
+  trunks.last_stream_id = (uint64_t{index} + 1) << 32;
 }
 
 WiredGroup::WiredGroup()

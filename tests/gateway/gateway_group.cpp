@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "ledger/keys.h"
 #include "ledger/shard_notice.h"
 #include "wire/secure_stream.h"
 
@@ -11,6 +12,7 @@ namespace stackbond {
 GatewayGroup::Node::Node(GatewayGroup& group, GatewayOptions node_options)
     : options(std::move(node_options)), group_(group) {
   core_port.router_count = group.router_count;
+  if (options.gateway_id == GatewayId{}) return;
   gateway.emplace(options, *this, *this, core_port, group.random_, [this](const GatewayQuery& query) {
     GatewayOptions next_options = options;
     next_options.thread_index = (options.thread_index + 1) % options.thread_count;
@@ -61,26 +63,32 @@ void GatewayGroup::Node::close_stream(StreamId stream_id) {
   Node* const peer = stream ? stream.mapped().first : nullptr;
   if (peer == nullptr) return;
   peer->inbox_.emplace_back([peer, stream_id] {
-    if (peer->streams_.erase(stream_id) > 0) peer->gateway->handle_stream_closed(stream_id);
+    if (peer->streams_.erase(stream_id) > 0 && peer->gateway) peer->gateway->handle_stream_closed(stream_id);
   });
 }
 
 void GatewayGroup::Node::run_step() {
-  if (!gateway || is_paused) return;
+  if (is_paused || (!gateway && !witness_acceptor_)) return;
   for (const auto& task : std::exchange(inbox_, {})) task();
-  if (!has_core_link) core_port.probes.clear();
-  core_port.return_probes(*gateway);
-  gateway->poll(group_.now);
-  routes = gateway->take_route_change().value_or(routes);
+  if (gateway) poll_gateway();
   for (auto& [id, stream] : streams_) {
     Node* const peer = stream.first;
     const Bytes data = std::exchange(stream.second, {});
     if (peer == nullptr) std::ranges::copy(data, std::back_inserter(group_.client_input_));
     if (peer == nullptr || data.empty()) continue;
     peer->inbox_.emplace_back([peer, stream_id = id, data] {
-      if (peer->streams_.contains(stream_id)) peer->gateway->handle_stream_data(stream_id, data, peer->group_.now);
+      if (!peer->streams_.contains(stream_id)) return;
+      peer->gateway ? peer->gateway->handle_stream_data(stream_id, data, peer->group_.now)
+                    : peer->witness_acceptor_->handle_stream_data(stream_id, data, peer->group_.now);
     });
   }
+}
+
+void GatewayGroup::Node::poll_gateway() {
+  if (!has_core_link) core_port.probes.clear();
+  core_port.return_probes(*gateway);
+  gateway->poll(group_.now);
+  routes = gateway->take_route_change().value_or(routes);
   for (uint16_t id = 1; id <= group_.shard_count_; ++id) {
     const std::string_view role = gateway->get_role_name(ShardId{id});
     if (std::exchange(roles_.try_emplace(ShardId{id}, "idle").first->second, role) == role) continue;
@@ -112,6 +120,27 @@ GatewayGroup::Node& GatewayGroup::start_gateway(uint16_t gateway_id, const std::
         *this, GatewayOptions{GatewayId{gateway_id}, "gateway", Key{1}, address, host, thread_count, index}));
   }
   return *find_node(address);
+}
+
+void GatewayGroup::Node::start_witness() {
+  start_watch(std::string(shard_prefix),
+              [this](const WatchUpdate& update) { witness_.apply_shard_records(update, group_.now); });
+  witness_acceptor_.emplace(
+      options.group_key, *this, group_.random_,
+      [this](StreamId id, SecureStream& stream, ByteView message) {
+        return witness_.handle_message(id, stream, message, group_.now);
+      },
+      [](StreamId /*id*/) {});
+}
+
+GatewayGroup::Node& GatewayGroup::start_witness(uint16_t server_id) {
+  const SocketAddress address{IpAddress::from_ipv4(0x0a000000 + server_id), 4701};
+  ledger::MemberRecord record;
+  record.set_control_address(address.to_string());
+  store.write_key(make_member_key(ServerId{server_id}), record.SerializeAsString());
+  nodes_.push_back(std::make_unique<Node>(*this, GatewayOptions{GatewayId{}, "server", Key{1}, address}));
+  nodes_.back()->start_witness();
+  return *nodes_.back();
 }
 
 GatewayGroup::Node* GatewayGroup::find_node(const SocketAddress& address) const {

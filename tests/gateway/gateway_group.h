@@ -6,24 +6,26 @@
 
 #include "gateway/gateway.h"
 #include "ledger/records.pb.h"
+#include "server/shard_witness.h"
 #include "tests/support/buffered_io.h"
 #include "tests/support/memory_store.h"
+#include "wire/stream_acceptor.h"
 
 namespace stackbond {
 
-// Gateways without servers, which share a ledger and a network in memory. Every message takes one step.
+// Gateways and their witnesses, which share a ledger and a network in memory. Every message takes one step.
 class GatewayGroup {
  public:
   static constexpr Duration step_duration = 5ms;
 
-  // One thread of a gateway.
+  // One thread of a gateway, or with a `gateway_id` of 0 a witness.
   class Node final : public Store, public StreamTransport {
    public:
     Node(GatewayGroup& group, GatewayOptions node_options);
 
     GatewayOptions options;
     BufferedCorePort core_port;
-    // Empty after a crash.
+    // Empty after a crash, and for a witness.
     std::optional<Gateway> gateway;
     GatewayRoutes routes;
     bool is_paused = false;
@@ -40,12 +42,16 @@ class GatewayGroup {
     MutableByteView append_stream_data(StreamId stream_id, size_t size) override;
     [[nodiscard]] size_t get_backlog_size(StreamId /*stream_id*/) const override { return 0; }
     void close_stream(StreamId stream_id) override;
+    void start_witness();
     void run_step();
+    void poll_gateway();
 
     GatewayGroup& group_;
     std::deque<std::function<void()>> inbox_;
     // The open streams, with the other end and what waits for the end of the step.
     std::map<StreamId, std::pair<Node*, Bytes>> streams_;
+    ShardWitness witness_;
+    std::optional<StreamAcceptor> witness_acceptor_;
     std::set<WatchId> watch_ids_;
     std::map<ShardId, std::string_view> roles_;
   };
@@ -56,6 +62,7 @@ class GatewayGroup {
   void write_subscriber(BundleId id, const ledger::BundleRecord& record);
   // Replaces an earlier process with `gateway_id`. Returns the first thread.
   Node& start_gateway(uint16_t gateway_id, const std::string& host = "", uint32_t thread_count = 1);
+  Node& start_witness(uint16_t server_id);
   void run_for(Duration duration);
   // Returns the changes of roles since the previous call, such as "2 standby" for gateway 2.
   std::vector<std::string> take_transcript() { return std::exchange(transcript_, {}); }

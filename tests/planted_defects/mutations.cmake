@@ -60,7 +60,7 @@ mutate(server/request_router.cpp ">= timing::min_reported_stall"
 
 mutate(server/handshaker.cpp "++refusals_[reason];" "if (is_planted(Defect::refusal_not_sent)) { return; } @")
 
-mutate(gateway/standby_role.cpp "shard_.last_grant_time + delay"
+mutate(gateway/standby_role.cpp "silence_start + standby::lease_duration"
   "@ + (is_planted(Defect::slow_takeover) ? 1200ms : 0ms) + (is_planted(Defect::very_slow_takeover) ? 2700ms : 0ms)")
 
 file(WRITE ${OUTPUT} "#include \"tests/planted_defects/defect.h\"\n${text}")

@@ -74,7 +74,7 @@ class Survey {
       // A gateway of release 0.2.0 reports no threads.
       const auto thread = threads.find(status.shard_id() % std::max<uint32_t>(threads.size(), 1));
       shard.set_trunk_address(thread != threads.end() ? thread->second : address.to_string());
-      shard.set_standby_id(status.standby_id());
+      // Without a standby and witnesses, no other gateway can end the lease of the running holder.
       shard.set_is_takeover_allowed(status.is_takeover_allowed());
     }
   }

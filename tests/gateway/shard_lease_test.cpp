@@ -1,0 +1,97 @@
+#include <gmock/gmock.h>
+
+#include "gateway/standby_records.h"
+#include "tests/gateway/gateway_group.h"
+
+namespace stackbond {
+namespace {
+
+// Gateway 1 holds the only shard, one of two others is its standby, and five servers vote.
+class ShardLeaseTest : public testing::Test {
+ protected:
+  ShardLeaseTest() {
+    group.add_pool("100.64.0.0/16", 1);
+    for (uint16_t id = 1; id <= 5; ++id) servers.push_back(&group.start_witness(id));
+    group.run_for(2s);
+    if (group.read_shard().standby_id() != 2) std::swap(standby, other);
+    group.take_transcript();
+  }
+
+  void pause_servers(size_t count) {
+    for (size_t index = 0; index < servers.size(); ++index) servers[index]->is_paused = index < count;
+  }
+
+  static bool is_serving(const GatewayGroup::Node& node) { return node.gateway->get_role_name(ShardId{1}) == "holder"; }
+  [[nodiscard]] bool has_lease() const { return !holder.routes.preferred.empty(); }
+
+  GatewayGroup group;
+  GatewayGroup::Node& holder = group.start_gateway(1);
+  GatewayGroup::Node* standby = &group.start_gateway(2);
+  GatewayGroup::Node* other = &group.start_gateway(3);
+  std::vector<GatewayGroup::Node*> servers;
+};
+
+TEST_F(ShardLeaseTest, ThirdGatewayReplacesAHolderThatFailsWithItsStandby) {
+  holder.is_paused = standby->is_paused = true;
+  group.run_for(standby::takeover_delay);
+  EXPECT_FALSE(is_serving(*other));
+  group.run_for(700ms);
+  EXPECT_TRUE(is_serving(*other));
+}
+
+TEST_F(ShardLeaseTest, NobodyReplacesAHolderThatMayHaveItsStandbyAndAServer) {
+  holder.is_paused = standby->is_paused = true;
+  pause_servers(1);
+  group.run_for(3s);
+  EXPECT_EQ(group.read_shard().holder_id(), 1);
+}
+
+TEST_F(ShardLeaseTest, StandbyNeedsHalfOfTheVotersForATakeover) {
+  holder.is_paused = true;
+  pause_servers(3);
+  group.run_for(3s);
+  EXPECT_EQ(group.read_shard().holder_id(), 1);
+  pause_servers(2);
+  group.run_for(1s);
+  EXPECT_TRUE(is_serving(*standby));
+}
+
+TEST_F(ShardLeaseTest, HolderWithoutStandbyAndLedgerNeedsAMajority) {
+  group.has_quorum = false;
+  standby->is_paused = true;
+  pause_servers(2);
+  group.run_for(3s);
+  EXPECT_TRUE(has_lease());
+  pause_servers(3);
+  group.run_for(standby::lease_duration + GatewayGroup::step_duration);
+  EXPECT_FALSE(has_lease());
+}
+
+TEST_F(ShardLeaseTest, HolderWithItsStandbyNeedsOneServer) {
+  group.has_quorum = false;
+  pause_servers(4);
+  group.run_for(3s);
+  EXPECT_TRUE(has_lease());
+}
+
+TEST_F(ShardLeaseTest, SilentServersAreNoVotersUntilTheyReturn) {
+  pause_servers(2);
+  group.run_for(1500ms);
+  EXPECT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(3, 4, 5));
+  pause_servers(0);
+  group.run_for(1500ms);
+  EXPECT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST_F(ShardLeaseTest, PauseOfAllServersMovesNoShard) {
+  pause_servers(5);
+  group.run_for(3s);
+  EXPECT_TRUE(has_lease());
+  pause_servers(0);
+  group.run_for(3s);
+  EXPECT_TRUE(is_serving(holder));
+  EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
+}
+
+}  // namespace
+}  // namespace stackbond
