@@ -71,7 +71,9 @@ def measure_commands(program: Path, directory: Path, count: int, member_count: i
                     "page": ["list", "--after", str(count // 2), "--limit", "1000"], "export": ["export"],
                     "set": ["set", "site-1", "--down-mbps", "50"], "add": ["add", "one", "--public-key", create_key()],
                     "add with prefix": ["add", "two", "--public-key", create_key(), "--routed-prefixes", "10.0.0.0/28"]}
-        results = [f"{name} {run_command('subscriber', *arguments):.2f} s" for name, arguments in commands.items()]
+        print(f"{count} subscribers:")
+        for name, arguments in commands.items():
+            print(f"  {name} {run_command('subscriber', *arguments):.2f} s", flush=True)
         import_end_time = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         first_address = ipaddress.IPv4Address("100.64.0.16")
         for index in range(1, 1 + renumbering_count):
@@ -80,10 +82,10 @@ def measure_commands(program: Path, directory: Path, count: int, member_count: i
         commands = {"lookup": ["address", "history", str(first_address + count // 2), "--at", import_end_time],
                     "IPv6 lookup": ["address", "history", "2001:db8:0:100::1"], "prune": ["history", "prune"],
                     "backup": ["ledger", "backup", "backup"]}
-        results += [f"{name} {run_command(*arguments):.2f} s" for name, arguments in commands.items()]
+        for name, arguments in commands.items():
+            print(f"  {name} {run_command(*arguments):.2f} s", flush=True)
         for name in "backup", "m0/member/snap/db":
-            results.append(f"{name} has {(directory / name).stat().st_size >> 20} MiB")
-        print(f"{count} subscribers: {', '.join(results)}", flush=True)
+            print(f"  {name} has {(directory / name).stat().st_size >> 20} MiB", flush=True)
 
 
 def main() -> None:

@@ -186,7 +186,7 @@ std::string format_router_filter(const GroupPlan& plan) {
   }
   return fmt::format(R"(# Written by `stackbondctl init`. Only the private network reaches the group's private ports.
 # BGP, the ledger, BFD, the servers and gateways, and Geneve.
-define private_ports = {{ 179, {}-{}, 3784, {}-4899, {} }}
+define private_ports = {{ 179, {}-{}, 3784, {}, {}-4899, {} }}
 
 table inet stackbond
 delete table inet stackbond
@@ -196,7 +196,7 @@ table inet stackbond {{
 {}  }}
 }}
 )",
-                     ledger_port, ledger_port + 3, control_port, geneve_port, rules);
+                     ledger_port, ledger_port + 3, coa_port, control_port, geneve_port, rules);
 }
 
 std::string format_geneve_devices(const GroupPlan& plan) {
