@@ -2,6 +2,8 @@ add_test(NAME IncludeCheck.ReportsEachKindOfViolation COMMAND ${CMAKE_CURRENT_SO
 set_tests_properties(IncludeCheck.ReportsEachKindOfViolation PROPERTIES LABELS tools)
 add_test(NAME SkipCheck.NoTestIsSkippedOrDisabled COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/no_skipped_test.sh)
 set_tests_properties(SkipCheck.NoTestIsSkippedOrDisabled PROPERTIES LABELS tools)
+add_test(NAME LinkCheck.EveryLinkOfTheDocumentationResolves COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/check_links.py)
+set_tests_properties(LinkCheck.EveryLinkOfTheDocumentationResolves PROPERTIES LABELS tools)
 
 if(CMAKE_BUILD_TYPE STREQUAL Release)
   set(programs stackbond-agent stackbond-gateway stackbond-lab stackbond-ledger stackbond-radius stackbond-server stackbondctl)
