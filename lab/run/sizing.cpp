@@ -10,7 +10,7 @@ namespace {
 
 // In packets per second. Each leaves its thread about a third of idle time (journal/load_generator.md).
 constexpr double packet_rate_per_thread = 45'000;
-constexpr double packet_rate_per_geneve_gateway = 500'000;
+constexpr double packet_rate_per_geneve_gateway = 1'100'000;
 // Plain IP packets leave one by one, and the core receives each on the gateway's CPU.
 constexpr double packet_rate_per_ip_gateway = 330'000;
 // A large run shares a full machine with the deployment, so its further threads get less idle time.
@@ -42,6 +42,15 @@ size_t divide_load(double load, double capacity, size_t max_count) {
       std::clamp(std::ceil(load / capacity), 1.0, static_cast<double>(std::max<size_t>(max_count, 1))));
 }
 
+// The other gateways must carry the load while one is down.
+size_t choose_gateway_count(const Scenario& scenario, double packet_rate, CorePortKind core_port) {
+  const auto stops_gateway = [](const Fault& fault) { return fault.is_gateway_fault() || fault.restarts_gateways; };
+  const size_t spare_count = std::ranges::any_of(scenario.faults, stops_gateway) ? 1 : 0;
+  const double capacity =
+      core_port == CorePortKind::geneve ? packet_rate_per_geneve_gateway : packet_rate_per_ip_gateway;
+  return divide_load(packet_rate, capacity, max_gateway_count - spare_count) + spare_count;
+}
+
 }  // namespace
 
 RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_count) {
@@ -49,18 +58,15 @@ RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_
   for (const SitePlan& site : plan.sites) packet_rate += estimate_packet_rate(plan.scenario.traffic, site);
   const double generator_load = packet_rate + idle_datagram_rate * static_cast<double>(plan.sites.size());
   const size_t max_thread_count = std::min(
-      cpu_count * 7 / 16, large_thread_count + divide_load(generator_load, packet_rate_per_further_thread, cpu_count));
+      cpu_count * 5 / 8, large_thread_count + divide_load(generator_load, packet_rate_per_further_thread, cpu_count));
   const ServerSettings& servers = plan.scenario.servers;
   const double server_rate = packet_rate / static_cast<double>(servers.count);
-  return {
-      .thread_count =
-          divide_load(generator_load, packet_rate_per_thread, std::min(max_thread_count, plan.sites.size())),
-      .gateway_count = divide_load(
-          packet_rate, core_port == CorePortKind::geneve ? packet_rate_per_geneve_gateway : packet_rate_per_ip_gateway,
-          max_gateway_count),
-      .worker_count = servers.worker_count.value_or(
-          divide_load(server_rate, packet_rate_per_worker, cpu_count / 2 / servers.count)),
-      .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
+  return {.thread_count =
+              divide_load(generator_load, packet_rate_per_thread, std::min(max_thread_count, plan.sites.size())),
+          .gateway_count = choose_gateway_count(plan.scenario, packet_rate, core_port),
+          .worker_count = servers.worker_count.value_or(
+              divide_load(server_rate, packet_rate_per_worker, cpu_count / 2 / servers.count)),
+          .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
 }
 
 // The groups with the busiest sites go first, and each gives its busiest site to the thread with the least load.

@@ -55,11 +55,11 @@ void write_account(const BundleAccount::State& state, ledger::Account& record) {
 }
 
 BundleAccount read_account(const ledger::Account& record) {
-  BundleAccount::State state{.session_id = SessionId{record.session_id()},
+  BundleAccount::State state{.handed_count = record.handed_count(),
+                             .session_id = SessionId{record.session_id()},
                              .position = record.position(),
                              .closed_up = read_counts(record.closed_up()),
                              .closed_down = read_counts(record.closed_down()),
-                             .handed_count = record.handed_count(),
                              .dropped_before_term = record.dropped_count(),
                              .sent_bytes_in_term = record.sent_bytes(),
                              .owner_failure_count = record.owner_failure_count(),

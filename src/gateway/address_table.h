@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "gateway/core_port.h"
+#include "gateway/dense_map.h"
 
 namespace stackbond {
 
@@ -69,19 +70,21 @@ class AddressTable {
     }
   }
 
-  void prefetch_destination(ByteView packet) const {
-    const auto destination = read_packet_address(packet, AddressField::destination);
-    if (!destination) return;
-    destination->ipv4_address != 0 ? by_ipv4_address_.prefetch(destination->ipv4_address)
-                                   : by_ipv6_prefix_.prefetch(destination->ipv6_prefix);
-  }
-
-  [[nodiscard]] Bundle* find_destination(ByteView packet) const {
-    const auto destination = read_packet_address(packet, AddressField::destination);
-    if (!destination) return nullptr;
-    Bundle* bundle = destination->ipv4_address != 0 ? find_bundle(by_ipv4_address_, destination->ipv4_address)
-                                                    : find_bundle(by_ipv6_prefix_, destination->ipv6_prefix);
-    return bundle != nullptr ? bundle : find_route(*destination);
+  // Replaces `bundles` with each packet's destination, or null. The cache misses overlap.
+  void find_destinations(std::span<const ByteView> packets, std::vector<Bundle*>& bundles) const {
+    bundles.resize(packets.size());
+    // No branch depends on a result.
+    std::ranges::transform(packets, bundles.begin(), [this](ByteView packet) -> Bundle* {
+      const auto destination = read_packet_address(packet, AddressField::destination);
+      if (!destination) return nullptr;
+      return destination->ipv4_address != 0 ? by_ipv4_address_.find(destination->ipv4_address)
+                                            : by_ipv6_prefix_.find(destination->ipv6_prefix);
+    });
+    for (size_t index = 0; index < packets.size(); ++index) {
+      if (bundles[index] != nullptr) continue;
+      const auto destination = read_packet_address(packets[index], AddressField::destination);
+      if (destination) bundles[index] = find_route(*destination);
+    }
   }
 
   [[nodiscard]] bool has_routed_source(ByteView packet, const Bundle& bundle) const {
@@ -102,6 +105,7 @@ class AddressTable {
     Mask mask;
     uint64_t value = 0;
 
+    [[nodiscard]] uint64_t get_key() const { return value >> std::countr_zero(mask.bits); }
     [[nodiscard]] IpPrefix to_prefix() const {
       IpAddress address;
       boost::endian::store_big_u64(address.bytes.data(), value);
@@ -128,35 +132,26 @@ class AddressTable {
     const uint64_t value = is_ipv4 ? address.ipv4_address : address.ipv6_prefix;
     for (const auto& [mask, routes] : routes_by_mask_) {
       if (mask.is_ipv4 != is_ipv4) continue;
-      if (Bundle* bundle = find_bundle(routes, value & mask.bits)) return bundle;
+      if (Bundle* bundle = routes.find(Route{mask, value}.get_key())) return bundle;
     }
     return nullptr;
   }
 
-  template <typename Map>
-  static Bundle* find_bundle(const Map& map, typename Map::key_type key) {
-    const auto entry = map.find(key);
-    return entry == map.end() ? nullptr : entry->second;
-  }
-
-  template <typename Map>
-  void insert_entry(Map& map, const Route& route, Bundle& bundle) {
-    map[static_cast<typename Map::key_type>(route.value)] = &bundle;
+  void insert_entry(DenseMap<Bundle>& map, const Route& route, Bundle& bundle) {
+    map.assign(route.get_key(), bundle);
     core_port_.add_destination(route.to_prefix(), bundle.id);
   }
 
-  template <typename Map>
-  void erase_entry(Map& map, const Route& route, const Bundle& bundle) {
-    const auto key = static_cast<typename Map::key_type>(route.value);
-    if (find_bundle(map, key) != &bundle) return;
-    map.erase(key);
+  void erase_entry(DenseMap<Bundle>& map, const Route& route, const Bundle& bundle) {
+    if (map.find(route.get_key()) != &bundle) return;
+    map.erase(route.get_key());
     core_port_.remove_destination(route.to_prefix(), bundle.id);
   }
 
   CorePort& core_port_;
-  absl::flat_hash_map<uint32_t, Bundle*> by_ipv4_address_;
-  absl::flat_hash_map<uint64_t, Bundle*> by_ipv6_prefix_;
-  std::map<Mask, absl::flat_hash_map<uint64_t, Bundle*>> routes_by_mask_;
+  DenseMap<Bundle> by_ipv4_address_;
+  DenseMap<Bundle> by_ipv6_prefix_;
+  std::map<Mask, DenseMap<Bundle>> routes_by_mask_;
   absl::flat_hash_map<const Bundle*, std::vector<Route>> routes_by_bundle_;
 };
 

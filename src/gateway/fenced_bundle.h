@@ -15,9 +15,15 @@ namespace stackbond {
 class BundleQueue;
 struct GatewayTrunk;
 
-// What a gateway knows of one bundle. The members that every packet reads come first.
+// What a gateway knows of one bundle. A downstream packet uses only the cache line that starts at `id`, and an upstream
+// packet also the lines before and after it.
 struct alignas(cache_line_size) FencedBundle {
-  BundleId id{};
+  // Null unless the owner's records wait. It ends with the term.
+  std::unique_ptr<RecordBacklog> backlog;
+  // The account's position plus the unsettled upstream packets.
+  std::optional<SequenceNumber> expected_sequence;
+  SubscriberAddresses addresses;
+  alignas(cache_line_size) BundleId id{};
   // The highest epoch seen in the ledger or in a claim. It never decreases.
   Epoch epoch{};
   ShardId shard_id{};
@@ -32,11 +38,6 @@ struct alignas(cache_line_size) FencedBundle {
   BundleQueue* queue = nullptr;
   // The downstream packets that the shard's holders have read since its first_tenure began.
   uint64_t read_count = 0;
-  // Null unless the owner's records wait. It ends with the term.
-  std::unique_ptr<RecordBacklog> backlog;
-  // The account's position plus the unsettled upstream packets.
-  std::optional<SequenceNumber> expected_sequence;
-  SubscriberAddresses addresses;
   BundleAccount account;
   // Its packets may pass a full trunk's queues from this time on.
   TimePoint priority_time = distant_past;

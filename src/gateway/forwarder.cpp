@@ -87,13 +87,9 @@ void Forwarder::remove_trunk(StreamId stream_id) {
 }
 
 void Forwarder::find_bundles(std::span<const ByteView> packets) {
-  for (const ByteView packet : packets) addresses_.prefetch_destination(packet);
-  packet_bundles_.clear();
-  for (const ByteView packet : packets) {
-    const FencedBundle* bundle = packet_bundles_.emplace_back(addresses_.find_destination(packet));
-    if (bundle == nullptr) continue;
-    prefetch_line(bundle);
-    prefetch_object(bundle->account.get_state().handed_count);
+  addresses_.find_destinations(packets, packet_bundles_);
+  for (const FencedBundle* bundle : packet_bundles_) {
+    if (bundle != nullptr) prefetch_line(&bundle->id);
   }
 }
 

@@ -44,6 +44,7 @@ void Forwarder::prefetch_record_bundles(const GatewayTrunk& trunk, ByteView mess
   record_bundle_ids_.clear();
   trunk::OwnerRecords::parse_message(message, [&](const auto& record) {
     if constexpr (requires { record.bundle_id; }) {
+      if (!record_bundle_ids_.empty() && record_bundle_ids_.back() == record.bundle_id) return;
       prefetch_table_entry(trunk.bundles, record_bundle_ids_.emplace_back(record.bundle_id));
     }
   });

@@ -27,8 +27,25 @@ std::optional<LossReason> get_loss_reason(WriteResult result) {
 }
 
 void prefetch_upstream_counts(const FencedBundle& bundle) {
-  prefetch_range(&bundle, &bundle.account.get_state().closed_up.queue_dropped);
+  prefetch_line(&bundle.id);
+  prefetch_line(&bundle.account.get_state().closed_up);
 }
+
+// The packets of a batch share their probe.
+class VerdictCache {
+ public:
+  explicit VerdictCache(const PathMonitor& path) : path_(path) {}
+
+  PathMonitor::Verdict get_verdict(uint64_t probe_number) {
+    if (std::exchange(probe_number_, probe_number) != probe_number) verdict_ = path_.get_verdict(probe_number);
+    return verdict_;
+  }
+
+ private:
+  const PathMonitor& path_;
+  std::optional<uint64_t> probe_number_;
+  PathMonitor::Verdict verdict_{};
+};
 
 }  // namespace
 
@@ -41,18 +58,28 @@ void UpstreamWriter::add_packet(FencedBundle& bundle, const trunk::UpstreamPacke
   const auto& [bundle_id, epoch, sequence, packet] = record;
   if (packets_.size() == max_batch_packet_count || buffer_.size() + packet.size() > max_batch_bytes) write_batch();
   buffer_.insert(buffer_.end(), packet.begin(), packet.end());
-  packets_.push_back({bundle_id, epoch, sequence, ByteView(buffer_).last(packet.size())});
+  // Filled in place, because a copy from the stack would wait for the stores to `buffer_`.
+  CorePacket& copy = packets_.emplace_back();
+  copy.bundle_id = bundle_id;
+  copy.epoch = epoch;
+  copy.sequence = sequence;
+  copy.packet = ByteView(buffer_).last(packet.size());
   batch_deadline_ = std::min(batch_deadline_, deadline);
-  add_entry({&bundle, {sequence, sequence + 1}, path_.request_probe(), static_cast<uint16_t>(packet.size())});
+  Entry& entry = add_entry(bundle, sequence, sequence + 1);
+  entry.probe_number = path_.request_probe();
+  entry.size = static_cast<uint16_t>(packet.size());
 }
 
 void UpstreamWriter::add_undelivered_range(FencedBundle& bundle, SequenceRange range, LossReason reason) {
-  add_entry({.bundle = &bundle, .range = range, .loss = reason});
+  add_entry(bundle, range.begin, range.end).loss = reason;
 }
 
-void UpstreamWriter::add_entry(const Entry& entry) {
-  ++entry.bundle->unsettled_count;
-  entries_.push_back(entry);
+UpstreamWriter::Entry& UpstreamWriter::add_entry(FencedBundle& bundle, SequenceNumber begin, SequenceNumber end) {
+  ++bundle.unsettled_count;
+  Entry& entry = entries_.emplace_back();
+  entry.bundle = &bundle;
+  entry.range = {begin, end};
+  return entry;
 }
 
 void UpstreamWriter::write_batch() {
@@ -69,8 +96,9 @@ void UpstreamWriter::write_batch() {
 }
 
 void UpstreamWriter::settle_entries() {
-  const auto end = std::ranges::find_if(entries_, [this](const Entry& entry) {
-    return !entry.loss && path_.get_verdict(entry.probe_number) == PathMonitor::Verdict::pending;
+  VerdictCache verdicts(path_);
+  const auto end = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return !entry.loss && verdicts.get_verdict(entry.probe_number) == PathMonitor::Verdict::pending;
   });
   settle_entries({entries_.begin(), end});
   entries_.erase(entries_.begin(), end);
@@ -90,6 +118,7 @@ bool UpstreamWriter::has_unsettled_entry(ShardId shard_id) const {
 
 // A claim waits until its bundle has no entry, so a bundle's trunk is that of the entry's term, or null.
 void UpstreamWriter::settle_entries(std::span<const Entry> entries) {
+  VerdictCache verdicts(path_);
   for (size_t index = 0; index < entries.size(); ++index) {
     if (index + entry_prefetch_distance < entries.size()) {
       prefetch_upstream_counts(*entries[index + entry_prefetch_distance].bundle);
@@ -99,7 +128,7 @@ void UpstreamWriter::settle_entries(std::span<const Entry> entries) {
     BundleAccount& account = bundle.account;
     --bundle.unsettled_count;
     bundle.mark_changed();
-    if (entry.loss || path_.get_verdict(entry.probe_number) != PathMonitor::Verdict::confirmed) {
+    if (entry.loss || verdicts.get_verdict(entry.probe_number) != PathMonitor::Verdict::confirmed) {
       const LossReason reason = entry.loss.value_or(LossReason::unconfirmed);
       account.record_undelivered(entry.range, reason);
       if (bundle.trunk != nullptr) bundle.trunk->send_record(trunk::Skip{bundle.id, bundle.epoch, entry.range, reason});

@@ -36,7 +36,7 @@ class UpstreamWriter {
     std::optional<LossReason> loss;
   };
 
-  void add_entry(const Entry& entry);
+  Entry& add_entry(FencedBundle& bundle, SequenceNumber begin, SequenceNumber end);
   void settle_entries(std::span<const Entry> entries);
 
   CorePort& core_port_;

@@ -28,6 +28,8 @@ STACKBOND_NAMED_ENUM(GatewayEvent, no_owner, queue_dropped, unconfirmed, failove
 class BundleAccount {
  public:
   struct State {
+    // Downstream, in the current session. It comes first because a gateway changes nothing else for such a packet.
+    uint64_t handed_count = 0;
     SessionId session_id{};
     // Without `has_position`, only a lower bound.
     SequenceNumber position = 0;
@@ -41,7 +43,6 @@ class BundleAccount {
     std::optional<Counters<GatewayEvent>> recovered_counts;
 
     // Downstream, in the current session.
-    uint64_t handed_count = 0;
     uint64_t handed_before_term = 0;
     uint64_t dropped_before_term = 0;
     uint64_t dropped_in_term = 0;

@@ -53,8 +53,8 @@ class GeneveWriter {
     sort_into_runs(packets);
     UdpEndpoint& endpoint = endpoints_[path_index % endpoints_.size()];
     UdpSender& sender = endpoint.get_sender();
-    for (const auto& [run_index, packet_index] : send_order_) {
-      CorePacket& packet = *packets[packet_index];
+    for (CorePacket* const sorted_packet : sorted_packets_) {
+      CorePacket& packet = *sorted_packet;
       GeneveDatagram datagram{.packet = packet.packet};
       if (packet.bundle_id != BundleId{}) datagram.position = {packet.bundle_id, packet.epoch, packet.sequence};
       const size_t size = get_geneve_size(datagram);
@@ -76,7 +76,7 @@ class GeneveWriter {
     constexpr ptrdiff_t max_searched_run_count = 64;
     std::array<uint32_t, 1024> bundle_run_indexes{};
     run_keys_.clear();
-    send_order_.clear();
+    run_indexes_.clear();
     for (const CorePacket* packet : packets) {
       const size_t key = packet->packet.size() << 8 | read_traffic_class(packet->packet);
       uint32_t& run_index = bundle_run_indexes[to_underlying(packet->bundle_id) % bundle_run_indexes.size()];
@@ -85,9 +85,15 @@ class GeneveWriter {
                                       run_keys_.end() - std::min(std::ssize(run_keys_), max_searched_run_count));
       run_index = static_cast<uint32_t>(std::find(first_run, run_keys_.end(), key) - run_keys_.begin());
       if (run_index == run_keys_.size()) run_keys_.push_back(key);
-      send_order_.emplace_back(run_index, send_order_.size());
+      run_indexes_.push_back(run_index);
     }
-    std::ranges::sort(send_order_);
+    run_offsets_.assign(run_keys_.size(), 0);
+    for (const uint32_t run_index : run_indexes_) ++run_offsets_[run_index];
+    for (uint32_t offset = 0; uint32_t & count : run_offsets_) offset += std::exchange(count, offset);
+    sorted_packets_.resize(packets.size());
+    for (size_t index = 0; index < packets.size(); ++index) {
+      sorted_packets_[run_offsets_[run_indexes_[index]]++] = packets[index];
+    }
   }
 
   void flush_queued_packets(UdpEndpoint& endpoint) {
@@ -98,8 +104,10 @@ class GeneveWriter {
 
   SocketAddress remote_address_;
   std::deque<UdpEndpoint> endpoints_;
-  // Each element is a run index and a packet index.
-  std::vector<std::pair<uint32_t, uint32_t>> send_order_;
+  std::vector<CorePacket*> sorted_packets_;
+  // For each packet, and for each run.
+  std::vector<uint32_t> run_indexes_;
+  std::vector<uint32_t> run_offsets_;
   std::vector<size_t> run_keys_;
   std::vector<CorePacket*> queued_packets_;
 };
