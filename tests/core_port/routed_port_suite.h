@@ -212,6 +212,22 @@ TEST_P(RoutedPortTest, CountsAFloodForItsBundleAndSparesTheOthers) {
   EXPECT_FALSE(drops_.contains(1));
 }
 
+TEST_P(RoutedPortTest, OverloadKeepsTheRingShortAndSparesLightBundlesAndSmallPackets) {
+  constexpr size_t large_count = 400;
+  CoreInterface& port = ports_->get_port(0);
+  port.add_destination(parse_prefix("100.64.0.4/32"), BundleId{3});
+  for (const bool is_overloaded : {false, true}) {
+    port.set_overloaded(is_overloaded);
+    send_datagrams("100.64.0.2:7", large_count, 1200);
+    send_datagrams("100.64.0.2:7", 1, 200);
+    send_datagrams("100.64.0.4:7", 1, 1200);
+    const std::vector<Bytes> packets = read_packets(large_count + 2);
+    EXPECT_EQ(drops_[1].overflow_count > 0, is_overloaded);
+    EXPECT_EQ(packets.size() + drops_[1].overflow_count, large_count + 2);
+    EXPECT_THAT(packets, testing::Contains(testing::SizeIs(228)));
+  }
+}
+
 TEST_P(RoutedPortTest, CountsEachPacketThatFindsTheRingFullAndLetsProbesPass) {
   constexpr size_t packet_count = 4000;
   CoreInterface& port = ports_->get_port(0);

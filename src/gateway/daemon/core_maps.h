@@ -20,10 +20,13 @@ struct __attribute__((packed)) prefix_key {
   __be64 address;
 };
 
-// One bundle.
-struct core_slot {
+// One bundle. It fills a cache line, because different CPUs receive for its neighbours.
+struct __attribute__((aligned(64))) core_slot {
   // The policer admits a packet unless this time is too far ahead, and then advances it by packet_interval_ns.
   __u64 next_time_ns;
+  // The same for the bundle's shares of a congested ring.
+  __u64 next_small_time_ns;
+  __u64 next_large_time_ns;
   // The overflow count in the upper half, and the flood count in the lower. The thread reads and clears it.
   __u64 drop_counts;
   __u32 packet_interval_ns;
@@ -42,7 +45,11 @@ static inline __attribute__((always_inline)) __u32 get_address_slot_index(__u32 
 struct core_thread {
   // CLOCK_MONOTONIC.
   __u64 deadline_ns;
-  __u64 padding[7];
+  // The latest tick of the coarse clock at which the ring had a short backlog.
+  __u64 short_backlog_time_ns;
+  // The ring is congested while it has more bytes than this.
+  __u64 congestion_size;
+  __u64 padding[5];
   // Geneve datagrams that are malformed or come from another address. Only thread 0 has any.
   __u64 rejected_count;
   __u64 has_drops;

@@ -20,8 +20,13 @@
 
 // A bundle may exceed its rate by the packets of this time.
 static const __u64 burst_ns = 40000000;
-// While a ring is nearly full, each bundle gets 1,000 packets per second, so the heaviest lose and sparse flows do not.
-static const __u32 congested_interval_ns = 1000000;
+// While a ring is congested, each bundle gets one packet per interval, so the heaviest lose. The interval grows with
+// the backlog, and has this value an eighth of the ring above core_thread::congestion_size.
+static const __u64 max_congested_interval_ns = 32000000;
+// Calls and acknowledgements have a separate and larger share.
+enum { max_small_packet_size = 400, small_packet_rate_multiple = 8 };
+// 10 ms at 25 Gbit/s.
+static const __u64 max_bytes_per_tick = 32 << 20;
 static const __u64 ipv4_key_prefix = 0xffffffff00000000;
 
 enum { max_segment_size = 0x3fff, max_batch_datagram_count = 128, group_datagram_count = 16 };
@@ -128,12 +133,11 @@ static __always_inline void count_unassigned(__u32 count) {
   if (slot) count_drops(0, slot, count, 0);
 }
 
-static __always_inline int admit_packets(struct core_slot* slot, __u32 count, int is_congested) {
-  const __u64 now = bpf_ktime_get_coarse_ns();
-  const __u64 next_time = slot->next_time_ns > now ? slot->next_time_ns : now;
-  if (next_time > now + burst_ns) return 0;
-  const __u64 interval = is_congested ? congested_interval_ns : slot->packet_interval_ns;
-  slot->next_time_ns = next_time + count * interval;
+// Admits packets unless `*next_time` is too far ahead, and then advances it by their `duration`.
+static __always_inline int admit_packets(__u64* next_time, __u64 duration, __u64 now) {
+  const __u64 start_time = *next_time > now ? *next_time : now;
+  if (start_time > now + burst_ns) return 0;
+  *next_time = start_time + duration;
   return 1;
 }
 
@@ -185,6 +189,18 @@ static __always_inline __u64 find_slot_index(const struct prefix_key* key) {
   return entry ? *entry : no_slot_index;
 }
 
+// Returns each bundle's packet interval, or 0 without congestion. A query reads the cache line for which all receiving
+// CPUs contend, so a ring that is far from congestion is queried once per tick of the clock.
+static __always_inline __u64 get_congested_interval(void* ring, struct core_thread* thread, __u64 now) {
+  if (thread->short_backlog_time_ns == now) return 0;
+  const __u64 backlog = bpf_ringbuf_query(ring, BPF_RB_AVAIL_DATA);
+  const __u64 congestion_size = thread->congestion_size;
+  if (backlog + max_bytes_per_tick < congestion_size) thread->short_backlog_time_ns = now;
+  if (backlog <= congestion_size) return 0;
+  const __u64 interval = max_congested_interval_ns * (backlog - congestion_size) / (ring_size / 8);
+  return interval < max_congested_interval_ns ? interval : max_congested_interval_ns;
+}
+
 // Takes the IP packet of `size` bytes at `offset`, unless its destination is in no pool and belongs to no bundle.
 __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size, __u32 outer_ecn) {
   union ip_header header = {};
@@ -222,14 +238,19 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   if (slot_index == 0) return entry == no_slot_index ? verdict_foreign : verdict_unassigned;
 
   void* ring = find_element(&rings, thread_index);
-  if (!ring) return verdict_unassigned;
-  const __u64 backlog = bpf_ringbuf_query(ring, BPF_RB_AVAIL_DATA);
+  struct core_thread* thread = find_element(&threads, thread_index);
+  if (!ring || !thread) return verdict_unassigned;
+  const __u64 now = bpf_ktime_get_coarse_ns();
   const __u32 count = count_segments(packet, size, segment_size);
-  const int is_congested = backlog > ring_size / 8 * 7;
-  if (!admit_packets(slot, count, is_congested)) {
-    // A bundle can still be paying for a congestion that has just ended.
-    const int is_flood = backlog < ring_size / 2;
-    count_drops(slot_index, slot, is_flood ? count : 0, is_flood ? 0 : count);
+  if (!admit_packets(&slot->next_time_ns, (__u64)count * slot->packet_interval_ns, now)) {
+    count_drops(slot_index, slot, count, 0);
+    return verdict_taken;
+  }
+  const __u64 duration = count * get_congested_interval(ring, thread, now);
+  if (duration > 0 && !(size <= max_small_packet_size
+                            ? admit_packets(&slot->next_small_time_ns, duration / small_packet_rate_multiple, now)
+                            : admit_packets(&slot->next_large_time_ns, duration, now))) {
+    count_drops(slot_index, slot, 0, count);
     return verdict_taken;
   }
   // RFC 6040, section 4.2.

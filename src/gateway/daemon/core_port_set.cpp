@@ -121,6 +121,7 @@ class CorePortSet::Port final : public CoreInterface {
   Port(State& state, size_t thread_index, uint32_t ring_size)
       : state_(state),
         thread_index_(thread_index),
+        ring_size_(ring_size),
         ring_(state.programs.get_ring_descriptor(thread_index), ring_size),
         probe_ring_(state.programs.get_probe_ring_descriptor(thread_index), CorePrograms::probe_ring_size),
         epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll descriptor")) {
@@ -129,6 +130,7 @@ class CorePortSet::Port final : public CoreInterface {
       epoll_event event{.events = EPOLLIN};
       check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "cannot watch a BPF ring buffer");
     }
+    set_overloaded(false);
   }
 
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
@@ -181,6 +183,11 @@ class CorePortSet::Port final : public CoreInterface {
     return read_ring(probe_ring_) || read_ring(ring_);
   }
 
+  void set_overloaded(bool is_overloaded) override {
+    std::atomic_ref(state_.programs.get_thread(thread_index_).congestion_size)
+        .store(is_overloaded ? ring_size_ / 32 : ring_size_ / 8 * 7, std::memory_order_relaxed);
+  }
+
   void take_drops(const std::function<void(const CoreDrops&)>& handle_drops) override {
     if (state_.has_link_error) std::rethrow_exception(state_.link_error);
     // Logging whenever the total has doubled keeps a flood out of the log.
@@ -227,6 +234,7 @@ class CorePortSet::Port final : public CoreInterface {
 
   State& state_;
   size_t thread_index_;
+  uint32_t ring_size_;
   RingReader ring_;
   RingReader probe_ring_;
   FileDescriptor epoll_;

@@ -14,7 +14,7 @@ namespace stackbond {
 namespace {
 
 static_assert(core_probe_port == path_probe_port);
-static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 32 && sizeof(ring_record) == 8);
+static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 64 && sizeof(ring_record) == 8);
 
 prefix_key make_prefix_key(const IpPrefix& prefix) {
   const IpAddress& address = prefix.address;

@@ -11,6 +11,8 @@ constexpr size_t max_connection_count = 16384;
 // An iteration reads a limited amount from each stream, and credits once. More packets from the core would starve the
 // packets that a previous holder forwards, and fill the trunks' windows.
 constexpr size_t max_core_packets_per_iteration = 2048;
+// A thread that has read about four full rings without emptying its ring is overloaded, and not just catching up.
+constexpr size_t overload_iteration_count = 200;
 constexpr size_t max_queries_per_iteration = 4;
 constexpr Duration drop_count_interval = 20ms;
 
@@ -90,6 +92,11 @@ bool GatewayThread::read_core_packets() {
       max_core_packets_per_iteration, [this](auto packets) { gateway_.handle_core_packets(packets); });
   backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, poll_time_) : no_deadline;
   gateway_.set_core_lag(has_backlog ? now - backlog_start_time_ : 0s);
+  const bool was_overloaded = backlog_iteration_count_ >= overload_iteration_count;
+  backlog_iteration_count_ = has_backlog ? backlog_iteration_count_ + 1 : 0;
+  if (was_overloaded != (backlog_iteration_count_ >= overload_iteration_count)) {
+    connections_.core_port.set_overloaded(!was_overloaded);
+  }
   return has_backlog;
 }
 
