@@ -17,6 +17,7 @@ constexpr int channel_segment_size = 1220;
 
 // Above one retransmission in this many bytes, CUBIC gets under 10 Mbit/s at a round trip of 40 ms.
 constexpr uint64_t min_bytes_per_retransmission = uint64_t{1} << 20;
+constexpr uint64_t loss_check_interval_size = min_bytes_per_retransmission / 8;
 
 // On a kernel without `algorithm`, the current one stays.
 void select_congestion_control(const FileDescriptor& descriptor, std::string_view algorithm) {
@@ -88,7 +89,7 @@ void DatagramStream::write_output() {
   const ssize_t size = std::max<ssize_t>(send(descriptor_.get(), output_.data(), output_.size(), MSG_NOSIGNAL), 0);
   output_.erase(output_.begin(), output_.begin() + size);
   written_size_ += size;
-  if (std::cmp_less(written_size_ % min_bytes_per_retransmission, size)) check_loss_rate();
+  if (std::cmp_less(written_size_ % loss_check_interval_size, size)) check_loss_rate();
   is_blocked_ = !output_.empty();
   loop_.set_write_interest(descriptor_.get(), is_blocked_);
 }

@@ -3,6 +3,7 @@
 Usage: STACKBOND_PACKAGE_DIRECTORY=build/packages STACKBOND_VERBOSE=1 tcp_fallback_benchmark.py
 """
 
+import contextlib
 import fcntl
 import itertools
 import json
@@ -45,7 +46,9 @@ def shape_packets(source: int, destination: int, delay_s: float, loss_fraction: 
                 idle_time = max(idle_time, now) + len(packet) / BYTES_PER_SECOND
                 queue.append((idle_time + delay_s, packet))
         while queue and queue[0][0] <= time.monotonic():
-            os.write(destination, queue.popleft()[1])
+            # The write fails while the interface is down.
+            with contextlib.suppress(OSError):
+                os.write(destination, queue.popleft()[1])
 
 
 class TcpFallbackBenchmark(TcpFallbackTest):

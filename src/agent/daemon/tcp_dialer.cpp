@@ -49,15 +49,18 @@ void TcpDialer::stop_dialing() {
 }
 
 void TcpDialer::request_new_connection(TimePoint now) {
-  if (now >= connect_time_ + answer_timeout_) mark_unanswered(now);
+  if (now >= std::max(connect_time_, last_data_time_) + answer_timeout_) mark_unanswered(now);
 }
 
 void TcpDialer::mark_unanswered(TimePoint now) {
-  answered_until_ = std::min(answered_until_, now + max_answer_timeout);
+  answered_until_ = std::min(answered_until_, now + 2 * max_answer_timeout);
 }
 
 void TcpDialer::handle_datagram(ByteView datagram) {
   const TimePoint now = read_monotonic_clock();
+  const auto parsed = parse_channel_header(datagram);
+  const auto* header = std::get_if<ChannelHeader>(&parsed);
+  if (header != nullptr && header->type == DatagramType::data) last_data_time_ = now;
   if (!std::ranges::equal(datagram, pong_)) return callbacks_.handle_datagram(datagram, now);
   has_pong_ = true;
   answered_until_ = no_deadline;

@@ -28,7 +28,8 @@ class TcpDialer {
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const;
   // Closes the connection, until the next poll().
   void stop_dialing();
-  // The channel gets no service through this server. A connection that has had no time for an answer stays.
+  // The channel gets no service through this server. A connection stays if it is new or has recently carried an owner's
+  // data, because the next one would begin in slow start.
   void request_new_connection(TimePoint now);
 
   // Returns true from the first answer until connections have got none for a few seconds.
@@ -51,6 +52,7 @@ class TcpDialer {
   Callbacks callbacks_;
   std::optional<DatagramStream> stream_;
   TimePoint connect_time_;
+  TimePoint last_data_time_;
   Duration answer_timeout_ = initial_answer_timeout;
   bool has_pong_ = false;
   // It is no_deadline while the current connection has its pong and nobody has asked for another.
