@@ -43,3 +43,12 @@ the call. The price is that the call takes the UDP channel even if that is somew
 The first guess was that the system's default algorithm would do. It looked good only because the test machine's default is BBR. The second
 guess, BBR everywhere, tripled the delay of a call without any loss, probably through its pause for measuring the round trip. A stream now starts with
 CUBIC and changes to BBR above one retransmission per MiB.
+
+## Long round trips
+
+These are single runs of the same benchmark with one uplink of 640 ms. At first the agent replaced a connection whenever the link asked for a
+new port. A wait for TCP's congestion window looks like a stall, so the channel kept returning to slow start, and carried 1 to 2 Mbit/s at 0.2%
+loss. A frozen server stalled it for 11 s. A connection now stays while an owner's data arrives on it.
+
+Without loss the channel then reaches UDP's 21 Mbit/s, and a server's stop, crash or freeze stalls it for 2.6 to 4.9 s. At 0.2% loss it still
+carries only 2 Mbit/s, against 8 over UDP. The likely cause is that the link takes each retransmission's delay for a queue. This is not solved.
