@@ -15,7 +15,7 @@ constexpr double packet_rate_per_geneve_gateway = 1'100'000;
 constexpr double packet_rate_per_ip_gateway = 330'000;
 // A large run shares a full machine with the deployment, so its further threads get less idle time.
 constexpr double packet_rate_per_further_thread = 400'000;
-constexpr double packet_rate_per_worker = 180'000;
+constexpr double packet_rate_per_worker = 350'000;
 // An idle bundle's keepalives and their answers are 4. The rest is a reserve for handshakes and the probes of a
 // failover.
 constexpr double idle_datagram_rate = 12;
