@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "lab/deployment/fabric.h"
+#include "ledger/etcd/member_tuning.h"
 
 namespace stackbond::lab {
 namespace {
@@ -121,15 +122,8 @@ std::vector<std::string> make_etcd_arguments(const DeploymentOptions& options, s
                                      "--advertise-client-urls=" + client_url,
                                      "--listen-peer-urls=" + peer_url,
                                      "--initial-advertise-peer-urls=" + peer_url,
-                                     fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
-                                     "--heartbeat-interval=25",
-                                     "--election-timeout=200",
-                                     "--pre-vote",
-                                     "--backend-batch-limit=500",
-                                     "--snapshot-count=10000",
-                                     "--auto-compaction-mode=periodic",
-                                     "--auto-compaction-retention=5m",
-                                     "--logger=zap"};
+                                     fmt::format("--initial-cluster={}", fmt::join(cluster, ","))};
+  arguments.insert(arguments.end(), etcd::member_flags.begin(), etcd::member_flags.end());
   // Five members on one machine would each start a Go scheduler thread per CPU, and those spin between requests.
   if (!options.listed_hosts) arguments.insert(arguments.begin(), {"env", "GOMAXPROCS=2", "GOGC=400"});
   return arguments;

@@ -40,6 +40,7 @@ void prepare_parent_thread(const ProcessOptions& options) {
   if (options.cpu_set) {
     check_system_call(sched_setaffinity(0, sizeof(cpu_set_t), &*options.cpu_set), "sched_setaffinity");
   }
+  if (options.timer_slack.count() > 0) prctl(PR_SET_TIMERSLACK, options.timer_slack.count());
   if (options.bind_mounts.empty()) return;
   check_system_call(unshare(CLONE_NEWNS), "unshare(CLONE_NEWNS)");
   check_system_call(mount("", "/", "", MS_REC | MS_SLAVE, nullptr), "mount(MS_SLAVE)");

@@ -27,6 +27,8 @@ struct ProcessOptions {
   std::optional<cpu_set_t> cpu_set;
   // Pairs of source and target, mounted in a private mount namespace.
   std::vector<std::pair<std::filesystem::path, std::filesystem::path>> bind_mounts;
+  // Zero: the kernel's default.
+  std::chrono::nanoseconds timer_slack{};
 };
 
 // A child process in its own process group. The kernel kills it when this process ends. Thread-safe.

@@ -9,6 +9,7 @@
 #include "lab/deployment/files.h"
 #include "lab/deployment/lab_provisioning.h"
 #include "ledger/etcd/etcd_store.h"
+#include "ledger/etcd/member_tuning.h"
 #include "monitoring/management_client.h"
 #include "wire/readiness.h"
 
@@ -79,7 +80,8 @@ void StackGroup::start_ledger() {
     ProcessOptions process{
         .arguments = make_etcd_arguments(options_, index, get_descriptor_path(memory_file_system_) / name),
         .network_namespace = &fabric_.get_namespace(get_server_host(hosts[index])),
-        .output_path = options_.directory / (name + ".log")};
+        .output_path = options_.directory / (name + ".log"),
+        .timer_slack = etcd::member_timer_slack};
     ledger_members_.emplace_back(name, std::move(process)).set_run_state(RunState::running);
   }
 }

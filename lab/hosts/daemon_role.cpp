@@ -5,6 +5,7 @@
 #include "lab/deployment/service.h"
 #include "lab/hosts/roles.h"
 #include "lab/hosts/run_follower.h"
+#include "ledger/etcd/member_tuning.h"
 
 namespace stackbond::lab {
 namespace {
@@ -53,8 +54,9 @@ void measure_daemon(const Scenario& scenario, const Service& service, RunFollowe
 HostRecord run_daemon(const HostRun& run) {
   HostRecord record{run.options.id};
   const std::string name = record.id.get_name();
-  Service service(name,
-                  {.arguments = prepare_daemon(run), .output_path = run.options.output_directory / (name + ".log")});
+  Service service(name, {.arguments = prepare_daemon(run),
+                         .output_path = run.options.output_directory / (name + ".log"),
+                         .timer_slack = record.id.role == HostRole::ledger ? etcd::member_timer_slack : 0s});
   RunFollower follower(run, [&](const Probe& /*probe*/) {
     if (const auto failure = service.find_failure()) throw DaemonFailure(*failure);
   });

@@ -111,7 +111,8 @@ TimePoint AccountStore::poll(Replicator& replicator, Revision shard_revision, bo
     if (account_count == 0 && ++empty_chunk_count == max_empty_chunks_per_poll) return context_.now + 1us;
   }
   written_count_ = 0;
-  next_write_time_ = context_.now + write_interval;
+  // All shards write at the same times, so that their transactions share one request.
+  next_write_time_ = context_.now + write_interval - context_.now.time_since_epoch() % write_interval;
   return no_deadline;
 }
 
@@ -124,7 +125,8 @@ size_t AccountStore::write_chunk(uint32_t chunk_index, Replicator& replicator, R
   const std::string key = make_account_prefix(shard_id_) + std::to_string(chunk_index);
   ++commit_count_;
   context_.store.commit_transaction({{{key, revisions_[chunk_index]}, {make_shard_key(shard_id_), shard_revision}},
-                                     {{key, chunk.SerializeAsString()}}},
+                                     {{key, chunk.SerializeAsString()}},
+                                     /*is_deferrable=*/true},
                                     [this, chunk_index](const TransactionResult& result) {
                                       --commit_count_;
                                       revisions_[chunk_index] =

@@ -47,6 +47,11 @@ void FailureDetector::handle_directory_change() {
   }
 }
 
+void FailureDetector::handle_heartbeat_request() {
+  if (next_heartbeat_time_ - context_.now < heartbeat_interval / 2)
+    next_heartbeat_time_ = std::min(next_heartbeat_time_, context_.now);
+}
+
 void FailureDetector::handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response) {
   const auto entry = targets_.find(sender);
   const TimePoint send_time{Duration(response.request_send_time())};

@@ -20,6 +20,9 @@ class FailureDetector {
       : context_(context), directory_(directory), membership_(membership), messenger_(messenger) {}
 
   void handle_directory_change();
+  // Sends the next heartbeats at once if they are due soon. The members thus fall into step, and a control thread wakes
+  // a few times per interval instead of once per monitor.
+  void handle_heartbeat_request();
   void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response);
   void handle_liveness_report(ServerId sender, const control::LivenessReport& report);
   TimePoint poll();

@@ -149,6 +149,7 @@ class ControlPlane::Impl {
   void handle_message(ServerId sender, const control::Message& message) {
     switch (message.body_case()) {
       case control::Message::kHeartbeatRequest:
+        failure_detector_.handle_heartbeat_request();
         return answer_heartbeat(sender, message.heartbeat_request());
       case control::Message::kHeartbeatResponse:
         return handle_heartbeat_response(sender, message.heartbeat_response());

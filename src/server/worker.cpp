@@ -273,7 +273,8 @@ class Worker::Impl {
   }
 
   void post_status(TimePoint now) {
-    next_status_time_ = now + status_interval;
+    // All workers report at the same times, so that the control thread wakes once.
+    next_status_time_ = now + status_interval - now.time_since_epoch() % status_interval;
     ingress_.expire_slots(now);
     status_.reachable_shards = bundles_.get_reachable_shards();
     status_.late_shards = bundles_.get_late_shards();

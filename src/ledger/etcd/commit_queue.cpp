@@ -1,5 +1,7 @@
 #include "ledger/etcd/commit_queue.h"
 
+#include "ledger/etcd/alignment.h"
+
 namespace stackbond::etcd {
 namespace {
 
@@ -8,8 +10,7 @@ constexpr size_t max_attempt_count = 4;
 // slow disks would add a whole commit to a failover (journal/slow_ledger_disks.md).
 constexpr Duration max_partial_batch_interval = 50ms;
 // While a client is busy, a batch that is not full also waits for the next multiple of an interval on the wall clock.
-// That bounds its request rate, and the requests of all servers share etcd's wake-ups. A wrong clock forfeits only the
-// latter (journal/join_cost.md).
+// That bounds its request rate (journal/join_cost.md).
 constexpr Duration partial_batch_interval = 15ms;
 constexpr Duration deferrable_batch_interval = 3 * partial_batch_interval;
 // A client is busy for this long after it has started a batch.
@@ -20,10 +21,6 @@ constexpr Duration leader_check_interval = 50ms;
 // The timeout covers only a proposal that is lost without a change of member or term. It follows the latency.
 constexpr Duration min_attempt_timeout = 500ms;
 constexpr Duration max_attempt_timeout = 8s;
-
-Duration get_time_until_multiple(Duration interval) {
-  return interval - std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch()) % interval;
-}
 
 }  // namespace
 
@@ -38,6 +35,8 @@ void CommitQueue::add_transaction(PendingTransaction pending) {
   if (start_time < last_batch_time_ + client_busy_time) {
     start_time +=
         get_time_until_multiple(pending.transaction.is_deferrable ? deferrable_batch_interval : partial_batch_interval);
+  } else if (pending.transaction.is_deferrable) {
+    start_time += get_time_until_multiple(partial_batch_interval);
   }
   partial_batch_time_ = queue_.empty() ? start_time : std::min(partial_batch_time_, start_time);
   queue_.push_back(std::move(pending));

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/etcd/alignment.h"
 #include "ledger/etcd/channel_factory.h"
 #include "ledger/keys.h"
 
@@ -43,7 +44,7 @@ bool MemberSelector::has_quorum(TimePoint now) const { return now < last_quorum_
 
 void MemberSelector::report_success(const etcdserverpb::ResponseHeader& header) {
   record_response(header, true);
-  last_response_time_ = last_quorum_time_;
+  next_probe_time_ = last_quorum_time_ + probe_interval;
 }
 
 void MemberSelector::report_failure(const grpc::Status& status) {
@@ -53,7 +54,7 @@ void MemberSelector::report_failure(const grpc::Status& status) {
 TimePoint MemberSelector::poll_selected_member(TimePoint now) {
   const Member& member = members_[selected_index_];
   if (!member.probe) {
-    const TimePoint probe_time = needs_leader_check_ ? now : last_response_time_ + probe_interval;
+    const TimePoint probe_time = needs_leader_check_ ? now : next_probe_time_;
     if (now < probe_time) return probe_time;
     start_probe(selected_index_, now >= last_linearizable_time_ + linearizable_probe_interval, now);
     needs_leader_check_ = false;
@@ -126,7 +127,7 @@ void MemberSelector::handle_probe_response(size_t index, bool is_linearizable, c
     member.takeover_time = now + takeover_delay + 2 * (now - member.probe_start_time);
     return;
   }
-  last_response_time_ = now;
+  next_probe_time_ = now + get_time_until_multiple(probe_interval);
   // A local probe that was merely late clears the suspicion. After a failure, the next probe is linearizable.
   if (!is_healthy_ && (is_linearizable || !had_failed)) select_member(index);
 }
@@ -169,7 +170,7 @@ void MemberSelector::select_member(size_t index) {
   }
   selected_index_ = index;
   channel_ = members_[index].channel;
-  last_response_time_ = read_monotonic_clock();
+  next_probe_time_ = read_monotonic_clock() + probe_interval;
   is_healthy_ = true;
   has_selected_member_failed_ = false;
 }

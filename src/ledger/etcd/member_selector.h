@@ -76,7 +76,7 @@ class MemberSelector {
 
   bool is_healthy_ = false;
   bool has_selected_member_failed_ = false;
-  TimePoint last_response_time_ = distant_past;
+  TimePoint next_probe_time_ = distant_past;
   TimePoint last_quorum_time_ = distant_past;
   TimePoint last_linearizable_time_ = distant_past;
   bool needs_leader_check_ = false;

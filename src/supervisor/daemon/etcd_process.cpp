@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "ledger/etcd/member_ports.h"
+#include "ledger/etcd/member_tuning.h"
 #include "net/file_descriptor.h"
 
 namespace stackbond::supervisor {
@@ -35,7 +36,6 @@ std::string format_all_members(const std::vector<std::string>& endpoints) {
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
-// docs/ledger.md gives the reason for each tuned value.
 std::vector<std::string> make_arguments(const SupervisorConfig& config, const std::filesystem::path& etcd_directory,
                                         const Cluster& cluster, const EtcdMembership& membership, uint32_t release) {
   const std::string client_url =
@@ -48,13 +48,12 @@ std::vector<std::string> make_arguments(const SupervisorConfig& config, const st
       "--initial-cluster=" + membership.members.value_or(format_all_members(config.ledger.endpoints)),
       fmt::format("--initial-cluster-state={}", membership.is_cluster_running ? "existing" : "new"),
       // The cluster identifier derives from the token.
-      fmt::format("--initial-cluster-token=stackbond-{}", cluster.generation()), "--heartbeat-interval=25",
-      "--election-timeout=200", "--pre-vote", "--backend-batch-limit=500", "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=5m", "--snapshot-count=10000", "--quota-backend-bytes=-1",
+      fmt::format("--initial-cluster-token=stackbond-{}", cluster.generation()),
       // A host's connections may come from another address than the one in its certificate.
       fmt::format("--{}peer-skip-client-san-verification", release < release_with_renamed_flags ? "experimental-" : ""),
       // The check refuses a learner while any voter is down, although a learner does not change the quorum.
-      "--strict-reconfig-check=false", "--logger=zap", "--log-level=warn"};
+      "--strict-reconfig-check=false", "--log-level=warn"};
+  arguments.insert(arguments.end(), etcd::member_flags.begin(), etcd::member_flags.end());
   for (const char* prefix : {"", "peer-"}) {
     arguments.insert(arguments.end(), {fmt::format("--{}client-cert-auth", prefix),
                                        fmt::format("--{}trusted-ca-file={}", prefix, config.ledger.ca_file.string()),
@@ -85,6 +84,7 @@ pid_t spawn_process(std::vector<std::string> arguments, int output_descriptor = 
   if (process_id > 0) return process_id;
   // No member may vote without a supervisor that advances its disk version.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_TIMERSLACK, etcd::member_timer_slack.count());
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);

@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/time.h"
+#include "ledger/etcd/member_tuning.h"
 
 namespace stackbond {
 namespace {
@@ -99,11 +100,8 @@ void LocalCluster::start_member(size_t index) {
                                      "--advertise-client-urls=" + get_client_url(index),
                                      "--listen-peer-urls=" + get_peer_url(index),
                                      "--initial-advertise-peer-urls=" + get_peer_url(index),
-                                     fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-                                     "--heartbeat-interval=25",
-                                     "--election-timeout=200",
-                                     "--backend-batch-limit=500",
-                                     "--pre-vote"};
+                                     fmt::format("--initial-cluster={}", fmt::join(members, ","))};
+  arguments.insert(arguments.end(), etcd::member_flags.begin(), etcd::member_flags.end());
   if (!options_.ca_file.empty()) {
     arguments.insert(arguments.end(),
                      {"--client-cert-auth", "--trusted-ca-file=" + options_.ca_file.string(),
