@@ -71,7 +71,10 @@ macro(stackbond_add_service component)
 endmacro()
 
 add_custom_target(installed_files)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/hardening.conf)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/hardening.conf ledger.nft)
+# The unit has the rules on one line, because it does not know the installation prefix.
+file(READ ledger.nft ledger_rules)
+string(REGEX REPLACE "(#[^\n]*)?\n" "" ledger_rules "${ledger_rules}")
 set(same_version "(= ${PROJECT_VERSION})")
 
 stackbond_add_package(agent stackbond-agent 8 "bonds the uplinks of a site" DEPENDS adduser procps)
@@ -83,7 +86,7 @@ if(NOT STACKBOND_AGENT_ONLY)
   stackbond_add_package(gateway stackbond-gateway 8 "connects the bundles to the core network"
     DEPENDS adduser iproute2 procps RECOMMENDS stackbond-cli bird2)
   stackbond_add_package(ledger stackbond-ledger 8 "runs one etcd member of the ledger"
-    DEPENDS adduser "etcd-server (>= 3.4.21)" RECOMMENDS stackbond-cli)
+    DEPENDS adduser "etcd-server (>= 3.4.21)" nftables RECOMMENDS stackbond-cli)
   # The library has no stable interface between upstream releases.
   stackbond_add_package(radius stackbond-radius 8 "connects a group to RADIUS servers"
     DEPENDS adduser freeradius-common "libfreeradius3 (>= 3.2.1)" "libfreeradius3 (<< 3.2.2)" RECOMMENDS stackbond-cli)

@@ -2,3 +2,12 @@ stackbond_add_library(deployment . stackbond_checker stackbond_ctl stackbond_net
   PkgConfig::bpf Threads::Threads)
 stackbond_embed_bpf_program(stackbond_deployment interrupt_meter interrupt_fields.h)
 stackbond_embed_bpf_program(stackbond_deployment core_ring)
+
+file(READ ${PROJECT_SOURCE_DIR}/packaging/ledger.nft ledger_rules)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/packaging/ledger.nft)
+file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/lab/deployment/ledger_rules.h @ONLY CONTENT [[
+#pragma once
+
+inline constexpr const char* ledger_nftables_rules = R"rules(@ledger_rules@)rules";
+]])
+target_include_directories(stackbond_deployment PRIVATE ${PROJECT_BINARY_DIR}/generated)

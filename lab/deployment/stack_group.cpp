@@ -8,6 +8,7 @@
 #include "lab/deployment/configuration.h"
 #include "lab/deployment/files.h"
 #include "lab/deployment/lab_provisioning.h"
+#include "lab/deployment/ledger_rules.h"
 #include "ledger/etcd/etcd_store.h"
 #include "ledger/etcd/member_tuning.h"
 #include "monitoring/management_client.h"
@@ -82,6 +83,7 @@ void StackGroup::start_ledger() {
         .network_namespace = &fabric_.get_namespace(get_server_host(hosts[index])),
         .output_path = options_.directory / (name + ".log"),
         .timer_slack = etcd::member_timer_slack};
+    run_checked_command({"nft", "-f", "-"}, process.network_namespace, ledger_nftables_rules);
     ledger_members_.emplace_back(name, std::move(process)).set_run_state(RunState::running);
   }
 }

@@ -7,9 +7,11 @@
 namespace stackbond {
 namespace {
 
-// The shards share a budget of about 120 kB/s, so a round over 40,000 busy bundles takes 20 s.
+// The shards share a budget of about 120 kB/s, so a round over 40,000 busy bundles takes 20 s. A busy shard uses that
+// of several intervals at once, because most of etcd's cost is per request.
 constexpr Duration write_interval = 500ms;
 constexpr size_t group_accounts_per_interval = 1024;
+constexpr int max_intervals_per_write = 4;
 constexpr size_t urgent_accounts_per_round = 8192;
 // Subscribers that have never connected fill chunks without accounts.
 constexpr size_t max_empty_chunks_per_poll = 2;
@@ -104,15 +106,17 @@ TimePoint AccountStore::poll(Replicator& replicator, Revision shard_revision, bo
   if (commit_count_ > 0 || !replicator.has_changed_chunk()) return no_deadline;
   if (!is_urgent && context_.now < next_write_time_) return next_write_time_;
   const size_t shard_count = std::max<size_t>(context_.directory.get_shards().size(), 1);
-  const size_t max_count = is_urgent ? urgent_accounts_per_round : group_accounts_per_interval / shard_count;
+  const size_t accounts_per_interval = group_accounts_per_interval / shard_count;
+  const size_t max_count = is_urgent ? urgent_accounts_per_round : max_intervals_per_write * accounts_per_interval;
   for (size_t empty_chunk_count = 0; written_count_ <= max_count && replicator.has_changed_chunk();) {
     const size_t account_count = write_chunk(replicator.take_changed_chunk().value_or(0), replicator, shard_revision);
     written_count_ += account_count;
     if (account_count == 0 && ++empty_chunk_count == max_empty_chunks_per_poll) return context_.now + 1us;
   }
-  written_count_ = 0;
+  const bool is_busy = std::exchange(written_count_, 0) > accounts_per_interval;
+  const Duration period = is_busy ? max_intervals_per_write * write_interval : write_interval;
   // All shards write at the same times, so that their transactions share one request.
-  next_write_time_ = context_.now + write_interval - context_.now.time_since_epoch() % write_interval;
+  next_write_time_ = context_.now + period - context_.now.time_since_epoch() % period;
   return no_deadline;
 }
 

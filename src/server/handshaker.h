@@ -18,8 +18,8 @@ namespace stackbond {
 // repeats of a request cost no public-key operation.
 class Handshaker {
  public:
-  // New requests beyond 4,000 per second are dropped and counted. The burst is short enough not to delay heartbeats.
-  static constexpr Duration handshake_interval = 250us;
+  // New requests beyond 8,000 per second are dropped and counted. The burst is short enough not to delay heartbeats.
+  static constexpr Duration handshake_interval = 125us;
   static constexpr int max_handshake_burst = 400;
 
   struct Identity {

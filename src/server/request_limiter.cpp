@@ -25,7 +25,7 @@ TokenBucket make_budget(int rate, Duration burst_duration, uint16_t worker_count
 
 RequestLimiter::RequestLimiter(const ServerOptions& options)
     : secret_(derive_key(options.identity.private_key, "cookie", encode_to_bytes(options.server_id))),
-      new_join_budget_(make_budget(max_new_join_rate, 500ms, options.worker_count)),
+      new_join_budget_(make_budget(max_new_join_rate, 250ms, options.worker_count)),
       handshake_budget_(make_budget(max_handshake_datagram_rate, 200ms, options.worker_count)),
       challenge_budget_(make_budget(max_challenge_rate, 20ms, options.worker_count)),
       new_stale_data_budget_(make_budget(max_new_stale_data_rate, 1s, options.worker_count)),

@@ -17,7 +17,7 @@ namespace stackbond {
 class RequestLimiter {
  public:
   // All rates are per second. All but the one per source are for the server and are divided among its workers.
-  static constexpr int max_new_join_rate = 2000;
+  static constexpr int max_new_join_rate = 4000;
   static constexpr int max_handshake_datagram_rate = 20'000;
   static constexpr int max_rate_per_source = 100;
   static constexpr int max_challenge_rate = 30'000;

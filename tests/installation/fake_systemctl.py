@@ -31,8 +31,8 @@ class Service:
     def make_command(self, line: str) -> list[str]:
         variables = dict(assignment.split("=", 1) for path in self.settings["EnvironmentFile"]
                          for assignment in shlex.split(Path(path).read_text(), comments=True))
-        words = shlex.split(Template(line.lstrip("-").replace("%%", "%")).substitute(defaultdict(str, variables)))
-        if not self.settings["User"]:
+        words = shlex.split(Template(line.lstrip("-+").replace("%%", "%")).substitute(defaultdict(str, variables)))
+        if not self.settings["User"] or line.lstrip("-").startswith("+"):
             return words
         names = " ".join(self.settings["AmbientCapabilities"]).lower().replace("cap_", "+").split()
         capabilities = ",".join(["-all", *names])

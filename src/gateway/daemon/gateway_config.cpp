@@ -90,6 +90,8 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.options.host = host ? read_process_name(*host) : read_host_name();
   if (const auto value = root.find("threads")) config.options.thread_count = read_thread_count(*value, config.options);
   config.ledger = read_etcd_options(root.get("ledger"));
+  // Each thread is a client, and a takeover starts twice as long after a failure as an eviction does.
+  config.ledger.probe_interval *= 2;
   config.core_port = read_core_port(root, config);
   if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
   config.monitoring = read_monitoring_config(root);

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+
 namespace stackbond {
 
 class ConfigValue;
@@ -16,6 +18,8 @@ struct EtcdOptions {
   std::filesystem::path ca_file;
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
+  // An idle client notices a silent member after this time and 140 ms more. The default suits an eviction.
+  Duration probe_interval = 150ms;
 };
 
 // Reads the [ledger] table of a configuration file: read_etcd_options(root.get("ledger")). Throws ConfigError.

@@ -12,7 +12,6 @@ namespace {
 
 // A local probe is answered by the member alone, and fails if it has no leader. A leader steps down within an election
 // timeout of losing its quorum, so a local probe also shows that there is one.
-constexpr Duration probe_interval = 150ms;
 // A linearizable probe shows that the member applies the leader's log. It costs far more: etcd 3.4 copies its write
 // buffer for each read.
 constexpr Duration linearizable_probe_interval = 3s;
@@ -27,7 +26,10 @@ constexpr Duration quorum_timeout = 1s;
 }  // namespace
 
 MemberSelector::MemberSelector(RpcLoop& loop, const EtcdOptions& options, ErrorHandler handle_error)
-    : loop_(loop), credentials_(load_credentials(options)), handle_error_(std::move(handle_error)) {
+    : loop_(loop),
+      credentials_(load_credentials(options)),
+      handle_error_(std::move(handle_error)),
+      probe_interval_(options.probe_interval) {
   if (options.endpoints.empty()) throw std::runtime_error("the ledger needs at least one endpoint");
   for (const std::string& endpoint : options.endpoints) {
     members_.push_back({.endpoint = endpoint, .channel = create_channel(endpoint, credentials_)});
@@ -44,7 +46,7 @@ bool MemberSelector::has_quorum(TimePoint now) const { return now < last_quorum_
 
 void MemberSelector::report_success(const etcdserverpb::ResponseHeader& header) {
   record_response(header, true);
-  next_probe_time_ = last_quorum_time_ + probe_interval;
+  next_probe_time_ = last_quorum_time_ + probe_interval_;
 }
 
 void MemberSelector::report_failure(const grpc::Status& status) {
@@ -127,7 +129,7 @@ void MemberSelector::handle_probe_response(size_t index, bool is_linearizable, c
     member.takeover_time = now + takeover_delay + 2 * (now - member.probe_start_time);
     return;
   }
-  next_probe_time_ = now + get_time_until_multiple(probe_interval);
+  next_probe_time_ = now + get_time_until_multiple(probe_interval_);
   // A local probe that was merely late clears the suspicion. After a failure, the next probe is linearizable.
   if (!is_healthy_ && (is_linearizable || !had_failed)) select_member(index);
 }
@@ -170,7 +172,7 @@ void MemberSelector::select_member(size_t index) {
   }
   selected_index_ = index;
   channel_ = members_[index].channel;
-  next_probe_time_ = read_monotonic_clock() + probe_interval;
+  next_probe_time_ = read_monotonic_clock() + probe_interval_;
   is_healthy_ = true;
   has_selected_member_failed_ = false;
 }

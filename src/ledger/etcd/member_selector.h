@@ -69,6 +69,7 @@ class MemberSelector {
   RpcLoop& loop_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   ErrorHandler handle_error_;
+  Duration probe_interval_;
   std::minstd_rand random_{std::random_device()()};
   std::vector<Member> members_;
   size_t selected_index_ = 0;
