@@ -35,11 +35,18 @@ constexpr Duration late_request_interval = 250ms;
 constexpr Duration urgent_request_delay = 150ms;
 
 // A request until this time is answered within the join limit on a geostationary channel.
-constexpr Duration last_timely_request_time = 360ms;
+constexpr Duration last_timely_request_time = 340ms;
 
-// The later requests take 5.5 kbit/s, so that they do not fill the queue of a slow channel.
-Duration get_request_interval(Duration elapsed) {
-  return elapsed < timing::join_limit ? request_interval : late_request_interval;
+// By then a fast channel has brought the receipt of a geostationary channel's first probe.
+constexpr Duration first_receipt_timeout = timing::join_limit / 2;
+
+// The later requests take 5.5 kbit/s, so that they do not fill the queue of a slow channel. Without a term that channel
+// may be the only one, so the first second has fewer requests too.
+Duration get_request_interval(Duration elapsed, bool has_term) {
+  if (has_term) return elapsed < timing::join_limit ? request_interval : late_request_interval;
+  if (elapsed < first_port_timeout) return request_interval;
+  if (elapsed < last_timely_request_time) return 40ms;
+  return elapsed < timing::max_channel_round_trip ? 2 * request_interval : late_request_interval;
 }
 
 }  // namespace
@@ -100,7 +107,7 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
                                        ? late_request_interval + first_port_timeout
                                        : 0s);
     // The receipt of a probe returns on the fastest channel, so it can still be in time.
-    if (has_term && elapsed > last_timely_request_time && elapsed < timing::join_limit)
+    if (has_term && elapsed >= first_receipt_timeout && elapsed < timing::join_limit)
       session_->link.request_probe(index);
   }
   if (is_new_join) {
@@ -117,10 +124,10 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   const Duration elapsed = now - channel.join_start_time;
   send_join_request(index, session_ ? session_->handshake : get_open_handshake(), elapsed >= urgent_request_delay,
                     has_term ? session_->owner : no_server);
-  // The receipt of a geostationary channel's first probe is not due yet, so its first port probably works.
-  if (has_new_port && !is_new_join && has_term && elapsed <= last_timely_request_time)
+  // The first port probably works, and leaving it would move the channel at the owner.
+  if (has_new_port && !is_new_join && has_term && elapsed < first_receipt_timeout)
     listener_.restore_previous_port(index);
-  const Duration interval = get_request_interval(elapsed);
+  const Duration interval = get_request_interval(elapsed, has_term);
   const Duration silence = has_term ? now - session_->link.get_last_receive_time() : 0s;
   const bool is_searching = silence > min_search_silence && silence < max_search_silence;
   return channel.next_send_time = now + (is_searching ? std::min(interval, search_request_interval) : interval);

@@ -51,7 +51,7 @@ mutate(server/session_admission.cpp "auto session = handshaker.create_session(re
    auto session = handshaker.create_session(request, is_planted(Defect::server_local_addresses)
      ? SubscriberAddresses{0x64400002 + session_counts[&handshaker]++} : get_addresses(record));")
 
-mutate(agent/agent_dial.cpp "Duration get_request_interval(Duration elapsed) {"
+mutate(agent/agent_dial.cpp "Duration get_request_interval(Duration elapsed, bool has_term) {"
   "@ if (is_planted(Defect::slow_join_retry)) return 1500ms;")
 
 mutate(group/failure_detector.cpp ">= silence_timeout" ">= (is_planted(Defect::slow_failure_detection) ? 4s : silence_timeout)")
