@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Load a group beyond its capacity, stall it just below, and print two Markdown tables. Needs root and an idle machine.
 
-The scenario has no faults and confines its servers with `cpus`. The capacity is the highest traffic scale at which 99% of
-the bytes arrive.
+The scenario has no faults and confines its servers with `cpus`. The capacity is the highest traffic scale at which
+99% of the bytes arrive.
 """
 import argparse
 import tempfile

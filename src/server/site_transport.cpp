@@ -82,7 +82,13 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
   Tunnel& tunnel = tunnels[get_worker_index(bundle_id, static_cast<uint16_t>(tunnels.size()))];
 
   const size_t record_size = get_encoded_size(TunnelRecord{kind, path}) + datagram_size;
-  if (tunnel.size + record_size > max_payload_size_) flush_tunnel(tunnel);
+  if (tunnel.size > 0 && tunnel.size + record_size > max_payload_size_) {
+    // Datagrams of equal size leave as one GSO batch.
+    tunnel.buffer.resize(tunnel.size);
+    tunnel.size = std::max(tunnel.size, max_payload_size_);
+    tunnel.buffer.resize(tunnel.size, tunnel_padding_byte);
+    flush_tunnel(tunnel);
+  }
   if (tunnel.size + record_size > tunnel.buffer.size()) tunnel.buffer.resize(tunnel.size + record_size);
   if (!std::exchange(tunnel.is_queued, true)) queued_tunnels_.add_peer(&tunnel);
   ByteWriter writer(MutableByteView(tunnel.buffer).subspan(tunnel.size));

@@ -63,6 +63,7 @@ class Worker::Impl {
     const auto* message = std::get_if<PeerEnvelope::Message>(&opened);
     if (message == nullptr) return count_drop(std::get<DropReason>(opened));
     for (ByteReader reader(message->payload); reader.get_remaining_size() > 0;) {
+      if (message->payload.last(reader.get_remaining_size()).front() == tunnel_padding_byte) return;
       TunnelRecord record;
       decode_value(reader, record);
       if (!reader.is_valid()) return count_drop(DropReason::malformed);

@@ -15,6 +15,9 @@ namespace stackbond {
 //   release             Owner to ingress: a channel header that names a channel whose slot is no longer needed.
 STACKBOND_NAMED_ENUM(TunnelRecordKind, forward, forward_unadmitted, admit, forward_refused, relay, release);
 
+// As the first byte of a record, it means that the rest of the datagram is padding.
+inline constexpr uint8_t tunnel_padding_byte = 0xff;
+
 struct TunnelRecord {
   TunnelRecordKind kind{};
   // As seen by the ingress server.
