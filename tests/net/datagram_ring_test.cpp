@@ -19,11 +19,11 @@ class DatagramRingTest : public testing::TestWithParam<const char*> {
   }
 
   // Reads until `count` more datagrams were returned or dropped.
-  std::vector<Bytes> read_payloads(size_t count, TimePoint oldest_time = distant_past) {
+  std::vector<Bytes> read_payloads(size_t count) {
     std::vector<Bytes> payloads;
     const TimePoint deadline = read_monotonic_clock() + 10s;
     while (payloads.size() + ring.get_drop_count() - drop_count < count && read_monotonic_clock() < deadline) {
-      for (const auto& [path, payload] : ring.read_batch(oldest_time)) {
+      for (const auto& [path, payload] : ring.read_batch()) {
         EXPECT_EQ(path, (DatagramPath{destination.get_local_address(), source.get_local_address()}));
         payloads.emplace_back(payload.begin(), payload.end());
       }
@@ -58,7 +58,7 @@ TEST_P(DatagramRingTest, IsReadableUntilAnEmptyBatch) {
   EXPECT_TRUE(wait_until_readable(10'000));
   read_payloads(1);
   EXPECT_TRUE(wait_until_readable(0));
-  EXPECT_TRUE(ring.read_batch(distant_past).empty());
+  EXPECT_TRUE(ring.read_batch().empty());
   ring.release_batch();
   EXPECT_FALSE(wait_until_readable(0));
 }
@@ -67,15 +67,6 @@ TEST_P(DatagramRingTest, CountsWhatAFullRingDrops) {
   send_payloads(std::vector(5, Bytes(40'000)));
   EXPECT_EQ(read_payloads(5).size(), 3);
   EXPECT_EQ(ring.get_drop_count(), 2);
-}
-
-TEST_P(DatagramRingTest, DropsOnlyTheDatagramsThatArrivedBeforeTheOldestTime) {
-  const TimePoint start_time = read_monotonic_clock();
-  send_payloads({Bytes(100)});
-  EXPECT_THAT(read_payloads(1, start_time + 60s), testing::IsEmpty());
-  EXPECT_EQ(ring.get_drop_count(), 1);
-  send_payloads({Bytes(100)});
-  EXPECT_EQ(read_payloads(1, start_time - 1s).size(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Families, DatagramRingTest, testing::Values("127.0.0.1:0", "[::1]:0"));

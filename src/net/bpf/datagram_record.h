@@ -8,8 +8,6 @@
 
 // Precedes the payload of one UDP datagram or one GRO batch.
 struct datagram_record {
-  // CLOCK_MONOTONIC, at the latest timer tick.
-  __u64 arrival_time_ns;
   // An IPv4 address has its IPv4-mapped form.
   __be32 source_address[4];
   __be16 source_port;

@@ -32,13 +32,9 @@ DatagramRing::DatagramRing(const UdpSocket& socket, uint32_t ring_size)
 
 int DatagramRing::get_descriptor() const { return bpf_map__fd(object_->maps.ring); }
 
-std::span<const ReceivedDatagram> DatagramRing::read_batch(TimePoint oldest_time) {
+std::span<const ReceivedDatagram> DatagramRing::read_batch() {
   datagrams_.clear();
   has_more_ = reader_.read_batch<datagram_record>([&](const datagram_record& record, ByteView payload) {
-    if (TimePoint(std::chrono::microseconds(record.arrival_time_ns / 1000)) < oldest_time) {
-      ++expired_count_;
-      return;
-    }
     const SocketAddress source{std::bit_cast<IpAddress>(record.source_address), ntohs(record.source_port)};
     split_segments({{local_address_, source}, payload}, record.segment_size, datagrams_);
   });
@@ -55,7 +51,7 @@ bool DatagramRing::release_batch() {
 }
 
 uint32_t DatagramRing::get_drop_count() const {
-  return std::atomic_ref(object_->bss->drop_count).load(std::memory_order_relaxed) + expired_count_;
+  return std::atomic_ref(object_->bss->drop_count).load(std::memory_order_relaxed);
 }
 
 }  // namespace stackbond

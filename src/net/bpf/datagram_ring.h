@@ -16,11 +16,11 @@ class DatagramRing {
 
   // Readable from the arrival of a datagram until an empty batch is released.
   [[nodiscard]] int get_descriptor() const;
-  // Returns the next datagrams, which are valid until release_batch(). Drops those that arrived before `oldest_time`.
-  std::span<const ReceivedDatagram> read_batch(TimePoint oldest_time);
+  // Returns the next datagrams, which are valid until release_batch().
+  std::span<const ReceivedDatagram> read_batch();
   // Returns true if the ring had more than this batch.
   bool release_batch();
-  // Returns how many datagrams or GRO batches were dropped, because the ring was full or they were too old.
+  // Returns how many datagrams or GRO batches were dropped because the ring was full.
   [[nodiscard]] uint32_t get_drop_count() const;
 
  private:
@@ -28,7 +28,6 @@ class DatagramRing {
   RingReader reader_;
   SocketAddress local_address_;
   std::vector<ReceivedDatagram> datagrams_;
-  uint32_t expired_count_ = 0;
   bool has_more_ = false;
 };
 

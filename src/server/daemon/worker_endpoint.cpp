@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/timing.h"
-
 namespace stackbond {
 namespace {
 
@@ -12,9 +10,6 @@ constexpr uint32_t ring_size = 8 << 20;
 // probe in vain, and one poll answers everything that a bundle has received. Only a flood reaches this budget, which
 // takes a few milliseconds.
 constexpr size_t max_datagrams_per_read = 2048;
-// After this long a site has timed a datagram out and sends its content again. It would take a receipt for the first
-// copy as a sign of a long queue in its channel, and lower its rate for seconds.
-constexpr Duration max_datagram_age = 3 * timing::heartbeat_interval;
 
 }  // namespace
 
@@ -35,10 +30,9 @@ WorkerEndpoint::WorkerEndpoint(UdpSocket socket, const UdpSenderOptions& options
 bool WorkerEndpoint::read_datagrams() {
   if (!ring_) return receiver_.receive_batches(socket_, max_datagrams_per_read, std::ref(handle_batch_));
   for (size_t count = 0; count < max_datagrams_per_read;) {
-    const TimePoint now = read_monotonic_clock();
-    const std::span<const ReceivedDatagram> datagrams = ring_->read_batch(now - max_datagram_age);
+    const std::span<const ReceivedDatagram> datagrams = ring_->read_batch();
     count += datagrams.size();
-    handle_batch_(datagrams, now);
+    handle_batch_(datagrams, read_monotonic_clock());
     if (!ring_->release_batch()) return false;
   }
   return true;
