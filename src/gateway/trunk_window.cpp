@@ -7,6 +7,9 @@ namespace {
 
 // A retransmission timeout or a stall of the owner makes a round or two late, and a smaller window would not help.
 constexpr int min_late_round_count = 4;
+constexpr double growth_headroom = 1.25;
+// Per round in which the owner has emptied the window.
+constexpr double idle_growth = 1.06;
 
 }  // namespace
 
@@ -33,12 +36,15 @@ void TrunkWindow::adjust_size(TimePoint now) {
   const Duration duration = now - round_.start_time;
   if (duration < 2 * target) return;
   auto size = static_cast<double>(size_);
+  const double target_size =
+      static_cast<double>(handled_bytes_ - round_.start_bytes) * to_seconds(target) / to_seconds(duration);
   late_round_count_ = round_.standing_delay > target ? late_round_count_ + 1 : 0;
   if (late_round_count_ >= min_late_round_count) {
-    const double rate = static_cast<double>(handled_bytes_ - round_.start_bytes) / to_seconds(duration);
-    size = std::clamp(rate * to_seconds(target), size / 2, size);
+    size = std::clamp(target_size, size / 2, size);
   } else if (late_round_count_ == 0 && round_.is_limited) {
-    size *= to_seconds(target) / to_seconds(std::max(round_.standing_delay, target / 2));
+    // The delay shows a larger window only one round later, so the growth follows the owner's rate instead.
+    const double min_growth = round_.standing_delay == Duration::zero() ? idle_growth : 1;
+    size = std::clamp(growth_headroom * target_size, min_growth * size, 2 * size);
   }
   size_ = std::clamp(static_cast<size_t>(size), min_size, max_size);
   recent_size_ = std::max(size_, recent_size_ - recent_size_ / 32);
