@@ -46,3 +46,5 @@ whose other CPUs compiled. One run each, so differences below 5% mean little. Ea
 - `LoadFailoverTest` without load began to fail in about a fifth of 20 parallel runs: the owner never used the fastest channel, so it did
   not notice its black hole. The likely cause is one late delay sample from the join, which a light load never repeats. An owner that
   carries data now measures its unused fast channels once more, at the first maintenance of its term.
+
+[per_burst_link.md](per_burst_link.md) extends this to channels with data in flight.
