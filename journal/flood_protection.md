@@ -57,3 +57,25 @@ Each of the 11 targets ran for 10 minutes under ASan and UBSan, with 0.4 to 6.6 
 product, and one in the test network, which could not route a reply to a made-up port. A second, instrumented build would
 cost CI minutes, so its short run links libFuzzer to the ordinary objects. libFuzzer exits without a coverage counter, so that
 run has one per input size.
+
+## Runs of release 0.2.0
+
+`lab/scenarios/flood.toml` sends 200,000 datagrams per second for 25 s at the one worker that owns every bundle, while
+sites dial. It has equal shares of eight kinds: random bytes, forged data, stale data, joins with a wrong and with a valid
+MAC, forged confirmations, replayed data and replayed joins. Half have a spoofed source.
+
+```sh
+sudo build/release/bin/stackbond-lab run lab/scenarios/flood.toml --report flood.json
+```
+
+These are three consecutive runs on real processes, with 1,700 sites and 300 Mbit/s, on an idle 8-core AMD EPYC virtual
+machine. None has a violation.
+
+| Seed | Delivery down, up | Longest of about 6,760 joins | Server memory, first and last second |
+|---|---|---|---|
+| 941 | 99.97%, 100.00% | 908 ms | 73, 82 MiB |
+| 942 | 99.96%, 100.00% | 642 ms | 74, 79 MiB |
+| 943 | 99.97%, 100.00% | 948 ms | 76, 82 MiB |
+
+The memory rises while 500 more sites join. On a 32-core machine at load averages of 73 to 84, up to 68 joins were
+late and delivery fell to 98.6%: once a worker is short of CPU, the kernel drops real and bad datagrams alike.

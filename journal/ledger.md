@@ -98,3 +98,31 @@ These choices follow from etcd's source and were not measured separately.
 - A replay starts at the last reported revision, not after it. etcd accepts a start at its compaction revision although the
   deletions of that revision are gone.
 - Progress requests cannot advance a quiet watch: in 3.4 the reply can overtake events.
+
+## The client as built
+
+Each process talks to one member at a time, chosen at random, from a thread of its own.
+
+- **Commits** are compare-and-swap transactions. Concurrent ones share a request, up to 127 at a time. While a client is busy, fewer than
+  64 wait for the next multiple of 15 ms on the wall clock, or of 45 ms if none of them holds up a join or an orphan. A request is sent again when the member or the Raft term changes.
+- **Watches** share one stream. After a change of member, a watch replays the changes that it missed, or reads a new
+  snapshot if its last change is over 1,000 revisions or a minute old. So does every watch of a process that was
+  paused for a minute, because etcd before 3.4.31 can skip compacted changes without a notice.
+- **Another cluster** behind the same endpoints ends the process, because the revisions that it knows are then meaningless.
+- **A paused or partitioned member** gives no error, so an idle client probes its member every 150 ms. After 100 ms
+  without an answer it probes all members, and moves only if another one answers while its own does not.
+
+`build/release/tests/bin/ledger_benchmark` measures it with five members on loopback, 24 clients and 40,000 records.
+
+## etcd's flags and versions
+
+It was tested with 3.4.16 and 3.4.23. Before 3.4.21, a ledger of one member can lose a confirmed write in a crash.
+
+| Flag | Why |
+|---|---|
+| `--heartbeat-interval=40 --election-timeout=200 --pre-vote` | Orphans wait for a new leader if their owner hosted the old one. The default election takes 1 to 2 s. |
+| `--auto-compaction-mode=periodic --auto-compaction-retention=5m` | stackbond never compacts. Without this, the history grows until the disk is full. |
+| `--quota-backend-bytes=-1` | 3.4.23 does not apply its quota to stackbond's nested transactions. 3.4.16 does, and then refuses even a backup until an operator defragments it. |
+| `--snapshot-count=10000` | etcd keeps this many requests in memory, and replays them at its start. With the default of 100,000, the counters' checkpoints take about 3 GB. |
+| `--backend-batch-limit=500` | etcd 3.4 copies its write buffer for every request, and the buffer never shrinks. |
+| `--experimental-peer-skip-client-san-verification` | A member may connect from another address than the one in its certificate. The certificate itself is still verified. From etcd 3.6 on, omit `experimental-`. |

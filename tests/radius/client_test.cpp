@@ -40,7 +40,7 @@ TEST(RadiusClient, RetransmitsAndSkipsServersWithoutAValidAnswer) {
   const LossyServer server("secret");
   Status status;
   Client client({.servers = {silent_server.get_local_address(), wrong_server.get_address(), server.get_address()},
-                 .retransmission_timeout = 300ms},
+                 .retransmission_timeout = 500ms},
                 Codec("secret"), status);
   std::vector<Packet> requests;
   while (requests.size() < max_batch_size)
