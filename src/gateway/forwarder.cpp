@@ -93,9 +93,11 @@ void Forwarder::find_bundles(std::span<const ByteView> packets) {
   }
 }
 
-void Forwarder::handle_core_packets(std::span<const ByteView> packets) {
+void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
   find_bundles(packets);
-  for (size_t index = 0; index < packets.size(); ++index) {
+  const size_t prefetch_step = next_bytes.size() / std::max<size_t>(packets.size(), 1);
+  for (size_t index = 0, offset = 0; index < packets.size(); ++index) {
+    for (; offset < (index + 1) * prefetch_step; offset += cache_line_size) prefetch_line(&next_bytes[offset]);
     const ByteView packet = packets[index];
     if (path_.handle_packet(packet)) continue;
     ++counters_[GatewayCounter::core_packets_received];

@@ -33,9 +33,9 @@ class Gateway::Impl {
     if (options_.thread_index == 0) register_gateway(0);
   }
 
-  void handle_core_packets(std::span<const ByteView> packets) {
+  void handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
     if (!packets.empty()) context_.last_core_packet_time = no_deadline;
-    context_.forwarder.handle_core_packets(packets);
+    context_.forwarder.handle_core_packets(packets, next_bytes);
   }
 
   void count_core_drops(const CoreDrops& drops) {
@@ -252,7 +252,9 @@ Gateway::Gateway(GatewayOptions options, Store& store, StreamTransport& streams,
 
 Gateway::~Gateway() = default;
 
-void Gateway::handle_core_packets(std::span<const ByteView> packets) { impl_->handle_core_packets(packets); }
+void Gateway::handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
+  impl_->handle_core_packets(packets, next_bytes);
+}
 
 void Gateway::count_core_drops(const CoreDrops& drops) { impl_->count_core_drops(drops); }
 

@@ -21,6 +21,8 @@ static_assert(CorePortSet::max_thread_count == max_core_thread_count);
 
 // A router's new Ethernet address applies within this time.
 constexpr Duration link_refresh_interval = 100ms;
+// Two batches stay in the L1 cache.
+constexpr size_t read_batch_size = size_t{8} << 10;
 
 // The few prefixes that subscribers may not reach, as ranges in ascending order.
 class AddressRanges {
@@ -164,8 +166,9 @@ class CorePortSet::Port final : public CoreInterface {
 
   bool read_packets(size_t max_count, const BatchHandler& handle_batch) override {
     size_t count = 0;
+    ByteView next_bytes;
     const auto flush_input = [&] {
-      if (!input_.empty()) handle_batch(input_);
+      if (!input_.empty()) handle_batch(input_, std::exchange(next_bytes, {}));
       count += input_.size();
       input_.clear();
       buffer_used_size_ = 0;
@@ -173,11 +176,15 @@ class CorePortSet::Port final : public CoreInterface {
     const auto read_ring = [&](RingReader& ring) {
       bool has_more = true;
       while (has_more && count < max_count) {
-        has_more = ring.read_batch<ring_record>(
-            [&](const ring_record& record, ByteView bytes) { append_input(record, bytes, flush_input); });
+        const ByteView batch_bytes = ring.take_unloaded_bytes(read_batch_size);
+        prefetch_memory(batch_bytes.data(), batch_bytes.size());
+        next_bytes = ring.take_unloaded_bytes(2 * read_batch_size);
+        has_more = ring.read_records<ring_record>(read_batch_size, [&](const ring_record& record, ByteView bytes) {
+          append_input(record, bytes, flush_input);
+        });
         flush_input();
-        ring.release_batch();
       }
+      ring.release_batch();
       return has_more;
     };
     return read_ring(probe_ring_) || read_ring(ring_);

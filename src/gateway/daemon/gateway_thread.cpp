@@ -89,7 +89,8 @@ void GatewayThread::run(const std::stop_token& stop_token) {
 bool GatewayThread::read_core_packets() {
   const TimePoint now = read_monotonic_clock();
   const bool has_backlog = connections_.core_port.read_packets(
-      max_core_packets_per_iteration, [this](auto packets) { gateway_.handle_core_packets(packets); });
+      max_core_packets_per_iteration,
+      [this](auto packets, ByteView next_bytes) { gateway_.handle_core_packets(packets, next_bytes); });
   backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, poll_time_) : no_deadline;
   gateway_.set_core_lag(has_backlog ? now - backlog_start_time_ : 0s);
   const bool was_overloaded = backlog_iteration_count_ >= overload_iteration_count;

@@ -19,13 +19,26 @@ class RingReader {
   // are valid until release_batch(), which must precede the next call. Returns true if it has left some in the ring.
   template <typename Record, typename Handler>
   bool read_batch(const Handler& handle_record) {
-    const uint64_t end_position = get_position(producer_pages_).load(std::memory_order_acquire);
-    const uint64_t batch_end_position = std::min(end_position, position_ + batch_size);
     // The next batch loads while the caller handles this one.
-    const uint64_t prefetch_end_position = std::min(end_position, batch_end_position + batch_size);
-    prefetch_position_ = std::max(prefetch_position_, position_);
-    prefetch_memory(get_data(prefetch_position_), prefetch_end_position - prefetch_position_);
-    prefetch_position_ = prefetch_end_position;
+    const ByteView unloaded = take_unloaded_bytes(2 * batch_size);
+    prefetch_memory(unloaded.data(), unloaded.size());
+    return read_records<Record>(batch_size, handle_record);
+  }
+
+  // Returns those of the next `size` bytes that no earlier call has returned, for the caller to prefetch.
+  ByteView take_unloaded_bytes(size_t size) {
+    // Each load of the producers' position misses the cache and delays them.
+    if (position_ + size >= end_position_)
+      end_position_ = get_position(producer_pages_).load(std::memory_order_acquire);
+    const uint64_t start_position = std::max(prefetch_position_, position_);
+    prefetch_position_ = std::max(start_position, std::min(end_position_, position_ + size));
+    return {get_data(start_position), prefetch_position_ - start_position};
+  }
+
+  // Like read_batch(), for about `max_size` bytes and without a prefetch. Call take_unloaded_bytes() before it.
+  template <typename Record, typename Handler>
+  bool read_records(size_t max_size, const Handler& handle_record) {
+    const uint64_t batch_end_position = std::min(end_position_, position_ + max_size);
     while (position_ < batch_end_position) {
       const uint8_t* header = get_data(position_);
       const uint32_t size = reinterpret_cast<const std::atomic<uint32_t>*>(header)->load(std::memory_order_acquire);
@@ -34,7 +47,7 @@ class RingReader {
       handle_record(record, ByteView(header + header_size + sizeof record, record.size));
       position_ += (header_size + size + 7) & ~7U;
     }
-    return position_ < end_position;
+    return position_ < end_position_;
   }
 
   void release_batch() { get_position(consumer_page_).store(position_); }
@@ -61,6 +74,7 @@ class RingReader {
   // The producer's position, and then the ring twice, so that no record wraps.
   MappedMemory producer_pages_;
   uint64_t position_ = 0;
+  uint64_t end_position_ = 0;
   uint64_t prefetch_position_ = 0;
 };
 
