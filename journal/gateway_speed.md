@@ -64,3 +64,41 @@ code; the load threads for 15 Gbit/s did not fit on the 8 CPUs, so that is unmea
 
 At an MTU of 1,500 the core fragments every full-size Geneve datagram, and one run took 3.1 us. A TUN port makes a system call per
 packet and routes each upstream packet within it: 6.6 and 9.5 us at 0.7 Gbit/s, and about 0.8 Gbit/s when saturated.
+
+## Fuller gateways and compact state
+
+The goal was 1.1 CPUs for all gateways of `efficiency.toml`, on a Zen 5 virtual machine. Sequential runs of one build differ by
+10% or more, so the small steps were judged by their lines in a profile, or by variants that took turns every eight iterations
+inside one process of `gateway_bench`.
+
+| Step | Gain |
+|---|---|
+| Two gateways with 7.5 Gbit/s each, instead of four | 2.29 to 1.54 CPUs. It changes the lab's sizing and not the product. |
+| Prefetch 8 KiB ahead, between the copies | 944 to 891 and 1,095 to 952 ns per packet, in turns |
+| Sort Geneve runs by counting | 0.034 to 0.010 CPUs |
+| Dense address pages, and one cache line per downstream packet | 0.086 to 0.084 CPUs for lookup and forwarding, in a run that was 15% slower elsewhere |
+| Fill upstream entries in place, and ask for a probe's verdict once | 0.035 to 0.014 CPUs |
+| Query the ring once per tick, and one cache line per slot | None shown. The query's 0.17 CPUs moved into `bpf_ringbuf_reserve`, which needs the same line. |
+
+These gained nothing:
+
+| Attempt | Result |
+|---|---|
+| Prefetch bursts of 2 to 32 KiB, at several distances | 551 to 600 ns in the ring's reader for all, in turns. Only interleaving with the copies helps. |
+| Encrypt each packet straight from the ring | 315 to 450 ns per packet in a model, against 210 to 240 for a copy and one call per 60 KiB. Partial blocks are slow. |
+| Prefetch the ring between slices of the encryption | No lower share for the copy |
+| Trunk writes of 120 to 500 KiB | 3 to 6% slower, in turns. The buffers leave the L2 cache. |
+| A ring of 8 MiB; huge pages for the heap | No change of the shares |
+
+Before the rolling prefetch, two gateways spent 0.55 CPUs in TCP sends, 0.30 in reading the ring, 0.30 in Geneve sends and 0.18 in
+AES-GCM. That alone exceeds the goal. Nearly half of the sends' time is the receive path of the peer, which a virtual link runs on
+the sender's CPU. A batch of 440 upstream packets needs 40 Geneve runs, because GSO needs equal sizes and each bundle keeps its order.
+
+These were not built:
+
+| Option | Estimate |
+|---|---|
+| Pad Geneve datagrams to equal sizes | 0.1 CPUs, for a third more bytes toward the core |
+| `vmsplice` on the trunks | 0.1 CPUs. A page must stay intact until a local peer has read it. |
+| A transmit ring for plain IP | 3% of that port's time. The variant that avoids a second copy skips the kernel's MTU check. |
+| A small ring per CPU in front of the large one | Up to 0.6 of the 1.5 CPUs in receive interrupts. A bundle could change its ring only after the previous one has been read. |

@@ -12,7 +12,7 @@ namespace {
 constexpr double packet_rate_per_thread = 45'000;
 constexpr double packet_rate_per_geneve_gateway = 1'100'000;
 // Plain IP packets leave one by one, and the core receives each on the gateway's CPU.
-constexpr double packet_rate_per_ip_gateway = 330'000;
+constexpr double packet_rate_per_ip_gateway = 400'000;
 // A large run shares a full machine with the deployment, so its further threads get less idle time.
 constexpr double packet_rate_per_further_thread = 400'000;
 constexpr double packet_rate_per_worker = 350'000;
