@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "lab/checker/findings.h"
@@ -22,6 +23,8 @@ struct Interval {
     return {std::max(begin, other.begin), std::min(end, other.end)};
   }
   [[nodiscard]] Duration get_length() const { return end - begin; }
+
+  friend bool operator==(const Interval&, const Interval&) = default;
 };
 
 inline Duration get_run_end(const Scenario& scenario) { return scenario.duration + drain_duration; }
@@ -39,6 +42,7 @@ struct DeploymentHistory {
   std::vector<std::pair<GatewayId, Interval>> gateway_impairments;
   std::vector<std::pair<GatewayId, Interval>> gateway_faults;
   std::vector<std::pair<GatewayId, Interval>> gateway_crashes;
+  std::vector<std::pair<ShardId, Interval>> listed_outages;
   // In the order of time.
   std::vector<std::pair<Duration, ShardObserved>> shard_records;
   std::vector<std::pair<Duration, RouteObserved>> routes;
@@ -53,6 +57,16 @@ std::vector<Interval> select_intervals(const std::vector<std::pair<Key, Interval
     if (key.value_or(entry_key) == entry_key) intervals.push_back(interval);
   }
   return intervals;
+}
+
+inline std::vector<Interval> intersect_intervals(std::span<const Interval> first, std::span<const Interval> second) {
+  std::vector<Interval> result;
+  for (const Interval& left : first) {
+    for (const Interval& right : second) {
+      if (left.overlaps(right)) result.push_back(left.intersect(right));
+    }
+  }
+  return result;
 }
 
 // The site and the time that a check concerns, and where its result goes.

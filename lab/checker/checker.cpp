@@ -94,9 +94,8 @@ class SiteChecks {
     const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
     const CounterAllowance allowance{continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
                                      has_lost_power && !intervals.empty()};
-    std::vector<Interval> down_intervals = find_dead_routes(history, continuity_.get_shard(), context.plan.scenario);
-    down_intervals.insert(down_intervals.end(), intervals.begin(), intervals.end());
-    LossBounds down = downstream_.compute_loss_bounds(down_intervals);
+    LossBounds down = downstream_.compute_loss_bounds(
+        find_downstream_excuses(history, continuity_.get_shard(), intervals, context.plan.scenario));
     context.findings.site_deliveries.push_back(
         {context.get_site().bursts.down.mean_rate, down.delivered_count, down.max_missing_count});
     if (has_gateway_fault) {
@@ -171,6 +170,11 @@ class Sink final : public EventSink {
     history_.shard_records.emplace_back(event.time, data);
   }
   void handle_event(const Event& event, const RouteObserved& data) { history_.routes.emplace_back(event.time, data); }
+
+  void handle_event(const Event& event, const OutageListed& data) {
+    const std::pair outage(data.shard, Interval{event.time, data.end});
+    if (std::ranges::count(history_.listed_outages, outage) == 0) history_.listed_outages.push_back(outage);
+  }
 
   void handle_event(const Event& event, const ServiceOutage& data) {
     history_.outages.emplace_back(data.kind, Interval{event.time, data.end});

@@ -9,6 +9,9 @@ namespace {
 
 // A shorter stall meets any limit, so its excuses are not examined.
 constexpr Duration min_examined_stall = 250ms;
+// The limit after a gateway fault that no other fault accompanies, for a site with a channel of at most this delay.
+constexpr Duration takeover_limit = 1500ms;
+constexpr Duration max_takeover_channel_delay = 150ms;
 constexpr Duration stall_window = 10s;
 constexpr Duration settle_duration = 2500ms;
 // Fewer packets than this may all be lost without any defect.
@@ -164,9 +167,15 @@ std::vector<Interval> ContinuityCheck::find_counted_parts(Interval stall, const 
 // Returns the violations that it has reported.
 std::vector<Interval> ContinuityCheck::judge_stalls(const DeploymentHistory& history,
                                                     const CheckContext& context) const {
-  const Duration limit = context.plan.scenario.stall_limit;
+  const Scenario& scenario = context.plan.scenario;
+  const bool has_fast_channel = get_lowest_delay(context.get_site()) <= max_takeover_channel_delay;
   std::vector<Interval> violations;
   for (const auto& [direction, stall] : stalls_) {
+    Duration limit = scenario.stall_limit;
+    if (has_fast_channel && stall.get_length() > takeover_limit &&
+        is_single_gateway_fault(history, shard_, {stall.begin, stall.begin + takeover_limit}, scenario)) {
+      limit = std::min(limit, takeover_limit);
+    }
     for (const Interval& part : find_counted_parts(stall, history, context)) {
       context.findings.longest_stall = std::max(context.findings.longest_stall, part.get_length());
       if (part.get_length() <= limit) continue;

@@ -241,6 +241,12 @@ struct RouteObserved {
   GatewayId gateway{};
 };
 
+// The shard's record lists an outage from the event's time until `end`.
+struct OutageListed {
+  Duration end{};
+  ShardId shard{};
+};
+
 // A server reported more bundles or channels than its limit.
 struct LimitExceeded {
   ServerId server{};
@@ -248,12 +254,13 @@ struct LimitExceeded {
   uint32_t limit = 0;
 };
 
-using EventData = std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped,
-                               PacketsAcknowledged, SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted,
-                               JoinAccepted, JoinRefused, TcpDataRead, OwnerObserved, CountersRead, ServerFaulted,
-                               ServiceOutage, ShardObserved, LimitExceeded, ShardAssigned, GatewayFaulted, FlowOffered,
-                               FlowDelivered, FlowContinued, PacketMissing, PacketSkippedEarly, PacketsCounted,
-                               OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused, RouteObserved>;
+using EventData =
+    std::variant<PacketOffered, PacketNumbered, PacketDropped, PacketDelivered, PacketsSkipped, PacketsAcknowledged,
+                 SessionStarted, SessionEnded, PowerLost, TermStarted, JoinStarted, JoinAccepted, JoinRefused,
+                 TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
+                 ShardAssigned, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketMissing,
+                 PacketSkippedEarly, PacketsCounted, OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused,
+                 RouteObserved, OutageListed>;
 
 struct Event {
   Duration time{};

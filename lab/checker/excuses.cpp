@@ -9,16 +9,6 @@ void append_intervals(std::span<const Interval> source, std::vector<Interval>& d
   destination.insert(destination.end(), source.begin(), source.end());
 }
 
-std::vector<Interval> intersect_intervals(std::span<const Interval> first, std::span<const Interval> second) {
-  std::vector<Interval> result;
-  for (const Interval& left : first) {
-    for (const Interval& right : second) {
-      if (left.overlaps(right)) result.push_back(left.intersect(right));
-    }
-  }
-  return result;
-}
-
 // An impairment that ended earlier has cost the site nothing.
 bool can_cause_stall(Interval impairment, Interval stall) { return impairment.end > stall.begin - max_flight_time; }
 

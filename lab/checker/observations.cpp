@@ -29,7 +29,12 @@ void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record
                                    Incarnation{record.owner_incarnation()}}});
 }
 
-void record_shard_record(ShardId shard_id, const ledger::ShardRecord& record, Duration time, EventSink& sink) {
+void record_shard_record(ShardId shard_id, const ledger::ShardRecord& record, Duration time, Duration unix_start_time,
+                         EventSink& sink) {
+  for (const ledger::ShardOutage& outage : record.outages()) {
+    sink.record_event({outage.start_unix_ms() * 1ms - unix_start_time, 0,
+                       OutageListed{outage.end_unix_ms() * 1ms - unix_start_time, shard_id}});
+  }
   sink.record_event({time, 0,
                      ShardObserved{shard_id, static_cast<GatewayId>(record.holder_id()),
                                    static_cast<GatewayId>(record.is_takeover_allowed() ? record.standby_id() : 0),

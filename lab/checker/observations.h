@@ -11,7 +11,9 @@ namespace stackbond::lab {
 // Call it for any version of a bundle's record, in any order.
 void record_bundle_record(BundleId bundle_id, const ledger::BundleRecord& record, EventSink& sink);
 // Call it for each version of a shard's record in order, with the time from which the core followed it.
-void record_shard_record(ShardId shard_id, const ledger::ShardRecord& record, Duration time, EventSink& sink);
+// `unix_start_time` is the start of the run by the gateways' wall clocks.
+void record_shard_record(ShardId shard_id, const ledger::ShardRecord& record, Duration time, Duration unix_start_time,
+                         EventSink& sink);
 // Call it at any time with a server's answer to a query, with or without bundles.
 void record_server_response(ServerId server_id, const management::Response& response, Duration time, EventSink& sink);
 // Call it once per gateway, after the drain, with its answer to a query for all bundles.

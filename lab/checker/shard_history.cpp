@@ -17,8 +17,8 @@ constexpr Duration takeover_duration = 50ms;
 constexpr Duration load_duration = 1s;
 // The core sends to a previous holder whose session has failed until BFD's timeout.
 constexpr Duration route_change_duration = 200ms;
-// A previous holder forwards packets for at most this long.
-constexpr Duration forwarding_duration = 3s;
+// A shorter interruption of a link can fall between two rounds of probes, like a single lost packet.
+constexpr Duration min_listed_duration = 50ms;
 // A gateway has connected to the servers again this long after a fault.
 constexpr Duration reconnection_duration = 1s;
 // A bundle may be without an owner for this long after another fault.
@@ -104,6 +104,13 @@ bool has_other_fault(const DeploymentHistory& history, Duration fault_start, Int
          });
 }
 
+// Returns the outages that the shard's record has listed, each starting `age` earlier.
+std::vector<Interval> list_outages(const DeploymentHistory& history, ShardId shard, Duration age) {
+  std::vector<Interval> outages = select_intervals(history.listed_outages, shard);
+  for (Interval& outage : outages) outage = {outage.begin - age, outage.end + takeover_duration};
+  return outages;
+}
+
 bool has_gateway_restart(const Scenario& scenario) {
   return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
     return fault.kind == FaultKind::rolling_restart && fault.restarts_gateways;
@@ -151,17 +158,34 @@ bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration
          std::ranges::none_of(select_intervals(history.outages), is_recent);
 }
 
-std::vector<Interval> find_dead_routes(const DeploymentHistory& history, ShardId shard, const Scenario& scenario) {
-  std::vector<Interval> outages;
+bool is_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
+                             const Scenario& scenario) {
+  const Interval window{stall.begin - recovery_duration, stall.end};
+  const auto is_near = [&](const Interval& interval) { return interval.overlaps(window); };
+  const auto is_cause = [&](const Fault& fault) {
+    return fault.is_gateway_fault() && !fault.is_filter_fault() && is_near(get_fault_interval(scenario, fault)) &&
+           find_shard_holder(history, shard, fault.start) == static_cast<GatewayId>(fault.gateway_index + 1) &&
+           !has_other_fault(history, fault.start, window, scenario);
+  };
+  return std::ranges::none_of(select_intervals(history.outages), is_near) &&
+         std::ranges::any_of(scenario.faults, is_cause);
+}
+
+std::vector<Interval> find_downstream_excuses(const DeploymentHistory& history, ShardId shard,
+                                              std::span<const Interval> uncounted_intervals, const Scenario& scenario) {
+  std::vector<Interval> excuses = intersect_intervals(uncounted_intervals, list_outages(history, shard, replica_age));
+  const std::vector<Interval> listed = list_outages(history, shard, owner_copy_age);
   for (const auto& [gateway, route] : list_routes(history, shard)) {
-    for (const Interval& fault :
-         gateway == GatewayId{} ? std::vector{route} : find_dead_intervals(history, gateway, scenario)) {
-      const Interval interval = fault.intersect(route);
-      if (fault.overlaps(route))
-        outages.push_back({interval.begin - takeover_duration, interval.end + takeover_duration});
+    const std::vector<Interval> faults =
+        gateway == GatewayId{} ? std::vector{route} : find_dead_intervals(history, gateway, scenario);
+    for (const Interval& dead : intersect_intervals(faults, {&route, 1})) {
+      const Interval interval{dead.begin - takeover_duration,
+                              std::min(dead.end, get_run_end(scenario)) + takeover_duration};
+      if (dead.get_length() < min_listed_duration) excuses.push_back(interval);
+      std::ranges::copy(intersect_intervals({&interval, 1}, listed), std::back_inserter(excuses));
     }
   }
-  return outages;
+  return excuses;
 }
 
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, ShardId shard) {
@@ -190,15 +214,7 @@ std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history,
     if (record.tenure == previous.tenure) continue;
     const Duration time = periods[index].interval.begin;
     const Interval tenure{std::exchange(tenure_start, time), time};
-    if (record.source == StateSource::handover) {
-      const Interval forwarding{time - replica_age, time + forwarding_duration};
-      // An outage delays the successor's commit, and the previous holder forwards from its start.
-      const Duration handover_start = extend_over_outages(forwarding, history, record.holder, owner_copy_age).begin;
-      const std::optional<Duration> start =
-          find_fault_start(history, previous.holder, {handover_start, forwarding.end});
-      if (start) intervals.push_back({std::min(*start - owner_copy_age, forwarding.begin), forwarding.end});
-      continue;
-    }
+    if (record.source == StateSource::handover) continue;
     std::optional<Duration> fault_start = find_fault_start(history, previous.holder, tenure);
     if (!fault_start) fault_start = find_fault_start(history, std::nullopt, tenure);
     // The replica of a standby that failed first is as old as that fault.

@@ -17,9 +17,8 @@ std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, 
 // long enough.
 bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time);
 
-// Returns the intervals in which the shard's packets reached no process that could count them: the core had no route,
-// or one to a gateway that had lost its link or that crashed before it reached a server.
-std::vector<Interval> find_dead_routes(const DeploymentHistory& history, ShardId shard, const Scenario& scenario);
+// Returns whether `stall` follows a crash, a pause or a partition of the shard's holder, and no other fault is near.
+bool is_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall, const Scenario& scenario);
 
 // Returns the faults of the shard's holder during which no standby could replace it.
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, ShardId shard);
@@ -28,5 +27,10 @@ std::vector<Interval> find_shard_outages(const DeploymentHistory& history, Shard
 // holder until its successor counted. `has_lost_power` applies to the site of `context`.
 std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, ShardId shard, bool has_lost_power,
                                                const CheckContext& context);
+
+// Returns the intervals in which a downstream packet need not be counted: those parts of `uncounted_intervals`, and of
+// the core's routes to a dead host or link, for which the shard's record lists an outage.
+std::vector<Interval> find_downstream_excuses(const DeploymentHistory& history, ShardId shard,
+                                              std::span<const Interval> uncounted_intervals, const Scenario& scenario);
 
 }  // namespace stackbond::lab

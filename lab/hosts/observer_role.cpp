@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "base/wall_clock.h"
 #include "lab/checker/check_context.h"
 #include "lab/checker/history_file.h"
 #include "lab/checker/observations.h"
@@ -59,7 +60,7 @@ class HostObserver {
     read_servers();
     read_ledger();
     for (const auto& [time, shard_id, record] : shards.get_changes()) {
-      record_shard_record(shard_id, record, time - start_time_, events_);
+      record_shard_record(shard_id, record, time - start_time_, convert_to_unix_time(start_time_), events_);
     }
     leader_.publish_phase(RunPhase::finished);
     content_["events"] = events_.encode_events();
@@ -136,7 +137,7 @@ class HostObserver {
   // This is the only reading of a wall clock in a run.
   void start_run() {
     start_time_ = leader_.start_run();
-    const auto wall_time = std::chrono::system_clock::now().time_since_epoch() + (start_time_ - read_monotonic_clock());
+    const auto wall_time = convert_to_unix_time(start_time_);
     const double unix_seconds = std::chrono::duration<double>(wall_time).count();
     content_ = {{"plan", encode_plan_header(run_.scenario_text, run_.options.overrides).dump()},
                 {"start_unix_s", unix_seconds},

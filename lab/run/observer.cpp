@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 
+#include "base/wall_clock.h"
 #include "lab/checker/observations.h"
 #include "lab/deployment/fault_outages.h"
 
@@ -126,7 +127,7 @@ void Observer::record_observations() {
 
 void Observer::record_faults() {
   for (const auto& [time, shard_id, record] : deployment_.get_shard_changes()) {
-    record_shard_record(shard_id, record, time - start_time_, sink_);
+    record_shard_record(shard_id, record, time - start_time_, convert_to_unix_time(start_time_), sink_);
   }
   // The deployment applies its faults in the order of the scenario.
   const std::vector<AppliedFault> applied_faults = deployment_.get_applied_faults();

@@ -92,7 +92,12 @@ void Simulation::follow_shards() {
     STACKBOND_CHECK(record.ParseFromString(entry.value));
     const uint32_t shard_id = parse_key_id(entry.key).value();
     spdlog::debug("ledger: shard_id={} holder_id={} standby_id={}", shard_id, record.holder_id(), record.standby_id());
-    record_shard_record(static_cast<ShardId>(shard_id), record, get_elapsed_time(), *this);
+    for (const ledger::ShardOutage& outage : record.outages()) {
+      spdlog::debug("ledger: shard_id={} lists an outage from {:.3f} s until {:.3f} s", shard_id,
+                    to_seconds(outage.start_unix_ms() * 1ms - origin_.time_since_epoch()),
+                    to_seconds(outage.end_unix_ms() * 1ms - origin_.time_since_epoch()));
+    }
+    record_shard_record(static_cast<ShardId>(shard_id), record, get_elapsed_time(), origin_.time_since_epoch(), *this);
   };
   group_.core.observe_routes([this](ShardId shard_id, GatewayId gateway_id) {
     record_event({get_elapsed_time(), 0, RouteObserved{shard_id, gateway_id}});

@@ -187,6 +187,9 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
                   gateway_->handle_stream_data(stream_id, data, now);
                 },
                 [this](StreamId stream_id, TimePoint) { gateway_->handle_stream_closed(stream_id); }}) {
+  options_.convert_to_unix_ms = [this](TimePoint time) {
+    return get_clock().to_virtual_time(time).time_since_epoch() / 1ms;
+  };
   streams_.listen_at(options_.trunk_address);
 }
 

@@ -50,6 +50,7 @@ class VirtualProcess {
   virtual void start_components() = 0;
   virtual void destroy_components() = 0;
   // The store's callbacks run on thread 0.
+  [[nodiscard]] const HostClock& get_clock() const { return clock_; }
   Store& get_store() { return store_; }
   RandomSource& get_random() { return random_; }
 

@@ -32,18 +32,11 @@ void list_earlier_leases(const ShardState& shard, ledger::ShardRecord& record) {
 AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> predecessor)
     : shard_(shard),
       predecessor_(std::move(predecessor)),
+      previous_holder_id_(shard.record.get_holder_id()),
       previous_tenure_(shard.record.get_tenure()),
       tenure_(Incarnation{shard.context.random.generate_uint64() | 1}),
       source_(select_source(shard, predecessor_ != nullptr)) {
-  std::optional<TimePoint> failure_time = predecessor_ ? predecessor_->get_path_loss_time() : std::nullopt;
-  if (source_ == ledger::ShardRecord::REPLICA) {
-    failure_time = shard.last_grant_time;
-    shard.replicator.start_recovery(previous_tenure_);
-  }
-  if (failure_time || (!predecessor_ && shard.record.get_revision() != 0)) {
-    outage_.emplace().set_gateway_id(shard.record.get_record().holder_id());
-    if (failure_time) outage_->set_start_unix_ms(shard.context.options.convert_to_unix_ms(*failure_time));
-  }
+  if (source_ == ledger::ShardRecord::REPLICA) shard.replicator.start_recovery(previous_tenure_);
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
   shard.core_packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));

@@ -24,8 +24,11 @@ class AcquiringRole {
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool is_ready() const { return phase_ == Phase::ready; }
   std::unique_ptr<HolderLink> take_predecessor() { return std::move(predecessor_); }
-  // Returns the interval in which the previous holder had failed, without its end.
-  [[nodiscard]] const std::optional<ledger::ShardOutage>& get_outage() const { return outage_; }
+  [[nodiscard]] GatewayId get_previous_holder_id() const { return previous_holder_id_; }
+  // Returns whether the core may have sent packets to that gateway in vain.
+  [[nodiscard]] bool has_outage() const {
+    return predecessor_ ? predecessor_->has_unlisted_outage() : previous_holder_id_ != GatewayId{};
+  }
 
  private:
   enum class Phase : uint8_t { committing, loading_accounts, awaiting_barrier, loading_notices, settling, ready };
@@ -42,10 +45,10 @@ class AcquiringRole {
 
   ShardState& shard_;
   std::unique_ptr<HolderLink> predecessor_;
+  GatewayId previous_holder_id_;
   Incarnation previous_tenure_;
   Incarnation tenure_;
   ledger::ShardRecord::Source source_;
-  std::optional<ledger::ShardOutage> outage_;
   Phase phase_ = Phase::committing;
   TimePoint commit_time_;
   std::map<GatewayId, TimePoint> first_offer_times_;

@@ -24,6 +24,9 @@ bool HolderLink::handle_message(ByteView message) {
 
 void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   const ShardContext& context = shard_.context;
+  // A heartbeat that has waited during a stall of this thread has an unknown age.
+  if (context.now >= context.health.get_stale_packet_time())
+    shard_.accounted_time = standby::decode_age(heartbeat.accounted_age, context.now);
   shard_.last_grant_time = context.now;
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
@@ -47,7 +50,9 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   handover_time_ = phase_time_;
   // The holder may have delivered later packets than those that arrived here while it still received some.
   shard_.core_packets.drop_packets_before(handover_time_ - Duration(handover.core_silence_duration));
-  if (handover.path_outage_duration) path_loss_time_ = phase_time_ - Duration(*handover.path_outage_duration);
+  if (phase_time_ >= shard_.context.health.get_stale_packet_time())
+    shard_.accounted_time = standby::decode_age(handover.accounted_age, phase_time_);
+  has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
   shard_.replicated_tenure = tenure_;
   shard_.reporter.import_source_versions(handover.source_versions);
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);

@@ -17,8 +17,8 @@ class HolderLink {
   [[nodiscard]] bool is_closed() const { return stream_.is_closed(); }
   [[nodiscard]] bool is_standby_required() const { return is_standby_required_; }
   [[nodiscard]] bool is_handed_over() const { return phase_ != Phase::replicating; }
-  // Returns when the previous holder lost its path to the core, if it handed over for that reason.
-  [[nodiscard]] std::optional<TimePoint> get_path_loss_time() const { return path_loss_time_; }
+  // Returns whether the previous holder has left an outage from ShardState::accounted_time on.
+  [[nodiscard]] bool has_unlisted_outage() const { return has_unlisted_outage_; }
   // Returns whether the previous holder has said that it forwards nothing more.
   [[nodiscard]] bool is_forwarding_finished() const { return phase_ == Phase::finished; }
 
@@ -44,7 +44,7 @@ class HolderLink {
   Phase phase_ = Phase::replicating;
   TimePoint phase_time_;
   TimePoint handover_time_;
-  std::optional<TimePoint> path_loss_time_;
+  bool has_unlisted_outage_ = false;
   bool is_refused_ = false;
   bool is_standby_required_ = false;
 };

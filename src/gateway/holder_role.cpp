@@ -33,13 +33,13 @@ constexpr bool has_far_fewer_trunks(uint32_t count, uint32_t other_count) { retu
 }  // namespace
 
 HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<HolderLink> predecessor,
-                       std::optional<ledger::ShardOutage> outage)
+                       GatewayId previous_holder_id, bool has_outage)
     : shard_(shard),
       context_(shard.context),
       tenure_(tenure),
       start_time_(context_.now),
       predecessor_(std::move(predecessor)),
-      outages_(shard, std::move(outage)),
+      outages_(shard, previous_holder_id, has_outage),
       adequate_trunks_time_(context_.now) {
   shard.replicated_tenure = tenure;
   context_.forwarder.open_shard(shard.id, context_.now);
@@ -120,12 +120,13 @@ TimePoint HolderRole::poll() {
   update_lease();
   shard_.reporter.apply_dropped_counts(tenure_);
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
+  outages_.update(predecessor_ != nullptr);
   if (!is_suspending()) {
     compare_trunks();
     update_standby();
     update_witnesses();
     // The commit of the standby goes first.
-    if (!shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby())) outages_.poll();
+    if (!shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby())) outages_.commit_outages();
     deadline =
         std::min(deadline, shard_.accounts.poll(shard_.replicator, shard_.record.get_revision(), context_.is_stopping));
     if (const char* reason = detect_failure()) {
@@ -155,7 +156,7 @@ TimePoint HolderRole::release_queued_packets() {
   }
   if (predecessor_ && predecessor_->is_closed()) {
     // The previous holder has failed with an unknown number of packets.
-    if (!predecessor_->is_forwarding_finished()) shard_.replicator.record_failover();
+    if (!predecessor_->is_forwarding_finished()) outages_.start_takeover_outage();
     predecessor_.reset();
   }
   if (!has_queued_packets()) return no_deadline;

@@ -11,9 +11,9 @@ namespace stackbond {
 // This gateway serves the shard for one tenure. It keeps a standby, and decides when to hand the shard over to it.
 class HolderRole {
  public:
-  // Opens the shard at the forwarder. `predecessor` may still forward packets. `outage` lacks its end.
+  // Opens the shard at the forwarder. `predecessor` may still forward packets.
   HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<HolderLink> predecessor,
-             std::optional<ledger::ShardOutage> outage);
+             GatewayId previous_holder_id, bool has_outage);
 
   void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
   TimePoint poll();

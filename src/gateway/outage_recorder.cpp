@@ -5,8 +5,11 @@ namespace {
 
 // How long a new holder waits for the last router to send it the shard's packets.
 constexpr Duration max_route_delay = timing::resume_limit;
+constexpr Duration max_vote_delay = timing::stall_timeout;
+// The watchdog may have withdrawn the routes of a thread that has read no probe for this long.
+constexpr Duration max_probe_silence = standby::lease_duration - timing::heartbeat_interval;
 // Bounds the commits that a lossy link causes.
-constexpr Duration min_collection_interval = timing::stall_timeout;
+constexpr Duration min_commit_interval = timing::stall_timeout;
 constexpr int max_outage_count = 8;
 
 // Extends an overlapping outage of the same gateway, or adds one. Returns false if `record` already covers `outage`.
@@ -29,45 +32,83 @@ bool merge_outage(const ledger::ShardOutage& outage, ledger::ShardRecord& record
 
 }  // namespace
 
-OutageRecorder::OutageRecorder(ShardState& shard, std::optional<ledger::ShardOutage> takeover_outage)
+OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, bool has_takeover_outage)
     : shard_(shard),
+      previous_holder_id_(previous_holder_id),
       start_time_(shard.context.now),
-      takeover_outage_(std::move(takeover_outage)),
-      collected_time_(start_time_) {}
+      probe_return_time_(start_time_),
+      collected_time_(start_time_) {
+  if (has_takeover_outage) start_takeover_outage();
+  if (previous_holder_id == GatewayId{}) shard.accounted_time = start_time_;
+}
 
-void OutageRecorder::poll() {
-  takeover_outage_ ? finish_takeover_outage() : collect_link_outages();
-  if (pending_outages_.empty() || !shard_.context.store.has_quorum()) return;
+void OutageRecorder::update(bool is_forwarding) {
+  if (is_awaiting_route()) return finish_takeover_outage();
+  collect_link_outages();
+  if (pending_outages_.empty() && !is_forwarding) shard_.accounted_time = probe_return_time_;
+}
+
+void OutageRecorder::commit_outages() {
+  const ShardContext& context = shard_.context;
+  if (pending_outages_.empty() || !context.store.has_quorum()) return;
+  if (context.now < next_commit_time_ && checked_revision_ == shard_.record.get_revision()) return;
+  checked_revision_ = shard_.record.get_revision();
   ledger::ShardRecord record = shard_.record.get_record();
   std::erase_if(pending_outages_, [&](const ledger::ShardOutage& outage) { return !merge_outage(outage, record); });
-  if (!pending_outages_.empty()) shard_.record.commit_record(record);
+  if (pending_outages_.empty() || context.now < next_commit_time_) return;
+  next_commit_time_ = context.now + min_commit_interval;
+  shard_.record.commit_record(record);
 }
 
 void OutageRecorder::finish_takeover_outage() {
   ShardContext& context = shard_.context;
-  const TimePoint end_time =
-      context.forwarder.get_path_monitor().find_route_change_time(shard_.id).value_or(start_time_ + max_route_delay);
-  if (!takeover_outage_ || context.now < end_time) return;
-  takeover_outage_->set_end_unix_ms(
-      std::max(takeover_outage_->start_unix_ms(), context.options.convert_to_unix_ms(end_time)));
-  pending_outages_.push_back(*takeover_outage_);
-  takeover_outage_.reset();
+  if (context.now - context.forwarder.get_last_probe_return_time() > timing::silence_timeout)
+    takeover_time_ = context.now;
+  const TimePoint deadline = takeover_time_ + max_route_delay;
+  const TimePoint end_time = context.forwarder.get_path_monitor().find_route_change_time(shard_.id).value_or(deadline);
+  if (context.now < end_time) return;
+  const int64_t start_unix_ms = find_takeover_outage_start();
+  if (start_unix_ms == 0 && context.now < takeover_time_ + max_vote_delay) return;
+  add_outage(previous_holder_id_, start_unix_ms, end_time);
+  takeover_time_ = no_deadline;
+  probe_return_time_ = context.now;
+}
+
+// Only a replica comes with that time. Otherwise the witnesses know it, unless they have restarted.
+int64_t OutageRecorder::find_takeover_outage_start() const {
+  if (shard_.record.get_record().source() != ledger::ShardRecord::LEDGER && shard_.accounted_time != distant_past) {
+    return shard_.context.options.convert_to_unix_ms(shard_.accounted_time);
+  }
+  uint64_t unix_ms = 0;
+  for (const ServerId id : shard_.context.witnesses.get_responsive_ids())
+    unix_ms = std::max(unix_ms, shard_.get_vote(id).accounted_unix_ms);
+  return static_cast<int64_t>(unix_ms);
 }
 
 void OutageRecorder::collect_link_outages() {
-  ShardContext& context = shard_.context;
-  const std::deque<RouterProbes::Gap>& gaps = context.forwarder.get_path_monitor().get_link_gaps();
-  if (gaps.empty() || gaps.back().end_time <= collected_time_ || context.now < next_collection_time_) return;
-  next_collection_time_ = context.now + min_collection_interval;
+  const PathMonitor& path = shard_.context.forwarder.get_path_monitor();
+  const auto& to_unix_ms = shard_.context.options.convert_to_unix_ms;
+  const TimePoint return_time = std::max(probe_return_time_, path.get_last_return_time());
+  if (return_time - probe_return_time_ > max_probe_silence)
+    add_outage(shard_.get_self_id(), to_unix_ms(probe_return_time_), return_time);
+  probe_return_time_ = return_time;
+  const std::deque<RouterProbes::Gap>& gaps = path.get_link_gaps();
+  if (gaps.empty() || gaps.back().end_time <= collected_time_) return;
   for (const auto& [start_time, end_time] : gaps) {
-    if (end_time <= collected_time_) continue;
-    if (std::ssize(pending_outages_) == max_outage_count) pending_outages_.erase(pending_outages_.begin());
-    ledger::ShardOutage& outage = pending_outages_.emplace_back();
-    outage.set_gateway_id(to_underlying(shard_.get_self_id()));
-    outage.set_start_unix_ms(context.options.convert_to_unix_ms(std::max(start_time, start_time_)));
-    outage.set_end_unix_ms(context.options.convert_to_unix_ms(end_time));
+    if (end_time > collected_time_)
+      add_outage(shard_.get_self_id(), to_unix_ms(std::max(start_time, start_time_)), end_time);
   }
   collected_time_ = gaps.back().end_time;
+}
+
+void OutageRecorder::add_outage(GatewayId gateway_id, int64_t start_unix_ms, TimePoint end_time) {
+  const GatewayOptions& options = shard_.context.options;
+  if (std::ssize(pending_outages_) < max_outage_count) {
+    ledger::ShardOutage& outage = pending_outages_.emplace_back();
+    outage.set_gateway_id(to_underlying(gateway_id));
+    outage.set_start_unix_ms(start_unix_ms);
+  }
+  pending_outages_.back().set_end_unix_ms(std::max(start_unix_ms, options.convert_to_unix_ms(end_time)));
 }
 
 }  // namespace stackbond

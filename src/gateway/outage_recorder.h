@@ -8,24 +8,33 @@ namespace stackbond {
 // holds: the failure of the previous holder, and the gaps of this gateway's own links.
 class OutageRecorder {
  public:
-  // `takeover_outage` lacks its end.
-  OutageRecorder(ShardState& shard, std::optional<ledger::ShardOutage> takeover_outage);
+  OutageRecorder(ShardState& shard, GatewayId previous_holder_id, bool has_takeover_outage);
 
+  // The previous holder has failed at ShardState::accounted_time.
+  void start_takeover_outage() { takeover_time_ = shard_.context.now; }
+  // Collects outages, and advances ShardState::accounted_time. Packets may still end at a holder that `is_forwarding`.
+  void update(bool is_forwarding);
   // Call it only while the shard's record may be committed.
-  void poll();
+  void commit_outages();
   // Returns whether the end of the takeover's outage still depends on PathMonitor::probe_route().
-  [[nodiscard]] bool is_awaiting_route() const { return takeover_outage_.has_value(); }
+  [[nodiscard]] bool is_awaiting_route() const { return takeover_time_ != no_deadline; }
 
  private:
   void finish_takeover_outage();
+  // Returns Unix milliseconds, or 0 if unknown.
+  [[nodiscard]] int64_t find_takeover_outage_start() const;
   void collect_link_outages();
+  void add_outage(GatewayId gateway_id, int64_t start_unix_ms, TimePoint end_time);
 
   ShardState& shard_;
+  GatewayId previous_holder_id_;
   TimePoint start_time_;
-  std::optional<ledger::ShardOutage> takeover_outage_;
+  TimePoint takeover_time_ = no_deadline;
+  TimePoint probe_return_time_;
   // The gaps that ended by then are in `pending_outages_` or in the record.
   TimePoint collected_time_;
-  TimePoint next_collection_time_ = distant_past;
+  TimePoint next_commit_time_ = distant_past;
+  Revision checked_revision_ = 0;
   std::vector<ledger::ShardOutage> pending_outages_;
 };
 

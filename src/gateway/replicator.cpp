@@ -84,13 +84,6 @@ void Replicator::start_recovery(Incarnation tenure) {
   }
 }
 
-void Replicator::record_failover() {
-  for (FencedBundle& bundle : fence_->get_bundles()) {
-    if (!bundle.account.is_empty()) bundle.account.record_event(GatewayEvent::failover);
-  }
-  restart_replica();
-}
-
 void Replicator::collect_all_totals() {
   totals_.erase(first_tenure_);
   for (const FencedBundle& bundle : fence_->get_bundles()) collect_total(bundle);

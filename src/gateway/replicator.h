@@ -35,8 +35,6 @@ class Replicator {
   void import_bundle(const standby::BundleState& state);
   // Treats the imported state as a delayed copy of that of the failed `tenure`. A repeated call changes nothing.
   void start_recovery(Incarnation tenure);
-  // Tells every bundle's account that downstream packets went uncounted.
-  void record_failover();
 
   // To the witnesses. export_changes() also collects the totals of its bundles.
   void set_first_tenure(Incarnation tenure) { first_tenure_ = tenure; }

@@ -93,7 +93,7 @@ void Shard::request_lease() {
   witness::HeldShard held{state_.id};
   if (is_serving()) held = {state_.id, served_tenure_, state_.replicator.get_first_tenure()};
   if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
-  context_.witnesses.set_held_shard(held);
+  context_.witnesses.set_held_shard(held, is_serving() ? state_.accounted_time : distant_past);
 }
 
 TimePoint Shard::plan_offer() const {
@@ -116,7 +116,10 @@ TimePoint Shard::plan_acquisition() const {
   const GatewayId home_id = state_.placement.home_id;
   const bool awaits_home = record.get_revision() == 0 && home_id != GatewayId{} && !directory.is_registered(home_id);
   const auto rank = static_cast<int>(directory.get_rank(state_.id, state_.get_self_id()));
-  return context_.now + rank * acquisition_interval + (awaits_home ? home_start_timeout : 0s);
+  // The gateways of a new group register within this time, so that the first does not take every shard.
+  const bool awaits_ranking = record.get_revision() == 0 && home_id == GatewayId{};
+  return context_.now + (rank + (awaits_ranking ? 1 : 0)) * acquisition_interval +
+         (awaits_home ? home_start_timeout : 0s);
 }
 
 bool Shard::is_acquisition_due() const {
@@ -171,7 +174,8 @@ std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
   if (!role.is_ready()) return deadline;
   spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
   served_tenure_ = role.get_tenure();
-  return set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_outage());
+  const bool has_outage = role.has_outage();
+  return set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_previous_holder_id(), has_outage);
 }
 
 std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
@@ -327,7 +331,7 @@ std::optional<IpAddress> Shard::find_route_probe_address() const {
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
     is_awaiting_route = holder->is_awaiting_route();
   } else if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
-    is_awaiting_route = acquiring->get_outage().has_value();
+    is_awaiting_route = acquiring->has_outage();
   } else if (has_role<StandbyRole>() && state_.is_named_standby()) {
     const TimePoint recent_time = context_.now - 2 * standby::heartbeat_interval;
     is_awaiting_route =

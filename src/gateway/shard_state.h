@@ -56,6 +56,8 @@ struct ShardState {
   // When the holder last refused an offer, and since when half of its voters have reported it as silent.
   TimePoint last_refusal_time = distant_past;
   TimePoint holder_silence_time = no_deadline;
+  // Until then, every packet from the core is counted or within an outage of the record. distant_past means unknown.
+  TimePoint accounted_time = distant_past;
   std::optional<NoticeReader> notices;
   AccountStore accounts{context, id};
   AddressQuarantine quarantine{context.store};

@@ -81,7 +81,8 @@ TimePoint StandbyLink::poll_replication() {
   writer_.append_record(standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
                                            shard_.replicator.is_replica_complete(),
                                            shard_.replicator.get_fence().get_unattributed_count(),
-                                           !context_.is_draining && !context_.store.has_quorum()},
+                                           !context_.is_draining && !context_.store.has_quorum(),
+                                           standby::encode_age(shard_.accounted_time, context_.now)},
                         *stream_);
   return next_heartbeat_time_;
 }
@@ -95,9 +96,9 @@ void StandbyLink::hand_over() {
   standby::Handover handover = context_.forwarder.finish_suspension(shard_.id);
   const TimePoint probe_time = context_.forwarder.get_last_probe_return_time();
   if (context_.health.is_path_down() && probe_time != distant_past) {
-    handover.path_outage_duration = (context_.now - probe_time).count();
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
+  handover.accounted_age = standby::encode_age(shard_.accounted_time, context_.now);
   handover.source_versions = shard_.reporter.list_source_versions();
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);

@@ -26,6 +26,15 @@ inline constexpr Duration takeover_delay = lease_duration + lease_duration / 25 
 static_assert(takeover_delay + timing::progress_timeout < timing::stall_timeout,
               "a takeover must restore the service before a stall moves bundles");
 
+// These two convert between a local time, which is distant_past if unknown, and its age in microseconds.
+inline std::optional<uint64_t> encode_age(TimePoint time, TimePoint now) {
+  return time == distant_past ? std::nullopt : std::optional<uint64_t>((now - time).count());
+}
+
+inline TimePoint decode_age(std::optional<uint64_t> age, TimePoint now) {
+  return age ? now - Duration(*age) : distant_past;
+}
+
 // Asks to be the standby.
 struct Offer {
   ShardId shard_id{};
@@ -84,7 +93,9 @@ struct Heartbeat {
   uint64_t unattributed_count = 0;
   // The holder is not draining and has no ledger quorum, so it cannot remove a standby that ends.
   bool is_standby_required = false;
-  STACKBOND_FIELDS(send_time, is_replica_complete, unattributed_count, is_standby_required);
+  // Of ShardState::accounted_time.
+  std::optional<uint64_t> accounted_age;
+  STACKBOND_FIELDS(send_time, is_replica_complete, unattributed_count, is_standby_required, accounted_age);
 };
 
 struct BundleState {
@@ -120,12 +131,11 @@ struct Handover {
   // The bundles whose downstream packets stay held until their next claim.
   std::vector<BundleId> held_bundle_ids;
   uint64_t unattributed_count = 0;
-  // For how many microseconds the holder's probes have not returned, if that is the reason.
-  std::optional<uint64_t> path_outage_duration;
-  // And for how many the core has sent it nothing.
+  std::optional<uint64_t> accounted_age;
+  // For how many microseconds the core has sent the holder nothing, if its path is down.
   uint64_t core_silence_duration = 0;
   std::vector<SourceVersion> source_versions;
-  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, path_outage_duration, core_silence_duration,
+  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, accounted_age, core_silence_duration,
                    source_versions);
 };
 

@@ -19,10 +19,10 @@ WitnessLinks::WitnessLinks(ShardContext& context)
 
 WitnessLinks::~WitnessLinks() = default;
 
-void WitnessLinks::set_held_shard(const witness::HeldShard& shard) {
+void WitnessLinks::set_held_shard(const witness::HeldShard& shard, TimePoint accounted_time) {
   if (shard.tenure == Incarnation{}) {
     held_shards_.erase(shard.shard_id);
-  } else if (std::exchange(held_shards_[shard.shard_id], shard).tenure != shard.tenure) {
+  } else if (std::exchange(held_shards_[shard.shard_id], {shard, accounted_time}).first.tenure != shard.tenure) {
     next_heartbeat_time_ = acquisition_time_ = context_.now;
   }
 }
@@ -97,7 +97,11 @@ void WitnessLinks::select_count_keepers() {
 Bytes WitnessLinks::make_heartbeat(const Link& link) const {
   witness::Heartbeat heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), sender_,
                                link.is_count_keeper};
-  for (const auto& [shard_id, shard] : held_shards_) heartbeat.shards.push_back(shard);
+  for (const auto& [shard_id, entry] : held_shards_) {
+    const auto& [shard, accounted_time] = entry;
+    heartbeat.shards.emplace_back(shard).accounted_unix_ms =
+        accounted_time == distant_past ? 0 : context_.options.convert_to_unix_ms(accounted_time);
+  }
   return witness::Records::encode_message(heartbeat);
 }
 
@@ -113,8 +117,8 @@ void WitnessLinks::handle_answer(Link& link, const witness::Answer& answer) {
     const TimePoint report_time =
         std::min(previous.tenure == vote.tenure ? previous.silence_report_time : no_deadline, context_.now);
     link.votes[vote.shard_id] = {vote.tenure, link.answered_time - Duration(vote.grant_age),
-                                 context_.now - Duration(vote.earlier_grant_age),
-                                 is_silent ? report_time : no_deadline};
+                                 context_.now - Duration(vote.earlier_grant_age), is_silent ? report_time : no_deadline,
+                                 vote.accounted_unix_ms};
   }
 }
 

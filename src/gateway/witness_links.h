@@ -22,6 +22,7 @@ class WitnessLinks {
     TimePoint earlier_grant_time = no_deadline;
     // Since when a responsive witness has reported the holder as silent.
     TimePoint silence_report_time = no_deadline;
+    uint64_t accounted_unix_ms = 0;
   };
 
   explicit WitnessLinks(ShardContext& context);
@@ -31,7 +32,7 @@ class WitnessLinks {
 
   void set_count_handler(std::function<void(const witness::Counts&)> handler) { handle_counts_ = std::move(handler); }
   // A `tenure` of 0 means that the thread does not hold the shard.
-  void set_held_shard(const witness::HeldShard& shard);
+  void set_held_shard(const witness::HeldShard& shard, TimePoint accounted_time);
   TimePoint poll();
 
   // Returns a default Vote if the server has sent none for `tenure`.
@@ -72,7 +73,7 @@ class WitnessLinks {
   Incarnation sender_;
   std::function<void(const witness::Counts&)> handle_counts_;
   std::map<ServerId, Link> links_;
-  std::map<ShardId, witness::HeldShard> held_shards_;
+  std::map<ShardId, std::pair<witness::HeldShard, TimePoint>> held_shards_;
   TimePoint next_heartbeat_time_ = distant_past;
   TimePoint acquisition_time_ = distant_past;
   std::vector<ServerId> responsive_ids_;

@@ -59,13 +59,16 @@ void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, co
 witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, TimePoint now) {
   for (const witness::HeldShard& held : heartbeat.shards) {
     Shard& shard = shards_[held.shard_id];
-    if (held.tenure == shard.tenure) shard.grant_time = now;
+    if (held.tenure != shard.tenure) continue;
+    shard.accounted_unix_ms = std::max(shard.accounted_unix_ms, held.accounted_unix_ms);
+    shard.grant_time = now;
   }
   witness::Answer answer{heartbeat.send_time};
   const auto get_age = [now](TimePoint time) { return static_cast<uint64_t>((now - time).count()); };
   for (const auto& [shard_id, shard] : shards_) {
     if (shard.grant_time != now && shard.grant_time > now - timing::silence_timeout) continue;
-    answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time)});
+    answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time),
+                            shard.accounted_unix_ms});
   }
   return answer;
 }

@@ -32,6 +32,7 @@ class ShardWitness {
     // Both are upper bounds.
     TimePoint grant_time = no_deadline;
     TimePoint earlier_grant_time;
+    uint64_t accounted_unix_ms = 0;
     StreamId holder_stream_id{};
     std::map<Incarnation, KeptCounts> counts_by_source;
   };

@@ -16,7 +16,9 @@ struct HeldShard {
   Incarnation tenure{};
   // See ledger::ShardRecord. It is 0 until the sender serves the shard.
   Incarnation first_tenure{};
-  STACKBOND_FIELDS(shard_id, tenure, first_tenure);
+  // Until then, every packet from the core is counted or within a listed outage. 0 means unknown.
+  uint64_t accounted_unix_ms = 0;
+  STACKBOND_FIELDS(shard_id, tenure, first_tenure, accounted_unix_ms);
 };
 
 struct Heartbeat {
@@ -30,7 +32,7 @@ struct Heartbeat {
   STACKBOND_FIELDS(send_time, sender, is_count_keeper, shards);
 };
 
-// The ages are in microseconds.
+// The two ages are in microseconds.
 struct Vote {
   ShardId shard_id{};
   // The latest that the witness has read in the ledger. It grants no lease to any other.
@@ -38,7 +40,9 @@ struct Vote {
   // Of its latest grant to that tenure, and to any earlier one.
   uint64_t grant_age = 0;
   uint64_t earlier_grant_age = 0;
-  STACKBOND_FIELDS(shard_id, tenure, grant_age, earlier_grant_age);
+  // The latest that any holder has reported.
+  uint64_t accounted_unix_ms = 0;
+  STACKBOND_FIELDS(shard_id, tenure, grant_age, earlier_grant_age, accounted_unix_ms);
 };
 
 struct Answer {

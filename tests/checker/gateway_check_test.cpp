@@ -21,14 +21,17 @@ class GatewayCheck : public HistoryTest {
   void move_shard(StateSource source) {
     events_.push_back({10600ms, 0, ShardObserved{shard, GatewayId{2}, {}, source, 2}});
   }
+  void list_outage(Duration start = 10s) { events_.push_back({start, 0, OutageListed{14s, shard}}); }
 
   static constexpr ShardId shard{1};
   const Violations one_uncounted{{"uncounted_loss", 1}};
 };
 
-TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentToTheFailedGateway) {
+TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentToTheFailedGatewayInAListedOutage) {
   fail_gateway();
   move_shard(StateSource::replica);
+  EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
+  list_outage();
   EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), Violations{});
   EXPECT_EQ(check_events({.lost_count = 1, .failover_count = 1}), one_uncounted);
 }
@@ -36,6 +39,8 @@ TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentToTheFailedGateway) {
 TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentIntoTheHoldersDeadLink) {
   const std::string fault = "[[faults]]\nkind = 'gateway_partition'\npeers = 'core'\nat_s = 10\nduration_s = 4\n";
   fault_text_ = fault;
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+  list_outage(7s);
   EXPECT_EQ(check_events({.lost_count = 1}), Violations{});
   EXPECT_EQ(check_events(), one_uncounted);
   move_shard(StateSource::handover);
@@ -45,29 +50,31 @@ TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentIntoTheHoldersDeadLink) {
 }
 
 TEST_F(GatewayCheck, ExcusesNothingUnlessTheCountersDeclareAFailover) {
+  list_outage();
   fail_gateway();
   move_shard(StateSource::replica);
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
 }
 
 TEST_F(GatewayCheck, ExcusesNothingInAFailoverWithoutAFault) {
+  list_outage();
   move_shard(StateSource::replica);
   EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
 }
 
 TEST_F(GatewayCheck, ExcusesNothingAroundAPlannedHandover) {
+  list_outage();
   move_shard(StateSource::handover);
   EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
 }
 
-// The outage is recorded as two adjacent intervals, and only the first overlaps the previous holder's fault.
-TEST_F(GatewayCheck, DatesADelayedHandoverFromTheFirstOfAdjacentOutages) {
-  events_.push_back({7s, 0, GatewayFaulted{7500ms, GatewayId{1}}});
-  events_.push_back({7s, 0, ServiceOutage{9s}});
-  events_.push_back({9s, 0, ServiceOutage{10500ms}});
-  move_shard(StateSource::handover);
-  EXPECT_EQ(check_events({.failover_count = 1}), Violations{});
+TEST_F(GatewayCheck, ExcusesAtACrashedStandbyOnlyWhatArrivedAfterTheCrash) {
+  list_outage(7s);
+  events_.push_back({10s, 0, GatewayFaulted{11s, GatewayId{2}, /*is_crash=*/1}});
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+  events_.push_back({7s, 0, RouteObserved{shard, GatewayId{2}}});
+  EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
+  EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
 }
 
 TEST_F(GatewayCheck, RequiresCountersUnlessTheHolderIsFaultedAtTheEnd) {

@@ -227,10 +227,17 @@ TEST_F(StallCheck, MeasuresTheStallAfterAGatewayFault) {
 }
 
 TEST_F(StallCheck, AppliesTheScenariosLowerLimit) {
-  run_gateway_crash(11600ms);
+  run_gateway_crash(11400ms);
   EXPECT_EQ(count_violations(), 0);
-  replacements_ = {{"[servers]", "stall_limit_ms = 1500\n[servers]"}};
+  replacements_ = {{"[servers]", "stall_limit_ms = 1300\n[servers]"}};
   EXPECT_EQ(count_violations(), 1);
+}
+
+TEST_F(StallCheck, HoldsAGatewayFaultTo1500MillisecondsUnlessAnotherFaultIsNear) {
+  run_gateway_crash(11600ms);
+  EXPECT_EQ(count_violations(), 1);
+  add_fault("server_crash", 10, 99, "servers = [1]");
+  EXPECT_EQ(count_violations(), 0);
 }
 
 TEST_F(StallCheck, ExcusesAGatewayFaultOnlyWhileNoOtherGatewayWorks) {

@@ -72,5 +72,32 @@ TEST_F(GatewayLabTest, ThreadsServeTheirShardsThroughADrainAndItsEnd) {
   EXPECT_EQ(show_bundle().at("gateway_failovers"), 0);
 }
 
+TEST_F(GatewayLabTest, GatewayIsRemovedAndAddedUnderLoadWithoutLoss) {
+  start_lab({.server_keys = "gateways = 3\nshards = 8"});
+  const std::string name = show_bundle().at("gateway");
+  const size_t index = std::stoul(name.substr(name.find('-') + 1));
+  NumberedStream upstream = start_stream(StreamKind::upstream_udp);
+  NumberedStream connection = start_stream(StreamKind::echoed_tcp);
+  ASSERT_TRUE(upstream.wait_for_delivery());
+  EXPECT_THROW(std::ignore = run_ctl({"gateway", "remove", name}), std::runtime_error);
+  const pid_t process_id = read_topology().at("gateways").at(index).at("pid");
+  ASSERT_EQ(kill(process_id, SIGTERM), 0);
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists("/proc/" + std::to_string(process_id) + "/exe"); }));
+  std::ignore = run_ctl({"gateway", "remove", name});
+  EXPECT_EQ(run_ctl({"show", "gateways"}).at("gateways").size(), 2);
+  EXPECT_FALSE(is_served_by(name));
+
+  // The end of this fault starts a new process, which registers like a new gateway.
+  apply_faults({"kind = 'gateway_crash', duration_s = 0.1, gateway = " + std::to_string(index)});
+  ASSERT_TRUE(wait_until([&] { return is_served_by(name); }));
+  expect_complete_delivery(upstream);
+  expect_complete_delivery(connection);
+  const nlohmann::json bundle = show_bundle();
+  EXPECT_EQ(bundle.at("down").at("lost_packets"), 0);
+  EXPECT_EQ(bundle.at("down").at("queue_dropped_packets"), 0);
+  EXPECT_EQ(bundle.at("gateway_failovers"), 0);
+  EXPECT_EQ(bundle.at("address"), get_site_address());
+}
+
 }  // namespace
 }  // namespace stackbond::lab

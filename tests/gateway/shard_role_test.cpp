@@ -258,6 +258,18 @@ std::map<uint32_t, int> count_shards_by_holder(const GatewayGroup& group, uint16
   return counts;
 }
 
+TEST(ShardGroupTest, NewGroupNeedsNoHandover) {
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/16", 0, 16);
+  for (uint16_t id = 1; id <= 4; ++id) {
+    group.start_gateway(id);
+    group.run_for(300ms);
+  }
+  group.run_for(5s);
+  EXPECT_THAT(count_shards_by_holder(group, 16), testing::Each(testing::Pair(testing::_, 4)));
+  EXPECT_THAT(group.take_transcript(), testing::Not(Contains(testing::HasSubstr("forwarding"))));
+}
+
 TEST(ShardGroupTest, AddedGatewaysGetTheirShareAndAFailureSpreadsOverAllSurvivors) {
   using testing::Pair;
   GatewayGroup group;
@@ -304,7 +316,7 @@ TEST(ShardGroupTest, FirstThreadAnswersForTheShardsOfAllThreads) {
     request.add_bundle_ids(id);
   }
   GatewayGroup::Node& node = group.start_gateway(1, "", 3);
-  group.run_for(100ms);
+  group.run_for(600ms);
   EXPECT_EQ(group.read_shard(2).trunk_address(), "10.0.1.1:4805");
   const management::Response response = group.query_gateway(node, request);
   EXPECT_TRUE(response.gateway().is_ready());

@@ -104,6 +104,7 @@ TEST_F(SiteRecorderTest, ExcusesOnlyWhatTheCoreSentToADeadGateway) {
   selections_ = {{0, {}}};
   deployment_events_ = {{0s, 0, ShardAssigned{ShardId{1}}},
                         {0s, 0, ShardObserved{ShardId{1}, GatewayId{1}, GatewayId{2}, StateSource::ledger, 1}},
+                        {10s, 0, OutageListed{10500ms, ShardId{1}}},
                         {10500ms, 0, ShardObserved{ShardId{1}, GatewayId{2}, {}, StateSource::replica, 2}}};
   send_interactive_packets(10s, true);
   send_interactive_packets(10500ms, false);

@@ -135,6 +135,7 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGatewayThatForwards) {
   EXPECT_GT(count_dropped_packets(simulation), 100);
   EXPECT_GE(count_dropped_packets(simulation),
             down["offered_packets"].get<uint64_t>() - down["delivered_packets"].get<uint64_t>());
+  EXPECT_EQ(read_first_site(simulation).gateway_failovers(), 0);
 }
 
 TEST_F(ShardTest, RestartOfEveryGatewayLosesNothing) {
