@@ -5,8 +5,9 @@ namespace {
 
 // The owners claim their bundles at a new holder within this time.
 constexpr Duration reclaim_period = 1500ms;
-// The address quarantine relies on the end of the terms at a holder that another one may have replaced.
-constexpr Duration max_unleased_duration = 1500ms;
+// The address quarantine relies on the end of the terms at a holder that another one may have replaced. A
+// shorter pause of all servers, which also ends the lease, keeps the terms.
+constexpr Duration max_unleased_duration = timing::resume_limit + timing::stall_timeout;
 // Tells the owner that its data arrives, while its heartbeat waits behind that data.
 constexpr Duration max_answer_interval = 2 * trunk::heartbeat_interval;
 constexpr size_t max_deferred_bytes = size_t{256} << 20;

@@ -50,6 +50,12 @@ TimePoint HolderRole::get_lease_deadline() const {
   return lease_start_ == no_deadline ? no_deadline : lease_start_ + standby::lease_duration;
 }
 
+// The first grants may arrive after the start, and a standby that grants has not seen a takeover.
+bool HolderRole::may_be_replaced() const {
+  return context_.is_stopping ||
+         (context_.now >= std::max(get_lease_deadline(), start_time_ + standby::lease_duration) && !has_standby_vote());
+}
+
 // The voters of a proposed record count too, because that commit may have applied.
 void HolderRole::update_lease() {
   const ShardRecordCopy& record = shard_.record;
@@ -83,7 +89,8 @@ void HolderRole::update_witnesses() {
     return;
   if (record.witness_ids().empty() && !has_standby_vote() && !is_only_gateway) return;
   if (has_responsive_quorum()) {
-    if (now < witness_change_time_ + min_witness_change_interval) return;
+    const bool is_addition = record.witness_ids_size() > shard_.record.get_record().witness_ids_size();
+    if (!is_addition && now < witness_change_time_ + min_witness_change_interval) return;
   } else if (!has_standby_vote() &&
              context_.health.measure_silence(std::max(lease_start_, start_time_)) < minority_timeout) {
     return;

@@ -36,10 +36,10 @@ OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, 
     : shard_(shard),
       previous_holder_id_(previous_holder_id),
       start_time_(shard.context.now),
+      has_takeover_outage_(has_takeover_outage),
       probe_return_time_(start_time_),
       collected_time_(start_time_) {
-  if (has_takeover_outage) start_takeover_outage();
-  if (previous_holder_id == GatewayId{}) shard.accounted_time = start_time_;
+  (previous_holder_id == GatewayId{} ? shard.accounted_time : takeover_time_) = start_time_;
 }
 
 void OutageRecorder::update(bool is_forwarding) {
@@ -69,7 +69,9 @@ void OutageRecorder::finish_takeover_outage() {
   if (context.now < end_time) return;
   const int64_t start_unix_ms = find_takeover_outage_start();
   if (start_unix_ms == 0 && context.now < takeover_time_ + max_vote_delay) return;
-  add_outage(previous_holder_id_, start_unix_ms, end_time);
+  // No probe tests the link of a gateway that only forwards.
+  if (has_takeover_outage_ || end_time > shard_.accounted_time + standby::lease_duration)
+    add_outage(previous_holder_id_, start_unix_ms, end_time);
   takeover_time_ = no_deadline;
   probe_return_time_ = context.now;
 }

@@ -11,7 +11,10 @@ class OutageRecorder {
   OutageRecorder(ShardState& shard, GatewayId previous_holder_id, bool has_takeover_outage);
 
   // The previous holder has failed at ShardState::accounted_time.
-  void start_takeover_outage() { takeover_time_ = shard_.context.now; }
+  void start_takeover_outage() {
+    takeover_time_ = shard_.context.now;
+    has_takeover_outage_ = true;
+  }
   // Collects outages, and advances ShardState::accounted_time. Packets may still end at a holder that `is_forwarding`.
   void update(bool is_forwarding);
   // Call it only while the shard's record may be committed.
@@ -29,7 +32,9 @@ class OutageRecorder {
   ShardState& shard_;
   GatewayId previous_holder_id_;
   TimePoint start_time_;
+  // It is no_deadline once the route has changed.
   TimePoint takeover_time_ = no_deadline;
+  bool has_takeover_outage_;
   TimePoint probe_return_time_;
   // The gaps that ended by then are in `pending_outages_` or in the record.
   TimePoint collected_time_;

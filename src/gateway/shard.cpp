@@ -284,12 +284,7 @@ Shard::Announcement Shard::get_announcement() const {
   using enum RoutePreference;
   const TimePoint now = context_.now;
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
-    // The first grants may arrive after the start.
-    return {now < std::max(holder->get_lease_deadline(), holder->get_start_time() + standby::lease_duration) &&
-                    !context_.is_stopping
-                ? preferred
-                : backup,
-            now < holder->get_start_time() + standby_route_overlap};
+    return {holder->may_be_replaced() ? backup : preferred, now < holder->get_start_time() + standby_route_overlap};
   }
   // Without the bundles' addresses, this gateway could not count the shard's packets.
   if (state_.replicated_tenure == Incarnation{}) return {none, has_role<AcquiringRole>() || state_.is_named_standby()};

@@ -39,7 +39,9 @@ TEST_F(SharedTrunkTest, ExpiredLeaseDefersOnlyItsShard) {
 
 TEST_F(SharedTrunkTest, LongLossOfTheLeaseEndsTheTermsOfItsShard) {
   forwarder_.set_lease_deadline(first_shard, now_);
-  run_for(2s);
+  run_for(3900ms);
+  EXPECT_THAT(disconnected_ids_, IsEmpty());
+  run_for(200ms);
   EXPECT_THAT(disconnected_ids_, ElementsAre(first_shard));
   EXPECT_THAT(trunks_.list_reachable_shards(), ElementsAre(second_shard));
 }
