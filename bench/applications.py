@@ -50,7 +50,7 @@ class Endpoints:
         run_command("ip", "-n", site, "route", "add", self.address, "dev", interface, *control)
         for route in run_command("ip", "-n", core, "route").splitlines():
             if " via " in route:
-                run_command("ip", "-n", core, "route", "change", *route.split(), *control)
+                run_command("ip", "-n", core, "route", "replace", *route.split(), *control)
         for namespace in (site, core):
             run_command("ip", "netns", "exec", namespace, "sysctl", "net.ipv4.tcp_no_metrics_save=1",
                         "net.mptcp.enabled=1")
@@ -164,13 +164,15 @@ class Endpoints:
                     *irtt, "client", "-Q", "-o", str(report), "-i", "20ms", "-l", "172", "-d", "15m",
                     address)) as client:
                 yield packets
+                end_time = time.time()
                 # An echo that has not returned by then counts as lost.
                 time.sleep(2)
                 client.send_signal(signal.SIGINT)
                 client.wait()
                 for trip in json.loads(report.read_text())["round_trips"]:
                     delays_ms = tuple(trip["delay"][key] / 1e6 for key in ("send", "receive") if trip["delay"])
-                    packets.append(CallPacket(trip["timestamps"]["client"]["send"]["wall"] / 1e9, delays_ms))
+                    if (send_time := trip["timestamps"]["client"]["send"]["wall"] / 1e9) < end_time:
+                        packets.append(CallPacket(send_time, delays_ms))
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from applications import Endpoints
 from live_lab import (DEFAULT_LAB_PROGRAM, DIRECTIONS, Channel, Lab, Transfer, get_steady_goodput, measure_goodput,
                       run_command, run_in_background, start_site)
 
@@ -28,8 +29,10 @@ class Case:
     congestion_control: str = "cubic"
     flow_count: int = 1
     is_lossy: bool = False
-    # "bulk", "download", "black-hole" or "idle"
+    # "bulk", "download", "black-hole", "idle", "call", "call-and-plan" or "call-and-bypass"
     kind: str = "bulk"
+    # By default, four of 25 Mbit/s with DELAYS_MS.
+    channels: tuple[Channel, ...] = ()
 
 
 CASES = (
@@ -41,6 +44,10 @@ CASES = (
     Case("download-bbr", "bbr", kind="download"),
     Case("black-hole", kind="black-hole"),
     Case("idle", kind="idle"),
+    Case("thin-lines", flow_count=20, kind="call", channels=(Channel(0.8, 12), Channel(0.6, 16))),
+    Case("outside-traffic", kind="call-and-bypass", channels=(Channel(10, 10, queue_ms=300), Channel(10, 20))),
+    Case("plan", kind="call-and-plan"),
+    Case("plan-4", flow_count=4, kind="call-and-plan"),
 )
 
 
@@ -97,6 +104,20 @@ def measure_black_holes(lab: Lab, case: Case, direction: str) -> str:
     return "longest gap " + ", ".join(results)
 
 
+def measure_call(lab: Lab, case: Case, direction: str) -> str:
+    """Measures a call from before the start of 20 s of transfers, which may bypass the bundle on its first channel."""
+    if case.kind == "call-and-plan":
+        run_command(lab.program.with_name("stackbondctl"), "--config", lab.state_directory / "ctl.toml", "subscriber",
+                    "set", "site-0", "--down-mbps", "5", "--up-mbps", "5")
+    with Endpoints(lab, "bundle", direction, case.congestion_control).run_call() as packets:
+        time.sleep(2)
+        series = measure_goodput(lab, Transfer(direction, 20, case.congestion_control, case.flow_count,
+                                               uses_bundle=case.kind != "call-and-bypass"))
+    delays_ms = sorted(max(packet.delays_ms) for packet in packets if packet.delays_ms)
+    return (f"{get_steady_goodput(series):5.1f} Mbit/s, call p99 {delays_ms[len(delays_ms) * 99 // 100]:.0f} "
+            f"max {delays_ms[-1]:.0f} ms, {len(packets) - len(delays_ms)} of {len(packets)} lost")
+
+
 def read_uplink_counters(lab: Lab) -> list[dict[str, dict[str, int]]]:
     interfaces = json.loads(run_command(*lab.make_site_command("ip", "-json", "-stats", "link")))
     return [interface["stats64"] for interface in interfaces if interface["ifname"].startswith("wan")]
@@ -133,11 +154,13 @@ def measure_idle_cost(lab: Lab, direction: str) -> str:
 
 
 def run_case(arguments: argparse.Namespace, case: Case, direction: str, seed: int) -> str:
-    channels = [Channel(25, delay_ms, loss_percent if case.is_lossy else 0)
-                for delay_ms, loss_percent in zip(DELAYS_MS, LOSS_PERCENTS)]
+    channels = list(case.channels) or [Channel(25, delay_ms, loss_percent if case.is_lossy else 0)
+                                       for delay_ms, loss_percent in zip(DELAYS_MS, LOSS_PERCENTS)]
     with start_site(arguments.lab_program, channels * (2 if case.kind == "idle" else 1), seed) as lab:
         if case.kind == "download":
             result = measure_download(lab, case, direction)
+        elif case.kind.startswith("call"):
+            result = measure_call(lab, case, direction)
         elif case.kind == "idle":
             result = measure_idle_cost(lab, direction)
         elif case.kind == "black-hole":

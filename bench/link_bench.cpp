@@ -79,7 +79,8 @@ BulkResult measure_bulk(VirtualFlowNetwork& network, Side sender, double widest_
   constexpr Duration step = 5ms;
   network.run_for(1s);
   std::deque<CubicFlow> warm_up_flows;
-  for (int count = 0; count < 8 && settings.warm_up_s > 0; ++count) warm_up_flows.emplace_back(network, sender);
+  for (int count = 0; count < 16 && settings.warm_up_s > 0; ++count)
+    warm_up_flows.emplace_back(network, count % 2 == 0 ? sender : get_peer(sender));
   network.run_for(settings.warm_up_s * 1s);
   for (CubicFlow& flow : warm_up_flows) flow.stop();
   network.run_for(settings.warm_up_s * 1s);

@@ -68,12 +68,13 @@ class Channel:
     rate_mbps: float
     delay_ms: int
     loss_percent: float = 0
+    queue_ms: int = 100
 
 
 def make_scenario(channels: list[Channel]) -> str:
     text = "seed = 1\nduration_s = 60\nwarmup_s = 30\n[servers]\ncount = 3\nmax_bundles = 20\n"
     for channel in dict.fromkeys(channels):
-        text += (f"[profiles.delay_{channel.delay_ms}]\nqueue_ms = 100\nmtu_bytes = 1500\n"
+        text += (f"[profiles.delay_{channel.delay_ms}]\nqueue_ms = {channel.queue_ms}\nmtu_bytes = 1500\n"
                  f"down_mbps = {channel.rate_mbps}\nup_mbps = {channel.rate_mbps}\n"
                  f"delay_ms = {channel.delay_ms}\nloss_percent = {channel.loss_percent}\n")
     names = json.dumps([f"delay_{channel.delay_ms}" for channel in channels])
@@ -122,7 +123,7 @@ def measure_goodput(lab: Lab, transfer: Transfer) -> list[float]:
     # `timeout` passes a signal on to the server, which mptcpize does not.
     iperf = ["timeout", str(transfer.duration_s + 60), *["mptcpize", "run"] * transfer.uses_mptcp, "iperf3", "--json"]
     server = lab.make_core_command(*iperf, "--server", "--one-off")
-    with run_in_background(server) as process:
+    with run_in_background(server, is_quiet=True) as process:
         wait_for_port(lab, process, IPERF_PORT)
         report = json.loads(run_command(*lab.make_site_command(
             *iperf, "--client", lab.core_address if transfer.uses_bundle else lab.bypass_address,

@@ -211,7 +211,8 @@ def parse_options() -> argparse.Namespace:
                         help="of earlier transfers in each direction; with 0 the bundle has never seen a channel full")
     parser.add_argument("--without-call", action="store_true")
     parser.add_argument("--without-mptcp", action="store_true")
-    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="simultaneous experiments")
+    parser.add_argument("--jobs", type=int, default=max(len(os.sched_getaffinity(0)) * 9 // 16, 1),
+                        help="simultaneous experiments; each needs almost two cores and 2.5 GiB")
     parser.add_argument("--output", type=Path, help="a JSON file for all results")
     return parser.parse_args()
 

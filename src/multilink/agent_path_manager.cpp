@@ -13,7 +13,6 @@ constexpr Duration idle_time = 10s;
 // Below the 30 s after which a NAT may drop a mapping.
 constexpr Duration nat_keepalive_interval = 25s;
 constexpr Duration agent_probe_interval = 50ms;
-constexpr Duration max_search_probe_interval = 500ms;
 // One channel leads a search. The others probe at this interval, and start one interval late.
 constexpr Duration follower_probe_interval = 125ms;
 // A channel that had been failing for this long when the link fell silent does not lead the search.
@@ -141,7 +140,7 @@ void AgentPathManager::poll_channel(Channel& channel, TimePoint now) {
   if (const TimePoint probe_time = get_earliest_probe_time(channel, now); now < probe_time)
     return path.postpone_probe(std::min(probe_time, now + follower_probe_interval));
   channel.needs_probe = true;
-  path.schedule_probe(agent_probe_interval, is_searching() ? max_search_probe_interval : max_probe_interval, now);
+  path.schedule_probe(agent_probe_interval, get_max_probe_interval(is_searching() || sender_.is_saturated()), now);
 }
 
 TimePoint AgentPathManager::get_earliest_probe_time(const Channel& channel, TimePoint now) const {

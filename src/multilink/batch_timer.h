@@ -18,14 +18,16 @@ class BatchTimer {
   void add_urgent_packet() { batch_time_ = distant_past; }
 
   // A packet of a bulk flow arrived. `queued_bytes` is what the queue held before it.
-  void add_bulk_packet(size_t queued_bytes, bool is_queue_empty, TimePoint now) {
+  void add_bulk_packet(size_t queued_bytes, bool is_queue_empty, bool is_responsive, TimePoint now) {
     const Duration gap = std::min(now - std::exchange(last_arrival_time_, now), 2 * max_delay_);
     mean_gap_ += (gap - mean_gap_) / 4;
+    // The wait lengthens the round trip, in which a responsive flow sends no more than its window.
+    const Duration delay = is_responsive ? max_delay_ / 4 : max_delay_;
     // Waiting pays only if more will arrive in that time.
     if (mean_gap_ >= max_delay_ || queued_bytes >= max_batch_bytes) {
       batch_time_ = distant_past;
     } else if (is_queue_empty) {
-      batch_time_ = now + max_delay_;
+      batch_time_ = now + delay;
     }
   }
 

@@ -29,6 +29,9 @@ class ChannelSender {
   void assume_path(Duration rtt, PathHint hint);
   [[nodiscard]] PathHint get_hint() const;
 
+  [[nodiscard]] bool has_window(TimePoint now) const {
+    return !has_data_in_flight() || log_.get_in_flight_bytes() < get_window(now);
+  }
   // Pacing. A burst starts when is_ready() and lasts while can_continue_burst().
   [[nodiscard]] bool is_ready(TimePoint now) const { return next_send_time_ <= now && has_window(now); }
   Burst start_burst(bool carries_slow_start, TimePoint now);
@@ -88,9 +91,6 @@ class ChannelSender {
 
  private:
   [[nodiscard]] size_t get_window(TimePoint now) const;
-  [[nodiscard]] bool has_window(TimePoint now) const {
-    return !has_data_in_flight() || log_.get_in_flight_bytes() < get_window(now);
-  }
   [[nodiscard]] Duration get_forward_delay(TimePoint now) const;
   // Falls while the channel is unused.
   [[nodiscard]] double get_recent_loss_fraction(TimePoint now) const;

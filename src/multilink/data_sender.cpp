@@ -34,14 +34,15 @@ ChannelSnapshot make_snapshot(const Channel& channel, TimePoint now) {
           .is_usable = channel.is_usable(),
           .has_delay = sender.has_delay(),
           .is_in_use = now - channel.last_send_time < max_use_gap,
-          .is_variable = controller.is_variable(),
           .is_accelerating = controller.is_accelerating(),
           .is_starting = controller.is_starting(),
+          .peak_delay = controller.get_peak_delay(),
           .delay = sender.get_expected_delay(now),
           .failure_cost = sender.get_failure_cost(now),
           .feedback_delay = sender.get_feedback_delay(now),
           .base_feedback_delay = sender.get_base_feedback_delay(),
-          .capacity = controller.get_capacity()};
+          .capacity = controller.get_capacity(),
+          .mean_capacity = controller.get_mean_capacity()};
 }
 
 }  // namespace
@@ -72,7 +73,8 @@ void DataSender::run_maintenance(bool is_peer_silent, TimePoint now) {
     queue.drop_older_than(now - max_queue_delay);
   if (queue.has_responsive_load()) {
     const Schedule schedule = update_schedule(now, /*needs_steady_delay=*/true);
-    if (!schedule.assignments.empty()) queue.set_delay_floor_limits(get_delay_floor_limits(schedule, scheduling_));
+    if (!schedule.assignments.empty())
+      queue.set_delay_floor_limits(get_delay_floor_limits(schedule, scheduling_, source_.get_max_rate()));
   }
   queue.run_maintenance(now);
   if (now - last_data_time_ < min_sample_interval) sample_unused_channels(now);
@@ -97,9 +99,9 @@ Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
     if (is_usable_or_in_grace(*channel, now)) snapshots.push_back(make_snapshot(*channel, now));
   }
   const FlowQueue& queue = source_.get_queue();
-  Schedule schedule = make_schedule(
-      {snapshots.data(), snapshots.size()},
-      {scheduling_, queue.prefers_steady_channels(), needs_steady_delay, queue.get_bytes_beside_call()}, classes_);
+  Schedule schedule =
+      make_schedule({snapshots.data(), snapshots.size()},
+                    {scheduling_, queue.get_call_kind(), needs_steady_delay, queue.get_bytes()}, classes_);
   const ChannelMask changed_mask =
       (classes_.slow ^ schedule.classes.slow) | (classes_.replaceable ^ schedule.classes.replaceable);
   classes_ = schedule.classes;
@@ -139,6 +141,7 @@ bool DataSender::collect_work() {
 
 TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) {
   const bool has_steady_delay = needs_steady_delay();
+  source_.get_queue().set_max_lead(schedule.assignments.back().threshold_bytes);
   const PacketSource::Context context =
       prepare_queue(get_channel(schedule.assignments.front()).sender, schedule.queue_limits, now);
   for (const Assignment& assignment : schedule.assignments) {
@@ -165,7 +168,7 @@ bool DataSender::send_on_light_route(TimePoint now) {
   if (needs_steady_delay() == light_route_->needs_steady_delay && channel.is_usable() && !channel.is_slow &&
       channel.sender.is_ready(now) && source_.has_head_data() &&
       channel.sender.get_expected_delay(now) <= light_route_->max_delay &&
-      source_.get_queue().prefers_steady_channels() == light_route_->prefers_steady_channels) {
+      source_.get_queue().get_call_kind() == light_route_->call) {
     send_burst(channel, 0, prepare_queue(channel.sender, light_route_->queue_limits, now));
     if (is_queue_drained()) return true;
   }
@@ -184,7 +187,7 @@ void DataSender::set_light_route(const Schedule& schedule, bool has_steady_delay
   if (schedule.assignments.size() > 1)
     max_delay = std::clamp(schedule.assignments[1].channel.delay, first.channel.delay, max_delay);
   light_route_ = {max_delay + light_route_hysteresis, schedule.queue_limits, first.channel.index,
-                  source_.get_queue().prefers_steady_channels(), has_steady_delay};
+                  source_.get_queue().get_call_kind(), has_steady_delay};
 }
 
 PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, const QueueLimits& limits,
@@ -236,7 +239,8 @@ void DataSender::send_burst(Channel& channel, size_t threshold_bytes, const Pack
     }
     output_.send_datagram(burst, datagram);
   } while (channel.sender.can_continue_burst(burst.pacing) && has_data(channel, threshold_bytes));
-  if (has_full_datagram) send_mtu_probes(channel, now);
+  // Beyond the first window, the probes would overflow the buffer of a thin line.
+  if (has_full_datagram && channel.sender.has_window(now)) send_mtu_probes(channel, now);
 }
 
 ReceiptMode DataSender::select_receipt_mode(const ChannelBurst& burst, ReceiptMode longest_mode) {

@@ -56,6 +56,8 @@ class DataSender {
   [[nodiscard]] ChannelMask get_candidate_channels() const {
     return light_route_ ? get_channel_bit(light_route_->index) : UINT8_MAX;
   }
+  // Returns whether more is queued than the working channels need to stay busy.
+  [[nodiscard]] bool is_saturated() const { return source_.get_queued_bytes() > queue_limits_.target_bytes / 2; }
   [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
   [[nodiscard]] PacketSource& get_source() { return source_; }
   [[nodiscard]] const PacketSource& get_source() const { return source_; }
@@ -68,7 +70,7 @@ class DataSender {
     Duration max_delay{};
     QueueLimits queue_limits;
     ChannelIndex index = 0;
-    bool prefers_steady_channels = false;
+    CallKind call = CallKind::none;
     bool needs_steady_delay = false;
   };
 

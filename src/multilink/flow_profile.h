@@ -5,6 +5,10 @@
 
 namespace stackbond {
 
+// A marked call has the code point for Expedited Forwarding. A tunneled one waits behind the rest of its tunnel. Of
+// several calls, the one that is listed last decides how the channels are used.
+enum class CallKind : uint8_t { none, plain, marked, tunneled };
+
 // What the sizes and the arrival times of a flow's packets say about the flow.
 class FlowProfile {
  public:

@@ -152,8 +152,12 @@ size_t FlowQueue::get_flow_lead(size_t lead_bytes) const {
 QueuedPacket* FlowQueue::preload_packet(size_t lead_bytes) {
   Flow* const flow = find_preload_flow(lead_bytes);
   if (flow == nullptr) return nullptr;
-  while (flow->direct_bytes_before_preload_index < get_flow_lead(lead_bytes)) {
-    flow->direct_bytes_before_preload_index += flow->packets[flow->preload_index++].size;
+  const size_t flow_lead = get_flow_lead(lead_bytes);
+  for (;; ++flow->preload_index) {
+    const auto& next = flow->packets[flow->preload_index];
+    if (next.is_preloaded) continue;
+    if (flow->direct_bytes_before_preload_index >= flow_lead) break;
+    flow->direct_bytes_before_preload_index += next.size;
   }
   QueuedPacket& packet = flow->packets[flow->preload_index++];
   packet.is_preloaded = true;
@@ -199,8 +203,7 @@ void FlowQueue::extract_packets(const std::function<void(ByteView, TimePoint)>& 
 
 void FlowQueue::run_maintenance(TimePoint now) {
   update_delay_floors(now);
-  if (expedited_lifetime_ > 0) --expedited_lifetime_;
-  if (call_lifetime_ > 0) --call_lifetime_;
+  previous_call_kind_ = std::exchange(call_kind_, CallKind::none);
   if (empty()) {
     for (auto* list : {&call_flows_, &new_flows_, &old_flows_}) {
       while (!list->empty()) flows_[list->pop_front()].is_scheduled = false;
@@ -259,18 +262,18 @@ void FlowQueue::remove_flow(FlowIndex index) {
 
 void FlowQueue::classify_arrival(Flow& flow, const FlowIdentity& identity, size_t size, TimePoint now) {
   FlowProfile& profile = flow.profile;
-  if (identity.is_responsive) {
+  // A QUIC sender may never forget its lowest round-trip time, and a delay floor would then only slow it down.
+  if (identity.is_tcp) {
     if (!profile.is_responsive()) flow.first_responsive_time = now;
-    ++flow.recent_packet_count;
-    flow.recent_bytes += static_cast<uint32_t>(size);
-    if (flow.delay_floor) flow.delay_floor->add_arrival(now - profile.get_last_time(), flow.packets.size(), now);
+    if (identity.is_timed) flow.recent_bytes += static_cast<uint32_t>(size);
   }
   profile.add_packet(identity, size, now);
   is_in_slow_start_ = profile.is_in_slow_start();
-  if (identity.is_expedited) expedited_lifetime_ = 2;
-  if ((is_sparse(flow) && profile.is_call()) || profile.is_tunnel_with_call()) call_lifetime_ = 2;
+  if (is_sparse(flow) && profile.is_call()) call_kind_ = std::max(call_kind_, CallKind::plain);
+  if (profile.is_tunnel_with_call()) call_kind_ = CallKind::tunneled;
+  if (identity.is_expedited) call_kind_ = std::max(call_kind_, CallKind::marked);
   if (profile.is_bulk()) {
-    batch_timer_.add_bulk_packet(direct_bytes_, empty(), now);
+    batch_timer_.add_bulk_packet(direct_bytes_, empty(), identity.is_responsive, now);
   } else {
     batch_timer_.add_urgent_packet();
   }
@@ -284,12 +287,11 @@ void FlowQueue::update_delay_floors(TimePoint now) {
   const std::unique_ptr<DelayFloorLimits> limits = std::move(floor_limits_);
   for (Flow& flow : flows_) {
     const bool is_heavy =
-        limits && total_rate > limits->heavy_rate && flow.recent_bytes > total_bytes / heavy_share_divisor;
+        limits && limits->is_heavy(total_rate) && flow.recent_bytes > total_bytes / heavy_share_divisor;
     if (is_heavy && !flow.delay_floor) flow.delay_floor = std::make_unique<DelayFloor>(flow.first_responsive_time);
-    if (limits && flow.delay_floor &&
-        !flow.delay_floor->update({flow.recent_packet_count / seconds, total_rate, is_heavy}, *limits, now))
+    if (limits && flow.delay_floor && !flow.delay_floor->update(total_rate, is_heavy, *limits, now))
       flow.delay_floor.reset();
-    flow.recent_bytes = flow.recent_packet_count = 0;
+    flow.recent_bytes = 0;
   }
 }
 
@@ -330,14 +332,18 @@ FlowQueue::Flow* FlowQueue::find_longest_flow() {
 }
 
 FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
-  if (direct_bytes_ <= get_flow_lead(lead_bytes)) return nullptr;
+  const size_t flow_lead = get_flow_lead(lead_bytes);
+  if (direct_bytes_ <= flow_lead) return nullptr;
   distribute_batch();
   for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count, ++search_position_) {
     Flow& flow = flows_[search_position_ % flows_.size()];
-    if (flow.preload_index < flow.packets.size() && !flow.profile.is_tunnel_with_call() &&
-        flow.direct_bytes - flow.packets.back().size >= get_flow_lead(lead_bytes)) {
-      return &flow;
-    }
+    if (flow.packets.empty() || flow.profile.is_tunnel_with_call()) continue;
+    const size_t last_size = flow.packets.back().is_preloaded ? max_packet_size : flow.packets.back().size;
+    if (flow.direct_bytes < flow_lead + last_size) continue;
+    // The channels that are not slow have lost capacity since these packets were left to them.
+    if (flow.direct_bytes_before_preload_index > 2 * (std::max(lead_bytes, max_lead_bytes_) + max_packet_size))
+      flow.preload_index = flow.direct_bytes_before_preload_index = 0;
+    if (flow.direct_bytes > flow.direct_bytes_before_preload_index) return &flow;
   }
   return nullptr;
 }

@@ -47,9 +47,11 @@ class FlowQueue {
   void distribute_batch();
   // Marks and returns a packet that stays queued behind at least `lead_bytes` of packets that are not preloaded.
   QueuedPacket* preload_packet(size_t lead_bytes);
+  // Sets the lead of the slowest channel.
+  void set_max_lead(size_t lead_bytes) { max_lead_bytes_ = lead_bytes; }
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
 
-  // Returns whether a packet with FlowIdentity::is_responsive has arrived since the last maintenance.
+  // Returns whether TCP data has arrived since the last maintenance.
   [[nodiscard]] bool has_responsive_load() const {
     return std::ranges::any_of(flows_, [](const Flow& flow) { return flow.recent_bytes > 0; });
   }
@@ -83,15 +85,10 @@ class FlowQueue {
   [[nodiscard]] size_t get_bytes() const { return bytes_; }
   // Returns whether the latest packet is among the first of a responsive flow.
   [[nodiscard]] bool is_in_slow_start() const { return is_in_slow_start_; }
-  // Returns whether a call should be kept off variable channels: it is marked, or the backlog reaches slow channels
-  // anyway. A call counts until the second maintenance after its latest packet.
-  [[nodiscard]] bool prefers_steady_channels() const {
-    return expedited_lifetime_ > 0 || (call_lifetime_ > 0 && bytes_ > direct_bytes_);
-  }
+  // A call counts until the second maintenance after its latest packet.
+  [[nodiscard]] CallKind get_call_kind() const { return std::max(call_kind_, previous_call_kind_); }
   // Returns whether a packet with FlowIdentity::is_timed waits.
   [[nodiscard]] bool has_timed_packet() const { return timed_packet_count_ > 0; }
-  // Returns the size of the queued packets while there is a call, and otherwise 0.
-  [[nodiscard]] size_t get_bytes_beside_call() const { return call_lifetime_ > 0 ? bytes_ : 0; }
   // Returns the size of the packets that are not preloaded.
   [[nodiscard]] size_t get_direct_bytes() const { return direct_bytes_; }
 
@@ -106,13 +103,12 @@ class FlowQueue {
     FlowProfile profile;
     // Set while the flow is a large part of a high responsive load.
     std::unique_ptr<DelayFloor> delay_floor;
-    // These count packets with FlowIdentity::is_responsive. "Recent" is since the last maintenance.
+    // These refer to TCP, without its acknowledgements. "Recent" is since the last maintenance.
     uint32_t recent_bytes = 0;
-    uint32_t recent_packet_count = 0;
     RingBuffer<QueuedPacket> packets;
     size_t bytes = 0;
     size_t direct_bytes = 0;
-    // No packet from this index on is preloaded.
+    // Where the search for a packet to preload continues.
     uint32_t preload_index = 0;
     uint32_t direct_bytes_before_preload_index = 0;
     int32_t deficit = 0;
@@ -159,9 +155,9 @@ class FlowQueue {
   uint32_t timed_packet_count_ = 0;
   QueueDiscipline discipline_ = QueueDiscipline::fair;
   bool is_in_slow_start_ = false;
-  // In maintenances: of packets with FlowIdentity::is_expedited, and of sparse flows that are not responsive.
-  uint8_t expedited_lifetime_ = 0;
-  uint8_t call_lifetime_ = 0;
+  // Since the last maintenance, and in the interval before it.
+  CallKind call_kind_ = CallKind::none;
+  CallKind previous_call_kind_ = CallKind::none;
   BatchTimer batch_timer_;
   // The keys of the first flows. Only the others are in flow_indexes_.
   std::array<uint16_t, first_key_count> first_keys_{};
@@ -179,6 +175,7 @@ class FlowQueue {
   RingBuffer<FlowIndex> held_flows_;
   TimePoint maintenance_time_ = distant_past;
   std::unique_ptr<DelayFloorLimits> floor_limits_;
+  size_t max_lead_bytes_ = 0;
   // Where the searches over flows_ continue.
   size_t search_position_ = 0;
   // Calls go first while this is positive. They spend it, and the other flows' packets restore it.

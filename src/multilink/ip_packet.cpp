@@ -42,6 +42,7 @@ FlowIdentity hash_flow(uint8_t traffic_class, ByteView addresses, uint8_t protoc
     hash = mix_bits(hash) ^ load_big_u64(&addresses[offset]);
   return {.hash = mix_bits(hash),
           .is_responsive = is_responsive,
+          .is_tcp = protocol == tcp_protocol,
           .is_timed = is_responsive && is_timed_segment(protocol, transport_header),
           .is_expedited = traffic_class >> 2 == expedited_code_point};
 }

@@ -9,6 +9,7 @@ struct FlowIdentity {
   uint64_t hash = 0;
   // The packet is TCP, or UDP with the port of QUIC, so its sender has congestion control.
   bool is_responsive = false;
+  bool is_tcp = false;
   // Its sender measures the round trip by the packet's acknowledgement: it is responsive and no mere acknowledgement.
   bool is_timed = false;
   // The packet has the code point for Expedited Forwarding (RFC 3246), as a call does.

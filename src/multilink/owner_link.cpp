@@ -25,7 +25,7 @@ uint64_t raise_total(uint64_t& total, uint64_t reported) {
 OwnerLink::OwnerLink(const LinkOptions& options, const TermParameters& parameters, PacketPool& pool,
                      LinkListener& listener, TimePoint now)
     : Connection({}, options, pool, listener, path_manager_, now),
-      path_manager_(get_receiver(), listener),
+      path_manager_(get_sender(), get_receiver(), listener),
       has_receive_position_(parameters.first_receive_sequence.has_value()) {
   start_term(parameters, now);
 }

@@ -15,7 +15,7 @@ void OwnerPathManager::poll_channel(Channel& channel, TimePoint now) {
   path.start_probing(now);
   if (now < path.get_probe_time()) return;
   path.schedule_probe(std::max(owner_probe_interval, channel.sender.get_rtt() / max_probes_per_round_trip),
-                      max_probe_interval, now);
+                      get_max_probe_interval(sender_.is_saturated()), now);
   if (now - receiver_.get_last_receive_time() > owner_silence_limit) return;
   channel.needs_probe = true;
   // Only the agent's own probe can show a changed address, or that its receipts on this channel are lost too.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "multilink/data_receiver.h"
+#include "multilink/data_sender.h"
 #include "multilink/link.h"
 #include "multilink/path_manager.h"
 
@@ -9,8 +10,8 @@ namespace stackbond {
 // An owner's probes of its stalled channels.
 class OwnerPathManager final : public PathManager {
  public:
-  OwnerPathManager(const DataReceiver& receiver, const LinkListener& listener)
-      : receiver_(receiver), listener_(listener) {}
+  OwnerPathManager(const DataSender& sender, const DataReceiver& receiver, const LinkListener& listener)
+      : sender_(sender), receiver_(receiver), listener_(listener) {}
 
   void poll_channel(Channel& channel, TimePoint now) override;
   [[nodiscard]] TimePoint get_channel_deadline(const Channel& channel) const override {
@@ -22,6 +23,7 @@ class OwnerPathManager final : public PathManager {
   }
 
  private:
+  const DataSender& sender_;
   const DataReceiver& receiver_;
   const LinkListener& listener_;
 };

@@ -33,6 +33,7 @@ class PacketSource final : private FlowQueueListener {
   void set_options(const LinkOptions& options);
   void set_window(size_t window) { window_ = window; }
   void set_rate_limit(uint32_t kilobits_per_second) { rate_limiter_.set_rate(kilobits_per_second); }
+  [[nodiscard]] double get_max_rate() const { return rate_limiter_.get_bytes_per_second(); }
   // Lets the packets continue that the delay floor or the rate limit has held until `now`.
   void release_held_packets(TimePoint now) {
     queue_.release_held_flows(now);

@@ -7,11 +7,14 @@ namespace stackbond {
 
 // A timeout concerns one channel if another has delivered a datagram within this time.
 inline constexpr Duration min_link_silence = 50ms;
-inline constexpr Duration max_probe_interval = 2s;
 // A stalled channel beside a working one sends at most this many probes per round trip.
 inline constexpr int max_probes_per_round_trip = 4;
 // A channel is slow to answer if it takes this much longer than another one.
 inline constexpr Duration slow_answer_skew = 150ms;
+
+// Returns the longest time between two probes of a failed channel. One that `is_needed` must return within seconds of
+// its recovery, even if a burst of losses takes several probes.
+constexpr Duration get_max_probe_interval(bool is_needed) { return is_needed ? 500ms : 2s; }
 
 // Decides when the channels of one end of a link are probed, and by which route their datagrams return. It keeps one
 // PathState per channel, and asks for a probe by setting Channel::needs_probe.

@@ -18,7 +18,7 @@ constexpr Duration max_series_duration = 1s;
 // The margin lets the policer's bucket fill again.
 constexpr double limit_share = 0.98;
 // Each end of a limit costs a series of losses if the policer is still there, so a confirmed limit lasts longer.
-constexpr Duration min_limit_duration = 4s;
+constexpr Duration min_limit_duration = 2 * max_series_duration;
 constexpr Duration max_limit_duration = 32s;
 constexpr double random_loss_memory_count = 512;
 
@@ -27,6 +27,8 @@ constexpr double random_loss_memory_count = 512;
 void PolicerDetector::add_interval(const Interval& interval, double min_rate, TimePoint now) {
   if (interval.send_time < limit_start_time_) return;
   const double loss_fraction = interval.lost_bytes / (interval.delivered_bytes + interval.lost_bytes);
+  // A short outage loses nearly all of one interval.
+  if (loss_fraction > 1 - 2 * heavy_loss_fraction && series_.lost_bytes < min_lost_bytes) series_ = {};
   random_loss_fraction_ +=
       (std::min(loss_fraction, 2 * random_loss_fraction_) - random_loss_fraction_) / random_loss_memory_count;
   const Duration duration = interval.arrival_time - series_.start_time;
@@ -36,24 +38,33 @@ void PolicerDetector::add_interval(const Interval& interval, double min_rate, Ti
   }
   series_.delivered_bytes += static_cast<float>(interval.delivered_bytes);
   series_.lost_bytes += static_cast<float>(interval.lost_bytes);
-  if (interval.lost_bytes == 0 || ++series_.loss_interval_count < min_loss_interval_count ||
-      series_.lost_bytes < min_lost_bytes || duration < min_series_duration)
-    return;
+  if (interval.lost_bytes == 0) return;
+  const double rate =
+      std::max<double>(series_.rate, series_.delivered_bytes / to_seconds(std::max(duration, min_series_duration / 5)));
+  if (duration >= min_series_duration / 2) series_.rate = static_cast<float>(rate);
+  // The scheduler moves the load off a channel after such a loss, so no longer series would follow.
+  const bool is_heavy = series_.lost_bytes >= 3 * min_lost_bytes && rate >= min_rate / 2 &&
+                        series_.lost_bytes > 2 * heavy_loss_fraction * series_.delivered_bytes;
+  const bool is_long = ++series_.loss_interval_count >= min_loss_interval_count &&
+                       series_.lost_bytes >= min_lost_bytes && duration >= min_series_duration;
+  if (!is_heavy && !is_long) return;
 
   const Series series = std::exchange(series_, {.start_time = interval.arrival_time});
   const double series_loss_fraction = series.lost_bytes / (series.delivered_bytes + series.lost_bytes);
-  const double rate = series.delivered_bytes / to_seconds(duration);
   if (series_loss_fraction <= 2 * random_loss_fraction_ + min_excess_loss_fraction) return;
-  if (now < limit_end_time_) {
+  // A loss that the limit has merely reduced calls for a lower limit.
+  if (now < limit_end_time_ && series_loss_fraction > unlimited_loss_fraction_ / 2) {
     random_loss_fraction_ = series_loss_fraction;
     limit_end_time_ = distant_past;
     return;
   }
   if (rate < min_rate && series_loss_fraction < heavy_loss_fraction) return;
   series_ = {};
+  unlimited_loss_fraction_ = static_cast<float>(series_loss_fraction);
   const bool is_confirmed = now < limit_end_time_ + release_duration;
   const Duration previous_duration = is_confirmed ? limit_end_time_ - limit_start_time_ : 0ms;
-  rate_limit_ = limit_share * rate;
+  // The previous limit has lasted without losses.
+  rate_limit_ = std::max(limit_share * rate, is_confirmed && now >= limit_end_time_ ? rate_limit_ : 0);
   limit_start_time_ = now;
   limit_end_time_ = now + std::clamp(4 * previous_duration, min_limit_duration, max_limit_duration);
 }

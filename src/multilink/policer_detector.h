@@ -37,6 +37,8 @@ class PolicerDetector {
     TimePoint start_time = distant_past;
     float delivered_bytes = 0;
     float lost_bytes = 0;
+    // The highest rate up to one of its losses. It is lower later on if the load moves to other channels.
+    float rate = 0;
     int loss_interval_count = 0;
   };
 
@@ -44,6 +46,8 @@ class PolicerDetector {
   double rate_limit_ = 0;
   TimePoint limit_start_time_ = distant_past;
   TimePoint limit_end_time_ = distant_past;
+  // The loss that has caused the limit.
+  float unlimited_loss_fraction_ = 0;
   // A loss that has continued under a limit.
   double random_loss_fraction_ = 0;
 };

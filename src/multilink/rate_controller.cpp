@@ -19,12 +19,12 @@ constexpr double congestion_loss_fraction = 0.15;
 constexpr Duration min_queue_limit = 5ms;
 constexpr Duration max_jitter_sample = 15ms;
 constexpr Duration max_noise = 60ms;
+// About one in this many samples exceeds the peak delay.
+constexpr int peak_sample_count = 32;
 // A drain removes this much more than the estimated queue, to test the estimate.
 constexpr Duration drain_margin = 2ms;
 constexpr Duration max_drain_amount = 300ms;
 constexpr size_t min_interval_bytes = 4'000;
-// A saturated channel that delivers less than this for min_correction_span is far slower than the initial capacity.
-constexpr double max_corrected_rate = 80'000;
 constexpr Duration min_correction_span = 40ms;
 // A sender in slow start takes any pacing delay for saturation, and then grows only slowly. Its own window limits what
 // this rate can put into the queue of a slower channel.
@@ -33,7 +33,7 @@ constexpr double slow_start_rate = 5e6;
 // A larger one would overflow the buffer of a thin line before its first receipt.
 constexpr size_t initial_window = 7 * max_packet_size;
 constexpr Duration initial_window_time = 40ms;
-constexpr size_t startup_window_gain = 4;
+constexpr size_t startup_window_gain = 5;
 constexpr Duration min_pulse_feedback_delay = 450ms;
 constexpr Duration pulse_duration = 100ms;
 // The standing queue grows by this much per unit of variation above that of a constant channel.
@@ -41,6 +41,7 @@ constexpr Duration standing_queue_slope = 300ms;
 constexpr Duration max_standing_queue = 15ms;
 constexpr double constant_variation = 0.04;
 constexpr double variation_sample_count = 64;
+constexpr uint8_t max_capacity_sample_count = 200;
 // Below the period of MinimumFilter, which needs a sample without a queue.
 constexpr Duration full_drain_interval = 4s;
 // The standing queue is refilled within this time plus two feedback delays.
@@ -75,11 +76,11 @@ void RateController::grow_startup_window(size_t delivered_bytes, TimePoint now) 
   max_round_bytes_ = std::max(max_round_bytes_, round_bytes_);
 }
 
-// Whole intervals would take such a channel over 500 ms to converge, during which its queue overflows.
+// Whole intervals would take a thin line over 500 ms to converge, during which its queue overflows.
 void RateController::correct_initial_capacity(Duration arrival_span) {
   if (is_measured_ || arrival_span < min_correction_span || queue_delay_ <= get_queue_limit() + arrival_span) return;
   const double rate = static_cast<double>(interval_->delivered_bytes) / to_seconds(arrival_span);
-  if (rate < max_corrected_rate) assume_capacity(1.25 * rate);
+  if (rate < capacity_ / max_gain) assume_capacity(rate);
 }
 
 void RateController::start_term() {
@@ -91,7 +92,7 @@ void RateController::start_term() {
 }
 
 void RateController::assume_capacity(double capacity) {
-  capacity_ = std::clamp(capacity, min_capacity, max_capacity);
+  capacity_ = mean_capacity_ = std::clamp(capacity, min_capacity, max_capacity);
   gain_ = max_cruise_gain;
   if (is_starting()) phase_ = Phase::probing;
   is_measured_ = true;
@@ -108,17 +109,15 @@ double RateController::get_pacing_rate(bool carries_slow_start, TimePoint now) c
 }
 
 size_t RateController::get_max_window(Duration feedback_delay) const {
-  if (!is_starting()) return SIZE_MAX;
+  if (!is_starting() && is_measured_) return SIZE_MAX;
   const auto first_window = static_cast<size_t>(initial_window * std::max(feedback_delay, initial_window_time).count() /
                                                 initial_window_time.count());
-  return first_window + startup_window_gain * max_round_bytes_;
+  return std::max(first_window, startup_window_gain * max_round_bytes_);
 }
 
 double RateController::get_window_rate(TimePoint now) const {
   return capacity_ * (now < drain_.end_time ? 1 : gain_ + refill_gain_);
 }
-
-bool RateController::is_variable() const { return variation_ > constant_variation; }
 
 void RateController::update_delays(const DeliverySample& sample) {
   if (!empty_delay_) {
@@ -132,6 +131,9 @@ void RateController::update_delays(const DeliverySample& sample) {
   }
   // Jitter that preserves order adds more delay under load, so only a loaded channel can lower the reference.
   if (sample.limited_bytes > 0 && sample.delay < *empty_delay_) *empty_delay_ += (sample.delay - *empty_delay_) / 4;
+  // The queue that ends Phase::starting is not typical.
+  if (sample.limited_bytes > 0 && capacity_sample_count_ > peak_sample_count / 4)
+    peak_delay_ += sample.delay - sample.base_delay > peak_delay_ ? drain_margin : -drain_margin / peak_sample_count;
   noise_ = std::clamp<Duration>(*empty_delay_ - sample.base_delay, 0ms, max_noise);
   empty_delay_ = sample.base_delay + noise_;
   queue_delay_ = sample.delay - *empty_delay_;
@@ -179,6 +181,11 @@ void RateController::finish_interval(const DeliverySample& sample, TimePoint now
   // A short outage loses most of one interval, whereas a lower capacity also loses the next.
   if (was_lossy || lost_bytes < delivered_bytes || measurement.has_long_queue) update_capacity(measurement);
   capacity_ = std::clamp(std::min(capacity_, policer_.get_rate_limit(now)), min_capacity, max_capacity);
+  if (measurement.is_limited || is_starting()) {
+    capacity_sample_count_ =
+        is_starting() ? 1 : std::min<uint8_t>(capacity_sample_count_ + 1, max_capacity_sample_count);
+    mean_capacity_ += (capacity_ - mean_capacity_) / capacity_sample_count_;
+  }
   schedule_pulse(now);
   const Duration standing_queue = get_standing_queue();
   const Duration missing_queue = std::clamp(standing_queue - queue_delay_, Duration::zero(), standing_queue);
@@ -199,11 +206,13 @@ RateController::Measurement RateController::measure_interval(const DeliverySampl
                      .has_queue = queue_delay_ > get_queue_limit()};
   result.has_long_queue = queue_delay_ > get_queue_limit() + arrival_span;
   const bool is_in_drain = sample.send_time > drain_.start_time && interval_->send_time < drain_.end_time;
+  // A sender that its window limits is held back within each burst, and pauses between them.
+  const bool is_at_capacity =
+      result.is_limited && sent_bytes * max_cruise_gain >= capacity_ * to_seconds(result.send_span);
   // Below the capacity, the arrival rate only repeats the sending rate. Taking it for the capacity would lower the
   // sending rate further. A short buffer overflows before its queue is long, even if the sender is not held back.
-  result.is_saturated =
-      result.has_long_queue || (result.is_lossy && result.has_queue) ||
-      (result.is_limited && !is_in_drain && (queue_delay_ > get_queue_limit() / 3 || result.is_lossy));
+  result.is_saturated = result.has_long_queue || (result.is_lossy && result.has_queue) ||
+                        (is_at_capacity && !is_in_drain && (queue_delay_ > get_queue_limit() / 3 || result.is_lossy));
   return result;
 }
 

@@ -50,6 +50,8 @@ class RateController {
 
   [[nodiscard]] Phase get_phase() const { return phase_; }
   [[nodiscard]] double get_capacity() const { return capacity_; }
+  // Returns its average over the last seconds of full load.
+  [[nodiscard]] double get_mean_capacity() const { return mean_capacity_; }
   // Returns the most bytes that may be in flight, apart from the limit that get_window_rate() sets.
   [[nodiscard]] size_t get_max_window(Duration feedback_delay) const;
   // `carries_slow_start` means that the data comes from a sender whose own window is still small.
@@ -58,10 +60,10 @@ class RateController {
   [[nodiscard]] double get_window_rate(TimePoint now) const;
   // Returns the highest delay above DeliverySample::base_delay that starts no drain.
   [[nodiscard]] Duration get_tolerated_delay() const { return noise_ + get_drain_threshold(); }
+  // Returns a delay above DeliverySample::base_delay that a full load seldom exceeds.
+  [[nodiscard]] Duration get_peak_delay() const { return peak_delay_ + get_standing_queue(); }
   // Returns whether the rate is rising fast enough to need prompt receipts.
   [[nodiscard]] bool is_accelerating() const { return gain_ >= 1.5; }
-  // Returns whether the capacity or the delay of the saturated channel changes from one measurement to the next.
-  [[nodiscard]] bool is_variable() const;
   // Returns whether get_capacity() is only a lower bound, because the channel has never been full.
   [[nodiscard]] bool is_starting() const { return phase_ == Phase::starting; }
   // Returns whether get_capacity() is more than the initial guess.
@@ -122,6 +124,7 @@ class RateController {
   [[nodiscard]] Duration get_drain_threshold() const;
 
   double capacity_ = 480'000;
+  double mean_capacity_ = capacity_;
   // The pacing rate over the capacity, except in a drain.
   double gain_ = 2.5;
   TimePoint gain_time_ = distant_past;
@@ -140,11 +143,13 @@ class RateController {
   Duration noise_ = 4ms;
   // The mean difference between consecutive delays.
   Duration jitter_ = 3ms;
+  Duration peak_delay_ = 3 * jitter_;
   Duration previous_delay_{};
   Duration queue_delay_{};
   Duration feedback_delay_{};
   std::optional<Interval> interval_;
   Drain drain_;
+  uint8_t capacity_sample_count_ = 1;
   bool is_measured_ = false;
   Phase phase_ = Phase::starting;
   // In Phase::starting: what has arrived without a queue in the current and in the best round trip.

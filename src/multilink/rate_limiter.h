@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 #include "base/time.h"
@@ -19,6 +20,9 @@ class RateLimiter {
     if (kilobits_per_second == 0) spent_until_ = distant_past;
   }
 
+  [[nodiscard]] double get_bytes_per_second() const {
+    return kilobits_per_second_ == 0 ? INFINITY : kilobits_per_second_ * 125.0;
+  }
   // Returns the time from which the next packet may pass.
   [[nodiscard]] TimePoint get_release_time() const { return spent_until_; }
 

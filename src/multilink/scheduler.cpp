@@ -1,6 +1,7 @@
 #include "multilink/scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "multilink/delay_estimator.h"
@@ -18,35 +19,22 @@ constexpr Duration metered_backlog_time = 100ms;
 // for equal arrival times. While it is in use, that delay is there already, and a backlog would only add to it.
 constexpr double start_skew_fraction = 0.75;
 constexpr double stop_skew_fraction = 0.1;
-constexpr double min_head_share = 0.015;
-// Steady channels replace variable ones if they have this share of the capacity and this much more delay at most.
-constexpr double min_steady_share = 0.05;
-constexpr Duration max_steady_skew = 30ms;
-// A backlog covers a channel from the first multiple of its lead time on, until it is below the second.
-constexpr double cover_entry_share = 2;
-constexpr double cover_exit_share = 1;
-// The channels that carry the head of the queue in its place have this share of the capacity, and this much less delay.
-constexpr double min_covering_share = 0.2;
-constexpr Duration min_covered_skew = 8ms;
 // A channel is replaceable if the others have this many times its capacity.
 constexpr double replacement_ratio = 4;
-// A channel becomes dominant with the first multiple of the faster ones' capacity, until it has less than the second.
-constexpr double dominance_entry_ratio = 2;
-constexpr double dominance_exit_ratio = 1.5;
+// A transfer accepts this much more delay for twice the capacity.
+constexpr Duration capacity_doubling_skew = slow_exit_skew;
+// A channel's class changes only when it is better or worse by this much delay.
+constexpr Duration class_hysteresis = 8ms;
 // A channel that has never been full counts with at least this many bytes per second.
 constexpr double presumed_capacity = 2.5e6;
-// Within this skew it is also presumed to be dominant, unless the faster ones have carried `presumed_capacity` times
-// dominance_entry_ratio. A wrong presumption costs one flow this delay, and a missing one most of its throughput.
-constexpr Duration max_presumed_skew = 28ms;
+constexpr Duration max_presumed_skew = slow_exit_skew / 2;
+// A call tolerates this get_call_delay() even if a better channel exists.
+constexpr Duration acceptable_call_delay = 52ms;
 constexpr Duration lead_margin = 15ms;
 // Added to the queue target while a channel's rate is still rising fast.
 constexpr Duration ramp_allowance = 250ms;
-// A load above this share of the fastest channel's capacity will soon need a second channel.
-constexpr double heavy_load_share = 0.7;
 // Channels with less than this share of the faster ones' capacity do not repay a longer round trip.
 constexpr double min_step_gain = 0.15;
-// The capacity that a channel counts with until it has been full, in bytes per second.
-constexpr double unknown_capacity = 1e9;
 
 bool contains_channel(ChannelMask mask, const ChannelSnapshot& channel) {
   return (mask & get_channel_bit(channel.index)) != 0;
@@ -73,90 +61,77 @@ Duration get_threshold_time(const Assignment& assignment, const ChannelSnapshot&
   return (scheduling == Scheduling::late_binding ? get_lead_time(channel) : skew) + policy_time;
 }
 
-double get_total_capacity(const Schedule& schedule) {
-  double capacity = 0;
-  for (const Assignment& assignment : schedule.assignments) capacity += assignment.channel.capacity;
-  return capacity;
-}
-
 double get_presumed_capacity(const ChannelSnapshot& channel) {
   return channel.is_starting ? std::max(channel.capacity, presumed_capacity) : channel.capacity;
 }
 
-// Late binding sends every lost or late payload on the channels that are not slow, and a bulk flow waits for those. If
-// they have only a tiny share of the capacity, the next fastest channel therefore joins them.
-void mark_slow_channels(Schedule& schedule, Duration fastest_delay) {
-  std::ranges::sort(schedule.assignments, {}, [](const Assignment& assignment) { return assignment.channel.delay; });
-  const double total_capacity = get_total_capacity(schedule);
-  double head_capacity = 0;
-  for (auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
-    const bool is_needed =
-        head_capacity > 0 && head_capacity < total_capacity * (is_slow ? min_head_share : 2 * min_head_share);
-    is_slow = !is_needed && channel.delay - fastest_delay > (is_slow ? slow_exit_skew : slow_entry_skew);
-    if (!is_slow) head_capacity += channel.capacity;
-  }
+// Returns the feedback delay and the failure cost, without the queue that is usual under load.
+Duration get_lasting_delay(const ChannelSnapshot& channel) {
+  return std::max(channel.base_feedback_delay, channel.feedback_delay - channel.peak_delay) + channel.failure_cost;
 }
 
-// Every drop in the rate of a channel that carries the head of the queue delays all flows. Variable channels therefore
-// count as slow if steady ones of similar delay can take their place. The assignments are in order of delay.
-void mark_variable_channels(Schedule& schedule, ChannelPolicy primary_policy) {
-  const Duration max_delay = schedule.assignments.front().channel.delay + max_steady_skew;
-  double steady_capacity = 0;
+// TCP and QUIC size their windows by the lowest round trip that they have seen, and take a higher one for a queue. A
+// transfer must therefore see the delay of the channel that is best for it from its start.
+const ChannelSnapshot& select_dominant_channel(const Schedule& schedule, const ChannelSnapshot& fastest) {
+  const ChannelSnapshot* dominant = &fastest;
+  double best_score = 0;
   for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
-    if (is_slow || channel.policy != primary_policy) continue;
-    if (!channel.is_variable && channel.delay < max_delay) steady_capacity += channel.capacity;
+    if (channel.policy != fastest.policy) continue;
+    Duration skew = get_lasting_delay(channel) - fastest.base_feedback_delay;
+    double capacity = channel.mean_capacity;
+    if (channel.is_starting) {
+      // A window of two round trips on the fastest channel would never find out whether this one is wider.
+      const bool is_presumed_wider = skew > fastest.base_feedback_delay && skew < max_presumed_skew;
+      capacity = std::max(capacity, (is_presumed_wider ? 2 : 1) * presumed_capacity);
+    }
+    if (contains_channel(schedule.classes.dominant, channel)) skew -= class_hysteresis;
+    const double score = capacity * std::exp2(-to_seconds(skew) / to_seconds(capacity_doubling_skew));
+    if (score > best_score) std::tie(dominant, best_score) = std::pair(&channel, score);
   }
-  if (steady_capacity < min_steady_share * get_total_capacity(schedule)) return;
-  for (Assignment& assignment : schedule.assignments) assignment.is_slow |= assignment.channel.is_variable;
+  return *dominant;
 }
 
-// A call has the delay of the slowest channel that carries the head of the queue. Late binding on a channel costs the
-// other flows nothing if they wait for longer than its lead time anyway. Two channels keep the head and the receipts,
-// so that one of them can fail. A channel that adds little is not worth its delay at any backlog. The assignments are
-// in order of delay.
-void mark_covered_channels(Schedule& schedule, ChannelPolicy primary_policy, size_t backlog_bytes) {
-  const double total_capacity = get_total_capacity(schedule);
-  const double backlog_seconds = static_cast<double>(backlog_bytes) / total_capacity;
+Duration get_call_delay(const ChannelSnapshot& channel) { return get_lasting_delay(channel) + channel.peak_delay; }
+
+// A call has the delay of the worst channel that carries the head of the queue, so late binding takes over on those
+// that are too bad for it or add little. An unmarked call tolerates the dominant channel until transfers wait for its
+// lead time anyway. A tunnel cannot use late binding, so it gives up only channels that add little.
+void protect_call(Schedule& schedule, const QueueSummary& queue, const ChannelSnapshot& fastest) {
+  boost::container::static_vector<Assignment*, max_channel_count> candidates;
+  double remaining_capacity = 0;
+  for (Assignment& assignment : schedule.assignments) {
+    if (assignment.is_slow || assignment.channel.policy != fastest.policy) continue;
+    candidates.push_back(&assignment);
+    remaining_capacity += get_presumed_capacity(assignment.channel);
+  }
+  std::ranges::sort(candidates, {}, [](const Assignment* assignment) { return get_call_delay(assignment->channel); });
+  const double backlog_seconds = static_cast<double>(queue.queued_bytes) / remaining_capacity;
   double head_capacity = 0;
-  size_t head_count = 0;
   Duration head_delay{};
-  for (auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
-    if (is_slow || channel.policy != primary_policy) continue;
+  for (Assignment* const assignment : candidates) {
+    const ChannelSnapshot& channel = assignment->channel;
     const bool was_slow = contains_channel(schedule.classes.slow, channel);
-    const bool is_covered =
-        head_count >= 2 && head_capacity > min_covering_share * total_capacity &&
-        backlog_seconds > (was_slow ? cover_exit_share : cover_entry_share) * to_seconds(get_lead_time(channel));
-    const bool adds_little = head_capacity > replacement_ratio * get_presumed_capacity(channel);
-    is_slow = (is_covered || adds_little) && channel.delay - head_delay > (was_slow ? 0ms : min_covered_skew);
-    if (is_slow) continue;
-    head_capacity += channel.capacity;
-    head_delay = channel.delay;
-    ++head_count;
+    const bool is_needed_by_transfers = queue.call != CallKind::marked &&
+                                        contains_channel(schedule.classes.dominant, channel) &&
+                                        channel.base_feedback_delay - fastest.base_feedback_delay < slow_entry_skew &&
+                                        backlog_seconds < to_seconds(get_lead_time(channel)) / (was_slow ? 4 : 1);
+    const Duration delay = get_call_delay(channel) - (was_slow ? 0ms : class_hysteresis);
+    const bool is_worthwhile = head_capacity <= replacement_ratio * remaining_capacity &&
+                               (delay <= acceptable_call_delay || queue.call == CallKind::tunneled);
+    if (head_capacity == 0 || is_needed_by_transfers || is_worthwhile) head_delay = get_call_delay(channel);
+    // Late binding is not worth a small part of the delay.
+    assignment->is_slow = delay > scale_duration(head_delay, 1 + min_step_gain);
+    head_capacity += get_presumed_capacity(channel);
+    remaining_capacity -= get_presumed_capacity(channel);
   }
 }
 
-// TCP and QUIC size their windows by the lowest round trip that they have seen, and take a higher one for a queue. If
-// a slower channel will carry most of a transfer, the transfer must therefore see that channel's delay from its start.
-// That channel goes first, and what the faster ones carry waits for it at the receiver anyway.
-void prefer_dominant_channel(Schedule& schedule) {
-  auto& assignments = schedule.assignments;
-  const ChannelSnapshot& fastest = assignments.front().channel;
-  const ChannelMask previous = std::exchange(schedule.classes.dominant, 0);
-  auto dominant = assignments.begin();
-  double faster_capacity = 0;
-  double faster_load = 0;
-  for (auto assignment = assignments.begin(); assignment != assignments.end(); ++assignment) {
-    const ChannelSnapshot& channel = assignment->channel;
-    if (assignment->is_slow || channel.policy != fastest.policy) break;
-    const double ratio = contains_channel(previous, channel) ? dominance_exit_ratio : dominance_entry_ratio;
-    const bool is_presumed = channel.is_starting && channel.delay - fastest.delay < max_presumed_skew &&
-                             faster_load < dominance_entry_ratio * presumed_capacity;
-    if (is_presumed || channel.capacity > ratio * faster_capacity) dominant = assignment;
-    faster_capacity += get_presumed_capacity(channel);
-    faster_load += channel.capacity;
-  }
-  set_membership(schedule.classes.dominant, dominant->channel, true);
-  std::rotate(assignments.begin(), dominant, dominant + 1);
+// What the faster channels carry then waits for the dominant one at the receiver.
+void move_dominant_channel_first(Schedule& schedule) {
+  const auto dominant = std::ranges::find_if(schedule.assignments, [&](const Assignment& assignment) {
+    return !assignment.is_slow && contains_channel(schedule.classes.dominant, assignment.channel);
+  });
+  if (dominant != schedule.assignments.end()) std::rotate(schedule.assignments.begin(), dominant, dominant + 1);
 }
 
 // This includes a channel that only its queue has made slow, since the stream still waits for that queue. The
@@ -198,33 +173,23 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling) {
   limits.target_bytes = static_cast<size_t>(capacity * to_seconds(limits.target));
 }
 
-void add_floor_steps(DelayFloorLimits& limits, const Schedule& schedule, Scheduling scheduling) {
-  const ChannelSnapshot& first = schedule.assignments.front().channel;
-  double capacity = 0;
-  double step_capacity = 0;
-  for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
-    if (channel.policy != first.policy || (is_slow && scheduling != Scheduling::late_binding)) continue;
-    capacity += is_slow && channel.is_starting ? unknown_capacity : channel.capacity;
-    if (capacity < (1 + min_step_gain) * step_capacity) continue;
-    step_capacity = capacity;
-    if (&channel != &first) limits.steps.push_back({get_lead_time(channel), capacity});
-  }
-}
-
 }  // namespace
 
-DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling) {
+DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling, double max_rate) {
   const ChannelSnapshot& first = schedule.assignments.front().channel;
-  DelayFloorLimits limits{.rtt = first.base_feedback_delay, .heavy_rate = heavy_load_share * first.capacity};
+  DelayFloorLimits limits{.rtt = first.base_feedback_delay, .first_capacity = first.capacity};
+  // Something else limits a flow that has never filled its first channel.
+  if (first.is_starting) return limits;
+  double capacity = 0;
+  double step_capacity = first.mean_capacity;
   for (const auto& [channel, is_slow, threshold_bytes] : schedule.assignments) {
-    if (is_slow) break;
-    limits.skew_floor = std::max(limits.skew_floor, (channel.delay - first.delay) / 2);
-    // BBR's window covers two of its lowest round trips.
-    if (channel.delay - first.delay >= limits.rtt) continue;
-    limits.base_capacity += channel.capacity;
-    limits.is_capacity_known = limits.is_capacity_known || !channel.is_starting;
+    if (channel.policy != first.policy || (is_slow && scheduling != Scheduling::late_binding)) continue;
+    capacity += channel.is_starting ? std::max(first.capacity, get_presumed_capacity(channel)) : channel.mean_capacity;
+    if (std::min(capacity, max_rate) < (1 + min_step_gain) * step_capacity) continue;
+    const Duration delay = is_slow ? get_lead_time(channel) : channel.delay - first.delay;
+    limits.steps.push_back({delay, std::exchange(step_capacity, capacity)});
   }
-  add_floor_steps(limits, schedule, scheduling);
+  limits.total_capacity = capacity;
   return limits;
 }
 
@@ -246,14 +211,18 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
   }
   if (fastest == nullptr) return {.classes = previous};
 
+  const ChannelSnapshot& dominant = select_dominant_channel(schedule, *fastest);
+  schedule.classes.dominant = get_channel_bit(dominant.index);
   // The head of the queue waits for a failed channel because of the others' delay, but not of their past failures.
-  mark_slow_channels(schedule, failed_delay < fastest->delay
-                                   ? std::min(fastest->delay, failed_delay + fastest->failure_cost)
-                                   : fastest->delay);
-  if (queue.scheduling == Scheduling::late_binding) {
-    if (queue.prefers_steady_channels) mark_variable_channels(schedule, primary_policy);
-    if (queue.bytes_beside_call > 0) mark_covered_channels(schedule, primary_policy, queue.bytes_beside_call);
-  }
+  const bool has_failure = failed_delay < fastest->delay;
+  const Duration head_delay =
+      has_failure ? std::min(fastest->delay, failed_delay + fastest->failure_cost) : fastest->delay;
+  const Duration dominant_delay =
+      has_failure && !contains_channel(previous.dominant & ~previous.slow, dominant) ? head_delay : dominant.delay;
+  for (auto& [channel, is_slow, threshold_bytes] : schedule.assignments)
+    is_slow = channel.delay > std::max(head_delay + (is_slow ? slow_exit_skew : slow_entry_skew), dominant_delay);
+  if (queue.scheduling == Scheduling::late_binding && queue.call != CallKind::none)
+    protect_call(schedule, queue, *fastest);
   for (const Assignment& assignment : schedule.assignments)
     set_membership(schedule.classes.slow, assignment.channel, assignment.is_slow);
   std::ranges::sort(schedule.assignments, {}, [](const Assignment& assignment) {
@@ -262,7 +231,7 @@ Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSum
   const Assignment& first = schedule.assignments.front();
   if (first.is_slow || first.channel.policy != primary_policy) return {.classes = schedule.classes};
   mark_replaceable_channels(schedule);
-  if (queue.needs_steady_delay) prefer_dominant_channel(schedule);
+  if (queue.needs_steady_delay) move_dominant_channel_first(schedule);
   set_thresholds(schedule, queue.scheduling);
   return schedule;
 }

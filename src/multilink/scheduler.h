@@ -3,6 +3,7 @@
 #include <span>
 
 #include "multilink/delay_floor.h"
+#include "multilink/flow_profile.h"
 #include "multilink/link_options.h"
 #include "multilink/queue_manager.h"
 #include "wire/frames.h"
@@ -20,9 +21,9 @@ struct ChannelSnapshot {
   // The channel has sent within the last few milliseconds.
   bool is_in_use = false;
   // These three are the values of RateController.
-  bool is_variable = false;
   bool is_accelerating = false;
   bool is_starting = false;
+  Duration peak_delay{};
   // The one-way delay plus `failure_cost`. Only differences between channels are meaningful.
   Duration delay{};
   // The expected cost of losses and stalls.
@@ -30,8 +31,9 @@ struct ChannelSnapshot {
   // The time from sending a datagram to its receipt, with and without queueing.
   Duration feedback_delay{};
   Duration base_feedback_delay{};
-  // In bytes per second.
+  // In bytes per second, now and over the last seconds of full load.
   double capacity = 0;
+  double mean_capacity = capacity;
 };
 
 // The decisions that one schedule passes to the next.
@@ -47,11 +49,10 @@ struct ChannelClasses {
 // What the queue knows about calls and other sparse flows.
 struct QueueSummary {
   Scheduling scheduling = Scheduling::late_binding;
-  bool prefers_steady_channels = false;
+  CallKind call = CallKind::none;
   // The next packets include one by which its sender measures the round trip.
   bool needs_steady_delay = false;
-  // The size of the queue, or 0 without a call.
-  size_t bytes_beside_call = 0;
+  size_t queued_bytes = 0;
 };
 
 // How one channel may be used now.
@@ -73,7 +74,7 @@ struct Schedule {
 // Orders the usable channels by predicted arrival time and policy. `previous` gives the classes their hysteresis.
 Schedule make_schedule(std::span<const ChannelSnapshot> channels, const QueueSummary& queue, ChannelClasses previous);
 
-// Requires a schedule with at least one assignment.
-DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling);
+// Requires a schedule with at least one assignment. `max_rate` is the rate plan in bytes per second.
+DelayFloorLimits get_delay_floor_limits(const Schedule& schedule, Scheduling scheduling, double max_rate);
 
 }  // namespace stackbond

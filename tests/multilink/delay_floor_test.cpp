@@ -11,169 +11,84 @@ constexpr Duration slow_lead_time = 360ms;
 
 class DelayFloorTest : public testing::Test {
  protected:
-  void add_packet(Duration gap, size_t backlog_count) {
-    now += gap;
-    floor.add_arrival(gap, backlog_count, now);
-    if (now < next_update_time) return;
-    is_kept = floor.update(load, limits, now);
-    next_update_time += 1s;
-  }
-
   void send_for(Duration duration) {
-    const Duration gap(std::lround(1e6 / load.flow_packet_rate));
-    for (const TimePoint end_time = now + duration; now < end_time;) add_packet(gap, usual_backlog_count);
+    for (const TimePoint end_time = now + duration; now < end_time;)
+      is_kept = floor.update(rate, is_heavy, limits, now += 1s);
   }
 
-  // Sends `window` packets per `rtt` for at least 240 ms. BBR's window in its PROBE_RTT state is 4.
-  void pause_flow(Duration rtt, size_t window = 4, size_t backlog_count = 0) {
-    for (const TimePoint end_time = now + 240ms; now < end_time;) {
-      for (size_t index = 0; index < window; ++index) add_packet(index == 0 ? rtt : 1us, backlog_count + index % 4);
-    }
-    add_packet(rtt, backlog_count);
-  }
-
-  // Ends when the floor rises for BBR's second measurement of the round-trip time.
-  void run_two_periods(size_t pause_window = 4, size_t pause_backlog_count = 0) {
-    send_for(10s);
-    pause_flow(35ms, pause_window, pause_backlog_count);
-    send_for(10s);
-  }
-
-  void raise_and_measure() {
-    run_two_periods();
-    pause_flow(get_floor());
-  }
-
-  // A load of 2 Mbit/s fills the fastest channel.
-  void use_narrow_channel() {
-    load = {.flow_packet_rate = 170, .total_rate = 250'000, .is_heavy = true};
-    limits.base_capacity = load.total_rate;
-  }
-
-  [[nodiscard]] Duration get_floor() const { return floor.get_duration(now); }
-  [[nodiscard]] bool is_raised() const { return get_floor() > 2 * limits.skew_floor; }
-
-  DelayFloorLimits limits{.skew_floor = 15ms,
-                          .rtt = 20ms,
-                          .base_capacity = full_rate,
-                          .is_capacity_known = true,
-                          .steps = {{.lead_time = slow_lead_time, .capacity = 1.4 * full_rate}}};
-  DelayFloor::Load load{.flow_packet_rate = 5000, .total_rate = full_rate, .is_heavy = true};
-  size_t usual_backlog_count = 20;
+  DelayFloorLimits limits{.rtt = 20ms, .first_capacity = full_rate, .steps = {{slow_lead_time, full_rate}}};
+  double rate = full_rate;
+  bool is_heavy = true;
   TimePoint now;
-  TimePoint next_update_time = now;
   DelayFloor floor{now};
   bool is_kept = true;
 };
 
-TEST_F(DelayFloorTest, RisesJustBeforeTheMeasurementThatFollowsAPause) {
+TEST_F(DelayFloorTest, LeavesAShortTransferAlone) {
+  send_for(9s);
+  EXPECT_EQ(floor.get_duration(now), 0ms);
+  send_for(1s);
+  EXPECT_GT(floor.get_duration(now), 0ms);
+}
+
+TEST_F(DelayFloorTest, ReachesTheLeadTimeAndNeverDoublesTheRoundTripWithinTenSeconds) {
+  std::deque<Duration> rtts(10, limits.rtt);
+  for (int second = 0; second < 60; ++second) {
+    send_for(1s);
+    rtts.push_back(limits.rtt + floor.get_duration(now));
+    EXPECT_LT(rtts.back(), 2 * rtts.front()) << second;
+    rtts.pop_front();
+  }
+  EXPECT_EQ(floor.get_duration(now), slow_lead_time);
+}
+
+TEST_F(DelayFloorTest, ReachesAWideSlowChannelInOneStepFromANarrowLine) {
+  rate = limits.first_capacity = limits.steps[0].preceding_capacity = 250'000;
+  limits.total_capacity = full_rate;
   send_for(10s);
-  pause_flow(35ms);
-  send_for(9500ms);
-  EXPECT_FALSE(is_raised());
-  send_for(300ms);
-  EXPECT_GT(get_floor(), slow_lead_time);
-  pause_flow(get_floor());
-  load.total_rate = 1.3 * full_rate;
+  EXPECT_EQ(floor.get_duration(now), slow_lead_time);
+}
+
+TEST_F(DelayFloorTest, StopsAtTheNearestChannelThatHasRoom) {
+  limits.steps = {{200ms, full_rate}, {slow_lead_time, 3 * full_rate}};
+  send_for(100s);
+  EXPECT_EQ(floor.get_duration(now), 200ms);
+  rate = 2.9 * full_rate;
+  send_for(10s);
+  EXPECT_EQ(floor.get_duration(now), slow_lead_time);
+}
+
+TEST_F(DelayFloorTest, StaysAtZeroUnlessTheFastChannelsAreFull) {
+  rate = full_rate / 2;
   send_for(60s);
-  EXPECT_LT(get_floor(), slow_lead_time);
-  EXPECT_GT(get_floor(), slow_lead_time / 2);
+  EXPECT_EQ(floor.get_duration(now), 0ms);
 }
 
-TEST_F(DelayFloorTest, FollowsTheNearestChannelThatHasRoom) {
-  limits.steps = {{.lead_time = 200ms, .capacity = 3 * full_rate}, {slow_lead_time, 9 * full_rate}};
-  raise_and_measure();
-  load.total_rate = 2 * full_rate;
-  send_for(20s);
-  EXPECT_THAT(get_floor(), testing::AllOf(testing::Gt(200ms), testing::Lt(250ms)));
-  load.total_rate = 2.9 * full_rate;
+TEST_F(DelayFloorTest, SurvivesAPauseOfTheSender) {
+  send_for(60s);
+  rate = 0;
   send_for(2s);
-  EXPECT_GT(get_floor(), slow_lead_time);
+  rate = full_rate;
+  send_for(2s);
+  EXPECT_EQ(floor.get_duration(now), slow_lead_time);
 }
 
-TEST_F(DelayFloorTest, RisesBeforeTheFirstMeasurementIfASmallWindowFillsNarrowChannels) {
-  use_narrow_channel();
-  send_for(9600ms);
-  EXPECT_FALSE(is_raised());
-  send_for(200ms);
-  EXPECT_GT(get_floor(), slow_lead_time);
-}
-
-TEST_F(DelayFloorTest, StaysLowIfTheWindowHasGrownLikeThatOfCubic) {
-  use_narrow_channel();
-  usual_backlog_count = 250;
-  send_for(10s);
-  EXPECT_FALSE(is_raised());
-}
-
-TEST_F(DelayFloorTest, StaysLowIfNoChannelHasEverBeenFull) {
-  use_narrow_channel();
-  limits.is_capacity_known = false;
-  send_for(10s);
-  EXPECT_FALSE(is_raised());
-}
-
-TEST_F(DelayFloorTest, ReturnsSoonIfNoMeasurementFollows) {
-  run_two_periods();
-  EXPECT_TRUE(is_raised());
-  send_for(2500ms);
-  EXPECT_FALSE(is_raised());
-}
-
-TEST_F(DelayFloorTest, IgnoresAStall) {
-  send_for(10s);
-  add_packet(250ms, 0);
-  send_for(10s);
-  EXPECT_FALSE(is_raised());
-}
-
-TEST_F(DelayFloorTest, IgnoresAPauseBeforeTheFirstMeasurement) {
-  send_for(5s);
-  pause_flow(35ms);
-  send_for(10s);
-  EXPECT_FALSE(is_raised());
-}
-
-TEST_F(DelayFloorTest, IgnoresAPauseWithALargerWindow) {
-  run_two_periods(16);
-  EXPECT_FALSE(is_raised());
-}
-
-TEST_F(DelayFloorTest, IgnoresAPauseOfAFlowThatHasABacklog) {
-  run_two_periods(4, 100);
-  EXPECT_FALSE(is_raised());
-}
-
-TEST_F(DelayFloorTest, StaysLowUnlessTheFastChannelsAreFull) {
-  load.total_rate = full_rate / 2;
-  run_two_periods();
-  EXPECT_FALSE(is_raised());
-}
-
-TEST_F(DelayFloorTest, ReturnsIfTheRateDoesNotRise) {
-  raise_and_measure();
-  send_for(15s);
-  EXPECT_TRUE(is_raised());
-  send_for(10s);
-  EXPECT_EQ(get_floor(), limits.skew_floor);
-}
-
-TEST_F(DelayFloorTest, ReturnsPermanentlyIfTheFlowBecomesSlower) {
-  raise_and_measure();
-  EXPECT_GT(get_floor(), slow_lead_time);
-  load.total_rate = full_rate / 3;
-  send_for(12s);
-  EXPECT_FALSE(is_raised());
-  load.total_rate = full_rate;
-  run_two_periods();
-  EXPECT_EQ(get_floor(), limits.skew_floor);
+TEST_F(DelayFloorTest, ReturnsIfTheFlowBecomesSlowerAndRetriesLessAndLessOften) {
+  int slow_second_count = 0;
+  for (int second = 0; second < 600; ++second) {
+    const bool is_slow = floor.get_duration(now) > 0ms;
+    slow_second_count += is_slow ? 1 : 0;
+    rate = is_slow ? full_rate / 2 : full_rate;
+    send_for(1s);
+  }
+  EXPECT_THAT(slow_second_count, testing::AllOf(testing::Gt(3), testing::Le(15)));
 }
 
 TEST_F(DelayFloorTest, EndsOnlyAfterSeveralSecondsOfLightLoad) {
-  load.is_heavy = false;
-  send_for(1500ms);
+  is_heavy = false;
+  send_for(2s);
   EXPECT_TRUE(is_kept);
-  send_for(3s);
+  send_for(2s);
   EXPECT_FALSE(is_kept);
 }
 

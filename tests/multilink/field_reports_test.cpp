@@ -115,7 +115,9 @@ TEST_P(FieldReportTest, FindingTheRateOfGeostationaryLinksLosesNothing) {
   pair->run_for(2s);
   add_udp_flow(sender, 40);
   pair->run_for(8s);
-  EXPECT_GT(measure_load(0, 2s) + measure_load(1, 2s), 40);
+  const uint64_t start_bytes = get_status(1).sent_bytes;
+  const double first_mbps = measure_load(0, 2s);
+  EXPECT_GT(first_mbps + static_cast<double>(get_status(1).sent_bytes - start_bytes) * 8e-6 / 2, 40);
   for (const ChannelIndex index : {0, 1}) EXPECT_EQ(get_status(index).lost_datagrams, 0);
 }
 
@@ -243,6 +245,8 @@ TEST_P(FieldReportTest, AChannelRegainsItsRateAfterEveryCollapseOfADay) {
 TEST_P(FieldReportTest, LeoReconfigurationsLoseNothing) {
   ChannelModel lossy_leo = make_leo_channel(select_size(20, 100));
   lossy_leo.down.loss_percent = lossy_leo.up.loss_percent = 1;
+  // A burst that takes every probe for longer cannot be told from a blocked port.
+  lossy_leo.down.max_burst_duration = lossy_leo.up.max_burst_duration = 100ms;
   EXPECT_GT(measure_share({make_dsl_channel(select_size(5, 25)), lossy_leo}, 1, 8s, select_size(24s, 540s)), 0.8);
   EXPECT_EQ(pair->get_port(1), 1);
   EXPECT_EQ(pair->get_counters(sender).skipped.get_total(), 0);

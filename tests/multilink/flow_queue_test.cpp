@@ -149,6 +149,18 @@ TEST_F(FlowQueueTest, PreloadsOnlyBehindTheLead) {
   EXPECT_EQ(dequeue_packet().data, preloaded[0]->data);
 }
 
+TEST_F(FlowQueueTest, PreloadsWhatWasLeftToFastChannelsWhenTheirCapacityFalls) {
+  enqueue_packets(101, make_packet(1));
+  ASSERT_NE(queue.preload_packet(100'000), nullptr);
+  queue.set_max_lead(100'000);
+  EXPECT_FALSE(queue.can_preload(10'000));
+  queue.set_max_lead(10'000);
+  while (queue.preload_packet(10'000) != nullptr) {
+  }
+  EXPECT_EQ(queue.get_direct_bytes(), 10'000);
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(dequeue_packet().is_preloaded);
+}
+
 TEST_F(FlowQueueTest, ChargesAFlowForPreloadedPacketsThatMustBeSentAgain) {
   enqueue_packets(20, make_packet(1));
   while (queue.preload_packet(0) != nullptr) {
@@ -169,7 +181,7 @@ TEST_F(FlowQueueTest, BatchesADenseFlowUntilAnotherPacketArrives) {
   while (dequeue_packet()) {
   }
   enqueue_packets(1, make_packet(1));
-  EXPECT_EQ(queue.get_batch_time(), now + LinkOptions().batch_delay);
+  EXPECT_EQ(queue.get_batch_time(), now + LinkOptions().batch_delay / 4);
   enqueue_packets(1, make_packet(2));
   EXPECT_LE(queue.get_batch_time(), now);
 }
@@ -186,12 +198,12 @@ TEST_F(FlowQueueTest, BatchesSlowTransfersTogetherButNeverACall) {
     enqueue_packets(1, make_packet(9, 200));
     EXPECT_LE(queue.get_batch_time(), now);
   }
-  EXPECT_EQ(longest_wait, LinkOptions().batch_delay);
+  EXPECT_EQ(longest_wait, LinkOptions().batch_delay / 4);
 }
 
 TEST_F(FlowQueueTest, AppliesTheDelayFloorOnlyToALongHeavyFlow) {
   for (int second = 0; second < 10; ++second) {
-    queue.set_delay_floor_limits({.skew_floor = 20ms, .heavy_rate = 100'000});
+    queue.set_delay_floor_limits({.rtt = 40ms, .first_capacity = 100'000, .steps = {{20ms, 100'000}}});
     if (second == 5) {
       EXPECT_LT(last_sojourn, 5ms);
     }

@@ -89,7 +89,11 @@ TEST_F(RateControllerTest, OneLostIntervalDoesNotLowerTheCapacity) {
 TEST_F(RateControllerTest, ALossThatEndsAtTheDeliveredRateKeepsThatLimit) {
   controller.assume_capacity(50 * 125'000);
   EXPECT_EQ(receive({.mbps = 50, .lost_mbps = 5, .count = 5}), "probing 49 49");
-  EXPECT_EQ(receive({.mbps = 49, .count = 70}), "probing 49 49");
+  EXPECT_EQ(receive({.mbps = 49, .count = 35}), "probing 49 49");
+  // A loss after the end of the limit confirms it for longer.
+  receive({.mbps = 49, .count = 10});
+  receive({.mbps = 50, .lost_mbps = 5, .count = 5});
+  EXPECT_EQ(receive({.mbps = 49, .count = 140}), "probing 49 49");
 }
 
 TEST_F(RateControllerTest, ThreeBurstsOfLossesSetNoLimit) {

@@ -88,48 +88,70 @@ TEST_F(SchedulerTest, ATransferStartsOnTheChannelThatWillCarryMostOfIt) {
   EXPECT_EQ(describe_schedule(), "0, 1 after 30 KB");
   queue.needs_steady_delay = true;
   EXPECT_EQ(describe_schedule(), "1, 0");
-  wide.capacity = 28 * 125'000;
+  wide.mean_capacity = 20 * 125'000;
   EXPECT_EQ(describe_schedule(), "1, 0");
-  wide.capacity = 20 * 125'000;
+  wide.mean_capacity = 17 * 125'000;
   EXPECT_EQ(describe_schedule(), "0, 1 after 30 KB");
 }
 
 TEST_F(SchedulerTest, AChannelThatWasNeverFullIsPresumedWideOnlyIfItIsNearAndTheFasterOneIsNarrow) {
   queue.needs_steady_delay = true;
   add_channel(16, 10ms);
-  ChannelSnapshot& unknown = add_channel(4, 30ms);
-  unknown.is_starting = true;
+  ChannelSnapshot& unknown = add_channel(4, 25ms);
+  channels[0].is_starting = unknown.is_starting = true;
+  // A window of two round trips reaches it anyway.
+  EXPECT_EQ(describe_schedule(), "0, 1 after 28 KB");
+  channels[0].is_starting = false;
+  set_delay(unknown, 32ms);
   EXPECT_EQ(describe_schedule(), "1, 0");
   set_delay(unknown, 50ms);
   EXPECT_EQ(describe_schedule(), "0, 1 after 60 KB");
-  set_delay(unknown, 30ms);
-  channels[0].capacity = 80 * 125'000;
-  EXPECT_EQ(describe_schedule(), "0, 1 after 150 KB");
+  set_delay(unknown, 32ms);
+  channels[0].mean_capacity = channels[0].capacity = 80 * 125'000;
+  EXPECT_EQ(describe_schedule(), "0, 1 after 165 KB");
 }
 
-TEST_F(SchedulerTest, BesideACallTheHeadLeavesAChannelThatAddsLittle) {
-  add_channel(80, 10ms);
+TEST_F(SchedulerTest, BesideACallTheHeadLeavesAChannelWithTooMuchDelay) {
+  for (const Duration delay : {10ms, 30ms, 60ms}) add_channel(8, delay);
+  EXPECT_EQ(describe_schedule(), "0, 1 after 15 KB, 2 after 60 KB");
+  queue.call = CallKind::plain;
+  EXPECT_EQ(describe_schedule(), "0, 1 after 15 KB, 2 slow after 220 KB");
+}
+
+TEST_F(SchedulerTest, BesideACallTheHeadLeavesAChannelWithPeaksOfDelay) {
+  add_channel(4, 10ms).peak_delay = 60ms;
   add_channel(8, 30ms);
-  EXPECT_EQ(describe_schedule(), "0, 1 after 150 KB");
-  queue.bytes_beside_call = 1500;
-  EXPECT_EQ(describe_schedule(), "0, 1 slow after 800 KB");
-}
-
-TEST_F(SchedulerTest, BesideACallTheHeadLeavesTheThirdChannelWhileTheQueueCoversItsLeadTime) {
-  for (const Duration delay : {10ms, 10ms, 50ms}) add_channel(8, delay);
-  queue.bytes_beside_call = 500'000;
-  EXPECT_EQ(describe_schedule(), "0, 1, 2 after 60 KB");
-  queue.bytes_beside_call = 700'000;
-  EXPECT_EQ(describe_schedule(), "0, 1, 2 slow after 200 KB");
-  queue.bytes_beside_call = 500'000;
-  EXPECT_EQ(describe_schedule(), "0, 1, 2 slow after 200 KB");
-}
-
-TEST_F(SchedulerTest, AMarkedCallKeepsTheHeadOffAVariableChannel) {
-  add_channel(8, 10ms).is_variable = true;
-  add_channel(8, 30ms);
-  queue.prefers_steady_channels = true;
+  queue.call = CallKind::plain;
   EXPECT_EQ(describe_schedule(), "1, 0 slow after 60 KB");
+}
+
+TEST_F(SchedulerTest, BesideACallTheHeadLeavesTheDominantChannelOnlyWhileTheQueueCoversItsLeadTime) {
+  add_channel(8, 10ms);
+  add_channel(72, 65ms);
+  queue = {.call = CallKind::plain, .needs_steady_delay = true, .queued_bytes = 500'000};
+  EXPECT_EQ(describe_schedule(), "1, 0");
+  queue.queued_bytes = 1'200'000;
+  EXPECT_EQ(describe_schedule(), "0, 1 slow after 115 KB");
+  queue.queued_bytes = 500'000;
+  EXPECT_EQ(describe_schedule(), "0, 1 slow after 115 KB");
+  queue.queued_bytes = 100'000;
+  EXPECT_EQ(describe_schedule(), "1, 0");
+}
+
+TEST_F(SchedulerTest, NoDelayFloorReachesForCapacityBeyondTheRatePlan) {
+  add_channel(8, 10ms);
+  add_channel(80, 310ms);
+  const Schedule schedule = make_schedule(channels, queue, classes);
+  EXPECT_EQ(get_delay_floor_limits(schedule, Scheduling::late_binding, 2e6).steps.size(), 1);
+  EXPECT_EQ(get_delay_floor_limits(schedule, Scheduling::late_binding, 1e6).steps.size(), 0);
+}
+
+TEST_F(SchedulerTest, ATunnelWithACallLosesOnlyAChannelThatAddsLittle) {
+  add_channel(80, 10ms);
+  add_channel(40, 50ms);
+  add_channel(8, 75ms);
+  queue.call = CallKind::tunneled;
+  EXPECT_EQ(describe_schedule(), "0, 1 after 300 KB, 2 slow after 1875 KB");
 }
 
 }  // namespace
