@@ -96,8 +96,9 @@ class SiteChecks {
                                      has_lost_power && !intervals.empty()};
     LossBounds down = downstream_.compute_loss_bounds(
         find_downstream_excuses(history, continuity_.get_shard(), intervals, context.plan.scenario));
-    context.findings.site_deliveries.push_back(
-        {context.get_site().bursts.down.mean_rate, down.delivered_count, down.max_missing_count});
+    context.findings.site_deliveries.push_back({context.get_site().bursts.down.peak_rate,
+                                                downstream_.get_matcher().get_offered_bytes(),
+                                                downstream_.get_matcher().get_delivered_bytes()});
     if (has_gateway_fault) {
       const uint64_t available_count =
           counters_.down.unattributed_count - std::min(counters_.down.unattributed_count, unattributed_count);

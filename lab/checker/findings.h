@@ -46,11 +46,11 @@ struct TcpGoodput {
   double share_of_fastest = 0;
 };
 
-// The downstream packets of one site over the whole run.
+// The downstream bytes of one site after the warm-up.
 struct SiteDelivery {
-  double planned_rate = 0;
-  uint64_t delivered_count = 0;
-  uint64_t missing_count = 0;
+  double burst_rate = 0;
+  uint64_t offered_bytes = 0;
+  uint64_t delivered_bytes = 0;
 };
 
 // The verdict and the measurements of a run.

@@ -25,6 +25,7 @@ void PacketMatcher::add_offer(const PacketOffered& event, const CheckContext& co
   Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
   ++traffic[TrafficCounter::offered_packets];
   if (context.time < context.plan.scenario.warmup) return;
+  offered_bytes_ += event.packet.size;
   traffic[TrafficCounter::offered_bytes] += event.packet.size;
   if (event.flow == interactive_flow) ++traffic[TrafficCounter::offered_interactive_packets];
 }
@@ -57,6 +58,7 @@ std::optional<MissingPacket> PacketMatcher::match_delivery(const PacketDelivered
   Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
   ++traffic[TrafficCounter::delivered_packets];
   if (packet.offer_time >= context.plan.scenario.warmup) {
+    delivered_bytes_ += event.packet.size;
     traffic[TrafficCounter::delivered_bytes] += event.packet.size;
     if (packet.flow == interactive_flow) ++traffic[TrafficCounter::delivered_interactive_packets];
   }

@@ -31,12 +31,17 @@ class PacketMatcher {
 
   [[nodiscard]] MissingPackets& get_missing() { return missing_; }
   [[nodiscard]] uint64_t get_delivered_count() const { return delivered_count_; }
+  // Of the packets offered after the warm-up.
+  [[nodiscard]] uint64_t get_offered_bytes() const { return offered_bytes_; }
+  [[nodiscard]] uint64_t get_delivered_bytes() const { return delivered_bytes_; }
   void prefetch_packet(uint32_t id) const { missing_.prefetch_packet(id); }
 
  private:
   MissingPackets missing_;
   uint32_t next_id_ = 0;
   uint64_t delivered_count_ = 0;
+  uint64_t offered_bytes_ = 0;
+  uint64_t delivered_bytes_ = 0;
   // One more than the highest delivered identifier of each flow.
   std::array<uint32_t, flow_count> flow_positions_{};
 };
@@ -117,6 +122,7 @@ class DownstreamCheck {
   // Records the events that give another instance the same loss bounds.
   void export_state(uint32_t site_index, EventSink& sink);
 
+  [[nodiscard]] const PacketMatcher& get_matcher() const { return matcher_; }
   // The packets offered in `uncounted_intervals` need not be counted.
   LossBounds compute_loss_bounds(std::span<const Interval> uncounted_intervals = {});
 

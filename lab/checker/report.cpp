@@ -7,8 +7,6 @@
 #include <map>
 #include <numeric>
 
-#include "lab/scenario/site_rates.h"
-
 namespace stackbond::lab {
 namespace {
 
@@ -29,24 +27,26 @@ double sum_directions(const Findings& findings, TrafficCounter counter) {
   return static_cast<double>(findings.traffic.down[counter] + findings.traffic.up[counter]);
 }
 
-// A site is light if a max-min fair division of the delivered rate covers its planned rate.
-Report compute_light_site_loss(const Findings& findings) {
-  const auto offered_bytes = static_cast<double>(findings.traffic.down[TrafficCounter::offered_bytes]);
-  if (offered_bytes == 0) return {};
-  const double delivery_ratio =
-      static_cast<double>(findings.traffic.down[TrafficCounter::delivered_bytes]) / offered_bytes;
-  std::vector<double> rates(findings.site_deliveries.size());
-  std::ranges::transform(findings.site_deliveries, rates.begin(), &SiteDelivery::planned_rate);
-  const std::vector<double> shares =
-      distribute_rate(delivery_ratio * std::reduce(rates.begin(), rates.end()), std::vector(rates.size(), 1.0), rates);
-  uint64_t missing_count = 0;
-  uint64_t delivered_count = 0;
-  for (size_t index = 0; index < rates.size(); ++index) {
-    if (shares[index] < rates[index]) continue;
-    missing_count += findings.site_deliveries[index].missing_count;
-    delivered_count += findings.site_deliveries[index].delivered_count;
+// A site is light if the delivered bytes would have sufficed to give every site its burst rate, which is
+// then within the max-min fair share.
+Report compute_light_site_loss(std::vector<SiteDelivery> sites) {
+  std::erase_if(sites, [](const SiteDelivery& site) { return site.burst_rate == 0; });
+  std::ranges::sort(sites, {}, &SiteDelivery::burst_rate);
+  const auto light_end = std::ranges::partition_point(sites, [&](const SiteDelivery& candidate) {
+    double spare_bytes = 0;
+    for (const SiteDelivery& site : sites) {
+      const double fraction = std::min(1.0, candidate.burst_rate / site.burst_rate);
+      spare_bytes += static_cast<double>(site.delivered_bytes) - fraction * static_cast<double>(site.offered_bytes);
+    }
+    return spare_bytes >= 0;
+  });
+  double offered_bytes = 0;
+  double delivered_bytes = 0;
+  for (const SiteDelivery& site : std::span(sites.begin(), light_end)) {
+    offered_bytes += static_cast<double>(site.offered_bytes);
+    delivered_bytes += static_cast<double>(site.delivered_bytes);
   }
-  return divide_or_null(static_cast<double>(missing_count), static_cast<double>(missing_count + delivered_count));
+  return divide_or_null(offered_bytes - delivered_bytes, offered_bytes);
 }
 
 double compute_median(std::vector<double> values) {
@@ -130,7 +130,7 @@ void add_details(const Findings& findings, Report& report) {
                        interactive_count);
     report["traffic"][name] = convert_counters(traffic);
   }
-  report["light_site_loss_ratio"] = compute_light_site_loss(findings);
+  report["light_site_loss_ratio"] = compute_light_site_loss(findings.site_deliveries);
   report["violation_examples"] = Report::object();
   for (const auto& [kind, texts] : findings.examples) report["violation_examples"][std::string(get_name(kind))] = texts;
 }

@@ -8,8 +8,8 @@ namespace {
 // A retransmission timeout or a stall of the owner makes a round or two late, and a smaller window would not help.
 constexpr int min_late_round_count = 4;
 constexpr double growth_headroom = 1.25;
-// Per round in which the owner has emptied the window.
-constexpr double idle_growth = 1.06;
+// A full window grows by this factor in a round in which the owner has emptied it, and shrinks by it otherwise.
+constexpr double fine_step = 1.06;
 
 }  // namespace
 
@@ -41,10 +41,10 @@ void TrunkWindow::adjust_size(TimePoint now) {
   late_round_count_ = round_.standing_delay > target ? late_round_count_ + 1 : 0;
   if (late_round_count_ >= min_late_round_count) {
     size = std::clamp(target_size, size / 2, size);
-  } else if (late_round_count_ == 0 && round_.is_limited) {
+  } else if (round_.is_limited) {
     // The delay shows a larger window only one round later, so the growth follows the owner's rate instead.
-    const double min_growth = round_.standing_delay == Duration::zero() ? idle_growth : 1;
-    size = std::clamp(growth_headroom * target_size, min_growth * size, 2 * size);
+    const double min_factor = round_.standing_delay == Duration::zero() ? fine_step : 1 / fine_step;
+    size = std::clamp(growth_headroom * target_size, min_factor * size, 2 * size);
   }
   size_ = std::clamp(static_cast<size_t>(size), min_size, max_size);
   recent_size_ = std::max(size_, recent_size_ - recent_size_ / 32);

@@ -130,9 +130,7 @@ TEST_F(StallCheck, ReportsTheShareOfLostInteractivePackets) {
 
 TEST(LightSiteLoss, CoversTheSitesWithinTheirFairShare) {
   Findings findings;
-  findings.traffic.down[TrafficCounter::offered_bytes] = 100;
-  findings.traffic.down[TrafficCounter::delivered_bytes] = 40;
-  findings.site_deliveries = {{5, 500, 0}, {80, 2030, 5970}, {15, 1470, 30}};
+  findings.site_deliveries = {{5, 500, 500}, {80, 8000, 2030}, {15, 1500, 1470}};
   EXPECT_EQ(make_report(make_sample_plan(), findings, {}).at("light_site_loss_ratio"), 0.015);
 }
 
