@@ -18,7 +18,9 @@ WorkerEndpoint::WorkerEndpoint(UdpSocket socket, const UdpSenderOptions& options
     : socket_(std::move(socket)),
       sender_(socket_, options),
       receiver_(receiver),
-      handle_batch_(std::move(handle_batch)) {
+      handle_batch_(std::move(handle_batch)) {}
+
+void WorkerEndpoint::attach_ring() {
   try {
     ring_.emplace(socket_, ring_size);
   } catch (const std::system_error& error) {

@@ -7,7 +7,7 @@
 
 namespace stackbond {
 
-// A worker's site or tunnel socket. It receives through a DatagramRing if the process may load one.
+// A worker's site or tunnel socket.
 class WorkerEndpoint {
  public:
   using BatchHandler = std::function<void(std::span<const ReceivedDatagram>, TimePoint now)>;
@@ -16,6 +16,9 @@ class WorkerEndpoint {
   WorkerEndpoint(UdpSocket socket, const UdpSenderOptions& options, UdpReceiver& receiver, BatchHandler handle_batch);
   WorkerEndpoint(const WorkerEndpoint&) = delete;
   WorkerEndpoint& operator=(const WorkerEndpoint&) = delete;
+
+  // Receives through a DatagramRing from now on, if the process may load one. It changes get_descriptor().
+  void attach_ring();
 
   [[nodiscard]] const SocketAddress& get_local_address() const { return socket_.get_local_address(); }
   [[nodiscard]] int get_descriptor() const { return ring_ ? ring_->get_descriptor() : socket_.get_descriptor(); }

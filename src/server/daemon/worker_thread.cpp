@@ -78,6 +78,7 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
   for (UdpSocket& socket : sockets.site_sockets) {
     site_endpoints_.emplace_back(std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()}, receiver_,
                                  std::bind_front(&WorkerThread::handle_site_datagrams, this));
+    site_endpoints_.back().attach_ring();
   }
   add_descriptors();
   thread_ = std::thread(&WorkerThread::run, this, worker_index);
