@@ -53,3 +53,15 @@ generator itself lagged by 13 to 34 ms at p99. In virtual time at 400% (`TrunkOv
 
 Backpressure at the owner, by ignoring a site's datagrams, was rejected: reassembly can release 65,536 packets at once, so a site could still send
 bursts. Dropping at the gateway would lose packets that merely slower confirmations keep at the agent.
+
+## The window oscillated
+
+On an idle machine `overload_calls.toml` gave calls a p99 of 82 to 90 ms. The first guess was the worker's long iterations, but one read
+per trunk instead of four left it at 87 ms. The late packets were downstream and spread over all sites. A trace of the window then showed a
+cycle between 0.4 and 7 MB, where 0.8 MB is right: the lowest delay of a round shows a larger window one round late, so it doubled three times too often.
+
+The window now grows only toward 1.25 times the owner's rate times the target, and otherwise moves by 6% per round: up if the owner has emptied
+it, and down if not.
+
+Sites just below the mean fair share still lose packets. The share is that of one trunk at one moment, and about 40 sites of a trunk are in a
+burst together. In one run at 175% of the capacity on a busy machine, sites at 60% of the mean share lost 0.5%, at 75% 4%, and at 95% 11%.

@@ -1,11 +1,10 @@
 #include "tests/core_port/core_network.h"
 
 #include <fmt/core.h>
-#include <linux/capability.h>
-#include <sys/syscall.h>
 
 #include "base/internet_checksum.h"
 #include "lab/deployment/process.h"
+#include "tests/support/unit_capabilities.h"
 #include "wire/ip_packet.h"
 
 namespace stackbond {
@@ -18,25 +17,6 @@ void enable_forwarding(const lab::NetworkNamespace& host) {
   host.set_sysctl("ipv6/conf/all/forwarding", "1");
   host.set_sysctl("ipv6/conf/default/accept_dad", "0");
 }
-
-// The verifier is stricter without CAP_PERFMON and CAP_SYS_ADMIN, which the systemd unit does not grant.
-class UnitCapabilities {
- public:
-  UnitCapabilities() {
-    check_system_call(syscall(SYS_capget, &header_, original_.data()), "capget");
-    auto reduced = original_;
-    reduced[0].effective &= CAP_TO_MASK(CAP_NET_ADMIN) | CAP_TO_MASK(CAP_NET_RAW);
-    reduced[1].effective &= CAP_TO_MASK(CAP_BPF);
-    check_system_call(syscall(SYS_capset, &header_, reduced.data()), "capset");
-  }
-  UnitCapabilities(const UnitCapabilities&) = delete;
-  UnitCapabilities& operator=(const UnitCapabilities&) = delete;
-  ~UnitCapabilities() { syscall(SYS_capset, &header_, original_.data()); }
-
- private:
-  __user_cap_header_struct header_{.version = _LINUX_CAPABILITY_VERSION_3};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> original_{};
-};
 
 }  // namespace
 

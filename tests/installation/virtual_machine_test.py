@@ -129,7 +129,7 @@ class DebianKernelTest(VirtualMachineTest):
         self.check_transfers(self.site)
 
     def test_bpf_programs(self) -> None:
-        names = "geneve_device_tests", "tcp_timers_tests"
+        names = "geneve_device_tests", "net_bpf_tests"
         for name in names:
             shutil.copy(Path(os.environ["STACKBOND_TEST_DIRECTORY"], name), self.core.home)
         machine = self.boot_machine("core-1", "amd64", "debian", memory_mib=2048)

@@ -1,1 +1,1 @@
-stackbond_add_tests(net stackbond_net_bpf)
+stackbond_add_tests(net stackbond_net)

@@ -14,6 +14,8 @@ struct datagram_record {
   __u16 size;
   // 0 for a single datagram.
   __u16 segment_size;
+  // The verifier refuses a copy of uninitialized padding.
+  __u16 padding;
 };
 
 // NOLINTEND(modernize-avoid-c-arrays, readability-identifier-naming)

@@ -7,6 +7,7 @@
 
 #include "net/udp_sender.h"
 #include "tests/net/private_network.h"
+#include "tests/support/unit_capabilities.h"
 
 namespace stackbond {
 namespace {
@@ -41,6 +42,7 @@ class DatagramRingTest : public testing::TestWithParam<const char*> {
   UdpSocket source{{.local_address = parse_address(GetParam())}};
   UdpSocket destination{{.local_address = parse_address(GetParam())}};
   UdpSender sender{source};
+  UnitCapabilities capabilities;
   DatagramRing ring{destination, 128 << 10};
   uint32_t drop_count = 0;
 };

@@ -1,0 +1,1 @@
+stackbond_add_tests(net_bpf stackbond_net_bpf)

@@ -1,1 +1,0 @@
-stackbond_add_tests(tcp_timers stackbond_net_bpf)
