@@ -47,7 +47,9 @@ ProcessOptions prepare_agent(const Deployment& deployment, const NetworkNamespac
   const std::string stem = deployment.get_directory() / subscriber.record.name();
   replace_key_file(stem + ".key", private_key);
   write_text_file(stem + ".toml", format_agent_config(deployment, subscriber, channel_count));
-  ProcessOptions process{.arguments = {get_sibling_program("stackbond-agent"), "--config", stem + ".toml"},
+  std::filesystem::create_directory(stem);
+  ProcessOptions process{.arguments = {"env", "STATE_DIRECTORY=" + stem, get_sibling_program("stackbond-agent"),
+                                       "--config", stem + ".toml"},
                          .network_namespace = &network_namespace,
                          .output_path = stem + ".log"};
   if (deployment.get_published_addresses().size() > 1) add_hosts_file(deployment, process);

@@ -54,9 +54,11 @@ class MonitoringTest : public LabTest {
   [[nodiscard]] std::unique_ptr<Process> start_prometheus() const {
     write_text_file(directory / "alerts.yml",
                     absl::StrReplaceAll(read_whole_file(monitoring_directory / "alerts.yml"), {{"[1m]", "[3s]"}}));
-    write_text_file(directory / "prometheus.yml",
-                    absl::StrReplaceAll(read_whole_file(monitoring_directory / "prometheus.yml"),
-                                        {{"15s", "500ms"}, {"60s", "500ms"}}));
+    // The example has each gateway on a server's host.
+    write_text_file(
+        directory / "prometheus.yml",
+        absl::StrReplaceAll(read_whole_file(monitoring_directory / "prometheus.yml"),
+                            {{"15s", "500ms"}, {"60s", "500ms"}, {"0.1:4705", "1.1:4705"}, {"0.2:4705", "1.2:4705"}}));
     return std::make_unique<Process>(ProcessOptions{
         .arguments = make_command({"prometheus", "--config.file", directory / "prometheus.yml", "--storage.tsdb.path",
                                    directory / "prometheus", "--web.listen-address=127.0.0.1:9090"}),
