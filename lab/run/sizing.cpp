@@ -15,6 +15,7 @@ constexpr double packet_rate_per_geneve_gateway = 1'100'000;
 constexpr double packet_rate_per_ip_gateway = 400'000;
 // A large run shares a full machine with the deployment, so its further threads get less idle time.
 constexpr double packet_rate_per_further_thread = 400'000;
+constexpr double plain_ip_cost_factor = 1.5;
 constexpr double packet_rate_per_worker = 350'000;
 // An idle bundle's keepalives and their answers are 4. The rest is a reserve for handshakes and the probes of a
 // failover.
@@ -57,8 +58,10 @@ RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_
   double packet_rate = 0;
   for (const SitePlan& site : plan.sites) packet_rate += estimate_packet_rate(plan.scenario.traffic, site);
   const double generator_load = packet_rate + idle_datagram_rate * static_cast<double>(plan.sites.size());
-  const size_t max_thread_count = std::min(
-      cpu_count * 5 / 8, large_thread_count + divide_load(generator_load, packet_rate_per_further_thread, cpu_count));
+  const double further_thread_rate =
+      packet_rate_per_further_thread / (core_port == CorePortKind::geneve ? 1 : plain_ip_cost_factor);
+  const size_t max_thread_count =
+      std::min(cpu_count * 5 / 8, large_thread_count + divide_load(generator_load, further_thread_rate, cpu_count));
   const ServerSettings& servers = plan.scenario.servers;
   const double server_rate = packet_rate / static_cast<double>(servers.count);
   return {.thread_count =

@@ -55,6 +55,8 @@ class DelayQueue {
     if (buffers.empty()) return reinterpret_cast<uint8_t*>(buffers_.emplace_back(block_count).data());
     uint8_t* const buffer = buffers.back();
     buffers.pop_back();
+    // A copy into a cold buffer would stall the stores behind it.
+    if (!buffers.empty()) prefetch_memory(buffers.back(), block_count * sizeof(Block) - cache_line_size);
     return buffer;
   }
 
