@@ -37,3 +37,16 @@ change their router only after 300 ms.
 A site could report 2^62 lost packets. Downstream totals now explain only packets that an owner has received, and never fall. After a gateway and an
 owner have failed together the true total is unknown, so the excess is bounded by 2^28. Upstream skips are bounded by a million per second, and the site's
 own queue drops by 2^20 per checkpoint, since nothing at the servers can verify them.
+
+## Listing outages
+
+Two listed intervals were wrong. A crash was listed until the shard's first packet at the standby, so a shard without traffic listed
+1,552 ms: the takeover and a timeout of 1 s. The guess had been a slow takeover under load. And a dead link to one of two routers was not listed
+at all, because no shard moved and a thread probed only the router that it used.
+
+Each thread now probes through every router, and a standby probes the holder's address from the first sign of a failure. The same crash
+lists 239 ms on real processes. Gaps are counted in rounds and dated by send times, so a stalled thread lists nothing.
+
+A gateway cannot see when a router with a dead link turns to its neighbour. A ping of that router through the other would, but a link's
+address need not be routed. Listing the whole time without the link would be true and useless. The interval therefore ends after 300 ms, the
+time that the routers' required BFD allows.

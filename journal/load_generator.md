@@ -10,7 +10,7 @@ builds and tests were using, so they compare only within a table.
 
 - Sites are sharded over threads. A thread has one socket with `IP_PKTINFO` on an AnyIP route, so each channel has its own
   source address. A new source port or a NAT rebinding is a new address.
-- A thread is also the core for its own sites, so the checker needs no locks. One thread reads each gateway's socket and
+- A thread is also the core for its own sites, so the checker needs no locks. One thread reads the gateways' packets and
   passes batches on. Steering with `SO_REUSEPORT` would avoid that copy, but the kernel steers a GSO batch as a whole, and
   a gateway's batches mix bundles. One gateway per thread would shrink the trunks' batches and so distort the efficiency
   figure. Neither was built.
@@ -68,3 +68,44 @@ to 1 CPU for the same rate, and a full core port invalidates a run, so the defau
 Lag is weighted by time, not by iteration, because a late thread makes few iterations. A limit on p99 would fail a 15 s
 run for one 200 ms preemption, which a shared CI machine produces. The limits are therefore 20 ms at p95 for each thread,
 and 500 ms, half of the join limit, at any time.
+
+## 30 Gbit/s on one machine
+
+These figures are from an idle 32-vCPU EPYC guest, one run each, of `efficiency.toml` cut to 24 s. Runs of one build differ by up to 20%
+there, so only the changes of validity are certain.
+
+| Step | Result |
+|---|---|
+| Before, 15 Gbit/s on 14 threads | 9.9 CPUs: 3.9 in the kernel, of which 1.2 for the gateways' rings. No function above 5%. |
+| The same on 8 threads, to find the limit | Invalid: 33 ms at p95 in the worst thread, although the median of all was 2.4 ms. |
+| Sites divided by their packet rates; the checker's ring; labels in the timers | Valid on 8 threads: 9 ms at p99, 20 ms at most. These were not timed separately. |
+| 30 Gbit/s on 16 threads | Invalid. 0.5 CPUs cleared new pages, so the heap that is touched beforehand now grows with the traffic. |
+| 30 Gbit/s on 17 and on 19 threads | Valid, with 15.3 and 14.6 CPUs. |
+
+The guess had been that the cost per packet was the limit. It was the busiest thread: with Zipf's demand and sites taken in turn, one
+thread has an estimated 12 to 17% more than the mean.
+
+Two changes gained nothing. Wider buckets of sites in the checker doubled its time, from 0.22 to 0.50 CPUs, which showed that its hash
+tables were bound by cache misses; a ring of recent packets with a prefetch replaced the buckets. Comparing each payload with its source
+instead of hashing it took 3.9% of the profile against about 3%, because the time is the load of a cold packet.
+
+## Order at the core
+
+Each gateway had its own socket at the core. After a shard's move, a late reader could take the new holder's packets first, and the checker
+reported `sequence_order`. Emptying the previous gateway's socket at each change did not cover a batch that was already read. Kernel
+timestamps would cost the deployment a clock reading per packet. Now all gateways write to one socket or ring, which one thread reads:
+0.15 CPUs at 15 Gbit/s. With plain IP that thread first used a packet socket, took 0.65 CPUs, and lost packets when it had to share a CPU.
+
+## The gateways' receive interrupts
+
+The lab charged the whole `sendmmsg` of the core to the gateways. For 15 Gbit/s of plain IP on six gateways:
+
+| Source | CPUs |
+|---|---|
+| The send calls, in an earlier run | 4.55 |
+| BPF programs on `softirq_entry` and `softirq_exit`, during those calls | 2.34 |
+| `perf record -g`: below `net_rx_action`, without the servers' IP input | 2.28 |
+| `/proc/stat`: all softirqs of the generator's CPUs, which include the servers' and part of the programs' own cost | 3.13 |
+
+The kernel has no `CONFIG_IRQ_TIME_ACCOUNTING`, and `/proc/stat` cannot tell the receivers apart, so the lab uses the programs. They cost
+the generator 0.27 CPUs and the gateways 0.07. The lab raises one softirq per packet, where a network card handles up to 64 in one.
