@@ -26,6 +26,7 @@ def build_cases(lab: Lab, bundle: Json, generator: random.Random) -> dict[str, C
     """Returns every case, aimed at the owner and the gateway of `bundle`."""
     owner, gateway = (int(bundle[key].split("-")[1]) for key in ("owner", "gateway"))
     topology = lab.read_topology()
+    gateway_count, standby = len(topology["gateways"]), lab.find_standby_index(bundle)
     others = generator.sample([index for index in range(len(topology["servers"])) if index != owner], 3)
     owner_pid, gateway_pid = topology["servers"][owner]["pid"], topology["gateways"][gateway]["pid"]
     direction = generator.choice(["inbound", "outbound"])
@@ -65,7 +66,7 @@ def build_cases(lab: Lab, bundle: Json, generator: random.Random) -> dict[str, C
     def draw_fault() -> Json:
         kind = generator.choice(["server_crash", "server_pause", "server_partition", "gateway_crash", "gateway_pause",
                                  "gateway_partition"])
-        keys: Json = {"gateway": generator.randrange(2)}
+        keys: Json = {"gateway": generator.randrange(gateway_count)}
         if kind.startswith("server"):
             keys = {"servers": [generator.choice([owner, *others])]}
         if kind.endswith("partition"):
@@ -74,6 +75,15 @@ def build_cases(lab: Lab, bundle: Json, generator: random.Random) -> dict[str, C
 
     def build_gateway_case(apply: Callable[[], None], stall_limit_s: float) -> Case:
         return Case(apply, stall_limit_s, has_gateway_fault=True, duration_s=11)
+
+    def build_pair_case(holder_kind: str, standby_kind: str, delay_s: float = 0) -> Case:
+        return build_gateway_case(inject(build_fault(holder_kind), build_fault(standby_kind, delay_s, gateway=standby)),
+                                  3)
+
+    def build_standby_case(kind: str) -> Case:
+        """The sites of the other gateways have no excuse, and the faults outlast their limit."""
+        return build_gateway_case(inject(build_fault("ledger_stop", duration_s=4.5),
+                                         build_fault(kind, 0.1 + offset_s, 5, gateway=standby)), 3)
 
     def build_random_case() -> Case:
         faults = [draw_fault() for _ in range(6)]
@@ -112,8 +122,15 @@ def build_cases(lab: Lab, bundle: Json, generator: random.Random) -> dict[str, C
         "owner_cut_from_core_without_ledger": Case(inject(build_fault("ledger_stop", duration_s=2.5),
                                                           build_fault("server_partition", 0.5, 6, peers="core")),
                                                    duration_s=10),
-        "both_gateways_pause": build_gateway_case(inject(*(build_fault("gateway_pause", duration_s=2, gateway=index)
-                                                           for index in range(2))), 3),
+        "all_gateways_pause": build_gateway_case(inject(*(build_fault("gateway_pause", duration_s=2, gateway=index)
+                                                          for index in range(gateway_count))), 3),
+        "holder_and_standby_crash": build_pair_case("gateway_crash", "gateway_crash"),
+        "holder_and_standby_pause": build_pair_case("gateway_pause", "gateway_pause"),
+        "holder_and_standby_cut_off": build_pair_case("gateway_partition", "gateway_partition"),
+        "holder_pause_and_standby_crash": build_pair_case("gateway_pause", "gateway_crash", offset_s),
+        "standby_crash_without_ledger": build_standby_case("gateway_crash"),
+        "standby_pause_without_ledger": build_standby_case("gateway_pause"),
+        "standby_cut_off_without_ledger": build_standby_case("gateway_partition"),
         "gateway_cut_one_way": build_gateway_case(inject(build_fault("gateway_partition", direction=direction)), 3),
         "gateway_cut_from_servers": build_gateway_case(inject(build_fault("gateway_partition", peers="servers")), 1.5),
         "owner_crash_in_channel_stall": Case(inject(build_fault("channel_stall", sites_percent=100,

@@ -1,6 +1,7 @@
 """Checks the record of one case against docs/guarantees.md."""
 
 from collections.abc import Iterator
+from datetime import datetime
 from itertools import pairwise
 
 from audit_excuses import find_outages, find_stall_excuses, list_observed_hosts, measure_longest_part
@@ -8,6 +9,8 @@ from audit_lab import Json
 
 # The documented 0.6 s in which the core sends to a failed gateway, plus 0.5 s if the owner fails too.
 MAX_UNCOUNTED_INTERVAL_S = 1.1
+# The documented resolution of a listed outage.
+PROBE_INTERVAL_S = 0.025
 # The longest gaps of a stream. In a case of 26 s, each of the others is below any limit.
 MAX_EXAMINED_GAP_COUNT = 100
 Violation = tuple[str, str]
@@ -27,7 +30,7 @@ def measure_stream(record: Json, site: Json, direction: str) -> Json:
     stream = site["streams"][direction]
     times: list[float] = [stream["send_times"][0], *stream["arrival_times"], stream["send_times"][-1]]
     gaps = sorted(pairwise(times), key=lambda gap: gap[0] - gap[1])[:MAX_EXAMINED_GAP_COUNT]
-    stall_s = max(measure_longest_part(gap, find_stall_excuses(record["faults"], site, gap)) for gap in gaps)
+    stall_s = max(measure_longest_part(gap, find_stall_excuses(record, site, gap)) for gap in gaps)
     received_count = len(set(stream["arrival_numbers"]))
     return {"sent": len(stream["send_times"]),
             "received": received_count,
@@ -39,6 +42,16 @@ def measure_stream(record: Json, site: Json, direction: str) -> Json:
             "kernel_dropped": get_increase(site, "device_drop_count" if direction == "up"
                                            else "shard_unattributed_packets"),
             "stall_s": round(stall_s, 3)}
+
+
+def count_missing_in_listed_outages(site: Json) -> int:
+    """Returns how many missing downstream packets were sent during one of the bundle's `gateway_outages`."""
+    stream = site["streams"]["down"]
+    outages = [(datetime.fromisoformat(outage["start"]).timestamp() if outage["start"] else 0,
+                datetime.fromisoformat(outage["end"]).timestamp()) for outage in site["after"]["gateway_outages"]]
+    received_numbers = set(stream["arrival_numbers"])
+    return sum(any(start - PROBE_INTERVAL_S <= time <= end + PROBE_INTERVAL_S for start, end in outages)
+               for number, time in enumerate(stream["send_times"]) if number not in received_numbers)
 
 
 def check_stream(stream: Json) -> Iterator[Violation]:
@@ -62,11 +75,12 @@ def check_counters(record: Json, site: Json, direction: str) -> Iterator[Violati
         dead_link_count = sum(f"gateway-{fault.get('gateway')}" == site["before"]["gateway"]
                               and fault.get("peers") == "core" for fault in record["faults"])
         if failover_count := get_increase(site, "gateway_failovers") + dead_link_count:
-            outages = find_outages(record["faults"], set(list_observed_hosts(site, "gateway")))
+            outages = find_outages(record, set(list_observed_hosts(site, "gateway")))
             interval_s = failover_count * MAX_UNCOUNTED_INTERVAL_S + sum(end - start for start, end in outages)
             max_uncounted += interval_s * site["rates"]["down"]
     conditions = {
         "uncounted_loss": uncounted > max_uncounted,
+        "unlisted_loss": uncounted > figures["kernel_dropped"] + count_missing_in_listed_outages(site),
         "overcounted_loss": -uncounted > figures["unconfirmed"],
         "unconfirmed": figures["unconfirmed"] > 0 and not record["has_gateway_fault"],
         "delivered_counter": not 0 <= figures["received"] - figures["delivered"] <= max(figures["unconfirmed"], 0),

@@ -1,4 +1,4 @@
-"""The closed list of excuses in docs/checker.md, for the five servers and two gateways of audit.toml.
+"""The closed list of excuses in docs/checker.md, for the five servers of audit.toml.
 
 A fault is a table of a scenario file whose `at_s` is a Unix time. Every server hosts a member of the ledger.
 """
@@ -9,7 +9,6 @@ from audit_lab import Json
 
 Interval = tuple[float, float]
 MIN_FAILED_MEMBER_COUNT = 3
-GATEWAY_COUNT = 2
 # Packets arrive for at most this long after a fault that stops them.
 MAX_FLIGHT_TIME_S = 1
 
@@ -26,11 +25,12 @@ def list_hosts(fault: Json) -> set[str]:
     return {f"server-{index}" for index in servers} | ({f"gateway-{fault['gateway']}"} if "gateway" in fault else set())
 
 
-def find_outages(faults: list[Json], hosts: set[str], min_start_time: float = 0) -> list[Interval]:
+def find_outages(record: Json, hosts: set[str], min_start_time: float = 0) -> list[Interval]:
     """Returns the intervals without a quorum or a working gateway that follow a fault of one of `hosts`.
 
     A fault that started before `min_start_time` does not count as such.
     """
+    faults = record["faults"]
     need_time = min((fault["at_s"] for fault in faults
                      if list_hosts(fault) & hosts and fault["at_s"] >= min_start_time), default=float("inf"))
     outages = []
@@ -40,7 +40,7 @@ def find_outages(faults: list[Json], hosts: set[str], min_start_time: float = 0)
         gateway_count = sum(host.startswith("gateway-") for host in failed)
         has_quorum = (len(failed) - gateway_count < MIN_FAILED_MEMBER_COUNT
                       and all(fault["kind"] != "ledger_stop" for fault in active))
-        if start >= need_time and (not has_quorum or gateway_count == GATEWAY_COUNT):
+        if start >= need_time and (not has_quorum or gateway_count == record["gateway_count"]):
             outages.append((start, end))
     return outages
 
@@ -51,14 +51,14 @@ def list_observed_hosts(site: Json, key: str) -> list[str]:
                               if sample.get(key)))
 
 
-def find_stall_excuses(faults: list[Json], site: Json, stall: Interval) -> list[Interval]:
+def find_stall_excuses(record: Json, site: Json, stall: Interval) -> list[Interval]:
     """Returns the outages that excuse `stall`, and an interval without a length at each fault of a next owner."""
     owners = list_observed_hosts(site, "owner")
     # The server that a selector chose is unknown, but it was a next owner only if the bundle moved twice.
     has_moved_twice = site["after"]["epoch"] - site["before"]["epoch"] > 1
-    restart_times = [fault["at_s"] for fault in faults if list_hosts(fault) & set(owners[1:])
+    restart_times = [fault["at_s"] for fault in record["faults"] if list_hosts(fault) & set(owners[1:])
                      or (has_moved_twice and isinstance(fault.get("servers"), str))]
-    return (find_outages(faults, {*owners, *list_observed_hosts(site, "gateway")}, stall[0] - MAX_FLIGHT_TIME_S)
+    return (find_outages(record, {*owners, *list_observed_hosts(site, "gateway")}, stall[0] - MAX_FLIGHT_TIME_S)
             + [(time, time) for time in restart_times])
 
 

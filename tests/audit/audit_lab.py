@@ -48,6 +48,11 @@ class Lab:
             bundles[site["name"]] = bundle | {"device_drop_count": links[0]["stats64"]["tx"]["dropped"]}
         return bundles
 
+    def find_standby_index(self, bundle: Json) -> int:
+        """Raises StopIteration if the bundle's shard has no standby."""
+        return next(int(row["name"].split("-")[1]) for row in self.run_operation("show", "gateways")["gateways"]
+                    if bundle["gateway_id"] in row["standby_for"])
+
     def apply_faults(self, *faults: Json) -> None:
         path = self.state_directory / f"faults-{time.monotonic_ns()}.toml"
         path.write_text("".join("[[faults]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in

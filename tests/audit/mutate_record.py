@@ -41,6 +41,7 @@ MUTATIONS: list[tuple[str, Callable[[Json], object]]] = [
     ("single_owner", lambda site: site["samples"][1].update(owner="server-99")),
     ("uncounted_loss", lambda site: remove_arrival(site, "up")),
     ("uncounted_loss", lambda site: remove_arrival(site, "down")),
+    ("unlisted_loss", lambda site: remove_arrival(site, "down")),
     ("overcounted_loss", lambda site: increment_counter(site, "down", "queue_dropped_packets")),
     ("delivered_counter", lambda site: increment_counter(site, "up", "delivered_packets")),
     ("upstream_loss", lambda site: increment_counter(site, "up", "lost_packets")),

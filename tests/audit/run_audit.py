@@ -67,6 +67,7 @@ def record_case(lab: Lab, name: str, target: str, before: dict[str, Json], load:
     after = lab.read_bundles()
     return {"case": name, "target": target, "fault_time": fault_time, "stall_limit_s": case.stall_limit_s,
             "is_planned": case.is_planned, "has_gateway_fault": case.has_gateway_fault,
+            "gateway_count": len(topology["gateways"]),
             "faults": [fault for fault in lab.applied_faults if fault["at_s"] >= fault_time],
             "sites": {site_name: {"address": plan.site_address, "rates": plan.packet_rates,
                                   "before": before[site_name], "after": after[site_name],
@@ -84,13 +85,17 @@ def main() -> int:
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--load", type=float, default=1, help="multiplies the packet rates")
+    parser.add_argument("--gateway-count", type=int, default=2)
     parser.add_argument("--target", help="the site whose owner or gateway fails; the default is random per case")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
     lab = Lab(arguments.program_directory, arguments.output_directory / "lab")
     generator = random.Random(arguments.seed)
     violation_count = 0
-    lab.run_lab_command("up", str(Path(__file__).with_name("audit.toml")), "--seed", str(arguments.seed))
+    scenario_path = arguments.output_directory / "audit.toml"
+    scenario_text = Path(__file__).with_name("audit.toml").read_text()
+    scenario_path.write_text(scenario_text.replace("gateways = 2", f"gateways = {arguments.gateway_count}"))
+    lab.run_lab_command("up", str(scenario_path), "--seed", str(arguments.seed))
     try:
         time.sleep(2)
         bundles = lab.read_bundles()
