@@ -43,13 +43,14 @@ size_t divide_load(double load, double capacity, size_t max_count) {
       std::clamp(std::ceil(load / capacity), 1.0, static_cast<double>(std::max<size_t>(max_count, 1))));
 }
 
-// The other gateways must carry the load while one is down.
+// The other gateways must carry the load while one is down, and catch up on what they queued for the takeover.
 size_t choose_gateway_count(const Scenario& scenario, double packet_rate, CorePortKind core_port) {
   const auto stops_gateway = [](const Fault& fault) { return fault.is_gateway_fault() || fault.restarts_gateways; };
-  const size_t spare_count = std::ranges::any_of(scenario.faults, stops_gateway) ? 1 : 0;
   const double capacity =
       core_port == CorePortKind::geneve ? packet_rate_per_geneve_gateway : packet_rate_per_ip_gateway;
-  return divide_load(packet_rate, capacity, max_gateway_count - spare_count) + spare_count;
+  if (std::ranges::none_of(scenario.faults, stops_gateway))
+    return divide_load(packet_rate, capacity, max_gateway_count);
+  return divide_load(1.5 * packet_rate, capacity, max_gateway_count - 1) + 1;
 }
 
 }  // namespace

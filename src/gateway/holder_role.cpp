@@ -23,8 +23,8 @@ constexpr Duration min_witness_change_interval = timing::stall_timeout;
 // A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this
 // time.
 constexpr Duration minority_timeout = 3 * standby::lease_duration;
-// A queue shrinks by this many packets per poll. More would overflow the queues of a full trunk, and none would make
-// every bundle wait for the slowest owner.
+// A queue shrinks by this many packets per poll. More would overflow a full trunk's queues or the core port, and none
+// would make every bundle wait for the slowest owner.
 constexpr size_t max_release_count = 2048;
 constexpr size_t min_release_count = max_release_count / 64;
 
@@ -167,7 +167,8 @@ TimePoint HolderRole::release_queued_packets() {
     predecessor_.reset();
   }
   if (!has_queued_packets()) return no_deadline;
-  const size_t release_count = context_.forwarder.has_full_trunk() ? min_release_count : max_release_count;
+  const bool is_behind = context_.core_lag > 0s || context_.forwarder.has_full_trunk();
+  const size_t release_count = is_behind ? min_release_count : max_release_count;
   shard_.forwarded_packets.release_packets(release_count);
   if (!shard_.forwarded_packets.empty()) return context_.now + 1us;
   if (predecessor_ && !predecessor_->is_forwarding_finished()) return deadline;

@@ -181,6 +181,20 @@ TEST_F(ShardRoleTest, NewHolderEmptiesItsQueueAtAnyArrivalRate) {
   EXPECT_EQ(count_lost_packets(second), backlog_count + step_count * arrival_count);
 }
 
+TEST_F(ShardRoleTest, NewHolderReadsItsCorePortBeforeItEmptiesItsQueue) {
+  constexpr size_t backlog_count = 20'000;
+  first.is_paused = true;
+  group.run_for(200ms);
+  send_core_packets(second, backlog_count);
+  second.gateway->set_core_lag(1ms);
+  measure_until_serving(second);
+  group.run_for(100ms);
+  EXPECT_THAT(count_lost_packets(second), testing::AllOf(testing::Gt(0), testing::Lt(backlog_count / 10)));
+  second.gateway->set_core_lag(0s);
+  group.run_for(100ms);
+  EXPECT_EQ(count_lost_packets(second), backlog_count);
+}
+
 TEST_F(ShardRoleTest, PreviousHolderForwardsThePacketsThatWaitedAtItsCorePort) {
   first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
   measure_until_serving(second);
