@@ -41,7 +41,7 @@ needs no flag that it shares with the program.
 - **Page zeroing** was thought to matter. It is 0.06 CPUs.
 - **Dropping datagrams that had waited for 150 ms** (5af611e) was meant to keep a stall out of the sites' delay samples. After a 2 s stall of
   `dense_server_pause.toml` the last downstream flow resumed after 3.4 s instead of 2.0, with 124,000 relayed datagrams instead of 8,000: the late
-  answers are what ends the sites' searches. It did remove a tail of about 25 sites whose uploads stay slow for 5 s, whose cause is not known.
+  answers are what ends the sites' searches. It did remove a tail of about 25 sites whose uploads stay slow for 5 s ([worker_overload.md](worker_overload.md)).
 - The ring's program first loaded only as root. Without `CAP_PERFMON` the verifier refused a structure's padding. Its test now has the unit's
   capabilities.
 
