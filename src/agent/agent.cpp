@@ -106,7 +106,7 @@ void Agent::Impl::start_session(const NoiseResult& result, ByteView message, Ser
   handshake_.reset();
   session_->response.assign(message.begin(), message.end());
   session_->keys = SessionKeys::from_handshake(result);
-  session_->accepting_owner = owner;
+  session_->owner = owner;
   session_->addresses = addresses;
   TimePoint join_start_time = now;
   for (const Channel& channel : channels_) {

@@ -123,7 +123,7 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   }
   const Duration elapsed = now - channel.join_start_time;
   send_join_request(index, session_ ? session_->handshake : get_open_handshake(), elapsed >= urgent_request_delay,
-                    has_term ? session_->owner : no_server);
+                    session_ ? session_->owner : no_server);
   // The first port probably works, and leaving it would move the channel at the owner.
   if (has_new_port && !is_new_join && has_term && elapsed < first_receipt_timeout)
     listener_.restore_previous_port(index);
@@ -195,8 +195,8 @@ void Agent::Impl::send_join_request(ChannelIndex index, const NoiseInitiator& ha
 }
 
 void Agent::Impl::send_confirmation(ChannelIndex index) {
-  send_datagram(index, make_confirmation(session_->keys, options_.bundle_id, session_->accepting_owner, index,
-                                         channels_[index].cookie));
+  send_datagram(index,
+                make_confirmation(session_->keys, options_.bundle_id, session_->owner, index, channels_[index].cookie));
 }
 
 void Agent::Impl::send_datagram(ChannelIndex index, const Bytes& datagram) {

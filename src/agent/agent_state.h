@@ -64,7 +64,6 @@ class Agent::Impl {
     NoiseInitiator handshake;
     Bytes response;
     SessionKeys keys;
-    ServerId accepting_owner{};
     SubscriberAddresses addresses;
     bool has_lease = true;
     // The keys have changed, and no announcement has answered a request under the new ones.
@@ -74,6 +73,7 @@ class Agent::Impl {
     // A session without a term is pending, and is lost if its owner fails. From this time on the agent asks for it.
     TimePoint pending_rejoin_time;
     std::optional<Term> term;
+    // Of the term, or else the server that has accepted the session.
     ServerId owner{};
     StallReporter stall_reporter;
     AgentLink link;

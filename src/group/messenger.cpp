@@ -1,5 +1,7 @@
 #include "group/messenger.h"
 
+#include "base/timing.h"
+
 namespace stackbond {
 namespace {
 
@@ -32,6 +34,11 @@ control::Message& Messenger::add_relayed_message(ServerId destination) {
   return *relayed.mutable_message();
 }
 
+bool Messenger::has_recent_datagram(ServerId sender) const {
+  const auto entry = receive_times_.find(sender);
+  return entry != receive_times_.end() && context_.now - entry->second < timing::heartbeat_interval;
+}
+
 void Messenger::handle_datagram(ByteView datagram) {
   const auto opened = envelope_.open(datagram);
   const auto* envelope = std::get_if<PeerEnvelope::Message>(&opened);
@@ -41,6 +48,7 @@ void Messenger::handle_datagram(ByteView datagram) {
   } else if (!batch.ParseFromArray(envelope->payload.data(), static_cast<int>(envelope->payload.size()))) {
     ++context_.drops[DropReason::malformed];
   } else {
+    receive_times_[envelope->sender] = context_.now;
     for (const control::Message& message : batch.messages()) dispatch_message(envelope->sender, message);
   }
 }

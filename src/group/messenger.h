@@ -25,6 +25,8 @@ class Messenger {
   control::Message& add_relayed_message(ServerId destination);
   [[nodiscard]] bool has_messages(ServerId destination) const { return outbox_.contains(destination); }
 
+  // Returns whether a datagram from `sender` has arrived within the heartbeat interval.
+  [[nodiscard]] bool has_recent_datagram(ServerId sender) const;
   void handle_datagram(ByteView datagram);
   // Handles the messages that this server has addressed to itself. Returns whether there were any.
   bool deliver_local_messages();
@@ -41,6 +43,7 @@ class Messenger {
   DatagramSender& sender_;
   Handler handle_message_;
   std::map<ServerId, control::Batch> outbox_;
+  std::map<ServerId, TimePoint> receive_times_;
 };
 
 }  // namespace stackbond

@@ -61,7 +61,7 @@ class ControlPlane::Impl {
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); },
             std::bind_front(&Impl::report_lost_quorum, this)),
         router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, coordinator_),
-        join_tracker_(context_, handshaker_),
+        join_tracker_(context_, messenger_, handshaker_),
         change_notifier_(context_, directory_, cache_, messenger_),
         mover_(
             context_, directory_, messenger_, ownership_, options.worker_count,

@@ -31,6 +31,11 @@ bool is_same_handshake(const SiteRequest& first, const SiteRequest& second) {
 }  // namespace
 
 bool JoinTracker::track_request(SiteRequest& request) {
+  // A site that has an owner also joins its channels by probes. Its requests are half of those in a dial storm, and are
+  // needed only if that owner has failed.
+  if (messenger_.has_recent_datagram(request.header.owner) &&
+      !redundant_request_budget_.try_acquire_token(context_.now))
+    return false;
   if (joins_.size() >= max_join_count) return true;
   const JoinKey key(request.header.bundle_id, request.header.channel, get_request_id(request.get_datagram()));
   Join& join = joins_[key];

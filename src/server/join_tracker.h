@@ -14,7 +14,8 @@ namespace stackbond {
 // the group does not answer in time, so no failure elsewhere leaves a site without an answer.
 class JoinTracker {
  public:
-  JoinTracker(ControlContext& context, Handshaker& handshaker) : context_(context), handshaker_(handshaker) {}
+  JoinTracker(ControlContext& context, const Messenger& messenger, Handshaker& handshaker)
+      : context_(context), messenger_(messenger), handshaker_(handshaker) {}
 
   // Returns whether the group must see `request`. A repeat of a request that was just answered gets that answer here.
   // One of a request that has timed out is marked as overdue.
@@ -45,7 +46,10 @@ class JoinTracker {
   void set_state(const JoinKey& key, Join& join, State state, Duration timeout);
 
   ControlContext& context_;
+  const Messenger& messenger_;
   Handshaker& handshaker_;
+  // For the requests that name an owner which is known to run.
+  TokenBucket redundant_request_budget_{10ms, 100};
   absl::flat_hash_map<JoinKey, Join> joins_;
   size_t waiting_count_ = 0;
   TimerQueue<JoinKey> timers_;
