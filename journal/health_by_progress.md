@@ -81,3 +81,34 @@ is demoted and not which route it announces, which would oscillate.
 Joins and orphans had one state machine and planned moves another, which differed in how often an award was repeated and
 in holding the winner during the flush. Both are now parameters of `Auction`. A round that samples 32 members gave one
 `offload` server among 96 only 61 of 200 bundles. With the 16 highest seeds in every round it takes all 200.
+
+## The MTU mismatch was the ledger's
+
+The guess above, that tunnels cause the 2.27 s, was wrong. The simulator never exceeded 1.13 s, and the slow real runs were those in
+which the server also hosted a ledger member. Raft's heartbeats are small and have their own TCP stream, and its entries are large.
+A follower therefore kept its leader and answered probes while it applied nothing, so a coordinator did not see the move. A leader
+kept its followers while nothing committed, for up to 2.6 s, which made a stall of 3.5 s.
+
+| Option | Result |
+|---|---|
+| A linearizable probe whenever a bundle stalls | Not built. It finds the follower and not the leader. |
+| Transferring the leadership | Not built. The successor must first receive the entries that do not arrive. |
+| `TCP_MAXSEG` on etcd's listener through `pidfd_getfd` | Not built. It races with the first connections. |
+| An nftables rule that lowers the segment size between members | Chosen: 1.43 s with the fault on the leader's host, and 1.21, 1.54 and 1.63 s in three runs of `partial_server_failures.toml`, on an idle machine. |
+
+One run on a machine with twice as many runnable threads as cores still had one stall of 2.31 s.
+
+## Refusals that did not arrive
+
+| Cause | Change |
+|---|---|
+| Only coordinators answer stall reports, and both had failed. The join request that any server can refuse came every 500 ms, and with four DNS addresses always reached the same one. | It comes every 120 ms for the first second. |
+| An owner that received nothing kept sending, which postponed that request. | A stall of 1.3 s starts it too. |
+| The ledger was slow. The agent got `timeout` and did not report it, nor any refusal of a joining channel. | It reports each refusal while it has no service. |
+| An owner answered keepalives for 1.5 s after its gateway had stopped, and then announced the term that had ended. | It answers with `no_gateway`. |
+
+An unauthenticated reply from the ingress server would be earlier and need no public-key operation. It was not built, because it needs a
+new datagram type and tells anybody the state of the ledger.
+
+A first hold-down of 250 ms instead of 1 s was meant for evictions that apply after a ledger outage. Two servers that cannot
+hear each other then evicted each other five times in 3 s, and seed 860 failed. It was reverted.

@@ -44,3 +44,19 @@ probably etcd's writing of the records, not the number of commits; that was not 
 
 The guess had been that the backend's flush every 100 ms takes most of the disk. The flag gained 8% in one run, on other hosts, and was not adopted.
 It was not tried at the full size, where it might gain more.
+
+## The batch limit
+
+The remaining time was our own flag. `--backend-batch-limit=500` makes a member flush its backend after every 500 writes, with two
+fsyncs during which it applies nothing. 1,700 orphans are 3,400 writes. That also explains why a longer batch interval gained so little.
+
+These runs delay each `fdatasync` of etcd by 100 ms with `strace -e inject`, and crash an owner of 1,700 bundles. They ran on a busy
+machine, so only the large differences mean anything. The throttled disks were not measured again.
+
+| Limit | New term p50 / max, per run |
+|---|---|
+| 500 | 2,196 / 3,156 ms; 1,679 / 2,261 ms |
+| 1,000 (chosen) | 1,335 / 1,868 ms; 1,958 / 2,359 ms |
+| 10,000, etcd's default | 1,204 / 1,791 ms |
+
+The default would bring back etcd 3.4's copy of a large buffer for every request (journal/ledger.md).

@@ -122,11 +122,11 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
     return channel.next_send_time = now + confirmation_interval;
   }
   const Duration elapsed = now - channel.join_start_time;
+  // The probe from the first port is probably on its way, and leaving that port would move the channel at the owner.
+  const bool is_redundant = has_new_port && !is_new_join && has_term && elapsed < first_receipt_timeout;
   send_join_request(index, session_ ? session_->handshake : get_open_handshake(), elapsed >= urgent_request_delay,
-                    session_ ? session_->owner : no_server);
-  // The first port probably works, and leaving it would move the channel at the owner.
-  if (has_new_port && !is_new_join && has_term && elapsed < first_receipt_timeout)
-    listener_.restore_previous_port(index);
+                    is_redundant ? session_->owner : no_server);
+  if (is_redundant) listener_.restore_previous_port(index);
   const Duration interval = get_request_interval(elapsed, has_term);
   const Duration silence = has_term ? now - session_->link.get_last_receive_time() : 0s;
   const bool is_searching = silence > min_search_silence && silence < max_search_silence;

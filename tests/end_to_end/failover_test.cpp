@@ -132,6 +132,15 @@ TEST_F(FailoverTest, BundleMovesWhenTheLedgerLeaderFailsWithTheOwner) {
   expect_complete_delivery(upstream);
 }
 
+TEST_F(FailoverTest, LedgerCommitsWhileItsLeadersHostDropsLargePackets) {
+  start_lab({});
+  apply_faults({"kind = 'fabric_mtu_mismatch', servers = 'ledger_leader', mtu_bytes = 1280, direction = 'outbound'"});
+  const std::string output =
+      run_in_namespace(read_topology().at("servers").at(0).at("namespace"),
+                       {"etcdctl", "--endpoints=10.0.0.1:2379", "put", "/large", std::string(20'000, 'x')});
+  EXPECT_EQ(output, "OK\n");
+}
+
 TEST_F(FailoverTest, BundleKeepsItsOwnerWithoutTheLedger) {
   start_lab({});
   const uint32_t epoch = show_bundle().at("epoch");

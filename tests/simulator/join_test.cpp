@@ -39,6 +39,16 @@ TEST(JoinTest, RepeatsFromOtherPortsMoveNoChannelAndCostTwoMessagesEach) {
   EXPECT_LT(report["control_messages_per_session"], 2 + 2 * 3 + 7 * 2);
 }
 
+TEST(JoinTest, DialStormForwardsFewRepeatsAndIsAnsweredInTimeDuringACrash) {
+  SimulationPlan plan = make_mixed_plan(3s);
+  plan.scenario.servers = {.count = 8, .max_bundles = 300};
+  plan.scenario.groups[0].count = 1500;
+  plan.scenario.groups[0].dial_window = 1s;
+  plan.scenario.traffic.interactive_sites_percent = 0;
+  add_fault(plan, FaultKind::server_crash, 700ms, std::nullopt, {7});
+  EXPECT_LT(run_and_expect_pass(plan)["control_messages_per_session"], 18);
+}
+
 // Neither coordinator answers a stall report, so only the repeats of a join request can find the last server.
 TEST(JoinTest, OrphansOfThreeOfFourServersAreToldWhy) {
   SimulationPlan plan = make_test_plan(4, 40, 12s);
