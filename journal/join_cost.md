@@ -71,3 +71,31 @@ site with only satellite channels keeps the old margin. `bench/soak.py --duratio
   a packet that it lost was past its deadline before its first repair. Every packet now gets one repair, on a fast channel.
 - If a bundle's previous and new owner were its two coordinators and could not reach each other, the site waited for its 2 s
   rejoin. The request now returns through the ingress server (`SiteFindsANewOwnerThatThePreviousOneCannotReach`).
+
+## Repeats from new ports
+
+Trying a new server with each repeat had raised the control messages per join from 5.7 to 9.0, and moved each satellite channel twice.
+A count by type in a simulated `bid_flood.toml` at a scale of 0.2 gave, per site: 10 acknowledgements, 11.5 requests over two hops, 5.3
+replies and 2 for the award.
+
+| Change | Gain |
+|---|---|
+| The first copy of a request is not acknowledged, a repeat in a term goes straight to the owner, and the channel keeps its first port. The same step raised the timely ports of a satellite in a term from four to seven. | 9.3 to 7.3 messages at that scale, where bids are 2 of them, and 17,930 to 519 channel moves. Late joins in 10,000 seeds fell from 35 to 22. |
+| The award's request is not forwarded again | With the row above, 5.3 messages on real processes with 40,000 sites |
+| Above 100 per second, a server drops the repeats whose owner it has just heard | 4.3 messages in `bid_flood.toml` on real processes |
+
+`fast_dial.toml` at full size, with `--traffic-scale 0.05 --max-interactive-pps 100000`, needs about 25 of the 32 idle vCPUs in its
+storms. After the first two rows it had 4 late joins, with 59,000 cookie challenges because the repeats exceeded the limit of 2,000 new joins per second.
+Doubling that limit alone looked like the cure and was not: three runs were invalid, with 23,000 to 45,000 late joins.
+With the third row it passes, with 739 refusals and a longest join of 989 ms. That run also had faster workers and the longer time on
+the first port, so the gains are not separate.
+
+Repeating every 50 ms for the whole first second without a term gave a fast channel 19 ports instead of 13. It exceeded what a channel of
+12.5 kbit/s carries, and was reverted. The 22 late joins above were counted before that.
+
+The late joins that remain need half or more of the routed servers to fail together. The router's hash then sends all timely ports to
+them with a probability of up to (2/3)^7, and no number of ports makes that zero.
+
+A site with only geostationary channels and a lost pending session needs up to 3.3 s after the ledger returns. Counting its retry delay
+from the request instead of the refusal changed nothing, because its channels already take turns. Three and a half round trips follow
+that delay, of which the probe before a new session's first data could go. That is not built.
