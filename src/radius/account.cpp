@@ -94,7 +94,7 @@ bool acknowledge_request(Account& account) {
   AccountingSession& session = *account.mutable_sessions(0);
   if (!session.is_start_acknowledged()) {
     session.set_is_start_acknowledged(true);
-    return session.terminate_cause() != 0 || session.update_time() > session.start_time();
+    return session.terminate_cause() != 0 || session.usage().ByteSizeLong() > 0;
   }
   if (session.terminate_cause() == 0) return false;
   account.mutable_sessions()->erase(account.sessions().begin());

@@ -39,7 +39,9 @@ void Accountant::process_subscribers(const BundleRecords& records, TimePoint now
     schedule_.mark_processed(id, now);
     enqueue_subscriber(id);
   }
-  if (announce_origin()) send_requests();
+  if (!announce_origin()) return;
+  // A new session needs two requests, because its Start has no figures.
+  for (int index = 0; index < 2; ++index) send_requests();
 }
 
 // Without this, the first sessions would have all usage since their subscribers were added.

@@ -18,7 +18,7 @@ class Accountant {
   Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage);
 
   Schedule& get_schedule() { return schedule_; }
-  // Updates the accounts of the result of Schedule::take_due_subscribers(), and sends one batch of requests.
+  // Updates the accounts of the result of Schedule::take_due_subscribers(), and sends their requests.
   void process_subscribers(const BundleRecords& records, TimePoint now);
 
  private:

@@ -93,6 +93,15 @@ TEST_F(AccountingTest, ReportsASessionWithoutTheUsageBeforeAccountingBegan) {
   EXPECT_EQ(sum_sessions(), (uint64_t{5} << 32) + 9);
 }
 
+TEST_F(AccountingTest, ReportsTheUsageOfALateStartWithoutWaitingForTheInterval) {
+  run_seconds(1);
+  set_session(7);
+  down_bytes_ = 500;
+  accountant_ = start_accountant();
+  run_seconds(1);
+  EXPECT_EQ(sum_sessions(), 500);
+}
+
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {
   run_seconds(5);
   const Revision revision = store.get_revision();
