@@ -97,7 +97,7 @@ notices its own fault, and the handover then has to cross the lossy link.
 A holder without a standby must keep writing without a ledger quorum. It cannot tell that from being cut off, so nobody
 may replace it. A shard is in that state for a few hundred milliseconds after each move, and about 1 of 150 random seeds
 fails on it. Naming the previous holder as the standby in the handover's commit would close that window for planned
-moves, but a gateway would have to forward and stand by at once. Only a lease from a majority of the servers removes the case.
+moves, but a gateway would have to forward and stand by at once. The servers' votes later removed the case ([witnesses.md](witnesses.md)).
 
 ## Results
 

@@ -6,6 +6,9 @@ namespace {
 // How long a new holder waits for the last router to send it the shard's packets.
 constexpr Duration max_route_delay = timing::resume_limit;
 constexpr Duration max_vote_delay = timing::stall_timeout;
+// The standby's replica and the witnesses' totals are this old at most. Without an owner's copy, the outage starts
+// there.
+constexpr Duration max_copy_age = (ChangeLog<FencedBundle>::replication_tick_count + 2) * standby::heartbeat_interval;
 // The watchdog may have withdrawn the routes of a thread that has read no probe for this long.
 constexpr Duration max_probe_silence = standby::lease_duration - timing::heartbeat_interval;
 // Bounds the commits that a lossy link causes.
@@ -43,8 +46,15 @@ OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, 
 }
 
 void OutageRecorder::update(bool is_forwarding) {
-  if (is_awaiting_route()) return finish_takeover_outage();
+  if (is_awaiting_route()) finish_takeover_outage();
+  if (is_awaiting_route()) return;
   collect_link_outages();
+  if (takeover_outage_ && (std::exchange(shard_.has_lost_owner_copy, false) ||
+                           shard_.record.get_record().source() == ledger::ShardRecord::LEDGER)) {
+    takeover_outage_->set_start_unix_ms(std::max<int64_t>(takeover_outage_->start_unix_ms() - max_copy_age / 1ms, 0));
+    pending_outages_.push_back(*takeover_outage_);
+    takeover_outage_.reset();
+  }
   if (pending_outages_.empty() && !is_forwarding) shard_.accounted_time = probe_return_time_;
 }
 
@@ -72,6 +82,7 @@ void OutageRecorder::finish_takeover_outage() {
   // No probe tests the link of a gateway that only forwards.
   if (has_takeover_outage_ || end_time > shard_.accounted_time + standby::lease_duration)
     add_outage(previous_holder_id_, start_unix_ms, end_time);
+  if (has_takeover_outage_) takeover_outage_ = pending_outages_.back();
   takeover_time_ = no_deadline;
   probe_return_time_ = context.now;
 }

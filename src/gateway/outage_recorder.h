@@ -35,6 +35,8 @@ class OutageRecorder {
   // It is no_deadline once the route has changed.
   TimePoint takeover_time_ = no_deadline;
   bool has_takeover_outage_;
+  // Until it has been extended.
+  std::optional<ledger::ShardOutage> takeover_outage_;
   TimePoint probe_return_time_;
   // The gaps that ended by then are in `pending_outages_` or in the record.
   TimePoint collected_time_;

@@ -1,3 +1,4 @@
+#include "ledger/keys.h"
 #include "tests/simulator/test_plan.h"
 
 namespace stackbond::lab {
@@ -83,6 +84,24 @@ TEST(LossReportTest, SurvivesACrashOfTheOnlyGatewayWithoutACheckpoint) {
   EXPECT_GT(count_missing_packets(report), 4000);
   EXPECT_GT(7 * count_declared_packets(read_counters_at_home(simulation)), 6 * count_missing_packets(report));
 }
+
+class ListedOutageTest : public testing::TestWithParam<bool> {};
+
+TEST_P(ListedOutageTest, StartsAtTheReplicasAgeOnlyIfTheOwnerFailsToo) {
+  SimulationPlan plan = make_single_site_plan();
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::gateway_crash, 2s, std::nullopt);
+  if (GetParam()) add_fault(plan, FaultKind::server_crash, 2s, std::nullopt, {0});
+  Simulation simulation(plan);
+  finish_and_expect_pass(simulation);
+  ledger::ShardRecord record;
+  ASSERT_TRUE(
+      record.ParseFromString(simulation.get_group().infrastructure.ledger.read_key(make_shard_key(ShardId{1})).value));
+  ASSERT_EQ(record.outages_size(), 1);
+  EXPECT_NEAR(record.outages(0).end_unix_ms() - record.outages(0).start_unix_ms(), GetParam() ? 750 : 250, 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnerCrash, ListedOutageTest, testing::Bool());
 
 class OneWayPartitionTest : public testing::TestWithParam<std::tuple<PartitionPeers, FaultDirection>> {};
 
