@@ -194,12 +194,8 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
     link_ = std::make_unique<StandbyLink>(shard_, stream_id, stream, offer.gateway_id);
     return;
   }
-  if (is_current && !is_vacant && !shard_.record.is_committing() && rank < get_standby_rank(standby_id)) {
-    ledger::ShardRecord record = shard_.record.get_record();
-    record.clear_standby_id();
-    record.clear_is_standby_unfit();
-    shard_.record.commit_record(record);
-  }
+  if (is_current && !is_vacant && rank < get_standby_rank(standby_id))
+    outranked_revision_ = shard_.record.get_revision();
   stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
 }
 
@@ -252,7 +248,7 @@ void HolderRole::record_standby_fitness() {
 }
 
 bool HolderRole::should_remove_standby() const {
-  if (link_ && link_->get_grant().is_draining) return true;
+  if (outranked_revision_ == shard_.record.get_revision() || (link_ && link_->get_grant().is_draining)) return true;
   // A broken connection alone is no reason: the standby connects again within response_timeout.
   const Duration silence = context_.now - standby_grant_time_;
   if (silence < standby::response_timeout) return false;

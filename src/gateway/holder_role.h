@@ -82,6 +82,8 @@ class HolderRole {
   // When this thread last did not have far fewer working trunks than the standby, and when the standby last did.
   TimePoint adequate_trunks_time_;
   TimePoint poor_standby_trunks_time_ = distant_past;
+  // The record's revision at which a better standby than its own has offered.
+  Revision outranked_revision_ = 0;
   GatewayId removed_standby_id_{};
   TimePoint removal_time_ = distant_past;
   // The latest commit that only tested the ledger.

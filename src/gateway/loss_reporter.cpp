@@ -114,8 +114,12 @@ void LossReporter::import_source_versions(std::span<const standby::SourceVersion
 }
 
 LossReporter::Source& LossReporter::get_source(Incarnation source) {
-  if (sources_.size() > max_source_count) sources_.clear();
-  return sources_[source];
+  if (sources_.size() == max_source_count && !sources_.contains(source)) {
+    sources_.erase(std::ranges::min_element(sources_, {}, [](const auto& entry) { return entry.second.use_time; }));
+  }
+  Source& entry = sources_[source];
+  entry.use_time = context_.now;
+  return entry;
 }
 
 void LossReporter::update_witnesses() {

@@ -36,6 +36,7 @@ class LossReporter {
 
  private:
   struct Source {
+    TimePoint use_time;
     uint64_t report_number = 0;
     // The `unreported` counts that witnesses have returned.
     uint64_t version = 0;

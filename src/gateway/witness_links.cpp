@@ -85,7 +85,8 @@ void WitnessLinks::select_count_keepers() {
   std::vector<Link*> links;
   for (auto& [server_id, link] : links_) links.push_back(&link);
   if (links.empty()) return;
-  std::ranges::rotate(links, links.begin() + static_cast<ptrdiff_t>(to_underlying(sender_) / 2 % links.size()));
+  std::rotate(links.begin(), links.begin() + static_cast<ptrdiff_t>(to_underlying(sender_) / 2 % links.size()),
+              links.end());
   std::ranges::stable_sort(links, std::greater(),
                            [this](const Link* link) { return std::pair(is_responsive(*link), link->is_count_keeper); });
   for (size_t index = 0; index < links.size(); ++index) {
