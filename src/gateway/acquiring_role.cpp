@@ -158,12 +158,6 @@ bool AcquiringRole::load_accounts() {
 
 void AcquiringRole::start_notice_delivery() {
   shard_.notices->start_delivery([&shard = shard_, has_failed_holder = !predecessor_](const auto& notice) {
-    const FencedBundle* const bundle = shard.replicator.get_fence().find_bundle(notice.bundle_id);
-    if (bundle != nullptr && bundle->account.get_state().recovered_counts && bundle->incarnation != Incarnation{} &&
-        Epoch{notice.record.epoch()} > bundle->epoch &&
-        bundle->incarnation != Incarnation{notice.record.owner_incarnation()}) {
-      shard.has_lost_owner_copy = true;
-    }
     shard.replicator.get_fence().apply_record(notice.bundle_id, notice.record, has_failed_holder && notice.is_stored);
     shard.quarantine.handle_record(notice.bundle_id, notice.record, notice.revision, notice.is_snapshot);
   });

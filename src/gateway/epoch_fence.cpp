@@ -76,6 +76,9 @@ FencedBundle* EpochFence::find_bundle(BundleId bundle_id) const {
 
 void EpochFence::raise_epoch(FencedBundle& bundle, Epoch epoch, Incarnation incarnation) {
   fence_owner_(bundle);
+  if (bundle.incarnation != Incarnation{} && bundle.incarnation != incarnation &&
+      bundle.account.get_state().recovered_counts)
+    has_lost_owner_copy_ = true;
   bundle.trunk_token = {};
   bundle.epoch = epoch;
   bundle.incarnation = incarnation;

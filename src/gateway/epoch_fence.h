@@ -37,6 +37,8 @@ class EpochFence {
   [[nodiscard]] const std::deque<FencedBundle>& get_bundles() const { return bundles_; }
   [[nodiscard]] size_t get_bundle_count() const { return bundles_.size(); }
   [[nodiscard]] ChangeLog<FencedBundle>& get_changes() { return changes_; }
+  // Returns whether a bundle has lost its owner while its account awaited that owner's copy, since the previous call.
+  bool take_owner_copy_loss() { return std::exchange(has_lost_owner_copy_, false); }
 
   // The shard's downstream packets that a kernel dropped under release 0.2.0, which knew no bundle for them.
   [[nodiscard]] uint64_t get_unattributed_count() const { return unattributed_count_; }
@@ -52,6 +54,7 @@ class EpochFence {
   absl::flat_hash_map<BundleId, FencedBundle*> bundles_by_id_;
   ChangeLog<FencedBundle> changes_;
   uint64_t unattributed_count_ = 0;
+  bool has_lost_owner_copy_ = false;
 };
 
 }  // namespace stackbond

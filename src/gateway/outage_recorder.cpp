@@ -49,7 +49,7 @@ void OutageRecorder::update(bool is_forwarding) {
   if (is_awaiting_route()) finish_takeover_outage();
   if (is_awaiting_route()) return;
   collect_link_outages();
-  if (takeover_outage_ && (std::exchange(shard_.has_lost_owner_copy, false) ||
+  if (takeover_outage_ && (shard_.replicator.get_fence().take_owner_copy_loss() ||
                            shard_.record.get_record().source() == ledger::ShardRecord::LEDGER)) {
     takeover_outage_->set_start_unix_ms(std::max<int64_t>(takeover_outage_->start_unix_ms() - max_copy_age / 1ms, 0));
     pending_outages_.push_back(*takeover_outage_);

@@ -58,8 +58,6 @@ struct ShardState {
   TimePoint holder_silence_time = no_deadline;
   // Until then, every packet from the core is counted or within an outage of the record. distant_past means unknown.
   TimePoint accounted_time = distant_past;
-  // A bundle has lost its owner's copy of the account too, since the OutageRecorder last looked.
-  bool has_lost_owner_copy = false;
   std::optional<NoticeReader> notices;
   AccountStore accounts{context, id};
   AddressQuarantine quarantine{context.store};
