@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "lab/scenario/plan.h"
 #include "lab/workload/packets.h"
 
 namespace stackbond::lab {

@@ -54,7 +54,6 @@ void HolderLink::handle_record(const standby::Handover& handover) {
     shard_.accounted_time = standby::decode_age(handover.accounted_age, phase_time_);
   has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
   shard_.replicated_tenure = tenure_;
-  shard_.reporter.import_source_versions(handover.source_versions);
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }
 

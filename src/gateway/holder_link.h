@@ -32,6 +32,7 @@ class HolderLink {
   }
   void handle_record(const standby::Heartbeat& heartbeat);
   void handle_record(const standby::BundleState& state) { shard_.replicator.import_bundle(state); }
+  void handle_record(const standby::SourceState& state) { shard_.reporter.import_source(state); }
   void handle_record(const standby::Handover& handover);
   void handle_record(const standby::ForwardedPacket& record);
   void handle_record(const standby::ForwardingFinished& record);

@@ -99,18 +99,24 @@ void LossReporter::apply_returned_counts(const witness::Counts& record) {
   }
 }
 
-std::vector<standby::SourceVersion> LossReporter::list_source_versions() const {
-  std::vector<standby::SourceVersion> versions;
-  versions.reserve(sources_.size());
-  for (const auto& [id, source] : sources_) versions.push_back({id, source.version});
-  return versions;
+std::vector<standby::SourceState> LossReporter::export_sources() const {
+  std::vector<standby::SourceState> states;
+  for (const auto& [id, source] : sources_) {
+    const standby::SourceState header{id, source.report_number, source.version};
+    states.push_back(header);
+    for (const auto& [bundle_id, packet_count] : source.counts) {
+      if (states.back().counts.size() == witness::max_counts_per_record) states.push_back(header);
+      states.back().counts.push_back({bundle_id, packet_count});
+    }
+  }
+  return states;
 }
 
-void LossReporter::import_source_versions(std::span<const standby::SourceVersion> versions) {
-  for (const auto& [id, version] : versions) {
-    Source& source = get_source(id);
-    source.version = std::max(source.version, version);
-  }
+void LossReporter::import_source(const standby::SourceState& state) {
+  Source& source = get_source(state.source);
+  source.report_number = std::max(source.report_number, state.report_number);
+  source.version = std::max(source.version, state.version);
+  for (const auto& [bundle_id, packet_count] : state.counts) source.counts[bundle_id] = packet_count;
 }
 
 LossReporter::Source& LossReporter::get_source(Incarnation source) {

@@ -29,8 +29,8 @@ class LossReporter {
   void apply_report(const standby::LossReport& report, Incarnation tenure);
   void apply_returned_counts(const witness::Counts& record);
   // For a handover.
-  [[nodiscard]] std::vector<standby::SourceVersion> list_source_versions() const;
-  void import_source_versions(std::span<const standby::SourceVersion> versions);
+  [[nodiscard]] std::vector<standby::SourceState> export_sources() const;
+  void import_source(const standby::SourceState& state);
   // In every role.
   void update_witnesses();
 

@@ -99,7 +99,7 @@ void StandbyLink::hand_over() {
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
   handover.accounted_age = standby::encode_age(shard_.accounted_time, context_.now);
-  handover.source_versions = shard_.reporter.list_source_versions();
+  for (const standby::SourceState& state : shard_.reporter.export_sources()) writer_.append_record(state, *stream_);
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   phase_ = Phase::forwarding;

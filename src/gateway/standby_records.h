@@ -117,11 +117,13 @@ struct BundleState {
                    addresses, routed_prefixes, sequence_error_count, account);
 };
 
-// The latest version of one source's witness::Counts that a holder has received.
-struct SourceVersion {
+// Precedes a Handover: what the accounts already include of one source's LossReport and witness::Counts records.
+struct SourceState {
   Incarnation source{};
+  uint64_t report_number = 0;
   uint64_t version = 0;
-  STACKBOND_FIELDS(source, version);
+  std::vector<witness::BundleCount> counts;
+  STACKBOND_FIELDS(source, report_number, version, counts);
 };
 
 // The holder writes nothing more to the core, and the replica is exact.
@@ -134,9 +136,7 @@ struct Handover {
   std::optional<uint64_t> accounted_age;
   // For how many microseconds the core has sent the holder nothing, if its path is down.
   uint64_t core_silence_duration = 0;
-  std::vector<SourceVersion> source_versions;
-  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, accounted_age, core_silence_duration,
-                   source_versions);
+  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, accounted_age, core_silence_duration);
 };
 
 // After a Handover: a downstream packet that reached the previous holder.
@@ -152,6 +152,7 @@ struct ForwardingFinished {
 };
 
 using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished>;
-using HolderRecords = trunk::RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished>;
+using HolderRecords =
+    trunk::RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished, SourceState>;
 
 }  // namespace stackbond::standby

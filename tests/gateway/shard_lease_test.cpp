@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/standby_records.h"
+#include "ledger/keys.h"
 #include "tests/gateway/gateway_group.h"
 
 namespace stackbond {
@@ -91,6 +92,29 @@ TEST_F(ShardLeaseTest, PauseOfAllServersMovesNoShard) {
   group.run_for(3s);
   EXPECT_TRUE(is_serving(holder));
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
+}
+
+TEST_F(ShardLeaseTest, PacketsOfAPausedStandbyCountOnceAcrossAHandover) {
+  const IpAddress address = *IpAddress::parse("100.64.0.2");
+  ledger::BundleRecord record;
+  record.set_ipv4_address(address.to_ipv4());
+  record.set_gateway_id(1);
+  group.write_subscriber(BundleId{1}, record);
+  group.run_for(1s);
+  for (int index = 0; index < 5; ++index) standby->gateway->handle_core_packet(make_ip_packet(address, address));
+  group.run_for(50ms);
+  standby->is_paused = true;
+  group.run_for(3s);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(1s);
+  ASSERT_TRUE(is_serving(*other));
+  standby->is_paused = false;
+  group.run_for(3s);
+  management::Request request;
+  request.add_bundle_ids(1);
+  const management::DirectionCounters down = group.query_gateway(*other, request).bundle_counters().at(0).down();
+  EXPECT_EQ(down.lost_packets(), 5);
+  EXPECT_EQ(down.queue_dropped_packets(), 0);
 }
 
 }  // namespace
