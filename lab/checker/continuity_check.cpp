@@ -172,9 +172,10 @@ std::vector<Interval> ContinuityCheck::judge_stalls(const DeploymentHistory& his
   std::vector<Interval> violations;
   for (const auto& [direction, stall] : stalls_) {
     Duration limit = scenario.stall_limit;
-    if (has_fast_channel && stall.get_length() > takeover_limit &&
-        is_single_gateway_fault(history, shard_, {stall.begin, stall.begin + takeover_limit}, scenario)) {
-      limit = std::min(limit, takeover_limit);
+    if (has_fast_channel && stall.get_length() > takeover_limit) {
+      const auto start =
+          find_single_gateway_fault(history, shard_, {stall.begin, stall.begin + takeover_limit}, scenario);
+      if (start) limit = std::min(limit, std::max(*start, stall.begin) + takeover_limit - stall.begin);
     }
     for (const Interval& part : find_counted_parts(stall, history, context)) {
       context.findings.longest_stall = std::max(context.findings.longest_stall, part.get_length());

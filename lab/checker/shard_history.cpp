@@ -158,8 +158,8 @@ bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration
          std::ranges::none_of(select_intervals(history.outages), is_recent);
 }
 
-bool is_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
-                             const Scenario& scenario) {
+std::optional<Duration> find_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
+                                                  const Scenario& scenario) {
   const Interval window{stall.begin - recovery_duration, stall.end};
   const auto is_near = [&](const Interval& interval) { return interval.overlaps(window); };
   const auto is_cause = [&](const Fault& fault) {
@@ -167,8 +167,10 @@ bool is_single_gateway_fault(const DeploymentHistory& history, ShardId shard, In
            find_shard_holder(history, shard, fault.start) == static_cast<GatewayId>(fault.gateway_index + 1) &&
            !has_other_fault(history, fault.start, window, scenario);
   };
-  return std::ranges::none_of(select_intervals(history.outages), is_near) &&
-         std::ranges::any_of(scenario.faults, is_cause);
+  const auto fault = std::ranges::find_if(scenario.faults, is_cause);
+  if (fault == scenario.faults.end() || std::ranges::any_of(select_intervals(history.outages), is_near))
+    return std::nullopt;
+  return fault->start;
 }
 
 std::vector<Interval> find_downstream_excuses(const DeploymentHistory& history, ShardId shard,

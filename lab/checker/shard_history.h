@@ -17,8 +17,9 @@ std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, 
 // long enough.
 bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time);
 
-// Returns whether `stall` follows a crash, a pause or a partition of the shard's holder, and no other fault is near.
-bool is_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall, const Scenario& scenario);
+// Returns the start of a crash, a pause or a partition of the shard's holder, if it is the only fault near `stall`.
+std::optional<Duration> find_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
+                                                  const Scenario& scenario);
 
 // Returns the faults of the shard's holder during which no standby could replace it.
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, ShardId shard);

@@ -72,8 +72,11 @@ void OutageRecorder::commit_outages() {
 
 void OutageRecorder::finish_takeover_outage() {
   ShardContext& context = shard_.context;
-  if (context.now - context.forwarder.get_last_probe_return_time() > timing::silence_timeout)
+  // A route that worked earlier may have failed since.
+  if (!context.health.has_stable_path()) {
     takeover_time_ = context.now;
+    return;
+  }
   const TimePoint deadline = takeover_time_ + max_route_delay;
   const TimePoint end_time = context.forwarder.get_path_monitor().find_route_change_time(shard_.id).value_or(deadline);
   if (context.now < end_time) return;

@@ -326,8 +326,8 @@ std::optional<IpAddress> Shard::find_route_probe_address() const {
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
     is_awaiting_route = holder->is_awaiting_route();
   } else if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
-    is_awaiting_route = acquiring->has_outage();
-  } else if (has_role<StandbyRole>() && state_.is_named_standby()) {
+    is_awaiting_route = acquiring->has_outage() && get_announcement().preference != RoutePreference::none;
+  } else if (has_role<StandbyRole>() && get_announcement().preference != RoutePreference::none) {
     const TimePoint recent_time = context_.now - 2 * standby::heartbeat_interval;
     is_awaiting_route =
         state_.last_grant_time < recent_time || state_.core_packets.get_last_arrival_time() > recent_time;

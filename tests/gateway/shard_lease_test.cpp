@@ -94,12 +94,14 @@ TEST_F(ShardLeaseTest, PauseOfAllServersMovesNoShard) {
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
 }
 
-TEST_F(ShardLeaseTest, PacketsOfAPausedStandbyCountOnceAcrossAHandover) {
+TEST_F(ShardLeaseTest, PacketsOfAPausedFormerStandbyCountOnceAcrossAHandover) {
   const IpAddress address = *IpAddress::parse("100.64.0.2");
   ledger::BundleRecord record;
   record.set_ipv4_address(address.to_ipv4());
   record.set_gateway_id(1);
   group.write_subscriber(BundleId{1}, record);
+  group.run_for(1s);
+  group.store.write_key(make_drain_key(standby->options.gateway_id), "");
   group.run_for(1s);
   for (int index = 0; index < 5; ++index) standby->gateway->handle_core_packet(make_ip_packet(address, address));
   group.run_for(50ms);
