@@ -67,3 +67,10 @@ Single runs on real processes on an idle 32-vCPU host, limited to 24 CPUs, all w
 | `gateway_faults.toml` | 1,019 ms |
 | `gateway_and_owner_crash.toml` | 1,197 ms |
 | `partial_gateway_failures.toml` | 995 ms |
+
+Of 10,000 fresh simulated seeds from 95000001, 34 failed: 20 with `join_time`, 12 with `resume_time`, 1 with `silent_refusal`
+and 2 with `uncounted_loss`; one had two kinds. Both wrong counts were outages that a stale probe had ended too early, and are fixed.
+
+The longest gap of a ping from the core through a crash, with two gateways of one thread, was 522 to 564 ms with 2
+subscribers (median 534) and 554 to 577 ms with 400,000 (median 560), in five crashes each. The phase of the heartbeats alone
+varies it by 100 ms.

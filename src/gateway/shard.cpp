@@ -239,7 +239,8 @@ void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_n
 void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
   if (auto* holder = std::get_if<HolderRole>(&role_)) return holder->handle_offer(stream_id, stream, offer);
   if (auto* acquiring = std::get_if<AcquiringRole>(&role_)) acquiring->handle_offer(offer);
-  stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
+  // Without the ledger this gateway cannot begin to serve, and its silence lets the sender take the shard over.
+  if (context_.store.has_quorum()) stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
 }
 
 bool Shard::handle_loss_report(SecureStream& stream, const standby::LossReport& report) {
