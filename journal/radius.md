@@ -57,3 +57,9 @@ service's leader, and an owner and a gateway together. FreeRADIUS then had 99,34
 
 A first run left out `max_requests`, whose built-in default is far below Debian's 16,384. FreeRADIUS then dropped most requests
 and took about 50 records per second, so the totals did not catch up within the run.
+
+A second full-size run, with `--seed 1803`, failed: 606 subscribers still lagged after one pass of the new leader, and 54 when
+the run ended. None had too many bytes. The pattern fits sessions whose Start was sent late. A Start has no figures, and the
+first Interim-Update waited for the next pass. It now follows the Start at once. With that change the seed passed at
+`--scale 0.25` on a busy machine, and was not repeated at full size. In that run the gateways' totals were once 64 bytes below
+the accounted ones, just after an owner and a gateway had crashed together.
