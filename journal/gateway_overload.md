@@ -23,6 +23,10 @@ at 0.62 CPUs. It failed again at 1.7 times the traffic, and on a small scale wit
 The first three changes were measured only together. The restart at 1.7 times the traffic went from 922,566 drops and 12,996
 uncounted packets to none, and the survivors of the crash drop none.
 
-With both gateways on half a CPU, calls lost 12% before and 0.4% after all changes, and no packet is uncounted. That also needed
+With three gateways, the survivors then dropped 124,000 packets at their rings, and 13,350 with four. Two causes were inferred from
+the code. Several shards released five times as much per iteration as the ring gave, so the release now also yields to the ring. And
+200 full iterations counted as overload, which a takeover can reach; it now takes 1,000.
+
+With both gateways on half a CPU, calls lost 12% before and 0.4% after the changes in the table, and no packet is uncounted. That also needed
 the shutdown to wait for its loss report. A handover that times out there still counts its forwarded packets as `unconfirmed`,
 although some of them arrive.

@@ -11,8 +11,8 @@ constexpr size_t max_connection_count = 16384;
 // An iteration reads a limited amount from each stream, and credits once. More packets from the core would starve the
 // packets that a previous holder forwards, and fill the trunks' windows.
 constexpr size_t max_core_packets_per_iteration = 2048;
-// A thread that has read about four full rings without emptying its ring is overloaded, and not just catching up.
-constexpr size_t overload_iteration_count = 200;
+// So many full iterations in a row take about three seconds. A thread catches up sooner after a takeover or a stall.
+constexpr size_t overload_iteration_count = 1000;
 constexpr size_t max_queries_per_iteration = 4;
 constexpr Duration drop_count_interval = 20ms;
 
