@@ -81,7 +81,7 @@ bench: build
 	$(SUDO) bench/bonding.py
 	$(SUDO) bench/agent_cost.py
 	-$(SUDO) bench/matrix.py
-	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml
+	$(SUDO) bench/efficiency.py $(SCENARIO_DIRECTORY)/efficiency.toml --further-scenarios $(SCENARIO_DIRECTORY)/efficiency_mtu_1500.toml
 	$(SUDO) bench/overload.py $(SCENARIO_DIRECTORY)/overload_calls.toml
 	$(SUDO) bench/data_paths.py $(SCENARIO_DIRECTORY)/efficiency.toml
 

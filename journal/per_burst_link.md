@@ -43,6 +43,7 @@ at 2.35 Gbit/s on a shared machine, where equal builds differed by about 4%.
 
 These ran side by side with the previous build, and gained nothing: a prefetch of two payloads instead of one; twice the prefetch
 distance; alignment of the link and its channels to cache lines together with no prefetch after a datagram and no copy below 512 KiB.
+With mostly upstream traffic, so did a prefetch of the reassembler's last packet and of the next pool block.
 Prefetching into L2 instead of L1 cost 45%, which shows how much of the time is still memory latency.
 
 ## Wrong guesses
