@@ -238,3 +238,72 @@ The stall and join excuses follow the closed list. These go beyond it or interpr
 - With plain IP the core sees no epoch, so upstream `epoch_order` is `null` (`76b9db7`). Order and duplicates are still judged.
 - The audit allows 1.1 s of uncounted packets for a dead core link, without a declared failover or outage (`e0abcb1`).
 - The audit excused a ledger outage even after a site had its new owner (`5b1d858`). `d7dd581` corrects that.
+
+## Fifth review
+
+Model-reviewed, by a model that wrote none of the changes. It covers `fc3ddee`, and every removed or rewritten line of `tests/`,
+`lab/checker`, `lab/scenarios` and `lab/simulator/random_plan.cpp` from `5467e84` to `353c45d`. The last two are unchanged. The stall and join
+rules have no new excuse.
+
+### Weaker
+
+| Commit | Change | What was lost | State |
+|---|---|---|---|
+| `377bbb6` | `LeoReconfigurationsLoseNothing` ends each burst of losses after 100 ms. | **The workload was changed to pass.** The previous form fails upstream at that commit: a working channel changes its port once. No packet is lost. | Open |
+| Several | `failed_seeds.toml` | See [below](#listed-seeds). | Open |
+| `793f86c` | `RecreatedInterfaceRejoinsWithoutLeaks` allows two more descriptors, for a TCP attempt and a ping. | A leak of one or two in all rounds together. A leak per round still fails. | Accepted |
+| `3f61eef` | Downstream packets to any crashed gateway, or without a route, needed no count. | That the product declares the interval | Restored by `61a7a1a`, which requires a listed outage. Only an interruption below 50 ms needs none. |
+
+### Listed seeds
+
+| | `5467e84` | `353c45d` |
+|---|---|---|
+| Must pass | 167 | 420 |
+| Known failures | 318 | 122 |
+
+No seed was deleted. 230 moved from the failures to the passing ones, 31 failures and 26 passing seeds are new, and **3 moved
+from passing to the failures**: 6298, 6745 and 15007958. The last one misses only the restored limit of 1.5 s. Counted per commit
+there were 28 such moves, 15 of them in `77fe1fb`. Most of those seeds had only just begun to pass, so a seed that starts to pass
+often shows other random draws and no fix. Three failures are listed with a further kind of violation (5230, 80001593,
+80002928), and three newly with `recovers_late` (4444, 80001971, 80007681). No entry allows `uncounted_loss` any more.
+
+### Justified by a changed mechanism
+
+| Commit | Change | Reason, and the equivalent coverage |
+|---|---|---|
+| `377bbb6` | `DelayFloorTest`, five cases of `SchedulerTest`, the batch delay in `FlowQueueTest`, and 35 instead of 70 receipts in `ALossThatEndsAtTheDeliveredRateKeepsThatLimit` | They describe rules that were replaced, and each new rule has a case. The policer test gains a second phase of 140. No goodput or delay limit of a link test changed. |
+| `377bbb6` | `FindingTheRateOfGeostationaryLinksLosesNothing` measures both channels in one interval. | The previous form passes too. |
+| `094840d` | Terms end 4 s after the lease, instead of within 2 s. | A pause of all servers now ends the lease. The test bounds the time from both sides, and the quarantine is 150 s. |
+| `61a7a1a` | `DatesADelayedHandoverFromTheFirstOfAdjacentOutages` is deleted, and a new gateway gets 600 ms instead of 100 ms to start. | The excuse that it tested is gone. A new group waits 500 ms for its gateways. |
+| `3f61eef` | A standby's drops are expected as queue drops, not as `unconfirmed` losses. | The same five packets are now exact. |
+| `e8b7abe` | An accepted award is not followed by its request. | The award carries it. A new case covers a later request. |
+| `c545660` | A site host's record may grow by 30 bytes per lost packet. | It lets the merge check the counters after a gateway fault, which it had skipped. |
+| `5087c10` | `WITHOUT_PROPOSED_STANDBY` leaves the lease model. | Three removable mechanisms replace it. The model has one successor, so it does not cover a chain of earlier leases. |
+| `53eea8d` | The tests' etcd has a heartbeat of 40 ms instead of 25 ms. | It now has the product's flags. |
+
+The other changes follow an interface, move a file or add cases.
+
+### Stricter
+
+- `fc3ddee` does what it says. Both barrier tests assert a negative before the positive, the routers' loop is bounded by 0.3 s,
+  and the failed gateway must hold no shard.
+- `61a7a1a` restores the 1.5 s for a lone gateway fault, and removes the excuse for a failure within a handover.
+- `5cf3c0f` requires listed outages after a router's failure too.
+
+`CountsWhatTheKernelDropsAtAPausedGatewayThatForwards`, which the fourth review found weaker, is unchanged.
+
+### The rewritten packet checks
+
+The 15 planted defects of `tests/planted_defects` are still detected. They run in the simulator, and cause many violations each.
+To cover the rewritten receive path of `run` as well, a temporary patch made each server or gateway mishandle **one** packet in a run
+of 50 sites on real processes, with both core ports. The control had no violation.
+
+| Defect | Reported, per planted packet |
+|---|---|
+| Down: dropped without a count | `uncounted_loss` |
+| Down: sent twice, at once or 1 s later; up: written twice | `duplicate` |
+| Down: sent 1 s late | `sequence_order` |
+| Both: the last bit inverted | `corrupt_payload`, and the kinds of a missing packet |
+| Up: confirmed and not written | `acknowledged_lost`, `early_skip`, `uncounted_loss` |
+| Up: written 500 batches late | `sequence_order` (twice), `early_skip` |
+| Up: written and counted as lost | `overcounted_loss` |
