@@ -181,7 +181,7 @@ std::vector<Interval> find_downstream_excuses(const DeploymentHistory& history, 
     const std::vector<Interval> faults =
         gateway == GatewayId{} ? std::vector{route} : find_dead_intervals(history, gateway, scenario);
     for (const Interval& dead : intersect_intervals(faults, {&route, 1})) {
-      const Interval interval{dead.begin - takeover_duration,
+      const Interval interval{std::max(dead.begin, Duration::min() + takeover_duration) - takeover_duration,
                               std::min(dead.end, get_run_end(scenario)) + takeover_duration};
       if (dead.get_length() < min_listed_duration) excuses.push_back(interval);
       std::ranges::copy(intersect_intervals({&interval, 1}, listed), std::back_inserter(excuses));
