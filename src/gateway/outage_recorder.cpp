@@ -5,6 +5,8 @@ namespace {
 
 // How long a new holder waits for the last router to send it the shard's packets.
 constexpr Duration max_route_delay = timing::resume_limit;
+// Just below BFD's timeout, for which the core waits if the previous holder's link fails during a handover.
+constexpr Duration max_handover_route_delay = 175ms;
 constexpr Duration max_vote_delay = timing::stall_timeout;
 // The standby's replica and the witnesses' totals are this old at most. Without an owner's copy, the outage starts
 // there.
@@ -83,7 +85,7 @@ void OutageRecorder::finish_takeover_outage() {
   const int64_t start_unix_ms = find_takeover_outage_start();
   if (start_unix_ms == 0 && context.now < takeover_time_ + max_vote_delay) return;
   // No probe tests the link of a gateway that only forwards.
-  if (has_takeover_outage_ || end_time > shard_.accounted_time + standby::lease_duration)
+  if (has_takeover_outage_ || end_time > shard_.accounted_time + max_handover_route_delay)
     add_outage(previous_holder_id_, start_unix_ms, end_time);
   if (has_takeover_outage_) takeover_outage_ = pending_outages_.back();
   takeover_time_ = no_deadline;
