@@ -84,7 +84,7 @@ in holding the winner during the flush. Both are now parameters of `Auction`. A 
 
 ## The MTU mismatch was the ledger's
 
-The guess above, that tunnels cause the 2.27 s, was wrong. The simulator never exceeded 1.13 s, and the slow real runs were those in
+The guess above, that tunnels cause the 2.27 s, was mostly wrong. The simulator never exceeded 1.13 s, and the slow real runs were those in
 which the server also hosted a ledger member. Raft's heartbeats are small and have their own TCP stream, and its entries are large.
 A follower therefore kept its leader and answered probes while it applied nothing, so a coordinator did not see the move. A leader
 kept its followers while nothing committed, for up to 2.6 s, which made a stall of 3.5 s.
@@ -96,7 +96,9 @@ kept its followers while nothing committed, for up to 2.6 s, which made a stall 
 | `TCP_MAXSEG` on etcd's listener through `pidfd_getfd` | Not built. It races with the first connections. |
 | An nftables rule that lowers the segment size between members | Chosen: 1.43 s with the fault on the leader's host, and 1.21, 1.54 and 1.63 s in three runs of `partial_server_failures.toml`, on an idle machine. |
 
-One run on a machine with twice as many runnable threads as cores still had one stall of 2.31 s.
+One run on a machine with twice as many runnable threads as cores still had one stall of 2.31 s, and the independent recorder saw one site with a healthy owner
+get nearly nothing upstream for 3.4 s. Neither was traced. The tunnel is the suspect there: it joins datagrams up to `fabric_mtu`, so a
+channel's own fallback to a smaller size does not help. Tunnels that probe their size are not built.
 
 ## Refusals that did not arrive
 

@@ -35,6 +35,7 @@ interval. Multiples of the monotonic clock would have gained the same in the lab
 
 ## Idle sites
 
-40,000 idle sites on 24 servers take 1.5 to 1.6 CPUs in all, against 2.6 before. Workers take 1.05 of that, for 57,000 keepalives per
+40,000 idle sites on 24 servers took 1.51, 1.60 and 1.97 CPUs in all, in three runs of successive builds, against 2.6 before.
+The target of 1.5 is missed. The last run had the longest window, 15 s, and its excess was not traced. Workers took 1.05 in the first, for 57,000 keepalives per
 second, and two thirds of their time is in the kernel. A longer keepalive interval would delay an idle orphan's new term by as much,
 and was rejected. Sending the keepalive on a channel that enters at the owner might save 0.1, and is not built.

@@ -87,7 +87,7 @@ replies and 2 for the award.
 `fast_dial.toml` at full size, with `--traffic-scale 0.05 --max-interactive-pps 100000`, needs about 25 of the 32 idle vCPUs in its
 storms. After the first two rows it had 4 late joins, with 59,000 cookie challenges because the repeats exceeded the limit of 2,000 new joins per second.
 Doubling that limit alone looked like the cure and was not: three runs were invalid, with 23,000 to 45,000 late joins.
-With the third row it passes, with 739 refusals and a longest join of 989 ms. That run also had faster workers and the longer time on
+With the third row it passes three runs of three, with 356 to 11,225 refusals and a longest join of 989 ms. Those runs also had faster workers and the longer time on
 the first port, so the gains are not separate.
 
 Repeating every 50 ms for the whole first second without a term gave a fast channel 19 ports instead of 13. It exceeded what a channel of
