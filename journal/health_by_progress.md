@@ -97,8 +97,9 @@ kept its followers while nothing committed, for up to 2.6 s, which made a stall 
 | An nftables rule that lowers the segment size between members | Chosen: 1.43 s with the fault on the leader's host, and 1.21, 1.54 and 1.63 s in three runs of `partial_server_failures.toml`, on an idle machine. |
 
 One run on a machine with twice as many runnable threads as cores still had one stall of 2.31 s, and the independent recorder saw one site with a healthy owner
-get nearly nothing upstream for 3.4 s. Neither was traced. The tunnel is the suspect there: it joins datagrams up to `fabric_mtu`, so a
-channel's own fallback to a smaller size does not help. Tunnels that probe their size are not built.
+get nearly nothing upstream for 3.4 s. Neither was traced. The guess was that the tunnel joins small datagrams into one that is too
+large. A trial that limited it to 1,180 bytes refutes that as the main cause: with 120 Mbit/s of uploads, the p99 stall of sites with a healthy
+owner stayed at 1.5 s, in two runs each. The channel's own fallback to a smaller size is the next suspect.
 
 ## Refusals that did not arrive
 
