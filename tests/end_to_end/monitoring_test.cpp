@@ -391,14 +391,18 @@ TEST_F(MonitoringTest, WebPageShowsProblemsAndMarksOldData) {
 TEST_F(MonitoringTest, ServersStayReadyWhileAShardIsUnserved) {
   start_lab({.server_keys = "gateways = 3"});
   ASSERT_TRUE(wait_until([&] { return run_ctl({"status"}).at("problems").empty(); }));
-  // The holder of a shard and its standby.
+  // The holder of a shard and its standby stop. The third gateway loses the ledger, so it cannot replace them.
   std::vector<pid_t> process_ids;
   const json gateways = run_ctl({"show", "gateways"}).at("gateways");
   for (size_t index = 0; index < gateways.size(); ++index) {
-    for (const char* key : {"shards", "standby_for"}) {
+    const auto has_shard = [&](const char* key) {
       const json& shard_ids = gateways[index].at(key);
-      if (std::count(shard_ids.begin(), shard_ids.end(), 2) > 0)
-        process_ids.push_back(read_topology().at("gateways").at(index).at("pid"));
+      return std::count(shard_ids.begin(), shard_ids.end(), 2) > 0;
+    };
+    if (has_shard("shards") || has_shard("standby_for")) {
+      process_ids.push_back(read_topology().at("gateways").at(index).at("pid"));
+    } else {
+      apply_faults({"kind = 'port_block', ports = [2379], gateway = " + std::to_string(index)});
     }
   }
   ASSERT_EQ(process_ids.size(), 2);
