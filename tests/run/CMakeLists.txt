@@ -1,3 +1,4 @@
+stackbond_add_tests(run stackbond_run)
 add_test(NAME run.MixedFaults COMMAND stackbond-lab run ${CMAKE_CURRENT_SOURCE_DIR}/mixed_faults.toml)
 add_test(NAME run.DrainWithoutLedger COMMAND stackbond-lab run ${CMAKE_CURRENT_SOURCE_DIR}/drain_without_ledger.toml)
 add_test(NAME run.PlainIpCore COMMAND stackbond-lab run ${CMAKE_CURRENT_SOURCE_DIR}/plain_ip_core.toml)
