@@ -82,6 +82,15 @@ there, so only the changes of validity are certain.
 | 30 Gbit/s on 16 threads | Invalid. 0.5 CPUs cleared new pages, so the heap that is touched beforehand now grows with the traffic. |
 | 30 Gbit/s on 17 and on 19 threads | Valid, with 15.3 and 14.6 CPUs. |
 
+The division of the CPUs then decides the delivery. The generator kept its schedule in each of these runs:
+
+| Generator threads, gateways | Delivered down | Interactive delay p99 |
+|---|---|---|
+| 18, 4 | 99.0% | 139 ms |
+| 18, 5 | 95.9% | 264 ms |
+| 18, 6 | 87.6%, and two late joins | 274 ms |
+| 17, 5, which is now the default | 100% | 24 ms |
+
 The guess had been that the cost per packet was the limit. It was the busiest thread: with Zipf's demand and sites taken in turn, one
 thread has an estimated 12 to 17% more than the mean.
 

@@ -16,6 +16,8 @@ constexpr double packet_rate_per_ip_gateway = 400'000;
 // A large run shares a full machine with the deployment, so its further threads get less idle time.
 constexpr double packet_rate_per_further_thread = 400'000;
 constexpr double plain_ip_cost_factor = 1.5;
+// Busy CPUs share their cores and caches.
+constexpr double full_machine_cost_factor = 1.2;
 constexpr double packet_rate_per_worker = 350'000;
 // An idle bundle's keepalives and their answers are 4. The rest is a reserve for handshakes and the probes of a
 // failover.
@@ -61,13 +63,15 @@ RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_
   const double generator_load = packet_rate + idle_datagram_rate * static_cast<double>(plan.sites.size());
   const double further_thread_rate =
       packet_rate_per_further_thread / (core_port == CorePortKind::geneve ? 1 : plain_ip_cost_factor);
-  const size_t max_thread_count =
-      std::min(cpu_count * 5 / 8, large_thread_count + divide_load(generator_load, further_thread_rate, cpu_count));
+  const size_t ample_thread_count = large_thread_count + divide_load(generator_load, further_thread_rate, cpu_count);
+  // At the limit of a machine, the deployment needs nearly as many CPUs as the generator.
+  const size_t max_thread_count = std::min(cpu_count * 17 / 32, ample_thread_count);
+  const double gateway_load = packet_rate * (max_thread_count < ample_thread_count ? full_machine_cost_factor : 1);
   const ServerSettings& servers = plan.scenario.servers;
   const double server_rate = packet_rate / static_cast<double>(servers.count);
   return {.thread_count =
               divide_load(generator_load, packet_rate_per_thread, std::min(max_thread_count, plan.sites.size())),
-          .gateway_count = choose_gateway_count(plan.scenario, packet_rate, core_port),
+          .gateway_count = choose_gateway_count(plan.scenario, gateway_load, core_port),
           .worker_count = servers.worker_count.value_or(
               divide_load(server_rate, packet_rate_per_worker, cpu_count / 2 / servers.count)),
           .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
