@@ -50,7 +50,7 @@ std::vector<std::pair<GatewayId, Interval>> list_routes(const DeploymentHistory&
     if (!routes.empty()) routes.back().second.end = time;
     routes.push_back({route.gateway, {time, Duration::max()}});
   }
-  if (!routes.empty()) return routes;
+  if (!routes.empty() || shard == ShardId{}) return routes;
   for (const auto& [record, interval] : list_periods(history, shard)) {
     const Duration end = std::min(interval.end, Duration::max() - route_change_duration) + route_change_duration;
     routes.push_back({record.holder, {interval.begin, end}});
@@ -181,7 +181,7 @@ std::vector<Interval> find_downstream_excuses(const DeploymentHistory& history, 
     const std::vector<Interval> faults =
         gateway == GatewayId{} ? std::vector{route} : find_dead_intervals(history, gateway, scenario);
     for (const Interval& dead : intersect_intervals(faults, {&route, 1})) {
-      const Interval interval{std::max(dead.begin, Duration::min() + takeover_duration) - takeover_duration,
+      const Interval interval{dead.begin - takeover_duration,
                               std::min(dead.end, get_run_end(scenario)) + takeover_duration};
       if (dead.get_length() < min_listed_duration) excuses.push_back(interval);
       std::ranges::copy(intersect_intervals({&interval, 1}, listed), std::back_inserter(excuses));
