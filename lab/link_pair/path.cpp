@@ -42,8 +42,7 @@ std::optional<TimePoint> Path::transmit(size_t size, TimePoint now) {
   const TimePoint departure_time = get_departure_time(size, now);
   queue_.push_back({departure_time, size});
   queued_bytes_ += size;
-  if (draw_loss(departure_time) || is_in_outage(options, departure_time) || !pass_policer(size, departure_time))
-    return std::nullopt;
+  if (draw_loss() || is_in_outage(options, departure_time) || !pass_policer(size, departure_time)) return std::nullopt;
 
   Duration delay = options.delay;
   if (!options.delay_trace.empty()) {
@@ -91,12 +90,10 @@ double Path::get_traced_departure(size_t size, double start_us) {
   return get_opportunity_time();
 }
 
-bool Path::draw_loss(TimePoint time) {
+bool Path::draw_loss() {
   const double fraction = options.loss_percent / 100;
   const double burst = options.loss_burst_packets;
   if (burst <= 1 || fraction >= 1) return draw_uniform() < fraction;
-  is_dropping_ = is_dropping_ && time - burst_start_time_ < options.max_burst_duration;
-  if (!is_dropping_) burst_start_time_ = time;
   is_dropping_ = draw_uniform() < (is_dropping_ ? 1 - 1 / burst : fraction / (burst * (1 - fraction)));
   return is_dropping_;
 }

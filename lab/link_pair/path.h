@@ -18,8 +18,6 @@ struct PathOptions {
   Duration jitter{};
   double loss_percent = 0;
   double loss_burst_packets = 1;
-  // A burst ends after this long, even if few datagrams were sent meanwhile.
-  Duration max_burst_duration = Duration::max();
   // The size of the tail-drop queue, at the initial rate.
   Duration queue_duration = 100ms;
   size_t mtu = 1500;
@@ -65,7 +63,7 @@ class Path {
   TimePoint get_departure_time(size_t size, TimePoint now);
   double get_traced_departure(size_t size, double start_us);
   bool pass_policer(size_t size, TimePoint time);
-  bool draw_loss(TimePoint time);
+  bool draw_loss();
   double draw_uniform() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
 
   std::mt19937_64 random_;
@@ -77,7 +75,6 @@ class Path {
   TimePoint last_arrival_time_ = distant_past;
   // The time at which the policer's bucket was or will be empty.
   double policer_empty_time_us_ = -1e9;
-  TimePoint burst_start_time_;
   size_t trace_index_ = 0;
   size_t trace_credit_ = 0;
   bool is_dropping_ = false;

@@ -22,6 +22,8 @@ constexpr Duration long_failure_time = 500ms;
 constexpr Duration opening_probe_interval = 200ms;
 constexpr Duration opening_time = 2 * opening_probe_interval;
 constexpr Duration one_way_port_timeout = 2s;
+// A lossy channel has lost more than one in this many datagrams.
+constexpr uint64_t lossy_channel_divisor = 200;
 
 static_assert(nat_keepalive_interval < channel_live_timeout);
 
@@ -155,6 +157,10 @@ TimePoint AgentPathManager::get_port_change_time(const Channel& channel) const {
   // A port that works in one direction has more likely met a burst of losses than a failed server.
   const TimePoint port_time = channel.path.get_port_time();
   const TimePoint limit = port_time + one_way_port_timeout;
+  // So has the first port of a channel that often loses datagrams.
+  if (!channel.path.has_changed_port() &&
+      channel.sender.get_lost_count() * lossy_channel_divisor > channel.sent_datagrams)
+    return std::max(time, limit);
   return std::max(
       time, channel.sender.is_stalled() ? std::min(limit, channel.last_receive_time + (time - port_time)) : limit);
 }

@@ -245,8 +245,6 @@ TEST_P(FieldReportTest, AChannelRegainsItsRateAfterEveryCollapseOfADay) {
 TEST_P(FieldReportTest, LeoReconfigurationsLoseNothing) {
   ChannelModel lossy_leo = make_leo_channel(select_size(20, 100));
   lossy_leo.down.loss_percent = lossy_leo.up.loss_percent = 1;
-  // A burst that takes every probe for longer cannot be told from a blocked port.
-  lossy_leo.down.max_burst_duration = lossy_leo.up.max_burst_duration = 100ms;
   EXPECT_GT(measure_share({make_dsl_channel(select_size(5, 25)), lossy_leo}, 1, 8s, select_size(24s, 540s)), 0.8);
   EXPECT_EQ(pair->get_port(1), 1);
   EXPECT_EQ(pair->get_counters(sender).skipped.get_total(), 0);
