@@ -119,3 +119,21 @@ Tried and dropped:
 What remains is the growth after all, where one slow channel has over ten times the capacity of the fast ones: 35 round trips per
 factor of e. In some of those sets, the ACKs also fill the fast channel's narrow uplink; thinning them was not built. The target of 95%
 is therefore missed for BBR in 11 of these 150 sets. Meeting it needs the satellite's delay from the handshake on, for every connection.
+
+## Steps instead of recognition
+
+The recognition above (last in 5467e84) fitted one version of BBR. Any BBR covers twice its lowest round trip and forgets it in 10 s, so the
+floor now rises by 80% at that interval. Simulated mean share of the ceiling in seconds 30 to 60, down and up, on 30 sets of seed 1:
+
+| Floor | Share |
+|---|---|
+| None | 72, 78% |
+| Steps, minus the skew of the channels in use | 73, 79% |
+| Steps | 80, 84% |
+| Steps, the first of up to 300 packets (the choice has 400) | 81, 86% |
+| Recognition | 85, 91% |
+
+On the unseen seed 77 the choice has 85 and 88%, and recognition 86 and 88%. Real BBR on four equal channels gets 79 Mbit/s, against 76 to 86.
+The cost is on mostly geostationary sets: 26 Mbit/s of DSL beside 44 of satellite reach 36% in that period, against 90%. From a round trip of 20 ms,
+the lead time is five steps away, and a larger step collapses BBR's window. That is also the likely reason for the 1.37 times as long in the real matrix.
+QUIC gets no floor, which had lowered ngtcp2 to 52 Mbit/s where its fibre alone gave 68.

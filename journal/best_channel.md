@@ -65,3 +65,47 @@ and three of those held the channel at a third of its rate or less for 4 s. A se
 
 `AChannelRegainsItsRateAfterEveryCollapseOfADay` still fails 3 of its 288 rounds at full size. One reaches 30 Mbit/s of the required 32. In two the
 channel is still down after 9 s. The likely cause is that the emulator counts a burst of losses in datagrams, and a failed channel sends one probe in 2 s.
+
+## The matrix, and three rules instead of the modes
+
+`bench/matrix.py` judges real programs, and `link_bench random` the same sets against a bare channel. A bundle of one channel, the earlier
+reference, repairs losses and had hidden how low a call's delay is where loss keeps CUBIC from filling the channel.
+
+| Before | Now |
+|---|---|
+| Two dominance ratios, a presumption and a minimum share for the head | One score: capacity, halved per 55 ms |
+| Variable, covered and small channels beside a call | One measured peak delay, and small channels |
+| Recognition of the pauses of BBR version 1 | Steps of 10 s ([bbr_delay_floor.md](bbr_delay_floor.md)) |
+
+Simulated on the unseen seed 77 (`--duration-s 30 --warm-up-s 3`), down and up, with all changes together:
+
+| | Before | Now |
+|---|---|---|
+| CUBIC, mean share | 83.8, 93.6% | 84.9, 93.6% |
+| BBR beside a call | 72.1, 82.7% | 76.2, 85.0% |
+| Calls over their limit, of 120 | 21 | 33 |
+
+So the call rule is simpler but worse on that seed. On seed 1, which was used for tuning, 28 misses became 25. A budget of 35 ms removed three
+of 16 misses, but one of 48 already kept real BBR and QUIC off the 25 ms channel of four equal ones (QUIC: 19.5 Mbit/s, against 44).
+
+Tried and dropped:
+
+- Using a slower channel only while the load exceeds the faster ones' capacity changed no mean by more than three points.
+- Always waiting for a payload in flight instead of sending it again: CUBIC fell from 83 to 78%.
+- Late binding on the dominant channel from a transfer's second second: four fewer missed calls, but BBR fell from 86 to 28% on fibre and 5G.
+- A gentler delivery pacer. QUIC stayed near 40 Mbit/s with loss, even in runs without a socket overflow.
+
+Faults found on the way:
+
+- When the head moved to a narrow channel, 1.3 MB that had been left to the wide one stayed behind the search for payloads: 16% of the
+  ceiling, and 68% once the search restarts.
+- MTU probes and the first growth made the first flight 19 KB. At 11.5 KB, a call on 0.8 + 0.6 Mbit/s waits 268 to 466 ms instead of 347 to 717.
+  On 2 x 0.5 Mbit/s with buffers of 100 ms it still waits up to 689 ms (simulated).
+- After a policer's first heavy loss the load moved away, and no series completed for 6 s. One heavy loss now sets a limit, for 2 s.
+- A burst of losses outlasted probes that were 2 s apart. With 500 ms while the link is saturated, the day of collapses passes.
+
+**QUIC** reached 43 to 64 Mbit/s on `one_site.toml`, and 37 to 42 with loss, during this work. Sources derived from ngtcp2 limit CUBIC's window to 2.89 times the rate times
+the lowest round trip of the whole connection, and Debian's 0.12 behaves like that: 58 ms here. The 310 ms channel is out of reach unless every handshake
+takes 130 ms, and the other three carry 68 Mbit/s. Starting on the 40 ms channel gave 55 and 60 with loss, but small objects would pay that delay.
+
+**The first megabyte** did not recover when the presumption stopped applying to these channels: 0.38 to 0.55 s. That guess was wrong too.
