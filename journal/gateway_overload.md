@@ -30,3 +30,17 @@ the code. Several shards released five times as much per iteration as the ring g
 With both gateways on half a CPU, calls lost 12% before and 0.4% after the changes in the table, and no packet is uncounted. That also needed
 the shutdown to wait for its loss report. A handover that times out there still counts its forwarded packets as `unconfirmed`,
 although some of them arrive.
+
+One run of each fault at 15 Gbit/s, with four gateways and one worker per server, had no violation:
+
+| Fault | Longest stall | Dropped at rings, at full trunks |
+|---|---|---|
+| Crash | 649 ms | 0, 0 |
+| Pause | 575 ms | 39,497, 0 |
+| Partition | 618 ms | 0, 11,623 |
+| Lost core link | 443 ms | 0, 0 |
+| Lost routes | 427 ms | 0, 33,455 |
+| 30% loss on the trunks | 569 ms | 104,586, 1,107,886 |
+
+The counts are sums over all gateways. In the pause and the partition they fit the faulty one. In the last two rows the survivors
+probably dropped too: the servers took 0.87 and 0.93 CPUs each, so their single workers had no time to catch up. That was not traced.
