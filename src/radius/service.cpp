@@ -105,7 +105,8 @@ class Leader {
     TimePoint last_error_time = distant_past;
     const auto query_usage = [&](const BundleRecords& records) {
       std::vector<std::string> errors;
-      UsageMap totals = ctl::query_usage(connection, mirror_.get_layout().group, records, errors);
+      UsageMap totals = read_replicated_usage(
+          [&] { return ctl::query_usage(connection, mirror_.get_layout().group, records, errors); });
       if (!errors.empty()) {
         last_error_time = read_monotonic_clock();
         environment_.status.set_problem("usage", "RADIUS accounting is delayed: " + errors.front());
