@@ -4,6 +4,8 @@ set(mutated_files agent/agent_dial.cpp gateway/forwarder_records.cpp gateway/sta
   server/request_router.cpp server/session_admission.cpp wire/trunk_account.cpp)
 
 stackbond_add_tests(planted_defect stackbond_simulator)
+# The linker may load an original for one of its template instances. The first definition, which is the copy, then counts.
+target_link_options(planted_defect_tests PRIVATE LINKER:--allow-multiple-definition)
 foreach(file ${mutated_files})
   set(output ${CMAKE_CURRENT_BINARY_DIR}/mutated/${file})
   add_custom_command(
