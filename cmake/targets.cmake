@@ -24,6 +24,8 @@ target_compile_options(stackbond_options INTERFACE
 # about a tenth of the time in user space. It is off by default, because each link then takes 20 s. The Makefile turns it on.
 option(STACKBOND_OPTIMIZE_AT_LINK_TIME "Optimize the server and the gateway as whole programs" OFF)
 set(uses_link_time_optimization $<AND:$<CONFIG:Release>,$<CXX_COMPILER_ID:GNU>,$<BOOL:${STACKBOND_OPTIMIZE_AT_LINK_TIME}>>)
+# With type-based alias analysis at link time, g++ 12 moves a read of a std::optional ahead of the copy that fills it.
+target_compile_options(stackbond_options INTERFACE $<${uses_link_time_optimization}:-fno-strict-aliasing>)
 function(stackbond_optimize_at_link_time target)
   target_link_options(${target} PRIVATE "$<${uses_link_time_optimization}:-flto=auto;-fuse-ld=bfd>")
 endfunction()
