@@ -90,6 +90,7 @@ The division of the CPUs then decides the delivery. The generator kept its sched
 | 18, 5 | 95.9% | 264 ms |
 | 18, 6 | 87.6%, and two late joins | 274 ms |
 | 17, 5, which is now the default | 100% | 24 ms |
+| The same for the whole 60 s, with 0.44 CPU-seconds of the generator per Gbit | 100% | 22 ms |
 
 The guess had been that the cost per packet was the limit. It was the busiest thread: with Zipf's demand and sites taken in turn, one
 thread has an estimated 12 to 17% more than the mean.

@@ -99,3 +99,22 @@ its first auction, so most owners would be elsewhere, and all pairs of hosts wou
 `ledger_benchmark` reached 27,200 commits per second across hosts, against 41,000 on loopback. Its 2,049 watches took 10 s to
 start, and on a 2-core client had not started after 30 s, against 0.6 s on loopback. All 24 clients were on one host; the cause
 was not found. Real servers, each on its own host, were ready within 10 s of their start, provisioning included.
+
+## Loss counters after a gateway fault
+
+A record had only each site's totals, so the merge could not tell a packet that was sent to a dead gateway from one that a gateway failed to
+count, and it checked neither. A record now has 29 bytes for each missing packet before compression, and the observer records the shards' holders.
+
+Two runs of 150 s on 75 hosts with 220 cores passed with no site unchecked. They were the only two, and took 35 core-hours.
+
+| Seed | Down: offered, missing, counted | Up: missing, counted | Stall of the gateways' flows, p50 / max | Join max |
+|---|---|---|---|---|
+| 881 | 2,695,718, 12,303, 4,882 | 741, 888 | 680 / 888 ms | 924 ms |
+| 882 | 2,697,852, 9,487, 4,907 | 409, 685 | 676 / 898 ms; 1,046 ms with a server | 968 ms |
+
+These stalls include the flows' interval of 100 ms. Nearly all counted packets are `unconfirmed`, which may include delivered ones. The checker
+accepted the other downstream packets as lost with a dead host or link. This core follows the ledger and has no BFD, so it sends there until the takeover,
+and the runs say nothing about the 300 ms of a router.
+
+In the first run 1,729 joins were refused with `timeout`, and in the second 3,730 were refused. Every channel was still accepted within 1 s. The
+namespaces of one machine showed no refusal with 4,000 sites; the cause was not traced.
