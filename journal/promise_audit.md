@@ -2,6 +2,7 @@
 
 This is a model's check on real processes, by a model that wrote none of the product. The lab's checker was written with the
 product and could share its mistakes, so `tests/audit/` has its own traffic source and checker, written from the documents.
+The [second audit](#second-audit) has the latest results.
 
 ## Promises and results
 
@@ -23,7 +24,7 @@ nothing about scale. A second owner that leaves no trace in the ledger or the st
 ## Method
 
 ```sh
-sudo tests/audit/run_audit.py --output-directory DIR --seed 9107 --load 1.2 [--target SITE] [CASE...]
+sudo tests/audit/run_audit.py --output-directory DIR --seed 9107 --load 1.2 [--gateway-count N] [--target SITE] [CASE...]
 tests/audit/mutate_record.py DIR/00-no_fault.json
 ```
 
@@ -98,3 +99,60 @@ No run of all cases has used a commit with the fix of finding 1, or idle CPUs.
    it had lost its standby 2 s earlier. In case 8, a drain, a gateway failed over by itself, so 3,010 downstream packets were in no
    counter and `gateway_failovers` rose. In case 13 the counters had 23 more deliveries than the record, whose stream was still
    arriving when it ended.
+
+## Second audit
+
+Another model, which also wrote none of the product, repeated the audit after the servers became voters of the gateways' lease and
+the link began to send from descriptors. It added seven cases, `--gateway-count`, and the check `unlisted_loss`: the uncounted
+packets may not outnumber the missing ones that were sent in an outage that `show bundle` lists. No limit of the audit was changed.
+`mutate_record.py` detects its 19 defects. All runs used `-O2` builds **without link-time optimization**, on 8 CPUs of a shared 32-core machine.
+
+| Seed | Commit | Gateways | Load | Cases | Packets | Sender's longest lag | Cases with a violation |
+|---|---|---|---|---|---|---|---|
+| 27101 | `63ecf44` | 3 | 1 | 14 | 4.8 M | 1.6 s | None |
+| 27102 | `63ecf44` | 2 | 1 | All 42 | 11.9 M | 1.3 s | 1 of finding 8, 1 of finding 9 |
+| 27103 | `63ecf44` | 3 | 1 | 16, mostly random | 6.1 M | 0.05 s | None |
+| 27105 | `5467e84`, `63ecf44` | 2 | 1 | 10 MTU mismatches each | 2.3 M each | 0.04 s | 1 of finding 8 each |
+| 27106 | `e5b27a9` | 4 | 1.3 | 22, mostly random | 11.6 M | 0.03 s | None |
+| 27116 | `05c3acd` | 2 | 1 | All 42 | 12.0 M | 0.12 s | 2 of finding 8, 1 of finding 9 |
+| 27117 | `05c3acd` | 3 | 1 | All 42 | 12.0 M | 0.09 s | None |
+
+| Promise | Result; the times are the longest on `05c3acd` |
+|---|---|
+| One owner per epoch, no older epoch, order, no duplicate, unchanged payloads, a stable address | Held in every run |
+| Only `unconfirmed` overcounts, and only after a gateway fault | Held |
+| Every lost packet is counted | Held upstream, and downstream outside listed outages. **Inside them the packets are in no counter,** as the documents say. |
+| An owner's failure loses nothing upstream | Held for crashes, pauses and partitions; see finding 8 |
+| An orphan resumes within 3 s, or 2 s after a partial failure | 0.84 s and 1.38 s |
+| A gateway's failure stalls for at most 1 s, or 3 s with the owner | 0.76 s and 0.80 s |
+| A holder fails together with its standby: 3 s | 1.09 s with a third gateway. Without one, 1.50 s from the return. |
+| A paused holder's standby crashes: 3 s | 0.99 s with a third gateway |
+| A standby fails without a ledger quorum, and traffic continues | Held |
+| Drains and rolling restarts lose nothing, and traffic continues without a quorum | Held |
+
+The list of what the first audit did not check still applies. A stall is an interval without any arrival, so a trickle hides one.
+
+8. **A server that drops some packets hurts the channels that enter at it.** With an MTU mismatch of 4 s there, a site with a healthy
+   owner and both channels at that server got 9 upstream packets through in 3.4 s, and lost 158 numbered ones. Three times a site with only its faster
+   channel there fell to 8 to 25% of its rate until after the fault, and lost at most 2. With 30% loss at a server, the saturated site lost 6. All were
+   counted exactly. `5467e84` had no such collapse in 10 cases, with other placements, and is no better in 7 simulated pairs.
+9. **While no gateway works, downstream packets are in no counter.** Both cases are listed outages and within the documented limits, but outside the
+   audit's. After both of two gateways crashed for 4 s, the interval was 5.2 s against the audit's 5.1 s: a restart spends 0.35 s on the router's
+   address and 0.7 s waiting for a standby. When the standby of a paused holder crashed, 3.6 s were uncounted and `gateway_failovers`
+   did not rise, because the holder kept its shard.
+10. **Two failovers within about 2 s can leave packets uncounted that reached the first holder** (simulated, seed 27102471, open). The witnesses
+    return its totals after its successor has crashed. Probably `apply_earlier_totals` then compares them with an account that includes the second tenure.
+    Of 4,000 new simulated seeds on `353c45d` and `e5b27a9`, 16 others missed a time limit or a refusal. Seed 27101291 had an uncounted loss on `63ecf44`, and passes now.
+
+### Reading the code
+
+- **The lease** follows `model/shard_lease.pml`, with one exception that is fixed: `handle_offer` removed a standby without first writing the packets
+  that had been accepted under its vote. The model finds two writers for that omission. A wrong guess was that a stale clock value could
+  date a grant too early, but each daemon reads the clock after the socket. Chains of earlier leases, and an offer as proof that a holder has
+  stopped, are outside the model and were only read.
+- **`LossReporter` could count twice,** in two ways that are fixed. It forgot all sources at the lookup after the 65th, which is typically the next witness's copy
+  of the same counts. A handover also omitted what the witnesses had returned for a paused gateway.
+- **The descriptors, the arena and the sleeping channels** showed no defect. A temporary patch overwrote each released packet, checked the pool and the
+  arena at their destruction, and recomputed each sleeping channel's deadline and flags after every poll. It reported nothing in 2,150 random
+  simulations, and did report a planted leak and a planted missing wake-up. A silent site's first 64 KiB of queue keeps whole chunks of the arena
+  in use: 10 MiB on a server with about five such sites, simulated. The arena's limit bounds that, and packets are then copied.

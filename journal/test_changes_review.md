@@ -242,30 +242,30 @@ The stall and join excuses follow the closed list. These go beyond it or interpr
 ## Fifth review
 
 Model-reviewed, by a model that wrote none of the changes. It covers `fc3ddee`, and every removed or rewritten line of `tests/`,
-`lab/checker`, `lab/scenarios` and `lab/simulator/random_plan.cpp` from `5467e84` to `353c45d`. The last two are unchanged. The stall and join
+`lab/checker`, `lab/scenarios` and `lab/simulator/random_plan.cpp` from `5467e84` to `c1c5718`. The last two are unchanged. The stall and join
 rules have no new excuse.
 
 ### Weaker
 
 | Commit | Change | What was lost | State |
 |---|---|---|---|
-| `377bbb6` | `LeoReconfigurationsLoseNothing` ends each burst of losses after 100 ms. | **The workload was changed to pass.** The previous form fails upstream at that commit: a working channel changes its port once. No packet is lost. | Open |
+| `377bbb6` | `LeoReconfigurationsLoseNothing` ends each burst of losses after 100 ms. | **The workload was changed to pass.** The previous form fails upstream at that commit: a working channel changes its port once. No packet is lost. | Restored by `3ba14f1`, and it passes. The product's new rule covers only a lossy channel's first port. |
 | Several | `failed_seeds.toml` | See [below](#listed-seeds). | Open |
 | `793f86c` | `RecreatedInterfaceRejoinsWithoutLeaks` allows two more descriptors, for a TCP attempt and a ping. | A leak of one or two in all rounds together. A leak per round still fails. | Accepted |
 | `3f61eef` | Downstream packets to any crashed gateway, or without a route, needed no count. | That the product declares the interval | Restored by `61a7a1a`, which requires a listed outage. Only an interruption below 50 ms needs none. |
 
 ### Listed seeds
 
-| | `5467e84` | `353c45d` |
+| | `5467e84` | `c1c5718` |
 |---|---|---|
-| Must pass | 167 | 420 |
-| Known failures | 318 | 122 |
+| Must pass | 167 | 421 |
+| Known failures | 318 | 150 |
 
-No seed was deleted. 230 moved from the failures to the passing ones, 31 failures and 26 passing seeds are new, and **3 moved
+No seed was deleted. 230 moved from the failures to the passing ones, 59 failures and 27 passing seeds are new, and **3 moved
 from passing to the failures**: 6298, 6745 and 15007958. The last one misses only the restored limit of 1.5 s. Counted per commit
 there were 28 such moves, 15 of them in `77fe1fb`. Most of those seeds had only just begun to pass, so a seed that starts to pass
 often shows other random draws and no fix. Three failures are listed with a further kind of violation (5230, 80001593,
-80002928), and three newly with `recovers_late` (4444, 80001971, 80007681). No entry allows `uncounted_loss` any more.
+80002928), and three newly with `recovers_late` (4444, 80001971, 80007681). One seed may have `uncounted_loss` (27102471), instead of 29.
 
 ### Justified by a changed mechanism
 
@@ -279,6 +279,7 @@ often shows other random draws and no fix. Three failures are listed with a furt
 | `e8b7abe` | An accepted award is not followed by its request. | The award carries it. A new case covers a later request. |
 | `c545660` | A site host's record may grow by 30 bytes per lost packet. | It lets the merge check the counters after a gateway fault, which it had skipped. |
 | `5087c10` | `WITHOUT_PROPOSED_STANDBY` leaves the lease model. | Three removable mechanisms replace it. The model has one successor, so it does not cover a chain of earlier leases. |
+| `e5b27a9` | `ServersStayReadyWhileAShardIsUnserved` also cuts the third gateway from the ledger. | It would now serve the shard. The assertions are unchanged. |
 | `53eea8d` | The tests' etcd has a heartbeat of 40 ms instead of 25 ms. | It now has the product's flags. |
 
 The other changes follow an interface, move a file or add cases.
@@ -287,7 +288,9 @@ The other changes follow an interface, move a file or add cases.
 
 - `fc3ddee` does what it says. Both barrier tests assert a negative before the positive, the routers' loop is bounded by 0.3 s,
   and the failed gateway must hold no shard.
-- `61a7a1a` restores the 1.5 s for a lone gateway fault, and removes the excuse for a failure within a handover.
+- `61a7a1a` restores the 1.5 s for a lone gateway fault, and removes the excuse for a failure within a handover. The time now
+  counts from the fault, if the stall began earlier.
+- `9fe096f` excuses no loss of a site whose shard is unknown.
 - `5cf3c0f` requires listed outages after a router's failure too.
 
 `CountsWhatTheKernelDropsAtAPausedGatewayThatForwards`, which the fourth review found weaker, is unchanged.
