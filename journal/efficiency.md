@@ -103,3 +103,17 @@ delivered 10 to 15% of that load, and at `--scale 0.15` was equal within the noi
 - Not built: AF_XDP as a selectable interface, a UDP trunk, forwarding in XDP, TUN offloads at the gateway, and queues between workers.
 - A fabric MTU of 1,500 is the worst path. Full-size Geneve datagrams are fragmented, and 6 Gbit/s overloaded the lab.
 - 40,000 idle sites take 2.6 cores, against a goal of 2.
+
+## Fewer, fuller threads on a slower machine
+
+Most of the speed work was measured on one machine, where one worker per server and two gateways carried `efficiency.toml`. On an EPYC of
+family 25 with Linux 6.18 they did not: at 7fb1ff1 the gateways took 2.00 CPUs and the servers 5.6, and 75 to 87% arrived. A sizing that leaves a
+thread 12% of idle time is a property of one machine.
+
+| Seed | 0.2.0, valid | 7fb1ff1, invalid | MTU 1,500, invalid | OpenVPN | Generator CPU-seconds per Gbit, in that order |
+|---|---|---|---|---|---|
+| 1601 | 1.190 | 1.694 | 0.895 | 1.174 | 0.74, 0.71, 1.10 |
+| 1602 | 1.144 | 1.452 | 0.923 | 1.167 | 0.75, 0.83, 1.08 |
+| 1603 | 1.195 | 1.656 | 0.999 | 1.152 | 0.74, 0.72, 1.00 |
+
+With 64-byte packets the generator's time rose from 5.78 to 7.02 CPU-seconds per Gbit, which is more than the deployment's fell, from 6.85 to 6.17.

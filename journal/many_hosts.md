@@ -20,7 +20,7 @@ used for time 0: probes measure the offsets of monotonic clocks, with an error o
 
 ## What real hosts found
 
-All figures are from real processes on virtual machines, one run each. [performance.md](../docs/performance.md#many-hosts)
+All figures are from real processes on virtual machines, one run each. [figures_of_0_2_0.md](figures_of_0_2_0.md#many-hosts)
 has the passing runs.
 
 **A second owner that was none.** The first run, on 11 hosts, reported 13 violations of `single_owner`. The site attributed

@@ -61,7 +61,7 @@ per trunk instead of four left it at 87 ms. The late packets were downstream and
 cycle between 0.4 and 7 MB, where 0.8 MB is right: the lowest delay of a round shows a larger window one round late, so it doubled three times too often.
 
 The window now grows only toward 1.25 times the owner's rate times the target, and otherwise moves by 6% per round: up if the owner has emptied
-it, and down if not.
+it, and down if not. The p99 is then 36, 48 and 50 ms at 4, 8 and 16 Gbit/s offered, in one run each.
 
 Sites just below the mean fair share still lose packets. The share is that of one trunk at one moment, and about 40 sites of a trunk are in a
 burst together. In one run at 175% of the capacity on a busy machine, sites at 60% of the mean share lost 0.5%, at 75% 4%, and at 95% 11%.
