@@ -13,12 +13,14 @@ constexpr double packet_rate_per_thread = 45'000;
 constexpr double packet_rate_per_geneve_gateway = 1'100'000;
 // Plain IP packets leave one by one, and the core receives each on the gateway's CPU.
 constexpr double packet_rate_per_ip_gateway = 400'000;
+// An older CPU needs this many times as many gateways. A run gets them while they take at most an eighth of the CPUs.
+constexpr double slow_cpu_factor = 2;
 // A large run shares a full machine with the deployment, so its further threads get less idle time.
 constexpr double packet_rate_per_further_thread = 400'000;
 constexpr double plain_ip_cost_factor = 1.5;
 // Busy CPUs share their cores and caches.
 constexpr double full_machine_cost_factor = 1.2;
-constexpr double packet_rate_per_worker = 350'000;
+constexpr double packet_rate_per_worker = 180'000;
 // An idle bundle's keepalives and their answers are 4. The rest is a reserve for handshakes and the probes of a
 // failover.
 constexpr double idle_datagram_rate = 12;
@@ -46,13 +48,15 @@ size_t divide_load(double load, double capacity, size_t max_count) {
 }
 
 // The other gateways must carry the load while one is down, and catch up on what they queued for the takeover.
-size_t choose_gateway_count(const Scenario& scenario, double packet_rate, CorePortKind core_port) {
+size_t choose_gateway_count(const Scenario& scenario, double packet_rate, CorePortKind core_port, size_t cpu_count) {
   const auto stops_gateway = [](const Fault& fault) { return fault.is_gateway_fault() || fault.restarts_gateways; };
   const double capacity =
       core_port == CorePortKind::geneve ? packet_rate_per_geneve_gateway : packet_rate_per_ip_gateway;
-  if (std::ranges::none_of(scenario.faults, stops_gateway))
-    return divide_load(packet_rate, capacity, max_gateway_count);
-  return divide_load(1.5 * packet_rate, capacity, max_gateway_count - 1) + 1;
+  const bool loses_gateway = std::ranges::any_of(scenario.faults, stops_gateway);
+  const double load = loses_gateway ? 1.5 * packet_rate : packet_rate;
+  const size_t count = std::max(divide_load(load, capacity, max_gateway_count),
+                                divide_load(slow_cpu_factor * load, capacity, cpu_count / 8));
+  return std::min(count + (loses_gateway ? 1 : 0), max_gateway_count);
 }
 
 }  // namespace
@@ -71,7 +75,7 @@ RunSizing choose_sizing(const RunPlan& plan, CorePortKind core_port, size_t cpu_
   const double server_rate = packet_rate / static_cast<double>(servers.count);
   return {.thread_count =
               divide_load(generator_load, packet_rate_per_thread, std::min(max_thread_count, plan.sites.size())),
-          .gateway_count = choose_gateway_count(plan.scenario, gateway_load, core_port),
+          .gateway_count = choose_gateway_count(plan.scenario, gateway_load, core_port, cpu_count),
           .worker_count = servers.worker_count.value_or(
               divide_load(server_rate, packet_rate_per_worker, cpu_count / 2 / servers.count)),
           .batch_interval = generator_load > packet_rate_per_thread ? 2ms : 50us};
