@@ -59,6 +59,17 @@ Prefetching into L2 instead of L1 cost 45%, which shows how much of the time is 
   key is 16 and the channel 14. A stricter split into hot and cold fields would save about 20 of them, estimated at 1% of the
   deployment's time, and was not built.
 
+## The whole deployment
+
+With the work on the gateways, the sockets and etcd, `efficiency.toml` gives 1.21 times release 0.2.0 in the one valid pair of
+[performance.md](../docs/performance.md#cpu-efficiency). The target was 2. The servers fell by 23%, and the gateways not at all.
+
+For a while the lab started two gateways and one worker per server, which gained more on the fastest machine. An EPYC of family 25 then
+delivered only 75 to 87% in three runs, so the lab starts four and two again. With `--isolate-cpus`, a third machine was too slow for both
+versions: release 0.2.0 was invalid in three of three runs, and this version gave 1.29 once, delivered 96% once, and was invalid once,
+with 44% against that release's 71%. In all three runs in which it was far short of CPU, this version delivered less than release 0.2.0 did
+in any. The shortages were unequal, so a regression is possible and not shown.
+
 ## What is left
 
 A send to a site costs about 6 us in the kernel whatever its size, and there are 315,000 per second. About 210,000 follow from the 8 ms
