@@ -158,7 +158,8 @@ TEST_F(MonitoringTest, PrometheusScrapesTheLabAndAlertsOnAnOwnerCrash) {
   EXPECT_THAT(fetch_url("http://10.0.0.1:4704/metrics", /*has_token=*/false), testing::EndsWith(" 401"));
   EXPECT_EQ(fetch_url("http://10.0.0.1:4704/readyz"), "ok\n 200");
   EXPECT_EQ(fetch_url("http://10.0.1.1:4705/readyz"), "ok\n 200");
-  ASSERT_TRUE(wait_until([&] { return query_prometheus("up == 1").size() == 8; }, 30s));
+  // Two jobs for each of three servers, two gateways and the health page.
+  ASSERT_TRUE(wait_until([&] { return query_prometheus("up == 1").size() == 9; }, 30s));
   expect_dashboard_data();
   const std::string alert = R"(ALERTS{alertname="StackbondOwnerFailed", alertstate="firing"})";
   EXPECT_THAT(query_prometheus(alert), testing::IsEmpty());
