@@ -66,7 +66,6 @@ class ChannelSet {
   [[nodiscard]] Selection list_awake() const { return {channels_, awake_mask_}; }
   // The channels that were awake since set_dormant().
   [[nodiscard]] Selection list_used() const { return {channels_, used_mask_}; }
-  [[nodiscard]] ChannelMask get_awake_mask() const { return awake_mask_; }
   [[nodiscard]] ChannelMask get_in_flight_mask() const { return in_flight_mask_; }
 
   void wake_channel(ChannelIndex index) { wake_channels(get_channel_bit(index)); }

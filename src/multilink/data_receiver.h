@@ -32,8 +32,6 @@ class DataReceiver {
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] ChannelIndex get_last_channel() const { return last_channel_; }
   [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
-  // Returns whether the latest datagram with data followed another one closely.
-  [[nodiscard]] bool is_in_burst() const { return last_data_time_ > burst_start_time_; }
   // Returns whether the peer sends data so often that its receipts need no datagrams of their own.
   [[nodiscard]] bool is_peer_dense(TimePoint now) const;
   [[nodiscard]] Reassembler& get_reassembler() { return reassembler_; }
