@@ -1,6 +1,7 @@
 #include "ctl/history.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <functional>
+
 #include "crypto/keys.h"
 #include "ctl/setup/certificates.h"
 #include "ctl/setup/group_ports.h"
