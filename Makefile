@@ -13,7 +13,8 @@ PREFIX ?= /usr/local
 SCENARIO_DIRECTORY ?= ../shared/scenarios
 PROGRAMS = stackbond-server stackbond-gateway stackbond-agent stackbond-ledger stackbond-radius stackbondctl stackbond-lab
 SOURCES = $(shell find src lab tests bench -name '*.cpp' -o -name '*.h' -o -name '*.c')
-PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py) bench/scale_runs
+PYTHON_SOURCES = $(wildcard bench/*.py tests/*/*.py tests/*/fixture/*.py) bench/scale_runs
+TYPED_PYTHON_SOURCES = $(filter-out tests/faults/%,$(PYTHON_SOURCES)) $(addprefix tests/faults/fixture/,lab.py runner.py system.py)
 SHELL_SOURCES = .ci/run $(wildcard tools/*.sh model/*.sh packaging/*.sh packaging/debian/*.in packaging/openwrt/* tests/*/*.sh)
 SUDO = $(shell [ "$$(id -u)" = 0 ] || command -v sudo)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=lld -DSTACKBOND_PRECOMPILE_HEADERS=ON
@@ -23,7 +24,7 @@ SANITIZER_FLAGS = -O1 -g1 -fsanitize=address,undefined -fno-sanitize-recover=all
 # The CTest labels of the tests that run real processes against real timeouts.
 REAL_TIME_LABELS = etcd|end_to_end
 # The labels that the sanitizer build leaves out.
-UNSANITIZED_LABELS = end_to_end|model|packaging
+UNSANITIZED_LABELS = end_to_end|faults|model|packaging
 # The test programs of `make test-threads`.
 THREADED_TESTS = net core_port daemons deployment etcd monitoring end_to_end
 STATIC_ARCHITECTURES = amd64 arm64 armhf
@@ -98,7 +99,7 @@ lint:
 	tools/check_includes.sh
 	shellcheck $(SHELL_SOURCES)
 	/usr/bin/python3 -m flake8 --max-line-length 120 $(PYTHON_SOURCES)
-	/usr/bin/python3 -m mypy --strict --ignore-missing-imports --scripts-are-modules --cache-dir build/mypy $(PYTHON_SOURCES)
+	/usr/bin/python3 -m mypy --strict --ignore-missing-imports --scripts-are-modules --cache-dir build/mypy $(TYPED_PYTHON_SOURCES)
 	$(CONFIGURE) -B build/lint -DCMAKE_BUILD_TYPE=Release -DSTACKBOND_PRECOMPILE_HEADERS=OFF -DSTACKBOND_UNITY_BUILD=all
 	cmake --build build/lint --target generated_headers
 	@echo clang-tidy; tools/run_clang_tidy.sh build/lint $(JOBS) $(filter %.cpp,$(SOURCES))
@@ -116,11 +117,12 @@ test-sanitized: check-sanitized
 check-release: configure-release
 	tools/install_packages.sh demo package test
 	cmake --build build/release --parallel $(JOBS)
-	$(CTEST) --test-dir build/release --label-exclude '$(REAL_TIME_LABELS)' --parallel $(JOBS)
+	$(CTEST) --test-dir build/release --label-exclude '$(REAL_TIME_LABELS)|faults' --parallel $(JOBS)
 
 # check-release has built the packages that the installation tests use.
 check-release-real-time:
 	$(CTEST) --test-dir build/release --label-regex '$(REAL_TIME_LABELS)' --parallel $(REAL_TIME_JOBS) --fixture-exclude-setup packages
+	$(CTEST) --test-dir build/release --label-regex faults --parallel $(JOBS)
 
 # Encrypts with OpenSSL, so that both AEAD implementations are tested.
 check-sanitized:

@@ -1,0 +1,49 @@
+#!/usr/bin/python3 -B
+"""LEDGER-3: with running servers, a restore must keep the counters that are newer than the backup.
+
+The gateway restarts while the ledger is lost, and every server keeps running. With --control, the gateway keeps
+running.
+"""
+
+import time
+
+from fixture.ledger_group import CORE_ADDRESS, Group
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.system import run_command
+
+
+def read_usage(group: Group) -> tuple[int, int]:
+    row = group.run_ctl("subscriber usage")["usage"][0]
+    return row["up_bytes"], row["down_bytes"]
+
+
+def check_promise() -> tuple[bool, str]:
+    group = Group(WORK_DIRECTORY)
+    group.create_ledger({1: ["ledger", "gateway"], 2: ["ledger", "server"], 3: ["ledger", "server"]})
+    group.run_ctl("pool add 100.64.0.0/16")
+    group.add_subscriber("farm")
+    group.start_data_plane()
+    group.start_site("farm", 2)
+    group.wait_for_traffic("farm")
+    time.sleep(2)
+    group.run_ctl("ledger backup backup")
+    run_command(f"ip netns exec farm ping -q -i 0.002 -s 1000 -c 2000 {CORE_ADDRESS}")
+    time.sleep(4)
+    expected = read_usage(group)
+    group.erase_ledger()
+    if not IS_CONTROL:
+        group.stop_services("gateway-1")
+        group.start_services("gateway")
+        time.sleep(2)
+    result = group.try_ctl("ledger restore backup")
+    print("restore:", result.returncode, " ".join(result.stdout.split()), "warnings:", repr(result.stderr))
+    time.sleep(3)
+    group.wait_for_traffic("farm")
+    time.sleep(3)
+    got = read_usage(group)
+    return got[0] >= expected[0] and got[1] >= expected[1], (
+        f"expected at least (up_bytes, down_bytes) = {expected} after the restore, got {got}"
+    )
+
+
+run_test(check_promise, Expected.FAILURE)
