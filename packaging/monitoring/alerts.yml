@@ -4,7 +4,7 @@ groups:
   - name: stackbond-health
     rules:
       - alert: StackbondHealthUnknown
-        expr: absent(stackbond_group_spare_bundles)
+        expr: absent(stackbond_group_spare_bundles) unless on () stackbond_problem{code="ledger_unavailable"}
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -93,7 +93,14 @@ groups:
   - name: stackbond-counters
     rules:
       - alert: StackbondScrapeFailed
-        expr: up{job=~"stackbond-.*"} == 0 unless on () stackbond_problem{code="process_down"}
+        # A job may have as many silent targets as processes of its kind are stopped for maintenance.
+        expr: >
+          up{job=~"stackbond-.*"} == 0
+          unless on () stackbond_problem{code="process_down"}
+          unless on (job) count by (job) (up{job=~"stackbond-(server|channels)"} == 0)
+            <= scalar(max(max_over_time(stackbond_group_stopped_processes{role="server"}[2m])))
+          unless on (job) count by (job) (up{job="stackbond-gateway"} == 0)
+            <= scalar(max(max_over_time(stackbond_group_stopped_processes{role="gateway"}[2m])))
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -38,4 +38,10 @@ std::string read_bounded_file(const std::filesystem::path& path, size_t max_size
   return bytes;
 }
 
+bool is_transient_read_error(const std::exception& error) {
+  const auto* const system_error = dynamic_cast<const std::system_error*>(&error);
+  const int code = system_error != nullptr ? system_error->code().value() : 0;
+  return code == EMFILE || code == ENFILE || code == ENOMEM || code == EIO;
+}
+
 }  // namespace stackbond

@@ -30,6 +30,7 @@ std::string read_text_file(const std::filesystem::path& path) {
   try {
     return read_bounded_file(path, max_config_file_size);
   } catch (const std::runtime_error& error) {
+    if (is_transient_read_error(error)) throw;
     throw ConfigError(fmt::format("{}:1: {}", path.string(), error.what()));
   }
 }

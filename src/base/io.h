@@ -42,6 +42,8 @@ class StreamTransport {
   [[nodiscard]] virtual size_t get_backlog_size(StreamId stream_id) const = 0;
   // Returns how many segments TCP has retransmitted, which tells a lossy path from a slow reader.
   [[nodiscard]] virtual uint64_t get_retransmission_count(StreamId /*stream_id*/) const { return 0; }
+  // Returns how many of the process's descriptors the listener may spend on peers that have not authenticated.
+  [[nodiscard]] virtual size_t get_descriptor_share() const { return SIZE_MAX; }
   virtual void close_stream(StreamId stream_id) = 0;
 };
 

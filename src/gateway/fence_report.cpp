@@ -79,7 +79,8 @@ void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint 
 
 // Unlike add_bundle_counters(), it leaves out the pending packets of released bundles. Their site may yet report them
 // as delivered, and the sums must never decrease.
-void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, management::BundleScan& scan) {
+void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, TimePoint now,
+                        management::BundleScan& scan) {
   const size_t end_index = std::min(fence.get_bundle_count(), request.start_index() + page_size);
   PacketCounts total_up;
   PacketCounts total_down;
@@ -89,11 +90,12 @@ void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& 
     const PacketCounts down = bundle.account.get_downstream_counts();
     add_packet_counts(up, total_up);
     add_packet_counts(down, total_down);
-    if (!request.includes_rows() || bundle.trunk == nullptr) continue;
+    if (!request.includes_rows() || (bundle.trunk == nullptr && bundle.account.is_empty())) continue;
     management::BundleRows& rows = *scan.mutable_rows();
     rows.add_bundle_ids(to_underlying(bundle.id));
-    rows.add_owner_incarnations(to_underlying(bundle.incarnation));
+    rows.add_owner_incarnations(bundle.trunk != nullptr ? to_underlying(bundle.incarnation) : 0);
     rows.add_down_bytes(down.delivered_bytes);
+    rows.add_down_age_ms((now - std::max(bundle.checkpoint_time, now - trunk::checkpoint_interval)) / 1ms);
     rows.add_up_bytes(up.delivered_bytes);
     rows.add_delivered_packets(up.delivered + down.delivered);
     rows.add_lost_packets(count_lost_packets(up) + count_lost_packets(down));

@@ -11,6 +11,7 @@ void export_fence_records(const EpochFence& fence, const management::RecordReque
                           management::RecordPage& page);
 // Adds nothing for an unknown bundle.
 void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint now, management::Response& response);
-void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, management::BundleScan& scan);
+void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, TimePoint now,
+                        management::BundleScan& scan);
 
 }  // namespace stackbond

@@ -59,6 +59,8 @@ struct alignas(cache_line_size) FencedBundle {
   uint32_t packet_rate_limit = CorePort::max_bundle_packet_rate;
   // The site's skipped sequence numbers take until then at the highest packet rate.
   TimePoint skip_end_time = distant_past;
+  // When the account last got its downstream bytes from the owner.
+  TimePoint checkpoint_time = distant_past;
   // Of the latest upstream packet with a wrong source address.
   IpAddress rejected_source;
   TimePoint rejection_time = distant_past;

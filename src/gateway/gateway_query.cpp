@@ -12,6 +12,8 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
   status.set_gateway_id(to_underlying(context.options.gateway_id));
   (*status.mutable_thread_addresses())[context.options.thread_index] = context.options.get_own_address().to_string();
   if (!context.directory.is_loaded()) status.set_is_ready(false);
+  if (!context.store.has_quorum()) status.set_lacks_quorum(true);
+  if (context.health.get_working_trunk_count() == 0) status.set_lacks_trunks(true);
   if (context.is_draining) status.set_is_draining(true);
   if (!context.is_draining) status.set_is_drained(false);
   for (const auto& [shard_id, shard] : shards) {
@@ -25,7 +27,7 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
 }
 
 // The indexes run through the served shards in turn, and a page ends with its shard.
-void extend_scan(ShardId shard_id, const EpochFence& fence, GatewayQuery& query) {
+void extend_scan(ShardId shard_id, const EpochFence& fence, TimePoint now, GatewayQuery& query) {
   management::BundleScan& scan = *query.response.mutable_scan();
   const auto bundle_count = static_cast<uint32_t>(fence.get_bundle_count());
   if (!query.scanned_bundle_count || bundle_count == 0) return;
@@ -36,7 +38,7 @@ void extend_scan(ShardId shard_id, const EpochFence& fence, GatewayQuery& query)
   } else if (request.start_index() - first_index < bundle_count) {
     request.set_start_index(request.start_index() - first_index);
     scan.set_shard_id(to_underlying(shard_id));
-    scan_fence_bundles(fence, request, scan);
+    scan_fence_bundles(fence, request, now, scan);
     if (scan.next_index() != 0) scan.set_next_index(first_index + scan.next_index());
   }
   if (scan.next_index() != 0) query.scanned_bundle_count.reset();
@@ -78,7 +80,7 @@ void extend_query_response(ShardContext& context, const std::map<ShardId, Shard>
     if (!shard.is_serving()) continue;
     for (const uint32_t id : request.bundle_ids())
       add_bundle_counters(fence, BundleId{id}, context.now, query.response);
-    if (request.has_scan()) extend_scan(shard_id, fence, query);
+    if (request.has_scan()) extend_scan(shard_id, fence, context.now, query);
   }
   if (request.has_capture()) extend_capture(context.capture, query);
 }

@@ -50,11 +50,8 @@ class HttpListener::Impl {
   void handle_data(StreamId stream_id, ByteView data) {
     Connection& connection =
         connections_.try_emplace(stream_id, Connection{read_monotonic_clock() + transfer_timeout}).first->second;
-    if (connections_.size() > max_connection_count) {
-      // Identifiers ascend, and the new connection is itself a candidate.
-      const auto get_state = [](const auto& entry) { return entry.second.state; };
-      return close_connection(std::ranges::find(connections_, State::receiving, get_state)->first);
-    }
+    if (connections_.size() > std::min(max_connection_count, transport_.get_descriptor_share()))
+      return close_connection(choose_replaced_connection());
     if (connection.state != State::receiving) return;
     connection.head += to_byte_string(data.first(std::min(data.size(), max_head_size - connection.head.size())));
     if (connection.head.find("\r\n\r\n") != std::string::npos) {
@@ -64,6 +61,17 @@ class HttpListener::Impl {
     } else if (connection.head.size() == max_head_size) {
       send_response(stream_id, oversized_head_response);
     }
+  }
+
+  // Identifiers ascend, so the last connection is the new one.
+  [[nodiscard]] StreamId choose_replaced_connection() const {
+    const auto newest = std::prev(connections_.end());
+    const auto get_state = [](const auto& entry) { return entry.second.state; };
+    for (const State state : {State::receiving, State::sending}) {
+      const auto entry = std::ranges::find(connections_.begin(), newest, state, get_state);
+      if (entry != newest) return entry->first;
+    }
+    return newest->first;
   }
 
   void run_handler(StreamId stream_id, const std::string& head) {

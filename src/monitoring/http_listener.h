@@ -13,7 +13,8 @@ namespace stackbond {
 // complete, so silent and slow clients delay no other.
 class HttpListener {
  public:
-  // At this number, a new connection replaces the oldest one whose request is incomplete.
+  // At this number, a new connection replaces the oldest one whose request is incomplete, or else the oldest one
+  // whose response is unread. A low RLIMIT_NOFILE lowers it.
   static constexpr size_t max_connection_count = 256;
   static constexpr size_t max_head_size = 16 << 10;
   // For the whole request, and again for the whole response.

@@ -93,7 +93,9 @@ class HttpServer::Impl : private httplib::Server {
     httplib::detail::BufferStream stream;
     stream.write(head.data(), head.size());
     bool is_closed = false;
-    process_request(stream, /*close_connection=*/true, is_closed, {});
+    // The library would repeat the body once for each range.
+    const auto ignore_ranges = [](httplib::Request& request) { request.ranges.clear(); };
+    process_request(stream, /*close_connection=*/true, is_closed, ignore_ranges);
     return stream.get_buffer().substr(head.size());
   }
 

@@ -54,16 +54,32 @@ void MonitoringService::apply_config(const MonitoringConfig& config) {
   } else if (http_server_ && http_server_->get_address() == config.http->address) {
     http_server_->set_token(config.http->token);
   } else {
-    http_server_ = std::make_unique<HttpServer>(
-        *config.http,
-        HttpRoutes{{"/metrics", [this](const QueryParameters&) { return serve_metrics(); }},
-                   {"/metrics/channels", [this](const QueryParameters&) { return serve_channel_metrics(); }},
-                   {"/healthz", [this](const QueryParameters&) { return serve_health(); }},
-                   {"/readyz", [this](const QueryParameters&) { return serve_readiness(); }}});
-    http_server_->start();
-    spdlog::info("serving metrics: address={}", config.http->address.to_string());
+    move_http_server(*config.http);
   }
+  if (config.http) http_options_ = *config.http;
   set_log_level(config.log_level);
+}
+
+void MonitoringService::start_http_server(const HttpOptions& options) {
+  http_server_ = std::make_unique<HttpServer>(
+      options, HttpRoutes{{"/metrics", [this](const QueryParameters&) { return serve_metrics(); }},
+                          {"/metrics/channels", [this](const QueryParameters&) { return serve_channel_metrics(); }},
+                          {"/healthz", [this](const QueryParameters&) { return serve_health(); }},
+                          {"/readyz", [this](const QueryParameters&) { return serve_readiness(); }}});
+  http_server_->start();
+  spdlog::info("serving metrics: address={}", options.address.to_string());
+}
+
+// A wildcard and a specific address cannot listen on one port together, so the previous listener closes first.
+void MonitoringService::move_http_server(const HttpOptions& options) {
+  if (!http_server_ || http_options_.address.port != options.address.port) return start_http_server(options);
+  http_server_.reset();
+  try {
+    start_http_server(options);
+  } catch (const std::runtime_error&) {
+    start_http_server(http_options_);
+    throw;
+  }
 }
 
 void MonitoringService::reload_config(const ConfigFile& file) {

@@ -49,6 +49,8 @@ class MonitoringService {
 
  private:
   void apply_config(const MonitoringConfig& config);
+  void start_http_server(const HttpOptions& options);
+  void move_http_server(const HttpOptions& options);
   void reload_config(const ConfigFile& file);
   [[nodiscard]] management::Response query_status() const;
   [[nodiscard]] HttpResponse serve_metrics();
@@ -62,6 +64,7 @@ class MonitoringService {
   std::mutex scrape_mutex_;
   CounterMaxima counter_maxima_;
   std::unique_ptr<HttpServer> http_server_;
+  HttpOptions http_options_;
 };
 
 }  // namespace stackbond

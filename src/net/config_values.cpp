@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
+#include "base/bounded_file.h"
 
 namespace stackbond {
 namespace {
@@ -12,6 +13,7 @@ auto read_configured_file(const ConfigValue& value, Reader read_file) {
   try {
     return read_file(path);
   } catch (const std::runtime_error& error) {
+    if (is_transient_read_error(error)) throw;
     value.throw_error(error.what());
   }
 }

@@ -1,10 +1,12 @@
 #include "net/daemon_main.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 
+#include "base/standard_error.h"
 #include "net/logging.h"
 #include "net/signals.h"
 
@@ -30,6 +32,7 @@ void run_daemon(const DaemonProgram& program, const Flags& flags) {
     return;
   }
   start_logging(program.name, flags.log_format == "json" ? LogFormat::json : LogFormat::text, flags.log_level);
+  const absl::Cleanup flushing = [] { spdlog::default_logger()->flush(); };
   // Keeps SIGHUP pending until the daemon has a ConfigReloader.
   const FileDescriptor reload_signal = open_reload_signal();
   raise_descriptor_limit();
@@ -80,10 +83,10 @@ int run_daemon_main(int argument_count, char** arguments, const DaemonProgram& p
   } catch (const CLI::ParseError& error) {
     return parser.exit(error) == 0 ? 0 : bad_input_status;
   } catch (const ConfigError& error) {
-    fmt::print(stderr, "{}\n", error.what());
+    print_to_standard_error("{}\n", error.what());
     return bad_input_status;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "{}: {}\n", program.name, error.what());
+    print_to_standard_error("{}: {}\n", program.name, error.what());
     return run_time_failure_status;
   }
 }

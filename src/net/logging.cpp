@@ -5,6 +5,7 @@
 #include <fmt/chrono.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <map>
@@ -12,6 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/token_bucket.h"
+#include "net/log_writer.h"
 
 namespace stackbond {
 namespace {
@@ -58,7 +60,7 @@ std::string format_json_line(const spdlog::details::log_msg& entry, std::string_
 
 class RateLimitedSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
-  RateLimitedSink(std::FILE* output, LogFormat format) : output_(output), format_(format) {}
+  RateLimitedSink(int descriptor, LogFormat format) : writer_(descriptor), format_(format) {}
 
  private:
   struct Limit {
@@ -68,39 +70,37 @@ class RateLimitedSink final : public spdlog::sinks::base_sink<std::mutex> {
 
   void sink_it_(const spdlog::details::log_msg& entry) override {  // NOLINT(readability-identifier-naming)
     std::string message = fmt::to_string(entry.payload);
-    if (entry.level > spdlog::level::debug) {
-      Limit& limit = get_limit(get_event_key(message, entry.level));
-      if (!limit.budget.try_acquire_token(read_monotonic_clock())) {
-        ++limit.suppressed_count;
-        return;
-      }
-      if (limit.suppressed_count > 0)
-        message += fmt::format(" suppressed={}", std::exchange(limit.suppressed_count, 0));
+    const bool is_debug = entry.level <= spdlog::level::debug;
+    Limit& limit = is_debug ? debug_limit_ : get_limit(get_event_key(message, entry.level));
+    if (!is_debug && !limit.budget.try_acquire_token(read_monotonic_clock())) {
+      ++limit.suppressed_count;
+      return;
     }
+    if (limit.suppressed_count > 0) message += fmt::format(" suppressed={}", limit.suppressed_count);
     const std::string line = (format_ == LogFormat::json ? format_json_line : format_text_line)(entry, message) + '\n';
-    std::fwrite(line.data(), 1, line.size(), output_);
-    flush_();
+    limit.suppressed_count = writer_.try_write_line(line) ? 0 : limit.suppressed_count + 1;
   }
 
-  void flush_() override { std::fflush(output_); }  // NOLINT(readability-identifier-naming)
+  void flush_() override { writer_.flush_backlog(); }  // NOLINT(readability-identifier-naming)
 
   Limit& get_limit(const std::string& key) {
     return limits_[limits_.size() < max_event_name_count || limits_.contains(key) ? key : std::string()];
   }
 
-  std::FILE* output_;
+  LogWriter writer_;
   LogFormat format_;
   std::map<std::string, Limit> limits_;
+  Limit debug_limit_;
 };
 
 }  // namespace
 
-spdlog::sink_ptr create_log_sink(std::FILE* output, LogFormat format) {
-  return std::make_shared<RateLimitedSink>(output, format);
+spdlog::sink_ptr create_log_sink(int descriptor, LogFormat format) {
+  return std::make_shared<RateLimitedSink>(descriptor, format);
 }
 
 void start_logging(const std::string& program_name, LogFormat format, const std::string& default_level) {
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(program_name, create_log_sink(stderr, format)));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(program_name, create_log_sink(STDERR_FILENO, format)));
   default_log_level = spdlog::level::from_str(default_level);
   set_log_level(std::nullopt);
 }

@@ -4,7 +4,6 @@
 
 #include <spdlog/common.h>
 
-#include <cstdio>
 #include <optional>
 #include <string>
 
@@ -14,10 +13,10 @@ namespace stackbond {
 
 enum class LogFormat { text, json };
 
-// Returns a sink that writes one line per message to `output`. Messages with the same level and event, digits aside,
-// are limited to a burst of 50 and then 5 per second; the next line states how many were suppressed. Debug messages
-// have no limit.
-spdlog::sink_ptr create_log_sink(std::FILE* output, LogFormat format);
+// Returns a sink that writes one line per message to `descriptor`. Messages with the same level and event, digits
+// aside, are limited to a burst of 50 and then 5 per second; the next line states how many were suppressed. Debug
+// messages have no limit. If `descriptor` blocks, messages are queued, and then suppressed in the same way.
+spdlog::sink_ptr create_log_sink(int descriptor, LogFormat format);
 
 // Makes such a sink on standard error the default logger.
 void start_logging(const std::string& program_name, LogFormat format, const std::string& default_level);

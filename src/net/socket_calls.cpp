@@ -1,6 +1,7 @@
 #include "net/socket_calls.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include "net/native_address.h"
 
@@ -35,6 +36,12 @@ SocketAddress bind_socket(int descriptor, const SocketAddress& address) {
   check_system_call(bind(descriptor, &native.generic, size), action);
   check_system_call(getsockname(descriptor, &native.generic, &size), action);
   return from_native_address(&native.generic);
+}
+
+size_t get_descriptor_limit() {
+  rlimit limit{};
+  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "cannot read RLIMIT_NOFILE");
+  return limit.rlim_cur;
 }
 
 }  // namespace stackbond

@@ -20,4 +20,7 @@ void set_buffer_sizes(int descriptor, int size);
 // Returns the bound address, which has the chosen port if that of `address` is 0.
 SocketAddress bind_socket(int descriptor, const SocketAddress& address);
 
+// Returns the soft RLIMIT_NOFILE.
+size_t get_descriptor_limit();
+
 }  // namespace stackbond

@@ -18,6 +18,9 @@ constexpr size_t read_size = size_t{64} << 10;
 constexpr int max_read_count = 4;
 constexpr int max_accept_count = 16;
 constexpr size_t max_staged_size = size_t{64} << 10;
+// TCP channels can take half of RLIMIT_NOFILE, and a process has two kinds of these listeners.
+constexpr size_t descriptor_share_divisor = 8;
+constexpr size_t min_descriptor_share = 2 * size_t{max_accept_count};
 // With the kernel's 200 ms, a fabric that loses a few percent stalls a trunk most of the time. An acknowledgement must
 // be delayed for less than the timeout, and each value must span two ticks of a kernel with 250 Hz.
 constexpr int delayed_ack_max_microseconds = 8000;
@@ -67,9 +70,12 @@ size_t send_bytes(const FileDescriptor& descriptor, ByteView data) {
 TcpTransport::TcpTransport(EventLoop& loop, StreamHandlers handlers)
     : loop_(loop), handlers_(std::move(handlers)), input_(read_size) {}
 
-SocketAddress TcpTransport::start_listening(const SocketAddress& address, size_t max_stream_count) {
+SocketAddress TcpTransport::start_listening(const SocketAddress& address, size_t max_stream_count,
+                                            size_t listener_count) {
   listener_ = open_socket(address.address, SOCK_STREAM);
   max_stream_count_ = max_stream_count;
+  descriptor_share_ =
+      std::max(get_descriptor_limit() / descriptor_share_divisor / listener_count, min_descriptor_share);
   set_socket_option(listener_.get(), SOL_SOCKET, SO_REUSEADDR, 1, "SO_REUSEADDR");
   // The wildcard [::] also covers IPv4.
   if (address.address == IpAddress{}) set_socket_option(listener_.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0, "IPV6_V6ONLY");

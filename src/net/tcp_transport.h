@@ -26,13 +26,14 @@ class TcpTransport final : public StreamTransport {
 
   // Accepts connections on `address`, and closes each new one at once while `max_stream_count` streams are open.
   // Reports every other one at once by a handle_data() without data, so that a silent one can be timed out.
-  // Returns the bound address. Throws std::system_error.
-  SocketAddress start_listening(const SocketAddress& address, size_t max_stream_count);
+  // `listener_count` such listeners divide one descriptor share. Returns the bound address. Throws std::system_error.
+  SocketAddress start_listening(const SocketAddress& address, size_t max_stream_count, size_t listener_count = 1);
 
   StreamId connect_stream(const SocketAddress& remote) override;
   MutableByteView append_stream_data(StreamId stream_id, size_t size) override;
   [[nodiscard]] size_t get_backlog_size(StreamId stream_id) const override;
   [[nodiscard]] uint64_t get_retransmission_count(StreamId stream_id) const override;
+  [[nodiscard]] size_t get_descriptor_share() const override { return descriptor_share_; }
   // Queued data that the kernel does not accept at once is discarded.
   void close_stream(StreamId stream_id) override;
 
@@ -63,6 +64,7 @@ class TcpTransport final : public StreamTransport {
   StreamHandlers handlers_;
   FileDescriptor listener_;
   size_t max_stream_count_ = 0;
+  size_t descriptor_share_ = SIZE_MAX;
   uint64_t last_stream_id_ = 0;
   absl::flat_hash_map<StreamId, std::unique_ptr<Stream>> streams_;
   // The latest appends, all to one stream that has no other output. Every stream reuses this buffer, so the data stays

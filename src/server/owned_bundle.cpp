@@ -7,7 +7,6 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration checkpoint_interval = 500ms;
 constexpr Duration idle_event_interval = 2s;
 
 }  // namespace
@@ -155,7 +154,7 @@ TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
     return no_deadline;
   }
   if (now < next_checkpoint_time_) return next_checkpoint_time_;
-  next_checkpoint_time_ = now + checkpoint_interval;
+  next_checkpoint_time_ = now + trunk::checkpoint_interval;
   rate_meter_->sample_counters(*link_, now);
   send_checkpoint();
   return no_deadline;

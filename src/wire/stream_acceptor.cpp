@@ -19,7 +19,7 @@ StreamAcceptor::StreamAcceptor(const GroupKeyring& group_key, StreamTransport& t
 void StreamAcceptor::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   auto entry = connections_.find(stream_id);
   if (entry == connections_.end()) {
-    if (unauthenticated_ids_.size() == max_unauthenticated_count) {
+    if (unauthenticated_ids_.size() >= std::min(max_unauthenticated_count, transport_.get_descriptor_share())) {
       ++rejected_count_;
       close_connection(*unauthenticated_ids_.begin());
     }

@@ -13,7 +13,7 @@ namespace stackbond {
 class StreamAcceptor {
  public:
   // Limits for connections that have not sent an authentic message yet. A further connection replaces the oldest of
-  // them, so the listener's own limit must be higher.
+  // them, so the listener's own limit must be higher. The transport's descriptor share can lower the count.
   static constexpr size_t max_unauthenticated_count = 1024;
   static constexpr size_t max_unauthenticated_size = 64 << 10;
 

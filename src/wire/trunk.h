@@ -83,6 +83,9 @@ struct Skip {
   STACKBOND_FIELDS(bundle_id, epoch, range, reason);
 };
 
+// An owner sends a Checkpoint this often while its values change.
+inline constexpr Duration checkpoint_interval = 500ms;
+
 struct Checkpoint {
   BundleId bundle_id{};
   Epoch epoch{};

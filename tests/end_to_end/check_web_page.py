@@ -97,6 +97,9 @@ def check_navigation(page: Page, lab: Lab) -> None:
     page.wait_for_text("#diagnosis li:first-child", "the channels are full")
     page.wait_for_texts("#down_mbps-plot .legend span", lambda texts: texts == ["wan0", "wan1"])
     assert "join" in page.read_texts("#epochs td")
+    page.open_subscriber("site-1", "site-1")
+    page.wait_for_texts("#channels td:nth-child(10)", lambda texts: texts == ["–", "–"])
+    page.open_subscriber("site-0", "site-0")
 
     lab.apply_fault("kind = 'channel_blackhole', sites_percent = 100, profile = 'a'")
     page.wait_for_texts("#channels .state", lambda texts: texts == ["down", "up"])
@@ -188,6 +191,9 @@ def check_history(page: Page, lab: Lab) -> None:
     page.wait_for_text("#history-failure li", "from: expected a time in the past and before")
     page.run_script(script, "history-to", "2001-01-03T00:00")
     page.wait_for_text("#history-summary", "There is no data")
+    page.run_script(script, "history-from", "20010-01-02T00:00")
+    page.wait_for_text("#history-failure li", "from: ")
+    assert "Down loss %" in page.read_texts("#channels th")
 
 
 CHECKS = {"navigation": check_navigation, "search_and_refresh": check_search_and_refresh, "outages": check_outages,

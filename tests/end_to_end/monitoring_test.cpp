@@ -304,8 +304,7 @@ TEST_F(MonitoringTest, HistoryShowsLastWeekAndThePresent) {
   const json& channel = history.at("channels").at(0);
   for (int index = 1; index < 29; ++index) {
     EXPECT_EQ(channel.at("up_percent").at(index), 100);
-    // The minute between two owners' samples is not counted.
-    EXPECT_NEAR(channel.at("down_mbps").at(index), 8, index == 14 || index == 15 ? 3 : 0.1) << index;
+    EXPECT_NEAR(channel.at("down_mbps").at(index), 8, 0.1) << index;
     EXPECT_NEAR(channel.at("loss_percent").at(index), 10, 0.1);
     EXPECT_NEAR(channel.at("rtt_ms").at(index), 40, 0.1);
   }

@@ -174,11 +174,27 @@ TEST(EtcdStore, ReportsLossOfQuorumAndCommitsAfterItsReturn) {
   EXPECT_EQ(LedgerClient(store, timeout).read_keys({"/a"}).front().value, "1");
 }
 
+ptrdiff_t count_sockets() {
+  return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
+                               [](const auto& entry) { return entry.is_socket(); });
+}
+
+TEST(EtcdStore, LeaksNoSocketWhileAMemberIsPaused) {
+  LocalCluster cluster(1);
+  EtcdStore store(cluster.get_options());
+  ASSERT_TRUE(store.run_until([&] { return store.has_quorum(); }, timeout));
+  const auto initial_count = count_sockets();
+  for (const Duration pause : {3s, 5s}) {
+    cluster.pause_member(0);
+    store.run_until([] { return false; }, pause);
+    cluster.resume_member(0);
+    ASSERT_TRUE(store.run_until([&] { return store.has_quorum(); }, timeout));
+  }
+  for (int attempt = 0; attempt < 100 && count_sockets() > initial_count; ++attempt) std::this_thread::sleep_for(50ms);
+  EXPECT_EQ(count_sockets(), initial_count);
+}
+
 TEST(EtcdStore, LeaksNoSocketWhileMembersRefuseConnections) {
-  const auto count_sockets = [] {
-    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"),
-                                 [](const auto& entry) { return entry.is_socket(); });
-  };
   LocalCluster cluster(1);
   EtcdOptions options = cluster.get_options();
   cluster.kill_member(0);

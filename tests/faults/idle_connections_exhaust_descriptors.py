@@ -11,7 +11,7 @@ import socket
 import time
 
 from fixture.input_lab import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import open_socket, read_cpu_seconds
 
 CONNECTION_COUNT = 1100
@@ -37,4 +37,4 @@ def check_promise():
         )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -10,7 +10,7 @@ import signal
 import time
 
 from fixture.input_lab import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError
 
 
@@ -38,4 +38,4 @@ def check_promise():
         )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

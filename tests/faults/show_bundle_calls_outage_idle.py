@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from fixture.provisioning_lab import CORE_ADDRESS, Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 CUT = "".join(
     f'[[faults]]\nkind = "gateway_partition"\nat_s = 0\nduration_s = 100\ngateway = {index}\npeers = "core"\n'
@@ -34,4 +34,4 @@ def check_diagnosis():
         )
 
 
-run_test(check_diagnosis, Expected.FAILURE)
+run_test(check_diagnosis)

@@ -10,7 +10,7 @@ import sys
 import time
 
 from fixture.provisioning_lab import CORE_ADDRESS, Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 CUT = '[[faults]]\nkind = "port_block"\nat_s = 0\nduration_s = 200\ngateway = 0\n'
 CRASH = '[[faults]]\nkind = "gateway_crash"\nat_s = 0\nduration_s = 100\ngateway = 1\n'
@@ -42,4 +42,4 @@ def check_status():
         )
 
 
-run_test(check_status, Expected.FAILURE)
+run_test(check_status)

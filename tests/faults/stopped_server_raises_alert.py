@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from fixture.provisioning_lab import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError
 
 OBSERVATION_S = 130
@@ -69,4 +69,4 @@ def check_alerts():
         return not alerts, f"expected no firing alert for the problems {problems}, got {alerts}"
 
 
-run_test(check_alerts, Expected.FAILURE)
+run_test(check_alerts)

@@ -11,7 +11,7 @@ import sys
 import time
 
 from fixture.provisioning_lab import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import wait_until
 
 SENDER = """
@@ -55,4 +55,4 @@ def check_top():
         )
 
 
-run_test(check_top, Expected.FAILURE)
+run_test(check_top)

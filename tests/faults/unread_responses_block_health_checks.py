@@ -9,7 +9,7 @@ import contextlib
 import time
 
 from fixture.input_lab import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError, read_resident_mib
 
 CONNECTION_COUNT = 300
@@ -42,4 +42,4 @@ def check_promise():
         )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -8,7 +8,7 @@ error is /dev/null.
 import resource
 import subprocess
 
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, run_test
 
 PROGRAM_NAMES = (
     "stackbond-server",
@@ -35,4 +35,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

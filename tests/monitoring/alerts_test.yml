@@ -50,7 +50,29 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 23}]
+        exp_samples: [{labels: "{}", value: 22}]
+
+  - name: the health is unknown without any metric of the group
+    interval: 30s
+    input_series: []
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="StackbondHealthUnknown"}', value: 1}]
+
+  - name: a server that is stopped for maintenance raises no alert, and hides no other failed scrape
+    interval: 30s
+    input_series:
+      - {series: 'up{job="stackbond-server", instance="a"}', values: 0x20}
+      - {series: 'up{job="stackbond-channels", instance="a"}', values: 0x20}
+      - {series: 'up{job="stackbond-gateway", instance="g"}', values: 1x9 0x10}
+      - {series: 'stackbond_group_stopped_processes{role="server"}', values: 1x20}
+      - {series: 'stackbond_group_stopped_processes{role="gateway"}', values: 0x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="StackbondScrapeFailed"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (job) (ALERTS{alertname="StackbondScrapeFailed", alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{job="stackbond-gateway"}', value: 1}]
 
   - name: a problem alerts once, with its severity and its current message
     interval: 30s

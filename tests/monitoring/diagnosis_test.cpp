@@ -79,5 +79,37 @@ TEST(Diagnosis, ListsContributingProblems) {
   EXPECT_EQ(list_codes({{"/epochs/2/age_s", 300}}), "not_limited frequent_epochs");
 }
 
+Json diagnose_patched_bundle(const char* patch) {
+  Json bundle = Json::parse(healthy_bundle);
+  const Json changes = Json::parse(patch);
+  for (const auto& change : changes.items()) bundle[Json::json_pointer(change.key())] = change.value();
+  return diagnose_bundle(bundle);
+}
+
+TEST(Diagnosis, BlamesAFaultOfTheGatewayOnNoSite) {
+  EXPECT_EQ(diagnose_patched_bundle(R"({"/has_core_path": false, "/traffic/down_mbps": 0})")[0]["code"],
+            "no_core_path");
+  EXPECT_EQ(diagnose_patched_bundle(R"({"/owner_reaches_gateway": false, "/channels": []})")[0]["code"],
+            "gateway_unreachable");
+}
+
+TEST(Diagnosis, DoesNotCallAnOldEstimateCurrent) {
+  EXPECT_THAT(format_value(diagnose_patched_bundle(R"({"/channels/1/rate_mbps": 5})")[1]["message"]),
+              testing::HasSubstr("when it was last full"));
+  EXPECT_THAT(format_value(
+                  diagnose_patched_bundle(R"({"/channels/1/rate_mbps": 5, "/channels/1/down_mbps": 5})")[1]["message"]),
+              testing::HasSubstr("has slowed to 5.0 Mbit/s;"));
+}
+
+TEST(Diagnosis, GivesOnlyTheWorkingChannelsTraffic) {
+  const Json findings = diagnose_patched_bundle(R"({"/channels/0/down_mbps": 24, "/channels/1/down_mbps": 20,
+      "/channels/1/state": "stalled", "/traffic/down_mbps": 44})");
+  EXPECT_EQ(findings[0]["message"], "only 1 of 2 channels work, and 24.0 Mbit/s downstream fill them");
+}
+
+TEST(Diagnosis, CountsTheFirstJoinAsNoChange) {
+  EXPECT_EQ(diagnose_patched_bundle(R"({"/epochs/2/age_s": 300, "/epochs/2/epoch": 1})").size(), 1);
+}
+
 }  // namespace
 }  // namespace stackbond::ctl

@@ -158,5 +158,19 @@ TEST(Capacity, AssumesThatTheLargestReadyServersFail) {
   }
 }
 
+TEST_F(GroupHealth, StandbyThatReachesNoServerProtectsNoShard) {
+  observation_.gateways[1]["reaches_servers"] = false;
+  EXPECT_THAT(list_problems(), ElementsAre("warning process_not_ready: gateway-1 reaches no server",
+                                           "warning shard_unprotected: no standby would take over shards 1-3"));
+}
+
+TEST_F(GroupHealth, DrainedGatewayThatDoesNotAnswerIsInMaintenance) {
+  Json& gateway = observation_.gateways.emplace_back(observation_.gateways[1]);
+  gateway["name"] = "gateway-2";
+  mark_unreachable(gateway);
+  gateway["is_in_maintenance"] = true;
+  EXPECT_THAT(list_problems(), ElementsAre("notice maintenance: gateway-2 is stopped"));
+}
+
 }  // namespace
 }  // namespace stackbond::ctl

@@ -123,5 +123,11 @@ TEST(HttpOptions, OnlyLoopbackNeedsNoToken) {
   EXPECT_EQ(make_http_options(any_address, path).token, token);
 }
 
+TEST_F(HttpServerTest, IgnoresRanges) {
+  const httplib::Result response = start_server("").Get("/echo?text=abc", {{"Range", "bytes=0-,0-,0-"}});
+  EXPECT_EQ(response->status, 200);
+  EXPECT_EQ(response->body, "abc");
+}
+
 }  // namespace
 }  // namespace stackbond

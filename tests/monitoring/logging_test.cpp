@@ -3,11 +3,16 @@
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 #include <spdlog/logger.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/time.h"
+#include "net/file_descriptor.h"
+#include "net/files.h"
+#include "net/log_writer.h"
 
 namespace stackbond {
 namespace {
@@ -15,15 +20,11 @@ namespace {
 using testing::EndsWith;
 
 std::vector<std::string> collect_lines(LogFormat format, const std::function<void(spdlog::logger&)>& write_messages) {
-  char* buffer = nullptr;
-  size_t size = 0;
-  std::FILE* output = open_memstream(&buffer, &size);
-  spdlog::logger logger("program", create_log_sink(output, format));
+  const FileDescriptor output(memfd_create("log", MFD_CLOEXEC));
+  spdlog::logger logger("program", create_log_sink(output.get(), format));
   write_messages(logger);
-  std::fclose(output);
-  std::vector<std::string> lines = absl::StrSplit(std::string(buffer, size), '\n', absl::SkipEmpty());
-  std::free(buffer);
-  return lines;
+  logger.flush();
+  return absl::StrSplit(read_whole_file(fmt::format("/proc/self/fd/{}", output.get())), '\n', absl::SkipEmpty());
 }
 
 TEST(Logging, LimitsEachEventAndCountsWhatItSuppressed) {
@@ -51,6 +52,27 @@ TEST(Logging, KeepsAMessageOnOneLine) {
   EXPECT_EQ(line["level"], "error");
   EXPECT_EQ(line["program"], "program");
   EXPECT_EQ(line["fields"]["id"], "7");
+}
+
+TEST(Logging, CountsWhatItSuppressedWhileTheReaderDoesNotRead) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor reader(descriptors[0]);
+  FileDescriptor writer(descriptors[1]);
+  spdlog::logger logger("program", create_log_sink(writer.get(), LogFormat::json));
+  logger.set_level(spdlog::level::debug);
+  constexpr size_t message_count = 4 * LogWriter::max_backlog_size / 1000;
+  for (size_t index = 1; index < message_count; ++index) logger.debug(std::string(1000, 'a'));
+  std::string text;
+  std::thread reading([&] { text = read_whole_file(fmt::format("/proc/self/fd/{}", reader.get())); });
+  logger.flush();
+  logger.debug("last");
+  logger.flush();
+  writer = {};
+  reading.join();
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipEmpty());
+  const std::string suppressed_count = nlohmann::json::parse(lines.back()).at("/fields/suppressed"_json_pointer);
+  EXPECT_EQ(lines.size() + std::stoul(suppressed_count), message_count);
 }
 
 }  // namespace

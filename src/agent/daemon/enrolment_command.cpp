@@ -12,6 +12,7 @@
 #include "agent/daemon/agent_config.h"
 #include "agent/daemon/agent_config_text.h"
 #include "agent/daemon/server_resolver.h"
+#include "base/standard_error.h"
 #include "net/datagram_stream.h"
 #include "net/files.h"
 #include "net/udp_endpoint.h"
@@ -139,7 +140,7 @@ void enrol_site(const EnrolmentArguments& arguments) {
   const std::filesystem::path key_path = directory / "site.key";
   if (exists(config_path)) throw std::runtime_error(config_path.string() + " exists; delete it to enrol again");
   for (const std::string& name : arguments.interfaces) {
-    if (if_nametoindex(name.c_str()) == 0) fmt::print(stderr, "warning: interface {} does not exist\n", name);
+    if (if_nametoindex(name.c_str()) == 0) print_to_standard_error("warning: interface {} does not exist\n", name);
   }
   // The key is on the disk before the group knows it, so that a repeat after a crash or a lost reply has the same one.
   const std::filesystem::path pending_key_path =

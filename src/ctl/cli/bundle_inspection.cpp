@@ -111,8 +111,10 @@ void query_servers(const Context& context, const GroupView& group, const Subscri
   for (size_t index = 0; index < targets.size(); ++index) {
     if (report.json["owner"] != targets[index].name) continue;
     if (!responses[index] && report.json["state"] == "active") report.json["state"] = "unknown";
-    if (responses[index] && !responses[index]->owned_bundles().empty())
-      add_owner_state(*responses[index], group, report.json);
+    if (!responses[index]) continue;
+    const auto& shard_ids = responses[index]->server().unreachable_shard_ids();
+    report.json["owner_reaches_gateway"] = std::ranges::count(shard_ids, subscriber.record.gateway_id()) == 0;
+    if (!responses[index]->owned_bundles().empty()) add_owner_state(*responses[index], group, report.json);
   }
   report.json["epochs"] = merge_epochs(responses, group);
 }
@@ -126,6 +128,10 @@ void query_gateway(const Context& context, const GroupView& group, const Subscri
     return;
   }
   const OptionalResponse response = query_targets(context, {*gateway}, {subscriber.id}, report.warnings).front();
+  for (const management::ShardStatus& shard :
+       response ? response->gateway().shards() : management::GatewayStatus::default_instance().shards()) {
+    if (shard.shard_id() == subscriber.record.gateway_id()) report.json["has_core_path"] = !shard.is_core_path_down();
+  }
   if (response && !response->bundle_counters().empty()) add_gateway_counters(response->bundle_counters(0), report.json);
 }
 
@@ -168,7 +174,7 @@ Report inspect_bundle(const Context& context, const GroupView& group, const Subs
   json["rate_plan"] = {{"down_mbps", describe_rate_limit(subscriber.record.down_rate_kbps())},
                        {"up_mbps", describe_rate_limit(subscriber.record.up_rate_kbps())}};
   for (const char* key : {"up", "down", "sequence_errors", "gateway_failovers", "shard_unattributed_packets", "traffic",
-                          "owner_utilization_percent"})
+                          "owner_utilization_percent", "has_core_path", "owner_reaches_gateway"})
     json[key] = nullptr;
   json["channels"] = Json::array();
   json["gateway_outages"] = list_gateway_outages(group, subscriber.record);

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include "base/standard_error.h"
 #include "ctl/cli/pcapng.h"
 #include "ctl/cli/show_commands.h"
 #include "net/file_descriptor.h"
@@ -59,7 +60,7 @@ Report run_capture(Context& context, const CaptureOptions& options, int terminat
       std::chrono::round<Duration>(std::chrono::system_clock::now().time_since_epoch()) - start_time;
   const FileDescriptor output = open_output(options.output_path);
   write_output(output, encode_pcapng_header(options.name, options.snap_length));
-  fmt::print(stderr, "capturing {} at {}\n", options.name, gateway->name);
+  print_to_standard_error("capturing {} at {}\n", options.name, gateway->name);
 
   uint64_t packet_count = 0;
   const auto has_enough_packets = [&] {

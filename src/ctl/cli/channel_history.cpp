@@ -10,26 +10,67 @@
 namespace stackbond::ctl {
 namespace {
 
+// Builds the PromQL expressions for one subscriber and step. Each owner has series of its own. Two owners' samples can
+// be two scrape intervals apart, and a rate needs two samples of one owner.
+class HistoryQuery {
+ public:
+  HistoryQuery(BundleId bundle_id, absl::Duration step) : bundle_id_(bundle_id), step_(step) {}
+
+  [[nodiscard]] std::string make_mean(std::string_view name) const {
+    const auto make_window_mean = [&](absl::Duration window) {
+      return fmt::format("avg by (channel) (avg_over_time({}))", make_selector(name, window));
+    };
+    return fmt::format("({} or ({} unless {}))", make_window_mean(step_), make_window_mean(step_ + interval),
+                       make_presence(step_));
+  }
+
+  // The mean of the rates between consecutive samples. The previous owner's last rate stands in until the next has one.
+  // The final term covers the samples since the latest whole interval.
+  [[nodiscard]] std::string make_rate(std::string_view name) const {
+    return fmt::format(
+        "(avg_over_time((sum by (channel) (irate({})) or avg by (channel) (irate({})) and {})[{}s:{}s]) or sum by "
+        "(channel) (rate({})))",
+        make_selector(name, 2 * interval), make_selector(name, 4 * interval), make_presence(2 * interval),
+        absl::ToInt64Seconds(step_), absl::ToInt64Seconds(interval), make_selector(name, step_ + interval));
+  }
+
+ private:
+  static constexpr absl::Duration interval = absl::Seconds(channel_scrape_interval / 1s);
+
+  [[nodiscard]] std::string make_selector(std::string_view name, absl::Duration window) const {
+    return fmt::format(R"(stackbond_channel_{}{{subscriber_id="{}"}}[{}s])", name, to_underlying(bundle_id_),
+                       absl::ToInt64Seconds(window));
+  }
+
+  [[nodiscard]] std::string make_presence(absl::Duration window) const {
+    return fmt::format("count by (channel) (count_over_time({}))", make_selector("up", window));
+  }
+
+  BundleId bundle_id_;
+  absl::Duration step_;
+};
+
 struct HistoryQuantity {
   const char* key;
   const char* title;
-  // {0} selects the subscriber and one step. {1} reaches one scrape further back, because a rate needs two samples.
-  // Each owner has series of its own.
-  const char* expression;
+  std::string (*make_expression)(const HistoryQuery&);
 };
 
 constexpr std::array history_quantities{
-    HistoryQuantity{"up_percent", "time up, %", "100 * avg by (channel) (avg_over_time(stackbond_channel_up{0}))"},
+    HistoryQuantity{"up_percent", "time up, %",
+                    [](const HistoryQuery& query) { return "100 * " + query.make_mean("up"); }},
     HistoryQuantity{"rate_mbps", "capacity, Mbit/s",
-                    "8e-6 * avg by (channel) (avg_over_time(stackbond_channel_capacity_bytes_per_second{0}))"},
+                    [](const HistoryQuery& query) { return "8e-6 * " + query.make_mean("capacity_bytes_per_second"); }},
     HistoryQuantity{"down_mbps", "down, Mbit/s",
-                    "8e-6 * sum by (channel) (rate(stackbond_channel_down_bytes_total{1}))"},
-    HistoryQuantity{"up_mbps", "up, Mbit/s", "8e-6 * sum by (channel) (rate(stackbond_channel_up_bytes_total{1}))"},
+                    [](const HistoryQuery& query) { return "8e-6 * " + query.make_rate("down_bytes_total"); }},
+    HistoryQuantity{"up_mbps", "up, Mbit/s",
+                    [](const HistoryQuery& query) { return "8e-6 * " + query.make_rate("up_bytes_total"); }},
     HistoryQuantity{"rtt_ms", "round trip, ms",
-                    "1e3 * avg by (channel) (avg_over_time(stackbond_channel_rtt_seconds{0}))"},
-    HistoryQuantity{"loss_percent", "loss, %",
-                    "clamp_max(100 * sum by (channel) (rate(stackbond_channel_lost_datagrams_total{1})) / "
-                    "sum by (channel) (rate(stackbond_channel_down_datagrams_total{1})), 100)"}};
+                    [](const HistoryQuery& query) { return "1e3 * " + query.make_mean("rtt_seconds"); }},
+    HistoryQuantity{"loss_percent", "loss, %", [](const HistoryQuery& query) {
+                      return fmt::format("clamp_max(100 * {} / {}, 100)", query.make_rate("lost_datagrams_total"),
+                                         query.make_rate("down_datagrams_total"));
+                    }}};
 
 absl::Time parse_history_time(std::string_view name, const std::string& text, absl::Time now) {
   try {
@@ -66,15 +107,10 @@ TimeGrid make_time_grid(const std::string& from, const std::string& to, int max_
 }
 
 Json read_channel_history(const PrometheusClient& prometheus, BundleId bundle_id, const TimeGrid& grid) {
-  const auto make_selector = [bundle_id](absl::Duration window) {
-    return fmt::format(R"({{subscriber_id="{}"}}[{}s])", to_underlying(bundle_id), absl::ToInt64Seconds(window));
-  };
-  const std::string step_selector = make_selector(grid.step);
-  const std::string rate_selector = make_selector(grid.step + absl::FromChrono(channel_scrape_interval));
+  const HistoryQuery query(bundle_id, grid.step);
   std::array<Json, max_channel_count> channels;
   for (const HistoryQuantity& quantity : history_quantities) {
-    const auto series = prometheus.query_range(
-        fmt::format(fmt::runtime(quantity.expression), step_selector, rate_selector), grid, "channel");
+    const auto series = prometheus.query_range(quantity.make_expression(query), grid, "channel");
     for (size_t index = 0; index < channels.size(); ++index) {
       const auto entry = series.find(std::to_string(index));
       channels[index]["index"] = index;

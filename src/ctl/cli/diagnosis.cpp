@@ -77,6 +77,12 @@ Json find_outage(const Json& bundle) {
   if (state == "offline")
     return make_finding("offline", "the site has gone silent: it has no power or no working channel");
   if (bundle.at("down").is_null()) return make_finding("gateway_unreachable", "the bundle's gateway does not answer");
+  if (bundle.value("has_core_path", Json()) == false)
+    return make_finding("no_core_path", "the bundle's gateway has no path to the core");
+  if (bundle.value("owner_reaches_gateway", Json()) == false) {
+    return make_finding("gateway_unreachable", "the owner {} does not reach the bundle's gateway",
+                        format_value(bundle.at("owner")));
+  }
   if (bundle.at("traffic").is_null()) {
     return make_finding("owner_unreachable", "the owner {} does not answer for the bundle",
                         format_value(bundle.at("owner")));
@@ -104,8 +110,10 @@ Json find_throughput_limit(const Json& bundle) {
     const Json& channels = bundle.at("channels");
     const size_t up_count = std::count_if(channels.begin(), channels.end(), is_up);
     if (up_count < channels.size()) {
+      double working_mbps = 0;
+      for (const Json& channel : channels) working_mbps += is_up(channel) ? get_number(channel, "down_mbps") : 0;
       return make_finding("channels_full", "only {} of {} channels work, and {:.1f} Mbit/s downstream fill them",
-                          up_count, channels.size(), down_mbps);
+                          up_count, channels.size(), working_mbps);
     }
     return make_finding("channels_full", "the channels are full: they carry {:.1f} Mbit/s downstream", down_mbps);
   }
@@ -142,14 +150,20 @@ void add_channel_findings(const Json& channel, Json& findings) {
   }
   if (!is_up(channel)) {
     const std::string state = channel.at("state");
+    if (state == "stalled")
+      return findings.push_back(
+          make_finding("channel_down", "{} is stalled: its datagrams get no timely answer", name));
     return findings.push_back(make_finding("channel_down", "{} is {} and carries nothing", name,
                                            state == "joining" ? "still joining" : state));
   }
   const double capacity_mbps = get_capacity_mbps(channel);
   if (get_number(channel, "rate_mbps") > 0 && capacity_mbps < degraded_share * get_number(channel, "peak_mbps")) {
-    findings.push_back(
-        make_finding("channel_degraded", "{} has slowed to {:.1f} Mbit/s; it carried {:.1f} Mbit/s {} ago", name,
-                     capacity_mbps, get_number(channel, "peak_mbps"), format_age(get_number(channel, "peak_age_s"))));
+    // Only traffic that fills the channel renews its estimate.
+    const bool is_current = get_number(channel, "down_mbps") >= degraded_share * capacity_mbps;
+    findings.push_back(make_finding(
+        "channel_degraded", "{} {} slowed to {:.1f} Mbit/s{}; it carried {:.1f} Mbit/s {} ago", name,
+        is_current ? "has" : "had", capacity_mbps, is_current ? "" : " when it was last full, and may have recovered",
+        get_number(channel, "peak_mbps"), format_age(get_number(channel, "peak_age_s"))));
   }
   if (const double percent = get_number(channel, "loss_percent"); percent >= high_loss_percent) {
     findings.push_back(make_finding("channel_loss", "{} loses {:.0f}% of its downstream datagrams", name, percent));
@@ -190,8 +204,10 @@ void add_counter_findings(const Json& bundle, Json& findings) {
 }
 
 void add_epoch_findings(const Json& epochs, Json& findings) {
-  const auto count = std::count_if(epochs.begin(), epochs.end(),
-                                   [](const Json& change) { return get_number(change, "age_s") < recent_change_s; });
+  const auto count = std::count_if(epochs.begin(), epochs.end(), [](const Json& change) {
+    // The first join changes no owner and no session.
+    return get_number(change, "age_s") < recent_change_s && get_number(change, "epoch") != 1;
+  });
   if (count < frequent_change_count) return;
   findings.push_back(make_finding("frequent_epochs",
                                   "the owner or the session changed {} times in {}; the latest reason is {}", count,

@@ -32,15 +32,23 @@ Rates compute_rates(const BundleTotals& first, const BundleTotals& second, Durat
   const auto compute_rate = [&](uint64_t BundleTotals::*counter) {
     return static_cast<double>(second.*counter - std::min(first.*counter, second.*counter)) / to_seconds(duration);
   };
-  return {{8e-6 * compute_rate(&BundleTotals::down_bytes), 8e-6 * compute_rate(&BundleTotals::up_bytes),
+  // The downstream bytes arrive in steps.
+  const Duration down_duration = std::max<Duration>(duration + first.down_age - second.down_age, duration / 2);
+  const double down_scale = to_seconds(duration) / to_seconds(down_duration);
+  return {{8e-6 * down_scale * compute_rate(&BundleTotals::down_bytes), 8e-6 * compute_rate(&BundleTotals::up_bytes),
            compute_rate(&BundleTotals::lost_packets), compute_rate(&BundleTotals::queue_dropped_packets)}};
 }
 
 void add_rows(const management::BundleRows& rows, GroupSample& sample) {
   for (int index = 0; index < rows.bundle_ids_size(); ++index) {
     sample.bundles[BundleId{rows.bundle_ids(index)}] = {
-        rows.owner_incarnations().at(index), rows.down_bytes().at(index),   rows.up_bytes().at(index),
-        rows.delivered_packets().at(index),  rows.lost_packets().at(index), rows.queue_dropped_packets().at(index)};
+        rows.owner_incarnations().at(index),
+        rows.down_bytes().at(index),
+        rows.up_bytes().at(index),
+        rows.delivered_packets().at(index),
+        rows.lost_packets().at(index),
+        rows.queue_dropped_packets().at(index),
+        index < rows.down_age_ms_size() ? rows.down_age_ms(index) * 1ms : Duration{}};
   }
 }
 
@@ -97,7 +105,7 @@ Json describe_activity(const GroupView& group, const GroupSample& first, const G
     const Rates rates = compute_rates(previous->second, totals, second.time - first.time);
     total += rates;
     rates_by_incarnation[totals.owner_incarnation] += rates;
-    bundles.emplace_back(bundle_id, rates);
+    if (totals.owner_incarnation != 0 || rates.values != Rates().values) bundles.emplace_back(bundle_id, rates);
   }
   const auto shard_count =
       std::ranges::count_if(second.shard_ids, [&](uint32_t id) { return first.shard_ids.contains(id); });
@@ -108,7 +116,9 @@ Json describe_activity(const GroupView& group, const GroupSample& first, const G
             {"servers", second.servers},
             {"gateways", second.gateways},
             {"bundles", list_top_bundles(std::move(bundles), max_count, sort_key)}};
-  json["total"]["bundles"] = second.shard_ids.empty() ? Json() : Json(second.bundles.size());
+  const auto owned_count =
+      std::ranges::count_if(second.bundles, [](const auto& entry) { return entry.second.owner_incarnation != 0; });
+  json["total"]["bundles"] = second.shard_ids.empty() ? Json() : Json(owned_count);
   for (Json& server : json["servers"]) {
     server.update(
         rates_by_incarnation[group.members.at(server["id"].get<ServerId>()).incarnation()].to_json(shard_count > 0));

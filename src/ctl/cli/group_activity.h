@@ -13,6 +13,8 @@ struct BundleTotals {
   uint64_t delivered_packets = 0;
   uint64_t lost_packets = 0;
   uint64_t queue_dropped_packets = 0;
+  // How much older than the sample `down_bytes` is.
+  Duration down_age{};
 };
 
 // The counters of a whole group at one time.
@@ -25,7 +27,7 @@ struct GroupSample {
   std::set<uint32_t> shard_ids;
   // Sums over all bundles.
   management::BundleScan totals;
-  // The bundles that have an owner.
+  // The bundles that have an owner or any counter. Without an owner, owner_incarnation is 0.
   absl::flat_hash_map<BundleId, BundleTotals> bundles;
   std::vector<std::string> warnings;
 };

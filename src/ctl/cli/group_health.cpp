@@ -43,13 +43,21 @@ std::string format_shard_ids(const std::vector<uint32_t>& ids) {
   return fmt::format("shard{} {}", ids.size() == 1 ? "" : "s", format_number_ranges(ids));
 }
 
-Json assess_processes(const Json& rows, ProblemList& problems) {
+bool lacks_servers(const Json& gateway) { return gateway.value("reaches_servers", Json()) == false; }
+
+Json assess_processes(const Json& rows, bool has_ready_server, ProblemList& problems) {
   size_t ready_count = 0;
+  size_t stopped_count = 0;
   for (const Json& row : rows) {
     const std::string name = row["name"];
     const std::string state = row["state"];
-    if (state == "ready") {
+    if (state == "ready" && has_ready_server && lacks_servers(row)) {
+      problems.add_problem(ProblemCode::process_not_ready, name, name + " reaches no server");
+    } else if (state == "ready") {
       ++ready_count;
+    } else if (state == "stopped" || (state == "unreachable" && row.value("is_in_maintenance", Json()) == true)) {
+      ++stopped_count;
+      problems.add_problem(ProblemCode::maintenance, name, name + " is stopped");
     } else if (state == "unreachable") {
       problems.add_problem(ProblemCode::process_down, name, row["cause"]);
     } else if (state == "evicted") {
@@ -60,7 +68,7 @@ Json assess_processes(const Json& rows, ProblemList& problems) {
       problems.add_problem(ProblemCode::maintenance, name, fmt::format("{} is {}", name, state));
     }
   }
-  return {{"total", rows.size()}, {"ready", ready_count}};
+  return {{"total", rows.size()}, {"ready", ready_count}, {"stopped", stopped_count}};
 }
 
 void assess_server(const Json& server, const std::vector<uint32_t>& served_ids, ProblemList& problems) {
@@ -91,7 +99,7 @@ void assess_gateway_drops(const GroupObservation& observation, ProblemList& prob
 }
 
 // A shard is protected if a ready standby on another host would take it over.
-Json assess_shards(const GroupObservation& observation, ProblemList& problems) {
+Json assess_shards(const GroupObservation& observation, bool has_ready_server, ProblemList& problems) {
   const Json& gateways = observation.gateways;
   std::vector<uint32_t> served_ids;
   std::vector<uint32_t> unserved_ids;
@@ -102,8 +110,9 @@ Json assess_shards(const GroupObservation& observation, ProblemList& problems) {
     const auto is_holder = [id](const Json& gateway) {
       return has_element(gateway["shards"], id) && !has_element(gateway["shards_without_core_path"], id);
     };
-    const auto is_standby = [id](const Json& gateway) {
-      return gateway["state"] == "ready" && has_element(gateway["standby_for"], id);
+    const auto is_standby = [id, has_ready_server](const Json& gateway) {
+      return gateway["state"] == "ready" && !(has_ready_server && lacks_servers(gateway)) &&
+             has_element(gateway["standby_for"], id);
     };
     const auto holder = std::find_if(gateways.begin(), gateways.end(), is_holder);
     const bool is_served = holder != gateways.end();
@@ -215,9 +224,15 @@ Severity get_severity(ProblemCode code) {
 Json assess_group(const GroupObservation& observation) {
   ProblemList problems;
   Json health;
-  health["servers"] = assess_processes(observation.servers, problems);
-  health["gateways"] = assess_processes(observation.gateways, problems);
-  health["shards"] = assess_shards(observation, problems);
+  if (!observation.layout.is_known) {
+    health["ledger"] = assess_ledger(observation, problems);
+    health["problems"] = problems.to_json();
+    return health;
+  }
+  health["servers"] = assess_processes(observation.servers, false, problems);
+  const bool has_ready_server = health["servers"]["ready"] > 0;
+  health["gateways"] = assess_processes(observation.gateways, has_ready_server, problems);
+  health["shards"] = assess_shards(observation, has_ready_server, problems);
   assess_gateway_drops(observation, problems);
   for (const std::string& warning : observation.layout.pool_warnings) {
     problems.add_problem(ProblemCode::pool_without_gateway, "", warning);
@@ -260,6 +275,11 @@ std::string format_health_metrics(const Json& health) {
     MetricList::Labels labels;
     for (const auto& entry : problem.items()) labels.push_back({entry.key(), entry.value()});
     metrics.add_gauge("stackbond_problem", "1 for each problem that stackbondctl status reports.", 1, labels);
+  }
+  if (!health.contains("bundles")) return metrics.format_text();
+  for (const auto& [key, role] : {std::pair("servers", "server"), std::pair("gateways", "gateway")}) {
+    metrics.add_gauge("stackbond_group_stopped_processes", "The processes that are stopped for maintenance.",
+                      health[key]["stopped"].get<uint64_t>(), {{"role", role}});
   }
   for (const auto& entry : health["bundles"].items()) {
     metrics.add_gauge("stackbond_group_bundles", "The subscribers, by the state of their bundle.",

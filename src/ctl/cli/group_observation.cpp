@@ -7,6 +7,7 @@
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ledger/bundle_state.h"
+#include "ledger/etcd/stale_store.h"
 #include "ledger/keys.h"
 
 namespace stackbond::ctl {
@@ -14,6 +15,15 @@ namespace {
 
 // Several times as long as a gateway takes to collect the drops of its kernel.
 constexpr Duration drop_rate_interval = 100ms;
+
+// One response has all subscribers.
+constexpr Duration stale_census_timeout = 3s;
+
+auto read_stale_copy(const Context& context, Duration timeout, const auto& read) {
+  StaleStore store(context.ledger_options, timeout);
+  LedgerClient client(store, [&store](const std::function<bool()>&) { store.run_callbacks(); });
+  return read(client);
+}
 
 // Returns nothing unless the responses cover each partition exactly once, which a change of membership can prevent.
 std::optional<Census> merge_censuses(const std::vector<OptionalResponse>& responses) {
@@ -84,8 +94,29 @@ void Census::add_record(const ledger::BundleRecord& record, const GroupView& gro
   bound_address_count += count_bound_addresses(record);
 }
 
+GroupLayout read_stale_layout(const Context& context) {
+  try {
+    return read_stale_copy(context, context.query_timeout, [](LedgerClient& client) { return GroupLayout(client); });
+  } catch (const std::runtime_error&) {
+    GroupLayout layout;
+    layout.is_known = false;
+    return layout;
+  }
+}
+
+Census read_stale_census(const Context& context, const GroupView& group) {
+  return read_stale_copy(context, stale_census_timeout,
+                         [&](LedgerClient& client) { return read_census(client, group); });
+}
+
+Census read_census(LedgerClient& client, const GroupView& group) {
+  Census census;
+  for (const auto& [id, record] : client.list_bundles()) census.add_record(record, group);
+  return census;
+}
+
 GroupObservation observe_group(const Context& context, GroupLayout layout,
-                               const std::function<Census(const GroupView&)>& read_census) {
+                               const std::function<Census(const GroupView&)>& count_records) {
   GroupObservation observation{std::move(layout)};
   const GroupView& group = observation.layout.group;
   std::map<std::string, std::future<bool>> ledger_probes;
@@ -101,7 +132,7 @@ GroupObservation observe_group(const Context& context, GroupLayout layout,
   gateways.get();
   for (auto& [endpoint, probe] : ledger_probes) observation.ledger_members[endpoint] = probe.get();
   const std::optional<Census> census = merge_censuses(responses);
-  observation.census = census ? *census : read_census(group);
+  observation.census = census ? *census : observation.layout.is_known ? count_records(group) : Census();
   return observation;
 }
 

@@ -12,12 +12,17 @@ struct GroupLayout {
   GroupLayout() = default;
   explicit GroupLayout(LedgerClient& client);
 
+  // False if no ledger member has answered. The other members are then empty.
+  bool is_known = true;
   GroupView group;
   uint64_t address_capacity = 0;
   // From warn_of_unknown_gateways().
   std::vector<std::string> pool_warnings;
   RadiusInstances radius_instances;
 };
+
+// Reads the layout from one member's own copy, for a report while the ledger has no quorum.
+GroupLayout read_stale_layout(const Context& context);
 
 // The ledger's bundle records, counted.
 struct Census {
@@ -43,9 +48,13 @@ struct GroupObservation {
   Census census;
 };
 
-// Queries every server, gateway and ledger member at once. It calls `read_census` only if the servers' own censuses do
-// not cover the ledger, does not use `context.ledger`, and is thread-safe.
+// Counts the records of one member's own copy. Throws std::runtime_error if no member answers.
+Census read_stale_census(const Context& context, const GroupView& group);
+Census read_census(LedgerClient& client, const GroupView& group);
+
+// Queries every server, gateway and ledger member at once. It calls `count_records` only if the servers' own censuses
+// do not cover the ledger, does not use `context.ledger`, and is thread-safe.
 GroupObservation observe_group(const Context& context, GroupLayout layout,
-                               const std::function<Census(const GroupView&)>& read_census);
+                               const std::function<Census(const GroupView&)>& count_records);
 
 }  // namespace stackbond::ctl

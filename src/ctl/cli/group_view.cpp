@@ -44,6 +44,8 @@ GroupView::GroupView(LedgerClient& client) {
     add_record(entry, member_prefix, members);
     add_record(entry, gateway_prefix, gateways);
     add_record(entry, shard_prefix, shards);
+    if (entry.key.starts_with(drained_gateway_prefix))
+      drained_gateway_ids.insert(static_cast<GatewayId>(parse_key_id(entry.key).value_or(0)));
   }
 }
 

@@ -44,6 +44,7 @@ struct GroupView {
   std::set<ServerId> unreachable_ids;
   std::map<ServerId, ledger::MemberRecord> members;
   std::map<GatewayId, ledger::GatewayRecord> gateways;
+  std::set<GatewayId> drained_gateway_ids;
   std::map<ShardId, ledger::ShardRecord> shards;
 };
 

@@ -11,7 +11,12 @@ constexpr Duration max_current_age = 2s;
 
 }  // namespace
 
-LedgerMirror::LedgerMirror(Context& context) : context_(context), layout_(context.ledger) {
+LedgerMirror::LedgerMirror(Context& context) : context_(context) {
+  try {
+    layout_ = GroupLayout(context.ledger);
+  } catch (const LedgerTimeout&) {
+    layout_.is_known = false;
+  }
   context.store.start_watch(std::string(bundle_prefix), [this](const WatchUpdate& update) { apply_update(update); });
   for (const std::string_view prefix : {group_prefix, pool_prefix, radius::instance_prefix}) {
     context.store.start_watch(std::string(prefix), [this](const WatchUpdate&) { has_layout_changed_ = true; });

@@ -11,7 +11,7 @@ class LedgerMirror {
  public:
   using Records = std::map<BundleId, ledger::BundleRecord>;
 
-  // Throws std::runtime_error if the ledger does not answer. From then on, only the mirror may use `context.store`.
+  // Only the mirror may use `context.store` afterwards. Until the ledger answers, the layout is not known.
   explicit LedgerMirror(Context& context);
 
   // Applies the pending changes. Call it several times a second, from one thread.
@@ -33,7 +33,7 @@ class LedgerMirror {
   void apply_update(const WatchUpdate& update);
 
   Context& context_;
-  bool has_layout_changed_ = false;
+  bool has_layout_changed_ = true;
   // Guards the members below. It is never held during a request to the ledger.
   mutable std::mutex mutex_;
   GroupLayout layout_;

@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "base/config_file.h"
+#include "base/standard_error.h"
 #include "ctl/cli/gateway_drain.h"
 #include "ctl/cli/group_key_commands.h"
 #include "ctl/cli/history_commands.h"
@@ -73,7 +74,8 @@ class CommandLine {
     report.json["format_version"] = json_format_version;
     std::cout << (prints_json_ ? report.json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n' : report.text);
     if (!std::cout.flush()) throw std::runtime_error("cannot write to standard output");
-    for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
+    for (const std::string& warning : report.warnings) print_to_standard_error("warning: {}\n", warning);
+    if (!report.error.empty()) throw std::runtime_error(report.error);
     return 0;
   }
 
@@ -225,13 +227,13 @@ int main(int argument_count, char** arguments) {
   try {
     return stackbond::ctl::CommandLine().run_command(argument_count, arguments);
   } catch (const stackbond::ConfigError& error) {
-    fmt::print(stderr, "{}\n", error.what());
+    stackbond::print_to_standard_error("{}\n", error.what());
     return stackbond::ctl::exit_bad_input;
   } catch (const std::invalid_argument& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    stackbond::print_to_standard_error("error: {}\n", error.what());
     return stackbond::ctl::exit_bad_input;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    stackbond::print_to_standard_error("error: {}\n", error.what());
     return stackbond::ctl::exit_failure;
   }
 }

@@ -84,6 +84,7 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
   Json json{{"name", gateway.name()},
             {"id", to_underlying(id)},
             {"state", get_gateway_state(response)},
+            {"is_in_maintenance", group.drained_gateway_ids.contains(id)},
             {"trunk_address", gateway.trunk_address()}};
   json["cause"] = find_cause(json, find_unreadiness_cause(status), errors);
   json.update(mask_unknown_values({{"shards", std::move(shard_ids)},
@@ -91,6 +92,7 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
                                    {"shards_with_standby_on_same_host", std::move(same_host_shard_ids)},
                                    {"shards_without_core_path", std::move(cut_off_shard_ids)},
                                    {"trunks", status.trunk_count()},
+                                   {"reaches_servers", !status.lacks_trunks()},
                                    {"bundles", status.bundle_count()},
                                    {"counters", to_sorted_json(status.counters())}},
                                   response));

@@ -14,6 +14,8 @@ struct Report {
   std::string text;
   // Printed on standard error in both formats.
   std::vector<std::string> warnings;
+  // Unless it is empty, the command prints its result and then fails with this message.
+  std::string error;
 };
 
 // Returns a string without quotes, a number, "yes" or "no", or "-" for null.

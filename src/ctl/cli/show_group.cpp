@@ -33,14 +33,21 @@ void warn_of_unready_processes(const Json& rows, std::vector<std::string>& warni
 }  // namespace
 
 Report run_show_status(Context& context) {
-  const auto read_census = [&context](const GroupView& group) {
-    Census census;
-    for (const auto& [id, record] : context.ledger.list_bundles()) census.add_record(record, group);
-    return census;
-  };
-  Report report{.json = assess_group(observe_group(context, GroupLayout(context.ledger), read_census))};
-  report.text = format_status(report.json);
-  if (const Json& radius = report.json["radius"]; radius["total"] > 0)
+  Report report;
+  try {
+    report.json = assess_group(
+        observe_group(context, GroupLayout(context.ledger), std::bind_front(read_census, std::ref(context.ledger))));
+  } catch (const LedgerTimeout& error) {
+    report.error = error.what();
+    report.json = assess_group(
+        observe_group(context, read_stale_layout(context), std::bind_front(read_stale_census, std::cref(context))));
+    report.warnings.emplace_back(
+        report.json.contains("bundles")
+            ? "the list of processes and the bundles are from one member's copy, which may be old"
+            : "no ledger member answers, so the servers and gateways are unknown");
+  }
+  if (report.json.contains("bundles")) report.text = format_status(report.json);
+  if (const Json radius = report.json.value("radius", Json()); !radius.is_null() && radius["total"] > 0)
     report.text += fmt::format("radius:    {} of {} ready\n", radius["ready"].dump(), radius["total"].dump());
   for (const Json& problem : report.json["problems"]) report.warnings.push_back(problem["message"]);
   if (const auto warning = find_ledger_security_warning(context.ledger_options)) report.warnings.push_back(*warning);

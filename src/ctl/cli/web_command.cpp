@@ -1,11 +1,14 @@
 #include "ctl/cli/web_command.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
 #include <fmt/core.h>
 #include <poll.h>
 
 #include <mutex>
+#include <semaphore>
 
+#include "base/standard_error.h"
 #include "ctl/cli/bundle_inspection.h"
 #include "ctl/cli/channel_history.h"
 #include "ctl/cli/group_activity.h"
@@ -26,6 +29,8 @@ constexpr Duration max_rate_interval = 30s;
 constexpr size_t max_listed_bundle_count = 12;
 constexpr size_t max_search_result_count = 50;
 constexpr int max_history_point_count = 240;
+// A Prometheus that does not answer must leave threads for the other requests.
+constexpr int max_history_query_count = 4;
 constexpr int ledger_poll_interval_ms = 100;
 
 std::string get_parameter(const QueryParameters& parameters, const std::string& name) {
@@ -50,7 +55,9 @@ class WebBackend {
   Json get_overview() {
     const std::lock_guard lock(overview_mutex_);
     if (read_monotonic_clock() - overview_time_ < min_sample_interval) return overview_;
-    const GroupView group = mirror_.get_layout().group;
+    const GroupLayout layout = mirror_.get_layout();
+    if (!layout.is_known) throw std::runtime_error("the ledger has not answered yet");
+    const GroupView& group = layout.group;
     GroupSample sample = take_group_sample(context_, group);
     if (sample.time - sample_.time > max_rate_interval) sample_ = {.time = distant_past};
     overview_ = describe_activity(group, sample_, sample, max_listed_bundle_count, "down_mbps");
@@ -81,7 +88,9 @@ class WebBackend {
     return inspect_bundle(context_, mirror_.get_layout().group, get_subscriber(id_text)).json;
   }
 
-  [[nodiscard]] Json get_history(const QueryParameters& parameters) const {
+  Json get_history(const QueryParameters& parameters) {
+    if (!history_slots_.try_acquire()) throw std::runtime_error("Prometheus has not answered the earlier queries yet");
+    const absl::Cleanup release = [this] { history_slots_.release(); };
     const TimeGrid grid = make_time_grid(get_parameter(parameters, "from"), get_parameter(parameters, "to"),
                                          max_history_point_count, absl::Now());
     return read_channel_history(context_.prometheus, get_subscriber(get_parameter(parameters, "id")).id, grid);
@@ -91,15 +100,15 @@ class WebBackend {
   GroupObservation get_observation() {
     const std::lock_guard lock(observation_mutex_);
     if (read_monotonic_clock() - observation_time_ < min_sample_interval) return observation_;
-    const auto read_census = [this](const GroupView& group) {
+    const auto count_records = [this](const GroupView& group) {
       return mirror_.read_records([&](const LedgerMirror::Records& records) {
         Census census;
         for (const auto& [id, record] : records) census.add_record(record, group);
         return census;
       });
     };
-    observation_ = observe_group(context_, mirror_.get_layout(), read_census);
-    observation_.ledger_age = mirror_.get_age();
+    observation_ = observe_group(context_, mirror_.get_layout(), count_records);
+    if (observation_.layout.is_known) observation_.ledger_age = mirror_.get_age();
     observation_time_ = read_monotonic_clock();
     return observation_;
   }
@@ -114,6 +123,7 @@ class WebBackend {
 
   const Context& context_;
   LedgerMirror mirror_;
+  std::counting_semaphore<> history_slots_{max_history_query_count};
   std::mutex observation_mutex_;
   GroupObservation observation_;
   TimePoint observation_time_ = distant_past;
@@ -161,7 +171,7 @@ Report run_web(const std::function<Context&()>& connect_to_group, const HttpOpti
   HttpServer server(options, make_routes(backend));
   backend.emplace(connect_to_group());
   server.start();
-  fmt::print(stderr, "serving http://{}/\n", server.get_address().to_string());
+  print_to_standard_error("serving http://{}/\n", server.get_address().to_string());
   pollfd request{.fd = termination_descriptor, .events = POLLIN};
   while (poll(&request, 1, ledger_poll_interval_ms) <= 0) backend->follow_ledger();
   return {Json::object()};

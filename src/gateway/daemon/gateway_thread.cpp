@@ -36,7 +36,8 @@ GatewayThread::GatewayThread(const GatewayConfig& config, uint32_t thread_index,
       store_(config.ledger),
       gateway_(make_thread_options(config.options, thread_index), store_, streams_, connections.core_port, random_,
                [this](GatewayQuery query) { connections_.outgoing_queries.push(std::move(query)); }) {
-  streams_.start_listening(make_thread_options(config.options, thread_index).get_own_address(), max_connection_count);
+  streams_.start_listening(make_thread_options(config.options, thread_index).get_own_address(), max_connection_count,
+                           config.options.thread_count);
   loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
   loop_.add_descriptor(notifier_.get_descriptor(), [this] { read_shutdown_request(); });
   loop_.add_reader(connections.core_port.get_descriptor(), [this] { return read_core_packets(); });

@@ -10,8 +10,7 @@
 namespace stackbond::etcd {
 namespace {
 
-constexpr int connect_timeout_ms = 2000;
-constexpr int reconnect_backoff_ms = 20'000;
+constexpr int max_reconnect_backoff_ms = 20'000;
 constexpr int stream_window_bytes = 4 << 20;
 
 std::string read_pem_file(const std::filesystem::path& path) {
@@ -41,13 +40,15 @@ std::shared_ptr<grpc::ChannelCredentials> load_credentials(const EtcdOptions& op
                                .pem_cert_chain = read_pem_file(options.certificate_file)});
 }
 
-Channel create_channel(const std::string& endpoint, const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+Channel create_channel(const std::string& endpoint, const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                       Duration connect_timeout) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, reconnect_backoff_ms);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, reconnect_backoff_ms);
-  // Despite its name, this argument is the timeout of one connection attempt.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, connect_timeout_ms);
+  // An attempt lasts for the longer of the current backoff and the argument that is named the minimum backoff.
+  const int timeout_ms = static_cast<int>(connect_timeout / 1ms);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, timeout_ms);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, std::max(timeout_ms, max_reconnect_backoff_ms));
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, timeout_ms);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);

@@ -21,6 +21,7 @@ constexpr Duration suspicion_delay = 100ms;
 constexpr Duration takeover_delay = 40ms;
 // After this long the connection is replaced: TCP's retransmission backoff would outlast the end of a partition.
 constexpr Duration probe_timeout = 1s;
+constexpr Duration connect_timeout = probe_timeout + 500ms;
 constexpr Duration quorum_timeout = 1s;
 
 }  // namespace
@@ -32,7 +33,7 @@ MemberSelector::MemberSelector(RpcLoop& loop, const EtcdOptions& options, ErrorH
       probe_interval_(options.probe_interval) {
   if (options.endpoints.empty()) throw std::runtime_error("the ledger needs at least one endpoint");
   for (const std::string& endpoint : options.endpoints) {
-    members_.push_back({.endpoint = endpoint, .channel = create_channel(endpoint, credentials_)});
+    members_.push_back({.endpoint = endpoint, .channel = create_member_channel(endpoint)});
   }
   selected_index_ = random_() % members_.size();
 }
@@ -76,14 +77,19 @@ TimePoint MemberSelector::poll_all_members(TimePoint now) {
     }
     if (member.probe && now >= member.probe_start_time + probe_timeout) {
       member.probe.reset();
-      member.channel = create_channel(member.endpoint, credentials_);
+      member.is_connect_hanging = member.channel->GetState(false) != GRPC_CHANNEL_READY;
+      if (!member.is_connect_hanging) member.channel = create_member_channel(member.endpoint);
       handle_member_failure(index, fmt::format("no response within {} ms", to_milliseconds(probe_timeout)));
     }
     const bool has_answered = member.takeover_time != no_deadline;
     if (!has_answered && !member.probe && now >= member.backoff.get_retry_time()) {
       // gRPC's own reconnection waits for a time of the wall clock, which may have been set back.
       if (member.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) {
-        member.channel = create_channel(member.endpoint, credentials_);
+        if (member.is_connect_hanging) {
+          grpc::experimental::ChannelResetConnectionBackoff(member.channel.get());
+        } else {
+          member.channel = create_member_channel(member.endpoint);
+        }
       }
       start_probe(index, true, now);
     }
@@ -92,6 +98,11 @@ TimePoint MemberSelector::poll_all_members(TimePoint now) {
                                                  : member.backoff.get_retry_time());
   }
   return deadline;
+}
+
+// A hanging attempt outlasts its probe, so a channel that fails a probe has no attempt in progress.
+Channel MemberSelector::create_member_channel(const std::string& endpoint) const {
+  return create_channel(endpoint, credentials_, connect_timeout);
 }
 
 void MemberSelector::start_probe(size_t index, bool is_linearizable, TimePoint now) {
@@ -168,6 +179,7 @@ void MemberSelector::select_member(size_t index) {
   for (Member& member : members_) {
     member.probe.reset();
     member.backoff = {};
+    member.is_connect_hanging = false;
     member.takeover_time = no_deadline;
   }
   selected_index_ = index;

@@ -52,12 +52,15 @@ class MemberSelector {
     CallHandle probe;
     TimePoint probe_start_time;
     Backoff backoff;
+    // A connection attempt has hung. Destroying the channel could leak its socket, so it reconnects by itself.
+    bool is_connect_hanging = false;
     // While the selected member is suspected: this member has answered, and replaces it at that time.
     TimePoint takeover_time = no_deadline;
   };
 
   TimePoint poll_selected_member(TimePoint now);
   TimePoint poll_all_members(TimePoint now);
+  [[nodiscard]] Channel create_member_channel(const std::string& endpoint) const;
   void start_probe(size_t index, bool is_linearizable, TimePoint now);
   void handle_probe_response(size_t index, bool is_linearizable, const grpc::Status& status,
                              const etcdserverpb::ResponseHeader& header);

@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include "base/random.h"
 #include "net/native_address.h"
@@ -18,9 +17,7 @@ constexpr size_t connection_budget_count = 4096;
 constexpr size_t connections_per_channel = 2;
 
 size_t get_max_tcp_channel_count(const ServerOptions& options) {
-  rlimit limit{};
-  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "cannot read RLIMIT_NOFILE");
-  return std::min<rlim_t>(options.max_tcp_channels, limit.rlim_cur / 2 / connections_per_channel);
+  return std::min<size_t>(options.max_tcp_channels, get_descriptor_limit() / 2 / connections_per_channel);
 }
 
 }  // namespace

@@ -53,6 +53,8 @@ const SUBSCRIBER_COLUMN = {
   title: "Subscriber",
   render: row => Object.assign(createElement("a", "", row.name ?? row.id), {href: `#bundle=${row.id}`}),
 };
+// A channel that has never been full has no estimate.
+const CAPACITY_COLUMN = {title: "Last down capacity Mbit/s", className: "number", render: row => formatNumber(row.rate_mbps || null, 1)};
 const RATE_COLUMNS = [numberColumn("Down Mbit/s", "down_mbps", 1), numberColumn("Up Mbit/s", "up_mbps", 1)];
 
 const getId = row => row.id;
@@ -89,6 +91,8 @@ function renderHealth(newHealth) {
   health = newHealth;
   const {bundles, capacity, servers, gateways, shards, ledger} = health;
   updateList("problems", health.problems.map(({severity, message}) => ({className: severity, message})));
+  // Without any answer from the ledger, the group is unknown.
+  if (bundles === undefined) return;
   const otherStates = ["unknown", "orphaned", "offline"].filter(state => state !== "unknown" || bundles.unknown > 0);
   updateChildren(getElement("health-tiles"),
     createTile("Active bundles", bundles.active === 0 && bundles.unknown > 0 ? "unknown" : formatNumber(bundles.active),
@@ -149,8 +153,8 @@ function renderBundle(bundle, plots) {
     {title: "Channel", render: channel => createElement("b", `series-${channel.index}`, `● ${formatChannel(channel)}`)}, STATE_COLUMN,
     textColumn("Transport", "transport"),
     textColumn("Policy", "policy"), textColumn("Enters at", "server"), textColumn("Return path", "return_path"),
-    textColumn("Site address", "site_address"), numberColumn("RTT ms", "rtt_ms", 1), numberColumn("Loss %", "loss_percent", 1),
-    numberColumn("Capacity Mbit/s", "rate_mbps", 1), ...RATE_COLUMNS], channel => channel.index);
+    textColumn("Site address", "site_address"), numberColumn("RTT ms", "rtt_ms", 1), numberColumn("Down loss %", "loss_percent", 1),
+    CAPACITY_COLUMN, ...RATE_COLUMNS], channel => channel.index);
   updateTable("epochs", bundle.epochs, [
     textColumn("Epoch", "epoch"), {title: "Time", render: change => formatAge(change.age_s)}, textColumn("Reason", "reason"),
     textColumn("From", "previous_owner"), textColumn("To", "owner"), {title: "Best bids (seed/headroom)", render: formatBids}],
@@ -208,7 +212,8 @@ function showHistory() {
   closeView("history-view");
   const range = getElement("history-range").value;
   getElement("custom-range").hidden = range !== "custom";
-  const readTime = id => getElement(id).value && new Date(getElement(id).value).toISOString();
+  // toJSON() gives null for a time that Date cannot represent. The server then names the invalid text.
+  const readTime = id => getElement(id).value && (new Date(getElement(id).value).toJSON() ?? getElement(id).value);
   const [from, to] = range === "custom" ? [readTime("history-from"), readTime("history-to") || "now"] : [range, "now"];
   if (from === "") return;
   startFeed("history-view", `api/history?${new URLSearchParams({id: getBundleId(), from, to})}`, HISTORY_INTERVAL_MS, renderHistory);
