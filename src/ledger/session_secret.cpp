@@ -26,4 +26,26 @@ std::optional<Key> unwrap_session_secret(const GroupKeyring& keyring, BundleId b
   return std::nullopt;
 }
 
+std::vector<ledger::Session*> list_sessions(ledger::BundleRecord& record) {
+  std::vector<ledger::Session*> sessions;
+  if (record.has_session()) sessions.push_back(record.mutable_session());
+  for (ledger::Session& session : *record.mutable_pending_sessions()) sessions.push_back(&session);
+  return sessions;
+}
+
+bool rewrap_session_secrets(const GroupKeyring& keyring, BundleId bundle_id, ledger::BundleRecord& record,
+                            RandomSource& random) {
+  const std::vector<Key> keys = keyring.get_keys();
+  if (keys.size() == 1) return false;
+  bool is_changed = false;
+  for (ledger::Session* session : list_sessions(record)) {
+    if (unwrap_session_secret(keys.front(), bundle_id, *session)) continue;
+    if (const auto secret = unwrap_session_secret(keyring, bundle_id, *session)) {
+      wrap_session_secret(keyring, bundle_id, *secret, *session, random);
+      is_changed = true;
+    }
+  }
+  return is_changed;
+}
+
 }  // namespace stackbond

@@ -39,6 +39,7 @@ void send_award_response(Messenger& messenger, ServerId auctioneer_id, BundleId 
 
 void BundleLifecycle::accept_award(ServerId auctioneer_id, const control::Award& award,
                                    const std::optional<SiteRequest>& request) {
+  rewrap_session_secrets();
   ledger::BundleRecord proposed = make_owned_record(award.is_stall());
   if (request) add_session(environment_.handshaker, proposed, *request);
   if (!proposed.has_session()) return end_ownership();
@@ -261,6 +262,7 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
     ++context.counters[ControlCounter::commit_conflicts];
     if (!record.ParseFromString(result.current[0].value)) record.Clear();
   }
+  rewrap_session_secrets();
   if (ServerId(record.owner_id()) != context.self_id ||
       Incarnation{record.owner_incarnation()} != environment_.membership.get_incarnation()) {
     return handle_lost_ownership(proposed);

@@ -99,6 +99,8 @@ class BundleLifecycle {
   void handle_commit_result(const TransactionResult& result);
   // An operator has changed the record at `revision`.
   void handle_record_changed(Revision revision);
+  // Keeps the secrets of the record in memory under the primary group key, so that they outlast the other key.
+  void rewrap_session_secrets() { environment_.handshaker.rewrap_session_secrets(id_, versioned_.record); }
   void commit_pending_session();
   void cancel_move();
   // Removes the bundle from the worker, and commits nothing.

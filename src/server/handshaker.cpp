@@ -70,6 +70,10 @@ std::optional<Key> Handshaker::unwrap_session_secret(BundleId bundle_id, const l
   return stackbond::unwrap_session_secret(options_.group_key, bundle_id, session);
 }
 
+void Handshaker::rewrap_session_secrets(BundleId bundle_id, ledger::BundleRecord& record) {
+  stackbond::rewrap_session_secrets(options_.group_key, bundle_id, record, context_.random);
+}
+
 void Handshaker::refuse_join(const SiteRequest& request, RefusalReason reason, bool is_provisional) {
   CacheEntry* entry = read_request(request);
   if (entry == nullptr) return;

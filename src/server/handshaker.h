@@ -49,6 +49,8 @@ class Handshaker {
   // session for a minute or two, which keeps a cycle of replays from costing a commit each.
   void block_request(BundleId bundle_id, uint64_t request_id);
   [[nodiscard]] std::optional<Key> unwrap_session_secret(BundleId bundle_id, const ledger::Session& session) const;
+  void rewrap_session_secrets(BundleId bundle_id, ledger::BundleRecord& record);
+  [[nodiscard]] uint64_t get_keyring_version() const { return options_.group_key.get_version(); }
 
   // Sends an authenticated refusal if `request` is an authentic join request.
   void refuse_join(const SiteRequest& request, RefusalReason reason, bool is_provisional = false);

@@ -99,6 +99,10 @@ void Ownership::drop_all_bundles() {
 }
 
 TimePoint Ownership::poll() {
+  if (const uint64_t version = environment_.handshaker.get_keyring_version(); version != keyring_version_) {
+    keyring_version_ = version;
+    for (auto& [bundle_id, bundle] : bundles_) bundle.rewrap_session_secrets();
+  }
   for (; !session_commit_times_.empty(); session_commit_times_.pop_front()) {
     const auto [commit_time, bundle_id] = session_commit_times_.front();
     if (environment_.context.now < commit_time) return commit_time;

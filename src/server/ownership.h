@@ -39,7 +39,7 @@ class Ownership {
   }
   void set_reachable_shards(std::set<ShardId> shard_ids) { environment_.reachable_shards = std::move(shard_ids); }
   void drop_all_bundles();
-  // Commits the pending sessions whose confirmation is late.
+  // Commits the pending sessions whose confirmation is late, and follows a change of the group keys.
   TimePoint poll();
 
  private:
@@ -53,6 +53,7 @@ class Ownership {
   std::map<BundleId, BundleLifecycle> bundles_;
   // When each pending session is committed unless it has been confirmed, in ascending order.
   std::deque<std::pair<TimePoint, BundleId>> session_commit_times_;
+  uint64_t keyring_version_ = 0;
 };
 
 }  // namespace stackbond

@@ -43,8 +43,8 @@ WiredGroup::Server::Server(WiredGroup& group, uint16_t index)
 }
 
 WiredGroup::WiredGroup()
-    : gateway_({GatewayId{1}, "gateway-0", group_key, *SocketAddress::parse("10.0.1.1:4703")}, store_, gateway_streams_,
-               core_port, random_) {
+    : gateway_({GatewayId{1}, "gateway-0", gateway_keyring_, *SocketAddress::parse("10.0.1.1:4703")}, store_,
+               gateway_streams_, core_port, random_) {
   write_home_pool(store_, "100.64.0.0/29");
   ledger::BundleRecord record;
   record.set_public_key(to_byte_string(site_keys_.public_key));

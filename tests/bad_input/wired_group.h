@@ -87,6 +87,7 @@ class WiredGroup : protected AgentListener {
   KeyPair site_keys_ = KeyPair::from_private_key(random_.generate_array<sizeof(Key)>());
   MemoryStore store_;
   BufferedStreams gateway_streams_;
+  GroupKeyring gateway_keyring_ = group_key;
   Gateway gateway_;
   std::deque<Server> servers_;
   PacketPool pool_{size_t{1} << 20};

@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from fixture.recorded_group import Lab, Recorder, subtract_counters
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, run_test
 from fixture.system import SetupError
 
 PROFILE_NAMES = ["dsl", "satellite"] * 8
@@ -99,4 +99,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from fixture.ledger_group import CORE_ADDRESS, Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import run_command
 
 SITE_NAMES = [f"farm{index}" for index in range(24)]
@@ -98,4 +98,4 @@ def check_promise() -> tuple[bool, str]:
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

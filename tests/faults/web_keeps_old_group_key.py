@@ -9,7 +9,7 @@ import time
 import urllib.request
 
 from fixture.ledger_group import Group, Service
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import SetupError, poll_until
 
 
@@ -45,4 +45,4 @@ def check_promise() -> tuple[bool, str]:
     return got == expected, f"expected the page to list the problems of `status`, {expected}, got {got}"
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -10,6 +10,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+DatagramType read_type(const RecordedDatagram& datagram) {
+  return std::get<ChannelHeader>(parse_channel_header(datagram.bytes)).type;
+}
+
 class SubscriberLifeCycle : public ProvisionedGroup {
  protected:
   // Returns false if the address is bound or in quarantine.
@@ -179,6 +183,26 @@ TEST_F(SubscriberLifeCycle, BothKeysJoinUntilTheNewOneIsUsed) {
   site_keys_ = new_keys;
   restart_agent();
   EXPECT_EQ(read_record().public_key(), to_byte_string(new_keys.public_key));
+}
+
+// The owner hears nothing of the ledger's new secret before the old key is removed.
+TEST_F(SubscriberLifeCycle, SessionResumesAfterAGroupKeyChange) {
+  constexpr Key new_key{2};
+  for (const std::vector<Key>& keys : {std::vector{group_key, new_key}, {new_key, group_key}, {new_key}}) {
+    for (Server& server : servers_) server.options.group_key.set_keys(keys);
+    gateway_keyring_.set_keys(keys);
+    run_for(100ms);
+  }
+  // After this silence the agent asks to resume its session.
+  filter_datagram_ = [](const RecordedDatagram& datagram) {
+    if (datagram.port == Port::site) return read_type(datagram) == DatagramType::join_request;
+    return datagram.port != Port::agent || read_type(datagram) != DatagramType::data;
+  };
+  run_for(4s);
+  filter_datagram_ = {};
+  run_for(2s);
+  EXPECT_EQ(session_count_, 1);
+  EXPECT_EQ(count_deliveries("100.64.0.2"), 2);
 }
 
 TEST_F(SubscriberLifeCycle, RevokedKeyLosesItsSession) {

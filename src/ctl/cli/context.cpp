@@ -25,10 +25,10 @@ Config read_config(const std::filesystem::path& path) {
     if (!config.group_public_key) public_key.throw_error("expected a 32-byte key in base64");
   }
   const ConfigValue key_file = root.get("group_key_file");
-  const std::filesystem::path key_path = key_file.to_path();
+  config.group_key_path = key_file.to_path();
   file.reject_unknown_keys();
   try {
-    config.group_key = GroupKeyring(read_group_key_file(key_path));
+    config.group_key = GroupKeyring(read_group_key_file(config.group_key_path));
   } catch (const std::runtime_error& error) {
     key_file.throw_error(error.what());
   }

@@ -15,6 +15,7 @@ namespace stackbond::ctl {
 
 struct Config {
   GroupKeyring group_key;
+  std::filesystem::path group_key_path;
   // Empty: stay in the current one.
   std::string network_namespace;
   EtcdOptions ledger;
@@ -32,6 +33,7 @@ Config read_config(const std::filesystem::path& path);
 struct Context {
   Context(const Config& config, Duration ledger_timeout, Duration process_timeout)
       : group_key(config.group_key),
+        group_key_path(config.group_key_path),
         agent_server(config.agent_server),
         group_public_key(config.group_public_key),
         prometheus(config.prometheus),
@@ -41,6 +43,8 @@ struct Context {
         ledger(store, ledger_timeout) {}
 
   GroupKeyring group_key;
+  // A command that runs until it is stopped must follow this file with a GroupKeyWatcher.
+  std::filesystem::path group_key_path;
   std::optional<HostAndPort> agent_server;
   std::optional<Key> group_public_key;
   PrometheusClient prometheus;

@@ -52,27 +52,14 @@ std::vector<QueryTarget> list_processes(LedgerClient& client) {
   return targets;
 }
 
-std::vector<ledger::Session*> list_sessions(ledger::BundleRecord& record) {
-  std::vector<ledger::Session*> sessions;
-  if (record.has_session()) sessions.push_back(record.mutable_session());
-  for (ledger::Session& session : *record.mutable_pending_sessions()) sessions.push_back(&session);
-  return sessions;
-}
-
 // Returns nothing if `entry` has no secret that only a secondary key opens.
 std::optional<Transaction> make_rewrap_transaction(const GroupKeyring& keyring, const KeyValue& entry) {
   const BundleId bundle_id{parse_key_id(entry.key).value_or(0)};
   auto record = parse_ledger_record<ledger::BundleRecord>(entry);
-  bool is_changed = false;
   SystemRandom random;
-  for (ledger::Session* session : list_sessions(record)) {
-    if (unwrap_session_secret(keyring.get_keys().front(), bundle_id, *session)) continue;
-    if (const auto secret = unwrap_session_secret(keyring, bundle_id, *session)) {
-      wrap_session_secret(keyring, bundle_id, *secret, *session, random);
-      is_changed = true;
-    }
-  }
-  if (!is_changed) return std::nullopt;
+  if (!rewrap_session_secrets(keyring, bundle_id, record, random)) return std::nullopt;
+  // Otherwise the owner's next commit, which a restarted site waits for, would fail on the old revision.
+  record.set_has_unapplied_change(record.owner_id() != 0);
   return Transaction{{{entry.key, entry.revision}}, {{entry.key, record.SerializeAsString()}}};
 }
 

@@ -6,6 +6,7 @@
 #include "ctl/cli/group_activity.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/show_commands.h"
+#include "net/group_key_watcher.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -82,6 +83,7 @@ Report run_show_loss(Context& context, size_t max_count) {
 }
 
 Report run_top(Context& context, const TopOptions& options) {
+  const GroupKeyWatcher key_watcher(context.group_key_path, context.group_key);
   GroupSample previous = take_group_sample(context, GroupView(context.ledger));
   while (true) {
     std::this_thread::sleep_until(previous.time + options.interval);

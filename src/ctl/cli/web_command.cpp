@@ -18,6 +18,7 @@
 #include "ctl/cli/web_assets.h"
 #include "ledger/keys.h"
 #include "monitoring/metric_list.h"
+#include "net/group_key_watcher.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -122,6 +123,7 @@ class WebBackend {
   }
 
   const Context& context_;
+  GroupKeyWatcher key_watcher_{context_.group_key_path, context_.group_key};
   LedgerMirror mirror_;
   std::counting_semaphore<> history_slots_{max_history_query_count};
   std::mutex observation_mutex_;
