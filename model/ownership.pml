@@ -89,6 +89,8 @@ end:
   do
   :: d_step { award_epochs[index] == 0 && ledger.epoch < MAX_EPOCH ->
        award_epochs[index] = ledger.epoch + 1 }
+  /* An operator's change fences the owner. */
+  :: d_step { index == 0 && ledger.owner != 0 && ledger.epoch < MAX_EPOCH -> ledger.epoch++; ledger.owner = 0 }
   /* An owner accepts a pending session before it commits it, so the session can be lost. */
   :: d_step { index == 0 && ledger.pending_sessions != 0 -> ledger.pending_sessions = 0 }
   od
@@ -230,7 +232,7 @@ end:
        is_unconditional[0] = true }
 #endif
 
-  /* A coordinator tells a stalled owner that it was replaced. */
+  /* A coordinator tells a stalled owner that it was replaced, or an owner that an operator has fenced it. */
   :: d_step { epoch != 0 && ledger.epoch > epoch && ledger.owner != incarnation -> drop_bundle() }
 
   /* The failure detector may evict a healthy server. */

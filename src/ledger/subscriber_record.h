@@ -24,8 +24,10 @@ inline std::string make_binding_key(const std::string& binding) {
 // Returns whether no server may own the bundle.
 inline bool is_disabled(const ledger::BundleRecord& record) { return record.is_removed() || record.is_suspended(); }
 
-// The gateway drops the owner when it sees the higher epoch, and no server auctions the bundle until its site dials.
+// The gateway drops the owner when it sees the higher epoch, and the coordinators tell the owner in case the gateway
+// lacks the ledger. No server auctions the bundle until its site dials.
 inline void fence_owner(ledger::BundleRecord& record) {
+  if (record.owner_id() != 0) record.set_fenced_owner_id(record.owner_id());
   record.set_epoch(record.epoch() + 1);
   record.clear_owner_id();
   record.clear_owner_incarnation();

@@ -59,6 +59,7 @@ ledger::BundleRecord BundleLifecycle::make_owned_record(bool is_stall_move) cons
   proposed.set_owner_id(to_underlying(environment_.context.self_id));
   proposed.set_owner_incarnation(to_underlying(environment_.membership.get_incarnation()));
   proposed.set_is_resigned(false);
+  proposed.clear_fenced_owner_id();
   proposed.set_is_stall_move(is_stall_move);
   return proposed;
 }

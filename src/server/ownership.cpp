@@ -80,8 +80,12 @@ void Ownership::serve_request(const SiteRequest& request) {
 }
 
 void Ownership::handle_record_changed(const control::RecordChanged& message) {
-  update_bundle(BundleId{message.bundle_id()},
-                [&](BundleLifecycle& bundle) { bundle.handle_record_changed(message.revision()); });
+  update_bundle(BundleId{message.bundle_id()}, [&](BundleLifecycle& bundle) {
+    if (message.fence_epoch() == 0) return bundle.handle_record_changed(message.revision());
+    // An award in progress may be for a later epoch. If it is not, a repeat of the message ends it.
+    const Epoch epoch = bundle.get_installed_epoch();
+    if (epoch != Epoch{} && epoch < Epoch{message.fence_epoch()}) bundle.end_ownership();
+  });
 }
 
 // An owner whose trunk has stalled gets no fence, and would keep the site from looking for the next owner.

@@ -8,7 +8,7 @@ reach it. Three sites of that gateway's shard are then suspended, removed and re
 import time
 
 from fixture.provisioning_lab import CORE_ADDRESS, Lab, generate_public_key
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError
 
 OBSERVATION_S = 75
@@ -57,4 +57,4 @@ def check_suspension():
         )
 
 
-run_test(check_suspension, Expected.FAILURE)
+run_test(check_suspension)

@@ -1,6 +1,7 @@
 // An operator's changes to a connected subscriber, in virtual time.
 
 #include "gateway/address_quarantine.h"
+#include "ledger/shard_notice.h"
 #include "tests/subscribers/provisioned_group.h"
 
 namespace stackbond {
@@ -87,6 +88,22 @@ TEST_F(SubscriberLifeCycle, SuspensionStopsTrafficWithItsReasonAndKeepsTheAddres
   change_site({.is_suspended = false});
   run_for(8s);
   EXPECT_EQ(site_address_, "100.64.0.2");
+  EXPECT_EQ(count_deliveries("100.64.0.2"), 2);
+}
+
+TEST_F(SubscriberLifeCycle, SuspensionStopsTrafficThatTheGatewayDoesNotFence) {
+  store_.unwatched_prefix = make_notice(bundle_id, read_record()).key;
+  change_site({.is_suspended = true});
+  run_for(300ms);
+  EXPECT_EQ(count_deliveries("100.64.0.2"), 0);
+  run_for(3s);
+  EXPECT_THAT(refusals_, ElementsAre(RefusalReason::suspended_subscriber));
+  change_site({.is_suspended = false});
+  run_for(8s);
+  // The repeats of the notice do not affect the next epoch.
+  const std::optional<Term> term = agent_->get_term();
+  run_for(20s);
+  EXPECT_EQ(agent_->get_term(), term);
   EXPECT_EQ(count_deliveries("100.64.0.2"), 2);
 }
 

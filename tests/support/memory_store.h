@@ -74,6 +74,8 @@ class MemoryStore final : public Store {
   }
 
   size_t snapshot_entry_count = 0;
+  // If set, no watch learns of a change of a key with this prefix.
+  std::optional<std::string> unwatched_prefix;
   // Lets a test commit a competing write.
   std::function<void(const Transaction&)> before_transaction;
   // Returning true models a lost response: the transaction is attempted twice.
@@ -100,6 +102,7 @@ class MemoryStore final : public Store {
   }
 
   void notify_watches(const KeyValue& entry) {
+    if (unwatched_prefix && entry.key.starts_with(*unwatched_prefix)) return;
     for (const auto& [id, watch] : watches_) {
       if (!watch.has_snapshot || !entry.key.starts_with(watch.prefix)) continue;
       tasks_.emplace_back([this, entry, watch_id = id] {
