@@ -1,6 +1,12 @@
 #include "multilink/agent_link.h"
 
 namespace stackbond {
+namespace {
+
+// An owner without a rate plan may send no attachment. One with a plan repeats it every second.
+constexpr Duration rate_plan_timeout = 5s;
+
+}  // namespace
 
 // A server that is not the owner answers only datagrams that are as long as its answer.
 AgentLink::AgentLink(const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now)
@@ -13,7 +19,7 @@ void AgentLink::start_term(const TermParameters& parameters, TimePoint now) {
   if (has_term()) get_sender().expect_backlog(now);
   Connection::start_term(parameters, now);
   path_manager_.start_term();
-  apply_rate_plan();
+  rate_plan_expiry_time_ = no_deadline;
   report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
   retained_ = get_sender().get_source().get_buffer().get_range();
   settings_version_ = 0;
@@ -52,11 +58,13 @@ void AgentLink::run_maintenance(TimePoint now) {
   get_attachments().set_value(get_listener().get_channel_report(), now);
   // The settings fill much of each datagram until then.
   if (settings_state_ == SettingsState::confirmed) send_attachment(now);
+  if (now >= rate_plan_expiry_time_) apply_rate_plan();
   Connection::run_maintenance(now);
 }
 
 // The owner polices the plan without regard to flows. Just below its rate, the excess waits in the flow queue instead.
 void AgentLink::apply_rate_plan() {
+  rate_plan_expiry_time_ = no_deadline;
   ByteReader reader(get_attachments().get_peer_value());
   const auto kilobits_per_second = reader.read<uint32_t>();
   set_rate_limit(reader.is_valid() ? kilobits_per_second - kilobits_per_second / 256 : 0);
@@ -149,8 +157,11 @@ void AgentLink::skip_packets(SequenceRange range, LossReason reason) {
 }
 
 void AgentLink::confirm_state(uint8_t state_items, TimePoint send_time) {
-  if (contains_item(state_items, StateItem::settings) && send_time > settings_change_time_)
+  if (contains_item(state_items, StateItem::settings) && send_time > settings_change_time_) {
     settings_state_ = SettingsState::confirmed;
+    if (get_attachments().get_peer_value().empty())
+      rate_plan_expiry_time_ = std::min(rate_plan_expiry_time_, send_time + rate_plan_timeout);
+  }
   Connection::confirm_state(state_items, send_time);
 }
 

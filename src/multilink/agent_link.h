@@ -61,6 +61,8 @@ class AgentLink final : public Connection {
   SiteReport announced_report_;
   uint64_t settings_version_ = 0;
   TimePoint settings_change_time_;
+  // The rate limit of the previous term applies until the owner's attachment arrives, or until this time.
+  TimePoint rate_plan_expiry_time_ = no_deadline;
   // The packets that were unacknowledged when the term began.
   SequenceRange retained_;
   // What the latest owner has measured.

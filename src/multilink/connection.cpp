@@ -292,15 +292,16 @@ void Connection::set_channel_transport(ChannelIndex index, ChannelTransport tran
       .sender.set_transport_cost(transport == ChannelTransport::tcp ? tcp_retransmission_timeout : 0ms);
 }
 
-void Connection::send_attachment(TimePoint now) {
+bool Connection::send_attachment(TimePoint now) {
   Channel* const channel = attachments_.is_confirmed() ? nullptr : select_control_channel(now);
-  if (channel == nullptr) return;
+  if (channel == nullptr) return false;
   OutgoingDatagram datagram(MtuProber::min_size);
   write_common_frames(datagram);
   write_frame(attachments_.make_frame(), datagram.writer);
   datagram.state_items |= get_item_bit(StateItem::attachment);
   datagram.request_receipt(ReceiptMode::lazy);
   send_single_datagram(*channel, datagram, now);
+  return true;
 }
 
 Channel* Connection::select_control_channel(TimePoint now) {

@@ -106,8 +106,9 @@ class Connection : protected ReassemblerListener,
   [[nodiscard]] bool is_peer_clock_set() const { return newest_peer_time_ != distant_past; }
   // Sends the receipt, the state and the probe request if one of them is due, and returns their next deadline.
   TimePoint send_link_control(TimePoint now);
-  // Sends the attachment in a datagram of its own, if the peer lacks it and a channel is usable.
-  void send_attachment(TimePoint now);
+  // Sends the attachment in a datagram of its own, if the peer lacks it and a channel is usable. Returns whether it
+  // did.
+  bool send_attachment(TimePoint now);
   [[nodiscard]] SettingsFrame make_settings(const HintsFrame& hints) const;
   void set_options(const LinkOptions& options);
 

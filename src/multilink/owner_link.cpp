@@ -40,6 +40,15 @@ void OwnerLink::announce_policies(uint32_t kilobits_per_second, std::optional<Ou
   Bytes value = kilobits_per_second != 0 || outage_policy ? encode_to_bytes(kilobits_per_second) : Bytes();
   if (outage_policy) std::ranges::copy(encode_to_bytes(outage_policy->fallback_delay_s), std::back_inserter(value));
   get_attachments().set_value(value, now);
+  if (std::exchange(announced_rate_kbps_, kilobits_per_second) == kilobits_per_second) return;
+  has_unsent_rate_plan_ = true;
+  request_poll();
+}
+
+// An agent that does not know its plan sends its whole queue at the rate of its channels.
+void OwnerLink::mark_changed_state(TimePoint now) {
+  if (has_unsent_rate_plan_ && send_attachment(now)) has_unsent_rate_plan_ = false;
+  Connection::mark_changed_state(now);
 }
 
 void OwnerLink::acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered,

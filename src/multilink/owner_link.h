@@ -23,8 +23,8 @@ class OwnerLink final : public Connection {
   [[nodiscard]] SequenceNumber get_received_end() { return get_receiver().get_reassembler().get_end_sequence(); }
   // Asks the agent to probe a channel whose failure it would otherwise notice only when it next uses it.
   void request_probe(ChannelIndex index);
-  // Tells the agent, within about a second, the rate at which its packets are policed (0 means no limit) and the
-  // outage policy.
+  // Tells the agent the rate at which its packets are policed (0 means no limit) and, within about a second, the outage
+  // policy.
   void announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy, TimePoint now);
 
   // The gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all ranges that
@@ -57,6 +57,7 @@ class OwnerLink final : public Connection {
   }
   void apply_role_frames(const Frames& frames, TimePoint now) override;
   void write_state_items(uint8_t items, ByteWriter& writer) override;
+  void mark_changed_state(TimePoint now) override;
   void run_maintenance(TimePoint now) override;
   [[nodiscard]] bool is_new_channel_configured() const override { return settings_version_ == 0; }
   void send_channel_control(Channel& channel, TimePoint now) override;
@@ -77,6 +78,8 @@ class OwnerLink final : public Connection {
   // The version of the agent's settings that is in effect, or 0.
   uint64_t settings_version_ = 0;
   bool has_receive_position_;
+  bool has_unsent_rate_plan_ = false;
+  uint32_t announced_rate_kbps_ = 0;
   bool has_expired_data_ = false;
   TimePoint next_expiry_check_time_ = distant_past;
   // What the agent has been told.

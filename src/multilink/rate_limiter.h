@@ -16,8 +16,8 @@ class RateLimiter {
 
   // 0 removes the limit.
   void set_rate(uint32_t kilobits_per_second) {
+    if (kilobits_per_second == 0 && kilobits_per_second_ != 0) spent_until_ = distant_past;
     kilobits_per_second_ = kilobits_per_second;
-    if (kilobits_per_second == 0) spent_until_ = distant_past;
   }
 
   [[nodiscard]] double get_bytes_per_second() const {
@@ -25,6 +25,9 @@ class RateLimiter {
   }
   // Returns the time from which the next packet may pass.
   [[nodiscard]] TimePoint get_release_time() const { return spent_until_; }
+
+  // Leaves at most the bytes of `credit` for a burst at `now`.
+  void limit_credit(Duration credit, TimePoint now) { spent_until_ = std::max(spent_until_, now - credit); }
 
   void charge_packet(size_t size, TimePoint now) {
     if (kilobits_per_second_ == 0) return;

@@ -254,7 +254,7 @@ void BundleLifecycle::commit_record(ledger::BundleRecord record,
 void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   ControlContext& context = environment_.context;
   ledger::BundleRecord& record = versioned_.record;
-  const RatePlan previous_plan = get_rate_plan(record);
+  const RatePlan previous_plan = installed_epoch_ == Epoch{} ? RatePlan{} : get_rate_plan(record);
   const ledger::BundleRecord proposed = std::exchange(commit_, std::nullopt).value().proposed;
   versioned_.revision = result.is_applied ? result.revision : result.current[0].revision;
   if (result.is_applied) {
@@ -276,7 +276,7 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   } else if (const auto* releasing = std::get_if<Releasing>(&state_)) {
     state_ = Serving{releasing->announcement};
   }
-  if (const RatePlan plan = get_rate_plan(record); plan != (is_new_epoch ? RatePlan{} : previous_plan))
+  if (const RatePlan plan = get_rate_plan(record); plan != previous_plan)
     environment_.post_command(id_, SetRatePlan{id_, plan});
   serve_waiting_requests();
 }
@@ -308,9 +308,10 @@ void BundleLifecycle::install_epoch() {
     spdlog::error("the group key does not open the session secret: bundle_id={}", to_underlying(id_));
     secret = environment_.context.random.generate_array<sizeof(Key)>();
   }
-  environment_.post_command(id_, InstallBundle{id_, installed_epoch_, environment_.membership.get_incarnation(),
-                                               SessionId{record.session().id()}, *secret, get_addresses(record),
-                                               ShardId(record.gateway_id()), std::move(handover)});
+  environment_.post_command(
+      id_, InstallBundle{id_, installed_epoch_, environment_.membership.get_incarnation(),
+                         SessionId{record.session().id()}, *secret, get_addresses(record), ShardId(record.gateway_id()),
+                         std::move(handover), record.is_stall_move()});
 }
 
 }  // namespace stackbond

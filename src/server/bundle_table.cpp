@@ -42,7 +42,7 @@ void BundleTable::set_outage_policy(std::optional<OutagePolicy> policy, TimePoin
   for (OwnedBundle* bundle : list_bundles(std::nullopt)) bundle->announce_policies(now);
 }
 
-void BundleTable::install_bundle(const InstallBundle& installation) {
+void BundleTable::install_bundle(const InstallBundle& installation, TimePoint now) {
   // The server bids only for the shards that all of its workers have reported.
   TrunkClient& trunk = trunks_.get_client(installation.shard_id);
   if (free_slots_.empty()) {
@@ -57,7 +57,7 @@ void BundleTable::install_bundle(const InstallBundle& installation) {
     bundle->end_session(installation.session_id);
     bundle->release_slots();
   }
-  bundle = std::make_unique<OwnedBundle>(installation, environment_, trunk);
+  bundle = std::make_unique<OwnedBundle>(installation, bundle.get(), environment_, trunk, now);
   if (trunk.is_connected()) bundle->send_claim();
 }
 

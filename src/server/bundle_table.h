@@ -24,7 +24,7 @@ class BundleTable {
   // Call it when the routes change. An idle channel would notice a failed ingress server only at its next keepalive.
   void schedule_ingress_check(TimePoint now);
   void set_outage_policy(std::optional<OutagePolicy> policy, TimePoint now);
-  void install_bundle(const InstallBundle& installation);
+  void install_bundle(const InstallBundle& installation, TimePoint now);
   void remove_bundle(BundleId bundle_id);
   [[nodiscard]] OwnedBundle* find_bundle(BundleId bundle_id) const;
   // Makes the next poll() poll the bundle. Call it after changing the result of find_bundle().

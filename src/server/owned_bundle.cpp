@@ -1,6 +1,7 @@
 #include "server/owned_bundle.h"
 
 #include "base/prefetch.h"
+#include "base/timing.h"
 #include "server/bundle_description.h"
 #include "wire/handshake.h"
 
@@ -11,8 +12,27 @@ constexpr Duration idle_event_interval = 2s;
 
 }  // namespace
 
+// A gap blocks the packets behind it for at most the gap timeout plus resume_limit.
+OwnedBundle::OwnedBundle(const InstallBundle& installation, const OwnedBundle* predecessor,
+                         BundleEnvironment& environment, TrunkClient& trunk, TimePoint now)
+    : environment_(environment),
+      trunk_(trunk),
+      id_(installation.bundle_id),
+      term_{.epoch = installation.epoch},
+      upstream_policer_(environment.options.link.gap_timeout + timing::resume_limit),
+      installation_(installation) {
+  if (predecessor != nullptr) {
+    upstream_policer_ = predecessor->upstream_policer_;
+    rate_plan_ = predecessor->rate_plan_;
+    if (predecessor->installation_.session_id != installation.session_id) upstream_policer_.start_session();
+  } else if (installation.is_stall_move) {
+    // A site can cause such a move, so it gets no more credit than the longest stall needs.
+    upstream_policer_.limit_credit(timing::resume_limit, now);
+  }
+}
+
 void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
-  upstream_limiter_.set_rate(plan.up_kbps);
+  upstream_policer_.set_rate(plan.up_kbps);
   rate_plan_ = plan;
   if (!link_) return;
   link_->set_rate_limit(plan.down_kbps);
@@ -111,7 +131,7 @@ std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, cons
                                                        const ChannelHeader& header, ByteView datagram, TimePoint now) {
   // The agent's MTU probes then find a size that fits a tunnel, which the channel can need at any time.
   if (datagram.size() > environment_.transport.get_max_tunneled_size(path)) return std::nullopt;
-  receive_time_ = now;
+  link_time_ = now;
   const ReceiveResult result = link_->handle_datagram(header, datagram, now);
   std::optional<ChannelPath>& channel = channels_[header.channel];
   if (!result.drop_reason) ++datagram_count_;
@@ -140,6 +160,7 @@ TimePoint OwnedBundle::poll(TimePoint now) {
   const bool has_handover_work = handover_state_ != HandoverState::none || needs_new_term();
   const TimePoint handover_deadline = has_handover_work ? poll_handover(now) : no_deadline;
   if (!link_) return no_deadline;
+  link_time_ = now;
   const TimePoint link_deadline = link_->poll(now);
   return std::min({link_deadline, handover_deadline, poll_checkpoint(now), poll_idle_timeout(now)});
 }
@@ -229,10 +250,8 @@ MutableByteView OwnedBundle::append_datagram(ChannelIndex channel, size_t size) 
 }
 
 void OwnedBundle::deliver_packet(SequenceNumber sequence, ByteView packet) {
-  if (receive_time_ < upstream_limiter_.get_release_time()) {
+  if (!upstream_policer_.try_admit_packet(sequence, packet.size(), link_time_))
     return skip_packets({sequence, sequence + 1}, LossReason::rate_plan);
-  }
-  upstream_limiter_.charge_packet(packet.size(), receive_time_);
   record_forwarded(sequence + 1);
   trunk_.send_record(trunk::UpstreamPacket{get_id(), get_epoch(), sequence, packet});
 }

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "multilink/owner_link.h"
-#include "multilink/rate_limiter.h"
 #include "server/channel_rate_meter.h"
 #include "server/site_transport.h"
 #include "server/trunk_client.h"
+#include "server/upstream_policer.h"
 
 namespace stackbond {
 
@@ -37,12 +37,9 @@ struct Handover {
 // The data plane of one bundle in one epoch. It connects the bundle's link to its channels' paths and to its trunk.
 class OwnedBundle final : private LinkListener {
  public:
-  OwnedBundle(const InstallBundle& installation, BundleEnvironment& environment, TrunkClient& trunk)
-      : environment_(environment),
-        trunk_(trunk),
-        id_(installation.bundle_id),
-        term_{.epoch = installation.epoch},
-        installation_(installation) {}
+  // `predecessor` is the bundle's previous epoch at this worker, or null.
+  OwnedBundle(const InstallBundle& installation, const OwnedBundle* predecessor, BundleEnvironment& environment,
+              TrunkClient& trunk, TimePoint now);
 
   [[nodiscard]] BundleId get_id() const { return id_; }
   [[nodiscard]] Epoch get_epoch() const { return term_.epoch; }
@@ -147,9 +144,9 @@ class OwnedBundle final : private LinkListener {
   uint64_t sent_bytes_ = 0;
   // Every lower upstream sequence number of this term has been given to the trunk.
   std::optional<SequenceNumber> forwarded_below_;
-  // The burst covers what reassembly releases at once after a repair, and the round trip of a TCP sender.
-  RateLimiter upstream_limiter_{250ms};
-  TimePoint receive_time_;
+  UpstreamPolicer upstream_policer_;
+  // The time of the current call into the link.
+  TimePoint link_time_;
   TimePoint next_checkpoint_time_ = distant_past;
   TimePoint next_idle_event_time_ = distant_past;
   trunk::Checkpoint last_checkpoint_;

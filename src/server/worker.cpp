@@ -79,7 +79,7 @@ class Worker::Impl {
     bundles_.set_outage_policy(command.table->outage_policy, now);
   }
 
-  void handle_command(const InstallBundle& command, TimePoint /*now*/) { bundles_.install_bundle(command); }
+  void handle_command(const InstallBundle& command, TimePoint now) { bundles_.install_bundle(command, now); }
 
   void handle_command(const RemoveBundle& command, TimePoint /*now*/) { bundles_.remove_bundle(command.bundle_id); }
 

@@ -60,6 +60,8 @@ struct InstallBundle {
   ShardId shard_id{};
   // The encoded Handover of the previous owner, after a planned move.
   Bytes handover;
+  // The bundle comes from an owner that was reported as stalled.
+  bool is_stall_move = false;
 };
 
 // Starts or cancels the worker's part of a planned move. A started one ends in BundleFlushed.
@@ -68,7 +70,7 @@ struct MoveBundle {
   bool is_cancelled = false;
 };
 
-// Applies until the next InstallBundle, which has no limit.
+// Applies until RemoveBundle. A new bundle has no limit.
 struct SetRatePlan {
   BundleId bundle_id{};
   RatePlan plan;

@@ -11,7 +11,7 @@ import sys
 import time
 
 from fixture.routed_group import INTERNET_ADDRESS, Deployment, Stream, Traffic
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message
 
 MAX_ROUND_COUNT = 4
@@ -50,4 +50,4 @@ def test_failover():
     )
 
 
-run_test(test_failover, Expected.FAILURE)
+run_test(test_failover)

@@ -7,7 +7,7 @@ their next owner crashes. --control leaves out the rate plan.
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group, Stream, finish_streams
 from fixture.system import SetupError
 
@@ -58,4 +58,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

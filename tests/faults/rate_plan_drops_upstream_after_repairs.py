@@ -7,7 +7,7 @@ fails. --control leaves out the rate plan.
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group, Stream, finish_streams
 
 ONE_WAY_DELAYS_MS = [(150, 160), (310, 320)]
@@ -36,4 +36,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

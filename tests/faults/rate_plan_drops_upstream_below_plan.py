@@ -8,7 +8,7 @@ Three cases: no fault on geostationary channels with 0.5% loss, a drain of the o
 import time
 
 from fixture.recorded_group import Lab, Recorder, subtract_counters
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 PLAN_MBPS = 2
 # 1.56 Mbit/s of evenly paced packets of 1,500 bytes.
@@ -52,4 +52,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)
