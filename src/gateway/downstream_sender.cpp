@@ -19,12 +19,12 @@ bool is_held(const FencedBundle& bundle) {
 }  // namespace
 
 void DownstreamSender::queue_packet(FencedBundle& bundle, ByteView packet, TimePoint now) {
+  const FlowIdentity flow = classifier_.classify_packet(packet);
   if (is_held(bundle)) {
     if (admit_held_packet(bundle, packet)) bundle.queue->add_held_packet(packet);
     return;
   }
   if (bundle.trunk == nullptr) return bundle.record_event(GatewayEvent::no_owner);
-  const FlowIdentity flow = identify_flow(packet);
   if (BundleQueue::is_call_packet(flow, packet) && send_with_priority(bundle, flow.hash, packet, now)) return;
   if (add_flow_packet(bundle, flow, packet, now)) return;
   ++counters_[GatewayCounter::trunk_dropped_packets];

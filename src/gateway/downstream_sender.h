@@ -4,6 +4,7 @@
 
 #include "gateway/gateway_counter.h"
 #include "gateway/gateway_trunk.h"
+#include "multilink/flow_classifier.h"
 
 namespace stackbond {
 
@@ -23,6 +24,7 @@ class DownstreamSender {
   void send_packet(FencedBundle& bundle, ByteView packet, TimePoint now) {
     GatewayTrunk* const trunk = bundle.trunk;
     if (trunk != nullptr && bundle.queue == nullptr && trunk->queue_count == 0 && trunk->has_window()) [[likely]] {
+      classifier_.observe_packet(packet);
       return hand_to_owner(bundle, packet);
     }
     queue_packet(bundle, packet, now);
@@ -70,6 +72,7 @@ class DownstreamSender {
   size_t total_cost_ = 0;
   // Since `memory_` was last released.
   size_t peak_cost_ = 0;
+  FlowClassifier classifier_{256};
 };
 
 }  // namespace stackbond

@@ -37,14 +37,21 @@ void FlowQueue::set_options(const LinkOptions& options) {
 }
 
 void FlowQueue::enqueue(ByteView packet, TimePoint now) {
-  const FlowIdentity identity = discipline_ == QueueDiscipline::fair ? identify_flow(packet) : FlowIdentity();
-  const FlowIndex index = get_flow_index(static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count));
+  const FlowIdentity identity =
+      discipline_ == QueueDiscipline::fair ? classifier_.classify_packet(packet) : FlowIdentity();
+  const FlowIndex index = get_flow_index(identity.is_unmatched_fragment
+                                             ? unmatched_fragment_key
+                                             : static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count));
   Flow& flow = flows_[index];
   const bool is_backlog = bytes_ > max_burst_bytes;
   PacketDescriptor stored = account_.store_packet(packet, is_backlog);
   if (!stored) stored = store_after_drops(packet, flow);
   if (!stored) return listener_.handle_packet_dropped(packet);
 
+  if (identity.is_unmatched_fragment && urgent_fragment_budget_ > 0) {
+    --urgent_fragment_budget_;
+    ++urgent_fragment_count_;
+  }
   classify_arrival(flow, identity, packet.size(), now);
   timed_packet_count_ += identity.is_timed ? 1 : 0;
   bytes_ += packet.size();
@@ -88,7 +95,16 @@ QueuedPacket FlowQueue::dequeue(const QueueLimits& limits, TimePoint now) {
   return dequeue_from_flows(limits, now);
 }
 
+// The first fragment may have passed the previous owner. Its datagram must be complete before the next one of its flow.
+QueuedPacket FlowQueue::dequeue_urgent_fragment() {
+  Flow& flow = flows_[get_flow_index(unmatched_fragment_key)];
+  urgent_fragment_count_ = flow.packets.empty() ? 0 : urgent_fragment_count_ - 1;
+  return flow.packets.empty() ? QueuedPacket() : pop_packet(flow);
+}
+
 QueuedPacket FlowQueue::dequeue_from_flows(const QueueLimits& limits, TimePoint now) {
+  if (const QueuedPacket fragment = urgent_fragment_count_ > 0 ? dequeue_urgent_fragment() : QueuedPacket())
+    return fragment;
   if (const QueuedPacket call = call_credit_ > 0 ? dequeue_call(limits, now) : QueuedPacket()) return call;
   const QueuedPacket packet = dequeue_by_deficit(limits, now);
   if (!packet) {
@@ -203,6 +219,8 @@ void FlowQueue::extract_packets(const std::function<void(ByteView, TimePoint)>& 
 
 void FlowQueue::run_maintenance(TimePoint now) {
   update_delay_floors(now);
+  urgent_fragment_budget_ = max_urgent_fragment_count;
+  if (empty()) urgent_fragment_count_ = 0;
   previous_call_kind_ = std::exchange(call_kind_, CallKind::none);
   if (empty()) {
     for (auto* list : {&call_flows_, &new_flows_, &old_flows_}) {

@@ -8,6 +8,7 @@
 
 #include "multilink/batch_timer.h"
 #include "multilink/delay_floor.h"
+#include "multilink/flow_classifier.h"
 #include "multilink/flow_profile.h"
 #include "multilink/link_options.h"
 #include "multilink/packet_pool.h"
@@ -96,6 +97,9 @@ class FlowQueue {
   using FlowIndex = uint16_t;
 
   static constexpr uint16_t no_flow_key = 0;
+  static constexpr uint16_t unmatched_fragment_key = UINT16_MAX;
+  // Covers an IP datagram of 64 KiB.
+  static constexpr uint32_t max_urgent_fragment_count = 64;
   static constexpr FlowIndex first_key_count = 8;
 
   // A packet that joins the batch needs only the fields before `packets`.
@@ -132,6 +136,7 @@ class FlowQueue {
   // The caller fills the result.
   QueuedPacket& append_to_flow(FlowIndex index, size_t size);
   QueuedPacket dequeue_from_flows(const QueueLimits& limits, TimePoint now);
+  QueuedPacket dequeue_urgent_fragment();
   QueuedPacket dequeue_call(const QueueLimits& limits, TimePoint now);
   QueuedPacket dequeue_by_deficit(const QueueLimits& limits, TimePoint now);
   void update_delay_floors(TimePoint now);
@@ -180,6 +185,10 @@ class FlowQueue {
   size_t search_position_ = 0;
   // Calls go first while this is positive. They spend it, and the other flows' packets restore it.
   int32_t call_credit_ = 1;
+  FlowClassifier classifier_{1};
+  // This many fragments of unknown flows go first, and the second number of further ones until the next maintenance.
+  uint32_t urgent_fragment_count_ = 0;
+  uint32_t urgent_fragment_budget_ = max_urgent_fragment_count;
 };
 
 }  // namespace stackbond

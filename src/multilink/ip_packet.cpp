@@ -30,36 +30,89 @@ bool is_timed_segment(uint8_t protocol, ByteView segment) {
          ((segment[13] & syn_flag) != 0 || segment.size() > size_t{4} * (segment[12] >> 4));
 }
 
-FlowIdentity hash_flow(uint8_t traffic_class, ByteView addresses, uint8_t protocol, ByteView transport_header) {
-  uint64_t hash = uint64_t{protocol} << 32;
-  bool is_responsive = protocol == tcp_protocol;
-  if ((protocol == tcp_protocol || protocol == udp_protocol) && transport_header.size() >= 4) {
-    const uint32_t ports = load_big_u32(transport_header.data());
-    hash |= ports;
-    is_responsive = is_responsive || ports >> 16 == quic_port || (ports & 0xffff) == quic_port;
-  }
+uint64_t hash_addresses(uint64_t hash, ByteView addresses) {
   for (size_t offset = 0; offset < addresses.size(); offset += 8)
     hash = mix_bits(hash) ^ load_big_u64(&addresses[offset]);
-  return {.hash = mix_bits(hash),
-          .is_responsive = is_responsive,
-          .is_tcp = protocol == tcp_protocol,
-          .is_timed = is_responsive && is_timed_segment(protocol, transport_header),
-          .is_expedited = traffic_class >> 2 == expedited_code_point};
+  return mix_bits(hash);
+}
+
+struct IpHeaders {
+  uint8_t traffic_class = 0;
+  ByteView addresses;
+  uint8_t protocol = 0;
+  // It is empty in a fragment with an offset.
+  ByteView transport_header;
+  bool is_fragment = false;
+  bool has_offset = false;
+  uint32_t identification = 0;
+};
+
+IpHeaders parse_ipv4_headers(ByteView packet) {
+  const uint16_t fragment_field = load_big_u16(&packet[6]);
+  const bool has_offset = (fragment_field & 0x1fff) != 0;
+  // A length below the minimum would make header fields count as ports.
+  const size_t header_size = std::clamp(size_t{packet[0] & 0x0fU} * 4, ipv4_header_size, packet.size());
+  return {.traffic_class = packet[1],
+          .addresses = packet.subspan(12, 8),
+          .protocol = packet[9],
+          .transport_header = has_offset ? ByteView() : packet.subspan(header_size),
+          .is_fragment = (fragment_field & 0x3fff) != 0,
+          .has_offset = has_offset,
+          // IPv4 datagrams of different protocols may have the same identification (RFC 791).
+          .identification = uint32_t{packet[9]} << 16 | load_big_u16(&packet[4])};
+}
+
+// Skips the extension headers of RFC 8200, which only some packets of a flow may have.
+IpHeaders parse_ipv6_headers(ByteView packet) {
+  constexpr uint8_t hop_by_hop_header = 0;
+  constexpr uint8_t routing_header = 43;
+  constexpr uint8_t fragment_header = 44;
+  constexpr uint8_t destination_header = 60;
+  constexpr size_t length_unit = 8;
+  IpHeaders headers{.traffic_class = static_cast<uint8_t>(load_big_u16(packet.data()) >> 4),
+                    .addresses = packet.subspan(8, 32),
+                    .protocol = packet[6]};
+  ByteView rest = packet.subspan(ipv6_header_size);
+  while (rest.size() >= length_unit) {
+    size_t size = length_unit;
+    if (headers.protocol == fragment_header) {
+      headers.is_fragment = true;
+      headers.has_offset = load_big_u16(&rest[2]) >> 3 != 0;
+      headers.identification = load_big_u32(&rest[4]);
+    } else if (headers.protocol == hop_by_hop_header || headers.protocol == routing_header ||
+               headers.protocol == destination_header) {
+      size += rest[1] * length_unit;
+    } else {
+      break;
+    }
+    headers.protocol = rest[0];
+    rest = headers.has_offset ? ByteView() : rest.subspan(std::min(size, rest.size()));
+  }
+  headers.transport_header = rest;
+  return headers;
 }
 
 }  // namespace
 
 FlowIdentity identify_flow(ByteView packet) {
-  if (is_ipv6(packet)) {
-    const auto traffic_class = static_cast<uint8_t>(load_big_u16(packet.data()) >> 4);
-    return hash_flow(traffic_class, packet.subspan(8, 32), packet[6], packet.subspan(ipv6_header_size));
+  if (!is_ipv6(packet) && !is_ipv4(packet)) return {};
+  const IpHeaders headers = is_ipv6(packet) ? parse_ipv6_headers(packet) : parse_ipv4_headers(packet);
+  const uint8_t protocol = headers.protocol;
+  uint64_t seed = uint64_t{protocol} << 32;
+  bool is_responsive = protocol == tcp_protocol;
+  if ((protocol == tcp_protocol || protocol == udp_protocol) && headers.transport_header.size() >= 4) {
+    const uint32_t ports = load_big_u32(headers.transport_header.data());
+    seed |= ports;
+    is_responsive = is_responsive || ports >> 16 == quic_port || (ports & 0xffff) == quic_port;
   }
-  if (!is_ipv4(packet)) return {};
-  // Only the first IP fragment has ports, and all fragments must stay in one flow.
-  const bool is_fragment = (load_big_u16(&packet[6]) & 0x3fff) != 0;
-  // A length below the minimum would make header fields count as ports.
-  const size_t header_size = std::clamp(size_t{packet[0] & 0x0fU} * 4, ipv4_header_size, packet.size());
-  return hash_flow(packet[1], packet.subspan(12, 8), packet[9], is_fragment ? ByteView() : packet.subspan(header_size));
+  return {.hash = hash_addresses(seed, headers.addresses),
+          .is_responsive = is_responsive,
+          .is_tcp = protocol == tcp_protocol,
+          .is_timed = is_responsive && is_timed_segment(protocol, headers.transport_header),
+          .is_expedited = headers.traffic_class >> 2 == expedited_code_point,
+          .is_unmatched_fragment = headers.has_offset,
+          .identification = headers.identification,
+          .fragment_address_hash = headers.is_fragment ? hash_addresses(0, headers.addresses) | 1 : 0};
 }
 
 bool is_tcp_segment(ByteView packet) {

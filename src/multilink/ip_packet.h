@@ -14,9 +14,21 @@ struct FlowIdentity {
   bool is_timed = false;
   // The packet has the code point for Expedited Forwarding (RFC 3246), as a call does.
   bool is_expedited = false;
+  // The packet is an IP fragment without ports, so `hash` need not be that of its flow.
+  bool is_unmatched_fragment = false;
+  // Of an IP fragment, a hash of the addresses and the datagram's identification. The hash is 0 for any other packet.
+  uint32_t identification = 0;
+  uint64_t fragment_address_hash = 0;
 };
 
+// FlowClassifier also finds the flow of an IP fragment without ports.
 FlowIdentity identify_flow(ByteView packet);
+
+// Returns false for most packets that are no IP fragments, and takes less time than identify_flow().
+inline bool may_be_ip_fragment(ByteView packet) {
+  if (packet.size() < 8) return false;
+  return packet[0] >> 4 == 4 ? ((packet[6] & 0x3f) | packet[7]) != 0 : packet[6] != 6 && packet[6] != 17;
+}
 
 bool is_tcp_segment(ByteView packet);
 

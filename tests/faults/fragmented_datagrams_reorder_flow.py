@@ -10,7 +10,7 @@ import struct
 import time
 
 from fixture.recorded_group import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError
 
 BURST_COUNT = 250
@@ -44,4 +44,4 @@ def check_promise():
     return (not any(count for _, count in results), f"expected 0 reorderings in {BURST_COUNT} bursts; got {got}")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

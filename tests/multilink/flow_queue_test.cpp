@@ -242,13 +242,54 @@ TEST(IpPacketTest, ReadsTheExpeditedCodePointBesideTheEcnField) {
   EXPECT_TRUE(identify_flow(packet).is_expedited);
 }
 
-TEST(IpPacketTest, KeepsIpFragmentsInOneFlow) {
-  Bytes first = make_packet(1);
-  Bytes second = make_packet(2);
-  EXPECT_NE(identify_flow(first).hash, identify_flow(second).hash);
-  first[6] = 0x20;
-  second[7] = 0x80;
-  EXPECT_EQ(identify_flow(first).hash, identify_flow(second).hash);
+// The UDP datagram `identification` of the flow `port`. Its fragments have offsets 0, 1 and 2, and no offset means that
+// it is whole. The last byte is the identification.
+Bytes make_udp_packet(bool is_ipv6, uint8_t port, uint8_t identification, std::optional<uint8_t> offset = {}) {
+  Bytes packet(offset ? 1400 : 200);
+  const uint8_t has_more = offset < 2 ? 1 : 0;
+  packet[0] = is_ipv6 ? 0x60 : 0x45;
+  packet[is_ipv6 ? 6 : 9] = is_ipv6 && offset ? 44 : 17;
+  if (offset && is_ipv6) {
+    packet[40] = 17;
+    packet[43] = static_cast<uint8_t>(*offset << 3 | has_more);
+    packet[47] = identification;
+  } else if (offset) {
+    packet[5] = identification;
+    packet[6] = static_cast<uint8_t>(has_more << 5);
+    packet[7] = *offset;
+  }
+  if (offset.value_or(0) == 0) packet[is_ipv6 ? (offset ? 49 : 41) : 21] = port;
+  packet.back() = identification;
+  return packet;
+}
+
+TEST(FlowClassifierTest, GivesInterleavedFragmentsTheFlowsOfTheirDatagrams) {
+  for (const bool is_ipv6 : {false, true}) {
+    FlowClassifier classifier(1);
+    const auto get_hash = [&](uint8_t port, uint8_t identification, std::optional<uint8_t> offset) {
+      return classifier.classify_packet(make_udp_packet(is_ipv6, port, identification, offset)).hash;
+    };
+    EXPECT_NE(get_hash(1, 0, {}), get_hash(2, 0, {}));
+    for (const uint8_t offset : {0, 1, 2}) {
+      for (const uint8_t port : {1, 2}) EXPECT_EQ(get_hash(port, port, offset), get_hash(port, 0, {}));
+    }
+    // This fragment has overtaken the first one of its datagram.
+    EXPECT_EQ(get_hash(2, 9, 1), get_hash(2, 0, {}));
+  }
+}
+
+TEST_F(FlowQueueTest, KeepsTheOrderOfAFlowWithFragmentedDatagrams) {
+  // With a first offset of 1, the first fragment has passed the previous owner.
+  for (const uint8_t first_offset : {1, 0}) {
+    for (const bool is_ipv6 : {false, true}) {
+      const auto port = static_cast<uint8_t>(1 + first_offset);
+      for (uint8_t offset = first_offset; offset < 3; ++offset)
+        enqueue_packets(1, make_udp_packet(is_ipv6, port, 1, offset));
+      enqueue_packets(1, make_udp_packet(is_ipv6, port, 2));
+      for (uint8_t offset = first_offset; offset < 3; ++offset) EXPECT_EQ(dequeue_packet().get_bytes().back(), 1);
+      EXPECT_EQ(dequeue_packet().get_bytes().back(), 2);
+    }
+  }
 }
 
 TEST(IpPacketTest, MarksOnlyEcnCapableIpv6Packets) {

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "multilink/ip_packet.h"
+
+namespace stackbond {
+
+// Identifies the flows of packets. Only the first fragment of an IP datagram has ports, so it remembers the flows of
+// the latest first fragments for the fragments that follow them. It allocates nothing before the first fragment.
+class FlowClassifier {
+ public:
+  // The pairs of addresses share `bucket_count` buckets.
+  explicit FlowClassifier(size_t bucket_count) : bucket_count_(bucket_count) {}
+
+  FlowIdentity classify_packet(ByteView packet) {
+    const FlowIdentity identity = identify_flow(packet);
+    return identity.fragment_address_hash == 0 ? identity : classify_fragment(identity);
+  }
+  // Call it for a packet whose flow is not needed.
+  void observe_packet(ByteView packet) {
+    if (may_be_ip_fragment(packet)) classify_packet(packet);
+  }
+
+ private:
+  // The latest first fragments, newest first.
+  using Bucket = std::array<FlowIdentity, 32>;
+
+  FlowIdentity classify_fragment(const FlowIdentity& fragment);
+
+  size_t bucket_count_;
+  std::vector<Bucket> buckets_;
+};
+
+}  // namespace stackbond
