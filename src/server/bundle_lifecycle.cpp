@@ -254,7 +254,7 @@ void BundleLifecycle::commit_record(ledger::BundleRecord record,
 void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   ControlContext& context = environment_.context;
   ledger::BundleRecord& record = versioned_.record;
-  const RatePlan previous_plan = installed_epoch_ == Epoch{} ? RatePlan{} : get_rate_plan(record);
+  const RatePlan previous_plan = get_rate_plan(record);
   const ledger::BundleRecord proposed = std::exchange(commit_, std::nullopt).value().proposed;
   versioned_.revision = result.is_applied ? result.revision : result.current[0].revision;
   if (result.is_applied) {
@@ -276,7 +276,8 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   } else if (const auto* releasing = std::get_if<Releasing>(&state_)) {
     state_ = Serving{releasing->announcement};
   }
-  if (const RatePlan plan = get_rate_plan(record); plan != previous_plan)
+  // After a fence, the worker installs the new epoch without the plan of the previous one.
+  if (const RatePlan plan = get_rate_plan(record); plan != previous_plan || (is_new_epoch && plan != RatePlan{}))
     environment_.post_command(id_, SetRatePlan{id_, plan});
   serve_waiting_requests();
 }
