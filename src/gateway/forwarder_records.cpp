@@ -14,18 +14,18 @@ constexpr uint32_t max_unsettled_count = 256;
 constexpr Duration min_packet_interval = 1us;
 constexpr Duration max_skip_burst = 10s;
 
-// Returns whether no router may forward `packet`. A site's router sends such packets for MLD, neighbor discovery and
-// DHCP.
+// Returns whether `packet` is for the next router itself, as multicast of any scope can be. A site's router sends such
+// packets for MLD, neighbor discovery and DHCP.
 bool is_link_scope_packet(ByteView packet) {
   if (packet.size() >= ipv4_header_size && packet[0] >> 4 == 4) {
     const uint32_t destination = boost::endian::load_big_u32(&packet[16]);
-    return destination >> 8 == 0xe00000 || destination == UINT32_MAX;
+    return destination >> 28 == 0xe || destination >> 16 == 0xa9fe || destination == UINT32_MAX;
   }
   if (packet.size() < ipv6_header_size || packet[0] >> 4 != 6) return false;
   const auto is_link_local = [&](size_t offset) {
     return packet[offset] == 0xfe && (packet[offset + 1] & 0xc0) == 0x80;
   };
-  return is_link_local(8) || is_link_local(24) || (packet[24] == 0xff && (packet[25] & 0x0f) <= 2);
+  return is_link_local(8) || is_link_local(24) || packet[24] == 0xff;
 }
 
 template <typename Record>

@@ -1,5 +1,6 @@
 #include "net/netlink.h"
 
+#include <linux/pkt_sched.h>
 #include <net/if.h>
 
 #include <array>
@@ -46,6 +47,13 @@ void Netlink::disable_link_local_address(unsigned interface_index) {
   mnl_attr_nest_end(message, ipv6);
   mnl_attr_nest_end(message, families);
   send_request(message, "cannot disable the IPv6 link-local address");
+}
+
+void Netlink::remove_queue(unsigned interface_index) {
+  const NetlinkRequest request(RTM_NEWQDISC, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE,
+                               tcmsg{.tcm_ifindex = static_cast<int>(interface_index), .tcm_parent = TC_H_ROOT});
+  mnl_attr_put_strz(request.get_message(), TCA_KIND, "noqueue");
+  send_request(request.get_message(), "cannot set the qdisc noqueue");
 }
 
 void Netlink::add_address(unsigned interface_index, const IpPrefix& address) {

@@ -26,6 +26,9 @@ class Netlink {
   // Without a link-local address the kernel sends no router solicitations. Call this before set_link_up().
   void disable_link_local_address(unsigned interface_index);
 
+  // Replaces the root qdisc with `noqueue`, so that each packet is transmitted at once on its sender's CPU.
+  void remove_queue(unsigned interface_index);
+
   void add_address(unsigned interface_index, const IpPrefix& address);
   void remove_address(unsigned interface_index, const IpPrefix& address);
 

@@ -12,8 +12,9 @@ namespace stackbond {
 class OffloadedPacket {
  public:
   // `segment_size` is the payload of each packet but the last, or 0 for a single one. An `ecn` above 0 replaces the
-  // ECN field. `buffer` may end in the padding of a short frame, and must outlive this object.
-  OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t ecn);
+  // ECN field. `buffer` may end in the padding of a short frame, and must outlive this object. Unless
+  // `may_lack_checksum` is true, the checksum of a single packet stays as it is.
+  OffloadedPacket(ByteView buffer, size_t segment_size, uint8_t ecn, bool may_lack_checksum);
 
   // Returns the buffer without padding if it needs no change, and otherwise an empty view.
   [[nodiscard]] ByteView get_unchanged_packet() const { return needs_change_ ? ByteView() : packet_; }
@@ -37,6 +38,7 @@ class OffloadedPacket {
   // Returns the sum of the pseudo-header, for the last header of a packet of `size` bytes.
   [[nodiscard]] uint16_t sum_pseudo_header(size_t size) const;
   [[nodiscard]] size_t get_checksum_offset() const;
+  [[nodiscard]] bool has_partial_checksum() const;
   void update_header(Header header, size_t index, MutableByteView output) const;
 
   ByteView packet_;

@@ -79,6 +79,13 @@ TEST_P(GeneveLinkTest, ReportsRejectedPacketsAsFailed) {
   EXPECT_THAT(packets, testing::Each(testing::Field(&CorePacket::result, WriteResult::failed)));
 }
 
+TEST_P(GeneveLinkTest, ReportsWhatTheQdiscDropsAsFailed) {
+  write_packet(upstream_packet_);
+  receive_positions(1);
+  lab::run_checked_command({"tc", "qdisc", "add", "dev", "eth0", "root", "pfifo", "limit", "0"}, &gateway_);
+  EXPECT_EQ(write_packet(upstream_packet_), WriteResult::failed);
+}
+
 // 1,500 bytes are fragmented.
 TEST_P(GeneveLinkTest, DropsOnlyTheThreadsDatagramsAfterTheDeadline) {
   for (const size_t size : {100, 1500}) {

@@ -76,6 +76,56 @@ TEST_F(IpLinkTest, KeepsTheLinkAndEveryRegisteredHostPrivateByDefault) {
   }
 }
 
+TEST_F(IpLinkTest, LeavesTheHostItsAddressesInsideAPoolOrARoutedPrefix) {
+  open_ports(make_config(LinkKind::ip));
+  ports_->get_port(0).add_destination(parse_prefix("10.0.0.0/8"), BundleId{1});
+  ports_->add_pool(parse_prefix("fd01::/48"));
+  gateway_.run_ip_commands({"address add 100.64.0.3/32 dev lo", "address add 2001:db8:0:2::9/128 dev lo"});
+  for (const char* address : {"10.1.0.2", "fd01::2", "100.64.0.3", "2001:db8:0:2::9"})
+    lab::run_checked_command({"ping", "-c1", "-i0.1", "-w10", address}, &router_);
+  EXPECT_EQ(write_packet(make_udp_packet("10.1.0.2:7", "198.18.0.1:9", 100)), WriteResult::private_destination);
+  EXPECT_EQ(write_packet(make_udp_packet("10.9.0.2:7", "198.18.0.1:9", 100)), WriteResult::written);
+}
+
+TEST_F(IpLinkTest, AnnouncesNoPrefixThatWouldAttractAnAddressOfTheGroup) {
+  CorePortConfig config = make_config(LinkKind::ip);
+  config.private_prefixes = {parse_prefix("10.7.0.0/16")};
+  open_ports(config);
+  ports_->add_group_addresses(std::array{parse_address("10.7.0.1:1").address, parse_address("10.8.0.1:1").address});
+  ports_->add_published_address(parse_address("192.0.2.1:1").address);
+  const auto policy = ports_->get_address_policy();
+  for (const char* text : {"10.1.0.0/24", "10.1.0.0/30", "fd01::/64", "10.7.0.0/20", "10.8.0.1/32", "192.0.2.1/32"})
+    EXPECT_FALSE(policy->may_announce(parse_prefix(text))) << text;
+  for (const char* text : {"10.0.0.0/8", "fd01::/48", "10.7.1.0/24", "192.0.2.0/24", "100.64.0.0/21"})
+    EXPECT_TRUE(policy->may_announce(parse_prefix(text))) << text;
+}
+
+TEST_F(IpLinkTest, LeavesAWrongChecksumThatEqualsThePseudoHeaderSum) {
+  open_ports(make_config(LinkKind::ip));
+  Bytes packet(100, 1);
+  ByteWriter writer(packet);
+  write_udp_headers({parse_address("100.64.0.3:7"), parse_address("100.64.0.2:7")}, 80, std::nullopt, writer);
+  write_packet(packet);
+  const Bytes received = read_packets(1).at(0);
+  EXPECT_THAT(ByteView(received).subspan(20), testing::ElementsAreArray(ByteView(packet).subspan(20)));
+}
+
+TEST_F(IpLinkTest, ReturnsNoProbeWhileAnEarlierFilterBypassesTheDeadline) {
+  open_ports(make_config(LinkKind::ip));
+  CoreInterface& port = ports_->get_port(0);
+  const auto exchange_probes = [&] {
+    for (int count = 0; count < 3; ++count) port.write_probe({parse_prefix("100.64.0.0/32").address}, {});
+    write_packet(make_udp_packet("100.64.0.3:7", "100.64.0.2:7", 100));
+    return read_packets(1).size() - 1;
+  };
+  lab::run_checked_command({"tc", "filter", "add", "dev", "eth0", "egress", "priority", "1", "protocol", "ip", "u32",
+                            "match", "u32", "0", "0", "classid", "1:1"},
+                           &gateway_);
+  EXPECT_EQ(exchange_probes(), 0);
+  lab::run_checked_command({"tc", "filter", "delete", "dev", "eth0", "egress", "priority", "1"}, &gateway_);
+  EXPECT_GT(exchange_probes(), 0);
+}
+
 TEST_F(IpLinkTest, ReportsARemovedFilterAndStopsWriting) {
   open_ports(make_config(LinkKind::ip));
   lab::run_checked_command({"tc", "qdisc", "delete", "dev", "eth0", "clsact"}, &gateway_);

@@ -9,7 +9,7 @@ namespace stackbond {
 namespace {
 
 std::vector<Bytes> restore_packets(ByteView buffer, size_t segment_size, uint8_t ecn = 0) {
-  const OffloadedPacket packet(buffer, segment_size, ecn);
+  const OffloadedPacket packet(buffer, segment_size, ecn, /*may_lack_checksum=*/true);
   std::vector<Bytes> packets;
   for (size_t index = 0; index < packet.get_packet_count(); ++index) {
     packet.write_packet(index, packets.emplace_back(packet.get_packet_size(index)));
@@ -58,7 +58,18 @@ TEST(OffloadedPacketTest, RemovesPaddingAndLeavesAWrongChecksumWrong) {
   ++packet.back();
   Bytes frame = packet;
   frame.resize(46);
-  EXPECT_THAT(OffloadedPacket(frame, 0, 0).get_unchanged_packet(), testing::ElementsAreArray(packet));
+  EXPECT_THAT(OffloadedPacket(frame, 0, 0, /*may_lack_checksum=*/true).get_unchanged_packet(),
+              testing::ElementsAreArray(packet));
+}
+
+TEST(OffloadedPacketTest, ChangesNoPaddedInnerPacketWhateverItsChecksum) {
+  Bytes inner = make_tcp_packet(0, 0x10, 0, 0);
+  inner.resize(46);
+  for (uint32_t checksum = 0; checksum <= UINT16_MAX; ++checksum) {
+    boost::endian::store_big_u16(&inner[36], static_cast<uint16_t>(checksum));
+    const Bytes packet = wrap_in_gre(inner, 0);
+    ASSERT_THAT(restore_packets(packet, 0), testing::ElementsAre(packet)) << checksum;
+  }
 }
 
 TEST(OffloadedPacketTest, RefusesToSegmentAnUnknownProtocol) {

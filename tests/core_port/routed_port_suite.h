@@ -185,7 +185,7 @@ TEST_P(RoutedPortTest, DropsWhatIsWrittenAfterTheDeadline) {
 
 TEST_P(RoutedPortTest, DropsPacketsForPrivateAddresses) {
   const UdpSocket private_socket = open_socket(router_, "10.0.0.9:9");
-  ports_->set_group_addresses(std::array{parse_address("192.0.2.7:1").address});
+  ports_->add_group_addresses(std::array{parse_address("192.0.2.7:1").address});
   for (const char* destination : {"10.0.0.0:9", "10.0.0.9:9", "10.0.0.255:9", "192.0.2.7:9", "127.0.0.1:9"}) {
     EXPECT_EQ(write_packet(make_udp_packet("100.64.0.2:7", destination, 100)), WriteResult::private_destination)
         << destination;

@@ -12,7 +12,7 @@ import struct
 import time
 
 from fixture.routed_group import CORE_NAMES, INTERNET_ADDRESS, Deployment
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError, call_in_namespace, log_message, run_command
 
 LAN_ADDRESS = "203.0.113.2"
@@ -86,4 +86,4 @@ def test_coalescing():
     )
 
 
-run_test(test_coalescing, Expected.FAILURE)
+run_test(test_coalescing)

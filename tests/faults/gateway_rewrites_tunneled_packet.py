@@ -11,7 +11,7 @@ import struct
 import time
 
 from fixture.recorded_group import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SO_RCVBUFFORCE, SetupError, call_in_namespace
 
 PACKET_COUNT = 65536
@@ -82,4 +82,4 @@ def check_promise():
     return (changed_count <= 0, f"expected 0 changed packets of {received_count} received; got {changed_count}")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -9,7 +9,7 @@ import select
 import socket
 
 from fixture.routed_group import ROUTER_NUMBERS, Deployment
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message, open_udp_socket
 
 SERVICE_PORT = 161
@@ -38,4 +38,4 @@ def test_multicast():
     )
 
 
-run_test(test_multicast, Expected.FAILURE)
+run_test(test_multicast)

@@ -9,7 +9,7 @@ import socket
 import threading
 
 from fixture.routed_group import INTERNET_ADDRESS, Deployment
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import call_in_namespace, log_message, run_command
 
 TRANSFER_SIZE = 1_000_000
@@ -57,4 +57,4 @@ def test_tunnel():
     )
 
 
-run_test(test_tunnel, Expected.FAILURE)
+run_test(test_tunnel)

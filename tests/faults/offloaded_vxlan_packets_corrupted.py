@@ -9,7 +9,7 @@ import socket
 import threading
 
 from fixture.recorded_group import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import call_in_namespace
 
 BYTE_COUNT = 1_000_000
@@ -47,4 +47,4 @@ def check_promise():
     return (received_count >= BYTE_COUNT, f"expected {BYTE_COUNT} bytes in {TIMEOUT_S} s; got {received_count}")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -9,7 +9,7 @@ it does for an IPv4 pool with a group's address, or if the site keeps its servic
 import time
 
 from fixture.routed_group import CORE_NAMES, PLAN, Deployment, Traffic, open_stream_pair
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, run_test
 from fixture.system import log_message, try_command
 
 OBSERVATION_S = 15
@@ -42,4 +42,4 @@ def test_pool():
     )
 
 
-run_test(test_pool, Expected.FAILURE)
+run_test(test_pool)

@@ -8,7 +8,7 @@ the script restarts both gateways to see whether the group recovers. The control
 import time
 
 from fixture.provisioning_lab import CORE_ADDRESS, Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 RESTART = "".join(
     f'[[faults]]\nkind = "gateway_crash"\nat_s = 0\nduration_s = 1\ngateway = {index}\n' for index in (0, 1)
@@ -38,4 +38,4 @@ def check_pool():
         )
 
 
-run_test(check_pool, Expected.FAILURE)
+run_test(check_pool)

@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from fixture.input_lab import Lab, measure_stall_ms, start_streams
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, run_test
 from fixture.system import is_running, wait_until
 
 OBSERVATION_S = 15
@@ -45,4 +45,4 @@ def check_promise():
         )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -9,7 +9,7 @@ change. The control routes 172.16.0.0/16.
 import time
 
 from fixture.provisioning_lab import CORE_ADDRESS, Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError
 
 RECOVERY_TIMEOUT_S = 60
@@ -48,4 +48,4 @@ def check_routed_prefix():
         )
 
 
-run_test(check_routed_prefix, Expected.FAILURE)
+run_test(check_routed_prefix)

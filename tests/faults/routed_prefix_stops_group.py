@@ -8,7 +8,7 @@ holds if stackbondctl refuses it, or if the other subscriber and the ledger keep
 import time
 
 from fixture.routed_group import CORE_NAMES, Deployment, Traffic, open_stream_pair
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message
 
 OBSERVATION_S = 20
@@ -44,4 +44,4 @@ def test_routed_prefix():
     )
 
 
-run_test(test_routed_prefix, Expected.FAILURE)
+run_test(test_routed_prefix)

@@ -8,7 +8,7 @@ then removes the prefix again. With --control the prefix is 192.168.0.0/24.
 import time
 
 from fixture.input_lab import Lab, measure_stall_ms, start_streams
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 PRIVATE_PREFIX = "10.0.0.0/16"
 OBSERVATION_S = 15
@@ -32,4 +32,4 @@ def check_promise():
         )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

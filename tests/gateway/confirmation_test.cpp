@@ -133,8 +133,9 @@ TEST_F(ConfirmationTest, SiteThatIgnoresItsWindowLosesCountedPackets) {
 
 TEST_F(ConfirmationTest, LinkScopePacketsAreInNoCounterOfTheBundle) {
   for (const auto& [source, destination] :
-       {std::pair("::", "ff02::16"), std::pair("fe80::1", "ff02::2"), std::pair("0.0.0.0", "255.255.255.255"),
-        std::pair("100.64.0.1", "224.0.0.22")}) {
+       {std::pair("::", "ff02::16"), std::pair("2001:db8::1", "ff05::2"), std::pair("100.64.0.1", "239.255.255.250"),
+        std::pair("100.64.0.1", "169.254.0.1"), std::pair("fe80::1", "ff02::2"),
+        std::pair("0.0.0.0", "255.255.255.255"), std::pair("100.64.0.1", "224.0.0.22")}) {
     send_upstream(1, make_ip_packet(*IpAddress::parse(source), *IpAddress::parse(destination)));
   }
   run_for(10ms);

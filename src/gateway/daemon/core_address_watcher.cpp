@@ -29,9 +29,7 @@ CoreAddressWatcher::CoreAddressWatcher(CorePortSet& ports, Store& store) : ports
 }
 
 void CoreAddressWatcher::add_group_address(const std::string& socket_address) {
-  const auto address = SocketAddress::parse(socket_address);
-  if (!address || !group_addresses_.insert(address->address).second) return;
-  ports_.set_group_addresses(std::vector(group_addresses_.begin(), group_addresses_.end()));
+  if (const auto address = SocketAddress::parse(socket_address)) ports_.add_group_addresses({&address->address, 1});
 }
 
 }  // namespace stackbond

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "gateway/daemon/core_port_set.h"
 #include "ledger/store.h"
 
@@ -19,8 +17,6 @@ class CoreAddressWatcher {
   void add_group_address(const std::string& socket_address);
 
   CorePortSet& ports_;
-  // A host may keep its ports open after it has left the group, so no address is removed.
-  std::set<IpAddress> group_addresses_;
 };
 
 }  // namespace stackbond

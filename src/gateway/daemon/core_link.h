@@ -6,6 +6,7 @@
 #include "gateway/core_port.h"
 #include "gateway/daemon/core_port_config.h"
 #include "gateway/daemon/core_programs.h"
+#include "gateway/daemon/segmentation_device.h"
 #include "gateway/daemon/tc_filter.h"
 
 namespace stackbond {
@@ -20,20 +21,26 @@ class CoreLink {
   virtual void write_packets(size_t thread_index, std::span<CorePacket* const> packets,
                              const WriteOptions& options) = 0;
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
+  // Returns the index of the core_thread whose deadline applies to `thread_index`.
+  [[nodiscard]] virtual size_t get_deadline_index(size_t thread_index) const { return thread_index; }
   // Returns the addresses of both ends.
   [[nodiscard]] virtual std::vector<IpAddress> list_addresses() const { return {}; }
   // Called periodically on a thread that may wait for the kernel. Throws std::runtime_error if the link is unusable for
   // good.
   virtual void refresh_state() {
     for (const TcFilter& filter : filters_) filter.check_attachment();
+    if (segmentation_device_) segmentation_device_->check_state();
   }
 
  protected:
+  // Call it before receive_frame or receive_tun is attached.
+  void open_segmentation_device(const CorePrograms& programs) { segmentation_device_.emplace(programs); }
   void attach_filter(const std::string& device_name, TcFilter::Hook hook, uint32_t handle, int program_descriptor) {
     filters_.emplace_back(device_name, hook, handle, program_descriptor);
   }
 
  private:
+  std::optional<SegmentationDevice> segmentation_device_;
   std::deque<TcFilter> filters_;
 };
 

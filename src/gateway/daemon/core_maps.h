@@ -11,6 +11,7 @@ enum {
   // Slot 0 is not a bundle's: it stands for the pools' unassigned addresses.
   core_slot_count = 1 << 19,
   max_core_prefix_count = 1 << 18,
+  max_core_reserved_count = 1 << 16,
   core_probe_port = 4707,
 };
 
@@ -49,7 +50,9 @@ struct core_thread {
   __u64 short_backlog_time_ns;
   // The ring is congested while it has more bytes than this.
   __u64 congestion_size;
-  __u64 padding[5];
+  // The packets that the deadline filter has judged by `deadline_ns`. Concurrent increments may be lost.
+  __u64 filtered_count;
+  __u64 padding[4];
   // Geneve datagrams that are malformed or come from another address. Only thread 0 has any.
   __u64 rejected_count;
   __u64 has_drops;
@@ -62,7 +65,9 @@ struct ring_record {
   __u32 bundle_id;
   __u16 size;
   // Above 0 if the packet stands for several with this much TCP or UDP payload each.
-  __u16 segment_size : 14;
+  __u16 segment_size : 13;
+  // The kernel may have left the TCP or UDP checksum to a device.
+  __u16 may_lack_checksum : 1;
   // Above 0: the value that the packet's ECN field must get.
   __u16 ecn : 2;
 };

@@ -28,11 +28,16 @@ enum { max_small_packet_size = 400, small_packet_rate_multiple = 8 };
 // 10 ms at 25 Gbit/s.
 static const __u64 max_bytes_per_tick = 32 << 20;
 static const __u64 ipv4_key_prefix = 0xffffffff00000000;
+static const __u64 ipv4_mapped_prefix = 0xffff00000000;
 
-enum { max_segment_size = 0x3fff, max_batch_datagram_count = 128, group_datagram_count = 16 };
+enum { max_segment_size = 0x1fff, max_batch_datagram_count = 128, group_datagram_count = 16 };
+enum { vlan_id_mask = 0xfff };
 enum { ecn_not_capable, ecn_capable_1, ecn_capable_0, ecn_congested };
-// `foreign` means an address outside the pools that no bundle has, or a malformed packet.
-enum verdict { verdict_taken, verdict_multicast, verdict_unassigned, verdict_foreign };
+// `assigned` means a bundle's packet that is not taken yet. `foreign` means a reserved address, an address outside the
+// pools that no bundle has, or a malformed packet.
+enum verdict { verdict_taken, verdict_assigned, verdict_multicast, verdict_unassigned, verdict_foreign };
+// The flags of steer_packet(). The two lowest bits are the ECN field of an outer header.
+enum { outer_ecn_mask = 3, flag_lookup_only = 4, flag_may_lack_checksum = 8 };
 
 // The gateway sets these before it loads the programs.
 const volatile __u32 thread_count = 1;
@@ -41,6 +46,8 @@ const volatile __u32 ring_size = 0;
 const volatile __u64 first_probe_token = 0;
 // An IPv4 address is in the first word.
 const volatile __be32 geneve_peer[4] = {};
+// The device that runs sb_receive_segment(). It is created after the programs.
+__u32 segmentation_interface_index = 0;
 
 // One for each thread's packets, and then one for each thread's probes. Those pass the backlog, because an overloaded
 // gateway has not lost its path.
@@ -84,6 +91,15 @@ struct {
   __uint(key_size, sizeof(struct prefix_key));
   __uint(value_size, sizeof(__u32));
 } prefixes SEC(".maps");
+
+// The addresses of this host and of the group, which no pool or routed prefix captures. IPv4 addresses are mapped.
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __uint(max_entries, max_core_reserved_count);
+  __uint(key_size, 2 * sizeof(__be64));
+  __uint(value_size, 1);
+} reserved SEC(".maps");
 
 // The thread of each socket that writes to the core, by the socket's cookie.
 struct {
@@ -189,6 +205,16 @@ static __always_inline __u64 find_slot_index(const struct prefix_key* key) {
   return entry ? *entry : no_slot_index;
 }
 
+static __always_inline int is_reserved_destination(const union ip_header* header) {
+  __be64 address[2] = {};
+  if (header->ipv4.version == 4) {
+    address[1] = bpf_cpu_to_be64(ipv4_mapped_prefix | bpf_ntohl(header->ipv4.daddr));
+  } else {
+    __builtin_memcpy(address, &header->ipv6.daddr, sizeof address);
+  }
+  return bpf_map_lookup_elem(&reserved, address) != 0;
+}
+
 // Returns each bundle's packet interval, or 0 without congestion. A query reads the cache line for which all receiving
 // CPUs contend, so a ring that is far from congestion is queried once per tick of the clock.
 static __always_inline __u64 get_congested_interval(void* ring, struct core_thread* thread, __u64 now) {
@@ -201,8 +227,9 @@ static __always_inline __u64 get_congested_interval(void* ring, struct core_thre
   return interval < max_congested_interval_ns ? interval : max_congested_interval_ns;
 }
 
-// Takes the IP packet of `size` bytes at `offset`, unless its destination is in no pool and belongs to no bundle.
-__noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size, __u32 outer_ecn) {
+// Takes the IP packet of `size` bytes at `offset`, if it is a probe or belongs to a bundle. With flag_lookup_only it
+// takes only a probe.
+__noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, __u32 segment_size, __u32 flags) {
   union ip_header header = {};
   // Aligned for the same reason as in find_element().
   struct __attribute__((aligned(8))) {
@@ -235,7 +262,10 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
     copy_to_ring(packet, thread_count + bpf_be64_to_cpu(probe.token) - first_probe_token, offset, record.bits);
     return verdict_taken;
   }
-  if (slot_index == 0) return entry == no_slot_index ? verdict_foreign : verdict_unassigned;
+  if (entry == no_slot_index || is_reserved_destination(&header)) return verdict_foreign;
+  if (slot_index == 0) return verdict_unassigned;
+  if (flags & flag_lookup_only) return verdict_assigned;
+  record.fields.may_lack_checksum = (flags & flag_may_lack_checksum) != 0;
 
   void* ring = find_element(&rings, thread_index);
   struct core_thread* thread = find_element(&threads, thread_index);
@@ -255,6 +285,7 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   }
   // RFC 6040, section 4.2.
   const __u32 ecn = get_traffic_class(&header) & 3;
+  const __u32 outer_ecn = flags & outer_ecn_mask;
   if (outer_ecn == ecn_congested || (outer_ecn == ecn_capable_1 && ecn == ecn_capable_0)) record.fields.ecn = outer_ecn;
   if ((outer_ecn == ecn_congested && ecn == ecn_not_capable) || size > max_record_size ||
       segment_size > max_segment_size || !copy_to_ring(packet, thread_index, offset, record.bits)) {
@@ -263,15 +294,33 @@ __noinline int steer_packet(struct __sk_buff* packet, __u32 offset, __u32 size, 
   return verdict_taken;
 }
 
+// Only the kernel knows whether a checksum is partial, and how it has coalesced packets. It completes and segments a
+// bundle's packet on the way to a device without offloads, on this CPU and before the next packet.
+static __always_inline int select_packet(struct __sk_buff* packet, __u32 offset) {
+  return steer_packet(packet, offset, packet->len - offset, 0, flag_lookup_only);
+}
+
+// The transmit filter of that device. The result of 0 frees the packet.
+SEC("socket")
+int sb_receive_segment(struct __sk_buff* packet) {
+  if (steer_packet(packet, 0, packet->len, packet->gso_size, 0) >= verdict_unassigned) count_unassigned(1);
+  return 0;
+}
+
 // At the ingress of an interface toward a router. The host keeps its own traffic.
 SEC("tc")
 int sb_receive_frame(struct __sk_buff* packet) {
-  if (packet->pkt_type != PACKET_HOST || packet->vlan_present ||
+  // A tag with the VLAN 0 carries only a priority.
+  if (packet->pkt_type != PACKET_HOST || (packet->vlan_present && (packet->vlan_tci & vlan_id_mask) != 0) ||
       (packet->protocol != bpf_htons(ETH_P_IP) && packet->protocol != bpf_htons(ETH_P_IPV6))) {
     return TC_ACT_UNSPEC;
   }
   const __u32 size = packet->len - ETH_HLEN;
-  const int verdict = steer_packet(packet, ETH_HLEN, size, packet->gso_size, ecn_not_capable);
+  const int verdict = select_packet(packet, ETH_HLEN);
+  if (verdict == verdict_assigned) {
+    bpf_skb_vlan_pop(packet);
+    return bpf_redirect(segmentation_interface_index, 0);
+  }
   if (verdict == verdict_unassigned) count_unassigned(count_segments(packet, size, packet->gso_size));
   return verdict == verdict_taken || verdict == verdict_unassigned ? TC_ACT_STOLEN : TC_ACT_UNSPEC;
 }
@@ -279,9 +328,9 @@ int sb_receive_frame(struct __sk_buff* packet) {
 // At the egress of a TUN device.
 SEC("tc")
 int sb_receive_tun(struct __sk_buff* packet) {
-  if (steer_packet(packet, 0, packet->len, packet->gso_size, ecn_not_capable) >= verdict_unassigned) {
-    count_unassigned(count_segments(packet, packet->len, packet->gso_size));
-  }
+  const int verdict = select_packet(packet, 0);
+  if (verdict == verdict_assigned) return bpf_redirect(segmentation_interface_index, 0);
+  if (verdict >= verdict_unassigned) count_unassigned(count_segments(packet, packet->len, packet->gso_size));
   return TC_ACT_STOLEN;
 }
 
@@ -311,8 +360,8 @@ __noinline int steer_datagram(struct __sk_buff* packet, __u32 offset, __u32 size
   const __u32 header_size = read_geneve_header_size(packet, offset);
   if (header_size == 0 || header_size >= size) {
     count_rejected(1);
-  } else if (steer_packet(packet, offset + header_size, size - header_size, segment_size, outer_ecn) >=
-             verdict_unassigned) {
+  } else if (steer_packet(packet, offset + header_size, size - header_size, segment_size,
+                          outer_ecn | flag_may_lack_checksum) >= verdict_unassigned) {
     count_unassigned(count_segments(packet, size, segment_size));
   }
   return 0;
@@ -371,8 +420,10 @@ int sb_receive_geneve(struct __sk_buff* packet) {
 }
 
 static __always_inline int check_deadline(__u32 thread_index) {
-  const struct core_thread* thread = find_element(&threads, thread_index);
-  return thread && bpf_ktime_get_ns() < thread->deadline_ns ? TC_ACT_UNSPEC : TC_ACT_SHOT;
+  struct core_thread* thread = find_element(&threads, thread_index);
+  if (!thread) return TC_ACT_SHOT;
+  ++thread->filtered_count;
+  return bpf_ktime_get_ns() < thread->deadline_ns ? TC_ACT_UNSPEC : TC_ACT_SHOT;
 }
 
 // At the egress of an interface toward the core.

@@ -1,6 +1,7 @@
 #include "gateway/daemon/core_port_set.h"
 
 #include <netdb.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
@@ -11,6 +12,7 @@
 #include "gateway/daemon/destination_table.h"
 #include "net/bpf/ring_reader.h"
 #include "net/native_address.h"
+#include "net/netlink.h"
 #include "wire/ip_packet.h"
 #include "wire/offloaded_packet.h"
 
@@ -23,45 +25,8 @@ static_assert(CorePortSet::max_thread_count == max_core_thread_count);
 constexpr Duration link_refresh_interval = 100ms;
 // Two batches stay in the L1 cache.
 constexpr size_t read_batch_size = size_t{8} << 10;
-
-// The few prefixes that subscribers may not reach, as ranges in ascending order.
-class AddressRanges {
- public:
-  explicit AddressRanges(std::span<const IpPrefix> prefixes) {
-    for (const IpPrefix& prefix : prefixes) {
-      const int host_bit_count = (prefix.address.is_ipv4() ? 32 : 128) - prefix.length;
-      const Number mask = host_bit_count == 128 ? ~Number{0} : (Number{1} << host_bit_count) - 1;
-      ranges_.push_back({to_number(prefix.address) & ~mask, to_number(prefix.address) | mask});
-    }
-    std::ranges::sort(ranges_, {}, &Range::first);
-    // A range that starts inside another must not hide the rest of it.
-    for (size_t index = 1; index < ranges_.size(); ++index) {
-      ranges_[index].last = std::max(ranges_[index].last, ranges_[index - 1].last);
-    }
-  }
-
-  [[nodiscard]] bool contains(const IpAddress& address) const {
-    const auto next = std::ranges::upper_bound(ranges_, to_number(address), {}, &Range::first);
-    return next != ranges_.begin() && to_number(address) <= std::prev(next)->last;
-  }
-
- private:
-  using Number = __uint128_t;
-
-  struct Range {
-    Number first;
-    Number last;
-  };
-
-  static Number to_number(const IpAddress& address) { return Number{address.get_word(0)} << 64 | address.get_word(1); }
-
-  std::vector<Range> ranges_;
-};
-
-void append_host_prefixes(std::span<const IpAddress> addresses, std::vector<IpPrefix>& prefixes) {
-  for (const IpAddress& address : addresses)
-    prefixes.push_back({address, static_cast<uint8_t>(8 * address.get_bytes().size())});
-}
+// With receive packet steering, the filter of a TUN device may run after a write has returned.
+constexpr int max_unfiltered_write_count = 2;
 
 std::vector<IpAddress> resolve_private_host(const std::string& host) {
   addrinfo* list = nullptr;
@@ -87,14 +52,42 @@ struct CorePortSet::State {
   State(const CorePortConfig& config, size_t thread_count)
       : programs(thread_count, config.ring_size, get_geneve_peer(config)),
         destinations(programs, thread_count),
-        link(std::visit([&](const auto& value) { return open_core_link(value, programs, thread_count); }, config.link)),
-        configured_prefixes(config.private_prefixes) {}
+        link(std::visit([&](const auto& value) { return open_core_link(value, programs, thread_count); },
+                        config.link)) {}
+
+  // `change` edits a copy of policy_inputs.
+  template <typename Function>
+  void update_policy(const Function& change) {
+    const std::scoped_lock lock(mutex);
+    AddressPolicy::Inputs inputs = policy_inputs;
+    change(inputs);
+    if (policy && inputs == policy_inputs) return;
+    auto next = std::make_shared<const AddressPolicy>(inputs);
+    for (const IpAddress& address : next->get_reserved_addresses()) {
+      if (!policy || !policy->is_reserved(address)) programs.set_reserved(address, true);
+    }
+    for (const IpAddress& address : policy ? policy->get_reserved_addresses() : std::set<IpAddress>()) {
+      if (!next->is_reserved(address)) programs.set_reserved(address, false);
+    }
+    policy_inputs = std::move(inputs);
+    policy = std::move(next);
+    ++policy_version;
+  }
+
+  void refresh_state() {
+    link->refresh_state();
+    pollfd notifications{.fd = interface_monitor.get_descriptor(), .events = POLLIN};
+    if (poll(&notifications, 1, 0) <= 0) return;
+    interface_monitor.discard_notifications();
+    const std::vector<IpPrefix> addresses = list_local_addresses();
+    update_policy([&](AddressPolicy::Inputs& inputs) { inputs.local_addresses = addresses; });
+  }
 
   void monitor_link(const std::stop_token& stop_token) {
     std::condition_variable_any stopped;
     try {
       while (!stop_token.stop_requested()) {
-        link->refresh_state();
+        refresh_state();
         std::unique_lock lock(mutex);
         stopped.wait_for(lock, stop_token, link_refresh_interval, [] { return false; });
       }
@@ -107,12 +100,13 @@ struct CorePortSet::State {
   CorePrograms programs;
   DestinationTable destinations;
   std::unique_ptr<CoreLink> link;
-  std::vector<IpPrefix> configured_prefixes;
+  InterfaceMonitor interface_monitor;
   std::vector<std::unique_ptr<Port>> ports;
-  // Guards private_addresses. Each port keeps a copy of the pointer until the version changes.
+  // Guards the next two members. Each port keeps a copy of the pointer until the version changes.
   std::mutex mutex;
-  std::shared_ptr<const AddressRanges> private_addresses;
-  std::atomic<uint64_t> private_address_version = 0;
+  AddressPolicy::Inputs policy_inputs;
+  std::shared_ptr<const AddressPolicy> policy;
+  std::atomic<uint64_t> policy_version = 0;
   std::exception_ptr link_error;
   std::atomic<bool> has_link_error = false;
   std::jthread monitor;
@@ -133,19 +127,27 @@ class CorePortSet::Port final : public CoreInterface {
       check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "cannot watch a BPF ring buffer");
     }
     set_overloaded(false);
+    unfiltered_write_counts_.resize(state.link->get_router_count());
   }
 
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
-    const AddressRanges& private_addresses = get_private_addresses();
+    const AddressPolicy& policy = get_policy();
     output_.clear();
     for (CorePacket& packet : packets) {
       const std::optional<IpAddress> destination = read_ip_destination(packet.packet);
-      const bool is_private = destination && packet.bundle_id != BundleId{} && private_addresses.contains(*destination);
+      const bool is_private =
+          destination && packet.bundle_id != BundleId{} &&
+          (policy.is_private(*destination) || policy.is_reserved(read_ip_source(packet.packet).value_or(IpAddress{})));
       packet.result = is_private ? WriteResult::private_destination : WriteResult::failed;
       if (destination && !is_private) output_.push_back(&packet);
     }
     if (output_.empty() || state_.has_link_error) return;
     state_.link->write_packets(thread_index_, output_, options);
+    if (std::ranges::count(output_, WriteResult::written, &CorePacket::result) > 0) {
+      int& count = unfiltered_write_counts_[options.path_index % unfiltered_write_counts_.size()];
+      const uint64_t previous_count = std::exchange(filtered_count_, read_filtered_count());
+      count = filtered_count_ == previous_count ? std::min(count + 1, max_unfiltered_write_count) : 0;
+    }
     if (read_monotonic_clock() < options.deadline) return;
     for (CorePacket* packet : output_) packet->result = WriteResult::unconfirmed;
   }
@@ -187,7 +189,9 @@ class CorePortSet::Port final : public CoreInterface {
       ring.release_batch();
       return has_more;
     };
-    return read_ring(probe_ring_) || read_ring(ring_);
+    if (!is_filter_bypassed()) return read_ring(probe_ring_) || read_ring(ring_);
+    discard_probes();
+    return read_ring(ring_);
   }
 
   void set_overloaded(bool is_overloaded) override {
@@ -210,18 +214,40 @@ class CorePortSet::Port final : public CoreInterface {
   }
 
  private:
-  const AddressRanges& get_private_addresses() {
-    if (const uint64_t version = state_.private_address_version; version != private_address_version_) {
+  const AddressPolicy& get_policy() {
+    if (const uint64_t version = state_.policy_version; version != policy_version_) {
       const std::scoped_lock lock(state_.mutex);
-      private_addresses_ = state_.private_addresses;
-      private_address_version_ = version;
+      policy_ = state_.policy;
+      policy_version_ = version;
     }
-    return *private_addresses_;
+    return *policy_;
+  }
+
+  [[nodiscard]] uint64_t read_filtered_count() const {
+    core_thread& thread = state_.programs.get_thread(state_.link->get_deadline_index(thread_index_));
+    return std::atomic_ref(thread.filtered_count).load(std::memory_order_relaxed);
+  }
+
+  [[nodiscard]] bool is_filter_bypassed() const {
+    return std::ranges::count(unfiltered_write_counts_, max_unfiltered_write_count) > 0 &&
+           read_filtered_count() == filtered_count_;
+  }
+
+  // Without probes the thread stops writing, and its shards move to a gateway whose filter works.
+  void discard_probes() {
+    probe_ring_.read_records<ring_record>(CorePrograms::probe_ring_size, [&](const ring_record&, ByteView) {
+      if (!std::has_single_bit(++discarded_probe_count_)) return;
+      spdlog::error(
+          "the core path counts as down, because a tc filter with a priority below 47 or a tcx program bypasses the "
+          "deadline filter: discarded_probes={}",
+          discarded_probe_count_);
+    });
+    probe_ring_.release_batch();
   }
 
   template <typename Flusher>
   void append_input(const ring_record& record, ByteView bytes, const Flusher& flush_input) {
-    const OffloadedPacket packet(bytes, record.segment_size, record.ecn);
+    const OffloadedPacket packet(bytes, record.segment_size, record.ecn, record.may_lack_checksum != 0);
     if (const ByteView unchanged = packet.get_unchanged_packet(); !unchanged.empty())
       return input_.push_back(unchanged);
     if (packet.get_packet_count() == 0) {
@@ -250,17 +276,23 @@ class CorePortSet::Port final : public CoreInterface {
   Bytes buffer_ = Bytes(UINT16_MAX);
   size_t buffer_used_size_ = 0;
   std::vector<CorePacket*> output_;
-  std::shared_ptr<const AddressRanges> private_addresses_;
-  uint64_t private_address_version_ = 0;
+  std::shared_ptr<const AddressPolicy> policy_;
+  uint64_t policy_version_ = 0;
+  // core_thread::filtered_count after the latest successful write.
+  uint64_t filtered_count_ = 0;
+  // For each router: the consecutive successful writes that did not raise it.
+  std::vector<int> unfiltered_write_counts_;
+  uint64_t discarded_probe_count_ = 0;
   uint64_t logged_rejected_count_ = 0;
 };
 
 CorePortSet::CorePortSet(const CorePortConfig& config, size_t thread_count)
     : state_(std::make_unique<State>(config, thread_count)) {
-  append_host_prefixes(state_->link->list_addresses(), state_->configured_prefixes);
-  for (const std::string& host : config.private_hosts)
-    append_host_prefixes(resolve_private_host(host), state_->configured_prefixes);
-  set_group_addresses({});
+  state_->update_policy([&](AddressPolicy::Inputs& inputs) {
+    inputs = {.private_prefixes = config.private_prefixes, .local_addresses = list_local_addresses()};
+  });
+  add_group_addresses(state_->link->list_addresses());
+  for (const std::string& host : config.private_hosts) add_group_addresses(resolve_private_host(host));
   for (size_t index = 0; index < thread_count; ++index) {
     state_->ports.push_back(std::make_unique<Port>(*state_, index, config.ring_size));
   }
@@ -275,12 +307,18 @@ CoreInterface& CorePortSet::get_port(size_t thread_index) { return *state_->port
 
 void CorePortSet::add_pool(const IpPrefix& prefix) { state_->destinations.add_pool(prefix); }
 
-void CorePortSet::set_group_addresses(std::span<const IpAddress> addresses) {
-  std::vector<IpPrefix> prefixes = state_->configured_prefixes;
-  append_host_prefixes(addresses, prefixes);
+void CorePortSet::add_group_addresses(std::span<const IpAddress> addresses) {
+  state_->update_policy(
+      [&](AddressPolicy::Inputs& inputs) { inputs.group_addresses.insert(addresses.begin(), addresses.end()); });
+}
+
+void CorePortSet::add_published_address(const IpAddress& address) {
+  state_->update_policy([&](AddressPolicy::Inputs& inputs) { inputs.published_addresses.insert(address); });
+}
+
+std::shared_ptr<const AddressPolicy> CorePortSet::get_address_policy() const {
   const std::scoped_lock lock(state_->mutex);
-  state_->private_addresses = std::make_shared<const AddressRanges>(prefixes);
-  ++state_->private_address_version;
+  return state_->policy;
 }
 
 }  // namespace stackbond

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "gateway/daemon/address_policy.h"
 #include "gateway/daemon/core_interface.h"
 #include "gateway/daemon/core_port_config.h"
 
@@ -18,10 +19,13 @@ class CorePortSet {
 
   [[nodiscard]] CoreInterface& get_port(size_t thread_index);
 
-  // The host does not receive the packets for a pool, even for an address that no bundle has.
+  // The host does not receive the packets for a pool, even for an address that no bundle has, unless it is reserved.
   void add_pool(const IpPrefix& prefix);
-  // Replaces the private addresses that apply beside those of the configuration.
-  void set_group_addresses(std::span<const IpAddress> addresses);
+  // A host may keep its ports open after it has left the group, so no address is removed.
+  void add_group_addresses(std::span<const IpAddress> addresses);
+  void add_published_address(const IpAddress& address);
+  // Returns another pointer after each change.
+  [[nodiscard]] std::shared_ptr<const AddressPolicy> get_address_policy() const;
 
  private:
   class Port;

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <atomic>
+#include <fstream>
 
 #include "crypto/keys.h"
 #include "wire/path_probe.h"
@@ -22,10 +23,21 @@ prefix_key make_prefix_key(const IpPrefix& prefix) {
   return {prefix.length + (address.is_ipv4() ? 32U : 0U), boost::endian::native_to_big(bits)};
 }
 
+// A kernel without time namespaces lacks the file.
+std::chrono::nanoseconds read_clock_offset() {
+  std::string clock_name;
+  int64_t seconds = 0;
+  int64_t nanoseconds = 0;
+  std::ifstream("/proc/self/timens_offsets") >> clock_name >> seconds >> nanoseconds;
+  return std::chrono::seconds(seconds) + std::chrono::nanoseconds(nanoseconds);
+}
+
 }  // namespace
 
 CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer)
-    : first_probe_token_(SystemRandom().generate_uint64()), object_(core_port_bpf__open(), core_port_bpf__destroy) {
+    : first_probe_token_(SystemRandom().generate_uint64()),
+      clock_offset_(read_clock_offset()),
+      object_(core_port_bpf__open(), core_port_bpf__destroy) {
   if (!object_) throw_system_error("cannot open the BPF programs");
   while (rings_.size() < 2 * thread_count) {
     const uint32_t size = rings_.size() < thread_count ? ring_size : probe_ring_size;
@@ -56,8 +68,8 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddr
 
 int CorePrograms::get_program_descriptor(CoreProgram program) const {
   const auto& programs = object_->progs;
-  return bpf_program__fd(std::array{programs.sb_receive_frame, programs.sb_receive_tun, programs.sb_receive_geneve,
-                                    programs.sb_deadline, programs.sb_deadline_tun}
+  return bpf_program__fd(std::array{programs.sb_receive_frame, programs.sb_receive_tun, programs.sb_receive_segment,
+                                    programs.sb_receive_geneve, programs.sb_deadline, programs.sb_deadline_tun}
                              .at(static_cast<size_t>(program)));
 }
 
@@ -71,9 +83,10 @@ void CorePrograms::add_writer(int socket_descriptor, size_t thread_index) const 
 }
 
 void CorePrograms::set_deadline(size_t thread_index, TimePoint deadline) const {
-  const std::chrono::nanoseconds time = std::max(deadline == no_deadline ? 0us : deadline.time_since_epoch(), 0us);
-  std::atomic_ref(get_thread(thread_index).deadline_ns)
-      .store(deadline == no_deadline ? UINT64_MAX : static_cast<uint64_t>(time.count()));
+  uint64_t time_ns = deadline == no_deadline ? UINT64_MAX : 0;
+  if (deadline != no_deadline && deadline > TimePoint() && deadline.time_since_epoch() > clock_offset_)
+    time_ns = static_cast<uint64_t>((deadline.time_since_epoch() - clock_offset_).count());
+  std::atomic_ref(get_thread(thread_index).deadline_ns).store(time_ns);
 }
 
 bool CorePrograms::set_slot_index(const IpPrefix& prefix, uint32_t slot_index) const {
@@ -91,6 +104,18 @@ void CorePrograms::erase_prefix(const IpPrefix& prefix) const {
   } else {
     bpf_map_delete_elem(bpf_map__fd(object_->maps.prefixes), &key);
   }
+}
+
+void CorePrograms::set_reserved(const IpAddress& address, bool is_reserved) const {
+  const int descriptor = bpf_map__fd(object_->maps.reserved);
+  const uint8_t value = 0;
+  check_bpf_call(is_reserved ? bpf_map_update_elem(descriptor, address.bytes.data(), &value, BPF_ANY)
+                             : bpf_map_delete_elem(descriptor, address.bytes.data()),
+                 "cannot update the reserved address " + address.to_string());
+}
+
+void CorePrograms::set_segmentation_interface(unsigned interface_index) const {
+  object_->bss->segmentation_interface_index = interface_index;
 }
 
 }  // namespace stackbond

@@ -15,7 +15,14 @@ struct core_port_bpf;
 
 namespace stackbond {
 
-enum class CoreProgram : uint8_t { receive_frame, receive_tun, receive_geneve, deadline, deadline_tun };
+enum class CoreProgram : uint8_t {
+  receive_frame,
+  receive_tun,
+  receive_segment,
+  receive_geneve,
+  deadline,
+  deadline_tun
+};
 
 // The loaded programs of core_port.bpf.c, and their maps. Each function is thread-safe.
 class CorePrograms {
@@ -41,9 +48,15 @@ class CorePrograms {
   // `prefix` has at most 64 bits. Returns false if the table is full.
   [[nodiscard]] bool set_slot_index(const IpPrefix& prefix, uint32_t slot_index) const;
   void erase_prefix(const IpPrefix& prefix) const;
+  // No pool or bundle captures the packets for a reserved address. Throws std::system_error.
+  void set_reserved(const IpAddress& address, bool is_reserved) const;
+  // Call it before receive_frame or receive_tun is attached.
+  void set_segmentation_interface(unsigned interface_index) const;
 
  private:
   uint64_t first_probe_token_;
+  // What this process's time namespace adds to the kernel's monotonic clock.
+  std::chrono::nanoseconds clock_offset_;
   std::vector<FileDescriptor> rings_;
   std::unique_ptr<core_port_bpf, void (*)(core_port_bpf*)> object_;
   MappedMemory threads_;

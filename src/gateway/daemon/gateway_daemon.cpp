@@ -73,7 +73,8 @@ class GatewayDaemon {
     const TimePoint now = read_monotonic_clock();
     const bool is_check_due = now >= next_check_time_;
     if (is_check_due) next_check_time_ = now + progress_check_interval;
-    bool has_change = false;
+    const std::shared_ptr<const AddressPolicy> previous_policy = std::exchange(policy_, ports_.get_address_policy());
+    bool has_change = policy_ != previous_policy;
     for (ThreadSlot& slot : threads_) {
       if (std::optional<GatewayRoutes> routes = slot.thread->take_route_change()) {
         slot.routes = std::move(*routes);
@@ -94,14 +95,27 @@ class GatewayDaemon {
     routes_ = {};
     for (const ThreadSlot& slot : threads_) {
       if (slot.is_stalled()) continue;
-      std::ranges::copy(slot.routes.preferred, std::back_inserter(routes_.preferred));
-      std::ranges::copy(slot.routes.backup, std::back_inserter(routes_.backup));
+      append_routes(slot.routes.preferred, routes_.preferred);
+      append_routes(slot.routes.backup, routes_.backup);
+    }
+  }
+
+  void append_routes(const std::vector<IpPrefix>& prefixes, std::vector<IpPrefix>& output) {
+    for (const IpPrefix& prefix : prefixes) {
+      if (policy_->may_announce(prefix)) {
+        output.push_back(prefix);
+      } else if (rejected_prefixes_.insert(prefix.to_string()).second) {
+        spdlog::error("not announcing a prefix that covers an address of the group: prefix={}", prefix.to_string());
+      }
     }
   }
 
   // Null without announce_device.
   std::unique_ptr<RouteAnnouncer> announcer_;
   GatewayRoutes routes_;
+  std::shared_ptr<const AddressPolicy> policy_;
+  // Each is logged once.
+  std::set<std::string> rejected_prefixes_;
   bool has_termination_signal_ = false;
   TimePoint next_check_time_ = distant_past;
   EventLoop loop_;

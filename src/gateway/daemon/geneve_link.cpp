@@ -45,6 +45,10 @@ class GeneveWriter {
                                              .is_fragmentation_allowed = true}));
       // Nothing reads the socket.
       set_socket_option(endpoint.get_socket().get_descriptor(), SOL_SOCKET, SO_RCVBUF, 0, "SO_RCVBUF");
+      // Otherwise the kernel reports success for a datagram that a full qdisc has dropped.
+      const bool is_ipv4 = config.local_address.address.is_ipv4();
+      set_socket_option(endpoint.get_socket().get_descriptor(), is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
+                        is_ipv4 ? IP_RECVERR : IPV6_RECVERR, 1, "IP_RECVERR");
       programs.add_writer(endpoint.get_socket().get_descriptor(), thread_index);
     }
   }

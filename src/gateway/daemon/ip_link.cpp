@@ -71,6 +71,7 @@ class IpLink final : public CoreLink {
       set_buffer_sizes(descriptor, packet_socket_buffer_size);
       programs.add_writer(descriptor, index);
     }
+    open_segmentation_device(programs);
     for (const std::string& name : device_names) {
       attach_filter(name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::deadline));
       attach_filter(name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::receive_frame));

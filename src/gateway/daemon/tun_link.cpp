@@ -13,6 +13,7 @@ namespace {
 class TunLink final : public CoreLink {
  public:
   TunLink(const std::string& device_name, const CorePrograms& programs) : programs_(programs), device_(device_name) {
+    open_segmentation_device(programs);
     attach_filter(device_name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::receive_tun));
     attach_filter(device_name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::deadline_tun));
     device_.bring_up(/*queue_length=*/1);
@@ -29,6 +30,8 @@ class TunLink final : public CoreLink {
       if (device_.write_packet(packet->packet)) packet->result = WriteResult::written;
     }
   }
+
+  [[nodiscard]] size_t get_deadline_index(size_t /*thread_index*/) const override { return 0; }
 
  private:
   const CorePrograms& programs_;

@@ -1,0 +1,24 @@
+# The gateway changed packets whose offload state it guessed
+
+**Found by:** a model that wrote none of the code.
+
+**How it showed:** One padded packet in 65,536 inside GRE got its padding as TCP data with a valid checksum. TCP in VXLAN
+over virtual links did not pass. With GRO, identifications and the CWR flag changed.
+
+**Cause:** No BPF program can read where a partial checksum starts, or how packets were coalesced. `OffloadedPacket` inferred
+both from the packet's bytes.
+
+**Fix:** The plain IP and TUN ports redirect a bundle's packet to a TUN device without offloads and without a queue. The
+kernel completes and segments it on the same CPU, and the device's transmit filter copies the results to the ring. The Geneve
+port receives in a socket filter, which cannot redirect. It still completes a checksum that equals the pseudo-header's sum,
+but only if every length field covers the rest of the packet, so it changes no correct packet.
+
+**Tests:** `IpLinkTest.LeavesAWrongChecksumThatEqualsThePseudoHeaderSum`,
+`OffloadedPacketTest.ChangesNoPaddedInnerPacketWhateverItsChecksum`, and the fault tests `gateway_rewrites_tunneled_packet`,
+`offloaded_vxlan_packets_corrupted`, `offload_corrupts_tunnel_packets` and `coalescing_changes_packets`.
+
+**Cost:** Each downstream packet passes a second device and a second lookup, and the kernel splits coalesced packets before
+the flood limit applies. The plain IP port needs `/dev/net/tun`.
+
+**Not fixed:** With Geneve, a corrupt packet whose checksum equals the pseudo-header's sum gets a valid one, and a pending
+checksum inside a second UDP tunnel stays incomplete. The latter needs virtual links all the way from the sender.
