@@ -131,7 +131,7 @@ size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon) {
   size_t deleted_count = 0;
   for (const auto& [date, entry] : list_snapshots(client)) {
     const bool is_first_of_month = absl::CivilMonth(date) != last_kept_month && is_complete_snapshot(entry);
-    if (date >= to_local_date(horizon) && (date >= first_daily_date || is_first_of_month)) {
+    if (date >= first_daily_date || (is_first_of_month && date >= to_local_date(horizon))) {
       if (is_first_of_month) last_kept_month = absl::CivilMonth(date);
       continue;
     }

@@ -31,7 +31,8 @@ bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>&
 // Throws std::runtime_error if `date` has no snapshot. Adds to `warnings` if it was taken late.
 UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vector<std::string>& warnings);
 
-// Deletes the snapshots before `horizon`, and after 62 days all but the first of each month. Returns their number.
+// Deletes the snapshots that are older than 62 days, except the first of each month from `horizon` on. Returns their
+// number.
 size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon);
 
 }  // namespace stackbond

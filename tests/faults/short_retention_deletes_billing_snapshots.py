@@ -8,7 +8,7 @@ sets 180 days.
 import time
 
 from fixture.provisioning_lab import CORE_ADDRESS, Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError
 
 DAY_S = 86400
@@ -39,4 +39,4 @@ def check_snapshot_retention():
         )
 
 
-run_test(check_snapshot_retention, Expected.FAILURE)
+run_test(check_snapshot_retention)

@@ -69,6 +69,15 @@ TEST_F(UsageSnapshotTest, KeepsRecentDaysAndTheFirstOfEachMonth) {
   EXPECT_TRUE(client_.read_prefix("/stackbond/v1/history/usage/2026-02-02").empty());
 }
 
+TEST_F(UsageSnapshotTest, KeepsTheDailySnapshotsUnderAShortRetention) {
+  for (int day = 0; day < 70; ++day, local_time_ += 24) {
+    store_snapshot(day);
+    prune_history(client_, 30);
+  }
+  EXPECT_THAT(read_snapshot("2026-01-07"), testing::EndsWith("previous: none, next: 2026-01-08"));
+  EXPECT_EQ(read_snapshot("2026-01-08"), "7");
+}
+
 TEST(ReplicatedUsage, OmitsCountsThatAFailureHasErasedOrCouldErase) {
   const auto make_totals = [](const std::vector<uint64_t>& byte_counts) {
     UsageMap totals;
