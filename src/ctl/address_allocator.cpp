@@ -21,6 +21,7 @@ std::string describe_holder(const KeyValue& entry) { return "the subscriber with
 
 AddressAllocator::AddressAllocator(LedgerClient& client)
     : client_(client),
+      group_prefixes_(client),
       pools_(read_pools(client)),
       stored_cursors_(client.read_keys({std::string(allocation_cursors_key)}).front()) {
   const auto cursors = parse_ledger_record<provisioning::AllocationCursors>(stored_cursors_);
@@ -64,6 +65,8 @@ std::optional<AddressBinding> AddressAllocator::allocate_after_cursors() {
     if (block == blocks_.end() || is_exhausted(*block)) return std::nullopt;
     while (!is_exhausted(*block)) {
       const AddressBinding binding = make_binding(*block, block->next_offset++);
+      // A host may have joined the group with an address of an existing pool.
+      if (group_prefixes_.has_overlap(binding.addresses)) continue;
       if (propose_address(binding.addresses.ipv4_address, {})) return binding;
     }
   }
@@ -98,6 +101,7 @@ void AddressAllocator::reserve_route(const IpPrefix& prefix, BundleId id, const 
 }
 
 void AddressAllocator::check_overlap(const IpPrefix& prefix, BundleId id) {
+  group_prefixes_.reject_overlap(prefix);
   const PrefixRange range(prefix);
   for (const Pool& pool : pools_) {
     if (!has_overlap(pool, range)) continue;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "ctl/address_pools.h"
+#include "ctl/group_prefixes.h"
 
 namespace stackbond {
 
@@ -38,11 +39,12 @@ class AddressAllocator {
   // `holder` is a subscriber's name for error messages. A subscriber's routed prefixes may overlap its earlier ones.
   void reserve_address(uint32_t ipv4_address, const std::string& holder);
   void reserve_route(const IpPrefix& prefix, BundleId id, const std::string& holder);
-  // Throws if `prefix` overlaps a pool, or a route of another subscriber than `id`.
+  // Throws if `prefix` overlaps the group's own prefixes, a pool, or a route of another subscriber than `id`.
   void check_overlap(const IpPrefix& prefix, BundleId id = {});
   // Call it after committing the proposals. It does nothing if another process has stored its cursors meanwhile.
   void store_cursors();
 
+  [[nodiscard]] const GroupPrefixes& get_group_prefixes() const { return group_prefixes_; }
   // The counts are exact after load_all_bindings().
   [[nodiscard]] std::vector<PoolUsage> list_pool_usages() const;
 
@@ -71,6 +73,7 @@ class AddressAllocator {
   void load_routes(const std::vector<std::string>& text_prefixes);
 
   LedgerClient& client_;
+  GroupPrefixes group_prefixes_;
   std::vector<Pool> pools_;
   // In the order of their addresses.
   std::vector<Block> blocks_;

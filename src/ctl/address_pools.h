@@ -42,7 +42,7 @@ ledger::PoolRecord make_pool_record(const Pool& pool);
 uint32_t choose_shard_count(const Pool& pool);
 // Throws std::invalid_argument unless `pool` keeps the limits above.
 void validate_pool(const Pool& pool);
-// Does nothing if the same pool exists. Rejects any other overlap with a pool or a routed prefix.
+// Does nothing if the same pool exists. Rejects any other overlap with a pool, a routed prefix or GroupPrefixes.
 void add_pool(LedgerClient& client, const Pool& pool);
 std::vector<PoolUsage> list_pools(LedgerClient& client);
 // Unlike list_pools(), these two read no binding.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/address.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "ledger/history_records.h"
@@ -67,6 +68,8 @@ class LedgerClient {
 
   // Returns the time and the actor of a change. A test may replace it.
   std::function<ChangeStamp()> create_stamp = create_change_stamp;
+  // The group's own addresses that this process knows from its configuration; see GroupPrefixes.
+  std::vector<IpPrefix> group_prefixes;
 
  private:
   Store& store_;

@@ -95,6 +95,15 @@ interim_interval_s = {}
                      options.password.empty() ? "" : "password = " + quote_text(options.password) + '\n');
 }
 
+std::vector<IpAddress> list_peer_addresses(const GroupOptions& options) {
+  std::vector<IpAddress> addresses = options.coa_clients;
+  addresses.push_back(options.nas_address);
+  for (const auto* servers : {&options.authorization_servers, &options.accounting_servers}) {
+    for (const SocketAddress& server : *servers) addresses.push_back(server.address);
+  }
+  return addresses;
+}
+
 Config read_config(const ConfigFile& file) {
   const ConfigValue root = file.get_root();
   check_config_version(root);

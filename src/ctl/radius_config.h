@@ -41,6 +41,8 @@ struct Config {
 GroupOptions read_group_options(const ConfigValue& table);
 // Returns the TOML lines that read_group_options() reads, with the secret in `secret_file`.
 std::string format_group_options(const GroupOptions& options, std::string_view secret_file);
+// Returns the addresses of the servers and the CoA clients, and nas_address.
+std::vector<IpAddress> list_peer_addresses(const GroupOptions& options);
 Config read_config(const ConfigFile& file);
 
 }  // namespace stackbond::radius

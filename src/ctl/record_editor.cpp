@@ -66,6 +66,7 @@ void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
         "the address {} belongs to gateway {}, and subscriber {} to shard {}; remove it and add it again to move it",
         text, to_underlying(binding.shard_id), change_.name, record_.gateway_id()));
   }
+  allocator.get_group_prefixes().reject_overlap(binding.addresses);
   if (!take_from_quarantine(text)) {
     allocator.reserve_address(*change_.ipv4_address, change_.name);
     new_bindings_.push_back(text);
@@ -96,7 +97,9 @@ void RecordEditor::apply_routed_prefixes(AddressAllocator& allocator) {
   for (const IpPrefix& prefix : *change_.routed_prefixes) {
     const std::string text = prefix.to_string();
     record_.add_routed_prefixes(text);
-    if (std::ranges::count(previous, text) > 0 || take_from_quarantine(text)) continue;
+    if (std::ranges::count(previous, text) > 0) continue;
+    allocator.get_group_prefixes().reject_overlap(prefix);
+    if (take_from_quarantine(text)) continue;
     allocator.reserve_route(prefix, id_, change_.name);
     new_bindings_.push_back(text);
   }

@@ -29,6 +29,8 @@ struct GatewayOptions {
   std::string host;
   uint32_t thread_count = 1;
   uint32_t thread_index = 0;
+  // See ledger::GatewayRecord.
+  std::vector<IpPrefix> group_prefixes;
   // Only reports use it.
   std::function<int64_t(TimePoint)> convert_to_unix_ms = [](TimePoint time) { return time.time_since_epoch() / 1ms; };
 };

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/host_prefix.h"
 #include "ctl/cli/ledger_mirror.h"
 #include "ctl/radius_records.h"
 #include "net/group_key_watcher.h"
@@ -30,6 +31,9 @@ struct Connection : ctl::Context {
   explicit Connection(const Config& config)
       : ctl::Context({.group_key = config.group_key, .ledger = config.ledger}, LeaderLease::lease_time, 1s) {
     ledger.create_stamp = [actor = "RADIUS via " + config.name] { return ChangeStamp{read_wall_clock(), actor}; };
+    std::ranges::transform(list_peer_addresses(config.options), std::back_inserter(ledger.group_prefixes),
+                           make_host_prefix);
+    if (config.coa_address) ledger.group_prefixes.push_back(make_host_prefix(config.coa_address->address));
   }
 };
 

@@ -25,6 +25,7 @@ ledger::MemberRecord make_member_record(const ServerOptions& options) {
   record.set_name(options.name);
   record.set_control_address(options.control_address.to_string());
   record.set_tunnel_address(options.tunnel_address.to_string());
+  for (const SocketAddress& address : options.published_addresses) record.add_published_addresses(address.to_string());
   record.set_worker_count(options.worker_count);
   record.set_seed_bid(options.seed_bid.to_string());
   record.set_max_bundles(options.max_bundles);

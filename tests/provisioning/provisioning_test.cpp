@@ -207,6 +207,47 @@ TEST_F(Provisioning, RejectsInvalidAndOverlappingPools) {
   }
 }
 
+TEST_F(Provisioning, RefusesEveryKindOfAddressOfTheGroup) {
+  add_pool(client_, make_pool("100.64.0.0/24"));
+  add_names({"a"});
+  client_.group_prefixes = parse_prefix_list("10.1.0.1/32");
+  ledger::MemberRecord member;
+  member.set_control_address("10.2.0.1:4701");
+  member.set_tunnel_address("[fd03::1]:4702");
+  member.add_published_addresses("10.4.0.1:4700");
+  member.add_published_addresses("[2001:db8::1]:4700");
+  store_.write_key(make_member_key(ServerId{1}), member.SerializeAsString());
+  ledger::GatewayRecord gateway;
+  gateway.set_trunk_address("10.5.0.1:4703");
+  gateway.add_group_prefixes("172.16.0.0/12");
+  store_.write_key(make_gateway_key(GatewayId{1}), gateway.SerializeAsString());
+  const Revision revision = store_.get_revision();
+  for (const char* text : {"10.1.0.0/24", "10.2.0.0/24", "fd03::/48", "10.4.0.0/24", "2001:db8::/48", "10.5.0.0/24",
+                           "172.17.0.0/24", "10.0.0.0/8", "127.0.0.0/24", "224.0.0.0/8", "fe80::/48", "ff05::/16"}) {
+    const IpPrefix prefix = parse_prefix(text);
+    const Pool pool = prefix.address.is_ipv4() ? make_pool(text) : make_pool("100.65.0.0/24", 1, text);
+    EXPECT_THAT([&] { add_pool(client_, pool); }, ThrowsMessage<std::invalid_argument>(HasSubstr(text)));
+    const SubscriberChange change{.name = "a", .routed_prefixes = {{prefix}}};
+    EXPECT_THAT([&] { apply_changes(client_, {change}); }, ThrowsMessage<std::runtime_error>(HasSubstr(text)));
+  }
+  EXPECT_EQ(store_.get_revision(), revision);
+  EXPECT_NO_THROW(apply_changes(client_, {{.name = "a", .routed_prefixes = parse_prefix_list("10.6.0.0/24")}}));
+}
+
+TEST_F(Provisioning, ReleasesAndAvoidsTheAddressesOfAHostThatJoinsLater) {
+  add_pool(client_, make_pool("100.64.0.0/24", 1, "2001:db8::/48"));
+  const SubscriberChange routing{.name = "a", .public_key = Key{1}, .routed_prefixes = parse_prefix_list("10.0.0.0/8")};
+  apply_changes(client_, {routing});
+  client_.group_prefixes = parse_prefix_list("10.0.0.1/32 100.64.0.2/31 2001:db8:0:4::1/128");
+  EXPECT_THAT(add_names({"b"}), ElementsAre("2 100.64.0.5 1"));
+  apply_changes(client_, {{.name = "a", .ipv4_address = 0x64400009, .routed_prefixes = std::vector<IpPrefix>()}});
+  for (const SubscriberChange& change : {routing, SubscriberChange{.name = "a", .ipv4_address = 0x64400002},
+                                         SubscriberChange{.name = "a", .ipv4_address = 0x64400004}}) {
+    EXPECT_THAT([&] { apply_changes(client_, {change}); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("the group's own")));
+  }
+}
+
 TEST_F(Provisioning, RejectsInvalidNames) {
   for (const std::string& name :
        std::vector<std::string>{"", "-a", "a/b", "a b", "a\n", {'a', '\0'}, "\xc3\xa9", std::string(65, 'a')}) {

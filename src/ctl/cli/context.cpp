@@ -1,6 +1,8 @@
 #include "ctl/cli/context.h"
 
 #include "base/config_file.h"
+#include "ctl/group_prefixes.h"
+#include "net/config_values.h"
 
 namespace stackbond::ctl {
 
@@ -18,6 +20,11 @@ Config read_config(const std::filesystem::path& path) {
       url->throw_error(error.what());
     }
   }
+  if (const auto prefixes = root.find("group_prefixes")) {
+    constexpr size_t max_group_prefix_count = 65536;
+    for (const ConfigValue& value : prefixes->to_array(0, max_group_prefix_count))
+      config.group_prefixes.push_back(read_route_prefix(value));
+  }
   if (const auto agent = root.find("agent")) {
     config.agent_server = agent->get("server").to_host_and_port();
     const ConfigValue public_key = agent->get("group_public_key");
@@ -33,6 +40,21 @@ Config read_config(const std::filesystem::path& path) {
     key_file.throw_error(error.what());
   }
   return config;
+}
+
+Context::Context(const Config& config, Duration ledger_timeout, Duration process_timeout)
+    : group_key(config.group_key),
+      group_key_path(config.group_key_path),
+      agent_server(config.agent_server),
+      group_public_key(config.group_public_key),
+      prometheus(config.prometheus),
+      query_timeout(process_timeout),
+      ledger_options(config.ledger),
+      store(config.ledger),
+      ledger(store, ledger_timeout) {
+  ledger.group_prefixes = config.group_prefixes;
+  for (const std::string& endpoint : config.ledger.endpoints) add_endpoint_prefix(endpoint, ledger.group_prefixes);
+  if (agent_server) add_endpoint_prefix(agent_server->to_string(), ledger.group_prefixes);
 }
 
 }  // namespace stackbond::ctl

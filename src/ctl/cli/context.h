@@ -22,6 +22,8 @@ struct Config {
   // The defaults of `subscriber config`, from the table [agent].
   std::optional<HostAndPort> agent_server;
   std::optional<Key> group_public_key;
+  // No subscriber may get these, nor the addresses above.
+  std::vector<IpPrefix> group_prefixes;
   // Has the history of the channels.
   PrometheusClient prometheus{"http://127.0.0.1:9090"};
 };
@@ -31,16 +33,7 @@ Config read_config(const std::filesystem::path& path);
 
 // What a command needs to reach the group.
 struct Context {
-  Context(const Config& config, Duration ledger_timeout, Duration process_timeout)
-      : group_key(config.group_key),
-        group_key_path(config.group_key_path),
-        agent_server(config.agent_server),
-        group_public_key(config.group_public_key),
-        prometheus(config.prometheus),
-        query_timeout(process_timeout),
-        ledger_options(config.ledger),
-        store(config.ledger),
-        ledger(store, ledger_timeout) {}
+  Context(const Config& config, Duration ledger_timeout, Duration process_timeout);
 
   GroupKeyring group_key;
   // A command that runs until it is stopped must follow this file with a GroupKeyWatcher.

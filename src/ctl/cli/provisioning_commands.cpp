@@ -2,27 +2,12 @@
 
 #include <fmt/core.h>
 
-#include "ctl/prefix_range.h"
-
 namespace stackbond::ctl {
 namespace {
 
 Report make_key_report(const Key& private_key) {
   const std::string public_key = encode_key(KeyPair::from_private_key(private_key).public_key);
   return {{{"public_key", public_key}}, public_key + '\n'};
-}
-
-// A pool cannot be removed, and its addresses go to subscribers.
-void reject_group_addresses(const Context& context, const Pool& pool) {
-  std::vector<std::string> addresses = context.ledger_options.endpoints;
-  if (context.agent_server) addresses.push_back(context.agent_server->to_string());
-  for (const std::string& text : addresses) {
-    const std::optional<SocketAddress> address = SocketAddress::parse(text);
-    if (!address || !address->address.is_ipv4() || !PrefixRange(pool.ipv4_prefix).contains(address->address.to_ipv4()))
-      continue;
-    throw std::invalid_argument(fmt::format("{} contains the group's own address {}", pool.ipv4_prefix.to_string(),
-                                            address->address.to_string()));
-  }
 }
 
 }  // namespace
@@ -67,8 +52,6 @@ void warn_of_unknown_gateways(LedgerClient& client, const std::map<GatewayId, le
 }
 
 Report run_pool_add(Context& context, const Pool& pool) {
-  validate_pool(pool);
-  reject_group_addresses(context, pool);
   add_pool(context.ledger, pool);
   Report report = run_pool_list(context.ledger);
   warn_of_unknown_gateways(context.ledger, context.ledger.list_gateways(), report.warnings);

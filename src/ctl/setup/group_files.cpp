@@ -2,8 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <functional>
+#include <set>
 
+#include "base/host_prefix.h"
 #include "crypto/keys.h"
 #include "ctl/setup/certificates.h"
 #include "ctl/setup/group_ports.h"
@@ -134,13 +137,31 @@ std::string format_gateway_routes(const GroupPlan& plan) {
   return text;
 }
 
+// stackbondctl needs these before the servers and the gateways have registered them.
+std::vector<IpPrefix> list_planned_prefixes(const GroupPlan& plan) {
+  std::set<IpAddress> addresses;
+  const auto add_addresses = [&](const std::vector<IpAddress>& list) { addresses.insert(list.begin(), list.end()); };
+  if (plan.bgp) add_addresses(plan.bgp->router_addresses);
+  if (plan.radius) add_addresses(radius::list_peer_addresses(*plan.radius));
+  for (const HostPlan& host : plan.hosts) {
+    addresses.insert(host.address);
+    add_addresses(host.published_addresses);
+    for (const RouterLink& link : host.links) add_addresses({link.host_address, link.router_address});
+  }
+  std::vector<IpPrefix> prefixes = plan.private_prefixes;
+  std::ranges::transform(addresses, std::back_inserter(prefixes), make_host_prefix);
+  return prefixes;
+}
+
 std::string format_ctl_config(const GroupPlan& plan, const Key& identity_key) {
   return fmt::format(R"(group_key_file = "group.key"
+group_prefixes = {}
 
 [agent]
 server = "{}"
 group_public_key = "{}"
 )",
+                     format_string_array(list_planned_prefixes(plan), &IpPrefix::to_string),
                      plan.published_address.to_string(),
                      encode_key(KeyPair::from_private_key(identity_key).public_key));
 }

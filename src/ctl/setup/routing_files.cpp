@@ -5,6 +5,7 @@
 #include <array>
 #include <set>
 
+#include "base/host_prefix.h"
 #include "ctl/setup/group_ports.h"
 
 namespace stackbond {
@@ -27,10 +28,6 @@ std::vector<std::string> select_prefixes(const std::vector<IpPrefix>& prefixes, 
     if (prefix.address.is_ipv4() == family.is_ipv4) texts.push_back(prefix.to_string());
   }
   return texts;
-}
-
-IpPrefix make_host_prefix(const IpAddress& address) {
-  return {address, static_cast<uint8_t>(address.is_ipv4() ? 32 : 128)};
 }
 
 // `channels` completes the template from which every BGP session of the file inherits.

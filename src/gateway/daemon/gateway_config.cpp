@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
+
+#include "base/host_prefix.h"
 #include "net/config_values.h"
 
 namespace stackbond {
@@ -60,6 +63,17 @@ CorePortConfig read_core_port(const ConfigValue& root, const GatewayConfig& gate
   return config;
 }
 
+std::vector<IpPrefix> list_group_prefixes(const CorePortConfig& config) {
+  std::vector<IpPrefix> prefixes = config.private_prefixes;
+  if (const auto* link = std::get_if<IpLinkConfig>(&config.link))
+    std::ranges::transform(link->routers, std::back_inserter(prefixes), make_host_prefix);
+  if (const auto* link = std::get_if<GeneveLinkConfig>(&config.link)) {
+    for (const SocketAddress& end : {link->local_address, link->remote_address})
+      prefixes.push_back(make_host_prefix(end.address));
+  }
+  return prefixes;
+}
+
 std::string read_host_name() {
   utsname names{};
   uname(&names);
@@ -93,6 +107,7 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   // Each thread is a client, and a takeover starts twice as long after a failure as an eviction does.
   config.ledger.probe_interval *= 2;
   config.core_port = read_core_port(root, config);
+  config.options.group_prefixes = list_group_prefixes(config.core_port);
   if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
   config.monitoring = read_monitoring_config(root);
   config.file = file;
