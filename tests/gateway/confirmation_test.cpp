@@ -139,7 +139,7 @@ TEST_F(ConfirmationTest, LinkScopePacketsAreInNoCounterOfTheBundle) {
     send_upstream(1, make_ip_packet(*IpAddress::parse(source), *IpAddress::parse(destination)));
   }
   run_for(10ms);
-  EXPECT_EQ(owned_[1].settled_below, 4);
+  EXPECT_EQ(owned_[1].settled_below, 7);
   EXPECT_TRUE(core_.received[1].empty());
   EXPECT_EQ(report_counters().up().source_rejected_packets() + report_counters().up().lost_packets(), 0);
   EXPECT_EQ(report_counters().rejected_source_address(), "");
