@@ -45,7 +45,7 @@ class ArrivalLog {
   void fill_gap(uint64_t number, TimePoint now);
   void forget_oldest_gap();
 
-  ReplayWindow<1024> replay_window_;
+  ReplayWindow<datagram_replay_window_size> replay_window_;
   // In ascending order, with room for one insertion.
   boost::container::static_vector<Gap, max_missing_range_count + 1> gaps_;
   // Receipts say nothing about lower datagram numbers.

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration owner_queue_timeout = 4s;
 // While its channels work, an agent binds or gives up every payload within the time for which it queues a packet.
 constexpr Duration stored_data_timeout = 2 * owner_queue_timeout;
+// The default idle timeout, after which a silent site loses its numbered packets too.
+constexpr Duration unconfirmed_data_timeout = 60s;
 
 bool differs_significantly(PathHint first, PathHint second) {
   const auto [low, high] = std::minmax(first.kilobits_per_second, second.kilobits_per_second);
@@ -163,9 +165,20 @@ void OwnerLink::run_maintenance(TimePoint now) {
   if (now >= next_expiry_check_time_) {
     next_expiry_check_time_ = now + stored_data_timeout;
     Reassembler& reassembler = get_receiver().get_reassembler();
-    has_expired_data_ = reassembler.check_stored_data() && reassembler.exceeds_guarantee();
+    has_expired_data_ =
+        (reassembler.check_stored_data() && reassembler.exceeds_guarantee()) || check_unconfirmed_data(now);
   }
   Connection::run_maintenance(now);
+}
+
+bool OwnerLink::check_unconfirmed_data(TimePoint now) {
+  const PacketSource& source = get_sender().get_source();
+  const SequenceRange unconfirmed = source.get_buffer().get_range();
+  if (unconfirmed.begin >= checked_send_end_) {
+    checked_send_end_ = unconfirmed.end;
+    send_check_time_ = now;
+  }
+  return now - send_check_time_ >= unconfirmed_data_timeout && source.exceeds_guarantee();
 }
 
 void OwnerLink::update_hints(TimePoint now) {

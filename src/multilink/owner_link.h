@@ -65,6 +65,8 @@ class OwnerLink final : public Connection {
   void apply_settings(const SettingsFrame& settings, TimePoint now);
   void apply_usage(const UsageFrame& usage);
   void apply_report(const SiteReport& report, TimePoint now);
+  // Returns whether downstream packets that the site does not confirm have occupied too much memory for too long.
+  bool check_unconfirmed_data(TimePoint now);
   void update_hints(TimePoint now);
   [[nodiscard]] SequenceNumber get_acknowledged_below() const {
     return site_report_ ? site_report_->acknowledged_below : 0;
@@ -82,6 +84,9 @@ class OwnerLink final : public Connection {
   uint32_t announced_rate_kbps_ = 0;
   bool has_expired_data_ = false;
   TimePoint next_expiry_check_time_ = distant_past;
+  // The downstream packets below this number were numbered before `send_check_time_`.
+  SequenceNumber checked_send_end_ = 0;
+  TimePoint send_check_time_;
   // What the agent has been told.
   HintsFrame hints_;
 };

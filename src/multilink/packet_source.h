@@ -52,6 +52,7 @@ class PacketSource final : private FlowQueueListener {
   // Returns the size of the packets that wait for the channels that are not slow.
   [[nodiscard]] size_t get_backlog_bytes() const { return buffer_.get_pending_bytes() + queue_.get_direct_bytes(); }
   [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_bytes(); }
+  [[nodiscard]] bool exceeds_guarantee() const { return account_.exceeds_guarantee(); }
   // Writes repairs and then the packets at the head of the queue.
   void write_head_data(const Context& context, ByteWriter& writer, PieceList& pieces);
 

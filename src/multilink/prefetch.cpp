@@ -26,8 +26,9 @@ void SendBuffer::prefetch_entries(size_t settled_count, size_t added_count) cons
 }
 
 void Reassembler::prefetch_next_packet(int level) const {
-  if (level == 0) packets_.slots.prefetch_ends(1);
-  if (level == 1 && !packets_.slots.empty()) prefetch_line(packets_.slots.front().get());
+  if (level == 0) packets_.prefetch_front();
+  if (level == 1 && packets_.get_begin() < packets_.get_end())
+    prefetch_line(packets_.find_packet(packets_.get_begin()));
 }
 
 void FlowQueue::prefetch_flows() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "multilink/packet_pool.h"
+#include "multilink/packet_window.h"
 #include "multilink/ring_buffer.h"
 #include "wire/frames.h"
 #include "wire/reasons.h"
@@ -46,31 +47,15 @@ class Reassembler {
   // Returns whether a packet or a payload that was stored or awaited at the previous call still is.
   bool check_stored_data();
 
-  [[nodiscard]] SequenceNumber get_next_sequence() const { return packets_.begin; }
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return packets_.get_begin(); }
   // Returns the number after the last packet of which anything has arrived.
-  [[nodiscard]] SequenceNumber get_end_sequence() const { return packets_.begin + packets_.slots.size(); }
+  [[nodiscard]] SequenceNumber get_end_sequence() const { return packets_.get_end(); }
   // Returns how many bytes of numbered packets, and how many of payloads, the sender may have outstanding.
   [[nodiscard]] size_t get_window() const {
     return std::min(packet_account_.get_limit(), payload_account_.get_limit());
   }
 
  private:
-  // Packets by consecutive numbers. Missing ones are null.
-  struct PacketWindow {
-    RingBuffer<PacketPtr> slots;
-    uint64_t begin = 0;
-    // The end of the slots at the latest check_stored_data().
-    uint64_t checked_end = 0;
-
-    // Requires begin <= number < begin + max_window_packets.
-    PacketPtr& get_slot(uint64_t number);
-    PacketPtr pop_front();
-    bool check_progress() { return begin >= std::exchange(checked_end, begin + slots.size()); }
-    [[nodiscard]] bool is_front_complete() const {
-      return !slots.empty() && slots.front() && slots.front()->is_complete();
-    }
-  };
-
   // The gaps below `sequence` expire at `deadline`.
   struct Blocked {
     SequenceNumber sequence = 0;

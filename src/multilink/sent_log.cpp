@@ -66,10 +66,12 @@ void SentLog::trim() {
   pieces_.trim();
 }
 
-bool SentLog::includes_distance(const ChannelReceipt& receipt, uint64_t distance) {
-  return distance < receipt.span && std::ranges::none_of(receipt.missing, [&](MissingRange range) {
-           return distance >= range.distance && distance < range.distance + range.count;
-         });
+uint64_t SentLog::count_missing_datagrams(const ChannelReceipt& receipt, uint64_t distance) {
+  if (distance >= receipt.span) return distance - receipt.span + 1;
+  for (const MissingRange& range : receipt.missing) {
+    if (distance >= range.distance && distance < range.distance + range.count) return distance - range.distance + 1;
+  }
+  return 0;
 }
 
 void SentLog::resolve_record(Record& record, bool is_delivered) {

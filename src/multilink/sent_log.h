@@ -47,15 +47,21 @@ class SentLog {
   [[nodiscard]] const SentDatagram* find_datagram(uint64_t number) const;
 
   // Resolves the datagrams that `receipt` describes, and calls handle_result(datagram, is_delivered) for each.
-  // `largest` is its expanded number. A missing datagram is lost only if it was sent at or before `lost_before`.
+  // `largest` is its expanded number. A missing datagram is lost only if it was sent at or before `lost_before`, or if
+  // the peer would reject it as too old. The latter bounds the records that repeated receipts can make this visit.
   template <typename Handler>
   void apply_receipt(const ChannelReceipt& receipt, uint64_t largest, TimePoint lost_before, Handler handle_result) {
     const size_t count = std::min<uint64_t>(records_.size(), largest + 1 - std::min(begin_, largest + 1));
     for (size_t index = 0; index < count; ++index) {
       Record& record = records_[index];
       if (record.is_resolved) continue;
-      const bool is_delivered = includes_distance(receipt, largest - begin_ - index);
-      if (!is_delivered && record.datagram.send_time > lost_before) continue;
+      const uint64_t distance = largest - begin_ - index;
+      const uint64_t missing_count = count_missing_datagrams(receipt, distance);
+      const bool is_delivered = missing_count == 0;
+      if (!is_delivered && record.datagram.send_time > lost_before && distance < datagram_replay_window_size) {
+        index += missing_count - 1;
+        continue;
+      }
       resolve_record(record, is_delivered);
       handle_result(record.datagram, is_delivered);
     }
@@ -94,7 +100,8 @@ class SentLog {
     [[nodiscard]] bool is_prompt() const { return is_timed() && datagram.receipt_mode >= ReceiptMode::normal; }
   };
 
-  static bool includes_distance(const ChannelReceipt& receipt, uint64_t distance);
+  // Returns the length of the missing range from the datagram at `distance` on, or 0 if that datagram has arrived.
+  static uint64_t count_missing_datagrams(const ChannelReceipt& receipt, uint64_t distance);
   [[nodiscard]] const Piece& get_piece(const Record& record, size_t index) const;
   void add_receipt_time(const SentDatagram& datagram);
   void resolve_record(Record& record, bool is_delivered);

@@ -20,6 +20,8 @@ inline constexpr size_t max_fragment_header_size = 8;
 inline constexpr size_t binding_frame_size = 9;
 // The most datagram numbers that one receipt describes for one channel.
 inline constexpr uint32_t max_receipt_span = 16383;
+// A receiver rejects a datagram whose number is this far below the largest one of its channel.
+inline constexpr size_t datagram_replay_window_size = 1024;
 
 // The low 24 bits of a sequence number, payload identifier or datagram number.
 enum class TruncatedNumber : uint32_t {};

@@ -6,7 +6,7 @@ bindings of 65,535 payloads. With --control it sends the same datagrams with a c
 """
 
 from fixture.input_lab import check_other_sites_during_frames
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.scripted_site import encode_binding, encode_fragment
 
 
@@ -15,4 +15,4 @@ def check_promise():
     return check_other_sites_during_frames(lambda number: frames, datagrams_per_second=1000)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

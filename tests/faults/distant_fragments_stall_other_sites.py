@@ -7,7 +7,7 @@ are consecutive.
 """
 
 from fixture.input_lab import check_other_sites_during_frames
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.scripted_site import encode_fragment, encode_payload_floor
 
 
@@ -21,4 +21,4 @@ def check_promise():
     return check_other_sites_during_frames(make_frames, datagrams_per_second=10_000)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -9,7 +9,7 @@ as delivered 10 s after the burst.
 import time
 
 from fixture.input_lab import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.scripted_site import encode_receipt, encode_settings
 from fixture.system import SetupError, open_socket
 
@@ -60,4 +60,4 @@ def check_promise():
         )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -241,6 +241,45 @@ TEST(LinkInputTest, UndeliverableDataExpiresWithoutFurtherInput) {
   }
 }
 
+// Gives the owner a fast channel x with a round trip of 3 s, and sends `count` downstream packets on it.
+void send_unconfirmed_packets(ScriptedLink& peer, size_t count, size_t size) {
+  peer.receive(peer.seal_datagram(x, [](ByteWriter& writer) {
+    SettingsFrame settings{.version = 1};
+    settings.channels[x] = ChannelSettings{.rtt_ms = 3000, .hint = {1'000'000, 1400}};
+    write_frame(settings, writer);
+  }));
+  for (; count > 0; --count) {
+    peer.link->enqueue_packet(Bytes(size), peer.now);
+    peer.wait_for(1ms);
+  }
+}
+
+TEST(LinkInputTest, DownstreamDataExpiresIfTheSiteNeverConfirmsIt) {
+  ScriptedLink peer(LinkRole::owner);
+  send_unconfirmed_packets(peer, 50, 1000);
+  for (int second = 0; second < 80; ++second) {
+    ASSERT_TRUE(second >= 60 || !peer.link.owner->has_expired_data());
+    peer.wait_for(1s);
+    peer.receive(peer.seal_datagram(x, [](ByteWriter&) {}));
+  }
+  EXPECT_TRUE(peer.link.owner->has_expired_data());
+}
+
+TEST(LinkInputTest, ReceiptsCannotKeepDatagramsBeyondTheReplayWindowUnresolved) {
+  constexpr size_t excess_count = 100;
+  constexpr size_t largest = datagram_replay_window_size + excess_count - 1;
+  ScriptedLink peer(LinkRole::owner);
+  while (peer.link->get_channel_status(x).sent_datagrams <= largest)
+    peer.receive(peer.seal_datagram(
+        x, [](ByteWriter& writer) { writer.get_written().back() = encode_flags({.is_probe = true}); }));
+  peer.receive(peer.seal_datagram(x, [](ByteWriter& writer) {
+    ReceiptFrame receipt;
+    receipt.channels.push_back({.channel = x, .largest = truncate_number(largest), .span = 1, .reorder_delay = 100ms});
+    write_frame(receipt, writer);
+  }));
+  EXPECT_EQ(peer.link->get_channel_status(x).lost_datagrams, excess_count);
+}
+
 TEST(LinkInputTest, DataWithinTheGuaranteedMemoryStaysThroughAnOutage) {
   ScriptedLink peer(LinkRole::owner);
   peer.receive(peer.seal_fragment(x, 0, 0, "a", false));
