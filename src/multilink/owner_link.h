@@ -27,6 +27,12 @@ class OwnerLink final : public Connection {
   // policy.
   void announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy, TimePoint now);
 
+  [[nodiscard]] PreloadBudget& get_preload_budget() { return get_sender().get_source().get_preload_budget(); }
+  // Returns the budget for the next term.
+  [[nodiscard]] PreloadBudget get_final_preload_budget() const {
+    return get_sender().get_source().get_final_preload_budget();
+  }
+
   // The gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all ranges that
   // did not reach the core and that the agent may not have seen. The link acknowledges nothing beyond this.
   void acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered, TimePoint now);

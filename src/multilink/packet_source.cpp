@@ -75,6 +75,12 @@ void PacketSource::set_options(const LinkOptions& options) {
   duplicates_sparse_flows_ = options.duplicates_sparse_flows;
 }
 
+PreloadBudget PacketSource::get_final_preload_budget() const {
+  PreloadBudget budget = preload_budget_;
+  budget.charge_cancellation(queue_.get_bytes() - queue_.get_direct_bytes(), poll_time_);
+  return budget;
+}
+
 void PacketSource::restart() {
   buffer_.restart();
   head_partial_.reset();
@@ -118,7 +124,9 @@ void PacketSource::write_data(std::optional<Transmission>& partial, ByteWriter& 
 bool PacketSource::has_deep_data(size_t lead_bytes) {
   if (scheduling_ == Scheduling::late_binding) {
     return has_excess_loss(lead_bytes) ||
-           (!payloads_.is_full(window_) && (buffer_.has_pending_behind(lead_bytes) || queue_.can_preload(lead_bytes)));
+           (!payloads_.is_full(window_) &&
+            (buffer_.has_pending_behind(lead_bytes) ||
+             (preload_budget_.check_queue(queue_.get_bytes(), poll_time_) && queue_.can_preload(lead_bytes))));
   }
   return can_number_packet() && get_backlog_bytes() > lead_bytes + max_packet_size;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "multilink/flow_queue.h"
+#include "multilink/preload_budget.h"
 #include "multilink/rate_limiter.h"
 #include "multilink/send_buffer.h"
 #include "wire/frames.h"
@@ -33,9 +34,13 @@ class PacketSource final : private FlowQueueListener {
   void set_options(const LinkOptions& options);
   void set_window(size_t window) { window_ = window; }
   void set_rate_limit(uint32_t kilobits_per_second) { rate_limiter_.set_rate(kilobits_per_second); }
+  [[nodiscard]] PreloadBudget& get_preload_budget() { return preload_budget_; }
+  // Returns the budget that remains if the queue is discarded.
+  [[nodiscard]] PreloadBudget get_final_preload_budget() const;
   [[nodiscard]] double get_max_rate() const { return rate_limiter_.get_bytes_per_second(); }
   // Lets the packets continue that the delay floor or the rate limit has held until `now`.
   void release_held_packets(TimePoint now) {
+    poll_time_ = now;
     queue_.release_held_flows(now);
     if (now >= rate_release_time_) rate_release_time_ = no_deadline;
   }
@@ -80,7 +85,10 @@ class PacketSource final : private FlowQueueListener {
   static constexpr size_t initial_window = 512 << 10;
 
   void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
-  void cancel_preload(const PacketDescriptor& packet) override { payloads_.remove_packet(packet); }
+  void cancel_preload(const PacketDescriptor& packet) override {
+    preload_budget_.charge_cancellation(packet.size, poll_time_);
+    payloads_.remove_packet(packet);
+  }
   PayloadStatus get_preload_status(const PacketDescriptor& packet) override { return payloads_.get_status(packet); }
 
   [[nodiscard]] bool can_number_packet() const {
@@ -100,6 +108,8 @@ class PacketSource final : private FlowQueueListener {
   PacketSourceListener& listener_;
   // When the rate limit allows the next packet, or no_deadline if it does now.
   TimePoint rate_release_time_ = no_deadline;
+  // The time of the latest release_held_packets().
+  TimePoint poll_time_;
   // The rest of the last packet, which any channel that is not slow may carry.
   std::optional<Transmission> head_partial_;
   FlowQueue queue_;
@@ -110,6 +120,7 @@ class PacketSource final : private FlowQueueListener {
   Scheduling scheduling_ = Scheduling::late_binding;
   bool duplicates_sparse_flows_ = false;
   std::vector<Transmission> duplicates_;
+  PreloadBudget preload_budget_;
 };
 
 }  // namespace stackbond

@@ -23,11 +23,14 @@ OwnedBundle::OwnedBundle(const InstallBundle& installation, const OwnedBundle* p
       installation_(installation) {
   if (predecessor != nullptr) {
     upstream_policer_ = predecessor->upstream_policer_;
+    preload_budget_ =
+        predecessor->link_ ? predecessor->link_->get_final_preload_budget() : predecessor->preload_budget_;
     rate_plan_ = predecessor->rate_plan_;
     if (predecessor->installation_.session_id != installation.session_id) upstream_policer_.start_session();
   } else if (installation.is_stall_move) {
     // A site can cause such a move, so it gets no more credit than the longest stall needs.
     upstream_policer_.limit_credit(timing::resume_limit, now);
+    preload_budget_.remove_credit(now);
   }
 }
 
@@ -36,6 +39,7 @@ void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
   rate_plan_ = plan;
   if (!link_) return;
   link_->set_rate_limit(plan.down_kbps);
+  link_->get_preload_budget().set_plan_rate(plan.down_kbps);
   announce_policies(now);
 }
 
@@ -70,6 +74,7 @@ void OwnedBundle::handle_trunk_disconnected() {
   }
   // The next term announces itself on these channels, because a site that only receives would not ask for it.
   installation_.handover = export_handover();
+  preload_budget_ = link_->get_final_preload_budget();
   link_.reset();
   channels_ = {};
   handover_state_ = HandoverState::none;
@@ -95,6 +100,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                                   .first_receive_sequence = account_->get_position()};
   link_ = std::make_unique<OwnerLink>(environment_.options.link, parameters, environment_.pool,
                                       static_cast<LinkListener&>(*this), now);
+  link_->get_preload_budget() = preload_budget_;
   set_rate_plan(rate_plan_, now);
   rate_meter_.emplace(now);
   acknowledge_packets(now);

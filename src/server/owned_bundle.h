@@ -157,6 +157,8 @@ class OwnedBundle final : private LinkListener {
   InstallBundle installation_;
   uint32_t claim_count_ = 0;
   RatePlan rate_plan_;
+  // For the link of the next term.
+  PreloadBudget preload_budget_;
   TimePoint term_start_time_;
   TimePoint flush_deadline_;
   std::optional<ChannelRateMeter> rate_meter_;

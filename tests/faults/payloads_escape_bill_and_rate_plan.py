@@ -11,7 +11,7 @@ import threading
 import time
 
 from fixture.input_lab import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.scripted_site import encode_receipt, encode_settings, parse_fragments
 from fixture.system import SetupError, open_socket
 
@@ -99,4 +99,4 @@ def check_promise():
         )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)
