@@ -235,6 +235,11 @@ end:
   /* A coordinator tells a stalled owner that it was replaced, or an owner that an operator has fenced it. */
   :: d_step { epoch != 0 && ledger.epoch > epoch && ledger.owner != incarnation -> drop_bundle() }
 
+  /* A server gives up an idle bundle, or finds that it lacks one, and then clears the record that names it. */
+  :: d_step { ledger.owner == incarnation && attempted_epoch == 0 && !is_evicted(incarnation) ->
+       drop_bundle();
+       ledger.owner = 0 }
+
   /* The failure detector may evict a healthy server. */
   :: d_step { ledger.owner == incarnation && !is_evicted(incarnation) ->
        evicted_incarnations = evicted_incarnations | to_bit(incarnation) }

@@ -48,7 +48,8 @@ void Coordinator::handle_record_change(BundleId bundle_id, const VersionedRecord
   if (found != entries_.end() && found->second.stall) {
     std::optional<Stall>& stall = found->second.stall;
     if (Epoch{record.epoch()} != stall->epoch || ServerId(record.owner_id()) != stall->owner_id) {
-      if (record.is_stall_move()) send_replacement_notice(stall->owner_id, bundle_id, stall->epoch);
+      if (record.is_stall_move() && ServerId(record.owner_id()) != stall->owner_id)
+        send_replacement_notice(stall->owner_id, bundle_id, stall->epoch);
       stall.reset();
     }
   }

@@ -14,22 +14,14 @@ namespace {
 // A bundle is not released as idle this soon after a join, whose confirmation may be on its way.
 constexpr Duration join_grace_period = 5 * timing::join_limit;
 
-ledger::BundleRecord make_released_record(ledger::BundleRecord record, bool is_resigned) {
-  record.clear_owner_id();
-  record.clear_owner_incarnation();
-  record.clear_is_stall_move();
-  record.set_is_resigned(is_resigned);
-  return record;
-}
+RatePlan get_rate_plan(const ledger::BundleRecord& record) { return {record.down_rate_kbps(), record.up_rate_kbps()}; }
+
+}  // namespace
 
 Transaction make_record_transaction(BundleId bundle_id, Revision revision, const ledger::BundleRecord& record) {
   const std::string key = make_bundle_key(bundle_id);
   return {{{key, revision}}, {{key, record.SerializeAsString()}, make_notice(bundle_id, record)}};
 }
-
-RatePlan get_rate_plan(const ledger::BundleRecord& record) { return {record.down_rate_kbps(), record.up_rate_kbps()}; }
-
-}  // namespace
 
 void send_award_response(Messenger& messenger, ServerId auctioneer_id, BundleId bundle_id, bool is_accepted) {
   control::AwardResponse& response = *messenger.add_message(auctioneer_id).mutable_award_response();
@@ -196,8 +188,9 @@ void BundleLifecycle::handle_event(const BundleClaimed& event) {
   serve_waiting_requests();
 }
 
-void BundleLifecycle::handle_event(const BundleFenced& /*event*/) {
-  const auto counter = is_in_state<Moving>() ? ControlCounter::moves_completed : ControlCounter::bundles_fenced;
+void BundleLifecycle::handle_event(const BundleFenced& event) {
+  auto counter = is_in_state<Moving>() ? ControlCounter::moves_completed : ControlCounter::bundles_fenced;
+  if (event.is_idle) counter = ControlCounter::bundles_released;
   if (commit_) {
     state_ = Fenced{counter};
   } else {
@@ -205,13 +198,13 @@ void BundleLifecycle::handle_event(const BundleFenced& /*event*/) {
   }
 }
 
-// The worker repeats the event, so a release that cannot start now is dropped.
+// The worker repeats the event, so a release that cannot start now is dropped. A commit cannot be cancelled, and
+// may wait out a ledger outage in which the site returns. The first commit therefore changes nothing.
 void BundleLifecycle::handle_event(const BundleIdle& /*event*/) {
   ControlContext& context = environment_.context;
   if (!is_settled() || !context.has_quorum() || context.now - last_join_time_ < join_grace_period) return;
-  ++context.counters[ControlCounter::bundles_released];
   state_ = Releasing{*find_announcement()};
-  commit_record(make_released_record(versioned_.record, /*is_resigned=*/false));
+  commit_record(versioned_.record);
 }
 
 void BundleLifecycle::handle_event(const BundleFlushed& /*event*/) {
@@ -227,9 +220,7 @@ void BundleLifecycle::cancel_move() {
 // ahead of the ledger's; without it the record would name this server for ever.
 void BundleLifecycle::abandon_epoch(ControlCounter counter) {
   ++environment_.context.counters[counter];
-  environment_.context.commit_transaction(
-      make_record_transaction(id_, versioned_.revision, make_released_record(versioned_.record, /*is_resigned=*/true)),
-      [](const TransactionResult& /*result*/) {});
+  environment_.release_record(id_, versioned_, /*is_resigned=*/counter != ControlCounter::bundles_released);
   end_ownership();
 }
 
@@ -264,10 +255,7 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
     if (!record.ParseFromString(result.current[0].value)) record.Clear();
   }
   rewrap_session_secrets();
-  if (ServerId(record.owner_id()) != context.self_id ||
-      Incarnation{record.owner_incarnation()} != environment_.membership.get_incarnation()) {
-    return handle_lost_ownership(proposed);
-  }
+  if (!environment_.is_own_record(record)) return handle_lost_ownership(proposed);
   const bool is_new_epoch = Epoch{record.epoch()} != installed_epoch_;
   if (is_new_epoch) {
     install_epoch();
@@ -275,6 +263,8 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
     return abandon_epoch(fenced->counter);
   } else if (const auto* releasing = std::get_if<Releasing>(&state_)) {
     state_ = Serving{releasing->announcement};
+    if (result.is_applied && context.now - last_join_time_ >= join_grace_period)
+      environment_.post_command(id_, RemoveBundle{id_, /*requires_idle=*/true});
   }
   // After a fence, the worker installs the new epoch without the plan of the previous one.
   if (const RatePlan plan = get_rate_plan(record); plan != previous_plan || (is_new_epoch && plan != RatePlan{}))

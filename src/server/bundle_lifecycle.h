@@ -27,10 +27,18 @@ struct LifecycleEnvironment {
   std::function<void(BundleId)> schedule_session_commit;
   // If the peers have the quorum that this server lacks, reports the bundle as stalled and returns true.
   std::function<bool(BundleId, Epoch)> report_lost_quorum;
+  // Removes this server from the record of a bundle whose lifecycle ends.
+  std::function<void(BundleId, VersionedRecord, bool is_resigned)> release_record;
   std::set<ShardId> reachable_shards;
   uint64_t last_commit_id = 0;
+
+  [[nodiscard]] bool is_own_record(const ledger::BundleRecord& record) const {
+    return ServerId(record.owner_id()) == context.self_id &&
+           Incarnation{record.owner_incarnation()} == membership.get_incarnation();
+  }
 };
 
+Transaction make_record_transaction(BundleId bundle_id, Revision revision, const ledger::BundleRecord& record);
 void send_award_response(Messenger& messenger, ServerId auctioneer_id, BundleId bundle_id, bool is_accepted);
 
 // The control side of one bundle at its owner, from the award to the end of the ownership. It commits epochs and
@@ -65,7 +73,7 @@ class BundleLifecycle {
   struct Moving {
     Bytes announcement;
   };
-  // The commit that releases the idle bundle is in flight.
+  // The bundle is idle, and a commit tests the ledger. The worker then drops the bundle if it is still idle.
   struct Releasing {
     Bytes announcement;
   };

@@ -46,6 +46,9 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] const TrunkClient& get_trunk() const { return trunk_; }
   [[nodiscard]] const Key& get_session_secret() const { return installation_.session_secret; }
   [[nodiscard]] bool has_term(const ChannelHeader& header) const { return link_ && header.matches_term(term_); }
+  [[nodiscard]] bool is_idle(TimePoint now) const {
+    return link_ && now - link_->get_last_receive_time() >= environment_.options.idle_timeout;
+  }
 
   // Shapes downstream packets and polices upstream ones, which the agent is asked to shape.
   void set_rate_plan(RatePlan plan, TimePoint now);

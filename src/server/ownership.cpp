@@ -1,6 +1,7 @@
 #include "server/ownership.h"
 
 #include "base/timing.h"
+#include "ledger/keys.h"
 #include "ledger/subscriber_record.h"
 
 namespace stackbond {
@@ -23,7 +24,8 @@ Ownership::Ownership(ControlContext& context, Membership& membership, Messenger&
                        [this, &context](BundleId bundle_id) {
                          session_commit_times_.emplace_back(context.now + pending_session_commit_delay, bundle_id);
                        },
-                   .report_lost_quorum = std::move(report_lost_quorum)} {}
+                   .report_lost_quorum = std::move(report_lost_quorum),
+                   .release_record = std::bind_front(&Ownership::release_record, this)} {}
 
 const BundleLifecycle* Ownership::find_bundle(BundleId bundle_id) const {
   const auto entry = bundles_.find(bundle_id);
@@ -121,6 +123,36 @@ void Ownership::start_commit(BundleId bundle_id, uint64_t commit_id, Transaction
     update_bundle(bundle_id, [&](BundleLifecycle& bundle) {
       if (bundle.get_commit_id() == commit_id) bundle.handle_commit_result(result);
     });
+  });
+}
+
+void Ownership::repair_record(BundleId bundle_id) {
+  if (bundles_.contains(bundle_id) || releasing_ids_.contains(bundle_id) || !environment_.context.has_quorum() ||
+      !repair_budget_.try_acquire_token(environment_.context.now)) {
+    return;
+  }
+  // The condition fails, which returns the record.
+  commit_release(bundle_id, {.conditions = {{make_bundle_key(bundle_id), 0}}}, /*is_resigned=*/true);
+}
+
+void Ownership::release_record(BundleId bundle_id, VersionedRecord versioned, bool is_resigned) {
+  ledger::BundleRecord& record = versioned.record;
+  record.clear_owner_id();
+  record.clear_owner_incarnation();
+  record.clear_is_stall_move();
+  record.set_is_resigned(is_resigned);
+  commit_release(bundle_id, make_record_transaction(bundle_id, versioned.revision, record), is_resigned);
+}
+
+void Ownership::commit_release(BundleId bundle_id, Transaction transaction, bool is_resigned) {
+  transaction.is_deferrable = !is_resigned;
+  releasing_ids_.insert(bundle_id);
+  environment_.context.commit_transaction(std::move(transaction), [=, this](const TransactionResult& result) {
+    releasing_ids_.erase(bundle_id);
+    if (result.is_applied || bundles_.contains(bundle_id)) return;
+    VersionedRecord current{.revision = result.current[0].revision};
+    if (current.record.ParseFromString(result.current[0].value) && environment_.is_own_record(current.record))
+      release_record(bundle_id, std::move(current), is_resigned);
   });
 }
 

@@ -39,10 +39,15 @@ class Ownership {
   }
   void set_reachable_shards(std::set<ShardId> shard_ids) { environment_.reachable_shards = std::move(shard_ids); }
   void drop_all_bundles();
+  // Resigns if the ledger names this server as the owner of a bundle that it does not have.
+  void repair_record(BundleId bundle_id);
   // Commits the pending sessions whose confirmation is late, and follows a change of the group keys.
   TimePoint poll();
 
  private:
+  void release_record(BundleId bundle_id, VersionedRecord versioned, bool is_resigned);
+  // After a conflict, repeats the release if the current record names this server.
+  void commit_release(BundleId bundle_id, Transaction transaction, bool is_resigned);
   bool accept_award(ServerId auctioneer_id, const control::Award& award, const control::Bid& bid,
                     const std::optional<SiteRequest>& request);
   void start_commit(BundleId bundle_id, uint64_t commit_id, Transaction transaction);
@@ -51,6 +56,9 @@ class Ownership {
 
   LifecycleEnvironment environment_;
   std::map<BundleId, BundleLifecycle> bundles_;
+  // The bundles for which commit_release() awaits a result.
+  std::set<BundleId> releasing_ids_;
+  TokenBucket repair_budget_{5ms, 50};
   // When each pending session is committed unless it has been confirmed, in ascending order.
   std::deque<std::pair<TimePoint, BundleId>> session_commit_times_;
   uint64_t keyring_version_ = 0;

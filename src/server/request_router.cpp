@@ -37,6 +37,8 @@ void RequestRouter::handle_peer_request(ServerId sender, const control::SiteRequ
 
 void RequestRouter::route_request(const SiteRequest& request) {
   if (is_served_here(request)) return ownership_.serve_request(request);
+  if (ServerId(request.message.recorded_owner_id()) == context_.self_id)
+    ownership_.repair_record(request.header.bundle_id);
   const ServerId named_id = request.header.owner;
   const Member* named_owner = directory_.find_member(named_id);
   const bool is_handshake = request.is_join() || request.header.type == DatagramType::confirmation;
@@ -128,6 +130,7 @@ void RequestRouter::coordinate_stall_report(const SiteRequest& request, const le
 void RequestRouter::forward_to_owner(ServerId owner_id, SiteRequest request) {
   // The site has not learned of the current epoch although its datagrams should have told the owner.
   if (request.is_stall_report()) request.message.set_is_overdue(true);
+  request.message.set_recorded_owner_id(to_underlying(owner_id));
   forward_request(owner_id, request);
   if (is_responsive(owner_id) || request.message.hop_count() >= max_hop_count) return;
   request.message.set_hop_count(request.message.hop_count() + 1);

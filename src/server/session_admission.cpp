@@ -71,6 +71,7 @@ std::variant<const ledger::Session*, DropReason> find_confirmed_session(const Ha
 
 ledger::BundleRecord promote_session(ledger::BundleRecord record, const ledger::Session& pending) {
   record.set_epoch(record.epoch() + 1);
+  record.clear_is_stall_move();
   record.add_retired_request_ids(record.session().request_id());
   keep_last_elements(*record.mutable_retired_request_ids(), max_retired_request_count);
   *record.mutable_session() = pending;

@@ -81,7 +81,14 @@ class Worker::Impl {
 
   void handle_command(const InstallBundle& command, TimePoint now) { bundles_.install_bundle(command, now); }
 
-  void handle_command(const RemoveBundle& command, TimePoint /*now*/) { bundles_.remove_bundle(command.bundle_id); }
+  void handle_command(const RemoveBundle& command, TimePoint now) {
+    if (command.requires_idle) {
+      const OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id);
+      if (bundle == nullptr || !bundle->is_idle(now)) return;
+      control_queue_.post_event(BundleFenced{command.bundle_id, bundle->get_epoch(), /*is_idle=*/true});
+    }
+    bundles_.remove_bundle(command.bundle_id);
+  }
 
   void handle_command(const MoveBundle& command, TimePoint now) {
     if (OwnedBundle* bundle = bundles_.find_bundle(command.bundle_id)) bundle->handle_command(command, now);

@@ -78,6 +78,8 @@ struct SetRatePlan {
 
 struct RemoveBundle {
   BundleId bundle_id{};
+  // Applies only to an idle bundle, and then causes BundleFenced.
+  bool requires_idle = false;
 };
 
 struct SendToSite {
@@ -124,10 +126,11 @@ struct BundleClaimed {
   Bytes announcement;
 };
 
-// The gateway knows a higher epoch. The worker has dropped the bundle.
+// The worker has dropped the bundle, because the gateway knows a higher epoch or for RemoveBundle::requires_idle.
 struct BundleFenced {
   BundleId bundle_id{};
   Epoch epoch{};
+  bool is_idle = false;
 };
 
 // Every channel has been silent for idle_timeout. The worker keeps the bundle until RemoveBundle.

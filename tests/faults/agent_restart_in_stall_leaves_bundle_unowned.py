@@ -9,7 +9,7 @@ and server-1 returns. --control leaves out the first move: the bundle starts at 
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import measure_time_until, run_command, wait_until
 
@@ -72,4 +72,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -8,7 +8,7 @@ carries traffic for 10 s, and then the ledger continues. --control pauses the le
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group, Stream, finish_streams
 from fixture.system import wait_until
 
@@ -46,4 +46,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -143,16 +143,38 @@ TEST(Fenced, CommitOfTheSameEpochEndsTheOwnership) {
                            {"commit", "propose epoch=2 owner=0 pending resigned, remove"}});
 }
 
-TEST(Releasing, IdleBundleLeavesTheWorkerAfterTheCommit) {
-  expect_owner_transcript(
-      {{"worker idle", "propose epoch=2 owner=0"}, {"data", "announcement->4"}, {"commit", "remove"}});
+TEST(Fenced, ResignationIsRepeatedAfterAConcurrentChange) {
+  expect_owner_transcript({{"worker fenced", "propose epoch=2 owner=0 resigned, remove"},
+                           {"record epoch=2 owner=1"},
+                           {"commit", "propose epoch=2 owner=0 resigned"},
+                           {"record epoch=3 owner=3"},
+                           {"commit"}});
+}
+
+TEST(Fenced, RequestRepairsARecordThatNamesAServerWithoutTheBundle) {
+  expect_transcript("seed=default coordinators=1,2",
+                    {{"record epoch=1 owner=1"}, {"data", "propose epoch=1 owner=0 resigned"}});
+}
+
+TEST(Releasing, IdleBundleLeavesTheWorkerBeforeItsRelease) {
+  expect_owner_transcript({{"worker idle", "propose epoch=2 owner=1"},
+                           {"data", "announcement->4"},
+                           {"commit", "remove_if_idle"},
+                           {"worker removed_idle", "propose epoch=2 owner=0, remove"}});
+}
+
+TEST(Releasing, SiteThatReturnsDuringTheCommitKeepsItsOwner) {
+  expect_owner_transcript({{"worker idle", "propose epoch=2 owner=1"},
+                           {"join resume", "announcement->4"},
+                           {"commit"},
+                           {"data", "announcement->4"}});
 }
 
 TEST(Releasing, ConflictReturnsToServing) {
-  expect_owner_transcript({{"worker idle", "propose epoch=2 owner=0"},
+  expect_owner_transcript({{"worker idle", "propose epoch=2 owner=1"},
                            {"record epoch=2 owner=1"},
                            {"commit"},
-                           {"worker idle", "propose epoch=2 owner=0"}});
+                           {"worker idle", "propose epoch=2 owner=1"}});
 }
 
 TEST(Releasing, DoesNotStartAfterAJoinOrWithoutAQuorum) {
@@ -162,7 +184,7 @@ TEST(Releasing, DoesNotStartAfterAJoinOrWithoutAQuorum) {
                            {"quorum lost"},
                            {"worker idle"},
                            {"quorum"},
-                           {"worker idle", "propose epoch=2 owner=0"}});
+                           {"worker idle", "propose epoch=2 owner=1"}});
 }
 
 TEST(Moving, AwardFollowsTheFlushAndIsRepeated) {

@@ -48,7 +48,7 @@ SocketAddress make_control_address(uint32_t server_id) {
 class HoldingStore final : public Store {
  public:
   void commit_transaction(Transaction transaction, std::function<void(TransactionResult)> handle_result) override {
-    if (!transaction.writes.at(0).key.starts_with(bundle_prefix))
+    if (transaction.writes.empty() || !transaction.writes[0].key.starts_with(bundle_prefix))
       return memory.commit_transaction(std::move(transaction), std::move(handle_result));
     handle_proposal(*transaction.writes[0].value);
     held_commits.emplace_back(std::move(transaction), std::move(handle_result));
@@ -192,6 +192,7 @@ class Transcript {
       post_event(BundleClaimed{bundle_id_, installed_epoch_, seal_announcement({.bundle_id = bundle_id_}, {})});
     }
     if (arguments.has("fenced")) post_event(BundleFenced{bundle_id_, installed_epoch_});
+    if (arguments.has("removed_idle")) post_event(BundleFenced{bundle_id_, installed_epoch_, /*is_idle=*/true});
     if (arguments.has("idle")) post_event(BundleIdle{bundle_id_, installed_epoch_});
     if (arguments.has("flushed")) post_event(BundleFlushed{bundle_id_, installed_epoch_, {1}});
     if (arguments.has("trunk")) status_.reachable_shards.assign(arguments.get_number("trunk"), only_gateway_id);
@@ -410,8 +411,8 @@ class Transcript {
                              installation->handover.empty() ? "" : " handover"));
     } else if (const auto* move = std::get_if<MoveBundle>(&command)) {
       add_output(move->is_cancelled ? "cancel_flush" : "flush");
-    } else if (std::holds_alternative<RemoveBundle>(command)) {
-      add_output("remove");
+    } else if (const auto* removal = std::get_if<RemoveBundle>(&command)) {
+      add_output(removal->requires_idle ? "remove_if_idle" : "remove");
     }
   }
 
