@@ -12,6 +12,9 @@
 namespace stackbond {
 namespace {
 
+constexpr unsigned routing_groups =
+    RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1);
+
 template <typename Header>
 NetlinkRequest make_request(uint16_t type, const Header& header) {
   return {type, static_cast<uint16_t>(NLM_F_ACK | (type == RTM_NEWADDR || type == RTM_NEWROUTE ? NLM_F_CREATE : 0)),
@@ -112,9 +115,8 @@ void Netlink::send_request(nlmsghdr* message, std::string_view action) {
 }
 
 InterfaceMonitor::InterfaceMonitor(Scope scope)
-    : socket_(open_netlink_socket(SOCK_NONBLOCK,
-                                  RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
-                                      (scope == Scope::with_routes ? RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE : 0))) {}
+    : socket_(open_netlink_socket(SOCK_NONBLOCK, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR |
+                                                     (scope == Scope::with_routes ? routing_groups : 0))) {}
 
 int InterfaceMonitor::get_descriptor() const { return mnl_socket_get_fd(socket_.get()); }
 

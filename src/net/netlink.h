@@ -49,6 +49,7 @@ class Netlink {
 // A descriptor that becomes readable when an interface or an address of the network namespace changes.
 class InterfaceMonitor {
  public:
+  // `with_routes` includes the rules.
   enum class Scope { without_routes, with_routes };
 
   // Throws std::system_error.

@@ -45,13 +45,14 @@ TEST(OutageRecordTest, DamagedOrOutdatedFileAllowsNoFallback) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "stackbond0.state";
   write_file_atomically(path, "fallback_delay_s = 30\n");
-  EXPECT_EQ(load_outage_record(path), OutageRecord());
-  save_outage_record(path, fallback_record);
-  EXPECT_EQ(load_outage_record(path), fallback_record);
+  EXPECT_EQ(load_outage_record(path, BundleId{1}), OutageRecord());
+  save_outage_record(path, BundleId{1}, fallback_record);
+  EXPECT_EQ(load_outage_record(path, BundleId{1}), fallback_record);
+  EXPECT_EQ(load_outage_record(path, BundleId{2}), OutageRecord());
   // The write fails, as on a full disk.
   create_private_directory(path.string() + ".partial");
-  save_outage_record(path, {fallback_record.policy, /*is_refused=*/true});
-  EXPECT_EQ(load_outage_record(path), OutageRecord());
+  EXPECT_THROW(save_outage_record(path, BundleId{1}, {fallback_record.policy, /*is_refused=*/true}), std::system_error);
+  EXPECT_EQ(load_outage_record(path, BundleId{1}), OutageRecord());
 }
 
 }  // namespace

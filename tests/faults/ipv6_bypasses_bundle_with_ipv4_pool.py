@@ -5,7 +5,7 @@ The pool has no IPv6 prefix, as in the quick start, and agent.toml has the gener
 has a unique local prefix, and the modems have IPv6. With --control the pool has an IPv6 prefix.
 """
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, count_lan_paths
 from fixture.system import log_message, run_command
 
@@ -30,4 +30,4 @@ def check_ipv6_path():
     )
 
 
-run_test(check_ipv6_path, Expected.FAILURE)
+run_test(check_ipv6_path)

@@ -8,7 +8,7 @@ route. --link-restart sets stackbond0 down and up instead. --control does neithe
 import sys
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, count_lan_paths
 from fixture.system import log_message, run_command
 
@@ -42,4 +42,4 @@ def check_lan_path():
     )
 
 
-run_test(check_lan_path, Expected.FAILURE)
+run_test(check_lan_path)

@@ -7,7 +7,7 @@ which must also take the former prefix off the LAN.
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture
 from fixture.system import run_command, wait_until
 
@@ -45,4 +45,4 @@ def check_prefix():
     )
 
 
-run_test(check_prefix, Expected.FAILURE)
+run_test(check_prefix)

@@ -8,7 +8,7 @@ wan1, as a USB modem does when it resets. --control leaves wan1 alone.
 import time
 from pathlib import Path
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, count_lan_paths, get_lan_path
 from fixture.system import log_message, run_command, wait_until
 
@@ -62,4 +62,4 @@ def check_block():
     )
 
 
-run_test(check_block, Expected.FAILURE)
+run_test(check_block)

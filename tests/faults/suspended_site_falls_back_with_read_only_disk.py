@@ -8,7 +8,7 @@ The trigger makes the state directory read-only before the suspension, as errors
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, count_lan_paths
 from fixture.system import log_message, run_command, wait_until
 
@@ -50,4 +50,4 @@ def check_block():
     )
 
 
-run_test(check_block, Expected.FAILURE)
+run_test(check_block)

@@ -6,7 +6,7 @@ a new lease, applied with the commands of Debian's dhclient-script, which ignore
 With --control the route has the metric 100.
 """
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, get_lan_path
 from fixture.system import log_message, measure_time_until, run_command
 
@@ -45,4 +45,4 @@ def check_return():
     )
 
 
-run_test(check_return, Expected.FAILURE)
+run_test(check_return)

@@ -23,7 +23,8 @@ class Service:
         self.name = name
         self.pid_path = Path(f"/run/{name}.pid")
         self.settings: dict[str, list[str]] = defaultdict(list)
-        for line in Path(f"/usr/lib/systemd/system/{name}.service").read_text().splitlines():
+        unit_paths = [Path(root, f"systemd/system/{name}.service") for root in ("/etc", "/usr/lib")]
+        for line in next(filter(Path.exists, unit_paths), unit_paths[-1]).read_text().splitlines():
             key, _, value = line.partition("=")
             self.settings[key].append(value)
         self.is_stopping = False

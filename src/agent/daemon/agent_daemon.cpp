@@ -52,7 +52,7 @@ class AgentDaemon final : private AgentListener {
     loop_.add_reader(site_interface_.get_device().get_descriptor(), [this] { return read_site_packets(); });
     loop_.add_descriptor(interface_monitor_.get_descriptor(), [this] {
       interface_monitor_.discard_notifications();
-      site_routing_.refresh_lan_address();
+      site_routing_.restore_configuration();
       refresh_uplinks();
     });
     loop_.add_descriptor(reload_signal_.get(), [this] { reload_private_key(); });
@@ -207,7 +207,7 @@ class AgentDaemon final : private AgentListener {
   SiteRouting site_routing_;
   TcpCoalescer coalescer_{std::bind_front(&TunDevice::write_packet, &site_interface_.get_device())};
   std::optional<PolicyRouting> policy_routing_;
-  InterfaceMonitor interface_monitor_;
+  InterfaceMonitor interface_monitor_{InterfaceMonitor::Scope::with_routes};
   ServerResolver resolver_;
   std::deque<Uplink> uplinks_;
   TimePoint next_refresh_time_ = distant_past;

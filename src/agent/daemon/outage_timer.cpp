@@ -22,25 +22,30 @@ OutageRecord parse_outage_record(const ConfigFile& file) {
           root.get("ipv6_address").to_ip_address().get_word(0)};
 }
 
-OutageRecord load_outage_record(const std::filesystem::path& path) {
+OutageRecord load_outage_record(const std::filesystem::path& path, BundleId bundle_id) {
   try {
-    return exists(path) ? parse_outage_record(ConfigFile(path)) : OutageRecord();
+    if (!exists(path)) return {};
+    const ConfigFile file(path);
+    // Earlier releases wrote no subscriber_id.
+    const auto subscriber_id = file.get_root().find("subscriber_id");
+    if (subscriber_id && BundleId{subscriber_id->to_integer<uint32_t>()} != bundle_id) return {};
+    return parse_outage_record(file);
   } catch (const std::runtime_error& error) {
     spdlog::error("the site does not fall back until it has joined: {}", error.what());
     return {};
   }
 }
 
-void save_outage_record(const std::filesystem::path& path, const OutageRecord& record) {
+void save_outage_record(const std::filesystem::path& path, BundleId bundle_id, const OutageRecord& record) {
   try {
     write_file_atomically(
-        path,
-        fmt::format("# Written by stackbond-agent.\nfallback_delay_s = {}\nis_refused = {}\nipv6_address = '{}'\n",
-                    record.policy.fallback_delay_s, record.is_refused,
-                    SubscriberAddresses{.ipv6_prefix = record.ipv6_prefix}.get_ipv6_address().to_string()));
-  } catch (const std::system_error& error) {
-    spdlog::error("the outage policy will not outlast a restart: {}", error.what());
+        path, fmt::format("# Written by stackbond-agent.\nsubscriber_id = {}\n"
+                          "fallback_delay_s = {}\nis_refused = {}\nipv6_address = '{}'\n",
+                          to_underlying(bundle_id), record.policy.fallback_delay_s, record.is_refused,
+                          SubscriberAddresses{.ipv6_prefix = record.ipv6_prefix}.get_ipv6_address().to_string()));
+  } catch (const std::system_error&) {
     unlink(path.c_str());
+    throw;
   }
 }
 

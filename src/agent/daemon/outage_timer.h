@@ -20,9 +20,10 @@ struct OutageRecord {
 
 // Throws ConfigError.
 OutageRecord parse_outage_record(const ConfigFile& file);
-// Both log a failure. A file that is missing, damaged or could not be replaced allows no fallback.
-OutageRecord load_outage_record(const std::filesystem::path& path);
-void save_outage_record(const std::filesystem::path& path, const OutageRecord& record);
+// A file that is missing, damaged or another subscriber's allows no fallback. A failure is logged.
+OutageRecord load_outage_record(const std::filesystem::path& path, BundleId bundle_id);
+// Throws std::system_error, after an attempt to delete the outdated file.
+void save_outage_record(const std::filesystem::path& path, BundleId bundle_id, const OutageRecord& record);
 
 // Decides when a site falls back to its uplinks. An outage starts with the agent, or with the latest datagram from an
 // owner. It does no I/O.

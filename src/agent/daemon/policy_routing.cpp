@@ -1,12 +1,10 @@
 #include "agent/daemon/policy_routing.h"
 
 #include <net/if.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <deque>
 #include <map>
-#include <system_error>
 
 #include "agent/daemon/uplink_state.h"
 
@@ -79,18 +77,9 @@ void plan_source_rules(const IpAddress& address, const std::vector<UplinkTable*>
 
 }  // namespace
 
-template <typename Function>
-void PolicyRouting::log_failure(const Function& function) {
-  try {
-    function();
-  } catch (const std::system_error& error) {
-    if (logged_failures_.insert(error.what()).second) spdlog::error("{}", error.what());
-  }
-}
-
 PolicyRouting::PolicyRouting(const AgentConfig& config, unsigned device_index)
     : config_(config), device_index_(device_index) {
-  log_failure([this] { remove_leftovers(); });
+  failure_log_.run_step([this] { remove_leftovers(); });
   refresh_tables();
 }
 
@@ -115,7 +104,7 @@ void PolicyRouting::remove_leftovers() {
 
 void PolicyRouting::refresh_tables() {
   monitor_.discard_notifications();
-  log_failure([this] {
+  failure_log_.run_step([this] {
     std::vector<KernelRoute> main_routes = tables_.list_routes();
     std::erase_if(main_routes, [](const KernelRoute& route) { return route.table_id != Netlink::main_table_id; });
     Entries entries;
@@ -166,9 +155,9 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
 void PolicyRouting::install_entries(Entries entries) {
   const auto replace_entries = [this](const auto& old_entries, const auto& new_entries) {
     for (const auto& entry : old_entries) {
-      if (!new_entries.contains(entry)) log_failure([&] { tables_.remove_entry(entry); });
+      if (!new_entries.contains(entry)) failure_log_.run_step([&] { tables_.remove_entry(entry); });
     }
-    for (const auto& entry : new_entries) log_failure([&] { tables_.add_entry(entry); });
+    for (const auto& entry : new_entries) failure_log_.run_step([&] { tables_.add_entry(entry); });
   };
   replace_entries(installed_.routes, entries.routes);
   replace_entries(installed_.rules, entries.rules);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "agent/daemon/agent_config.h"
+#include "agent/daemon/failure_log.h"
 #include "agent/daemon/routing_tables.h"
 
 namespace stackbond {
@@ -34,15 +35,13 @@ class PolicyRouting {
   void remove_leftovers();
   void plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const;
   void install_entries(Entries entries);
-  template <typename Function>
-  void log_failure(const Function& function);
 
   const AgentConfig& config_;
   unsigned device_index_;
   InterfaceMonitor monitor_{InterfaceMonitor::Scope::with_routes};
   RoutingTables tables_;
   Entries installed_;
-  std::set<std::string> logged_failures_;
+  FailureLog failure_log_;
 };
 
 }  // namespace stackbond

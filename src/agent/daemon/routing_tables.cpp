@@ -11,6 +11,8 @@ namespace stackbond {
 namespace {
 
 constexpr size_t max_reply_size = 32768;
+// systemd-networkd deletes the routes and rules of every other protocol when it configures a link.
+constexpr uint8_t entry_protocol = RTPROT_KERNEL;
 
 uint16_t get_change_flags(uint16_t type) {
   return type == RTM_NEWROUTE || type == RTM_NEWRULE ? NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL : NLM_F_ACK;
@@ -95,7 +97,7 @@ bool RoutingTables::remove_entry(const KernelRule& rule) { return change_rule(RT
 bool RoutingTables::change_route(uint16_t type, const KernelRoute& route) {
   rtmsg header{.rtm_family = static_cast<uint8_t>(get_address_family(route.destination)),
                .rtm_dst_len = route.prefix_length,
-               .rtm_protocol = static_cast<uint8_t>(type == RTM_NEWROUTE ? RTPROT_STATIC : RTPROT_UNSPEC),
+               .rtm_protocol = static_cast<uint8_t>(type == RTM_NEWROUTE ? entry_protocol : RTPROT_UNSPEC),
                .rtm_type = static_cast<uint8_t>(route.interface_index != 0 ? RTN_UNICAST
                                                 : route.is_unreachable     ? RTN_UNREACHABLE
                                                                            : RTN_THROW)};
@@ -123,6 +125,7 @@ bool RoutingTables::change_rule(uint16_t type, const KernelRule& rule) {
                                       .flags = rule.is_forwarded_only ? FIB_RULE_INVERT : 0U});
   mnl_attr_put_u32(request.get_message(), FRA_TABLE, rule.is_exception ? Netlink::main_table_id : rule.table_id);
   mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.table_id);
+  if (type == RTM_NEWRULE) mnl_attr_put_u8(request.get_message(), FRA_PROTOCOL, entry_protocol);
   if (rule.source_address) request.add_address(FRA_SRC, *rule.source_address);
   if (rule.is_exception) mnl_attr_put_u32(request.get_message(), FRA_SUPPRESS_PREFIXLEN, 0);
   // The host's own packets count as arriving on the loopback interface.

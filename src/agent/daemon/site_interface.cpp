@@ -1,15 +1,39 @@
 #include "agent/daemon/site_interface.h"
 
+#include <net/if.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
-#include <system_error>
+#include "net/socket_calls.h"
 
 namespace stackbond {
+namespace {
+
+constexpr uint32_t device_queue_length = 4096;
+
+// The two halves of a default route take precedence over the uplinks' default routes, and a DHCP client that adds or
+// replaces one of those does not collide with them.
+std::vector<IpPrefix> split_default_routes(std::vector<IpPrefix> routes) {
+  if (std::erase(routes, *IpPrefix::parse("0.0.0.0/0")) > 0)
+    routes.insert(routes.end(), {*IpPrefix::parse("0.0.0.0/1"), *IpPrefix::parse("128.0.0.0/1")});
+  // This one stays, for a daemon that advertises the router only while it has a default route. Its metric is unique.
+  if (std::ranges::count(routes, *IpPrefix::parse("::/0")) > 0)
+    routes.insert(routes.end(), {*IpPrefix::parse("::/1"), *IpPrefix::parse("8000::/1")});
+  return routes;
+}
+
+bool is_interface_down(unsigned interface_index) {
+  ifreq request{};
+  return if_indextoname(interface_index, request.ifr_name) != nullptr &&
+         ioctl(open_socket(IpAddress::from_ipv4(0), SOCK_DGRAM).get(), SIOCGIFFLAGS, &request) == 0 &&
+         (request.ifr_flags & IFF_UP) == 0;
+}
+
+}  // namespace
 
 SiteInterface::SiteInterface(const std::string& device_name, std::vector<IpPrefix> routes)
-    : device_(device_name, /*allows_segmentation=*/true), configured_routes_(std::move(routes)) {
-  constexpr uint32_t queue_length = 4096;
-  device_.bring_up(queue_length);
+    : device_(device_name, /*allows_segmentation=*/true), configured_routes_(split_default_routes(std::move(routes))) {
+  device_.bring_up(device_queue_length);
 }
 
 // A persistent device outlives the process, and must not keep an address that may be given to another subscriber.
@@ -41,19 +65,22 @@ void SiteInterface::add_routes() {
   apply_to_prefixes(&Netlink::add_route, installed_routes_);
 }
 
+void SiteInterface::restore_configuration() {
+  failure_log_.run_step([this] {
+    if (is_interface_down(device_.get_interface_index())) device_.bring_up(device_queue_length);
+  });
+  apply_to_prefixes(&Netlink::add_address, installed_addresses_);
+  apply_to_prefixes(&Netlink::add_route, installed_routes_);
+}
+
 void SiteInterface::remove_addresses() {
   apply_to_prefixes(&Netlink::remove_route, std::exchange(installed_routes_, {}));
   apply_to_prefixes(&Netlink::remove_address, std::exchange(installed_addresses_, {}));
 }
 
 void SiteInterface::apply_to_prefixes(Operation operation, const std::vector<IpPrefix>& prefixes) {
-  for (const IpPrefix& prefix : prefixes) {
-    try {
-      (netlink_.*operation)(device_.get_interface_index(), prefix);
-    } catch (const std::system_error& error) {
-      spdlog::error("{}", error.what());
-    }
-  }
+  for (const IpPrefix& prefix : prefixes)
+    failure_log_.run_step([&] { (netlink_.*operation)(device_.get_interface_index(), prefix); });
 }
 
 }  // namespace stackbond

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/daemon/failure_log.h"
 #include "base/address.h"
 #include "net/netlink.h"
 #include "net/tun_device.h"
@@ -21,6 +22,8 @@ class SiteInterface {
   void remove_addresses();
   // The routes are enabled at first. While they are not, the device has only its addresses.
   void set_routes_enabled(bool are_enabled);
+  // Adds again what another program has removed. It causes no notification if nothing is missing.
+  void restore_configuration();
 
   [[nodiscard]] const std::vector<IpPrefix>& get_addresses() const { return installed_addresses_; }
   TunDevice& get_device() { return device_; }
@@ -33,6 +36,7 @@ class SiteInterface {
 
   TunDevice device_;
   Netlink netlink_;
+  FailureLog failure_log_;
   std::vector<IpPrefix> configured_routes_;
   std::vector<IpPrefix> installed_addresses_;
   std::vector<IpPrefix> installed_routes_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/daemon/agent_config.h"
-#include "agent/daemon/outage_timer.h"
+#include "agent/daemon/outage_record_file.h"
 #include "agent/daemon/site_interface.h"
 
 namespace stackbond {
@@ -22,8 +22,8 @@ class SiteRouting {
   // Nothing means that the site has no session, or that its lease has expired.
   void set_addresses(const std::optional<SubscriberAddresses>& addresses, TimePoint now);
   void handle_refusal(RefusalReason reason, TimePoint now) { timer_.handle_refusal(reason, now); }
-  // Call it when an interface or an address has changed.
-  void refresh_lan_address() { change_lan_address(&Netlink::add_address); }
+  // Undoes the changes of other programs. Call it when an interface, an address, a route or a rule has changed.
+  void restore_configuration();
   // Returns the next deadline.
   TimePoint poll(const OwnerContact& contact, TimePoint now);
 
@@ -32,12 +32,16 @@ class SiteRouting {
 
  private:
   void update_lan_route(TimePoint now);
-  void change_lan_address(void (Netlink::*operation)(unsigned, const IpPrefix&)) const;
+  void update_lan_prefix();
+  void change_lan_address(void (Netlink::*operation)(unsigned, const IpPrefix&));
 
   const AgentConfig& config_;
   SiteInterface& site_interface_;
-  OutageRecord saved_record_;
+  FailureLog failure_log_;
+  OutageRecordFile record_file_;
   OutageTimer timer_;
+  // The IPv6 prefix on the LAN interface, or 0. At first it is what the previous agent may have left there.
+  uint64_t lan_prefix_ = timer_.get_record().ipv6_prefix;
   bool has_addresses_ = false;
   LanRoute lan_route_ = LanRoute::blocked;
 };
