@@ -5,6 +5,7 @@
 #include "agent/daemon/server_resolver.h"
 #include "agent/daemon/site_interface.h"
 #include "agent/daemon/uplink.h"
+#include "lab/deployment/process.h"
 #include "tests/net/private_network.h"
 
 namespace stackbond {
@@ -18,6 +19,12 @@ void send_byte(const UdpSocket& socket, const SocketAddress& destination, uint8_
   UdpSender sender(socket);
   sender.send_datagram({.remote = destination}, Bytes{value});
   sender.flush();
+}
+
+std::string read_source_address(TunDevice& device) {
+  const auto packet = device.read_packet();
+  if (!packet) return "no route";
+  return IpAddress::from_bytes((*packet)[0] >> 4 == 4 ? packet->subspan(12, 4) : packet->subspan(8, 16)).to_string();
 }
 
 class UplinkTest : public PrivateNetworkTest {
@@ -97,6 +104,29 @@ TEST_F(UplinkTest, DialsEveryRecordOfItsAddressFamily) {
   EXPECT_THAT(dialed_addresses, ElementsAre(server_addresses_[1], server_addresses_[2]));
 }
 
+TEST_F(UplinkTest, AlternatesBetweenItsRoutableFamiliesAndUsesItsOwnDeprecatedAddress) {
+  TunDevice modem("wan0");
+  modem.bring_up(10);
+  lab::run_checked_command({"sh", "-ec", R"(ip address add 10.0.0.2 dev wan0; ip address add 2001:db8:1::2 dev lo
+                                            ip address add 2001:db8::2 dev wan0 nodad preferred_lft 0)"});
+  server_addresses_ = {parse_address("[2001:db8:9::1]:4700"), parse_address("[2001:db8:9::2]:4700"),
+                       parse_address("192.0.2.1:4700"), parse_address("192.0.2.2:4700")};
+  Uplink uplink = create_uplink({.interface = "wan0"});
+  uplink.refresh_state();
+  const auto read_next_source = [&] {
+    uplink.change_port();
+    uplink.append_datagram(1)[0] = 0;
+    uplink.flush(read_monotonic_clock());
+    return read_source_address(modem);
+  };
+  for (int count = 0; count < 4; ++count) EXPECT_EQ(read_next_source(), "10.0.0.2");
+  Netlink().add_route(modem.get_interface_index(), parse_prefix("::/0"));
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_THAT((std::set{read_next_source(), read_next_source()}), ElementsAre("10.0.0.2", "2001:db8::2"));
+    read_next_source();
+  }
+}
+
 TEST_F(UplinkTest, FollowsARecreatedInterfaceWithoutLeakingDescriptors) {
   InterfaceMonitor monitor;
   Uplink uplink = create_uplink({.interface = "wan0"});
@@ -147,9 +177,7 @@ TEST_F(PrivateNetworkTest, SiteInterfaceRoutesOnlyDuringASession) {
   const SubscriberAddresses addresses{0x64400002, 0x20010db800000007};
   const auto get_routed_source = [&](const char* wildcard, const char* destination) {
     send_byte(UdpSocket({.local_address = parse_address(wildcard)}), parse_address(destination), 0);
-    const auto packet = site.get_device().read_packet();
-    if (!packet) return std::string("no route");
-    return IpAddress::from_bytes((*packet)[0] >> 4 == 4 ? packet->subspan(12, 4) : packet->subspan(8, 16)).to_string();
+    return read_source_address(site.get_device());
   };
   for (int session = 0; session < 2; ++session) {
     site.configure_addresses(addresses);

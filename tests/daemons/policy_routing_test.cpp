@@ -69,6 +69,12 @@ TEST_F(PolicyRoutingTest, FollowsANewAddressAndGateway) {
   EXPECT_THAT(list_entries(), Not(HasSubstr("192.168.0.")));
 }
 
+TEST_F(PolicyRoutingTest, KeepsTheIpv6GatewayOfAnIpv4Route) {
+  run_ip("route replace 0.0.0.0/0 via inet6 fe80::1 dev wan0 metric 100");
+  const PolicyRouting routing(config_, if_nametoindex("bond"));
+  EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2"), HasSubstr("via inet6 fe80::1 dev wan0"));
+}
+
 TEST_F(PolicyRoutingTest, FindsEachUplinksGatewayInAMultipathRoute) {
   run_ip(R"(route delete default via 192.168.0.1
             address add 192.168.2.2/24 dev wan1

@@ -7,7 +7,7 @@ The trigger ends the preferred lifetime of wan1's address, which stays valid and
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import INTERNET_ADDRESSES, Fixture, count_lan_paths
 from fixture.system import log_message, run_command
 
@@ -34,4 +34,4 @@ def check_service():
     )
 
 
-run_test(check_service, Expected.FAILURE)
+run_test(check_service)

@@ -7,7 +7,7 @@ name has four A and four AAAA records. --control leaves IPv6 working.
 
 import time
 
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, format_result, run_test
 from fixture.site_router import Fixture, set_isp_filter
 from fixture.system import try_command
 
@@ -40,4 +40,4 @@ def check_enrolment():
     )
 
 
-run_test(check_enrolment, Expected.FAILURE)
+run_test(check_enrolment)

@@ -4,7 +4,7 @@
 The trigger gives the uplink's IPv4 default route an IPv6 gateway (RFC 8950). --control keeps the IPv4 gateway.
 """
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, get_lan_path
 from fixture.system import measure_time_until, run_command, wait_until
 
@@ -29,4 +29,4 @@ def check_channel():
     )
 
 
-run_test(check_channel, Expected.FAILURE)
+run_test(check_channel)

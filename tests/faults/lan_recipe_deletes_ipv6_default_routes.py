@@ -8,7 +8,7 @@ their order, and then the recipe's restart of the agent. --control sets accept_r
 import time
 from pathlib import Path
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, get_lan_path
 from fixture.system import log_message, measure_time_until, run_command
 
@@ -57,4 +57,4 @@ def check_service():
     )
 
 
-run_test(check_service, Expected.FAILURE)
+run_test(check_service)

@@ -7,7 +7,7 @@ lookup fail with SERVFAIL. The uplink then loses its carrier for 1.5 s. With --c
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, get_lan_path
 from fixture.system import log_message, measure_time_until, run_command
 
@@ -41,4 +41,4 @@ def check_rejoin():
     )
 
 
-run_test(check_rejoin, Expected.FAILURE)
+run_test(check_rejoin)

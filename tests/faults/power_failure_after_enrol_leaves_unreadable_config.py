@@ -10,7 +10,7 @@ import shutil
 import time
 from pathlib import Path
 
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, format_result, run_test
 from fixture.site_router import Fixture
 from fixture.system import log_message, measure_time_until, run_command, try_command
 
@@ -79,4 +79,4 @@ def check_enrolment():
     )
 
 
-run_test(check_enrolment, Expected.FAILURE)
+run_test(check_enrolment)

@@ -9,7 +9,7 @@ import re
 import time
 from datetime import datetime
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture
 from fixture.system import log_message, run_command
 
@@ -49,4 +49,4 @@ def check_join_times():
     )
 
 
-run_test(check_join_times, Expected.FAILURE)
+run_test(check_join_times)

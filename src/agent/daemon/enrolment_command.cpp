@@ -7,11 +7,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <map>
+#include <deque>
 
 #include "agent/daemon/agent_config.h"
 #include "agent/daemon/agent_config_text.h"
 #include "agent/daemon/server_resolver.h"
+#include "agent/daemon/uplink_state.h"
 #include "base/standard_error.h"
 #include "net/datagram_stream.h"
 #include "net/files.h"
@@ -24,6 +25,8 @@ namespace {
 constexpr Duration enrolment_repeat_interval = 250ms;
 // The requests that one uplink and server get in a row. A cookie takes three, and a satellite's round trip three more.
 constexpr size_t repeats_per_path = 8;
+// The next uplink or address family starts after this many repeats, so that a working one is usually the last to start.
+constexpr size_t repeats_per_dialer_start = 2;
 
 struct EnrolmentArguments {
   std::string token;
@@ -32,83 +35,122 @@ struct EnrolmentArguments {
   int timeout_s = 60;
 };
 
-// Repeats a request on each uplink and to each address of the group in turn, first over UDP and then over TCP.
+// Repeats a request on one uplink, to each of the group's addresses of one family in turn, first over UDP and then
+// over TCP.
+class EnrolmentDialer {
+ public:
+  struct Environment {
+    SystemRandom random;
+    EventLoop loop;
+    UdpReceiver receiver;
+    std::optional<EnrolmentResult> result;
+  };
+
+  EnrolmentDialer(Environment& environment, const EnrolmentToken& token, const KeyPair& keys, std::string interface,
+                  bool is_ipv4)
+      : environment_(environment),
+        request_(token, keys, environment.random),
+        uplink_{.interface = std::move(interface)},
+        is_ipv4_(is_ipv4),
+        server_index_(environment.random.generate_uint64()) {}
+
+  // Returns false if the uplink cannot dial any of `servers`.
+  bool send_request(std::vector<SocketAddress> servers, TimePoint now) {
+    std::erase_if(servers, [this](const SocketAddress& server) { return server.address.is_ipv4() != is_ipv4_; });
+    const unsigned interface_index = if_nametoindex(uplink_.interface.c_str());
+    if (servers.empty() || interface_index == 0) return false;
+    const size_t repeat_index = send_count_++ % (2 * repeats_per_path);
+    if (repeat_index == 0) server_ = servers[server_index_++ % servers.size()];
+    const std::optional<IpAddress> source =
+        is_ipv4_ ? IpAddress::from_ipv4(0) : find_ipv6_source(read_uplink_state(uplink_), server_);
+    try {
+      if (repeat_index == 0) open_endpoint(source.value_or(IpAddress{}), interface_index);
+      if (repeat_index == repeats_per_path) connect_stream(source.value_or(IpAddress{}), interface_index);
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("{}", error.what());
+    }
+    if (repeat_index >= repeats_per_path && stream_) {
+      stream_->send_datagram(request_.make_request());
+      stream_->flush();
+    } else if (endpoint_) {
+      endpoint_->get_sender().send_datagram({{}, server_}, request_.make_request());
+      endpoint_->flush(now);
+    }
+    return source.has_value();
+  }
+
+ private:
+  void open_endpoint(const IpAddress& source, unsigned interface_index) {
+    UdpSocket socket({.local_address = {source}, .interface_index = interface_index});
+    if (endpoint_) environment_.loop.remove_descriptor(endpoint_->get_socket().get_descriptor());
+    endpoint_ = std::make_shared<UdpEndpoint>(std::move(socket));
+    environment_.loop.add_reader(endpoint_->get_socket().get_descriptor(), [this, endpoint = endpoint_] {
+      return endpoint->receive_datagrams(
+          environment_.receiver, repeats_per_path,
+          [this](const ReceivedDatagram& datagram, TimePoint) { handle_reply(datagram.payload); });
+    });
+  }
+
+  void connect_stream(const IpAddress& source, unsigned interface_index) {
+    stream_.reset();
+    stream_.emplace(environment_.loop, connect_channel_socket(source, interface_index, server_),
+                    DatagramStream::Handlers{std::bind_front(&EnrolmentDialer::handle_reply, this)});
+  }
+
+  void handle_reply(ByteView datagram) {
+    const std::optional<EnrolmentResult> result = request_.handle_datagram(datagram);
+    if (result && environment_.result.value_or(EnrolmentResult::unavailable) == EnrolmentResult::unavailable)
+      environment_.result = result;
+  }
+
+  Environment& environment_;
+  EnrolmentRequest request_;
+  UplinkConfig uplink_;
+  bool is_ipv4_;
+  // It starts at a random value, so that a repeat of the command tries other addresses.
+  uint64_t server_index_;
+  SocketAddress server_;
+  std::shared_ptr<UdpEndpoint> endpoint_;
+  std::optional<DatagramStream> stream_;
+  size_t send_count_ = 0;
+};
+
+// Dials on all uplinks and in both address families at once.
 class EnrolmentClient {
  public:
   EnrolmentClient(const EnrolmentToken& token, const KeyPair& keys, const std::vector<std::string>& interfaces)
-      : request_(token, keys, random_), resolver_(token.server, loop_, [] {}), interfaces_(interfaces) {}
+      : resolver_(token.server, environment_.loop, [] {}) {
+    for (const std::string& interface : interfaces) {
+      for (const bool is_ipv4 : {true, false}) dialers_.emplace_back(environment_, token, keys, interface, is_ipv4);
+    }
+  }
 
   // Returns `unavailable` or nothing if no final result has arrived at `deadline`.
   std::optional<EnrolmentResult> exchange_datagrams(TimePoint deadline) {
     TimePoint send_time = distant_past;
     for (TimePoint now = read_monotonic_clock(); now < deadline; now = read_monotonic_clock()) {
-      if (result_ && result_ != EnrolmentResult::unavailable) break;
+      if (environment_.result && environment_.result != EnrolmentResult::unavailable) break;
       if (now >= send_time && !resolver_.get_addresses().empty()) {
-        send_request(now);
+        send_requests(now);
         send_time = now + enrolment_repeat_interval;
       }
-      loop_.run_once(std::min({deadline, resolver_.poll(now), send_time > now ? send_time : no_deadline}));
+      environment_.loop.run_once(std::min({deadline, resolver_.poll(now), send_time > now ? send_time : no_deadline}));
     }
-    return result_;
+    return environment_.result;
   }
 
  private:
-  void send_request(TimePoint now) {
-    const std::vector<SocketAddress>& addresses = resolver_.get_addresses();
-    const size_t path_index = send_count_ / (2 * repeats_per_path);
-    const size_t repeat_index = send_count_++ % (2 * repeats_per_path);
-    const SocketAddress& address = addresses[path_index / interfaces_.size() % addresses.size()];
-    const unsigned interface_index = if_nametoindex(interfaces_[path_index % interfaces_.size()].c_str());
-    if (interface_index == 0) return;
-    const IpAddress wildcard = address.address.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{};
-    if (repeat_index == repeats_per_path) connect_stream(wildcard, interface_index, address);
-    if (repeat_index >= repeats_per_path && stream_) {
-      stream_->send_datagram(request_.make_request());
-      return stream_->flush();
-    }
-    std::unique_ptr<UdpEndpoint>& endpoint = endpoints_[{interface_index, wildcard}];
-    if (!endpoint) {
-      endpoint =
-          std::make_unique<UdpEndpoint>(UdpSocket({.local_address = {wildcard}, .interface_index = interface_index}));
-      loop_.add_reader(endpoint->get_socket().get_descriptor(),
-                       [this, &source = *endpoint] { return read_replies(source); });
-    }
-    endpoint->get_sender().send_datagram({{}, address}, request_.make_request());
-    endpoint->flush(now);
-  }
-
-  bool read_replies(const UdpEndpoint& endpoint) {
-    return endpoint.receive_datagrams(receiver_, repeats_per_path, [this](const ReceivedDatagram& datagram, TimePoint) {
-      handle_reply(datagram.payload);
-    });
-  }
-
-  void connect_stream(const IpAddress& source, unsigned interface_index, const SocketAddress& server) {
-    stream_.reset();
-    try {
-      stream_.emplace(loop_, connect_channel_socket(source, interface_index, server),
-                      DatagramStream::Handlers{std::bind_front(&EnrolmentClient::handle_reply, this)});
-    } catch (const std::system_error& error) {
-      spdlog::debug("{}", error.what());
+  void send_requests(TimePoint now) {
+    size_t remaining_count = 1 + round_count_++ / repeats_per_dialer_start;
+    for (EnrolmentDialer& dialer : dialers_) {
+      if (dialer.send_request(resolver_.get_addresses(), now) && --remaining_count == 0) return;
     }
   }
 
-  void handle_reply(ByteView datagram) {
-    const std::optional<EnrolmentResult> result = request_.handle_datagram(datagram);
-    if (result && result_.value_or(EnrolmentResult::unavailable) == EnrolmentResult::unavailable) result_ = result;
-  }
-
-  SystemRandom random_;
-  EnrolmentRequest request_;
-  EventLoop loop_;
-  UdpReceiver receiver_;
+  EnrolmentDialer::Environment environment_;
   ServerResolver resolver_;
-  const std::vector<std::string>& interfaces_;
-  // By interface index and address family.
-  std::map<std::pair<unsigned, IpAddress>, std::unique_ptr<UdpEndpoint>> endpoints_;
-  std::optional<DatagramStream> stream_;
-  size_t send_count_ = 0;
-  std::optional<EnrolmentResult> result_;
+  std::deque<EnrolmentDialer> dialers_;
+  size_t round_count_ = 0;
 };
 
 const char* describe_refusal(EnrolmentResult result) {
@@ -126,10 +168,9 @@ const char* describe_refusal(EnrolmentResult result) {
 
 // The packaged service runs as the user stackbond.
 void write_service_file(const std::filesystem::path& path, const std::string& text) {
-  write_file_atomically(path, text);
   const passwd* const user = geteuid() == 0 ? getpwnam("stackbond") : nullptr;
-  if (user != nullptr)
-    check_system_call(chown(path.c_str(), user->pw_uid, user->pw_gid), "cannot chown " + path.string());
+  write_file_atomically(path, text,
+                        user != nullptr ? std::optional(FileOwner{user->pw_uid, user->pw_gid}) : std::nullopt);
 }
 
 void enrol_site(const EnrolmentArguments& arguments) {

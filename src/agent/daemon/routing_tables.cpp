@@ -18,8 +18,20 @@ uint16_t get_change_flags(uint16_t type) {
   return type == RTM_NEWROUTE || type == RTM_NEWRULE ? NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL : NLM_F_ACK;
 }
 
-std::optional<IpAddress> read_gateway(ByteView attribute) {
-  return attribute.empty() ? std::nullopt : std::optional(IpAddress::from_bytes(attribute));
+// RTA_VIA holds a gateway of the other address family, after that family's number.
+std::optional<IpAddress> read_gateway(ByteView gateway_attribute, ByteView via_attribute) {
+  if (via_attribute.size() == sizeof(sa_family_t) + sizeof(in6_addr))
+    return IpAddress::from_bytes(via_attribute.subspan(sizeof(sa_family_t)));
+  return gateway_attribute.empty() ? std::nullopt : std::optional(IpAddress::from_bytes(gateway_attribute));
+}
+
+void add_gateway(const IpAddress& destination, const IpAddress& gateway, NetlinkRequest& request) {
+  if (gateway.is_ipv4() == destination.is_ipv4()) return request.add_address(RTA_GATEWAY, gateway);
+  const sa_family_t family = AF_INET6;
+  std::array<uint8_t, sizeof family + sizeof(in6_addr)> via{};
+  std::memcpy(via.data(), &family, sizeof family);
+  std::ranges::copy(gateway.bytes, via.begin() + sizeof family);
+  mnl_attr_put(request.get_message(), RTA_VIA, via.size(), via.data());
 }
 
 // Appends a copy of `route` for each next hop in the RTA_MULTIPATH attribute `next_hops`.
@@ -28,7 +40,8 @@ void append_next_hops(KernelRoute route, ByteView next_hops, std::vector<KernelR
     std::memcpy(&hop, next_hops.data(), sizeof hop);
     if (hop.rtnh_len < sizeof hop || hop.rtnh_len > next_hops.size()) return;
     route.interface_index = hop.rtnh_ifindex;
-    route.gateway = read_gateway(find_attribute(next_hops.first(hop.rtnh_len).subspan(sizeof hop), RTA_GATEWAY));
+    const ByteView attributes = next_hops.first(hop.rtnh_len).subspan(sizeof hop);
+    route.gateway = read_gateway(find_attribute(attributes, RTA_GATEWAY), find_attribute(attributes, RTA_VIA));
     routes.push_back(route);
   }
 }
@@ -48,7 +61,7 @@ int append_route(const nlmsghdr* message, void* output) {
   read_attribute(find_attribute<rtmsg>(message, RTA_PRIORITY), route.metric);
   if (header.rtm_type == RTN_UNICAST) read_attribute(find_attribute<rtmsg>(message, RTA_OIF), route.interface_index);
   route.is_unreachable = header.rtm_type == RTN_UNREACHABLE;
-  route.gateway = read_gateway(find_attribute<rtmsg>(message, RTA_GATEWAY));
+  route.gateway = read_gateway(find_attribute<rtmsg>(message, RTA_GATEWAY), find_attribute<rtmsg>(message, RTA_VIA));
   if (const ByteView next_hops = find_attribute<rtmsg>(message, RTA_MULTIPATH); !next_hops.empty()) {
     append_next_hops(route, next_hops, routes);
   } else {
@@ -61,13 +74,13 @@ int append_route(const nlmsghdr* message, void* output) {
 // IPv6 gateway in the uplink's own table, and fail at its throw route.
 uint8_t get_hop_flags(const KernelHop& hop) { return hop.gateway ? RTNH_F_ONLINK : 0; }
 
-void add_next_hops(const std::vector<KernelHop>& hops, NetlinkRequest& request) {
+void add_next_hops(const IpAddress& destination, const std::vector<KernelHop>& hops, NetlinkRequest& request) {
   nlmsghdr* message = request.get_message();
   nlattr* attribute = mnl_attr_nest_start(message, RTA_MULTIPATH);
   for (const KernelHop& hop : hops) {
     const uint32_t start_size = message->nlmsg_len;
     auto* header = static_cast<rtnexthop*>(mnl_nlmsg_put_extra_header(message, sizeof(rtnexthop)));
-    if (hop.gateway) request.add_address(RTA_GATEWAY, *hop.gateway);
+    if (hop.gateway) add_gateway(destination, *hop.gateway, request);
     *header = {.rtnh_len = static_cast<uint16_t>(message->nlmsg_len - start_size),
                .rtnh_flags = get_hop_flags(hop),
                .rtnh_ifindex = static_cast<int>(hop.interface_index)};
@@ -108,10 +121,10 @@ bool RoutingTables::change_route(uint16_t type, const KernelRoute& route) {
   request.add_address(RTA_DST, route.destination);
   mnl_attr_put_u32(request.get_message(), RTA_TABLE, route.table_id);
   if (hops.size() > 1) {
-    add_next_hops(hops, request);
+    add_next_hops(route.destination, hops, request);
   } else {
     if (route.interface_index != 0) mnl_attr_put_u32(request.get_message(), RTA_OIF, route.interface_index);
-    if (route.gateway) request.add_address(RTA_GATEWAY, *route.gateway);
+    if (route.gateway) add_gateway(route.destination, *route.gateway, request);
   }
   return exchange_request(request.get_message(), "cannot change a route of table " + std::to_string(route.table_id));
 }

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "net/native_address.h"
@@ -12,6 +13,10 @@ namespace {
 
 constexpr Duration lookup_interval = 30s;
 constexpr Duration retry_interval = 1s;
+
+bool has_family(const std::vector<SocketAddress>& addresses, int family) {
+  return std::ranges::any_of(addresses, [=](const auto& entry) { return get_address_family(entry.address) == family; });
+}
 
 }  // namespace
 
@@ -34,18 +39,21 @@ TimePoint ServerResolver::poll(TimePoint now) {
   std::promise<LookupResult> promise;
   pending_result_ = promise.get_future();
   // The thread is detached because getaddrinfo() cannot be cancelled and must not delay the exit.
-  std::thread([server = server_, notifier = notifier_, promise = std::move(promise)]() mutable {
-    promise.set_value(resolve_name(server));
+  std::thread([server = server_, previous = addresses_, notifier = notifier_, promise = std::move(promise)]() mutable {
+    promise.set_value(resolve_name(server, previous));
     notifier->notify();
   }).detach();
   return no_deadline;
 }
 
-ServerResolver::LookupResult ServerResolver::resolve_name(const HostAndPort& server) {
-  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
+ServerResolver::LookupResult ServerResolver::query_addresses(const HostAndPort& server, int family) {
+  const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_DGRAM};
   addrinfo* records = nullptr;
   const int status = getaddrinfo(server.host.c_str(), nullptr, &hints, &records);
-  if (status != 0) return {.error = gai_strerror(status)};
+  if (status != 0) {
+    return {.error = gai_strerror(status),
+            .is_negative_answer = status == EAI_NONAME || status == EAI_NODATA || status == EAI_ADDRFAMILY};
+  }
   LookupResult result;
   for (const addrinfo* record = records; record != nullptr; record = record->ai_next) {
     result.addresses.push_back({from_native_address(record->ai_addr).address, server.port});
@@ -54,14 +62,34 @@ ServerResolver::LookupResult ServerResolver::resolve_name(const HostAndPort& ser
   return result;
 }
 
+// getaddrinfo() succeeds if one of its two queries does. Only a query for the missing family shows whether it failed.
+ServerResolver::LookupResult ServerResolver::resolve_name(const HostAndPort& server,
+                                                          const std::vector<SocketAddress>& previous_addresses) {
+  LookupResult result = query_addresses(server, AF_UNSPEC);
+  if (result.addresses.empty()) return result;
+  for (const int family : {AF_INET, AF_INET6}) {
+    if (has_family(result.addresses, family) || !has_family(previous_addresses, family)) continue;
+    const LookupResult repeated = query_addresses(server, family);
+    if (repeated.is_negative_answer) continue;
+    result.error = repeated.error;
+    std::ranges::copy_if(repeated.error.empty() ? repeated.addresses : previous_addresses,
+                         std::back_inserter(result.addresses),
+                         [=](const SocketAddress& entry) { return get_address_family(entry.address) == family; });
+  }
+  return result;
+}
+
 void ServerResolver::handle_result(LookupResult result) {
-  const bool is_resolved = result.error.empty();
-  next_lookup_time_ = read_monotonic_clock() + (is_resolved ? lookup_interval : retry_interval);
-  if (is_resolved) {
+  Duration delay = result.error.empty() ? lookup_interval : retry_interval;
+  // A query for a family that has never been seen may have failed as well.
+  if (result.error.empty() && !(has_family(result.addresses, AF_INET) && has_family(result.addresses, AF_INET6)))
+    delay = single_family_delay_ = std::clamp(2 * single_family_delay_, retry_interval, lookup_interval);
+  next_lookup_time_ = read_monotonic_clock() + delay;
+  if (!result.error.empty() && result.error != last_error_)
+    spdlog::warn("cannot resolve {}: {}", server_.host, result.error);
+  if (!result.addresses.empty()) {
     addresses_ = std::move(result.addresses);
     handle_resolved_();
-  } else if (result.error != last_error_) {
-    spdlog::warn("cannot resolve {}: {}", server_.host, result.error);
   }
   last_error_ = std::move(result.error);
 }

@@ -11,7 +11,7 @@
 namespace stackbond {
 
 // Keeps the addresses of the published name current without blocking the event loop. A failed lookup keeps the
-// previous addresses.
+// previous addresses, also if it fails for only one address family.
 class ServerResolver {
  public:
   // `handle_resolved` is called from the loop after each successful lookup. An IP address needs no lookup.
@@ -25,9 +25,12 @@ class ServerResolver {
   struct LookupResult {
     std::vector<SocketAddress> addresses;
     std::string error;
+    // The name has no such record.
+    bool is_negative_answer = false;
   };
 
-  static LookupResult resolve_name(const HostAndPort& server);
+  static LookupResult query_addresses(const HostAndPort& server, int family);
+  static LookupResult resolve_name(const HostAndPort& server, const std::vector<SocketAddress>& previous_addresses);
   void handle_result(LookupResult result);
 
   HostAndPort server_;
@@ -37,6 +40,8 @@ class ServerResolver {
   std::future<LookupResult> pending_result_;
   std::vector<SocketAddress> addresses_;
   std::string last_error_;
+  // The latest delay after an answer with only one address family.
+  Duration single_family_delay_{};
   TimePoint next_lookup_time_ = no_deadline;
 };
 

@@ -76,19 +76,28 @@ void Uplink::record_failure(UplinkFailure failure) {
   failure_ = std::move(failure);
 }
 
+// The address families alternate, so that one that is broken costs every second attempt and never many in a row.
 std::optional<SocketAddress> Uplink::choose_server_address(uint64_t& server_index) const {
-  std::vector<SocketAddress> candidates;
+  std::vector<SocketAddress> ipv4_servers;
+  std::vector<SocketAddress> ipv6_servers;
   for (const SocketAddress& server : environment_.server_addresses) {
-    if (std::ranges::count(state_.addresses, server.address.is_ipv4(), &IpAddress::is_ipv4) > 0) {
-      candidates.push_back(server);
-    }
+    if (std::ranges::count(state_.addresses, server.address.is_ipv4(), &IpAddress::is_ipv4) > 0)
+      (server.address.is_ipv4() ? ipv4_servers : ipv6_servers).push_back(server);
   }
-  if (candidates.empty()) return std::nullopt;
-  return candidates[server_index++ % candidates.size()];
+  if (ipv4_servers.empty() && ipv6_servers.empty()) return std::nullopt;
+  const uint64_t index = server_index++;
+  if (ipv4_servers.empty()) return ipv6_servers[index % ipv6_servers.size()];
+  if (!ipv6_servers.empty()) {
+    const SocketAddress& ipv6_server = ipv6_servers[index / 2 % ipv6_servers.size()];
+    if (find_ipv6_source(state_, ipv6_server))
+      return index % 2 == 0 ? ipv6_server : ipv4_servers[index / 2 % ipv4_servers.size()];
+  }
+  return ipv4_servers[index % ipv4_servers.size()];
 }
 
 IpAddress Uplink::get_source_address(const SocketAddress& server) const {
-  return config_.source_address.value_or(server.address.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{});
+  if (config_.source_address) return *config_.source_address;
+  return server.address.is_ipv4() ? IpAddress::from_ipv4(0) : find_ipv6_source(state_, server).value_or(IpAddress{});
 }
 
 FileDescriptor Uplink::connect_tcp_socket() {

@@ -3,7 +3,9 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 
+#include <algorithm>
 #include <array>
+#include <functional>
 #include <memory>
 #include <system_error>
 
@@ -12,6 +14,7 @@
 
 #include "net/native_address.h"
 #include "net/socket_calls.h"
+#include "net/udp_socket.h"
 
 namespace stackbond {
 namespace {
@@ -44,7 +47,36 @@ UplinkState read_interface_state(const std::string& name) {
   return state;
 }
 
+bool is_unique_local(const IpAddress& address) { return (address.bytes[0] & 0xfe) == 0xfc; }
+
+// Returns the source of a socket that is bound to `source`, which may be the wildcard. Sends nothing.
+std::optional<IpAddress> probe_source(const IpAddress& source, unsigned interface_index, const SocketAddress& server) {
+  try {
+    const UdpSocket socket({.local_address = {source, 0}, .interface_index = interface_index});
+    NativeAddress native = to_native_address(server);
+    socklen_t size = native.get_size();
+    check_system_call(connect(socket.get_descriptor(), &native.generic, size), "connect");
+    check_system_call(getsockname(socket.get_descriptor(), &native.generic, &size), "getsockname");
+    return from_native_address(&native.generic).address;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
+
+std::optional<IpAddress> find_ipv6_source(const UplinkState& state, const SocketAddress& server) {
+  const std::optional<IpAddress> preferred = probe_source({}, state.interface_index, server);
+  std::vector<IpAddress> sources = state.addresses;
+  std::erase_if(sources, std::mem_fn(&IpAddress::is_ipv4));
+  std::ranges::stable_sort(sources, {}, [&](const IpAddress& source) {
+    return std::pair(source != preferred, is_unique_local(source) != is_unique_local(server.address));
+  });
+  for (const IpAddress& source : sources) {
+    if (probe_source(source, state.interface_index, server)) return source;
+  }
+  return std::nullopt;
+}
 
 UplinkState read_uplink_state(const UplinkConfig& config) {
   try {

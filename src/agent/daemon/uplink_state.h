@@ -26,4 +26,8 @@ struct UplinkState {
 
 UplinkState read_uplink_state(const UplinkConfig& config);
 
+// Returns the address of `state` from which to dial the IPv6 address `server`, or nothing if the uplink has no route
+// to it. The kernel's own choice may be another uplink's address, as when this uplink's address is deprecated.
+std::optional<IpAddress> find_ipv6_source(const UplinkState& state, const SocketAddress& server);
+
 }  // namespace stackbond
