@@ -28,6 +28,7 @@ void Agent::Impl::set_channel_available(ChannelIndex index, bool is_available, T
   Channel& channel = channels_.at(index);
   if (is_available == (channel.state != JoinState::unavailable)) return;
   if (session_) session_->link.close_channel(index, now);
+  release_turn(channel, now);
   channel.state = is_available ? JoinState::waiting : JoinState::unavailable;
   channel.next_send_time = now;
 }
@@ -48,7 +49,8 @@ void Agent::Impl::change_keys(const KeyPair& keys) {
   if (std::exchange(options_.keys, keys).public_key == keys.public_key) return;
   handshake_.reset();
   if (!session_) return;
-  session_->has_unproven_keys = true;
+  session_->has_unproven_keys = session_->has_former_keys = true;
+  session_->key_result_time = no_deadline;
   next_rejoin_time_ = distant_past;
 }
 
@@ -117,8 +119,10 @@ void Agent::Impl::start_session(const NoiseResult& result, ByteView message, Ser
   // A refusal of the bundle no longer applies, and joined channels must confirm the session.
   for (Channel& channel : channels_) {
     if (had_session || channel.state != JoinState::joining) channel.next_send_time = now;
+    channel.has_turn = false;
   }
-  next_rejoin_time_ = last_retry_time_ = distant_past;
+  next_rejoin_time_ = distant_past;
+  request_renewal_time_ = no_deadline;
   confirmation_port_deadline_ = now + confirmation_port_timeout;
   listener_.handle_session_started(addresses);
 }
@@ -140,6 +144,7 @@ void Agent::Impl::discard_session() {
 void Agent::Impl::start_term(const Announcement& announcement, TimePoint now) {
   session_->term = announcement.term;
   session_->owner = announcement.owner;
+  session_->key_result_time = no_deadline;
   session_->link.start_term({.bundle_id = options_.bundle_id,
                              .owner = announcement.owner,
                              .term = announcement.term,

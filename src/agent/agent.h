@@ -47,6 +47,8 @@ class AgentListener : public LinkListener {
   virtual void handle_join_refused(ChannelIndex /*channel*/, RefusalReason /*reason*/, Duration /*retry_delay*/) {}
   // The session has no service, and the group has said why the bundle gets no other owner. The agent keeps asking.
   virtual void handle_resumption_refused(RefusalReason /*reason*/) {}
+  // The group has accepted the keys of change_keys() for the running session.
+  virtual void handle_keys_accepted() {}
   // Undoes the latest request_new_port(). The new port still receives, like any earlier one.
   virtual void restore_previous_port(ChannelIndex /*channel*/) {}
 };

@@ -13,6 +13,10 @@ constexpr Duration rejoin_interval = 500ms;
 constexpr Duration rejoin_timeout = timing::resume_limit - timing::join_limit;
 // The same for a stall, in which an owner that receives nothing may still send. A stall starts late, with a timeout.
 constexpr Duration stalled_rejoin_timeout = rejoin_timeout - timing::max_channel_round_trip;
+constexpr Duration request_renewal_delay = timing::resume_limit;
+constexpr int min_renewal_timeout_count = 3;
+// From the first request under new keys, or the first in a new term.
+constexpr Duration key_result_delay = 2 * timing::join_limit;
 constexpr Duration max_retry_delay = 300s;
 constexpr int max_timeout_backoff_exponent = 4;
 // After this many refusals for no_quorum on one channel, the delay doubles, which halves the dial rate at the end of a
@@ -63,6 +67,7 @@ void Agent::Impl::accept_channel(ChannelIndex index, TimePoint now) {
 
 void Agent::Impl::refuse_channel(ChannelIndex index, const Refusal& refusal, TimePoint now) {
   Channel& channel = channels_[index];
+  channel.has_turn = false;
   Duration retry_delay = draw_retry_delay(refusal);
   if (refusal.reason == RefusalReason::timeout) {
     // Repeated timeouts mean overload, which quick retries would sustain.
@@ -71,8 +76,13 @@ void Agent::Impl::refuse_channel(ChannelIndex index, const Refusal& refusal, Tim
     if (refusal.reason == RefusalReason::no_quorum && channel.refusal_count > max_fast_quorum_retry_count)
       retry_delay *= 2;
     // The whole bundle is refused, so its channels take turns. An acceptance on one starts all of the others.
-    last_retry_time_ = std::max(last_retry_time_, now) + retry_delay;
-    retry_delay = last_retry_time_ - now;
+    TimePoint last_turn_time = now;
+    for (const Channel& other : channels_) {
+      if (other.has_turn && other.state == JoinState::waiting)
+        last_turn_time = std::max(last_turn_time, other.next_send_time);
+    }
+    retry_delay += last_turn_time - now;
+    channel.has_turn = true;
   }
   channel.state = JoinState::waiting;
   channel.next_send_time = now + retry_delay;
@@ -82,6 +92,29 @@ void Agent::Impl::refuse_channel(ChannelIndex index, const Refusal& refusal, Tim
   channel.port_deadline = needs_other_server ? now : no_deadline;
   if (session_ && refusal.reason == RefusalReason::channel_limit) session_->link.close_channel(index, now);
   listener_.handle_join_refused(index, refusal.reason, retry_delay);
+}
+
+// Each later channel takes the turn of its predecessor, so that the bundle misses no attempt.
+void Agent::Impl::release_turn(Channel& channel, TimePoint now) {
+  if (!std::exchange(channel.has_turn, false)) return;
+  TimePoint free_time = channel.state == JoinState::waiting ? channel.next_send_time : now;
+  std::vector<Channel*> successors;
+  for (Channel& other : channels_) {
+    if (other.has_turn && other.state == JoinState::waiting && other.next_send_time > free_time)
+      successors.push_back(&other);
+  }
+  std::ranges::sort(successors, {}, &Channel::next_send_time);
+  for (Channel* successor : successors) std::swap(successor->next_send_time, free_time);
+}
+
+// The group ignores the request of a session that another router with the same key has replaced, and the site then gets
+// only timeouts. Those of an overload rarely last as long.
+void Agent::Impl::renew_ignored_request(const Channel& channel, RefusalReason reason, TimePoint now) {
+  if (reason == RefusalReason::timeout) {
+    if (now < request_renewal_time_ || channel.timeout_count < min_renewal_timeout_count) return;
+    replaced_handshake_ = std::move(handshake_);
+  }
+  request_renewal_time_ = no_deadline;
 }
 
 // Adds up to 50%, so that refused sites do not return together.
@@ -96,6 +129,8 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   if (channel.state == JoinState::joining && has_term && get_channel_status(index).is_confirmed)
     accept_channel(index, now);
   if (channel.state == JoinState::unavailable || (channel.state == JoinState::joined && has_term)) return no_deadline;
+  if (channel.state == JoinState::joining && now - channel.join_start_time >= timing::join_limit)
+    release_turn(channel, now);
   if (now < channel.next_send_time) return channel.next_send_time;
 
   const bool is_new_join = channel.state == JoinState::waiting;
@@ -124,6 +159,7 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   const Duration elapsed = now - channel.join_start_time;
   // The probe from the first port is probably on its way, and leaving that port would move the channel at the owner.
   const bool is_redundant = has_new_port && !is_new_join && has_term && elapsed < first_receipt_timeout;
+  if (!session_) request_renewal_time_ = std::min(request_renewal_time_, now + request_renewal_delay);
   send_join_request(index, session_ ? session_->handshake : get_open_handshake(), elapsed >= urgent_request_delay,
                     is_redundant ? session_->owner : no_server);
   if (is_redundant) listener_.restore_previous_port(index);
@@ -168,6 +204,7 @@ TimePoint Agent::Impl::poll_rejoin(TimePoint now) {
     return start_time;
   }
   if (now < next_rejoin_time_) return next_rejoin_time_;
+  session_->key_result_time = std::min(session_->key_result_time, now + key_result_delay);
   // A port may select a failed server. In a term, the link's search changes the ports.
   const bool is_searching = now < start_time + (session_->term ? timing::join_limit : rejoin_interval);
   for (ChannelIndex index = 0; index < channels_.size(); ++index) {

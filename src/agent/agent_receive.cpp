@@ -30,7 +30,8 @@ std::optional<DropReason> Agent::Impl::dispatch_datagram(ChannelIndex index, con
   if (header.type == DatagramType::join_response) return handle_join_response(index, header, datagram, now);
   if (header.type == DatagramType::cookie_challenge) return handle_cookie_challenge(index, header, datagram, now);
   if (!session_) return DropReason::stale_term;
-  if (header.type == DatagramType::announcement) return handle_announcement(index, datagram, now);
+  if (header.type == DatagramType::announcement)
+    return handle_announcement(index, datagram, /*is_in_join_response=*/false, now);
   if (!session_->term || !header.matches_term(*session_->term)) return DropReason::stale_term;
   if (header.channel != index) return DropReason::malformed;
   if (header.type == DatagramType::channel_refusal) return handle_channel_refusal(header, datagram, now);
@@ -84,8 +85,13 @@ std::optional<DropReason> Agent::Impl::handle_join_response(ChannelIndex index, 
     if (!response) return handle_replaced_response(index, message, now);
     const JoinResponsePayload& payload = response->payload;
     if (!payload.is_accepted) {
-      // A refusal of the session's own request may be a replay from a suspension that has ended.
       const RefusalReason reason = payload.refusal.reason;
+      const bool is_key_in_transition =
+          session_ && (is_for_open_handshake ? session_->has_unproven_keys && now < session_->key_result_time
+                                             : session_->has_former_keys);
+      if (reason == RefusalReason::unknown_subscriber && is_key_in_transition) return std::nullopt;
+      if (!session_) renew_ignored_request(channels_[index], reason, now);
+      // A refusal of the session's own request may be a replay from a suspension that has ended.
       // A pending session cannot start without the ledger, so its channels dial again and are refused.
       const bool ends_session =
           reason == RefusalReason::suspended_subscriber || (reason == RefusalReason::no_quorum && !get_term());
@@ -106,7 +112,7 @@ std::optional<DropReason> Agent::Impl::handle_join_response(ChannelIndex index, 
   has_answer_ = channels_[index].state == JoinState::joining;
   accept_channel(index, now);
   if (datagram.size() == join_response_size) return std::nullopt;
-  return handle_announcement(index, datagram.subspan(join_response_size), now);
+  return handle_announcement(index, datagram.subspan(join_response_size), /*is_in_join_response=*/true, now);
 }
 
 // Such a response ends the join of its channel, and changes no session.
@@ -124,14 +130,16 @@ std::optional<DropReason> Agent::Impl::handle_replaced_response(ChannelIndex ind
   return std::nullopt;
 }
 
-std::optional<DropReason> Agent::Impl::handle_announcement(ChannelIndex index, ByteView datagram, TimePoint now) {
+std::optional<DropReason> Agent::Impl::handle_announcement(ChannelIndex index, ByteView datagram,
+                                                           bool is_in_join_response, TimePoint now) {
   const auto announcement = open_announcement(datagram, session_->keys.secret);
   if (!announcement) return DropReason::forged;
   if (announcement->term < session_->term) return DropReason::stale_term;
   if (announcement->term != session_->term) {
     start_term(*announcement, now);
-  } else {
+  } else if (!is_in_join_response && session_->has_unproven_keys && now >= session_->key_result_time) {
     session_->has_unproven_keys = false;
+    listener_.handle_keys_accepted();
   }
   // A later announcement of the term may be a replay.
   has_answer_ |= get_channel_status(index).state == ChannelState::joining;

@@ -50,6 +50,8 @@ class Agent::Impl {
     int timeout_count = 0;
     // Refusals of the bundle, for any other reason, since the latest acceptance.
     int refusal_count = 0;
+    // Its next or current join is a turn among the channels of a refused bundle.
+    bool has_turn = false;
     // The datagram number of the latest channel refusal in this term.
     std::optional<uint32_t> refused_datagram_number;
     // From the latest challenge of a flooded server.
@@ -68,6 +70,11 @@ class Agent::Impl {
     bool has_lease = true;
     // The keys have changed, and no announcement has answered a request under the new ones.
     bool has_unproven_keys = false;
+    // Until then an answer says nothing about the new keys: the owner may not have read them from the ledger yet, and
+    // an announcement may answer an earlier request.
+    TimePoint key_result_time = distant_past;
+    // `handshake` has a key that the ledger may no longer have.
+    bool has_former_keys = false;
     // The group has accepted the session's request again, as after the late confirmation of an earlier session.
     bool may_be_discarded = false;
     // A session without a term is pending, and is lost if its owner fails. From this time on the agent asks for it.
@@ -99,7 +106,8 @@ class Agent::Impl {
   std::optional<DropReason> handle_join_response(ChannelIndex index, const ChannelHeader& header, ByteView datagram,
                                                  TimePoint now);
   std::optional<DropReason> handle_replaced_response(ChannelIndex index, ByteView message, TimePoint now);
-  std::optional<DropReason> handle_announcement(ChannelIndex index, ByteView datagram, TimePoint now);
+  std::optional<DropReason> handle_announcement(ChannelIndex index, ByteView datagram, bool is_in_join_response,
+                                                TimePoint now);
   void handle_refusal(ChannelIndex index, const Refusal& refusal, TimePoint now);
   std::optional<DropReason> handle_channel_refusal(const ChannelHeader& header, ByteView datagram, TimePoint now);
   std::optional<DropReason> handle_stall_reply(const ChannelHeader& header, ByteView datagram, TimePoint now);
@@ -107,6 +115,8 @@ class Agent::Impl {
   // agent_dial.cpp
   void accept_channel(ChannelIndex index, TimePoint now);
   void refuse_channel(ChannelIndex index, const Refusal& refusal, TimePoint now);
+  void release_turn(Channel& channel, TimePoint now);
+  void renew_ignored_request(const Channel& channel, RefusalReason reason, TimePoint now);
   Duration draw_retry_delay(const Refusal& refusal);
   TimePoint poll_channel(ChannelIndex index, TimePoint now);
   TimePoint poll_confirmation_ports(TimePoint now);
@@ -132,8 +142,8 @@ class Agent::Impl {
   std::unique_ptr<NoiseInitiator> replaced_handshake_;
   TimePoint next_rejoin_time_ = distant_past;
   TimePoint next_confirmation_time_ = distant_past;
-  // The latest retry that the channels of a refused bundle have scheduled.
-  TimePoint last_retry_time_ = distant_past;
+  // From this time on, repeated `timeout` refusals replace `handshake_`.
+  TimePoint request_renewal_time_ = no_deadline;
   TimePoint confirmation_port_deadline_;
   // The result of the running handle_datagram().
   bool has_answer_ = false;

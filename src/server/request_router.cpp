@@ -148,7 +148,9 @@ bool RequestRouter::authorize_join(const SiteRequest& request, const VersionedRe
   const auto identity = handshaker_.authenticate_join(request);
   if (!identity) return false;
   std::optional<RefusalReason> reason;
-  if (versioned == nullptr || !identity->matches_record(versioned->record)) {
+  // Channels repeat the request of their session, whose key a rotation may have replaced since.
+  if (versioned == nullptr || (!identity->matches_record(versioned->record) &&
+                               find_session(versioned->record, get_request_id(request.get_datagram())) == nullptr)) {
     reason = RefusalReason::unknown_subscriber;
   } else if (versioned->record.is_removed()) {
     reason = RefusalReason::removed_subscriber;

@@ -69,9 +69,13 @@ void WiredGroup::exchange_packets(size_t count) {
   run_for(200ms);
 }
 
-void WiredGroup::restart_agent() {
+void WiredGroup::start_agent() {
   agent_.emplace(AgentOptions{bundle_id, site_keys_, identity_.public_key, {server_count, ChannelPolicy::normal}},
                  pool_, static_cast<AgentListener&>(*this), random_);
+}
+
+void WiredGroup::restart_agent() {
+  start_agent();
   run_for(500ms);
   EXPECT_TRUE(agent_->get_term());
 }

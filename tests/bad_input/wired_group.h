@@ -74,6 +74,7 @@ class WiredGroup : protected AgentListener {
   void handle_session_started(const SubscriberAddresses& /*addresses*/) override { ++session_count_; }
   void handle_session_ended() override { ADD_FAILURE() << "the session ended"; }
 
+  void start_agent();
   void run_step();
   void run_server(Server& server);
   void transmit_datagrams(Server& server);

@@ -7,7 +7,7 @@ off. The first router's downstream is repaired. --control leaves out the spare r
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import measure_time_until, run_command, wait_until
 
@@ -38,4 +38,4 @@ def check_promise():
     return join_s is not None and join_s <= 3, f"expected service within 3 s of the repair; got {outcome}"
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

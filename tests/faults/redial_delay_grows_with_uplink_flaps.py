@@ -7,7 +7,7 @@ The other uplink works all the time. --control leaves the link up.
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import measure_time_until, run_command, wait_until
 
@@ -42,4 +42,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -8,7 +8,7 @@ site has two uplinks, and one of them does so 20 times. --control leaves the fla
 import sys
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, get_lan_path
 from fixture.system import log_message, measure_time_until, run_command, wait_until
 
@@ -47,4 +47,4 @@ def check_resumption():
     )
 
 
-run_test(check_resumption, Expected.FAILURE)
+run_test(check_resumption)

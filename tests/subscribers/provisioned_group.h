@@ -63,6 +63,7 @@ class ProvisionedGroup : public testing::Test, public WiredGroup {
   void handle_join_refused(ChannelIndex /*channel*/, RefusalReason reason, Duration /*delay*/) override {
     refusals_.insert(reason);
   }
+  void handle_resumption_refused(RefusalReason reason) override { resumption_refusals_.insert(reason); }
 
   LedgerClient client_{store_, [this](const std::function<bool()>& /*is_done*/) { store_.run_callbacks(); }};
   // May change a datagram in flight, and returns false to drop it.
@@ -70,6 +71,7 @@ class ProvisionedGroup : public testing::Test, public WiredGroup {
   // The address that the agent uses. Empty if it has none.
   std::string site_address_ = "100.64.0.2";
   std::set<RefusalReason> refusals_;
+  std::set<RefusalReason> resumption_refusals_;
 };
 
 }  // namespace stackbond

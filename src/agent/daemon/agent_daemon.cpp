@@ -192,6 +192,12 @@ class AgentDaemon final : private AgentListener {
                 to_milliseconds(retry_delay));
   }
 
+  void handle_keys_accepted() override {
+    session_status_.refusal.reset();
+    logged_refusal_.reset();
+    spdlog::info("the group has accepted the new key");
+  }
+
   void handle_resumption_refused(RefusalReason reason) override {
     session_status_.refusal = reason;
     site_routing_.handle_refusal(reason, read_monotonic_clock());
