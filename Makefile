@@ -122,7 +122,7 @@ check-release: configure-release
 # check-release has built the packages that the installation tests use.
 check-release-real-time:
 	$(CTEST) --test-dir build/release --label-regex '$(REAL_TIME_LABELS)' --parallel $(REAL_TIME_JOBS) --fixture-exclude-setup packages
-	$(CTEST) --test-dir build/release --label-regex faults --parallel $(JOBS)
+	$(CTEST) --test-dir build/release --label-regex '^faults' --parallel $(JOBS)
 
 # Encrypts with OpenSSL, so that both AEAD implementations are tested.
 check-sanitized:

@@ -87,6 +87,14 @@ struct CheckContext {
                            fmt::format("site-{} at {:.3f} s: {}", site_index, to_seconds(time),
                                        fmt::format(format, std::forward<Arguments>(arguments)...)));
   }
+
+  // For an interval of `length` that violates a time limit.
+  template <typename... Arguments>
+  void report_miss(ViolationKind kind, Duration length, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) const {
+    findings.longest_miss = std::max(findings.longest_miss, length);
+    report_violation(kind, 1, format, std::forward<Arguments>(arguments)...);
+  }
 };
 
 }  // namespace stackbond::lab

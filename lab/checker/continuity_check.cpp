@@ -181,9 +181,10 @@ std::vector<Interval> ContinuityCheck::judge_stalls(const DeploymentHistory& his
       context.findings.longest_stall = std::max(context.findings.longest_stall, part.get_length());
       if (part.get_length() <= limit) continue;
       violations.push_back(part);
-      CheckContext{context.plan, context.findings, context.site_index, part.begin}.report_violation(
-          ViolationKind::resume_time, 1, "no {} packet arrived for {:.0f} ms without an excuse; the limit is {:.0f} ms",
-          get_name(direction), to_milliseconds(part.get_length()), to_milliseconds(limit));
+      CheckContext{context.plan, context.findings, context.site_index, part.begin}.report_miss(
+          ViolationKind::resume_time, part.get_length(),
+          "no {} packet arrived for {:.0f} ms without an excuse; the limit is {:.0f} ms", get_name(direction),
+          to_milliseconds(part.get_length()), to_milliseconds(limit));
     }
   }
   return violations;
@@ -197,9 +198,9 @@ void ContinuityCheck::judge_refusals(const DeploymentHistory& history, const Che
     const Interval silence{stall.begin, refusal == refusal_times_.end() ? stall.end : std::min(*refusal, stall.end)};
     for (const Interval& part : owners_.find_unplaced_intervals(silence, shard_, history, context)) {
       if (part.get_length() <= max_stall_limit) continue;
-      return CheckContext{context.plan, context.findings, context.site_index, part.begin}.report_violation(
-          ViolationKind::silent_refusal, 1, "no new owner was possible, and no refusal arrived for {:.0f} ms",
-          to_milliseconds(part.get_length()));
+      return CheckContext{context.plan, context.findings, context.site_index, part.begin}.report_miss(
+          ViolationKind::silent_refusal, part.get_length(),
+          "no new owner was possible, and no refusal arrived for {:.0f} ms", to_milliseconds(part.get_length()));
     }
   }
 }
@@ -243,8 +244,8 @@ void ContinuityCheck::judge_orphan(size_t fault_index, std::span<const Interval>
   for (const Interval& part : find_counted_parts(orphaned, history, context)) {
     const auto overlaps_part = [&](const Interval& stall) { return stall.overlaps(part); };
     if (part.get_length() <= max_stall_limit || std::ranges::any_of(reported_stalls, overlaps_part)) continue;
-    CheckContext{context.plan, context.findings, context.site_index, part.begin}.report_violation(
-        ViolationKind::resume_time, 1, "no new term for {:.0f} ms after {} of its owner, server-{}",
+    CheckContext{context.plan, context.findings, context.site_index, part.begin}.report_miss(
+        ViolationKind::resume_time, part.get_length(), "no new term for {:.0f} ms after {} of its owner, server-{}",
         to_milliseconds(part.get_length()), get_name(fault.kind), to_underlying(owner_changes_[*term_index].owner) - 1);
   }
 }

@@ -22,6 +22,7 @@ Findings& Findings::operator+=(const Findings& other) {
   raw_join_times += other.raw_join_times;
   acceptance_times += other.acceptance_times;
   longest_stall = std::max(longest_stall, other.longest_stall);
+  longest_miss = std::max(longest_miss, other.longest_miss);
   for (size_t index = 0; index < stalls.size(); ++index) stalls[index] += other.stalls[index];
   orphan_term_times += other.orphan_term_times;
   interactive_delays += other.interactive_delays;

@@ -71,6 +71,8 @@ struct Findings {
   Histogram acceptance_times;
   // Of all that the stall rule has judged.
   Duration longest_stall{};
+  // Of the intervals that violate a time limit.
+  Duration longest_miss{};
   // One sample per fault and bundle with an interactive flow, indexed by StallClass.
   std::array<Histogram, enumerator_count<StallClass>> stalls;
   // From the crash or long pause of an owner until the site starts a term with another, for all of its bundles.

@@ -79,7 +79,7 @@ void JoinCheck::judge_join(const LateJoin& join, const DeploymentHistory& histor
       fmt::format("the join of channel {} {} after {:.0f} ms, of which {:.0f} ms from {:.3f} s have no excuse",
                   join.channel, join.is_answered ? "was answered" : "had no answer",
                   to_milliseconds(join.interval.get_length()), to_milliseconds(time), to_seconds(part.begin));
-  context.report_violation(ViolationKind::join_time, 1, "{}", details);
+  context.report_miss(ViolationKind::join_time, time, "{}", details);
   if (!join.is_answered && time > silence_limit) {
     context.report_violation(ViolationKind::silent_refusal, 1, "{}", details);
   }

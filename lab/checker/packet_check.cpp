@@ -313,6 +313,8 @@ void check_counters(const CountersRead& counters, const LossBounds& bounds, Coun
   const uint64_t overcounted = std::max({
       compute_excess(exact_lost_count, bounds.max_lost_count),
       compute_excess(exact_lost_count + dropped_count, bounds.max_missing_count),
+      compute_excess(counters.delivered_count + counters.lost_count + dropped_count + counters.pending_count,
+                     bounds.delivered_count + bounds.max_missing_count),
       allowance.allows_unconfirmed ? 0 : counters.unconfirmed_count,
       is_settled && uncounted == 0 && !allowance.allows_uncounted_deliveries
           ? compute_excess(bounds.delivered_count, counters.delivered_count + counters.unconfirmed_count)

@@ -131,6 +131,7 @@ void add_details(const Findings& findings, Report& report) {
     report["traffic"][name] = convert_counters(traffic);
   }
   report["light_site_loss_ratio"] = compute_light_site_loss(findings.site_deliveries);
+  report["longest_miss_ms"] = to_milliseconds(findings.longest_miss);
   report["violation_examples"] = Report::object();
   for (const auto& [kind, texts] : findings.examples) report["violation_examples"][std::string(get_name(kind))] = texts;
 }

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <map>
 
 #include "base/config_file.h"
@@ -25,17 +26,33 @@ std::string list_problems(const Report& report) {
 // The exit status of a seed's process.
 constexpr int known_failure_status = 3;
 
+// The most that a seed with a known failure may violate.
+struct FailureBounds {
+  Counters<ViolationKind> violations;
+  uint64_t late_recovery_count = 0;
+  uint64_t longest_miss_ms = 0;
+};
+
 struct Seed {
   uint64_t value = 0;
-  // The violations that a known failure may have.
-  std::vector<ViolationKind> known_violations;
-  bool may_recover_late = false;
+  std::optional<FailureBounds> known_failure;
 };
 
 // A violation of ownership, order, uniqueness or an acknowledgement can never be a known failure.
+Seed parse_known_failure(const ConfigValue& table) {
+  const auto get_bound = [&](std::string_view key) {
+    const auto value = table.find(key);
+    return value ? value->to_integer<uint64_t>() : 0;
+  };
+  FailureBounds bounds{.late_recovery_count = get_bound("late_recoveries"),
+                       .longest_miss_ms = get_bound("longest_miss_ms")};
+  using enum ViolationKind;
+  for (const ViolationKind kind : {join_time, resume_time, silent_refusal, uncounted_loss, overcounted_loss})
+    bounds.violations[kind] = get_bound(get_name(kind));
+  return {table.get("seed").to_integer<uint64_t>(), bounds};
+}
+
 std::vector<Seed> load_seeds(const std::filesystem::path& path) {
-  constexpr std::array kinds{ViolationKind::join_time, ViolationKind::resume_time, ViolationKind::silent_refusal,
-                             ViolationKind::uncounted_loss};
   const ConfigFile file(path);
   std::vector<Seed> seeds;
   for (const ConfigValue& value : file.get_root().get("seeds").to_array())
@@ -43,18 +60,34 @@ std::vector<Seed> load_seeds(const std::filesystem::path& path) {
   if (const auto failures = file.get_root().find("known_failures")) {
     for (const ConfigValue& table : failures->to_array()) {
       if (table.get("cause").to_string().empty()) table.throw_error("a known failure needs a cause");
-      std::vector<ViolationKind> violations;
-      for (const ConfigValue& value : table.get("violations").to_array()) {
-        violations.push_back(kinds.at(
-            value.to_choice({get_name(kinds[0]), get_name(kinds[1]), get_name(kinds[2]), get_name(kinds[3])})));
-      }
-      const auto late = table.find("recovers_late");
-      for (const ConfigValue& value : table.get("seeds").to_array(1))
-        seeds.push_back({value.to_integer<uint64_t>(), violations, late && late->to_bool()});
+      for (const ConfigValue& value : table.get("seeds").to_array(1)) seeds.push_back(parse_known_failure(value));
     }
   }
   file.reject_unknown_keys();
   return seeds;
+}
+
+bool is_within_bounds(const Report& report, const FailureBounds& bounds) {
+  for (size_t index = 0; index < bounds.violations.values.size(); ++index) {
+    const Report& count = report["violations"][std::string(get_name(static_cast<ViolationKind>(index)))];
+    if (!count.is_null() && count > bounds.violations.values[index]) return false;
+  }
+  const auto late_count = report["simulation"]["late_recoveries"].get<uint64_t>();
+  return late_count <= bounds.late_recovery_count && report["failures"].size() == late_count &&
+         report["longest_miss_ms"] <= bounds.longest_miss_ms;
+}
+
+// Returns the seed's entry for a seed file.
+std::string format_bounds(uint64_t seed, const Report& report) {
+  std::string text = fmt::format("{{ seed = {}", seed);
+  const auto add_bound = [&](std::string_view key, double value) {
+    if (value > 0) text += fmt::format(", {} = {}", key, std::ceil(value));
+  };
+  for (const auto& [kind, count] : report["violations"].items())
+    add_bound(kind, count.is_null() ? 0 : count.get<double>());
+  add_bound("late_recoveries", report["simulation"]["late_recoveries"].get<double>());
+  add_bound("longest_miss_ms", report["longest_miss_ms"].get<double>());
+  return text + " }";
 }
 
 int run_seed(const Seed& seed, const RandomSimulationOptions& options) {
@@ -67,11 +100,11 @@ int run_seed(const Seed& seed, const RandomSimulationOptions& options) {
     fmt::print("{}traffic digest: {}\n", format_summary(report),
                report["simulation"]["traffic_digest"].get<std::string>());
   } else if (exit_status != 0) {
-    fmt::print("seed {}:\n{}", seed.value, list_problems(report));
+    fmt::print("{}\n{}", format_bounds(seed.value, report), list_problems(report));
   }
-  for (const ViolationKind kind : seed.known_violations) report["violations"][std::string(get_name(kind))] = 0;
-  if (seed.may_recover_late) report["failures"].clear();
-  return exit_status != 0 && get_exit_status(report) == 0 ? known_failure_status : exit_status;
+  if (!seed.known_failure) return exit_status;
+  if (exit_status == 0) fmt::print("seed {} is listed as a known failure and passes: move it to `seeds`\n", seed.value);
+  return exit_status == 1 && is_within_bounds(report, *seed.known_failure) ? known_failure_status : 1;
 }
 
 pid_t start_seed_process(const Seed& seed, const RandomSimulationOptions& options) {

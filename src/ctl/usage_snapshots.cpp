@@ -3,9 +3,6 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
-#include <thread>
-
-#include "base/timing.h"
 #include "ctl/subscriber_change.h"
 
 namespace stackbond {
@@ -67,17 +64,6 @@ UsageTotals subtract_usage(const UsageTotals& total, const UsageTotals& base) {
 
 UsageTotals add_usage(const UsageTotals& first, const UsageTotals& second) {
   return combine_usage(first, second, std::plus());
-}
-
-UsageMap read_replicated_usage(const std::function<UsageMap()>& read_totals) {
-  const UsageMap first_totals = read_totals();
-  if (first_totals.empty()) return {};
-  std::this_thread::sleep_for(3 * timing::heartbeat_interval);
-  UsageMap result;
-  for (const auto& [id, totals] : read_totals()) {
-    if (first_totals.contains(id)) result[id] = subtract_usage(totals, subtract_usage(totals, first_totals.at(id)));
-  }
-  return result;
 }
 
 absl::CivilDay parse_date(const std::string& text) {

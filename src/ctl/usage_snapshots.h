@@ -17,10 +17,6 @@ using UsageMap = std::map<BundleId, provisioning::UsageTotals>;
 provisioning::UsageTotals subtract_usage(const provisioning::UsageTotals& total, const provisioning::UsageTotals& base);
 provisioning::UsageTotals add_usage(const provisioning::UsageTotals& first, const provisioning::UsageTotals& second);
 
-// A holder's latest counts are lost if it fails together with a bundle's owner. This calls `read_totals` again when the
-// standbys have the first result, and returns the lower values of the subscribers that both results have.
-UsageMap read_replicated_usage(const std::function<UsageMap()>& read_totals);
-
 // Parses YYYY-MM-DD. Throws std::invalid_argument.
 absl::CivilDay parse_date(const std::string& text);
 

@@ -13,6 +13,8 @@ constexpr Duration write_interval = 500ms;
 constexpr size_t group_accounts_per_interval = 1024;
 constexpr int max_intervals_per_write = 4;
 constexpr size_t urgent_accounts_per_round = 8192;
+// About a millisecond of the data-plane thread.
+constexpr size_t requested_accounts_per_round = 1024;
 // Subscribers that have never connected fill chunks without accounts.
 constexpr size_t max_empty_chunks_per_poll = 2;
 
@@ -80,36 +82,85 @@ ledger::Account make_account_record(const standby::BundleState& state) {
   ledger::Account account;
   account.set_bundle_id(to_underlying(state.bundle_id));
   account.set_sequence_error_count(state.sequence_error_count);
+  account.set_read_count(state.read_count);
+  account.set_is_incomplete(state.account.is_incomplete());
   write_account(state.account.get_state(), account);
   return account;
 }
 
-void AccountStore::load_chunk(const KeyValue& entry, Replicator& replicator) {
+void AccountStore::start_tenure(bool is_loading) {
+  watch_.reset();
+  unmerged_chunks_.reset();
+  if (is_loading) return;
+  watch_.emplace(context_.store, make_account_prefix(shard_id_), [this](WatchUpdate update) {
+    if (!unmerged_chunks_) unmerged_chunks_ = std::move(update.entries);
+  });
+}
+
+std::optional<ledger::AccountChunk> AccountStore::read_chunk(const KeyValue& entry) {
   const auto chunk_index = parse_key_id(entry.key);
   if (chunk_index) revisions_[*chunk_index] = entry.revision;
   ledger::AccountChunk chunk;
-  if (!chunk_index || !chunk.ParseFromString(entry.value)) {
-    return spdlog::error("ignoring a malformed account record: key={}", entry.key);
-  }
+  if (chunk_index && chunk.ParseFromString(entry.value)) return chunk;
+  spdlog::error("ignoring a malformed account record: key={}", entry.key);
+  return std::nullopt;
+}
+
+void AccountStore::load_chunk(const KeyValue& entry, Incarnation first_tenure, Replicator& replicator) {
+  const std::optional<ledger::AccountChunk> chunk = read_chunk(entry);
+  if (!chunk) return;
   EpochFence& fence = replicator.get_fence();
-  fence.set_unattributed_count(std::max(fence.get_unattributed_count(), chunk.unattributed_count()));
-  for (const ledger::Account& account : chunk.accounts()) {
-    replicator.import_bundle({.bundle_id = BundleId{account.bundle_id()},
-                              .sequence_error_count = account.sequence_error_count(),
-                              .account = read_account(account)});
+  fence.set_unattributed_count(std::max(fence.get_unattributed_count(), chunk->unattributed_count()));
+  const bool is_current = first_tenure != Incarnation{} && Incarnation{chunk->first_tenure()} == first_tenure;
+  for (const ledger::Account& account : chunk->accounts()) {
+    const standby::BundleState state{.bundle_id = BundleId{account.bundle_id()},
+                                     .read_count = account.read_count(),
+                                     .sequence_error_count = account.sequence_error_count(),
+                                     .account = read_account(account)};
+    replicator.import_bundle(state, is_current && !account.is_incomplete());
+    fence.find_bundle(state.bundle_id)->saved_usage = AccountUsage(state.account);
   }
 }
 
+void AccountStore::merge_next_chunk(EpochFence& fence) {
+  if (unmerged_chunks_->empty()) return watch_.reset();
+  const ledger::AccountChunk chunk = read_chunk(unmerged_chunks_->back()).value_or(ledger::AccountChunk());
+  unmerged_chunks_->pop_back();
+  for (const ledger::Account& account : chunk.accounts()) {
+    FencedBundle* const bundle = fence.find_bundle(BundleId{account.bundle_id()});
+    if (bundle == nullptr) continue;
+    const BundleAccount checkpoint = read_account(account);
+    bundle->account.merge_checkpoint(checkpoint);
+    bundle->saved_usage = AccountUsage(checkpoint);
+    bundle->mark_changed();
+  }
+}
+
+void AccountStore::request_write(BundleId bundle_id) {
+  requested_chunk_indexes_.insert(to_underlying(bundle_id) / account_chunk_size);
+}
+
 TimePoint AccountStore::poll(Replicator& replicator, Revision shard_revision, bool is_urgent) {
+  if (!is_merged()) {
+    if (!unmerged_chunks_) return no_deadline;
+    merge_next_chunk(replicator.get_fence());
+    return context_.now + 1us;
+  }
   for (const uint32_t chunk_index : std::exchange(failed_chunk_indexes_, {}))
     replicator.mark_chunk_changed(chunk_index);
+  if (commit_count_ > 0) return no_deadline;
+  for (size_t count = 0; count < requested_accounts_per_round && !requested_chunk_indexes_.empty();) {
+    const uint32_t chunk_index = requested_chunk_indexes_.extract(requested_chunk_indexes_.begin()).value();
+    count += write_chunk(chunk_index, replicator, shard_revision, /*is_requested=*/true);
+  }
   if (commit_count_ > 0 || !replicator.has_changed_chunk()) return no_deadline;
   if (!is_urgent && context_.now < next_write_time_) return next_write_time_;
   const size_t shard_count = std::max<size_t>(context_.directory.get_shards().size(), 1);
   const size_t accounts_per_interval = group_accounts_per_interval / shard_count;
   const size_t max_count = is_urgent ? urgent_accounts_per_round : max_intervals_per_write * accounts_per_interval;
   for (size_t empty_chunk_count = 0; written_count_ <= max_count && replicator.has_changed_chunk();) {
-    const size_t account_count = write_chunk(replicator.take_changed_chunk().value_or(0), replicator, shard_revision);
+    const size_t account_count =
+        write_chunk(replicator.take_changed_chunk().value_or(0), replicator, shard_revision, /*is_requested=*/false);
     written_count_ += account_count;
     if (account_count == 0 && ++empty_chunk_count == max_empty_chunks_per_poll) return context_.now + 1us;
   }
@@ -120,23 +171,35 @@ TimePoint AccountStore::poll(Replicator& replicator, Revision shard_revision, bo
   return no_deadline;
 }
 
-size_t AccountStore::write_chunk(uint32_t chunk_index, Replicator& replicator, Revision shard_revision) {
+size_t AccountStore::write_chunk(uint32_t chunk_index, Replicator& replicator, Revision shard_revision,
+                                 bool is_requested) {
+  EpochFence& fence = replicator.get_fence();
   ledger::AccountChunk chunk;
-  chunk.set_unattributed_count(replicator.get_fence().get_unattributed_count());
-  replicator.export_chunk(
-      chunk_index, [&](const standby::BundleState& state) { *chunk.add_accounts() = make_account_record(state); });
+  chunk.set_unattributed_count(fence.get_unattributed_count());
+  std::vector<std::pair<BundleId, AccountUsage>> usages;
+  replicator.export_chunk(chunk_index, [&](const standby::BundleState& state) {
+    *chunk.add_accounts() = make_account_record(state);
+    usages.emplace_back(state.bundle_id, state.account);
+  });
   if (chunk.ByteSizeLong() == 0) return 0;
+  chunk.set_first_tenure(to_underlying(replicator.get_first_tenure()));
   const std::string key = make_account_prefix(shard_id_) + std::to_string(chunk_index);
+  const auto handle_result = [this, &fence, chunk_index, is_requested, usages](const TransactionResult& result) {
+    --commit_count_;
+    revisions_[chunk_index] = result.is_applied ? result.revision : result.current[0].revision;
+    if (!result.is_applied) {
+      if (is_requested) requested_chunk_indexes_.insert(chunk_index);
+      return failed_chunk_indexes_.push_back(chunk_index);
+    }
+    for (const auto& [bundle_id, usage] : usages) {
+      if (FencedBundle* const bundle = fence.find_bundle(bundle_id)) bundle->saved_usage = usage;
+    }
+  };
   ++commit_count_;
   context_.store.commit_transaction({{{key, revisions_[chunk_index]}, {make_shard_key(shard_id_), shard_revision}},
                                      {{key, chunk.SerializeAsString()}},
                                      /*is_deferrable=*/true},
-                                    [this, chunk_index](const TransactionResult& result) {
-                                      --commit_count_;
-                                      revisions_[chunk_index] =
-                                          result.is_applied ? result.revision : result.current[0].revision;
-                                      if (!result.is_applied) failed_chunk_indexes_.push_back(chunk_index);
-                                    });
+                                    handle_result);
   return static_cast<size_t>(chunk.accounts_size());
 }
 

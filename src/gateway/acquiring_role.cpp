@@ -34,9 +34,11 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
       predecessor_(std::move(predecessor)),
       previous_holder_id_(shard.record.get_holder_id()),
       previous_tenure_(shard.record.get_tenure()),
+      previous_first_tenure_(Incarnation{shard.record.get_record().first_tenure()}),
       tenure_(Incarnation{shard.context.random.generate_uint64() | 1}),
       source_(select_source(shard, predecessor_ != nullptr)) {
-  if (source_ == ledger::ShardRecord::REPLICA) shard.replicator.start_recovery(previous_tenure_);
+  if (source_ == ledger::ShardRecord::REPLICA)
+    shard.replicator.start_recovery(previous_tenure_, previous_first_tenure_);
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
   shard.core_packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
@@ -128,6 +130,7 @@ void AcquiringRole::start_loading() {
   shard_.replicator.set_first_tenure(Incarnation{shard_.record.get_record().first_tenure()});
   spdlog::info("acquired a shard: shard_id={} source={}", to_underlying(shard_.id),
                ledger::ShardRecord::Source_Name(source_));
+  shard_.accounts.start_tenure(/*is_loading=*/source_ == ledger::ShardRecord::LEDGER);
   if (source_ == ledger::ShardRecord::HANDOVER) {
     ++context.counters[GatewayCounter::handovers];
     start_notice_delivery();
@@ -148,11 +151,11 @@ bool AcquiringRole::load_accounts() {
   if (!account_chunks_) return false;
   account_watch_.reset();
   if (!account_chunks_->empty()) {
-    shard_.accounts.load_chunk(account_chunks_->back(), shard_.replicator);
+    shard_.accounts.load_chunk(account_chunks_->back(), previous_first_tenure_, shard_.replicator);
     account_chunks_->pop_back();
   }
   if (!account_chunks_->empty()) return false;
-  shard_.replicator.start_recovery(previous_tenure_);
+  shard_.replicator.start_recovery(previous_tenure_, previous_first_tenure_);
   return true;
 }
 

@@ -47,6 +47,7 @@ class AcquiringRole {
   std::unique_ptr<HolderLink> predecessor_;
   GatewayId previous_holder_id_;
   Incarnation previous_tenure_;
+  Incarnation previous_first_tenure_;
   Incarnation tenure_;
   ledger::ShardRecord::Source source_;
   Phase phase_ = Phase::committing;

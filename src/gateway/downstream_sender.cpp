@@ -5,6 +5,7 @@ namespace {
 
 // A trunk's queues take this many windows without a drop, which is about 200 ms of its traffic.
 constexpr size_t queue_window_count = 24;
+constexpr size_t brief_window_count = queue_window_count / 6;
 constexpr size_t min_trunk_queue_cost = size_t{4} << 20;
 // Every bundle may queue the first flight of a few TCP connections.
 constexpr size_t min_bundle_share = size_t{32} << 10;
@@ -63,6 +64,9 @@ bool DownstreamSender::add_flow_packet(FencedBundle& bundle, const FlowIdentity&
                            : std::max(min_trunk_queue_cost, queue_window_count * trunk.window.get_recent_size());
   const size_t share = trunk.queued_cost < limit ? SIZE_MAX : std::max(min_bundle_share, limit / trunk.queue_count);
   if (!bundle.queue->add_flow_packet(flow, packet, share, now)) return false;
+  // A packet that waits for less than a heartbeat lies within the outage if this gateway fails.
+  if (bundle.queue->get_packet_count() > 1 && trunk.queued_cost > brief_window_count * trunk.window.get_recent_size())
+    bundle.mark_urgent();
   trunk.queued_cost += cost;
   peak_cost_ = std::max(peak_cost_, total_cost_ += cost);
   return true;

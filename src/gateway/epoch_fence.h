@@ -39,6 +39,7 @@ class EpochFence {
   [[nodiscard]] ChangeLog<FencedBundle>& get_changes() { return changes_; }
   // Returns whether a bundle has lost its owner while its account awaited that owner's copy, since the previous call.
   bool take_owner_copy_loss() { return std::exchange(has_lost_owner_copy_, false); }
+  void record_owner_copy_loss() { has_lost_owner_copy_ = true; }
 
   // The shard's downstream packets that a kernel dropped under release 0.2.0, which knew no bundle for them.
   [[nodiscard]] uint64_t get_unattributed_count() const { return unattributed_count_; }

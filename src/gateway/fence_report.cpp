@@ -75,6 +75,12 @@ void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint 
     output.mutable_down()->set_pending_packets(bundle.account.get_pending_count());
   }
   fill_direction_counters(down, *output.mutable_down());
+  if (bundle.saved_usage == AccountUsage(bundle.account)) return;
+  management::SavedUsage& saved = *output.mutable_saved_usage();
+  saved.set_down_bytes(bundle.saved_usage.down_bytes);
+  saved.set_up_bytes(bundle.saved_usage.up_bytes);
+  saved.set_down_packets(bundle.saved_usage.down_packets);
+  saved.set_up_packets(bundle.saved_usage.up_packets);
 }
 
 // Unlike add_bundle_counters(), it leaves out the pending packets of released bundles. Their site may yet report them

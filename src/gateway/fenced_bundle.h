@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/io.h"
 #include "base/prefetch.h"
 #include "gateway/change_log.h"
 #include "gateway/flood_limit.h"
@@ -14,6 +15,31 @@ namespace stackbond {
 
 class BundleQueue;
 struct GatewayTrunk;
+
+// The figures of an account that bills use.
+struct AccountUsage {
+  AccountUsage() = default;
+  explicit AccountUsage(const BundleAccount& account)
+      : down_bytes(account.get_downstream_bytes()),
+        up_bytes(account.get_upstream_bytes()),
+        down_packets(account.get_downstream_counts().delivered),
+        up_packets(account.get_upstream_counts().delivered) {}
+  bool operator==(const AccountUsage&) const = default;
+
+  uint64_t down_bytes = 0;
+  uint64_t up_bytes = 0;
+  uint64_t down_packets = 0;
+  uint64_t up_packets = 0;
+};
+
+// A term whose owner may still report downstream bytes.
+struct EndedTerm {
+  Epoch epoch{};
+  StreamId stream_id{};
+  // The account's total at the start of the term, and with the owner's latest report.
+  uint64_t start_bytes = 0;
+  uint64_t reported_bytes = 0;
+};
 
 // What a gateway knows of one bundle. A downstream packet uses only the cache line that starts at `id`, and an upstream
 // packet also the lines before and after it.
@@ -48,6 +74,11 @@ struct alignas(cache_line_size) FencedBundle {
   uint32_t min_claim_index = 0;
   // The argument of the latest Replicator::start_recovery() since the import.
   std::optional<Incarnation> recovered_tenure;
+  // After a takeover: the downstream packets of the account that the failed holders had not read themselves, if known.
+  std::optional<uint64_t> inherited_count;
+  std::optional<EndedTerm> ended_term;
+  // What the ledger's checkpoint has.
+  AccountUsage saved_usage;
   // The attachment of the latest accepted claim, until the epoch rises.
   trunk::Token trunk_token{};
   // Separated by spaces.
@@ -74,6 +105,13 @@ struct alignas(cache_line_size) FencedBundle {
 
   void record_event(GatewayEvent event, uint64_t count = 1) {
     account.record_event(event, count);
+    mark_urgent();
+  }
+
+  // `total_bytes` is the downstream total that the owner of `ended_term` has reached.
+  void record_final_bytes(uint64_t total_bytes) {
+    if (total_bytes <= ended_term->reported_bytes) return;
+    account.record_earlier_bytes(total_bytes - std::exchange(ended_term->reported_bytes, total_bytes));
     mark_urgent();
   }
 };

@@ -160,6 +160,7 @@ class Forwarder {
   void dispatch_record(GatewayTrunk& trunk, const Record& record);
   // Returns the bundle if `trunk` holds its current term in `epoch`.
   FencedBundle* find_claimed_bundle(const GatewayTrunk& trunk, BundleId bundle_id, Epoch epoch);
+  void handle_final_checkpoint(const GatewayTrunk& trunk, const trunk::Checkpoint& checkpoint);
   void handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Claim& claim);
   void accept_pending_claims(Shard& shard);
   void start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim);

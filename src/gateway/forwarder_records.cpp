@@ -75,6 +75,9 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) 
 template <typename Record>
 void Forwarder::dispatch_record(GatewayTrunk& trunk, const Record& record) {
   FencedBundle* const bundle = find_claimed_bundle(trunk, record.bundle_id, record.epoch);
+  if constexpr (std::is_same_v<Record, trunk::Checkpoint>) {
+    if (bundle == nullptr) return handle_final_checkpoint(trunk, record);
+  }
   if (bundle == nullptr) return;
   Shard& shard = get_shard(*bundle);
   if (!bundle->backlog && (!shard.deferred_messages.empty() || !can_handle_message(shard, is_upstream_packet<Record>)))
@@ -94,6 +97,17 @@ FencedBundle* Forwarder::find_claimed_bundle(const GatewayTrunk& trunk, BundleId
   if (entry != trunk.bundles.end() && entry->second->epoch == epoch) return entry->second;
   ++counters_[GatewayCounter::stale_epoch_records];
   return nullptr;
+}
+
+// The owner learns of the end of its term after the gateway, and has sent packets to the site until then.
+void Forwarder::handle_final_checkpoint(const GatewayTrunk& trunk, const trunk::Checkpoint& checkpoint) {
+  for (const Shard& shard : shards_) {
+    FencedBundle* const bundle = shard.fence.find_bundle(checkpoint.bundle_id);
+    if (shard.state == ShardState::closed || bundle == nullptr) continue;
+    const std::optional<EndedTerm>& term = bundle->ended_term;
+    if (term && term->epoch == checkpoint.epoch && term->stream_id == trunk.stream_id)
+      bundle->record_final_bytes(term->start_bytes + checkpoint.sent_bytes);
+  }
 }
 
 bool Forwarder::can_handle_message(const Shard& shard, bool is_upstream) const {
@@ -126,6 +140,9 @@ void Forwarder::handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Cla
   FencedBundle* const bundle = shard.fence.admit_claim(claim);
   if (bundle == nullptr) {
     ++counters_[GatewayCounter::claims_rejected];
+    FencedBundle& fenced = *shard.fence.find_bundle(claim.bundle_id);
+    if (claim.account && fenced.ended_term && fenced.ended_term->epoch == claim.term.epoch)
+      fenced.record_final_bytes(claim.account->get_downstream_bytes());
     return trunk.send_record(trunk::Fenced{claim.bundle_id, claim.term.epoch});
   }
   end_term(*bundle);
@@ -145,6 +162,8 @@ void Forwarder::accept_pending_claims(Shard& shard) {
 
 void Forwarder::start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim) {
   bundle.account.start_term(claim.session_id, claim.account);
+  if (bundle.account.is_incomplete() && bundle.account.get_pending_count() > 0) shard.fence.record_owner_copy_loss();
+  if (bundle.ended_term && bundle.ended_term->epoch == claim.term.epoch) bundle.ended_term.reset();
   bundle.expected_sequence = bundle.account.get_position();
   bundle.trunk_token = shard.attachments.at(trunk.stream_id).token;
   bundle.mark_urgent();
@@ -171,6 +190,9 @@ void Forwarder::fence_owner(FencedBundle& bundle) {
 
 void Forwarder::end_term(FencedBundle& bundle) {
   if (bundle.trunk == nullptr) return;
+  const BundleAccount& account = bundle.account;
+  bundle.ended_term = {bundle.epoch, bundle.trunk->stream_id, account.get_state().closed_down.delivered_bytes,
+                       account.get_downstream_bytes()};
   downstream_.leave_trunk(bundle);
   remove_backlog(bundle);
   set_packet_rate_limit(bundle, CorePort::max_bundle_packet_rate);

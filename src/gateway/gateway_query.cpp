@@ -26,6 +26,18 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
   (*status.mutable_counters())["streams_rejected"] += context.acceptor.get_rejected_count();
 }
 
+void extend_counters(Shard& shard, TimePoint now, GatewayQuery& query) {
+  auto& rows = *query.response.mutable_bundle_counters();
+  const int first_index = rows.size();
+  for (const uint32_t id : query.request->bundle_ids())
+    add_bundle_counters(shard.get_fence(), BundleId{id}, now, query.response);
+  for (int index = first_index; index < rows.size(); ++index) {
+    rows[index].set_is_checkpoint_unknown(!shard.get_accounts().is_merged());
+    if (query.request->saves_usage() && rows[index].has_saved_usage())
+      shard.get_accounts().request_write(BundleId{rows[index].bundle_id()});
+  }
+}
+
 // The indexes run through the served shards in turn, and a page ends with its shard.
 void extend_scan(ShardId shard_id, const EpochFence& fence, TimePoint now, GatewayQuery& query) {
   management::BundleScan& scan = *query.response.mutable_scan();
@@ -68,18 +80,17 @@ std::optional<GatewayQuery> parse_gateway_query(StreamId stream_id, ByteView mes
   return query;
 }
 
-void extend_query_response(ShardContext& context, const std::map<ShardId, Shard>& shards, GatewayQuery& query) {
+void extend_query_response(ShardContext& context, std::map<ShardId, Shard>& shards, GatewayQuery& query) {
   if (!query.request) return context.capture.handle_stream_closed(query.stream_id);
   const management::Request& request = *query.request;
   extend_status(context, shards, *query.response.mutable_gateway());
-  for (const auto& [shard_id, shard] : shards) {
+  for (auto& [shard_id, shard] : shards) {
     const EpochFence& fence = shard.get_fence();
     if (request.has_record_request() && shard.has_current_fence()) {
       export_fence_records(fence, request.record_request(), *query.response.mutable_record_page());
     }
     if (!shard.is_serving()) continue;
-    for (const uint32_t id : request.bundle_ids())
-      add_bundle_counters(fence, BundleId{id}, context.now, query.response);
+    extend_counters(shard, context.now, query);
     if (request.has_scan()) extend_scan(shard_id, fence, context.now, query);
   }
   if (request.has_capture()) extend_capture(context.capture, query);

@@ -54,13 +54,14 @@ void HolderLink::handle_record(const standby::Handover& handover) {
     shard_.accounted_time = standby::decode_age(handover.accounted_age, phase_time_);
   has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
   shard_.replicated_tenure = tenure_;
+  shard_.reporter.start_forwarding(tenure_);
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }
 
 void HolderLink::handle_record(const standby::ForwardedPacket& record) {
   // The core's route has returned to the previous holder, so this packet is newer than those.
   if (shard_.context.now > handover_time_) shard_.core_packets.drop_packets_before(handover_time_);
-  shard_.reporter.count_pending_packets(record.bundle_id, 1);
+  shard_.reporter.count_received_packet(record.bundle_id);
   shard_.forwarded_packets.add_packet(record.bundle_id, record.packet);
 }
 

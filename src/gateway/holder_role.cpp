@@ -127,6 +127,10 @@ TimePoint HolderRole::poll() {
   update_lease();
   shard_.reporter.apply_dropped_counts(tenure_);
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
+  if (shard_.forwarded_packets.empty()) {
+    if (has_all_forwarded_packets_) shard_.reporter.retire_forwarding_source();
+    if (!predecessor_) shard_.reporter.finish_forwarding(/*are_counts_confirmed=*/true);
+  }
   outages_.update(predecessor_ != nullptr);
   if (!is_suspending()) {
     compare_trunks();
@@ -161,6 +165,7 @@ TimePoint HolderRole::release_queued_packets() {
   if (context_.forwarder.has_unresumed_trunk(shard_.id) && context_.now < start_time_ + resumption_timeout) {
     return std::min(deadline, start_time_ + resumption_timeout);
   }
+  if (predecessor_) has_all_forwarded_packets_ = predecessor_->is_forwarding_finished();
   if (predecessor_ && predecessor_->is_closed()) {
     // The previous holder has failed with an unknown number of packets.
     if (!predecessor_->is_forwarding_finished()) outages_.start_takeover_outage();

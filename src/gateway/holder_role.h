@@ -67,6 +67,7 @@ class HolderRole {
   Incarnation tenure_;
   TimePoint start_time_;
   std::unique_ptr<HolderLink> predecessor_;
+  bool has_all_forwarded_packets_ = false;
   OutageRecorder outages_;
   std::unique_ptr<StandbyLink> link_;
   TimePoint next_collection_time_ = distant_past;

@@ -7,6 +7,13 @@ constexpr Duration report_interval = standby::lease_duration;
 // Each end of another gateway's process can add a source.
 constexpr size_t max_source_count = 64;
 
+// That of a forwarding source whose packets are all in the accounts. Its counts have version 0.
+constexpr uint64_t retired_version = 1;
+
+// Tenures and senders are odd.
+Incarnation get_forwarding_source(Incarnation tenure) { return Incarnation{to_underlying(tenure) ^ 1}; }
+bool is_forwarding_source(Incarnation source) { return to_underlying(source) % 2 == 0; }
+
 }  // namespace
 
 void LossReporter::count_pending_packets(BundleId bundle_id, uint64_t count) {
@@ -14,24 +21,63 @@ void LossReporter::count_pending_packets(BundleId bundle_id, uint64_t count) {
   ++version_;
 }
 
-void LossReporter::count_dropped_packets(BundleId bundle_id, uint64_t count) {
-  context_.counters[GatewayCounter::misrouted_packets] += count;
+void LossReporter::remove_pending_packets(BundleId bundle_id, uint64_t count) {
   if (const auto entry = pending_counts_.find(bundle_id); entry != pending_counts_.end()) {
     entry->second -= std::min(entry->second, count);
   }
-  dropped_counts_[bundle_id] += count;
   ++version_;
 }
 
-void LossReporter::count_unconfirmed_packets(BundleId bundle_id, uint64_t count) {
-  count_dropped_packets(bundle_id, count);
-  are_dropped_counts_exact_ = false;
+void LossReporter::count_dropped_packets(BundleId bundle_id, uint64_t count) {
+  context_.counters[GatewayCounter::misrouted_packets] += count;
+  remove_pending_packets(bundle_id, count);
+  dropped_counts_[bundle_id] += count;
+}
+
+void LossReporter::start_forwarding(Incarnation tenure) {
+  forwarding_source_ = get_forwarding_source(tenure);
+  // The holder has not answered the report of an earlier handover.
+  for (const auto& [bundle_id, count] : std::exchange(forwarded_counts_, {}))
+    replicator_.count_foreign_packets(bundle_id, GatewayEvent::unconfirmed, count);
+  is_forwarding_ = true;
+  is_forwarding_source_retired_ = false;
+}
+
+void LossReporter::count_sent_packet(BundleId bundle_id) {
+  remove_pending_packets(bundle_id, 1);
+  ++forwarded_counts_[bundle_id];
+}
+
+void LossReporter::count_received_packet(BundleId bundle_id) {
+  ++get_source(forwarding_source_).counts[bundle_id];
+  ++forwarded_counts_[bundle_id];
+  ++version_;
+}
+
+void LossReporter::count_discarded_packet(BundleId bundle_id) {
+  ++context_.counters[GatewayCounter::misrouted_packets];
+  uint64_t& known_count = get_source(forwarding_source_).counts[bundle_id];
+  known_count -= std::min<uint64_t>(known_count, 1);
+}
+
+void LossReporter::finish_forwarding(bool are_counts_confirmed) {
+  if (std::exchange(is_forwarding_, false) && are_counts_confirmed) forwarded_counts_.clear();
+  for (const auto& [bundle_id, count] : std::exchange(awaited_counts_, {}))
+    forwarded_counts_[bundle_id] = std::max(forwarded_counts_[bundle_id], count);
+}
+
+void LossReporter::retire_forwarding_source() {
+  if (!sources_.contains(forwarding_source_) || std::exchange(is_forwarding_source_retired_, true)) return;
+  get_source(forwarding_source_) = {.use_time = context_.now, .version = retired_version};
+  ++version_;
 }
 
 void LossReporter::clear_pending_counts() {
   if (pending_counts_.empty()) return;
   pending_counts_.clear();
   ++version_;
+  // After a crash, the witnesses would return these packets although an owner's copy has them.
+  next_send_time_ = distant_past;
 }
 
 void LossReporter::send_report(const ShardRecordCopy& record) {
@@ -53,13 +99,14 @@ void LossReporter::send_report(const ShardRecordCopy& record) {
 }
 
 void LossReporter::prepare_report(Incarnation tenure) {
-  standby::LossReport& report = report_.emplace(standby::LossReport{
-      shard_id_, context_.witnesses.get_sender(), ++version_, are_dropped_counts_exact_ ? tenure : Incarnation{}});
-  while (!dropped_counts_.empty() && report.dropped_counts.size() < witness::max_counts_per_record) {
-    const auto node = dropped_counts_.extract(dropped_counts_.begin());
-    report.dropped_counts.push_back({node.key(), node.mapped()});
+  const bool is_forwarded = has_unconfirmed_forwarding();
+  report_ = is_forwarded ? standby::LossReport{shard_id_, forwarding_source_, ++version_}
+                         : standby::LossReport{shard_id_, context_.witnesses.get_sender(), ++version_, tenure};
+  std::map<BundleId, uint64_t>& counts = is_forwarded ? forwarded_counts_ : dropped_counts_;
+  while (!counts.empty() && report_->dropped_counts.size() < witness::max_counts_per_record) {
+    const auto node = counts.extract(counts.begin());
+    report_->dropped_counts.push_back({node.key(), node.mapped()});
   }
-  if (dropped_counts_.empty()) are_dropped_counts_exact_ = true;
 }
 
 void LossReporter::apply_dropped_counts(Incarnation tenure) {
@@ -72,6 +119,10 @@ void LossReporter::apply_dropped_counts(Incarnation tenure) {
 
 void LossReporter::apply_report(const standby::LossReport& report, Incarnation tenure) {
   Source& source = get_source(report.source);
+  if (is_forwarding_source(report.source)) {
+    if (source.version != retired_version) raise_source_counts(report.source, report.dropped_counts);
+    return;
+  }
   if (report.number <= source.report_number) return;
   source.report_number = report.number;
   const GatewayEvent event = report.exact_tenure == tenure ? GatewayEvent::queue_dropped : GatewayEvent::unconfirmed;
@@ -87,11 +138,20 @@ void LossReporter::apply_report(const standby::LossReport& report, Incarnation t
 }
 
 void LossReporter::apply_returned_counts(const witness::Counts& record) {
-  if (record.kind == witness::CountKind::total) return replicator_.apply_earlier_totals(record.counts);
+  if (record.kind == witness::CountKind::total) return replicator_.apply_earlier_totals(record.source, record.counts);
   Source& source = get_source(record.source);
   if (record.version < source.version) return;
   source.version = record.version;
-  for (const auto& [bundle_id, packet_count] : record.counts) {
+  raise_source_counts(record.source, record.counts);
+}
+
+void LossReporter::raise_source_counts(Incarnation source_id, std::span<const witness::BundleCount> counts) {
+  Source& source = get_source(source_id);
+  for (const auto& [bundle_id, packet_count] : counts) {
+    if (is_forwarding_ && source_id == forwarding_source_) {
+      awaited_counts_[bundle_id] = std::max(awaited_counts_[bundle_id], packet_count);
+      continue;
+    }
     uint64_t& known_count = source.counts[bundle_id];
     if (packet_count <= known_count) continue;
     replicator_.count_foreign_packets(bundle_id, GatewayEvent::unconfirmed,
@@ -145,7 +205,13 @@ void LossReporter::send_unreported_counts() {
   next_send_time_ = context_.now + timing::heartbeat_interval / 2;
   std::map<BundleId, uint64_t> counts = dropped_counts_;
   for (const auto& [bundle_id, packet_count] : pending_counts_) counts[bundle_id] += packet_count;
-  if (report_) {
+  if (is_forwarding_source_retired_) {
+    witness::send_counts({shard_id_, witness::CountKind::unreported, forwarding_source_, retired_version},
+                         std::span<const witness::BundleCount>(), witnesses);
+  } else if (!forwarded_counts_.empty()) {
+    witness::send_counts({shard_id_, witness::CountKind::unreported, forwarding_source_}, forwarded_counts_, witnesses);
+  }
+  if (report_ && !is_forwarding_source(report_->source)) {
     for (const auto& [bundle_id, packet_count] : report_->dropped_counts) counts[bundle_id] += packet_count;
   }
   witness::send_counts({shard_id_, witness::CountKind::unreported, witnesses.get_sender(), version_}, counts,

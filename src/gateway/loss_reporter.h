@@ -17,13 +17,26 @@ class LossReporter {
   // A packet is *pending* from its arrival until it is dropped, or until every pending packet has reached an account.
   void count_pending_packets(BundleId bundle_id, uint64_t count);
   void count_dropped_packets(BundleId bundle_id, uint64_t count);
-  // Like count_dropped_packets(), for packets that may have been delivered.
-  void count_unconfirmed_packets(BundleId bundle_id, uint64_t count);
   void clear_pending_counts();
+
+  // Both ends of a handover count its forwarded packets under one source, whose counts merge by the maximum. A holder
+  // counts the excess over what has reached its accounts as unconfirmed. `tenure` is that of the previous holder.
+  void start_forwarding(Incarnation tenure);
+  // At the previous holder, for a pending packet.
+  void count_sent_packet(BundleId bundle_id);
+  // At the successor. The packet will reach an account, unless count_discarded_packet() follows.
+  void count_received_packet(BundleId bundle_id);
+  void count_discarded_packet(BundleId bundle_id);
+  // Unless the counts are confirmed, they are reported like drops.
+  void finish_forwarding(bool are_counts_confirmed);
+  // At the successor, once every forwarded packet has reached an account.
+  void retire_forwarding_source();
 
   // While another gateway holds the shard.
   void send_report(const ShardRecordCopy& record);
-  [[nodiscard]] bool has_unreported_drops() const { return report_ || !dropped_counts_.empty(); }
+  [[nodiscard]] bool has_unreported_drops() const {
+    return report_ || !dropped_counts_.empty() || has_unconfirmed_forwarding();
+  }
   // While this gateway holds the shard in `tenure`.
   void apply_dropped_counts(Incarnation tenure);
   void apply_report(const standby::LossReport& report, Incarnation tenure);
@@ -43,6 +56,9 @@ class LossReporter {
     std::map<BundleId, uint64_t> counts;
   };
 
+  [[nodiscard]] bool has_unconfirmed_forwarding() const { return !is_forwarding_ && !forwarded_counts_.empty(); }
+  void remove_pending_packets(BundleId bundle_id, uint64_t count);
+  void raise_source_counts(Incarnation source_id, std::span<const witness::BundleCount> counts);
   void prepare_report(Incarnation tenure);
   Source& get_source(Incarnation source);
   void send_unreported_counts();
@@ -52,13 +68,18 @@ class LossReporter {
   Replicator& replicator_ = context_.forwarder.get_replicator(shard_id_);
   absl::flat_hash_map<BundleId, uint64_t> pending_counts_;
   std::map<BundleId, uint64_t> dropped_counts_;
-  bool are_dropped_counts_exact_ = true;
+  Incarnation forwarding_source_{};
+  std::map<BundleId, uint64_t> forwarded_counts_;
+  // What the previous holder is known to have sent, while more packets can arrive.
+  std::map<BundleId, uint64_t> awaited_counts_;
+  bool is_forwarding_ = false;
+  bool is_forwarding_source_retired_ = false;
   TimePoint next_report_time_ = distant_past;
   // It stays until the holder has answered.
   std::optional<standby::LossReport> report_;
   std::optional<OutgoingStream> stream_;
 
-  // Rises with each change of the three sets of counts above.
+  // Rises with each change of the counts above.
   uint64_t version_ = 0;
   // That version and the count keepers' at the latest send_unreported_counts().
   std::pair<uint64_t, uint64_t> sent_versions_;

@@ -11,6 +11,9 @@ constexpr Duration max_vote_delay = timing::stall_timeout;
 // The standby's replica and the witnesses' totals are this old at most. Without an owner's copy, the outage starts
 // there.
 constexpr Duration max_copy_age = (ChangeLog<FencedBundle>::replication_tick_count + 2) * standby::heartbeat_interval;
+// Without an owner's copy, a lost packet that was pending in the replica can be taken for a later, delivered one. It
+// had waited in the owner's queue for up to 3 s, and for a checkpoint.
+constexpr Duration max_pending_age = 3s + trunk::checkpoint_interval;
 // The watchdog may have withdrawn the routes of a thread that has read no probe for this long.
 constexpr Duration max_probe_silence = standby::lease_duration - timing::heartbeat_interval;
 // Bounds the commits that a lossy link causes.
@@ -35,6 +38,11 @@ bool merge_outage(const ledger::ShardOutage& outage, ledger::ShardRecord& record
   return true;
 }
 
+ledger::ShardOutage extend_outage(ledger::ShardOutage outage, Duration earlier_duration) {
+  outage.set_start_unix_ms(std::max<int64_t>(outage.start_unix_ms() - earlier_duration / 1ms, 0));
+  return outage;
+}
+
 }  // namespace
 
 OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, bool has_takeover_outage)
@@ -51,10 +59,8 @@ void OutageRecorder::update(bool is_forwarding) {
   if (is_awaiting_route()) finish_takeover_outage();
   if (is_awaiting_route()) return;
   collect_link_outages();
-  if (takeover_outage_ && (shard_.replicator.get_fence().take_owner_copy_loss() ||
-                           shard_.record.get_record().source() == ledger::ShardRecord::LEDGER)) {
-    takeover_outage_->set_start_unix_ms(std::max<int64_t>(takeover_outage_->start_unix_ms() - max_copy_age / 1ms, 0));
-    pending_outages_.push_back(*takeover_outage_);
+  if (takeover_outage_ && shard_.replicator.get_fence().take_owner_copy_loss()) {
+    pending_outages_.push_back(extend_outage(*takeover_outage_, max_copy_age + max_pending_age));
     takeover_outage_.reset();
   }
   if (pending_outages_.empty() && !is_forwarding) shard_.accounted_time = probe_return_time_;
@@ -88,6 +94,8 @@ void OutageRecorder::finish_takeover_outage() {
   if (has_takeover_outage_ || end_time > shard_.accounted_time + max_handover_route_delay)
     add_outage(previous_holder_id_, start_unix_ms, end_time);
   if (has_takeover_outage_) takeover_outage_ = pending_outages_.back();
+  if (has_takeover_outage_ && shard_.record.get_record().source() == ledger::ShardRecord::LEDGER)
+    pending_outages_.push_back(extend_outage(pending_outages_.back(), max_copy_age));
   takeover_time_ = no_deadline;
   probe_return_time_ = context.now;
 }

@@ -50,6 +50,11 @@ class PacketQueue {
     }
   }
 
+  // For forwarded packets, which the previous holder may report too.
+  void discard_packets() {
+    for (; !empty(); remove_first_packet()) reporter_.count_discarded_packet(entries_.front().bundle_id);
+  }
+
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] TimePoint get_last_arrival_time() const { return last_arrival_time_; }
 

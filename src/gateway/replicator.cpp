@@ -57,7 +57,7 @@ void Replicator::export_chunk(uint32_t chunk_index, const StateHandler& handle_s
   }
 }
 
-void Replicator::import_bundle(const standby::BundleState& state) {
+void Replicator::import_bundle(const standby::BundleState& state, bool is_current) {
   FencedBundle& bundle = fence_->get_or_create_bundle(state.bundle_id, state.epoch, state.addresses);
   bundle.epoch = state.epoch;
   bundle.incarnation = state.incarnation;
@@ -70,14 +70,22 @@ void Replicator::import_bundle(const standby::BundleState& state) {
   // A handover forwards the held packets, so they are read again.
   bundle.read_count = state.read_count - std::min(state.read_count, state.held_count);
   bundle.recovered_tenure.reset();
+  bundle.ended_term.reset();
+  bundle.inherited_count.reset();
+  if (is_current && !bundle.account.is_incomplete()) {
+    const uint64_t known_count = count_downstream_packets(bundle);
+    bundle.inherited_count = known_count - std::min(known_count, bundle.read_count);
+  }
   bundle.expected_sequence = bundle.account.get_position();
   fence_->set_routed_prefixes(bundle, to_byte_string(state.routed_prefixes));
   if (!bundle.account.is_empty()) fence_->get_changes().mark_for_ledger(bundle);
 }
 
-void Replicator::start_recovery(Incarnation tenure) {
+void Replicator::start_recovery(Incarnation tenure, Incarnation first_tenure) {
+  recovered_first_tenure_ = first_tenure;
   for (FencedBundle& bundle : fence_->get_bundles()) {
-    if (bundle.account.is_empty() || std::exchange(bundle.recovered_tenure, tenure) == tenure) continue;
+    if (bundle.account.is_empty() || bundle.recovered_tenure == tenure) continue;
+    if (std::exchange(bundle.recovered_tenure, tenure)) bundle.inherited_count.reset();
     bundle.trunk_token = {};
     bundle.read_count = 0;
     bundle.account.start_recovery(std::exchange(bundle.replica_held_count, 0));
@@ -101,13 +109,22 @@ void Replicator::count_foreign_packets(BundleId bundle_id, GatewayEvent event, u
   collect_total(*bundle);
 }
 
-void Replicator::apply_earlier_totals(std::span<const witness::BundleCount> totals) {
+void Replicator::apply_earlier_totals(Incarnation first_tenure, std::span<const witness::BundleCount> totals) {
   for (const auto& [bundle_id, packet_count] : totals) {
     FencedBundle* const bundle = fence_->find_bundle(bundle_id);
     if (bundle == nullptr) continue;
+    // After two takeovers, what the holder between them has read must not hide the earlier one's packets.
+    if (bundle->recovered_tenure && bundle->inherited_count && first_tenure != recovered_first_tenure_) {
+      if (packet_count <= *bundle->inherited_count) continue;
+      count_foreign_packets(bundle_id, GatewayEvent::unconfirmed,
+                            packet_count - *std::exchange(bundle->inherited_count, packet_count));
+      continue;
+    }
     const uint64_t read_count = packet_count + bundle->read_count;
     const uint64_t known_count = count_downstream_packets(*bundle);
-    if (read_count > known_count) bundle->record_event(GatewayEvent::unconfirmed, read_count - known_count);
+    if (read_count <= known_count) continue;
+    bundle->account.record_earlier_packets(read_count - known_count);
+    bundle->mark_urgent();
   }
 }
 

@@ -31,28 +31,33 @@ class Replicator {
   void mark_chunk_changed(uint32_t chunk_index) { fence_->get_changes().mark_chunk(chunk_index); }
   void export_chunk(uint32_t chunk_index, const StateHandler& handle_state);
 
-  // Requires a closed shard.
-  void import_bundle(const standby::BundleState& state);
-  // Treats the imported state as a delayed copy of that of the failed `tenure`. A repeated call changes nothing.
-  void start_recovery(Incarnation tenure);
+  // Requires a closed shard. `is_current` is false for a state from before the latest takeover.
+  void import_bundle(const standby::BundleState& state, bool is_current = true);
+  // Treats the imported state as a delayed copy of that of the failed `tenure`, which had `first_tenure`. A repeated
+  // call changes nothing.
+  void start_recovery(Incarnation tenure, Incarnation first_tenure);
 
   // To the witnesses. export_changes() also collects the totals of its bundles.
   void set_first_tenure(Incarnation tenure) { first_tenure_ = tenure; }
   [[nodiscard]] Incarnation get_first_tenure() const { return first_tenure_; }
   void collect_all_totals();
   [[nodiscard]] bool has_totals() const { return !totals_.empty(); }
+  [[nodiscard]] bool has_totals_before(Incarnation first_tenure) const {
+    return totals_.size() > totals_.count(first_tenure);
+  }
   Totals take_totals() { return std::exchange(totals_, {}); }
 
   // These two count packets that only another process has seen.
   void count_foreign_packets(BundleId bundle_id, GatewayEvent event, uint64_t packet_count);
-  // `totals` are from a holder before the first tenure.
-  void apply_earlier_totals(std::span<const witness::BundleCount> totals);
+  // `totals` are from the holders with the earlier `first_tenure`.
+  void apply_earlier_totals(Incarnation first_tenure, std::span<const witness::BundleCount> totals);
 
  private:
   void collect_total(const FencedBundle& bundle);
 
   EpochFence* fence_;
   Incarnation first_tenure_{};
+  Incarnation recovered_first_tenure_{};
   Totals totals_;
 };
 

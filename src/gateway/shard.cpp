@@ -17,8 +17,6 @@ constexpr Duration handover_timeout = timing::commit_timeout + standby::lease_du
 constexpr Duration announcement_overlap = 40ms;
 // A new holder's probes need the standby's route until the core prefers this gateway.
 constexpr Duration standby_route_overlap = timing::stall_timeout;
-// How long a stopping gateway waits for a witness that takes the totals of a lost shard.
-constexpr Duration witness_wait_timeout = 2 * timing::stall_timeout;
 // A packet that waits longer for a takeover or a handover to begin is dropped and counted.
 constexpr Duration max_packet_age = timing::stall_timeout;
 
@@ -142,7 +140,8 @@ std::nullopt_t Shard::set_role(Arguments... arguments) {
 // The fence keeps its bundles, so that packets can still be counted and a later replica costs no table updates.
 std::nullopt_t Shard::become_idle() {
   context_.forwarder.close_shard(state_.id);
-  state_.forwarded_packets.drop_packets_before(no_deadline);
+  state_.reporter.finish_forwarding(/*are_counts_confirmed=*/state_.forwarded_packets.empty());
+  state_.forwarded_packets.discard_packets();
   state_.core_packets.drop_packets_before(no_deadline);
   state_.notices.reset();
   // A standby's takeover goes before this gateway acquires its own shard again.
@@ -360,8 +359,10 @@ bool Shard::is_blocked_by_ledger() const {
 }
 
 bool Shard::is_saved() const {
-  if (is_serving()) return state_.accounts.is_idle(state_.replicator) || !context_.store.has_quorum();
-  if (state_.replicator.has_totals() && context_.now < state_.change_time + witness_wait_timeout) return false;
+  if (is_serving() && context_.store.has_quorum()) return state_.accounts.is_idle(state_.replicator);
+  // A holder that is cut off may have been replaced. Only a witness can take its totals to the successor.
+  if (is_serving()) return !state_.replicator.has_totals() || context_.directory.get_gateway_count() <= 1;
+  if (state_.replicator.has_totals_before(Incarnation{state_.record.get_record().first_tenure()})) return false;
   return is_named_holder() || !state_.reporter.has_unreported_drops();
 }
 

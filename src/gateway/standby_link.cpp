@@ -46,14 +46,12 @@ void StandbyLink::handle_record(const standby::RouteChanged& /*record*/) {
 void StandbyLink::handle_record(const standby::ForwardingFinished& /*record*/) {
   if (phase_ != Phase::finishing) return;
   phase_ = Phase::finished;
-  forwarded_counts_.clear();
+  shard_.reporter.finish_forwarding(/*are_counts_confirmed=*/true);
 }
 
 void StandbyLink::handle_stream_closed() {
   stream_ = nullptr;
-  for (const auto& [bundle_id, count] : std::exchange(forwarded_counts_, {})) {
-    shard_.reporter.count_unconfirmed_packets(bundle_id, count);
-  }
+  if (phase_ != Phase::replicating) shard_.reporter.finish_forwarding(/*are_counts_confirmed=*/false);
 }
 
 void StandbyLink::close() {
@@ -103,6 +101,7 @@ void StandbyLink::hand_over() {
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   phase_ = Phase::forwarding;
+  shard_.reporter.start_forwarding(shard_.record.get_tenure());
   context_.forwarder.detach_shard(shard_.id,
                                   [this](BundleId bundle_id, ByteView packet) { forward_packet(bundle_id, packet); });
   next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
@@ -116,7 +115,7 @@ void StandbyLink::forward_packet(BundleId bundle_id, ByteView packet) {
     return shard_.reporter.count_dropped_packets(bundle_id, 1);
   }
   ++context_.counters[GatewayCounter::forwarded_packets];
-  ++forwarded_counts_[bundle_id];
+  shard_.reporter.count_sent_packet(bundle_id);
   writer_.append_record(standby::ForwardedPacket{bundle_id, packet}, *stream_);
 }
 

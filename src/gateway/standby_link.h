@@ -63,8 +63,6 @@ class StandbyLink {
   TimePoint next_heartbeat_time_ = distant_past;
   int unanswered_heartbeat_count_ = 0;
 
-  // They count as dropped if the connection closes before the successor has confirmed them.
-  std::map<BundleId, uint64_t> forwarded_counts_;
   bool has_forwarded_packet_ = false;
   TimePoint last_activity_time_;
   TimePoint route_change_time_ = no_deadline;

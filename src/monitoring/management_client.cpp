@@ -99,11 +99,12 @@ management::Response ManagementConnection::send_request(const management::Reques
 }
 
 management::Response query_management(const SocketAddress& address, const GroupKeyring& group_key,
-                                      std::span<const BundleId> bundle_ids, Duration timeout) {
+                                      std::span<const BundleId> bundle_ids, Duration timeout, bool saves_usage) {
   ManagementConnection connection(address, group_key, timeout);
   management::Response merged;
   do {
     management::Request request;
+    request.set_saves_usage(saves_usage);
     const auto page = bundle_ids.first(std::min(bundle_ids.size(), max_ids_per_request));
     for (const BundleId bundle_id : page) request.add_bundle_ids(to_underlying(bundle_id));
     bundle_ids = bundle_ids.subspan(page.size());

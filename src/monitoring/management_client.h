@@ -33,7 +33,7 @@ class ManagementConnection {
 // Queries a process over a new connection. Any number of `bundle_ids` is allowed: they are sent in several requests and
 // the responses are merged. Blocks; thread-safe. Throws std::runtime_error with the address and the cause.
 management::Response query_management(const SocketAddress& address, const GroupKeyring& group_key,
-                                      std::span<const BundleId> bundle_ids, Duration timeout);
+                                      std::span<const BundleId> bundle_ids, Duration timeout, bool saves_usage = false);
 
 // Adds the counters of `page`, without its rows, to `total`.
 void add_scan_totals(const management::BundleScan& page, management::BundleScan& total);

@@ -30,7 +30,12 @@ Accountant::Accountant(GroupOptions options, LedgerClient& ledger, Exchange exch
 void Accountant::process_subscribers(const BundleRecords& records, TimePoint now) {
   if (!exclude_earlier_usage()) return;
   std::map<BundleId, Account> accounts;
-  for (const auto& [id, totals] : query_usage_(records)) {
+  std::set<BundleId> periodic_ids;
+  for (const auto& [id, record] : records) {
+    const AccountingSession* const session = find_open_session(entries_[id].account);
+    if (session != nullptr && session->bundle_session_id() == get_online_session_id(record)) periodic_ids.insert(id);
+  }
+  for (const auto& [id, totals] : query_usage_(records, periodic_ids)) {
     entries_[id].name = records.at(id).name();
     update_account(accounts[id] = entries_[id].account, records.at(id), totals, ledger_.create_stamp().time);
   }
@@ -49,7 +54,7 @@ bool Accountant::exclude_earlier_usage() {
   if (origin_entry_.revision == 0) origin_entry_ = read_origin_entry(ledger_);
   if (origin_entry_.revision != 0) return true;
   const BundleRecords records = ledger_.list_bundles();
-  const UsageMap totals = query_usage_(records);
+  const UsageMap totals = query_usage_(records, {});
   if (totals.size() < records.size()) return false;
   std::map<BundleId, Account> accounts;
   for (const auto& [id, usage] : totals) {

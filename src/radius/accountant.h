@@ -13,7 +13,7 @@ namespace stackbond::radius {
 class Accountant {
  public:
   // Returns the gateways' totals. It omits the subscribers whose gateway does not answer.
-  using UsageQuery = std::function<UsageMap(const BundleRecords&)>;
+  using UsageQuery = std::function<UsageMap(const BundleRecords&, const std::set<BundleId>& periodic_ids)>;
 
   Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage);
 

@@ -107,10 +107,9 @@ class Leader {
 
   void run_accountant(Connection& connection, const std::stop_token& stop_token) {
     TimePoint last_error_time = distant_past;
-    const auto query_usage = [&](const BundleRecords& records) {
+    const auto query_usage = [&](const BundleRecords& records, const std::set<BundleId>& periodic_ids) {
       std::vector<std::string> errors;
-      UsageMap totals = read_replicated_usage(
-          [&] { return ctl::query_usage(connection, mirror_.get_layout().group, records, errors); });
+      UsageMap totals = ctl::query_usage(connection, mirror_.get_layout().group, records, errors, periodic_ids);
       if (!errors.empty()) {
         last_error_time = read_monotonic_clock();
         environment_.status.set_problem("usage", "RADIUS accounting is delayed: " + errors.front());

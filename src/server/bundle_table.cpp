@@ -55,6 +55,7 @@ void BundleTable::install_bundle(const InstallBundle& installation, TimePoint no
   std::unique_ptr<OwnedBundle>& bundle = slots_[entry->second].bundle;
   if (bundle) {
     bundle->end_session(installation.session_id);
+    bundle->send_final_checkpoint();
     bundle->release_slots();
   }
   bundle = std::make_unique<OwnedBundle>(installation, bundle.get(), environment_, trunk, now);
@@ -65,6 +66,7 @@ void BundleTable::remove_bundle(BundleId bundle_id) {
   const std::optional<SlotIndex> index = find_slot(bundle_id);
   if (!index) return;
   slot_indexes_.erase(bundle_id);
+  slots_[*index].bundle->send_final_checkpoint();
   slots_[*index].bundle.reset();
   free_slots_.push_back(*index);
 }

@@ -61,9 +61,8 @@ void OwnedBundle::end_session(SessionId next_session_id) {
 
 void OwnedBundle::handle_trunk_disconnected() {
   // If the gateway has failed, its successor learns from this copy that the returned packets are gone.
-  for (size_t count = std::exchange(returned_enqueue_times_, {}).size(); count > 0; --count) {
-    account_->record_event(GatewayEvent::unconfirmed);
-  }
+  if (const size_t count = std::exchange(returned_enqueue_times_, {}).size())
+    account_->record_unconfirmed_returns(count);
   if (!link_) return;
   account_->apply_checkpoint(link_->get_queue_dropped_count(), sent_bytes_, link_->get_site_report());
   if (held_records_ && held_records_->release_count == trunk_.get_release_count()) {

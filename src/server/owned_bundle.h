@@ -57,6 +57,10 @@ class OwnedBundle final : private LinkListener {
 
   // Counts the upstream packets that wait in reassembly, unless the site sends them again in `next_session_id`.
   void end_session(SessionId next_session_id);
+  // Reports the downstream bytes since the latest checkpoint. Call it before the bundle is destroyed.
+  void send_final_checkpoint() {
+    if (link_ && sent_bytes_ != last_checkpoint_.sent_bytes) send_checkpoint();
+  }
   // Asks the gateway for a new term. Requires a connected trunk.
   void send_claim();
   // Ends the term. Upstream packets that the gateway has not confirmed may or may not have reached the core.

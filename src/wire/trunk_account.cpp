@@ -33,7 +33,7 @@ void BundleAccount::start_recovery(uint64_t held_count) {
   // An owner's copy may or may not include an earlier failover whose recovery this copy has not seen end.
   (*state_.recovered_counts)[GatewayEvent::failover] = state_.gateway_counts[GatewayEvent::failover];
   record_event(GatewayEvent::failover);
-  state_.gateway_counts[GatewayEvent::unconfirmed] += held_count;
+  record_earlier_packets(held_count);
 }
 
 void BundleAccount::start_recovered_session(SessionId session_id) {
@@ -44,35 +44,61 @@ void BundleAccount::start_recovered_session(SessionId session_id) {
 
 void BundleAccount::start_term(SessionId session_id, const std::optional<BundleAccount>& owner_copy) {
   if (state_.recovered_counts && owner_copy) {
-    adopt_owner_copy(owner_copy->state_);
+    adopt_owner_copy(*owner_copy);
   } else if (session_id != state_.session_id) {
     start_session(session_id);
   } else if (state_.recovered_counts) {
     state_.is_handed_count_low = true;
   }
+  // The owner's last checkpoint of the previous term may not have arrived.
+  if (owner_copy) raise_byte_totals(*owner_copy);
   state_.recovered_counts.reset();
-  if (state_.is_handed_count_low) {
-    // The site's report cannot tell these packets from those that are missing in `handed_count`.
-    const uint64_t pending_count = get_pending_count();
-    state_.closed_down.undelivered[LossReason::unconfirmed] += pending_count;
-    state_.handed_count -= pending_count;
-  }
   state_.handed_before_term = state_.handed_count;
   state_.dropped_before_term += std::exchange(state_.dropped_in_term, 0);
   state_.closed_down.delivered_bytes += std::exchange(state_.sent_bytes_in_term, 0);
 }
 
 // The owner's copy is newer in everything but `gateway_counts`, which it knows only from the start of its term.
-void BundleAccount::adopt_owner_copy(const State& copy) {
+void BundleAccount::adopt_owner_copy(const BundleAccount& copy) {
   Counters<GatewayEvent> counts = state_.gateway_counts;
   for (size_t index = 0; index < counts.values.size(); ++index) {
-    counts.values[index] += compute_excess(copy.gateway_counts.values[index], state_.recovered_counts->values[index]);
+    counts.values[index] +=
+        compute_excess(copy.state_.gateway_counts.values[index], state_.recovered_counts->values[index]);
   }
-  if (copy.session_id == state_.session_id) {
-    counts[GatewayEvent::unconfirmed] += compute_excess(state_.handed_count, copy.handed_count);
-  }
-  state_ = copy;
+  counts[GatewayEvent::unconfirmed] += compute_excess(count_handed_packets(), copy.count_handed_packets());
+  raise_byte_totals(BundleAccount(std::exchange(state_, copy.state_)));
   state_.gateway_counts = counts;
+}
+
+void BundleAccount::merge_checkpoint(const BundleAccount& checkpoint) {
+  const State& other = checkpoint.state_;
+  const bool is_newer =
+      other.position > state_.position || other.report.delivered_count > state_.report.delivered_count;
+  if (!state_.recovered_counts || other.session_id != state_.session_id || !is_newer)
+    return raise_byte_totals(checkpoint);
+  const BundleAccount previous(std::exchange(state_, other));
+  state_.has_position = false;
+  state_.gateway_counts = previous.state_.gateway_counts;
+  state_.recovered_counts = previous.state_.recovered_counts;
+  record_earlier_packets(compute_excess(previous.count_handed_packets(), count_handed_packets()));
+  raise_byte_totals(previous);
+}
+
+void BundleAccount::raise_byte_totals(const BundleAccount& copy) {
+  record_earlier_bytes(compute_excess(copy.get_downstream_bytes(), get_downstream_bytes()));
+  state_.closed_up.delivered_bytes = std::max(get_upstream_bytes(), copy.get_upstream_bytes());
+}
+
+// As pending packets they merge with the next copy or report by the maximum, so none is counted twice.
+void BundleAccount::record_earlier_packets(uint64_t count) {
+  if (!is_incomplete()) return record_event(GatewayEvent::unconfirmed, count);
+  state_.handed_count += count;
+  state_.handed_before_term += count;
+}
+
+uint64_t BundleAccount::count_handed_packets() const {
+  const PacketCounts& closed = state_.closed_down;
+  return closed.delivered + closed.queue_dropped + closed.undelivered.get_total() + state_.handed_count;
 }
 
 void BundleAccount::record_delivered(SequenceNumber end, uint64_t total_bytes) {
@@ -128,13 +154,16 @@ void BundleAccount::apply_checkpoint(uint64_t queue_dropped_count, uint64_t sent
 void BundleAccount::settle_earlier_terms(uint64_t settled_count) {
   const uint64_t open_count =
       compute_excess(state_.handed_before_term, state_.dropped_before_term + state_.owner_failure_count);
-  if (std::exchange(state_.is_handed_count_low, false)) {
-    // A failed gateway handed out any excess.
-    const uint64_t excess_count = std::min(compute_excess(settled_count, open_count), max_unreplicated_count);
-    state_.handed_count += excess_count;
-    state_.handed_before_term += excess_count;
+  const uint64_t lost_count = std::min(compute_excess(open_count, settled_count), get_pending_count());
+  if (!std::exchange(state_.is_handed_count_low, false)) {
+    state_.owner_failure_count += lost_count;
+    return;
   }
-  state_.owner_failure_count += std::min(compute_excess(open_count, settled_count), get_pending_count());
+  // A failed gateway handed out any excess, and the lost packets may never have left it.
+  const uint64_t excess_count = std::min(compute_excess(settled_count, open_count), max_unreplicated_count);
+  state_.closed_down.undelivered[LossReason::unconfirmed] += lost_count;
+  state_.handed_count = state_.handed_count + excess_count - lost_count;
+  state_.handed_before_term = state_.handed_before_term + excess_count - lost_count;
 }
 
 PacketCounts BundleAccount::get_upstream_counts() const {

@@ -67,8 +67,10 @@ class BundleAccount {
   void start_recovery(uint64_t held_count);
   // Like start_session(), for a session that the failed gateway may have served. It counts no second failover.
   void start_recovered_session(SessionId session_id);
-  // `owner_copy` is from an earlier term of the claimed epoch. Only a recovering account uses it.
+  // `owner_copy` is from an earlier term of the claimed epoch. Only a recovering account uses more than its bytes.
   void start_term(SessionId session_id, const std::optional<BundleAccount>& owner_copy);
+  // Takes from the ledger's `checkpoint` what the copy that this account began with did not have.
+  void merge_checkpoint(const BundleAccount& checkpoint);
 
   // Every upstream packet from the position up to `end` reached the core, and `total_bytes` have so far.
   void record_delivered(SequenceNumber end, uint64_t total_bytes);
@@ -77,7 +79,13 @@ class BundleAccount {
 
   void record_handed_to_owner() { ++state_.handed_count; }
   void record_returned_by_owner() { --state_.handed_count; }
+  // In an owner's copy: returned packets that the gateway has not handed out again.
+  void record_unconfirmed_returns(uint64_t count) { state_.closed_down.undelivered[LossReason::unconfirmed] += count; }
   void record_event(GatewayEvent event, uint64_t count = 1) { state_.gateway_counts[event] += count; }
+  // Counts downstream packets that an earlier holder had read. An owner's copy or the site may still explain them.
+  void record_earlier_packets(uint64_t count);
+  // Counts downstream bytes that the owner of an ended term had sent.
+  void record_earlier_bytes(uint64_t byte_count) { state_.closed_down.delivered_bytes += byte_count; }
   // The counts are the owner's totals for the current term, and `report` is from the current term.
   void apply_checkpoint(uint64_t queue_dropped_count, uint64_t sent_bytes, const std::optional<SiteReport>& report);
 
@@ -91,6 +99,11 @@ class BundleAccount {
     return state_.has_position ? std::optional(state_.position) : std::nullopt;
   }
   [[nodiscard]] uint64_t get_upstream_bytes() const { return state_.closed_up.delivered_bytes; }
+  [[nodiscard]] uint64_t get_downstream_bytes() const {
+    return state_.closed_down.delivered_bytes + state_.sent_bytes_in_term;
+  }
+  // Returns whether a failed gateway may have handed out packets that the account does not know of yet.
+  [[nodiscard]] bool is_incomplete() const { return state_.recovered_counts || state_.is_handed_count_low; }
   // Returns the undelivered upstream ranges that the agent may not have seen.
   [[nodiscard]] const std::vector<SequenceRange>& get_undelivered_ranges() const { return state_.undelivered_ranges; }
   [[nodiscard]] PacketCounts get_upstream_counts() const;
@@ -101,7 +114,10 @@ class BundleAccount {
   STACKBOND_FIELDS(state_);
 
  private:
-  void adopt_owner_copy(const State& copy);
+  void adopt_owner_copy(const BundleAccount& copy);
+  void raise_byte_totals(const BundleAccount& copy);
+  // Over all sessions.
+  [[nodiscard]] uint64_t count_handed_packets() const;
   void settle_earlier_terms(uint64_t settled_count);
   // Without `gateway_counts`.
   [[nodiscard]] PacketCounts get_handed_counts() const;

@@ -8,7 +8,7 @@ after the start of that fault. Only packets that were sent before the crash are 
 import time
 
 from fixture.recorded_group import Lab, record_trigger, sum_packet_counters
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 PACKET_RATE = 1000
 
@@ -50,4 +50,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

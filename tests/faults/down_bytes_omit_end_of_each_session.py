@@ -13,7 +13,7 @@ import sys
 import time
 
 from fixture.provisioning_lab import Lab
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, run_test
 from fixture.system import SetupError, wait_until
 
 DURATION_S = 20
@@ -76,4 +76,4 @@ def check_down_bytes():
         )
 
 
-run_test(check_down_bytes, Expected.FAILURE)
+run_test(check_down_bytes)

@@ -8,7 +8,7 @@ instead, which is the worse fault and keeps the bytes.
 
 
 from fixture.recorded_group import Lab, record_trigger
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 SITE_COUNT = 6
 
@@ -39,4 +39,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.recorded_group import Deployment, record_trigger, sum_packet_counters
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 SITE_COUNT = 12
 ROUND_COUNT = 1 if IS_CONTROL else 3
@@ -48,4 +48,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -7,7 +7,7 @@ nothing else fails. The script stops at the first excess. --control applies no f
 
 
 from fixture.recorded_group import Lab, record_trigger, sum_packet_counters
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 SITE_COUNT = 12
 ROUND_COUNT = 3 if IS_CONTROL else 12
@@ -39,4 +39,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -12,7 +12,7 @@ import threading
 import time
 
 from fixture.radius_group import Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, wait_until
 
 PACKET_SIZE = 1000
@@ -75,4 +75,4 @@ def test_down_bytes_after_session_ends():
     )
 
 
-run_test(test_down_bytes_after_session_ends, Expected.FAILURE)
+run_test(test_down_bytes_after_session_ends)

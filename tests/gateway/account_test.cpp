@@ -54,5 +54,21 @@ TEST(BundleAccountTest, RandomReportsLowerNoCounterAndInventNoPacket) {
   }
 }
 
+TEST(BundleAccountTest, CountsNoPacketTwiceAfterTheLossOfHolderAndOwner) {
+  BundleAccount account = make_account(100);
+  account.start_recovery(/*held_count=*/5);
+  account.start_term(SessionId{1}, std::nullopt);
+  account.apply_checkpoint(0, 0, SiteReport{.delivered_count = 90, .settled_before_term = 90});
+  EXPECT_EQ(account.get_downstream_counts().undelivered[LossReason::unconfirmed], 15);
+  EXPECT_EQ(count_explained_packets(account), 105);
+}
+
+TEST(BundleAccountTest, HeldPacketsOfAReplicaMayHaveReachedTheOwner) {
+  BundleAccount account = make_account(100);
+  account.start_recovery(/*held_count=*/5);
+  account.start_term(SessionId{1}, make_account(103));
+  EXPECT_EQ(count_explained_packets(account) + account.get_pending_count(), 105);
+}
+
 }  // namespace
 }  // namespace stackbond

@@ -114,5 +114,50 @@ TEST(BundleAccountTest, CountsEachOfTwoFailoversBeforeAClaim) {
   }
 }
 
+TEST_F(GatewayCounters, BillsTheBytesThatOnlyTheOwnersCopyHas) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  owner.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 300});
+  owner.account.apply_checkpoint(0, 500, std::nullopt);
+  owner.send_claim(1, 1, first_session, owner.account);
+  EXPECT_EQ(get_counters().down().delivered_bytes(), 500);
+}
+
+TEST_F(GatewayCounters, BillsAFencedOwnersLastBytesOnce) {
+  TrunkPeer first = connect_trunk(first_owner);
+  TrunkPeer second = connect_trunk(second_owner);
+  first.send_claim(1);
+  first.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 300});
+  second.send_claim(2);
+  second.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{2}, .sent_bytes = 20});
+  const trunk::Checkpoint final_checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 500};
+  first.send_records(final_checkpoint, final_checkpoint);
+  EXPECT_EQ(get_counters().down().delivered_bytes(), 520);
+  first.account.apply_checkpoint(0, 600, std::nullopt);
+  first.send_claim(1, 1, first_session, first.account);
+  EXPECT_EQ(get_counters().down().delivered_bytes(), 620);
+}
+
+TEST_F(GatewayCounters, SavesTheUsageOnRequest) {
+  commit_epoch(1, first_owner);
+  run_ledger();
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  run_ledger();
+  owner.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 300});
+  run_ledger();
+  ASSERT_TRUE(get_counters().has_saved_usage());
+  management::Request request;
+  request.add_bundle_ids(to_underlying(bundle_id));
+  request.set_saves_usage(true);
+  StreamClient client(group_key, StreamPurpose::management, make_exchange(streams_.connect_stream({})));
+  client.get_stream().send_message(view_bytes(request.SerializeAsString()));
+  client.receive_messages();
+  run_ledger();
+  EXPECT_FALSE(get_counters().has_saved_usage());
+  restart_gateway();
+  EXPECT_EQ(get_counters().down().delivered_bytes(), 300);
+}
+
 }  // namespace
 }  // namespace stackbond

@@ -78,19 +78,5 @@ TEST_F(UsageSnapshotTest, KeepsTheDailySnapshotsUnderAShortRetention) {
   EXPECT_EQ(read_snapshot("2026-01-08"), "7");
 }
 
-TEST(ReplicatedUsage, OmitsCountsThatAFailureHasErasedOrCouldErase) {
-  const auto make_totals = [](const std::vector<uint64_t>& byte_counts) {
-    UsageMap totals;
-    for (uint32_t index = 0; index < byte_counts.size(); ++index)
-      totals[BundleId{index}].set_up_bytes(byte_counts[index]);
-    return totals;
-  };
-  UsageMap next_totals = make_totals({100, 100, 100});
-  const UsageMap totals = read_replicated_usage([&] { return std::exchange(next_totals, make_totals({90, 110})); });
-  ASSERT_EQ(totals.size(), 2);
-  EXPECT_EQ(totals.at(BundleId{0}).up_bytes(), 90);
-  EXPECT_EQ(totals.at(BundleId{1}).up_bytes(), 100);
-}
-
 }  // namespace
 }  // namespace stackbond

@@ -29,7 +29,7 @@ class AccountingTest : public testing::Test, protected RadiusGroup {
       }
       return responses;
     };
-    const auto query_usage = [this](const BundleRecords& records) {
+    const auto query_usage = [this](const BundleRecords& records, const std::set<BundleId>& /*periodic_ids*/) {
       UsageMap totals;
       for (const auto& [id, record] : records) totals[id].set_down_bytes(record.name() == "farm" ? down_bytes_ : 0);
       return is_gateway_up_ ? totals : UsageMap();

@@ -1,4 +1,3 @@
-#include "ledger/keys.h"
 #include "tests/simulator/test_plan.h"
 
 namespace stackbond::lab {
@@ -90,18 +89,46 @@ class ListedOutageTest : public testing::TestWithParam<bool> {};
 TEST_P(ListedOutageTest, StartsAtTheReplicasAgeOnlyIfTheOwnerFailsToo) {
   SimulationPlan plan = make_single_site_plan();
   prefer_first_server(plan);
-  add_fault(plan, FaultKind::gateway_crash, 2s, std::nullopt);
-  if (GetParam()) add_fault(plan, FaultKind::server_crash, 2s, std::nullopt, {0});
+  add_fault(plan, FaultKind::gateway_crash, 4s, std::nullopt);
+  if (GetParam()) add_fault(plan, FaultKind::server_crash, 4s, std::nullopt, {0});
   Simulation simulation(plan);
   finish_and_expect_pass(simulation);
-  ledger::ShardRecord record;
-  ASSERT_TRUE(
-      record.ParseFromString(simulation.get_group().infrastructure.ledger.read_key(make_shard_key(ShardId{1})).value));
+  const ledger::ShardRecord record = read_first_shard(simulation);
   ASSERT_EQ(record.outages_size(), 1);
-  EXPECT_NEAR(record.outages(0).end_unix_ms() - record.outages(0).start_unix_ms(), GetParam() ? 750 : 250, 50);
+  EXPECT_NEAR(record.outages(0).end_unix_ms() - record.outages(0).start_unix_ms(), GetParam() ? 4250 : 250, 50);
 }
 
 INSTANTIATE_TEST_SUITE_P(OwnerCrash, ListedOutageTest, testing::Bool());
+
+TEST(GatewayCountersTest, CutOffHoldersPacketsAreCountedAfterASecondFailover) {
+  for (const size_t gateway_count : {2, 3}) {
+    for (const Duration crash_time : {3200ms, 3700ms, 4200ms}) {
+      SCOPED_TRACE(fmt::format("gateway_count={} crash_ms={}", gateway_count, crash_time / 1ms));
+      SimulationPlan plan = make_single_site_plan();
+      plan.scenario.servers.gateway_count = gateway_count;
+      add_fault(plan, FaultKind::gateway_partition, 2s, 1600ms).direction = FaultDirection::outbound;
+      Simulation without_crash(plan);
+      without_crash.run_until(1s);
+      add_fault(plan, FaultKind::gateway_crash, crash_time, 4s).gateway_index =
+          read_first_shard(without_crash).standby_id() - 1;
+      Simulation simulation(plan);
+      finish_and_expect_pass(simulation);
+      EXPECT_GE(count_declared_packets(read_counters_at_home(simulation)),
+                count_missing_packets(without_crash.finish()));
+    }
+  }
+}
+
+TEST(GatewayCountersTest, HolderThatStopsWhileCutOffWaitsForAWitness) {
+  SimulationPlan plan = make_single_site_plan();
+  add_fault(plan, FaultKind::gateway_partition, 2s, 5s);
+  Simulation simulation(plan);
+  simulation.run_until(2500ms);
+  simulation.get_group().gateways[0].start_shutdown();
+  simulation.run_until(6900ms);
+  EXPECT_FALSE(simulation.get_group().gateways[0].is_finished());
+  finish_and_expect_pass(simulation);
+}
 
 class OneWayPartitionTest : public testing::TestWithParam<std::tuple<PartitionPeers, FaultDirection>> {};
 

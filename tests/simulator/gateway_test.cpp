@@ -7,13 +7,6 @@ namespace {
 // Sites 0 and 2 belong to the shard of gateway 0, and sites 1 and 3 to that of gateway 1.
 class ShardTest : public testing::Test {
  protected:
-  static ledger::ShardRecord read_first_shard(Simulation& simulation) {
-    ledger::ShardRecord record;
-    EXPECT_TRUE(record.ParseFromString(
-        simulation.get_group().infrastructure.ledger.read_key(make_shard_key(ShardId{1})).value));
-    return record;
-  }
-
   static management::Response read_first_holder(Simulation& simulation) {
     const FabricHost host = get_gateway_host(read_first_shard(simulation).holder_id() - 1);
     return simulation.query_process(host, std::array<size_t, 4>{0, 1, 2, 3}).value_or(management::Response());

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/simulator/simulation.h"
+#include "ledger/keys.h"
 
 namespace stackbond::lab {
 
@@ -89,6 +90,13 @@ inline Report finish_and_expect_pass(Simulation& simulation) {
 inline Report run_and_expect_pass(SimulationPlan plan) {
   Simulation simulation(std::move(plan));
   return finish_and_expect_pass(simulation);
+}
+
+inline ledger::ShardRecord read_first_shard(Simulation& simulation) {
+  ledger::ShardRecord record;
+  EXPECT_TRUE(
+      record.ParseFromString(simulation.get_group().infrastructure.ledger.read_key(make_shard_key(ShardId{1})).value));
+  return record;
 }
 
 }  // namespace stackbond::lab

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "ctl/cli/diagnosis.h"
+#include "ctl/cli/saved_counters.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -127,12 +128,18 @@ void query_gateway(const Context& context, const GroupView& group, const Subscri
     if (gateway_id != 0) report.warnings.push_back(fmt::format("no gateway holds the bundle's shard {}", gateway_id));
     return;
   }
-  const OptionalResponse response = query_targets(context, {*gateway}, {subscriber.id}, report.warnings).front();
+  const OptionalResponse response =
+      query_saved_counters(context, *gateway, {subscriber.id}, context.query_timeout, report.warnings);
   for (const management::ShardStatus& shard :
        response ? response->gateway().shards() : management::GatewayStatus::default_instance().shards()) {
     if (shard.shard_id() == subscriber.record.gateway_id()) report.json["has_core_path"] = !shard.is_core_path_down();
   }
-  if (response && !response->bundle_counters().empty()) add_gateway_counters(response->bundle_counters(0), report.json);
+  if (!response || response->bundle_counters().empty()) return;
+  add_gateway_counters(response->bundle_counters(0), report.json);
+  if (!is_saved(response->bundle_counters(0))) {
+    report.warnings.push_back(
+        fmt::format("{} has not saved these counters in the ledger, so a failure can lower them", gateway->name));
+  }
 }
 
 // Newest first.

@@ -17,6 +17,8 @@ void add_record(const KeyValue& entry, std::string_view prefix, std::map<Id, Rec
   if (id && entry.key.starts_with(prefix)) records[static_cast<Id>(*id)] = parse_ledger_record<Record>(entry);
 }
 
+}  // namespace
+
 std::vector<OptionalResponse> query_concurrently(
     const std::vector<QueryTarget>& targets,
     const std::function<management::Response(const SocketAddress&)>& query_address,
@@ -36,8 +38,6 @@ std::vector<OptionalResponse> query_concurrently(
   }
   return responses;
 }
-
-}  // namespace
 
 GroupView::GroupView(LedgerClient& client) {
   for (const KeyValue& entry : client.read_prefix(std::string(group_prefix))) {

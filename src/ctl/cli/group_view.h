@@ -54,7 +54,11 @@ using Exchange = std::function<management::Response(ManagementConnection&)>;
 // Throws std::runtime_error.
 SocketAddress parse_target_address(const QueryTarget& target);
 
-// Runs `exchange` with all `targets` concurrently and returns the responses in order. A failure adds to `warnings`.
+// Queries all `targets` concurrently and returns the responses in order. A failure adds to `warnings`.
+std::vector<OptionalResponse> query_concurrently(
+    const std::vector<QueryTarget>& targets,
+    const std::function<management::Response(const SocketAddress&)>& query_address, std::vector<std::string>& warnings);
+// Like query_concurrently(), with `exchange` on one connection to each target.
 std::vector<OptionalResponse> run_exchanges(const Context& context, const std::vector<QueryTarget>& targets,
                                             const Exchange& exchange, std::vector<std::string>& warnings);
 Exchange make_exchange(management::Request request);

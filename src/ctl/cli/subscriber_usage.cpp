@@ -2,51 +2,64 @@
 
 #include <fmt/ranges.h>
 
+#include "ctl/cli/saved_counters.h"
 #include "ctl/csv.h"
 
 namespace stackbond::ctl {
 namespace {
 
+constexpr Duration usage_save_timeout = 5s;
+
 struct UsageQuery {
   QueryTarget gateway;
+  bool accepts_checkpoint = false;
   std::vector<BundleId> bundle_ids;
 };
 
 void run_usage_query(const Context& context, const UsageQuery& query, UsageMap& totals,
                      std::vector<std::string>& errors) {
-  const OptionalResponse response = query_targets(context, {query.gateway}, query.bundle_ids, errors).front();
+  const OptionalResponse response =
+      query.accepts_checkpoint
+          ? query_targets(context, {query.gateway}, query.bundle_ids, errors).front()
+          : query_saved_counters(context, query.gateway, query.bundle_ids, usage_save_timeout, errors);
   if (!response) return;
   if (response->bundle_counters_size() != std::ssize(query.bundle_ids)) {
     errors.push_back(fmt::format("{} has the counters of {} of {} subscribers", query.gateway.name,
                                  response->bundle_counters_size(), query.bundle_ids.size()));
   }
+  size_t unsaved_count = 0;
   for (const management::BundleCounters& counters : response->bundle_counters()) {
-    provisioning::UsageTotals& usage = totals[BundleId{counters.bundle_id()}];
-    usage.set_down_bytes(counters.down().delivered_bytes());
-    usage.set_up_bytes(counters.up().delivered_bytes());
-    usage.set_down_packets(counters.down().delivered_packets());
-    usage.set_up_packets(counters.up().delivered_packets());
+    if (query.accepts_checkpoint ? counters.is_checkpoint_unknown() : !is_saved(counters)) {
+      ++unsaved_count;
+    } else {
+      totals[BundleId{counters.bundle_id()}] = get_saved_usage(counters);
+    }
   }
+  if (unsaved_count > 0)
+    errors.push_back(fmt::format("{} has not saved the counters of {} subscribers in the ledger", query.gateway.name,
+                                 unsaved_count));
 }
 
 }  // namespace
 
 UsageMap query_usage(const Context& context, const GroupView& group, const BundleRecords& records,
-                     std::vector<std::string>& errors) {
+                     std::vector<std::string>& errors, const std::set<BundleId>& periodic_ids) {
   UsageMap totals;
-  std::map<std::string, UsageQuery> queries_by_address;
+  std::map<std::pair<std::string, bool>, UsageQuery> queries;
   std::set<uint32_t> unserved_shard_ids;
   for (const auto& [id, record] : records) {
     if (record.gateway_id() == 0 || record.epoch() == 0) {
       // The bundle has never carried a packet.
       totals.try_emplace(id);
     } else if (const std::optional<QueryTarget> gateway = group.find_gateway_target(record)) {
-      queries_by_address.try_emplace(gateway->address, UsageQuery{*gateway}).first->second.bundle_ids.push_back(id);
+      const bool is_periodic = periodic_ids.contains(id);
+      queries.try_emplace({gateway->address, is_periodic}, UsageQuery{*gateway, is_periodic})
+          .first->second.bundle_ids.push_back(id);
     } else if (unserved_shard_ids.insert(record.gateway_id()).second) {
       errors.push_back(fmt::format("no gateway serves shard {}", record.gateway_id()));
     }
   }
-  for (const auto& [address, query] : queries_by_address) run_usage_query(context, query, totals, errors);
+  for (const auto& [key, query] : queries) run_usage_query(context, query, totals, errors);
   return totals;
 }
 
