@@ -42,10 +42,21 @@ AddressAllocator::AddressAllocator(LedgerClient& client)
 void AddressAllocator::load_all_bindings() {
   if (std::exchange(has_all_bindings_, true)) return;
   load_addresses("");
-  load_routes({""});
+  if (!std::exchange(has_all_routes_, true)) load_routes({""});
   shard_bound_counts_.clear();
   for (Block& block : blocks_) block.bound_count = 0;
   for (const auto& [address, holder] : bound_addresses_) count_address(address, 1);
+}
+
+void AddressAllocator::load_overlapping_routes(const std::vector<IpPrefix>& prefixes) {
+  // Each prefix costs some tens of reads.
+  constexpr size_t max_incremental_count = 32;
+  if (has_all_routes_) return;
+  has_all_routes_ = prefixes.size() > max_incremental_count;
+  if (has_all_routes_) return load_routes({""});
+  for (const IpPrefix& prefix : prefixes) {
+    if (loaded_prefixes_.insert(prefix.to_string()).second) load_routes(list_overlap_text_prefixes(prefix));
+  }
 }
 
 std::optional<AddressBinding> AddressAllocator::allocate_address() {
@@ -108,7 +119,7 @@ void AddressAllocator::check_overlap(const IpPrefix& prefix, BundleId id) {
     throw std::runtime_error(fmt::format("{} overlaps the pool {}{}", prefix.to_string(), pool.ipv4_prefix.to_string(),
                                          pool.ipv6_prefix ? " and " + pool.ipv6_prefix->to_string() : ""));
   }
-  if (!has_all_bindings_) load_routes(list_overlap_text_prefixes(prefix));
+  load_overlapping_routes({prefix});
   const auto check_route = [&](const Route& route) {
     if (id != BundleId{} && route.id == id) return;
     throw std::runtime_error(fmt::format("{} overlaps {}, which is routed to {} or in its quarantine",

@@ -32,6 +32,8 @@ class AddressAllocator {
 
   // Reads every binding at once, which is quicker for many changes.
   void load_all_bindings();
+  // Reads at once the routes that check_overlap() would read for each of `prefixes`.
+  void load_overlapping_routes(const std::vector<IpPrefix>& prefixes);
   // Returns a free address of the shard with the fewest bindings, or nothing if all pools are full.
   std::optional<AddressBinding> allocate_address();
   // Returns what comes with `ipv4_address`, whether it is free or not.
@@ -84,6 +86,9 @@ class AddressAllocator {
   std::map<PrefixRange, Route> routes_;
   // The upper 24 bits of the addresses that were read.
   absl::flat_hash_set<uint32_t> loaded_networks_;
+  // The prefixes whose overlapping routes were read.
+  absl::flat_hash_set<std::string> loaded_prefixes_;
+  bool has_all_routes_ = false;
   bool has_all_bindings_ = false;
   // The cursors were reset, and no further address is free.
   bool has_wrapped_ = false;

@@ -1,5 +1,6 @@
 #include "ctl/address_pools.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -40,6 +41,21 @@ std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
   allocator.check_overlap(pool.ipv4_prefix);
   if (pool.ipv6_prefix) allocator.check_overlap(*pool.ipv6_prefix);
   return pools.size();
+}
+
+// Returns the lock's entry once its holder has released it, or has had it for the seconds that end its value.
+KeyValue wait_for_route_lock(LedgerClient& client) {
+  Revision revision = 0;
+  for (TimePoint end_time = distant_past;; std::this_thread::sleep_for(50ms)) {
+    KeyValue entry = client.read_keys({std::string(route_lock_key)}).front();
+    const size_t space_index = entry.value.find(' ');
+    int protection_s = 0;
+    if (space_index == std::string::npos || !absl::SimpleAtoi(entry.value.substr(space_index), &protection_s))
+      return entry;
+    if (std::exchange(revision, entry.revision) != entry.revision)
+      end_time = read_monotonic_clock() + std::chrono::seconds(protection_s);
+    if (read_monotonic_clock() >= end_time) return entry;
+  }
 }
 
 }  // namespace
@@ -95,7 +111,9 @@ void add_pool(LedgerClient& client, const Pool& pool) {
         .conditions = {{key, 0}, lock},
         .writes = {{key, make_pool_record(pool).SerializeAsString()},
                    make_audit_write(pool_subject, "add pool", details, client.create_stamp())}};
-    if (client.commit_transactions({transaction}).front().is_applied) return;
+    const bool is_applied = client.commit_transactions({transaction}).front().is_applied;
+    release_route_lock(client, lock, attempt_count);
+    if (is_applied) return;
   }
 }
 
@@ -130,17 +148,19 @@ void validate_routed_prefix(const IpPrefix& prefix) {
 }
 
 Transaction::Condition take_route_lock(LedgerClient& client, int attempt_count) {
-  const std::string key(route_lock_key);
+  const int protection_s = attempt_count == 0 ? 0 : 1 << std::min(attempt_count, 7);
   // A random value lets a process recognize its own write after a lost response.
-  const std::string token = std::to_string(SystemRandom().generate_uint64());
-  for (;; ++attempt_count) {
-    const uint64_t max_delay_ms = (uint64_t{50} << std::min(attempt_count, 6)) - 49;
-    std::this_thread::sleep_for(std::chrono::milliseconds(SystemRandom().generate_uint64() % max_delay_ms));
-    const Transaction transaction{{{key, client.read_keys({key}).front().revision}}, {{key, token}}};
-    const TransactionResult result = client.commit_transactions({transaction}).front();
-    if (result.is_applied) return {key, result.revision};
-    if (result.current.front().value == token) return {key, result.current.front().revision};
+  const std::string token = fmt::format("{} {}", SystemRandom().generate_uint64(), protection_s);
+  while (true) {
+    const KeyValue entry = wait_for_route_lock(client);
+    const TransactionResult result = client.commit_transactions({make_replacement(entry, token)}).front();
+    if (result.is_applied) return {entry.key, result.revision};
+    if (result.current.front().value == token) return {entry.key, result.current.front().revision};
   }
+}
+
+void release_route_lock(LedgerClient& client, const Transaction::Condition& lock, int attempt_count) {
+  if (lock.revision != 0 && attempt_count > 0) client.commit_transactions({{{lock}, {{lock.key, ""}}}});
 }
 
 }  // namespace stackbond

@@ -53,8 +53,11 @@ uint64_t sum_pool_capacities(LedgerClient& client);
 void validate_routed_prefix(const IpPrefix& prefix);
 
 // A compare-and-swap on one key cannot exclude an overlapping prefix under another. So a process takes this lock, then
-// reads the pools and routes, and creates new ones on the returned condition. Taking the lock never waits: it makes the
-// previous holder's remaining transactions fail. `attempt_count` is how often the caller has lost it, for a backoff.
+// reads the pools and routes, and creates new ones on the returned condition. Taking the lock makes the previous
+// holder's remaining transactions fail. `attempt_count` is how often the caller has lost it. Unless that is 0, others
+// wait for the release, up to a timeout that doubles with each attempt.
 Transaction::Condition take_route_lock(LedgerClient& client, int attempt_count);
+// Does nothing if `lock` is empty.
+void release_route_lock(LedgerClient& client, const Transaction::Condition& lock, int attempt_count);
 
 }  // namespace stackbond

@@ -8,14 +8,15 @@
 #include <algorithm>
 #include <span>
 
+#include "ctl/audited_commit.h"
 #include "ctl/error_list.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/record_editor.h"
 #include "ledger/keys.h"
 #include "ledger/shard_notice.h"
 
-// Each operation reads the current state and commits conditionally on it. After a conflict or an ambiguous result it
-// reads again, and then finds either its own write or the state to build on.
+// Each operation reads the current state and commits conditionally on it. After a conflict it reads again, unless its
+// audit record shows that only the response to an earlier transmission was lost.
 
 namespace stackbond {
 namespace {
@@ -88,16 +89,21 @@ void add_history(Transaction& transaction, const Subscriber& subscriber, const l
 struct Task {
   const SubscriberChange* change;
   Subscriber* result;
+  size_t index = 0;
   // What the ledger held for the name at the start of the attempt. Only the name's revision if it is free.
   StoredSubscriber stored;
   BundleId reserved_id{};
   // The bindings whose keys the transaction creates.
   std::vector<std::string> new_bindings;
+  // See ChangeResult::errors.
+  std::string error;
 
   [[nodiscard]] bool is_addition() const { return stored.bundle_revision == 0; }
   [[nodiscard]] bool needs_identifier() const { return is_addition() && reserved_id == BundleId{}; }
   [[nodiscard]] bool needs_route_lock() const { return std::ranges::any_of(new_bindings, is_routed_prefix); }
-  [[nodiscard]] RecordEditor make_editor() { return {*change, stored.subscriber.id, result->record, new_bindings}; }
+  [[nodiscard]] RecordEditor make_editor() {
+    return {*change, stored.subscriber.id, stored.subscriber.record, result->record, new_bindings};
+  }
 };
 
 void validate_changes(const std::vector<SubscriberChange>& changes) {
@@ -128,6 +134,32 @@ void read_stored_states(LedgerClient& client, std::vector<Task>& tasks) {
   }
 }
 
+// Call it after read_stored_states(), so that a condition on a bundle's key also covers the state that was read.
+void drop_outdated_tasks(LedgerClient& client, std::vector<Task>& tasks, ChangeResult& result) {
+  std::vector<Transaction> checks;
+  for (const Task& task : tasks) {
+    if (!task.change->additions.conditions.empty()) checks.push_back({task.change->additions.conditions});
+  }
+  const std::vector<TransactionResult> results = client.commit_transactions(checks);
+  auto check = results.begin();
+  std::erase_if(tasks, [&](const Task& task) {
+    if (task.change->additions.conditions.empty() || (check++)->is_applied) return false;
+    result.outdated_indexes.push_back(task.index);
+    return true;
+  });
+}
+
+std::vector<IpPrefix> list_new_prefixes(const std::vector<Task>& tasks) {
+  std::vector<IpPrefix> prefixes;
+  for (const Task& task : tasks) {
+    for (const IpPrefix& prefix : task.change->routed_prefixes.value_or(std::vector<IpPrefix>())) {
+      if (std::ranges::count(task.stored.subscriber.record.routed_prefixes(), prefix.to_string()) == 0)
+        prefixes.push_back(prefix);
+    }
+  }
+  return prefixes;
+}
+
 // Stores the intended record in each task's result. Writes nothing.
 // Returns the allocator, unless no change needs one.
 std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<Task>& tasks) {
@@ -135,23 +167,38 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   constexpr int max_incremental_count = 256;
   std::optional<AddressAllocator> allocator;
   const auto binding_task_count = std::ranges::count_if(tasks, [](const Task& task) {
-    return task.change->ipv4_address || task.change->routed_prefixes ||
+    const auto& state = task.change->radius_state;
+    const bool has_coa = state && (state->has_coa() || task.stored.subscriber.record.radius_state().has_coa());
+    return task.change->ipv4_address || task.change->routed_prefixes || has_coa ||
            task.stored.subscriber.record.ipv4_address() == 0;
   });
   if (binding_task_count > 0) allocator.emplace(client);
   if (binding_task_count > max_incremental_count) allocator->load_all_bindings();
+  if (allocator) allocator->load_overlapping_routes(list_new_prefixes(tasks));
   ErrorList errors;
+  const auto run_step = [&](Task& task, const auto& step) {
+    if (!task.change->radius_state) return errors.run_check(task.change->origin, step);
+    try {
+      if (task.error.empty()) step();
+    } catch (const LedgerTimeout&) {
+      throw;
+    } catch (const std::exception& error) {
+      task.error = error.what();
+      task.new_bindings.clear();
+    }
+  };
   for (Task& task : tasks) {
     *task.result = task.stored.subscriber;
     task.new_bindings.clear();
-    errors.run_check(task.change->origin, [&] {
+    task.error.clear();
+    run_step(task, [&] {
       task.make_editor().apply_settings();
       if (allocator) task.make_editor().apply_fixed_address(*allocator);
     });
   }
   // Only now is it known which addresses are left.
   for (Task& task : tasks) {
-    if (allocator) errors.run_check(task.change->origin, [&] { task.make_editor().apply_other_bindings(*allocator); });
+    if (allocator) run_step(task, [&] { task.make_editor().apply_other_bindings(*allocator); });
   }
   errors.throw_if_any<std::runtime_error>();
   return allocator;
@@ -169,16 +216,16 @@ void assign_identifiers(LedgerClient& client, std::vector<Task>& tasks) {
 // Returns nothing if the ledger already holds the task's result.
 std::optional<Transaction> make_transaction(const Task& task, const Transaction::Condition& route_lock,
                                             const ChangeStamp& stamp) {
+  Transaction transaction = task.change->additions;
   std::string value = task.result->record.SerializeAsString();
-  if (value == task.stored.subscriber.record.SerializeAsString()) return std::nullopt;
-  Transaction transaction;
+  if (value == task.stored.subscriber.record.SerializeAsString())
+    return transaction.writes.empty() ? std::nullopt : std::optional(std::move(transaction));
   const std::string id_text = std::to_string(to_underlying(task.result->id));
   if (task.is_addition()) add_write(transaction, make_name_key(task.change->name), task.stored.name_revision, id_text);
   for (const std::string& binding : task.new_bindings) add_write(transaction, make_binding_key(binding), 0, id_text);
   add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
   add_history(transaction, *task.result, task.stored.subscriber.record, stamp);
-  std::ranges::copy(task.change->additional_writes, std::back_inserter(transaction.writes));
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
   return transaction;
 }
@@ -195,7 +242,7 @@ void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction
       attempted.push_back(&task);
     }
   }
-  const std::vector<TransactionResult> results = client.commit_transactions(transactions);
+  const std::vector<TransactionResult> results = commit_audited_transactions(client, std::move(transactions));
   for (size_t index = 0; index < results.size(); ++index) {
     if (results[index].is_applied) {
       ++(attempted[index]->is_addition() ? result.added_count : result.changed_count);
@@ -224,18 +271,25 @@ ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberCha
   ChangeResult result{std::vector<Subscriber>(changes.size())};
   std::vector<Task> tasks;
   tasks.reserve(changes.size());
-  for (const SubscriberChange& change : changes) tasks.push_back({&change, &result.subscribers[tasks.size()]});
+  for (const SubscriberChange& change : changes)
+    tasks.push_back({&change, &result.subscribers[tasks.size()], tasks.size()});
   for (int attempt_count = 0; !tasks.empty(); ++attempt_count) {
     read_stored_states(client, tasks);
+    drop_outdated_tasks(client, tasks, result);
     std::optional<AddressAllocator> allocator = plan_records(client, tasks);
     Transaction::Condition route_lock;
     if (std::ranges::any_of(tasks, &Task::needs_route_lock)) {
       route_lock = take_route_lock(client, attempt_count);
       allocator.emplace(plan_records(client, tasks).value());
     }
+    for (const Task& task : tasks) {
+      if (!task.error.empty()) result.errors[task.index] = task.error;
+    }
+    std::erase_if(tasks, [](const Task& task) { return !task.error.empty(); });
     assign_identifiers(client, tasks);
     const bool has_bindings = std::ranges::any_of(tasks, [](const Task& task) { return !task.new_bindings.empty(); });
     tasks = commit_tasks(client, tasks, route_lock, result);
+    release_route_lock(client, route_lock, attempt_count);
     // After a conflict, the next attempt examines the same addresses again.
     if (has_bindings && tasks.empty()) allocator->store_cursors();
   }

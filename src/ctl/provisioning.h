@@ -8,6 +8,7 @@
 //   add_pool(client, {.ipv4_prefix = *IpPrefix::parse("100.64.0.0/16"), .gateway_id = GatewayId{1}});
 //   const auto subscribers = add_subscribers(client, {{"site-0", public_key}});
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,6 +31,10 @@ struct ChangeResult {
   std::vector<Subscriber> subscribers;
   size_t added_count = 0;
   size_t changed_count = 0;
+  // The changes that were dropped because a condition of their `additions` has failed.
+  std::vector<size_t> outdated_indexes;
+  // By index, why a change with a radius_state conflicts with the ledger. That does not prevent the other changes.
+  std::map<size_t, std::string> errors;
 };
 
 // Adds or changes subscribers. Checks every change against the ledger before the first write, and then commits each

@@ -7,11 +7,14 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "ledger/radius.pb.h"
+#include "ledger/records.pb.h"
 
 namespace stackbond::radius {
 
 // Holds the name of the instance that talks to the RADIUS servers, which rewrites it to renew its lease.
 inline constexpr std::string_view leader_key = "/stackbond/v1/radius/leader";
+// Only its revision matters; see AnswerWriter.
+inline constexpr std::string_view answer_fence_key = "/stackbond/v1/radius/answer_fence";
 // Followed by a name. Each holds an InstanceStatus.
 inline constexpr std::string_view instance_prefix = "/stackbond/v1/radius/instances/";
 inline constexpr Duration status_interval = 5s;
@@ -30,6 +33,9 @@ inline constexpr std::string_view authorization_prefix = "/stackbond/v1/radius/a
 inline std::string make_authorization_key(BundleId id) {
   return fmt::format("{}{}", authorization_prefix, to_underlying(id));
 }
+
+// Returns the state in `record`, completed by what an earlier release has stored only in `authorization`.
+SubscriberState get_subscriber_state(const ledger::BundleRecord& record, const Authorization& authorization);
 
 // Returns the Acct-Session-Id.
 inline std::string format_session_id(BundleId id, const AccountingSession& session) {

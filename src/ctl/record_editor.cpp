@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ctl/coa_override.h"
 #include "ledger/subscriber_record.h"
 
 namespace stackbond {
@@ -14,10 +15,31 @@ constexpr int max_quarantined_count = 64;
 
 std::string format_address(uint32_t ipv4_address) { return IpAddress::from_ipv4(ipv4_address).to_string(); }
 
+// Returns the routed prefixes, and those that return after a CoA. Each has a binding key.
+std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record) {
+  std::vector<std::string> prefixes(record.routed_prefixes().begin(), record.routed_prefixes().end());
+  for (const std::string& prefix : record.radius_state().coa().base().routed_prefixes()) {
+    if (std::ranges::count(prefixes, prefix) == 0) prefixes.push_back(prefix);
+  }
+  return prefixes;
+}
+
 }  // namespace
+
+RecordEditor::RecordEditor(SubscriberChange change, BundleId id, const ledger::BundleRecord& stored_record,
+                           ledger::BundleRecord& record, std::vector<std::string>& new_bindings)
+    : change_(std::move(change)), id_(id), stored_record_(stored_record), record_(record), new_bindings_(new_bindings) {
+  if (change_.is_imported) omit_base_settings(stored_record_, change_);
+}
 
 void RecordEditor::apply_settings() {
   apply_keys();
+  if (change_.radius_state) {
+    *record_.mutable_radius_state() = *change_.radius_state;
+    if (record_.radius_state().ByteSizeLong() == 0) record_.clear_radius_state();
+  } else if (record_.radius_state().has_coa()) {
+    end_overrides(change_, *record_.mutable_radius_state());
+  }
   if (change_.enrolment) *record_.mutable_enrolment() = *change_.enrolment;
   const uint32_t down_rate = change_.down_rate_kbps.value_or(record_.down_rate_kbps());
   const uint32_t up_rate = change_.up_rate_kbps.value_or(record_.up_rate_kbps());
@@ -84,27 +106,30 @@ void RecordEditor::apply_other_bindings(AddressAllocator& allocator) {
     new_bindings_.push_back(format_address(binding->addresses.ipv4_address));
     set_address(*binding);
   }
-  if (change_.routed_prefixes) apply_routed_prefixes(allocator);
+  if (change_.routed_prefixes || change_.radius_state) apply_routed_prefixes(allocator);
 }
 
 void RecordEditor::apply_routed_prefixes(AddressAllocator& allocator) {
-  if (record_.ipv4_address() == 0 && !change_.routed_prefixes->empty()) {
-    throw std::runtime_error(
-        fmt::format("no pool has a free address for subscriber {}, and routed prefixes need one", change_.name));
+  if (change_.routed_prefixes) {
+    if (record_.ipv4_address() == 0 && !change_.routed_prefixes->empty()) {
+      throw std::runtime_error(
+          fmt::format("no pool has a free address for subscriber {}, and routed prefixes need one", change_.name));
+    }
+    record_.clear_routed_prefixes();
+    for (const IpPrefix& prefix : *change_.routed_prefixes) record_.add_routed_prefixes(prefix.to_string());
   }
-  const auto previous = record_.routed_prefixes();
-  record_.clear_routed_prefixes();
-  for (const IpPrefix& prefix : *change_.routed_prefixes) {
-    const std::string text = prefix.to_string();
-    record_.add_routed_prefixes(text);
+  const std::vector<std::string> previous = list_held_prefixes(stored_record_);
+  const std::vector<std::string> current = list_held_prefixes(record_);
+  for (const std::string& text : current) {
     if (std::ranges::count(previous, text) > 0) continue;
+    const IpPrefix prefix = parse_prefix(text);
     allocator.get_group_prefixes().reject_overlap(prefix);
     if (take_from_quarantine(text)) continue;
     allocator.reserve_route(prefix, id_, change_.name);
     new_bindings_.push_back(text);
   }
   for (const std::string& text : previous) {
-    if (std::ranges::count(record_.routed_prefixes(), text) == 0) add_to_quarantine(text);
+    if (std::ranges::count(current, text) == 0) add_to_quarantine(text);
   }
 }
 
@@ -137,7 +162,8 @@ bool mark_removed(ledger::BundleRecord& record) {
   record.set_is_removed(true);
   fence_owner(record);
   if (record.ipv4_address() != 0) record.add_quarantined_bindings(format_address(record.ipv4_address()));
-  record.mutable_quarantined_bindings()->MergeFrom(record.routed_prefixes());
+  for (const std::string& prefix : list_held_prefixes(record)) record.add_quarantined_bindings(prefix);
+  if (record.has_radius_state()) record.mutable_radius_state()->clear_coa();
   record.clear_ipv4_address();
   record.clear_ipv6_prefix();
   record.clear_routed_prefixes();

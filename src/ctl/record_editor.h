@@ -12,11 +12,11 @@ namespace stackbond {
 class RecordEditor {
  public:
   // `id` is 0 and `record` is empty for a new subscriber. `new_bindings` receives the bindings that need a key.
-  RecordEditor(const SubscriberChange& change, BundleId id, ledger::BundleRecord& record,
-               std::vector<std::string>& new_bindings)
-      : change_(change), id_(id), record_(record), new_bindings_(new_bindings) {}
+  // `record` starts as a copy of `stored_record`.
+  RecordEditor(SubscriberChange change, BundleId id, const ledger::BundleRecord& stored_record,
+               ledger::BundleRecord& record, std::vector<std::string>& new_bindings);
 
-  // The keys, the rate plan and the suspension.
+  // The keys, the rate plan, the suspension and the RADIUS state.
   void apply_settings();
   void apply_fixed_address(AddressAllocator& allocator);
   // Binds any free address to a subscriber that has none, and the routed prefixes.
@@ -31,8 +31,9 @@ class RecordEditor {
   void add_to_quarantine(const std::string& binding);
   void notify_owner();
 
-  const SubscriberChange& change_;
+  SubscriberChange change_;
   BundleId id_;
+  const ledger::BundleRecord& stored_record_;
   ledger::BundleRecord& record_;
   std::vector<std::string>& new_bindings_;
 };

@@ -99,12 +99,16 @@ std::vector<IpPrefix> parse_prefix_list(const std::string& text) {
 }
 
 uint32_t parse_rate(const std::string& text) {
-  if (text.empty() || absl::EqualsIgnoreCase(text, "unlimited")) return 0;
+  if (absl::EqualsIgnoreCase(text, "unlimited")) return 0;
   double mbps = 0;
-  if (!is_plain_decimal(text) || !absl::SimpleAtod(text, &mbps) || mbps < min_rate_mbps || mbps > max_rate_mbps) {
+  const bool is_kbps = text.ends_with('k') && text.find('.') == std::string::npos;
+  const std::string number = text.substr(0, text.size() - (is_kbps ? 1 : 0));
+  const bool is_number = is_plain_decimal(number) && absl::SimpleAtod(number, &mbps);
+  if (is_kbps) mbps /= 1000;
+  if (!is_number || mbps < min_rate_mbps || mbps > max_rate_mbps) {
     throw std::invalid_argument(fmt::format(
         R"(invalid rate {}: expected "unlimited" or Mbit/s from {} to {}, with at most two decimals after a point )"
-        "and no thousands separator",
+        "and no thousands separator, or whole kbit/s such as 2048k",
         quote_input(text), min_rate_mbps, max_rate_mbps));
   }
   return static_cast<uint32_t>(std::lround(mbps * 1000));

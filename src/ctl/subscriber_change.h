@@ -38,8 +38,12 @@ struct SubscriberChange {
   bool may_lack_key = false;
   // Ends the session if it still has this identifier. The site then joins again.
   std::optional<uint64_t> ended_session_id;
-  // They are part of the transaction that changes the subscriber. If nothing changes, they are not written.
-  std::vector<Transaction::Write> additional_writes;
+  // Set by stackbond-radius. Without it, the change ends a CoA's override of each setting that it has.
+  std::optional<radius::SubscriberState> radius_state;
+  // A setting that equals the value that returns after a CoA changes nothing.
+  bool is_imported = false;
+  // Part of the transaction that changes the subscriber. The change is dropped if one of the conditions fails.
+  Transaction additions;
   // Where the change was read, such as "sites.csv:7". It begins error messages.
   std::string origin;
 };
@@ -57,7 +61,7 @@ uint32_t parse_ipv4_address(const std::string& text);
 IpPrefix parse_prefix(const std::string& text);
 // Prefixes are separated by spaces, commas or semicolons. "none" is the same as an empty text.
 std::vector<IpPrefix> parse_prefix_list(const std::string& text);
-// Takes Mbit/s and returns kbit/s. "unlimited" and an empty text give 0.
+// Takes Mbit/s, or kbit/s with the suffix "k", and returns kbit/s. "unlimited" gives 0.
 uint32_t parse_rate(const std::string& text);
 
 }  // namespace stackbond

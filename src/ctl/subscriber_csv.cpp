@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "ctl/coa_override.h"
 #include "ctl/csv.h"
 #include "ctl/error_list.h"
 
@@ -21,7 +22,13 @@ struct Column {
   void (*parse_cell)(const std::string&, SubscriberChange&);
 };
 
-std::string format_rate(uint32_t kbps) { return kbps == 0 ? "" : fmt::format("{}", kbps / 1000.0); }
+// parse_rate() refuses three decimals.
+std::string format_rate(uint32_t kbps) {
+  if (kbps % 10 != 0) return fmt::format("{}k", kbps);
+  return kbps == 0 ? "" : fmt::format("{}", kbps / 1000.0);
+}
+
+uint32_t parse_optional_rate(const std::string& cell) { return cell.empty() ? 0 : parse_rate(cell); }
 
 std::optional<Key> parse_optional_key(const std::string& cell) {
   return cell.empty() ? std::nullopt : std::optional(parse_public_key(cell));
@@ -52,9 +59,9 @@ constexpr std::array<Column, 9> columns{{
      [](const Subscriber& row) { return fmt::format("{}", fmt::join(row.record.routed_prefixes(), " ")); },
      [](const std::string& cell, SubscriberChange& change) { change.routed_prefixes = parse_prefix_list(cell); }},
     {"down_mbps", [](const Subscriber& row) { return format_rate(row.record.down_rate_kbps()); },
-     [](const std::string& cell, SubscriberChange& change) { change.down_rate_kbps = parse_rate(cell); }},
+     [](const std::string& cell, SubscriberChange& change) { change.down_rate_kbps = parse_optional_rate(cell); }},
     {"up_mbps", [](const Subscriber& row) { return format_rate(row.record.up_rate_kbps()); },
-     [](const std::string& cell, SubscriberChange& change) { change.up_rate_kbps = parse_rate(cell); }},
+     [](const std::string& cell, SubscriberChange& change) { change.up_rate_kbps = parse_optional_rate(cell); }},
     {"suspended", [](const Subscriber& row) { return std::string(row.record.is_suspended() ? "yes" : "no"); },
      [](const std::string& cell, SubscriberChange& change) { change.is_suspended = parse_flag(cell); }},
 }};
@@ -91,7 +98,7 @@ class RowParser {
         throw std::invalid_argument(fmt::format("cell {} is in a column without a heading", index + 1));
       }
     }
-    SubscriberChange change;
+    SubscriberChange change{.is_imported = true};
     for (size_t index = 0; index < columns_.size(); ++index) {
       if (columns_[index] != nullptr) parse_cell(*columns_[index], row[index], change);
     }
@@ -148,8 +155,9 @@ std::vector<SubscriberChange> read_subscriber_csv(std::istream& input, const std
 std::string format_subscriber_csv(const std::vector<Subscriber>& subscribers, char separator) {
   std::string text = format_csv_row(list_column_names(), separator);
   for (const Subscriber& subscriber : subscribers) {
+    const Subscriber exported{subscriber.id, revert_coa_settings(subscriber.record)};
     CsvRow row;
-    for (const Column& column : columns) row.push_back(column.format_cell(subscriber));
+    for (const Column& column : columns) row.push_back(column.format_cell(exported));
     text += format_csv_row(row, separator);
   }
   return text;

@@ -24,6 +24,11 @@ inline std::string make_binding_key(const std::string& binding) {
 // Returns whether no server may own the bundle.
 inline bool is_disabled(const ledger::BundleRecord& record) { return record.is_removed() || record.is_suspended(); }
 
+// Call it when the site goes offline. It may resume the same ledger.Session before stackbond-radius has seen that.
+inline void expire_coa(ledger::BundleRecord& record) {
+  if (record.radius_state().has_coa()) record.mutable_radius_state()->mutable_coa()->set_is_expired(true);
+}
+
 // The gateway drops the owner when it sees the higher epoch, and the coordinators tell the owner in case the gateway
 // lacks the ledger. No server auctions the bundle until its site dials.
 inline void fence_owner(ledger::BundleRecord& record) {
@@ -33,6 +38,7 @@ inline void fence_owner(ledger::BundleRecord& record) {
   record.clear_owner_incarnation();
   record.clear_is_resigned();
   record.clear_has_unapplied_change();
+  expire_coa(record);
 }
 
 inline void end_sessions(ledger::BundleRecord& record) {

@@ -2,15 +2,11 @@
 
 #include <set>
 
+#include "radius/answer_writer.h"
 #include "radius/client.h"
 #include "radius/schedule.h"
 
 namespace stackbond::radius {
-
-// Applies `changes`, each in one transaction with the write of the element of `writes` that has the same index. Throws
-// like apply_changes().
-void commit_authorizations(LedgerClient& ledger, std::vector<SubscriberChange> changes,
-                           const std::vector<Transaction>& writes);
 
 // Asks RADIUS about each subscriber, and applies the answer to the ledger whenever it changes. Joins read only the
 // ledger.
@@ -28,23 +24,17 @@ class Authorizer {
   void process_subscribers(const BundleRecords& records, TimePoint now);
 
  private:
-  struct Update {
-    BundleId id{};
-    KeyValue entry;
-    Authorization authorization;
-    SubscriberChange change;
-  };
-
-  // Returns nothing if the ledger has the answer already.
-  std::optional<Update> plan_update(const Subscriber& subscriber, const KeyValue& entry, const Packet& response);
-  void apply_updates(std::span<const Update> updates);
-  void store_error(BundleId id, const KeyValue& entry, const std::string& error);
+  // Returns when to ask again if `response` is a rejection that does not count yet.
+  std::optional<Duration> defer_rejection(const Subscriber& subscriber, const Packet& response);
 
   GroupOptions options_;
   LedgerClient& ledger_;
   Exchange exchange_;
   Status& status_;
   Schedule schedule_;
+  AnswerWriter writer_{ledger_};
+  // The consecutive rejections that have not suspended their subscriber yet.
+  std::map<BundleId, int> rejection_counts_;
   // Their latest answer could not be applied.
   std::set<BundleId> failed_ids_;
 };

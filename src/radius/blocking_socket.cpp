@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <cstring>
+
 #include "net/native_address.h"
 #include "net/socket_calls.h"
 #include "radius/packet.h"
@@ -16,7 +18,11 @@ bool wait_until_readable(int descriptor, Duration timeout) {
 
 BlockingSocket::BlockingSocket(const SocketAddress& local_address)
     : descriptor_(open_socket(local_address.address, SOCK_DGRAM)),
-      local_address_(bind_socket(descriptor_.get(), local_address)) {}
+      local_address_(bind_socket(descriptor_.get(), local_address)) {
+  const int is_enabled = 1;
+  if (setsockopt(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMP, &is_enabled, sizeof is_enabled) != 0)
+    throw_system_error("cannot set SO_TIMESTAMP");
+}
 
 BlockingSocket BlockingSocket::connect_to_peer(const SocketAddress& peer) {
   BlockingSocket socket({peer.address.is_ipv4() ? IpAddress::from_ipv4(0) : IpAddress{}});
@@ -38,11 +44,22 @@ std::optional<BlockingSocket::Datagram> BlockingSocket::receive_datagram(Duratio
   if (!wait_until_readable(descriptor_.get(), timeout)) return std::nullopt;
   std::array<char, max_packet_size> buffer{};
   NativeAddress source{};
-  socklen_t source_size = sizeof source;
-  const ssize_t size = recvfrom(descriptor_.get(), buffer.data(), buffer.size(), 0, &source.generic, &source_size);
+  iovec part{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timeval))> control{};
+  msghdr message{.msg_name = &source,
+                 .msg_namelen = sizeof source,
+                 .msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(descriptor_.get(), &message, 0);
   if (size < 0 && errno == EAGAIN) return std::nullopt;
   if (size < 0) throw_system_error("cannot receive");
-  return Datagram{from_native_address(&source.generic), std::string(buffer.data(), size)};
+  timeval time{};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) std::memcpy(&time, CMSG_DATA(header), sizeof time);
+  return Datagram{
+      from_native_address(&source.generic), std::string(buffer.data(), size),
+      std::chrono::sys_seconds(std::chrono::seconds(time.tv_sec)) + std::chrono::microseconds(time.tv_usec)};
 }
 
 }  // namespace stackbond::radius

@@ -18,8 +18,8 @@ class BlockingSocket {
   struct Datagram {
     SocketAddress source;
     std::string bytes;
-
-    friend auto operator<=>(const Datagram&, const Datagram&) = default;
+    // When the kernel received it.
+    std::chrono::sys_time<std::chrono::microseconds> arrival_time;
   };
 
   explicit BlockingSocket(const SocketAddress& local_address);

@@ -4,7 +4,7 @@
 
 #include "ctl/provisioning_keys.h"
 #include "ctl/radius_records.h"
-#include "radius/authorizer.h"
+#include "radius/schedule.h"
 #include "radius/settings.h"
 
 namespace stackbond::radius {
@@ -22,6 +22,7 @@ enum class ErrorCause : uint16_t {
   unsupported_service = 405,
   invalid_attribute_value = 407,
   session_context_not_found = 503,
+  resources_unavailable = 506,
 };
 
 struct Refusal : std::runtime_error {
@@ -36,15 +37,46 @@ const std::set<std::string> identification_attributes{
     "NAS-Identifier",  "NAS-IPv6-Address",     "Proxy-State",     "Reply-Message",     "State",
     "User-Name"};
 
+RequestStamp make_request_stamp(const BlockingSocket::Datagram& datagram, const Packet& request) {
+  constexpr size_t authenticator_offset = 4;
+  constexpr size_t authenticator_size = 16;
+  RequestStamp stamp;
+  stamp.set_source(datagram.source.to_string());
+  stamp.set_authenticator(datagram.bytes.substr(authenticator_offset, authenticator_size));
+  stamp.set_arrival_time(to_stored_time(datagram.arrival_time));
+  stamp.set_event_time(
+      to_stored_time(WallTime(std::chrono::seconds(std::stoll(request.find_value("Event-Timestamp").value_or("0"))))));
+  return stamp;
+}
+
+bool is_retransmission(const RequestStamp& stamp, const RequestStamp& latest) {
+  return stamp.source() == latest.source() && stamp.authenticator() == latest.authenticator() &&
+         to_wall_time(stamp.arrival_time()) < to_wall_time(latest.arrival_time()) + response_cache_time;
+}
+
+// Refuses a request that is older than `latest`. The clocks of two instances count only if the request has waited, and
+// those of two clients never.
+void check_request_order(const RequestStamp& stamp, const RequestStamp& latest, WallTime now) {
+  const auto get_address = [](const std::string& source) { return source.substr(0, source.rfind(':')); };
+  const bool has_waited = now - to_wall_time(stamp.arrival_time()) > 1s;
+  const bool has_same_clock = stamp.event_time() != 0 && get_address(stamp.source()) == get_address(latest.source());
+  if ((has_waited && stamp.arrival_time() < latest.arrival_time()) ||
+      (has_same_clock && stamp.event_time() < latest.event_time()))
+    throw Refusal(ErrorCause::resources_unavailable, "a later request for the subscriber has been applied");
+}
+
 }  // namespace
 
 std::optional<std::string> CoaServer::handle_datagram(const BlockingSocket::Datagram& datagram, TimePoint now) {
   try {
     const Packet request = authenticate_request(datagram);
     std::erase_if(recent_responses_, [&](const auto& entry) { return now - entry.second.time > response_cache_time; });
-    if (!recent_responses_.contains(datagram))
-      recent_responses_.insert({datagram, {codec_.encode_response(answer_request(request), datagram.bytes), now}});
-    return recent_responses_.at(datagram).bytes;
+    const std::pair key(datagram.source, datagram.bytes);
+    if (!recent_responses_.contains(key)) {
+      const Packet response = answer_request(request, make_request_stamp(datagram, request));
+      recent_responses_.insert({key, {codec_.encode_response(response, datagram.bytes), now}});
+    }
+    return recent_responses_.at(key).bytes;
   } catch (const std::invalid_argument& error) {
     status_.count_event(Event::invalid);
     spdlog::warn("discarded a RADIUS packet: source={} cause={}", datagram.source.to_string(), error.what());
@@ -68,7 +100,7 @@ Packet CoaServer::authenticate_request(const BlockingSocket::Datagram& datagram)
   return request;
 }
 
-Packet CoaServer::answer_request(const Packet& request) {
+Packet CoaServer::answer_request(const Packet& request, const RequestStamp& stamp) {
   const bool is_coa = request.code == Code::coa_request;
   const char* kind = is_coa ? "CoA" : "Disconnect";
   Packet response{is_coa ? Code::coa_ack : Code::disconnect_ack};
@@ -82,15 +114,8 @@ Packet CoaServer::answer_request(const Packet& request) {
   };
   try {
     check_attributes(request);
-    const Subscriber subscriber = find_session(request);
-    if (is_coa) {
-      change_authorization(subscriber, request);
-    } else {
-      apply_changes(ledger_,
-                    {{.name = subscriber.record.name(), .ended_session_id = subscriber.record.session().id()}});
-    }
+    apply_request(request, stamp);
     status_.count_event(Event::coa_ack);
-    spdlog::info("applied a {} request: subscriber={}", kind, subscriber.record.name());
   } catch (const LedgerTimeout&) {
     // The change may still apply, and a NAK would promise that it does not.
     throw;
@@ -115,7 +140,7 @@ void CoaServer::check_attributes(const Packet& request) const {
   }
 }
 
-Subscriber CoaServer::find_session(const Packet& request) {
+BundleId CoaServer::find_subscriber_id(const Packet& request) {
   const std::optional<std::string> name = request.find_value("User-Name");
   const std::optional<std::string> session_id = request.find_value("Acct-Session-Id");
   const std::optional<std::string> address = request.find_value("Framed-IP-Address");
@@ -124,10 +149,15 @@ Subscriber CoaServer::find_session(const Packet& request) {
   const std::string id_text =
       session_id ? session_id->substr(0, session_id->find('-'))
                  : ledger_.read_keys({name ? make_name_key(*name) : make_binding_key(*address)}).front().value;
-  const BundleId id{parse_key_id(id_text).value_or(0)};
-  const std::vector<KeyValue> entries = ledger_.read_keys({make_bundle_key(id), make_account_key(id)});
-  Subscriber subscriber{id, parse_ledger_record<ledger::BundleRecord>(entries[0])};
-  const auto account = parse_ledger_record<Account>(entries[1]);
+  return BundleId{parse_key_id(id_text).value_or(0)};
+}
+
+void CoaServer::check_session(const Packet& request, const SubscriberSnapshot& subscriber) {
+  const std::optional<std::string> name = request.find_value("User-Name");
+  const std::optional<std::string> session_id = request.find_value("Acct-Session-Id");
+  const std::optional<std::string> address = request.find_value("Framed-IP-Address");
+  const BundleId id = subscriber.id;
+  const auto account = parse_ledger_record<Account>(ledger_.read_keys({make_account_key(id)}).front());
   const uint64_t online_session_id = get_online_session_id(subscriber.record);
   const AccountingSession* session = find_open_session(account);
   const bool is_accounted = session != nullptr && session->bundle_session_id() == online_session_id;
@@ -137,19 +167,32 @@ Subscriber CoaServer::find_session(const Packet& request) {
     throw Refusal(ErrorCause::session_context_not_found,
                   "no session matches " + quote_input(name.value_or(session_id.value_or(address.value_or("")))));
   }
-  return subscriber;
 }
 
-void CoaServer::change_authorization(const Subscriber& subscriber, const Packet& request) {
-  Settings settings = parse_settings(request);
-  // In this request, the address only identifies the session.
-  settings.clear_ipv4_address();
-  const KeyValue entry = ledger_.read_keys({make_authorization_key(subscriber.id)}).front();
-  auto authorization = parse_ledger_record<Authorization>(entry);
-  *authorization.mutable_coa_settings() = merge_settings(authorization.coa_settings(), settings);
-  authorization.set_coa_session_id(subscriber.record.session().id());
-  commit_authorizations(ledger_, {make_change(subscriber.record.name(), {}, settings)},
-                        {make_replacement(entry, authorization.SerializeAsString())});
+void CoaServer::apply_request(const Packet& request, const RequestStamp& stamp) {
+  const bool is_coa = request.code == Code::coa_request;
+  const BundleId id = find_subscriber_id(request);
+  // Each attempt is for the session that the first one has found.
+  for (uint64_t session_id = 0;;) {
+    SubscriberSnapshot snapshot = read_snapshots(ledger_, {id}).front();
+    const std::string& name = snapshot.record.name();
+    if (is_retransmission(stamp, snapshot.state.latest_request())) return;
+    check_session(request, snapshot);
+    if (session_id != 0 && session_id != snapshot.record.session().id())
+      throw Refusal(ErrorCause::session_context_not_found, "the session of " + name + " has ended");
+    session_id = snapshot.record.session().id();
+    check_request_order(stamp, snapshot.state.latest_request(), ledger_.create_stamp().time);
+    *snapshot.state.mutable_latest_request() = stamp;
+    Settings settings = parse_settings(request);
+    // In this request, the address only identifies the session.
+    settings.clear_ipv4_address();
+    const SubscriberChange change = is_coa ? plan_coa(snapshot, settings, options_.authorization_servers.empty())
+                                           : SubscriberChange{.name = name, .ended_session_id = session_id};
+    const ChangeResult result = apply_changes(ledger_, {attach_snapshot(change, snapshot)});
+    if (!result.errors.empty()) throw std::runtime_error(result.errors.begin()->second);
+    if (result.outdated_indexes.empty())
+      return spdlog::info("applied a {} request: subscriber={}", is_coa ? "CoA" : "Disconnect", name);
+  }
 }
 
 }  // namespace stackbond::radius

@@ -5,6 +5,7 @@
 #include "radius/blocking_socket.h"
 #include "radius/packet.h"
 #include "radius/status.h"
+#include "radius/subscriber_update.h"
 
 namespace stackbond::radius {
 
@@ -25,17 +26,18 @@ class CoaServer {
 
   // Throws std::invalid_argument.
   [[nodiscard]] Packet authenticate_request(const BlockingSocket::Datagram& datagram) const;
-  Packet answer_request(const Packet& request);
+  Packet answer_request(const Packet& request, const RequestStamp& stamp);
   void check_attributes(const Packet& request) const;
-  Subscriber find_session(const Packet& request);
-  void change_authorization(const Subscriber& subscriber, const Packet& request);
+  BundleId find_subscriber_id(const Packet& request);
+  void check_session(const Packet& request, const SubscriberSnapshot& subscriber);
+  void apply_request(const Packet& request, const RequestStamp& stamp);
 
   GroupOptions options_;
   Codec codec_;
   LedgerClient& ledger_;
   Status& status_;
   // A retransmitted Disconnect-Request must not end the site's next session.
-  std::map<BlockingSocket::Datagram, CachedResponse> recent_responses_;
+  std::map<std::pair<SocketAddress, std::string>, CachedResponse> recent_responses_;
 };
 
 }  // namespace stackbond::radius

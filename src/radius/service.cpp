@@ -73,8 +73,10 @@ class Leader {
   void follow_ledger() {
     mirror_.follow_ledger();
     if (!threads_.empty() || !mirror_.has_records()) return;
-    if (!options_.authorization_servers.empty())
+    if (!options_.authorization_servers.empty()) {
       threads_.push_back(start_task(environment_, "authorization", std::bind_front(&Leader::run_authorizer, this)));
+      threads_.push_back(start_task(environment_, "CoA expiry", std::bind_front(&Leader::run_coa_expiry, this)));
+    }
     if (!options_.accounting_servers.empty())
       threads_.push_back(start_task(environment_, "accounting", std::bind_front(&Leader::run_accountant, this)));
   }
@@ -103,6 +105,23 @@ class Leader {
     Authorizer authorizer(options_, connection.ledger, make_exchange(options_.authorization_servers, stop_token),
                           environment_.status);
     run_batches(authorizer, "authorization", stop_token);
+  }
+
+  // The end of a CoA waits for no RADIUS server.
+  void run_coa_expiry(Connection& connection, const std::stop_token& stop_token) {
+    BundleId previous_id{};
+    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(batch_interval)) {
+      connection.store.run_callbacks();
+      std::vector<BundleId> ids;
+      mirror_.read_records([&](const BundleRecords& records) {
+        for (auto entry = records.upper_bound(previous_id); entry != records.end() && ids.size() < max_batch_size;
+             ++entry) {
+          if (has_expired_coa(entry->second, entry->second.radius_state())) ids.push_back(entry->first);
+        }
+      });
+      previous_id = ids.size() == max_batch_size ? ids.back() : BundleId{};
+      environment_.status.set_problem("CoA expiry", end_expired_coas(connection.ledger, ids));
+    }
   }
 
   void run_accountant(Connection& connection, const std::stop_token& stop_token) {

@@ -141,6 +141,7 @@ void Ownership::release_record(BundleId bundle_id, VersionedRecord versioned, bo
   record.clear_owner_incarnation();
   record.clear_is_stall_move();
   record.set_is_resigned(is_resigned);
+  if (!is_resigned) expire_coa(record);
   commit_release(bundle_id, make_record_transaction(bundle_id, versioned.revision, record), is_resigned);
 }
 

@@ -8,7 +8,7 @@ agent restarts. --control sends no CoA.
 import time
 
 from fixture.radius_group import Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, wait_until
 
 
@@ -37,4 +37,4 @@ def test_settings_after_coa():
     return compare_values(expected, get_settings(group))
 
 
-run_test(test_settings_after_coa, Expected.FAILURE)
+run_test(test_settings_after_coa)

@@ -8,7 +8,7 @@ another address. --control sends no CoA.
 import time
 
 from fixture.radius_group import Group, RadiusServer, encode_address, encode_rate_limit
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 
 
 def test_manual_address_after_coa():
@@ -27,4 +27,4 @@ def test_manual_address_after_coa():
     return compare_values({"address": "100.64.0.60"}, {"address": group.get_subscriber("farm")["address"]})
 
 
-run_test(test_manual_address_after_coa, Expected.FAILURE)
+run_test(test_manual_address_after_coa)

@@ -16,7 +16,7 @@ from fixture.radius_group import (
     encode_rate_limit,
     encode_route,
 )
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import SetupError, log_message, wait_until
 
 COA_ACK = 44
@@ -55,4 +55,4 @@ def test_concurrent_coa_requests():
     return compare_values({"sessions with an earlier CoA": 0}, {"sessions with an earlier CoA": failure_count})
 
 
-run_test(test_concurrent_coa_requests, Expected.FAILURE)
+run_test(test_concurrent_coa_requests)

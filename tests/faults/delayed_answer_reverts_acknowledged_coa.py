@@ -10,7 +10,7 @@ import sys
 import time
 
 from fixture.radius_group import Group, RadiusServer, encode_rate_limit
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, wait_until
 
 
@@ -40,4 +40,4 @@ def test_coa_with_pending_answer():
     return compare_values({"down_mbps": 5.0}, {"down_mbps": group.get_subscriber("farm")["down_mbps"]})
 
 
-run_test(test_coa_with_pending_answer, Expected.FAILURE)
+run_test(test_coa_with_pending_answer)

@@ -7,7 +7,7 @@ RADIUS sets the rate plan "512k/2048k" with a CoA request. The control sets "1M/
 import subprocess
 
 from fixture.provisioning_lab import Lab
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, run_test
 from fixture.system import wait_until
 
 RADIUS_CONFIG = """version = 1
@@ -64,4 +64,4 @@ def check_export():
         )
 
 
-run_test(check_export, Expected.FAILURE)
+run_test(check_export)

@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 from fixture.provisioning_lab import Lab, generate_public_key
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError, wait_until
 
 ROW_COUNT = 40000
@@ -88,4 +88,4 @@ def check_import():
         return got == expected, f"expected {expected}, got {got}"
 
 
-run_test(check_import, Expected.FAILURE)
+run_test(check_import)

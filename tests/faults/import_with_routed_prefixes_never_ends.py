@@ -8,7 +8,7 @@ subscriber with an unrelated routed prefix. The control adds the unrelated subsc
 import time
 
 from fixture.provisioning_lab import Lab, generate_public_key
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 ROW_COUNT = 250
 TIMEOUT_S = 120
@@ -41,4 +41,4 @@ def check_import_progress():
         )
 
 
-run_test(check_import_progress, Expected.FAILURE)
+run_test(check_import_progress)

@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.radius_group import Group, RadiusServer, encode_rate_limit
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 
 
 def format_request(rate_limit):
@@ -38,4 +38,4 @@ def test_coa_repeated_at_another_instance():
     return compare_values({"down_mbps": 50.0}, {"down_mbps": group.get_subscriber("farm")["down_mbps"]})
 
 
-run_test(test_coa_repeated_at_another_instance, Expected.FAILURE)
+run_test(test_coa_repeated_at_another_instance)

@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.radius_group import Group, RadiusServer, encode_rate_limit
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, wait_until
 
 
@@ -42,4 +42,4 @@ def test_rate_after_pause():
     return compare_values({"down_mbps": 5.0}, {"down_mbps": group.get_subscriber("farm")["down_mbps"]})
 
 
-run_test(test_rate_after_pause, Expected.FAILURE)
+run_test(test_rate_after_pause)

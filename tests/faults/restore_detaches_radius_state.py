@@ -12,7 +12,7 @@ import threading
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import poll_until, run_command, wait_until
 
 SECRET = b"a-shared-secret-for-this-script"
@@ -112,4 +112,4 @@ def check_promise() -> tuple[bool, str]:
     return read_result() == expected, f"expected {expected}, got {read_result()}"
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

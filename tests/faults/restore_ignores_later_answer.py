@@ -8,7 +8,7 @@ lost, they change back. --control takes the backup after the changed answers hav
 import time
 
 from fixture.radius_group import REJECT, Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, wait_until
 
 NAMES = ("farm", "barn")
@@ -53,4 +53,4 @@ def test_answers_after_restore():
     )
 
 
-run_test(test_answers_after_restore, Expected.FAILURE)
+run_test(test_answers_after_restore)

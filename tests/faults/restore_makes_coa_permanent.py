@@ -7,7 +7,7 @@ The CoA follows the backup, and a Disconnect follows the restore. --control take
 import time
 
 from fixture.radius_group import Group, RadiusServer, encode_rate_limit
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import wait_until
 
 
@@ -38,4 +38,4 @@ def test_coa_after_restore():
     return compare_values({"down_mbps": 100.0}, {"down_mbps": group.get_subscriber("farm")["down_mbps"]})
 
 
-run_test(test_coa_after_restore, Expected.FAILURE)
+run_test(test_coa_after_restore)

@@ -8,7 +8,7 @@ After the backup, a subscriber is added, accepted by RADIUS, and suspended by th
 import time
 
 from fixture.radius_group import Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, wait_until
 
 
@@ -41,4 +41,4 @@ def test_suspension_after_restore():
     )
 
 
-run_test(test_suspension_after_restore, Expected.FAILURE)
+run_test(test_suspension_after_restore)

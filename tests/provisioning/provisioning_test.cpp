@@ -122,6 +122,28 @@ TEST_F(Provisioning, LostResponsesApplyEachChangeOnce) {
   EXPECT_THAT(list_pools(client_), ElementsAre(testing::Field(&PoolUsage::bound_count, 2)));
 }
 
+TEST_F(Provisioning, LostResponseDoesNotReviveASubscriberThatWasRemovedSince) {
+  store_.before_transaction = [&](const Transaction& transaction) {
+    if (transaction.writes.empty() || !transaction.writes[0].key.starts_with(name_prefix)) return;
+    store_.apply_transaction(transaction);
+    auto record = parse_ledger_record<ledger::BundleRecord>(store_.read_key(make_bundle_key(BundleId{1})));
+    record.set_is_removed(true);
+    store_.write_key(make_bundle_key(BundleId{1}), record.SerializeAsString());
+  };
+  EXPECT_EQ(apply_changes(client_, {{"a", Key{1}}}).added_count, 1);
+  EXPECT_TRUE(find_subscriber(client_, "a")->record.is_removed());
+}
+
+TEST_F(Provisioning, WaitsForAProcessThatHasLostTheRouteLockBefore) {
+  const Transaction::Condition lock = take_route_lock(client_, 7);
+  int read_count = 0;
+  store_.before_transaction = [&](const Transaction& transaction) {
+    if (transaction.writes.empty() && ++read_count == 3) store_.write_key(lock.key, "");
+  };
+  take_route_lock(client_, 0);
+  EXPECT_EQ(read_count, 3);
+}
+
 TEST_F(Provisioning, OneChangeOrPageReadsFewKeysOfALargeLedger) {
   add_pool(client_, {*IpPrefix::parse("10.0.0.0/16"), {}, {}, 4});
   std::vector<SubscriberChange> changes;

@@ -66,7 +66,7 @@ TEST_F(SubscriberImport, ReadsASpreadsheetsFileAndItsOwnExport) {
                         "b,2,'{0},,10.0.0.2,,100,20,yes\n",
                         key_text));
   const Revision revision = store_.get_revision();
-  EXPECT_THAT(import_text(exported), FieldsAre(testing::SizeIs(2), 0, 0));
+  EXPECT_THAT(import_text(exported), FieldsAre(testing::SizeIs(2), 0, 0, testing::IsEmpty(), testing::IsEmpty()));
   EXPECT_EQ(store_.get_revision(), revision);
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "ctl/radius_records.h"
+#include "ctl/subscriber_csv.h"
 #include "radius/authorizer.h"
 #include "radius/coa_server.h"
 #include "tests/radius/radius_group.h"
@@ -25,7 +26,8 @@ class AuthorizationTest : public testing::Test, protected RadiusGroup {
 
   // Returns "ack", the Error-Cause, or "none" if there is no response.
   std::string send_datagram(const std::string& bytes) {
-    const std::optional<std::string> response = coa_server_.handle_datagram({coa_client, bytes}, now);
+    const std::optional<std::string> response =
+        coa_server_.handle_datagram({coa_client, bytes, ledger.create_stamp().time - queue_delay_}, now);
     return response ? codec_.decode_response(*response, bytes).find_value("Error-Cause").value_or("ack") : "none";
   }
 
@@ -33,6 +35,7 @@ class AuthorizationTest : public testing::Test, protected RadiusGroup {
     return send_datagram(codec_.encode_request({code, std::move(attributes)}, 1));
   }
 
+  Duration queue_delay_{};
   Codec codec_{options.secret};
   std::map<std::string, std::optional<Packet>> answers_;
   Authorizer authorizer_{options, ledger,
@@ -74,11 +77,21 @@ TEST_F(AuthorizationTest, SuspendsARejectedSubscriberAndAsksAgainAfterAMinute) {
   accept_farm({});
   answers_["farm"] = Packet{Code::access_reject};
   set_session(7);
-  run_batch(authorizer_, 1s);
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_FALSE(read_record().is_suspended());
+    run_batch(authorizer_, 3s);
+  }
   EXPECT_TRUE(read_record().is_suspended());
   run_batch(authorizer_, 1s);
   answers_["farm"] = Packet{Code::access_accept};
   run_batch(authorizer_, 60s);
+  EXPECT_FALSE(read_record().is_suspended());
+}
+
+TEST_F(AuthorizationTest, ASessionDoesNotCountAgainstItsOwnLimit) {
+  set_session(7);
+  answers_["farm"] = Packet{Code::access_reject, {{"Reply-Message", "You are already logged in - access denied"}}};
+  for (int index = 0; index < 9; ++index) run_batch(authorizer_, options.authorization_interval);
   EXPECT_FALSE(read_record().is_suspended());
 }
 
@@ -124,6 +137,74 @@ TEST_F(AuthorizationTest, ACoaRequestLastsForItsSession) {
   run_batch(authorizer_, 1s);
   EXPECT_EQ(read_record().down_rate_kbps(), 9000);
   EXPECT_THAT(read_record().routed_prefixes(), IsEmpty());
+}
+
+TEST_F(AuthorizationTest, TheEndOfACoaRestoresOnlyWhatItHasReplacedWithoutAnAnswer) {
+  const auto prefixes = parse_prefix_list("203.0.113.0/29");
+  apply_changes(ledger, {{.name = "farm", .routed_prefixes = prefixes, .down_rate_kbps = 2048, .up_rate_kbps = 700}});
+  set_session(7);
+  send_request(Code::coa_request,
+               {{"User-Name", "farm"}, {"Mikrotik-Rate-Limit", "1M"}, {"Framed-Route", "203.0.113.8/29"}});
+  EXPECT_THAT(read_record().quarantined_bindings(), IsEmpty());
+  std::istringstream file(format_subscriber_csv(list_subscribers(ledger, {}), ','));
+  std::vector<SubscriberChange> rows = read_subscriber_csv(file, "export", {.ignored_columns = {"public_key"}});
+  EXPECT_EQ(apply_changes(ledger, rows).changed_count, 0);
+  apply_changes(ledger, {{.name = "farm", .up_rate_kbps = 1000, .is_suspended = true}});
+  apply_changes(ledger, {{.name = "farm", .is_suspended = false}});
+  set_session(7);
+  EXPECT_EQ(end_expired_coas(ledger, {BundleId{1}}), "");
+  EXPECT_EQ(std::pair(read_record().up_rate_kbps(), read_record().down_rate_kbps()), std::pair(1000U, 2048U));
+  EXPECT_THAT(read_record().routed_prefixes(), ElementsAre("203.0.113.0/29"));
+  EXPECT_THAT(read_record().quarantined_bindings(), ElementsAre("203.0.113.8/29"));
+}
+
+TEST_F(AuthorizationTest, ALateAnswerOverwritesNeitherACoaNorTheNextLeader) {
+  const auto make_answer = [](const char* rate) {
+    return Answer{BundleId{1}, {Code::access_accept, {{"Mikrotik-Rate-Limit", rate}}}};
+  };
+  set_session(7);
+  AnswerWriter writer(ledger);
+  writer.fence_earlier_writers();
+  send_request(Code::coa_request, {{"User-Name", "farm"}, {"Mikrotik-Rate-Limit", "1M"}});
+  writer.apply_answers({make_answer("9M")});
+  EXPECT_EQ(read_record().down_rate_kbps(), 1000);
+  set_session(8);
+  end_expired_coas(ledger, {BundleId{1}});
+  AnswerWriter(ledger).fence_earlier_writers();
+  EXPECT_THROW(writer.apply_answers({make_answer("5M")}), std::runtime_error);
+  EXPECT_EQ(read_record().down_rate_kbps(), 9000);
+}
+
+TEST_F(AuthorizationTest, AnAuthorizationFromABackupDoesNotUndoASuspension) {
+  accept_farm({});
+  apply_changes(ledger, {{.name = "farm", .is_suspended = true}});
+  store.write_key(make_authorization_key(BundleId{1}), "");
+  accept_farm({});
+  EXPECT_TRUE(read_record().is_suspended());
+}
+
+TEST_F(AuthorizationTest, AdoptsTheAnswerAndTheCoaOfAnEarlierRelease) {
+  apply_changes(ledger, {{.name = "farm", .down_rate_kbps = 1000, .is_suspended = true}});
+  Authorization authorization;
+  authorization.mutable_answer()->set_is_suspended(false);
+  authorization.mutable_answer()->set_down_rate_kbps(2000);
+  authorization.mutable_coa_settings()->set_down_rate_kbps(1000);
+  authorization.set_coa_session_id(7);
+  store.write_key(make_authorization_key(BundleId{1}), authorization.SerializeAsString());
+  accept_farm({{"WISPr-Bandwidth-Max-Down", "2000000"}});
+  EXPECT_TRUE(read_record().is_suspended());
+  EXPECT_EQ(read_record().down_rate_kbps(), 2000);
+}
+
+TEST_F(AuthorizationTest, RefusesARequestThatALaterOneHasOvertaken) {
+  set_session(7);
+  const Attribute farm{"User-Name", "farm"};
+  const Attribute rate{"Mikrotik-Rate-Limit", "1M"};
+  send_request(Code::coa_request, {farm, {"Mikrotik-Rate-Limit", "5M"}, {"Event-Timestamp", "1800000000"}});
+  EXPECT_EQ(send_request(Code::coa_request, {farm, rate, {"Event-Timestamp", "1799999999"}}), "506");
+  queue_delay_ = 5s;
+  EXPECT_EQ(send_request(Code::coa_request, {farm, rate}), "506");
+  EXPECT_EQ(read_record().down_rate_kbps(), 5000);
 }
 
 TEST_F(AuthorizationTest, ARetransmittedDisconnectRequestEndsOneSession) {

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include "ctl/audited_commit.h"
 #include "ctl/subscriber_change.h"
 #include "ledger/history_records.h"
 #include "ledger/keys.h"
@@ -49,7 +50,7 @@ Report run_outage_policy_set(LedgerClient& client, OutagePolicy policy) {
     const Transaction transaction{
         {{key, current.revision}},
         {{key, value}, make_audit_write(outage_policy_subject, "set outage policy", {detail}, client.create_stamp())}};
-    const TransactionResult result = client.commit_transactions({transaction}).front();
+    const TransactionResult result = commit_audited_transactions(client, {transaction}).front();
     if (result.is_applied) break;
     current = result.current.front();
   }

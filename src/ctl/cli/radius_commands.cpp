@@ -38,17 +38,17 @@ Report run_radius_show(LedgerClient& client, const std::string& name) {
   const std::vector<KeyValue> entries =
       client.read_keys({radius::make_authorization_key(subscriber->id), radius::make_account_key(subscriber->id)});
   const auto authorization = parse_ledger_record<radius::Authorization>(entries[0]);
+  const radius::SubscriberState state = radius::get_subscriber_state(subscriber->record, authorization);
   const auto account = parse_ledger_record<radius::Account>(entries[1]);
   Report report{{{"answer", nullptr}, {"settings", Json::array()}, {"sessions", Json::array()}}, "answer: none\n"};
-  if (authorization.has_answer()) {
-    const char* answer = authorization.answer().is_suspended() ? "reject" : "accept";
-    const std::string time = format_wall_time(to_wall_time(authorization.answer_time()));
+  if (state.has_answer()) {
+    const char* answer = state.answer().is_suspended() ? "reject" : "accept";
+    const std::string time = format_wall_time(to_wall_time(state.answer_time()));
     report.json.update({{"answer", answer}, {"answer_time", time}});
-    report.json["settings"].push_back(describe_radius_settings("answer", authorization.answer()));
+    report.json["settings"].push_back(describe_radius_settings("answer", state.answer()));
     report.text = fmt::format("answer: {} since {}\n", answer, time);
   }
-  if (authorization.has_coa_settings())
-    report.json["settings"].push_back(describe_radius_settings("coa", authorization.coa_settings()));
+  if (state.has_coa()) report.json["settings"].push_back(describe_radius_settings("coa", state.coa().settings()));
   if (!authorization.error().empty()) {
     report.json["error"] = authorization.error();
     report.warnings.push_back("the latest answer cannot be applied: " + authorization.error());

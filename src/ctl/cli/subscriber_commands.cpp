@@ -55,11 +55,14 @@ Json describe_subscribers(const std::vector<Subscriber>& subscribers) {
 
 Report make_subscriber_report(const std::vector<Subscriber>& subscribers) {
   Report report;
-  Json& rows = report.json["subscribers"] = describe_subscribers(subscribers);
+  Json rows = report.json["subscribers"] = describe_subscribers(subscribers);
+  // The table would round a number to one decimal.
+  for (Json& row : rows) {
+    for (const char* key : {"down_mbps", "up_mbps"}) row[key] = row[key].is_null() ? "-" : row[key].dump();
+  }
   for (size_t index = 0; index < rows.size(); ++index) rows[index]["notes"] = format_notes(subscribers[index].record);
   report.text =
       format_table(rows, {"name", "id", "address", "ipv6_prefix", "gateway_id", "down_mbps", "up_mbps", "notes"});
-  for (Json& row : rows) row.erase("notes");
   return report;
 }
 
@@ -111,7 +114,7 @@ Report run_subscriber_change(LedgerClient& client, const std::vector<SubscriberC
 }
 
 Report run_subscriber_import(LedgerClient& client, const std::vector<SubscriberChange>& changes) {
-  const auto [subscribers, added_count, changed_count] = apply_changes(client, changes);
+  const auto [subscribers, added_count, changed_count, outdated_indexes, errors] = apply_changes(client, changes);
   const size_t unchanged_count = subscribers.size() - added_count - changed_count;
   return {{{"added", added_count}, {"changed", changed_count}, {"unchanged", unchanged_count}},
           fmt::format("{} added, {} changed, {} unchanged\n", added_count, changed_count, unchanged_count),
