@@ -17,6 +17,12 @@ bool has_overlap(const Pool& pool, const PrefixRange& range) {
 
 std::string describe_holder(const KeyValue& entry) { return "the subscriber with id " + entry.value; }
 
+// Returns the text with which every address of the same /24 begins.
+std::string format_network(uint32_t ipv4_address) {
+  const std::string text = IpAddress::from_ipv4(ipv4_address).to_string();
+  return text.substr(0, text.rfind('.') + 1);
+}
+
 }  // namespace
 
 AddressAllocator::AddressAllocator(LedgerClient& client)
@@ -33,6 +39,7 @@ AddressAllocator::AddressAllocator(LedgerClient& client)
       const auto cursor = cursors_by_address.find(layout.ipv4_prefix.address.to_ipv4());
       if (cursor == cursors_by_address.end()) continue;
       block.next_offset = std::max(cursor->second->next_offset(), first_pool_offset);
+      block.max_event_time = cursor->second->max_event_time();
       count_address(cursor->first, cursor->second->bound_count());
     }
   }
@@ -60,24 +67,65 @@ void AddressAllocator::load_overlapping_routes(const std::vector<IpPrefix>& pref
 }
 
 std::optional<AddressBinding> AddressAllocator::allocate_address() {
-  const std::optional<AddressBinding> binding = allocate_after_cursors();
-  if (binding || std::exchange(has_wrapped_, true)) return binding;
+  for (; !is_full_; is_full_ = !rewind_cursors()) {
+    if (const std::optional<AddressBinding> binding = allocate_after_cursors()) return binding;
+  }
+  return std::nullopt;
+}
+
+bool AddressAllocator::rewind_cursors() {
   load_all_bindings();
-  for (Block& block : blocks_) block.next_offset = first_pool_offset;
-  return allocate_after_cursors();
+  std::vector<int64_t> times;
+  for (const Block& block : blocks_) {
+    for (uint32_t index = 0; index < block.capacity; ++index) {
+      if (const auto time = find_release_time(make_binding(block, first_pool_offset + index))) times.push_back(*time);
+    }
+  }
+  if (times.empty()) return false;
+  std::ranges::sort(times);
+  for (Block& block : blocks_) {
+    block.next_offset = first_pool_offset;
+    block.max_event_time = times.front() == 0 ? 0 : times[(times.size() - 1) / 2];
+  }
+  return true;
+}
+
+std::optional<int64_t> AddressAllocator::find_release_time(const AddressBinding& binding) {
+  const uint32_t address = binding.addresses.ipv4_address;
+  load_network(address);
+  // A host may have joined the group with an address of an existing pool.
+  if (bound_addresses_.contains(address) || group_prefixes_.has_overlap(binding.addresses)) return std::nullopt;
+  // The first candidate is usually unused, which saves reading its neighbours' history.
+  if (examined_networks_.insert(address >> 8).second &&
+      client_.read_prefixes(binding_history_prefix, {IpAddress::from_ipv4(address).to_string() + "@"}).empty())
+    return 0;
+  const auto [times, is_new] = event_times_.try_emplace(address >> 8);
+  if (!is_new) return times->second[address];
+  const size_t start = binding_history_prefix.size();
+  for (const KeyValue& entry : client_.read_prefixes(binding_history_prefix, {format_network(address)})) {
+    if (const auto other = IpAddress::parse(entry.key.substr(start, entry.key.find('@') - start)))
+      times->second[other->to_ipv4()] = parse_ledger_record<provisioning::BindingEvent>(entry).time();
+  }
+  return times->second[address];
+}
+
+void AddressAllocator::load_network(uint32_t ipv4_address) {
+  if (!has_all_bindings_ && loaded_networks_.insert(ipv4_address >> 8).second)
+    load_addresses(format_network(ipv4_address));
 }
 
 std::optional<AddressBinding> AddressAllocator::allocate_after_cursors() {
   const auto is_exhausted = [](const Block& block) { return block.next_offset - first_pool_offset >= block.capacity; };
   while (true) {
     const auto block = std::ranges::min_element(blocks_, {}, [&](const Block& candidate) {
-      return std::tuple(is_exhausted(candidate), shard_bound_counts_[candidate.layout.shard_id], candidate.bound_count);
+      return std::tuple(is_exhausted(candidate), candidate.max_event_time,
+                        shard_bound_counts_[candidate.layout.shard_id], candidate.bound_count);
     });
     if (block == blocks_.end() || is_exhausted(*block)) return std::nullopt;
     while (!is_exhausted(*block)) {
       const AddressBinding binding = make_binding(*block, block->next_offset++);
-      // A host may have joined the group with an address of an existing pool.
-      if (group_prefixes_.has_overlap(binding.addresses)) continue;
+      const std::optional<int64_t> release_time = find_release_time(binding);
+      if (!release_time || release_time > block->max_event_time) continue;
       if (propose_address(binding.addresses.ipv4_address, {})) return binding;
     }
   }
@@ -146,6 +194,7 @@ void AddressAllocator::store_cursors() {
     provisioning::BlockCursor& cursor = *cursors.add_blocks();
     cursor.set_first_address(block.layout.ipv4_prefix.address.to_ipv4());
     cursor.set_next_offset(block.next_offset);
+    cursor.set_max_event_time(block.max_event_time);
     cursor.set_bound_count(block.bound_count);
   }
   const auto& [key, stored_value, revision] = stored_cursors_;
@@ -163,10 +212,7 @@ std::vector<PoolUsage> AddressAllocator::list_pool_usages() const {
 }
 
 bool AddressAllocator::propose_address(uint32_t ipv4_address, const std::string& holder) {
-  if (!has_all_bindings_ && loaded_networks_.insert(ipv4_address >> 8).second) {
-    const std::string text = IpAddress::from_ipv4(ipv4_address).to_string();
-    load_addresses(text.substr(0, text.rfind('.') + 1));
-  }
+  load_network(ipv4_address);
   if (!bound_addresses_.try_emplace(ipv4_address, holder).second) return false;
   count_address(ipv4_address, 1);
   return true;

@@ -24,8 +24,8 @@ struct AddressBinding {
 // a binding by creating its key. Conflicts throw std::runtime_error.
 //
 // It reads only the bindings near those that it examines. A cursor per block, stored in the ledger, says where to look
-// for a free address. The cursors only advance until no block has a free address after its cursor, so a freed address
-// is reused last. A wrong cursor costs time and never yields a wrong binding.
+// for a free address. It skips the addresses that the address history shows as used, until no others are left, so a
+// freed address is reused last. A wrong cursor costs time and never yields a wrong binding.
 class AddressAllocator {
  public:
   explicit AddressAllocator(LedgerClient& client);
@@ -64,9 +64,16 @@ class AddressAllocator {
     // Until the next load_all_bindings(), it includes addresses that were freed.
     uint32_t bound_count = 0;
     uint32_t next_offset = first_pool_offset;
+    // See provisioning::BlockCursor.
+    int64_t max_event_time = 0;
   };
 
   std::optional<AddressBinding> allocate_after_cursors();
+  // Restarts the search among the half of the free addresses that were freed first. Returns false if none is free.
+  bool rewind_cursors();
+  // Returns the time of the address's latest event, 0 if it has none, and nothing unless the address is free.
+  std::optional<int64_t> find_release_time(const AddressBinding& binding);
+  void load_network(uint32_t ipv4_address);
   [[nodiscard]] AddressBinding make_binding(const Block& block, uint32_t offset) const;
   // Returns false if the address is bound or was proposed.
   bool propose_address(uint32_t ipv4_address, const std::string& holder);
@@ -90,8 +97,11 @@ class AddressAllocator {
   absl::flat_hash_set<std::string> loaded_prefixes_;
   bool has_all_routes_ = false;
   bool has_all_bindings_ = false;
-  // The cursors were reset, and no further address is free.
-  bool has_wrapped_ = false;
+  bool is_full_ = false;
+  // The upper 24 bits of the free addresses that find_release_time() has examined.
+  absl::flat_hash_set<uint32_t> examined_networks_;
+  // By the upper 24 bits of the addresses whose history was read, the time of each address's latest event.
+  absl::flat_hash_map<uint32_t, absl::flat_hash_map<uint32_t, int64_t>> event_times_;
 };
 
 }  // namespace stackbond

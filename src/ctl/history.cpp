@@ -11,6 +11,8 @@
 #include <set>
 
 #include "ctl/address_pools.h"
+#include "ctl/audited_commit.h"
+#include "ctl/commit_window.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/subscriber_change.h"
 #include "ctl/usage_snapshots.h"
@@ -28,11 +30,13 @@ IpPrefix parse_binding(const std::string& binding) {
 
 // An interval has no end until a later event gives it one. An event can be missing, because release 0.2.0 wrote
 // none; the events of other subscribers then bound its time.
-void apply_event(const KeyValue& entry, const std::string& binding, std::vector<BindingInterval>& intervals) {
+void apply_event(const KeyValue& entry, const std::string& binding, const std::map<WallTime, WallTime>& windows,
+                 std::vector<BindingInterval>& intervals) {
   const auto event = parse_ledger_record<provisioning::BindingEvent>(entry);
   const BundleId id{event.subscriber_id()};
-  const TimeBounds time{to_wall_time(event.earliest_time() != 0 ? event.earliest_time() : event.time()),
-                        to_wall_time(event.time())};
+  TimeBounds time{to_wall_time(event.earliest_time() != 0 ? event.earliest_time() : event.time()),
+                  to_wall_time(event.time())};
+  if (windows.contains(time.latest)) time = {time.earliest, windows.at(time.latest), true};
   const auto is_ended_by_event = [&](const BindingInterval& interval) {
     return !event.is_start() && interval.subscriber_id == id && (!interval.end || !interval.end->is_exact());
   };
@@ -53,10 +57,12 @@ void apply_event(const KeyValue& entry, const std::string& binding, std::vector<
 
 IntervalsByBinding read_intervals(LedgerClient& client, const std::vector<std::string>& text_prefixes) {
   IntervalsByBinding intervals;
-  for (const KeyValue& entry : client.read_prefixes(binding_history_prefix, text_prefixes)) {
+  const std::vector<KeyValue> entries = client.read_prefixes(binding_history_prefix, text_prefixes);
+  const std::map<WallTime, WallTime> windows = read_commit_windows(client);
+  for (const KeyValue& entry : entries) {
     const size_t start = binding_history_prefix.size();
     const std::string binding = entry.key.substr(start, entry.key.find('@') - start);
-    apply_event(entry, binding, intervals[binding]);
+    apply_event(entry, binding, windows, intervals[binding]);
   }
   return intervals;
 }
@@ -150,7 +156,8 @@ std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<ui
     if (!day_count && to_stored_time(horizon) <= retention.pruned_time()) return std::nullopt;
     retention.set_pruned_time(std::max(retention.pruned_time(), to_stored_time(horizon)));
     transaction.writes.push_back({entry.key, retention.SerializeAsString()});
-    if (client.commit_transactions({transaction}).front().is_applied) return horizon;
+    const TransactionResult result = commit_audited_transactions(client, {transaction}).front();
+    if (result.is_applied || result.current.front().value == transaction.writes.back().value) return horizon;
   }
 }
 
@@ -189,6 +196,7 @@ provisioning::HistoryRetention read_history_retention(LedgerClient& client) {
 }
 
 size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count) {
+  close_abandoned_windows(client);
   const std::optional<WallTime> horizon = advance_retention(client, day_count);
   if (!horizon) return 0;
   std::vector<Transaction> deletions;

@@ -18,6 +18,8 @@ inline constexpr uint32_t default_retention_day_count = 400;
 struct TimeBounds {
   WallTime earliest = WallTime::min();
   WallTime latest = WallTime::max();
+  // The bounds are those of a commit window.
+  bool is_delayed = false;
 
   [[nodiscard]] bool is_exact() const { return earliest == latest; }
 };

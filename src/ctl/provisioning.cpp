@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <span>
 
-#include "ctl/audited_commit.h"
+#include "ctl/commit_window.h"
 #include "ctl/error_list.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/record_editor.h"
@@ -242,7 +242,7 @@ void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction
       attempted.push_back(&task);
     }
   }
-  const std::vector<TransactionResult> results = commit_audited_transactions(client, std::move(transactions));
+  const std::vector<TransactionResult> results = commit_in_window(client, std::move(transactions), stamp.time);
   for (size_t index = 0; index < results.size(); ++index) {
     if (results[index].is_applied) {
       ++(attempted[index]->is_addition() ? result.added_count : result.changed_count);
@@ -277,6 +277,7 @@ ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberCha
     read_stored_states(client, tasks);
     drop_outdated_tasks(client, tasks, result);
     std::optional<AddressAllocator> allocator = plan_records(client, tasks);
+    if (allocator) close_abandoned_windows(client);
     Transaction::Condition route_lock;
     if (std::ranges::any_of(tasks, &Task::needs_route_lock)) {
       route_lock = take_route_lock(client, attempt_count);
@@ -338,8 +339,9 @@ Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {
     Transaction transaction;
     add_write(transaction, make_bundle_key(subscriber.id), revision, record.SerializeAsString());
     transaction.writes.push_back(make_notice(subscriber.id, record));
-    add_history(transaction, subscriber, previous, client.create_stamp());
-    const TransactionResult result = client.commit_transactions({transaction}).front();
+    const ChangeStamp stamp = client.create_stamp();
+    add_history(transaction, subscriber, previous, stamp);
+    const TransactionResult result = commit_in_window(client, {transaction}, stamp.time).front();
     if (result.is_applied) break;
     record = parse_ledger_record<ledger::BundleRecord>(result.current.front());
     revision = result.current.front().revision;

@@ -31,13 +31,15 @@ class AddressQuarantine {
     ledger::BundleRecord record;
     Revision revision = 0;
     TimePoint deadline = no_deadline;
+    // By binding. It is no_deadline until the next poll().
+    std::map<std::string, TimePoint> end_times;
   };
 
-  void free_bindings(BundleId bundle_id, const Entry& entry);
+  void free_bindings(BundleId bundle_id, const Entry& entry, TimePoint now);
 
   Store& store_;
   std::map<BundleId, Entry> entries_;
-  // Their quarantine starts in the next poll().
+  // Their bindings have changed since the last poll().
   std::vector<BundleId> starting_ids_;
   TimerQueue<BundleId> timers_;
 };

@@ -234,6 +234,10 @@ void BundleLifecycle::commit_record(ledger::BundleRecord record,
   record.clear_has_unapplied_change();
   Transaction transaction = make_record_transaction(id_, versioned_.revision, record);
   transaction.conditions.push_back(environment_.membership.make_condition());
+  if (record.public_key() != versioned_.record.public_key()) {
+    std::ranges::move(make_history_writes(id_, versioned_.record, record, environment_.create_stamp()),
+                      std::back_inserter(transaction.writes));
+  }
   if (extra_condition) transaction.conditions.push_back(std::move(*extra_condition));
   // An award holds up a join or an orphan. A later commit delays at most the first packets of a restarted site.
   transaction.is_deferrable = !is_in_state<Awarded>();

@@ -7,6 +7,7 @@
 #include "base/token_bucket.h"
 #include "group/membership.h"
 #include "group/versioned_record.h"
+#include "ledger/history_records.h"
 #include "server/handshaker.h"
 #include "server/worker_messages.h"
 
@@ -29,6 +30,8 @@ struct LifecycleEnvironment {
   std::function<bool(BundleId, Epoch)> report_lost_quorum;
   // Removes this server from the record of a bundle whose lifecycle ends.
   std::function<void(BundleId, VersionedRecord, bool is_resigned)> release_record;
+  // For the audit record of a completed key rotation.
+  std::function<ChangeStamp()> create_stamp;
   std::set<ShardId> reachable_shards;
   uint64_t last_commit_id = 0;
 

@@ -56,11 +56,14 @@ class ControlPlane::Impl {
             {[this](ServerId owner_id, const SiteRequest& request) { router_.forward_request(owner_id, request); },
              [this](const SiteRequest& request, RefusalReason reason) { router_.refuse_request(request, reason); }}),
         handshaker_(context_, options, messenger_),
-        enrolments_(context_, options, handshaker_, std::move(environment.read_wall_clock)),
+        enrolments_(context_, options, handshaker_, environment.read_wall_clock),
         ownership_(
             context_, membership_, messenger_, handshaker_,
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); },
-            std::bind_front(&Impl::report_lost_quorum, this)),
+            std::bind_front(&Impl::report_lost_quorum, this),
+            [read_clock = environment.read_wall_clock, actor = "site via " + options.name] {
+              return ChangeStamp{read_clock(), actor};
+            }),
         router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, coordinator_),
         join_tracker_(context_, messenger_, handshaker_),
         change_notifier_(context_, directory_, cache_, messenger_),

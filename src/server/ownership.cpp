@@ -13,7 +13,8 @@ constexpr Duration pending_session_commit_delay = timing::join_limit / 5;
 }  // namespace
 
 Ownership::Ownership(ControlContext& context, Membership& membership, Messenger& messenger, Handshaker& handshaker,
-                     CommandSink post_command, std::function<bool(BundleId, Epoch)> report_lost_quorum)
+                     CommandSink post_command, std::function<bool(BundleId, Epoch)> report_lost_quorum,
+                     std::function<ChangeStamp()> create_stamp)
     : environment_{.context = context,
                    .membership = membership,
                    .messenger = messenger,
@@ -25,7 +26,8 @@ Ownership::Ownership(ControlContext& context, Membership& membership, Messenger&
                          session_commit_times_.emplace_back(context.now + pending_session_commit_delay, bundle_id);
                        },
                    .report_lost_quorum = std::move(report_lost_quorum),
-                   .release_record = std::bind_front(&Ownership::release_record, this)} {}
+                   .release_record = std::bind_front(&Ownership::release_record, this),
+                   .create_stamp = std::move(create_stamp)} {}
 
 const BundleLifecycle* Ownership::find_bundle(BundleId bundle_id) const {
   const auto entry = bundles_.find(bundle_id);

@@ -12,7 +12,8 @@ namespace stackbond {
 class Ownership {
  public:
   Ownership(ControlContext& context, Membership& membership, Messenger& messenger, Handshaker& handshaker,
-            CommandSink post_command, std::function<bool(BundleId, Epoch)> report_lost_quorum);
+            CommandSink post_command, std::function<bool(BundleId, Epoch)> report_lost_quorum,
+            std::function<ChangeStamp()> create_stamp);
 
   // Includes awards in progress.
   [[nodiscard]] uint32_t get_bundle_count() const { return static_cast<uint32_t>(bundles_.size()); }

@@ -10,7 +10,7 @@ import shutil
 import signal
 
 from fixture.provisioning_lab import Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import wait_until
 
 
@@ -34,4 +34,4 @@ def check_audit_log():
         return count == 1, f"expected 1 record with {detail}, got {count}"
 
 
-run_test(check_audit_log, Expected.FAILURE)
+run_test(check_audit_log)

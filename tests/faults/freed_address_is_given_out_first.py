@@ -8,7 +8,7 @@ adds a new subscriber. The control imports the same subscribers without that col
 import ipaddress
 
 from fixture.provisioning_lab import Lab, generate_public_key
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError, wait_until
 
 SUBSCRIBER_COUNT = 100
@@ -43,4 +43,4 @@ def check_allocation_order():
         )
 
 
-run_test(check_allocation_order, Expected.FAILURE)
+run_test(check_allocation_order)

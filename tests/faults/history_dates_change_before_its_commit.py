@@ -14,7 +14,7 @@ import sys
 import time
 
 from fixture.provisioning_lab import CORE_ADDRESS, Lab, format_time
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError, wait_until
 
 PAUSE_S = 40
@@ -98,4 +98,4 @@ def check_history():
         )
 
 
-run_test(check_history, Expected.FAILURE)
+run_test(check_history)

@@ -8,7 +8,7 @@ the first address. The control keeps the routed prefix.
 import time
 
 from fixture.provisioning_lab import Lab, generate_public_key
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 
 def check_quarantine():
@@ -26,4 +26,4 @@ def check_quarantine():
         return duration_s < 170, f"expected {old_address} to be free after 150 s to 170 s, got {duration_s:.0f} s"
 
 
-run_test(check_quarantine, Expected.FAILURE)
+run_test(check_quarantine)

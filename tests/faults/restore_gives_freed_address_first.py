@@ -7,7 +7,7 @@ With --control, the ledger is not lost and not restored.
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import wait_until
 
 
@@ -29,4 +29,4 @@ def check_promise() -> tuple[bool, str]:
     return address != freed_address, f"expected a never used address and not the freed {freed_address}, got {address}"
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

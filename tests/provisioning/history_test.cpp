@@ -67,6 +67,26 @@ class HistoryTest : public testing::Test {
   LedgerClient client_{store_, [this](const std::function<bool()>&) { store_.run_callbacks(); }};
 };
 
+TEST_F(HistoryTest, BoundsTheTimeOfACommitThatTheLedgerDelays) {
+  bind_subscriber("a", "10.0.1.2");
+  store_.before_transaction = [&](const Transaction& transaction) { day_ += transaction.writes.size() > 2 ? 5 : 0; };
+  bind_subscriber("a", "10.0.1.3");
+  day_ += 10;
+  EXPECT_THAT(list_intervals("10.0.1.2/31"), ElementsAre("10.0.1.2 a 1001 1002..1007", "10.0.1.3 a 1002..1007 now"));
+}
+
+TEST_F(HistoryTest, GivesOutUnusedAddressesFirstAndThenTheOneThatWasFreedFirst) {
+  bind_subscriber("a", "10.0.0.2");
+  bind_subscriber("b", "10.0.0.3");
+  remove_and_free("b");
+  remove_and_free("a");
+  std::vector<SubscriberChange> changes;
+  while (changes.size() < sum_pool_capacities(client_)) changes.push_back({std::to_string(changes.size()), Key{1}});
+  const std::vector<Subscriber> subscribers = add_subscribers(client_, changes);
+  EXPECT_EQ(subscribers.rbegin()[1].record.ipv4_address(), parse_ipv4_address("10.0.0.3"));
+  EXPECT_EQ(subscribers.back().record.ipv4_address(), parse_ipv4_address("10.0.0.2"));
+}
+
 TEST_F(HistoryTest, ListsEachHolderOfAnAddressAndOfItsIpv6Prefix) {
   store_.repeats_transaction = [](const Transaction& transaction) { return transaction.writes.size() > 1; };
   bind_subscriber("a", "10.0.1.2");

@@ -46,15 +46,28 @@ TEST_F(GatewayQuarantine, StartsAgainAfterARestart) {
   EXPECT_TRUE(is_address_free());
 }
 
-TEST_F(GatewayQuarantine, StartsAgainWithAFurtherBindingButNotWithOtherChanges) {
+TEST_F(GatewayQuarantine, EachBindingHasItsOwnTime) {
+  const std::string route_key = make_binding_key("203.0.113.0/28");
+  store_.write_key(route_key, "7");
   run_for(100s);
   removed_.add_quarantined_bindings("203.0.113.0/28");
   write_record(bundle_id, removed_);
-  run_for(100s);
+  run_for(quarantine_duration - 101s);
   EXPECT_FALSE(is_address_free());
   removed_.set_epoch(3);
   write_record(bundle_id, removed_);
-  run_for(quarantine_duration - 100s);
+  run_for(1s);
+  EXPECT_TRUE(is_address_free());
+  run_for(99s);
+  EXPECT_NE(store_.read_key(route_key).revision, 0);
+  run_for(1s);
+  EXPECT_EQ(store_.read_key(route_key).revision, 0);
+}
+
+TEST_F(GatewayQuarantine, EndsAlthoughTheNoticeIsNewerThanTheRecord) {
+  store_.apply_transaction({.writes = {make_notice(bundle_id, removed_)}});
+  run_for(quarantine_duration);
+  run_for(2s);
   EXPECT_TRUE(is_address_free());
 }
 

@@ -27,7 +27,7 @@ IpPrefix parse_address_or_prefix(const std::string& text) {
 }
 
 std::string format_time_bounds(const TimeBounds& time) {
-  return time.is_exact() ? format_wall_time(time.latest) : "unknown";
+  return time.is_exact() || time.is_delayed ? format_wall_time(time.earliest) : "unknown";
 }
 
 // Returns a warning for each restore that may have lost the history of `time`, or of any time.
@@ -54,6 +54,7 @@ Report run_address_history(LedgerClient& client, const IpPrefix& prefix, std::op
     report.warnings.push_back(
         fmt::format("bindings that ended before {} are no longer kept", format_wall_time(pruned_time)));
   Json& rows = report.json["bindings"] = Json::array();
+  std::map<WallTime, WallTime> delays;
   for (const BindingInterval& interval : intervals) {
     if (time && !interval.may_include(*time)) continue;
     Json& row =
@@ -63,7 +64,14 @@ Report run_address_history(LedgerClient& client, const IpPrefix& prefix, std::op
                                {"id", to_underlying(interval.subscriber_id)},
                                {"start", format_time_bounds(interval.start)},
                                {"end", interval.end ? Json(format_time_bounds(*interval.end)) : Json()}});
+    for (const TimeBounds& bounds : {interval.start, interval.end.value_or(TimeBounds{})}) {
+      if (bounds.is_delayed) delays[bounds.earliest] = bounds.latest;
+    }
     if (time) row["certain"] = is_complete && interval.includes(*time);
+  }
+  for (const auto& [start_time, end_time] : delays) {
+    report.warnings.push_back(fmt::format("the change of {} may have taken effect as late as {}",
+                                          format_wall_time(start_time), format_wall_time(end_time)));
   }
   std::vector<std::string> keys{"binding", "ipv6_prefix", "name", "id", "start", "end"};
   if (time) keys.emplace_back("certain");
