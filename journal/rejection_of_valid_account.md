@@ -9,7 +9,7 @@ set-up, some rejections had no Message-Authenticator and were discarded.
 **Cause.** A rejection carries no cause, and the first one counted.
 
 **Fix.** A suspension takes four consecutive rejections, 3 s apart, or one after a Disconnect. A rejection with FreeRADIUS's message for
-the session limit is ignored while the site is connected. The guide signs every rejection. A suspension thus comes 9 s later and takes
+the session limit is ignored while the site is connected. The guide says how to sign every rejection. A suspension thus comes 9 s later and takes
 three more requests.
 
 No client can tell a longer database outage from accounts that were all closed: the packets are the same. A limit on the number of

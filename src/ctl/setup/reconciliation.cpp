@@ -102,7 +102,10 @@ void restore_bindings(MergedRecord& merged, Reconciliation& result) {
     record.clear_ipv6_prefix();
     record.clear_is_resigned();
   }
-  for (auto* bindings : {record.mutable_routed_prefixes(), record.mutable_quarantined_bindings()}) {
+  std::vector lists{record.mutable_routed_prefixes(), record.mutable_quarantined_bindings()};
+  if (record.radius_state().has_coa())
+    lists.push_back(record.mutable_radius_state()->mutable_coa()->mutable_base()->mutable_routed_prefixes());
+  for (auto* bindings : lists) {
     bindings->erase(std::remove_if(bindings->begin(), bindings->end(), std::not_fn(try_bind)), bindings->end());
   }
 }
