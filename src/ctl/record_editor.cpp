@@ -61,7 +61,11 @@ void RecordEditor::apply_keys() {
                                            change_.enrolment ? "--add" : "a public key"));
     }
     record_.set_name(change_.name);
+  }
+  // An existing subscriber has no key either until its site has enrolled.
+  if (record_.public_key().empty()) {
     record_.set_public_key(key);
+    if (key == record_.next_public_key()) record_.clear_next_public_key();
   }
   // After a rotation, a repeat of the change that started it names the retired key.
   if (key != record_.public_key() && key != record_.next_public_key() && next_key != record_.public_key()) {

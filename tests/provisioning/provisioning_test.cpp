@@ -67,6 +67,14 @@ TEST_F(Provisioning, SubscriberKeepsItsShardWhenItMovesToAnotherBlock) {
   EXPECT_THAT(add_names({"a"}), ElementsAre("1 10.0.0.200 1"));
 }
 
+TEST_F(Provisioning, StoresTheFirstKeyOfAnExistingSubscriber) {
+  apply_changes(client_, {{.name = "a", .may_lack_key = true}});
+  add_names({"a"});
+  EXPECT_EQ(find_subscriber(client_, "a")->record.public_key(), to_byte_string(Key{1}));
+  const auto set_other_key = [&] { apply_changes(client_, {{.name = "a", .public_key = Key{2}}}); };
+  EXPECT_THAT(set_other_key, ThrowsMessage<std::exception>(HasSubstr("another public key")));
+}
+
 TEST_F(Provisioning, RepeatsChangeNothing) {
   add_pool(client_, make_pool("10.0.0.0/24"));
   add_names({"a", "b"});
