@@ -29,7 +29,8 @@ void notify_service_manager(const std::string& state) {
          static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path_size));
 }
 
-ServiceNotifier::ServiceNotifier(EventLoop& loop) : loop_(loop) {
+ServiceNotifier::ServiceNotifier(EventLoop& loop, std::function<bool()> check_progress)
+    : loop_(loop), check_progress_(std::move(check_progress)) {
   notify_service_manager("READY=1");
   const char* timeout_text = std::getenv("WATCHDOG_USEC");
   uint64_t timeout_us = 0;
@@ -41,7 +42,8 @@ ServiceNotifier::ServiceNotifier(EventLoop& loop) : loop_(loop) {
   check_system_call(timerfd_settime(timer_.get(), 0, &schedule, nullptr), "cannot start the watchdog timer");
   loop_.add_descriptor(timer_.get(), [this] {
     uint64_t expiry_count = 0;
-    if (read(timer_.get(), &expiry_count, sizeof expiry_count) > 0) notify_service_manager("WATCHDOG=1");
+    if (read(timer_.get(), &expiry_count, sizeof expiry_count) <= 0) return;
+    if (!check_progress_ || check_progress_()) notify_service_manager("WATCHDOG=1");
   });
 }
 

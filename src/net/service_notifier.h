@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "net/event_loop.h"
@@ -11,16 +12,18 @@ namespace stackbond {
 void notify_service_manager(const std::string& state);
 
 // Reports readiness when it is constructed. With WATCHDOG_USEC, it then sends keepalives from `loop`, so that the
-// service manager restarts a process whose loop has stopped.
+// service manager restarts a process whose loop has stopped. `check_progress`, unless it is empty, is called before
+// each keepalive and suppresses it by returning false.
 class ServiceNotifier {
  public:
-  explicit ServiceNotifier(EventLoop& loop);
+  explicit ServiceNotifier(EventLoop& loop, std::function<bool()> check_progress = {});
   ServiceNotifier(const ServiceNotifier&) = delete;
   ServiceNotifier& operator=(const ServiceNotifier&) = delete;
   ~ServiceNotifier();
 
  private:
   EventLoop& loop_;
+  std::function<bool()> check_progress_;
   FileDescriptor timer_;
 };
 

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
+#include <algorithm>
+
 #include "ledger/etcd/etcd_store.h"
 #include "net/bpf/tcp_timer_backport.h"
 #include "net/group_key_watcher.h"
@@ -55,6 +57,7 @@ class ServerDaemon {
         management_streams_(loop_, create_management_handlers()),
         store_(config.ledger),
         workers_(start_workers(config.options)),
+        worker_event_counts_(workers_.size()),
         control_plane_(config.options, create_environment(), read_monotonic_clock()) {
     management_streams_.start_listening(config.options.control_address, max_management_connection_count);
     if (options_.max_tcp_channels > 0) start_tcp_listener();
@@ -64,12 +67,20 @@ class ServerDaemon {
   LimitReloader& get_limit_reloader() { return limit_reloader_; }
 
   void run(int termination_descriptor) {
-    const ServiceNotifier service_notifier(loop_);
+    const ServiceNotifier service_notifier(loop_, [this] { return take_thread_progress(); });
     loop_.add_descriptor(termination_descriptor, [&] { handle_termination_signal(termination_descriptor); });
     while (!control_plane_.is_finished()) loop_.run_once(poll_and_flush());
   }
 
  private:
+  // Returns whether every worker and the TCP listener have run since the previous call. An idle worker still posts its
+  // status.
+  bool take_thread_progress() {
+    const bool has_stalled_worker = std::ranges::count(worker_event_counts_, 0) > 0;
+    std::ranges::fill(worker_event_counts_, 0);
+    return (!tcp_listener_ || tcp_listener_->take_progress()) && !has_stalled_worker;
+  }
+
   // A second signal ends the drain.
   void handle_termination_signal(int descriptor) {
     signalfd_siginfo signal_information{};
@@ -123,6 +134,7 @@ class ServerDaemon {
 
   bool read_worker_events(uint16_t worker_index) {
     return workers_[worker_index]->get_events().consume_messages(max_events_per_iteration, [&](WorkerEvent event) {
+      ++worker_event_counts_[worker_index];
       control_plane_.handle_worker_event(worker_index, std::move(event), read_monotonic_clock());
     });
   }
@@ -157,6 +169,8 @@ class ServerDaemon {
   TcpTransport management_streams_;
   EtcdStore store_;
   std::vector<std::unique_ptr<WorkerThread>> workers_;
+  // Since the previous take_thread_progress().
+  std::vector<int64_t> worker_event_counts_;
   std::optional<TcpChannelListener> tcp_listener_;
   ControlPlane control_plane_;
 };

@@ -43,7 +43,12 @@ TcpChannelListener::TcpChannelListener(const ServerOptions& options, WorkerQueue
   loop_.add_descriptor(stop_notifier_.get_descriptor(), [this] { is_running_ = false; });
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "tcp-listener");
-    while (is_running_) loop_.run_once(poll(read_monotonic_clock()));
+    constexpr Duration progress_interval = 250ms;
+    while (is_running_) {
+      has_progress_ = true;
+      const TimePoint now = read_monotonic_clock();
+      loop_.run_once(std::min(poll(now), now + progress_interval));
+    }
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <thread>
 #include <vector>
@@ -29,6 +30,9 @@ class TcpChannelListener {
   TcpChannelListener(const ServerOptions& options, WorkerQueues worker_queues);
   ~TcpChannelListener();
 
+  // Returns whether the thread has run since the previous call. An idle one runs several times per second.
+  bool take_progress() { return has_progress_.exchange(false); }
+
  private:
   struct PendingConnection {
     AcceptedConnection connection;
@@ -54,6 +58,7 @@ class TcpChannelListener {
   uint64_t source_hash_key_;
   Notifier stop_notifier_;
   bool is_running_ = true;
+  std::atomic<bool> has_progress_ = false;
   std::thread thread_;
 };
 
