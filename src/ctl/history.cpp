@@ -139,7 +139,9 @@ std::optional<IpPrefix> find_ipv6_prefix(const std::vector<Pool>& pools, const s
 }
 
 // Returns the time before which the history may be deleted, or nothing if an earlier run has done so.
-std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<uint32_t> day_count) {
+std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<uint32_t> day_count, WallTime now,
+                                          bool is_time_confirmed) {
+  constexpr std::chrono::days max_unconfirmed_step{7};
   while (true) {
     const KeyValue entry = client.read_keys({std::string(history_retention_key)}).front();
     auto retention = parse_ledger_record<provisioning::HistoryRetention>(entry);
@@ -151,9 +153,16 @@ std::optional<WallTime> advance_retention(LedgerClient& client, std::optional<ui
           make_audit_write(retention_subject, "set retention", {fmt::format("days={}", *day_count)}, stamp));
     }
     const WallTime horizon =
-        std::chrono::floor<std::chrono::days>(stamp.time) -
+        std::chrono::floor<std::chrono::days>(now) -
         std::chrono::days(retention.day_count() != 0 ? retention.day_count() : default_retention_day_count);
     if (!day_count && to_stored_time(horizon) <= retention.pruned_time()) return std::nullopt;
+    const auto step = std::chrono::floor<std::chrono::days>(horizon - to_wall_time(retention.pruned_time()));
+    if (!day_count && !is_time_confirmed && retention.pruned_time() != 0 && step > max_unconfirmed_step) {
+      throw std::runtime_error(fmt::format(
+          "the clock has advanced by {} days since the history was last pruned, and no second server confirms that; "
+          "if it is {}, run `history prune --retention-days {}`",
+          step.count(), format_wall_time(now), read_history_retention(client).day_count()));
+    }
     retention.set_pruned_time(std::max(retention.pruned_time(), to_stored_time(horizon)));
     transaction.writes.push_back({entry.key, retention.SerializeAsString()});
     const TransactionResult result = commit_audited_transactions(client, {transaction}).front();
@@ -195,9 +204,11 @@ provisioning::HistoryRetention read_history_retention(LedgerClient& client) {
   return retention;
 }
 
-size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count) {
+size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count, const GroupClock& clock) {
   close_abandoned_windows(client);
-  const std::optional<WallTime> horizon = advance_retention(client, day_count);
+  // A time that is too early only delays a deletion.
+  const WallTime now = client.create_stamp().time + std::min(clock.min_offset, Duration{});
+  const std::optional<WallTime> horizon = advance_retention(client, day_count, now, clock.has_several_hosts);
   if (!horizon) return 0;
   std::vector<Transaction> deletions;
   const auto delete_keys = [&](const std::vector<Transaction::Condition>& keys) {
@@ -214,7 +225,7 @@ size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count) {
       delete_keys({{entry.key, entry.revision}});
   }
   client.commit_transactions(deletions);
-  return deletions.size() + prune_usage_snapshots(client, *horizon);
+  return deletions.size() + prune_usage_snapshots(client, *horizon, now);
 }
 
 WallTime parse_wall_time(const std::string& text, WallTime now) {

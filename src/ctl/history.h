@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "ctl/group_clock.h"
 #include "ctl/ledger_client.h"
 #include "ledger/history_records.h"
 
@@ -53,8 +54,9 @@ provisioning::HistoryRetention read_history_retention(LedgerClient& client);
 
 // Stores `day_count` if it is given. Then deletes the audit records, usage snapshots and intervals that have ended
 // before the retention, and returns their number. That reads the whole history, so without `day_count` it is done once
-// per day.
-size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count);
+// per day. Without `day_count`, it throws std::runtime_error if the date has advanced by more than a week since the
+// previous run and only one host's clock shows that.
+size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count, const GroupClock& clock = {});
 
 // Parses a time in the form of RFC 3339, an age such as "90m", "12h" or "7d", or "now".
 WallTime parse_wall_time(const std::string& text, WallTime now = read_wall_clock());

@@ -16,6 +16,7 @@ constexpr std::string_view snapshot_prefix = "/stackbond/v1/history/usage_snapsh
 constexpr uint32_t usage_chunk_size = 1024;
 constexpr std::chrono::days daily_snapshot_retention{62};
 constexpr std::chrono::minutes max_snapshot_delay{5};
+constexpr std::chrono::seconds max_clock_error{10};
 
 std::string make_chunk_prefix(absl::CivilDay date) {
   return fmt::format("/stackbond/v1/history/usage/{}/", absl::FormatCivilTime(date));
@@ -45,14 +46,33 @@ bool is_complete_snapshot(const KeyValue& entry) {
   return parse_ledger_record<provisioning::UsageSnapshot>(entry).time() != 0;
 }
 
-// A chunk never changes once it exists, so concurrent writers leave one snapshot.
-void create_missing_chunks(LedgerClient& client, absl::CivilDay date, const UsageMap& totals) {
-  std::map<uint32_t, provisioning::UsageChunk> chunks;
+bool is_before_midnight(int64_t start_time, const provisioning::UsageSnapshot& snapshot) {
+  return start_time != 0 && to_wall_time(start_time) < to_wall_time(snapshot.scheduled_time()) - max_clock_error;
+}
+
+bool should_replace_snapshot(const KeyValue& entry, int64_t new_start_time) {
+  const auto stored = parse_ledger_record<provisioning::UsageSnapshot>(entry);
+  if (!is_before_midnight(stored.latest_start_time(), stored)) return false;
+  return stored.time() == 0 ||
+         std::abs(new_start_time - stored.scheduled_time()) < stored.scheduled_time() - stored.latest_start_time();
+}
+
+// A chunk that is written after `start_revision` never changes, so concurrent writers leave one snapshot. An older one
+// belongs to a replaced snapshot.
+void create_missing_chunks(LedgerClient& client, absl::CivilDay date, const UsageMap& totals, Revision start_revision) {
+  const std::string prefix = make_chunk_prefix(date);
+  std::map<std::string, provisioning::UsageChunk> chunks;
   for (const auto& [id, usage] : totals)
-    (*chunks[to_underlying(id) / usage_chunk_size].mutable_totals())[to_underlying(id)] = usage;
-  for (const auto& [index, chunk] : chunks) {
-    const KeyValue missing_entry{.key = make_chunk_prefix(date) + std::to_string(index)};
-    client.commit_transactions({make_replacement(missing_entry, chunk.SerializeAsString())});
+    (*chunks[prefix + std::to_string(to_underlying(id) / usage_chunk_size)].mutable_totals())[to_underlying(id)] =
+        usage;
+  std::map<std::string, Revision> revisions;
+  for (const KeyValue& entry : client.read_prefix(prefix)) {
+    revisions[entry.key] = entry.revision;
+    chunks.try_emplace(entry.key);
+  }
+  for (const auto& [key, chunk] : chunks) {
+    if (revisions[key] >= start_revision) continue;
+    client.commit_transactions({make_replacement({.key = key, .revision = revisions[key]}, chunk.SerializeAsString())});
   }
 }
 
@@ -73,17 +93,24 @@ absl::CivilDay parse_date(const std::string& text) {
   return date;
 }
 
-bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>& read_totals) {
-  const absl::CivilDay date = to_local_date(client.create_stamp().time);
+bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>& read_totals, const GroupClock& clock) {
+  const WallTime local_time = client.create_stamp().time;
+  const absl::CivilDay date = to_local_date(local_time);
   const std::string key = std::string(snapshot_prefix) + absl::FormatCivilTime(date);
   provisioning::UsageSnapshot snapshot;
   snapshot.set_scheduled_time(absl::ToUnixMicros(absl::FromCivil(date, absl::LocalTimeZone())));
-  // The key precedes the chunks, so that prune_usage_snapshots() finds those of an interrupted call.
-  client.commit_transactions({make_replacement({.key = key}, snapshot.SerializeAsString())});
-  const KeyValue entry = client.read_keys({key}).front();
+  snapshot.set_earliest_start_time(to_stored_time(local_time + clock.min_offset));
+  snapshot.set_latest_start_time(to_stored_time(local_time + clock.max_offset));
+  KeyValue entry = client.read_keys({key}).front();
+  if (entry.value.empty() || should_replace_snapshot(entry, snapshot.latest_start_time())) {
+    // The key precedes the chunks, so that prune_usage_snapshots() finds those of an interrupted call.
+    client.commit_transactions({make_replacement(entry, snapshot.SerializeAsString())});
+    entry = client.read_keys({key}).front();
+  }
   if (is_complete_snapshot(entry)) return false;
-  create_missing_chunks(client, date, read_totals());
-  snapshot.set_time(to_stored_time(client.create_stamp().time));
+  create_missing_chunks(client, date, read_totals(), entry.revision);
+  snapshot = parse_ledger_record<provisioning::UsageSnapshot>(entry);
+  snapshot.set_time(to_stored_time(client.create_stamp().time + clock.max_offset));
   client.commit_transactions({make_replacement(entry, snapshot.SerializeAsString())});
   return true;
 }
@@ -103,6 +130,11 @@ UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vec
     warnings.push_back(fmt::format("the usage snapshot of {} was taken late, at {}", absl::FormatCivilTime(date),
                                    format_wall_time(to_wall_time(snapshot.time()))));
   }
+  if (is_before_midnight(snapshot.earliest_start_time(), snapshot)) {
+    warnings.push_back(fmt::format("the usage snapshot of {} was taken early, at {} by a server's clock",
+                                   absl::FormatCivilTime(date),
+                                   format_wall_time(to_wall_time(snapshot.earliest_start_time()))));
+  }
   UsageMap totals;
   for (const KeyValue& entry : client.read_prefix(make_chunk_prefix(date))) {
     const auto chunk = parse_ledger_record<provisioning::UsageChunk>(entry);
@@ -111,8 +143,8 @@ UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vec
   return totals;
 }
 
-size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon) {
-  const absl::CivilDay first_daily_date = to_local_date(client.create_stamp().time - daily_snapshot_retention);
+size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon, WallTime now) {
+  const absl::CivilDay first_daily_date = to_local_date(now - daily_snapshot_retention);
   absl::CivilMonth last_kept_month;
   size_t deleted_count = 0;
   for (const auto& [date, entry] : list_snapshots(client)) {

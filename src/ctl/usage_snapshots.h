@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "ctl/group_clock.h"
 #include "ctl/ledger_client.h"
 
 namespace stackbond {
@@ -21,14 +22,16 @@ provisioning::UsageTotals add_usage(const provisioning::UsageTotals& first, cons
 absl::CivilDay parse_date(const std::string& text);
 
 // Stores the result of `read_totals` as the snapshot of the current day in the local time zone. Returns false if that
-// day has one already.
-bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>& read_totals);
+// day has one already. A snapshot that was taken before its midnight by `clock` is replaced by one that is closer to
+// it.
+bool store_usage_snapshot(LedgerClient& client, const std::function<UsageMap()>& read_totals,
+                          const GroupClock& clock = {});
 
 // Throws std::runtime_error if `date` has no snapshot. Adds to `warnings` if it was taken late.
 UsageMap read_usage_snapshot(LedgerClient& client, absl::CivilDay date, std::vector<std::string>& warnings);
 
 // Deletes the snapshots that are older than 62 days, except the first of each month from `horizon` on. Returns their
 // number.
-size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon);
+size_t prune_usage_snapshots(LedgerClient& client, WallTime horizon, WallTime now);
 
 }  // namespace stackbond

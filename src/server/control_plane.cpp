@@ -39,6 +39,7 @@ class ControlPlane::Impl {
  public:
   Impl(const ServerOptions& options, ControlEnvironment environment, TimePoint now)
       : options_(options),
+        read_wall_clock_(environment.read_wall_clock),
         post_command_(std::move(environment.post_command)),
         context_(options.server_id, environment.store, environment.random, now),
         directory_(context_),
@@ -56,12 +57,12 @@ class ControlPlane::Impl {
             {[this](ServerId owner_id, const SiteRequest& request) { router_.forward_request(owner_id, request); },
              [this](const SiteRequest& request, RefusalReason reason) { router_.refuse_request(request, reason); }}),
         handshaker_(context_, options, messenger_),
-        enrolments_(context_, options, handshaker_, environment.read_wall_clock),
+        enrolments_(context_, options, handshaker_, read_wall_clock_),
         ownership_(
             context_, membership_, messenger_, handshaker_,
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); },
             std::bind_front(&Impl::report_lost_quorum, this),
-            [read_clock = environment.read_wall_clock, actor = "site via " + options.name] {
+            [read_clock = read_wall_clock_, actor = "site via " + options.name] {
               return ChangeStamp{read_clock(), actor};
             }),
         router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, coordinator_),
@@ -314,6 +315,7 @@ class ControlPlane::Impl {
     status.set_reachable_shard_count(directory_.get_shard_addresses().size() - status.unreachable_shard_ids_size());
     status.set_is_draining(drain_.is_draining());
     status.set_is_demoted(demotion_.is_demoted());
+    status.set_wall_time(to_stored_time(read_wall_clock_()));
     status.set_has_quorum(context_.has_quorum());
     status.set_bundle_count(ownership_.get_bundle_count());
     status.set_max_bundles(options_.max_bundles);
@@ -329,6 +331,7 @@ class ControlPlane::Impl {
   }
 
   const ServerOptions& options_;
+  std::function<WallTime()> read_wall_clock_;
   std::function<void(uint16_t, WorkerCommand)> post_command_;
   ControlContext context_;
   Directory directory_;

@@ -162,12 +162,23 @@ TEST_F(HistoryTest, PrunesOnlyWhatHasEndedBeforeTheRetention) {
   EXPECT_EQ(prune_history(client_, std::nullopt), 0);
   day_ = 1005 + default_retention_day_count;
   // One interval, and the audit records of the pool and of four changes.
-  EXPECT_EQ(prune_history(client_, std::nullopt), 6);
+  EXPECT_EQ(prune_history(client_, std::nullopt, estimate_group_clock({0s, 0s})), 6);
   EXPECT_THAT(list_intervals("10.0.0.0/24"), ElementsAre("10.0.0.2 current 1001 now", "10.0.0.3 recent 1002 1005"));
   prune_history(client_, 1000);
   day_ += 100;
   EXPECT_EQ(prune_history(client_, std::nullopt), 0);
   EXPECT_EQ(to_wall_time(read_history_retention(client_).pruned_time()), WallTime(days(1005)));
+}
+
+TEST_F(HistoryTest, PrunesNothingByOneClockThatIsAhead) {
+  bind_subscriber("old", "10.0.0.4");
+  remove_and_free("old");
+  day_ += 730;
+  EXPECT_EQ(prune_history(client_, std::nullopt, estimate_group_clock({0s, days(-730)})), 0);
+  // The only server that answers shares the local clock.
+  EXPECT_THROW(prune_history(client_, std::nullopt, estimate_group_clock({0s})), std::runtime_error);
+  EXPECT_EQ(read_audit_log(client_, "old").size(), 2);
+  EXPECT_GT(prune_history(client_, default_retention_day_count), 0);
 }
 
 TEST(WallTime, ParsesOnlyRfc3339AndAges) {

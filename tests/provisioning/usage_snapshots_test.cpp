@@ -9,6 +9,8 @@
 namespace stackbond {
 namespace {
 
+using namespace std::chrono_literals;
+
 class UsageSnapshotTest : public testing::Test {
  protected:
   UsageSnapshotTest() {
@@ -17,10 +19,11 @@ class UsageSnapshotTest : public testing::Test {
     };
   }
 
-  bool store_snapshot(uint64_t down_bytes) {
+  bool store_snapshot(uint64_t down_bytes, const std::vector<Duration>& clock_offsets = {}) {
     UsageMap totals;
     for (const uint32_t id : {1, 5000}) totals[BundleId{id}].set_down_bytes(down_bytes);
-    return store_usage_snapshot(client_, [&] { return totals; });
+    return store_usage_snapshot(
+        client_, [&] { return totals; }, estimate_group_clock(clock_offsets));
   }
 
   // Returns the bytes of the last subscriber, or the error.
@@ -54,6 +57,35 @@ TEST_F(UsageSnapshotTest, CompletesAFailedSnapshotLaterAndWarnsOfIt) {
   ++local_time_;
   EXPECT_TRUE(store_snapshot(2));
   EXPECT_EQ(read_snapshot("2026-01-01"), "2");
+  EXPECT_THAT(warnings_, testing::ElementsAre(testing::HasSubstr("taken late")));
+}
+
+TEST_F(UsageSnapshotTest, ReplacesTheSnapshotOfAClockThatIsAhead) {
+  EXPECT_TRUE(store_snapshot(1, {0h, -2h, -2h}));
+  EXPECT_EQ(read_snapshot("2026-01-01"), "1");
+  EXPECT_THAT(std::exchange(warnings_, {}), testing::ElementsAre(testing::HasSubstr("taken early")));
+  EXPECT_TRUE(store_snapshot(2, {2h, 0h, 0h}));
+  EXPECT_FALSE(store_snapshot(3));
+  EXPECT_EQ(read_snapshot("2026-01-01"), "2");
+  EXPECT_TRUE(warnings_.empty());
+}
+
+TEST_F(UsageSnapshotTest, KeepsAnEarlySnapshotThatIsCloserToMidnight) {
+  EXPECT_TRUE(store_snapshot(1, {-1min}));
+  ++local_time_;
+  EXPECT_FALSE(store_snapshot(2, {-1min}));
+}
+
+TEST_F(UsageSnapshotTest, KeepsTheSnapshotAndWarnsIfTwoClocksDisagree) {
+  EXPECT_TRUE(store_snapshot(1, {0h, -2h}));
+  EXPECT_FALSE(store_snapshot(2, {2h, 0h}));
+  EXPECT_EQ(read_snapshot("2026-01-01"), "1");
+  EXPECT_THAT(warnings_, testing::ElementsAre(testing::HasSubstr("taken early")));
+}
+
+TEST_F(UsageSnapshotTest, WarnsOfTheSnapshotOfAClockThatIsBehind) {
+  EXPECT_TRUE(store_snapshot(1, {0h, 2h, 2h}));
+  EXPECT_EQ(read_snapshot("2026-01-01"), "1");
   EXPECT_THAT(warnings_, testing::ElementsAre(testing::HasSubstr("taken late")));
 }
 

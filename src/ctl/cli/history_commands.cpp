@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "ctl/cli/clock_query.h"
 #include "ctl/cli/subscriber_usage.h"
 #include "ctl/history.h"
 #include "ctl/subscriber_change.h"
@@ -100,9 +101,9 @@ Report run_history_list(LedgerClient& client, const std::string& name, std::opti
   return report;
 }
 
-Report run_history_prune(LedgerClient& client, std::optional<uint32_t> new_day_count) {
-  const size_t count = prune_history(client, new_day_count);
-  const uint32_t day_count = read_history_retention(client).day_count();
+Report run_history_prune(Context& context, std::optional<uint32_t> new_day_count) {
+  const size_t count = prune_history(context.ledger, new_day_count, query_group_clock(context));
+  const uint32_t day_count = read_history_retention(context.ledger).day_count();
   return {{{"deleted", count}, {"retention_days", day_count}},
           fmt::format("deleted {} records; the retention is {} days\n", count, day_count)};
 }
@@ -129,7 +130,9 @@ void add_history_commands(CLI::App& address_group, CLI::App& history_group, cons
   host.add_command(history_group, "snapshot-usage", "Store the subscribers' totals, unless that has been done today",
                    [connect = host.connect_to_group] { return run_usage_snapshot(connect()); });
   host.add_command(history_group, "prune", "Delete the history that is older than the retention",
-                   [=] { return run_history_prune(get_ledger(), arguments->retention_day_count); })
+                   [arguments, connect = host.connect_to_group] {
+                     return run_history_prune(connect(), arguments->retention_day_count);
+                   })
       ->add_option("--retention-days", arguments->retention_day_count, "Changes the retention, for later runs too")
       ->check(CLI::Range(1, 36500));
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "ctl/cli/clock_query.h"
 #include "ctl/cli/saved_counters.h"
 #include "ctl/csv.h"
 
@@ -96,7 +97,8 @@ Report run_subscriber_usage(Context& context, const UsagePeriod& period, char se
 
 Report run_usage_snapshot(Context& context) {
   const bool is_new = store_usage_snapshot(
-      context.ledger, [&context] { return query_complete_usage(context, context.ledger.list_bundles()); });
+      context.ledger, [&context] { return query_complete_usage(context, context.ledger.list_bundles()); },
+      query_group_clock(context));
   return {{{"stored", is_new}}, is_new ? "stored today's usage snapshot\n" : "today's usage snapshot exists\n"};
 }
 

@@ -1,0 +1,23 @@
+#include "ctl/cli/clock_query.h"
+
+#include "ctl/cli/group_view.h"
+
+namespace stackbond::ctl {
+
+GroupClock query_group_clock(Context& context) {
+  const std::vector<QueryTarget> targets = GroupView(context.ledger).list_server_targets();
+  // An offset is too high by its server's response time, which context.query_timeout bounds.
+  const WallTime request_time = context.ledger.create_stamp().time;
+  std::vector<std::string> ignored_warnings;
+  const std::vector<OptionalResponse> responses = query_targets(context, targets, {}, ignored_warnings);
+  std::set<IpAddress> host_addresses;
+  std::vector<Duration> offsets;
+  for (size_t index = 0; index < targets.size(); ++index) {
+    const int64_t wall_time = responses[index] ? responses[index]->server().wall_time() : 0;
+    if (wall_time != 0 && host_addresses.insert(parse_target_address(targets[index]).address).second)
+      offsets.push_back(to_wall_time(wall_time) - request_time);
+  }
+  return estimate_group_clock(std::move(offsets));
+}
+
+}  // namespace stackbond::ctl
