@@ -24,7 +24,7 @@ mutate(gateway/forwarder_records.cpp "++counters_[GatewayCounter::stale_epoch_re
   "if (is_planted(Defect::no_fence)) { return shards_.front().fence.find_bundle(bundle_id); } @")
 mutate(gateway/forwarder_records.cpp "packet.sequence != bundle.expected_sequence" "!is_planted(Defect::no_fence) && @")
 
-mutate(multilink/reassembler.cpp "number == window.begin" "(is_planted(Defect::delivery_on_arrival) || @)")
+mutate(multilink/reassembler.cpp "number == window.get_begin()" "(is_planted(Defect::delivery_on_arrival) || @)")
 
 mutate(wire/trunk_account.cpp "session_id != state_.session_id"
   "is_planted(Defect::position_reset_by_claim) || @")
@@ -32,8 +32,8 @@ mutate(wire/trunk_account.cpp "session_id != state_.session_id"
 mutate(multilink/reassembler.cpp "subspan(frame.offset)"
   "subspan(is_planted(Defect::wrong_fragment_offset) ? frame.offset / 2 : frame.offset)")
 
-mutate(multilink/reassembler.cpp "if (number < window.begin) return true;"
-  "if (is_planted(Defect::skip_on_full_buffer) && !frame.is_payload && number > window.begin + 1)
+mutate(multilink/reassembler.cpp "if (number < window.get_begin()) return true;"
+  "if (is_planted(Defect::skip_on_full_buffer) && !frame.is_payload && number > window.get_begin() + 1)
      advance_to(number, LossReason::passed);
    @")
 
