@@ -7,6 +7,7 @@ namespace {
 constexpr Duration max_reordering = PathMonitor::suspicion_interval_count * PathMonitor::probe_interval;
 // Bounds the history while no probe returns.
 constexpr size_t max_probe_count = 4096;
+constexpr int fallback_probes_per_interval = 4;
 constexpr Duration route_probe_interval = PathMonitor::probe_interval / 2;
 
 }  // namespace
@@ -37,6 +38,8 @@ bool PathMonitor::handle_packet(ByteView packet) {
     link_probes_.handle_return(offset);
     const auto index = static_cast<uint32_t>(offset % path_index_count);
     if (!is_usable() && index != path_index_) alternative_index_ = index;
+    if (!is_usable() && fallback_probes_.handle_return(*returned))
+      proven_target_ = {.address = returned->address, .shard_id = returned->shard_id};
   } else if (returned->number - first_number_ < probes_.size()) {
     Probe& probe = probes_[returned->number - first_number_];
     probe.verdict = Verdict::confirmed;
@@ -98,7 +101,14 @@ void PathMonitor::handle_interval(TimePoint now) {
   if (silent_interval_count_ == loss_interval_count) declare_losses(now - max_reordering);
   search_index_ = search_index_ % (path_index_count - 1) + 1;
   const uint32_t index = (path_index_ + search_index_) % path_index_count;
-  write_probe(first_link_number_ + link_probes_.get_number(index), index);
+  const uint64_t number = first_link_number_ + link_probes_.get_number(index);
+  write_probe(number, index);
+  for (int count = 0; count < fallback_probes_per_interval; ++count) {
+    std::optional<PathProbe> probe = fallback_probes_.select_next_target();
+    if (!probe) break;
+    probe->number = number;
+    core_port_.write_probe(*probe, {.path_index = index});
+  }
 }
 
 TimePoint PathMonitor::probe_route(ShardId shard_id, const std::optional<IpAddress>& address, TimePoint now) {

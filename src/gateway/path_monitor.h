@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/timing.h"
 #include "gateway/core_port.h"
+#include "gateway/fallback_probes.h"
 #include "gateway/router_probes.h"
 
 namespace stackbond {
@@ -32,6 +33,7 @@ class PathMonitor {
 
   // Probes also go to the last address that worked, until one for `address` has returned.
   void set_address(const std::optional<IpAddress>& address, ShardId shard_id);
+  FallbackProbes& get_fallback_probes() { return fallback_probes_; }
   // Returns false if `packet` is no probe of this port.
   bool handle_packet(ByteView packet);
   // Call it for each write of subscribers' packets. Returns the number of the probe that will follow them.
@@ -87,6 +89,7 @@ class PathMonitor {
   uint32_t search_index_ = 0;
   // The index of a link probe that has returned during the current silence.
   std::optional<uint32_t> alternative_index_;
+  FallbackProbes fallback_probes_;
   RouterProbes link_probes_;
   std::map<ShardId, RouteProbes> route_probes_;
   uint64_t first_link_number_;

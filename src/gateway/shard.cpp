@@ -39,9 +39,7 @@ TimePoint Shard::poll() {
   report_counts();
   request_lease();
   update_diversion();
-  context_.forwarder.set_probe_address(state_.id, find_probe_address());
-  const TimePoint probe_time =
-      context_.forwarder.get_path_monitor().probe_route(state_.id, find_route_probe_address(), context_.now);
+  const TimePoint probe_time = update_probes();
   return has_unread_notices ? context_.now + 1us : std::min(*deadline, probe_time);
 }
 
@@ -301,7 +299,9 @@ Shard::Announcement Shard::get_announcement() const {
 void Shard::append_routes(GatewayRoutes& routes) const {
   const auto [preference, has_standby_probe_route] = get_announcement();
   const std::vector<PoolBlock>& blocks = state_.placement.blocks;
-  if (has_standby_probe_route && !blocks.empty()) routes.backup.push_back({blocks[0].get_standby_probe_address(), 32});
+  if (has_standby_probe_route) {
+    for (const PoolBlock& block : blocks) routes.backup.push_back({block.get_standby_probe_address(), 32});
+  }
   if (preference == RoutePreference::none) return;
   std::vector<IpPrefix>& prefixes = preference == RoutePreference::preferred ? routes.preferred : routes.backup;
   for (const PoolBlock& block : blocks) {
@@ -311,9 +311,19 @@ void Shard::append_routes(GatewayRoutes& routes) const {
   if (state_.notices) state_.notices->append_subscriber_routes(prefixes);
 }
 
-std::optional<IpAddress> Shard::find_probe_address() const {
-  if (state_.placement.blocks.empty()) return std::nullopt;
-  const PoolBlock& block = state_.placement.blocks.front();
+TimePoint Shard::update_probes() {
+  PathMonitor& path = context_.forwarder.get_path_monitor();
+  FallbackProbes& fallback_probes = path.get_fallback_probes();
+  if (context_.directory.get_pool_count() > 1)
+    fallback_probes.update_addresses(state_.id, [this](size_t index) { return find_probe_address(index); });
+  const size_t block_index = fallback_probes.get_block_index(state_.placement.blocks.size());
+  context_.forwarder.set_probe_address(state_.id, find_probe_address(block_index));
+  return path.probe_route(state_.id, find_route_probe_address(block_index), context_.now);
+}
+
+std::optional<IpAddress> Shard::find_probe_address(size_t block_index) const {
+  if (block_index >= state_.placement.blocks.size()) return std::nullopt;
+  const PoolBlock& block = state_.placement.blocks[block_index];
   const Announcement announcement = get_announcement();
   if (is_serving() && announcement.preference == RoutePreference::preferred) return block.get_holder_probe_address();
   if (announcement.has_standby_probe_route) return block.get_standby_probe_address();
@@ -321,7 +331,7 @@ std::optional<IpAddress> Shard::find_probe_address() const {
 }
 
 // The core turns to the standby before its takeover, so the probes start at the first sign of the holder's failure.
-std::optional<IpAddress> Shard::find_route_probe_address() const {
+std::optional<IpAddress> Shard::find_route_probe_address(size_t block_index) const {
   bool is_awaiting_route = false;
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
     is_awaiting_route = holder->is_awaiting_route();
@@ -332,8 +342,8 @@ std::optional<IpAddress> Shard::find_route_probe_address() const {
     is_awaiting_route =
         state_.last_grant_time < recent_time || state_.core_packets.get_last_arrival_time() > recent_time;
   }
-  if (!is_awaiting_route || state_.placement.blocks.empty()) return std::nullopt;
-  return state_.placement.blocks.front().get_holder_probe_address();
+  if (!is_awaiting_route || block_index >= state_.placement.blocks.size()) return std::nullopt;
+  return state_.placement.blocks[block_index].get_holder_probe_address();
 }
 
 bool Shard::is_ready() const {

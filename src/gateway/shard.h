@@ -111,8 +111,9 @@ class Shard {
   std::nullopt_t become_idle();
 
   // Returns an address that the core should route to this gateway because of its role.
-  [[nodiscard]] std::optional<IpAddress> find_probe_address() const;
-  [[nodiscard]] std::optional<IpAddress> find_route_probe_address() const;
+  [[nodiscard]] std::optional<IpAddress> find_probe_address(size_t block_index) const;
+  [[nodiscard]] std::optional<IpAddress> find_route_probe_address(size_t block_index) const;
+  TimePoint update_probes();
   void update_diversion();
   void divert_packet(BundleId bundle_id, ByteView packet);
   [[nodiscard]] StandbyLink* find_standby_link(StreamId stream_id) const;

@@ -32,6 +32,7 @@ class ShardDirectory {
   [[nodiscard]] uint64_t get_version() const { return version_; }
   [[nodiscard]] bool is_drained() const { return is_drained_; }
   [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
+  [[nodiscard]] size_t get_pool_count() const { return pools_.size(); }
   [[nodiscard]] bool is_registered(GatewayId gateway_id) const { return gateways_.contains(gateway_id); }
   [[nodiscard]] bool share_host(GatewayId first_id, GatewayId second_id) const;
   // Returns the control address of each server that has not left the group.
