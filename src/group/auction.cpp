@@ -42,9 +42,12 @@ std::variant<ServerId, RefusalReason> Auction::find_winner(const AuctionCriteria
   const auto outcome = bid_book.select_winner(criteria, declined_ids_, /*is_fallback=*/false);
   if (std::holds_alternative<ServerId>(outcome)) return outcome;
   const bool lacks_service = criteria.kind == AuctionKind::orphan || criteria.kind == AuctionKind::stall;
+  // The auction of a resumption ends with its first failure.
+  const bool may_fall_back = criteria.kind == AuctionKind::resumption
+                                 ? std::get<RefusalReason>(outcome) == RefusalReason::server_full
+                                 : lacks_service && failure_count_ == min_fallback_failure_count;
   // A candidate that is silent here may win at the other coordinator.
-  if (lacks_service && failure_count_ == min_fallback_failure_count &&
-      !bid_book.has_silent_candidate(criteria.owner_id)) {
+  if (may_fall_back && !bid_book.has_silent_candidate(criteria.owner_id)) {
     const auto fallback_outcome = bid_book.select_winner(criteria, declined_ids_, /*is_fallback=*/true);
     if (std::holds_alternative<ServerId>(fallback_outcome)) return fallback_outcome;
   }
@@ -59,6 +62,7 @@ control::Award& Auction::send_award(const VersionedRecord& versioned) {
   award.set_record(versioned.record.SerializeAsString());
   award.set_revision(versioned.revision);
   award.set_incarnation(to_underlying(winner_incarnation_));
+  award.set_max_new_bundles(environment_.bid_book.get_admission_limit(winner_id_));
   return award;
 }
 

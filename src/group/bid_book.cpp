@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "group/admission_limits.h"
+
 namespace stackbond {
 namespace {
 
@@ -73,6 +75,7 @@ void BidBook::request_bid(ServerId server_id) {
 void BidBook::close_round() {
   silent_ids_.merge(awaited_ids_);
   awaited_ids_.clear();
+  admission_limits_.clear();
   std::erase_if(bids_, [this](const auto& entry) { return entry.second.bid.round() != round_; });
   if (std::exchange(closed_round_, round_) != round_) close_time_ = std::min(context_.now, round_deadline_);
   round_deadline_ = no_deadline;
@@ -81,6 +84,7 @@ void BidBook::close_round() {
 void BidBook::handle_bid(ServerId sender, const control::Bid& bid) {
   if (bid.round() != round_) return;
   bids_.insert_or_assign(sender, Entry{bid});
+  admission_limits_.clear();
   silent_ids_.erase(sender);
   if (awaited_ids_.erase(sender) > 0 && awaited_ids_.empty()) close_round();
 }
@@ -103,7 +107,7 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
       continue;
     }
     const uint32_t max_bundles = is_fallback ? bid.max_fallback_bundles() : bid.max_bundles();
-    const uint32_t limit = criteria.kind == AuctionKind::join ? bid.max_new_bundles() : max_bundles;
+    const uint32_t limit = criteria.kind == AuctionKind::join ? get_admission_limit(server_id) : max_bundles;
     if (bid.bundle_count() + entry.award_count >= limit) continue;
     if (std::ranges::count(bid.shard_ids(), to_underlying(criteria.shard_id)) == 0 ||
         !directory_.is_active(server_id, Incarnation{bid.incarnation()})) {
@@ -122,6 +126,39 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
   if (!best) return reason;
   ++bids_[std::get<ServerId>(*best)].award_count;
   return std::get<ServerId>(*best);
+}
+
+// The bundles must fit into the group without its largest server. An evicted or drained server counts as capacity,
+// because its absence is the failure that the reserve is for. A member without a bid is taken to be as full as the
+// others.
+uint32_t BidBook::get_admission_limit(ServerId server_id) {
+  if (!admission_limits_.empty()) return admission_limits_[server_id];
+  std::map<ServerId, AdmissionLoad> loads;
+  for (const auto& [bidder_id, entry] : bids_)
+    loads[bidder_id] = {entry.bid.bundle_count(), entry.bid.max_new_bundles()};
+  uint64_t total_capacity = 0;
+  uint64_t largest_capacity = 0;
+  uint64_t known_capacity = 0;
+  uint64_t known_count = 0;
+  for (const auto& [member_id, member] : directory_.get_members()) {
+    if (!member.seed) continue;
+    const control::Bid* bid = find_bid(member_id);
+    // A reload changes the bid, and not the member record.
+    uint64_t capacity = bid != nullptr ? std::max(bid->max_bundles(), bid->max_fallback_bundles()) : 0;
+    if (capacity == 0) capacity = member.record.max_bundles();
+    total_capacity += capacity;
+    largest_capacity = std::max(largest_capacity, capacity);
+    if (bid == nullptr && member.is_active()) continue;
+    known_capacity += capacity;
+    ++known_count;
+  }
+  // As in get_max_new_bundles(), a single server has no reserve, and each server admits at least one bundle.
+  const uint64_t group_limit = total_capacity == largest_capacity
+                                   ? UINT64_MAX
+                                   : std::max(known_count, known_capacity - known_capacity * largest_capacity /
+                                                                                std::max<uint64_t>(total_capacity, 1));
+  admission_limits_ = compute_admission_limits(loads, group_limit);
+  return admission_limits_[server_id];
 }
 
 double BidBook::compute_headroom(const Entry& entry, uint32_t max_bundles, AuctionKind kind) const {

@@ -62,6 +62,8 @@ class BidBook {
   // drained servers can win.
   std::variant<ServerId, RefusalReason> select_winner(const AuctionCriteria& criteria,
                                                       std::span<const ServerId> declined_ids, bool is_fallback);
+  // Returns the bundle count up to which a bidder may take new bundles without using the group's reserve.
+  uint32_t get_admission_limit(ServerId server_id);
   // Returns the best bids of the latest select_winner().
   [[nodiscard]] const BidRanking& get_ranking() const { return ranking_; }
   [[nodiscard]] const control::Bid* find_bid(ServerId server_id) const;
@@ -93,6 +95,8 @@ class BidBook {
   // Members that missed a round. Later rounds ask them but do not wait for them.
   std::set<ServerId> silent_ids_;
   std::map<ServerId, Entry> bids_;
+  // Derived from `bids_` on demand.
+  std::map<ServerId, uint32_t> admission_limits_;
   BidRanking ranking_;
 };
 

@@ -70,8 +70,10 @@ bool Ownership::accept_award(ServerId auctioneer_id, const control::Award& award
   }
   const bool may_use_reserve = record.owner_id() != 0 || record.is_resigned() || award.is_resumption();
   const uint32_t hard_limit = std::max(bid.max_bundles(), award.handover().empty() ? bid.max_fallback_bundles() : 0);
+  const uint32_t admission_limit =
+      std::min(bid.max_new_bundles(), award.max_new_bundles() == 0 ? UINT32_MAX : award.max_new_bundles());
   if (is_disabled(record) || is_own_record || std::ranges::count(bid.shard_ids(), record.gateway_id()) == 0 ||
-      get_bundle_count() >= (may_use_reserve ? hard_limit : bid.max_new_bundles())) {
+      get_bundle_count() >= (may_use_reserve ? hard_limit : admission_limit)) {
     return false;
   }
   bundles_.try_emplace(bundle_id, environment_, bundle_id, VersionedRecord{std::move(record), award.revision()});

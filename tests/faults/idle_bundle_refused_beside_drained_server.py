@@ -6,7 +6,7 @@ server-1 is full and server-2 is drained. A site returns after the idle timeout.
 """
 
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import measure_time_until, wait_until
 
@@ -34,4 +34,4 @@ def check_promise():
     return resume_s is not None and resume_s <= 3, f"expected service within 3 s; got {outcome}"
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

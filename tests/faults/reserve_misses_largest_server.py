@@ -7,7 +7,7 @@ The servers have max_bundles of 9, 3 and 3, and admit sites until they refuse. s
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 
 
@@ -30,4 +30,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

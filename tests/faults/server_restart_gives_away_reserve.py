@@ -8,7 +8,7 @@ as the manual says. Later, server-2 crashes. --control leaves out the restart.
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import SetupError
 
@@ -43,4 +43,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

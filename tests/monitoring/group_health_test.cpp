@@ -152,7 +152,7 @@ TEST(Capacity, AssumesThatTheLargestReadyServersFail) {
     {"state": "ready", "bundles": 0, "max_bundles": 100, "max_new_bundles": 0},
     {"state": "drained", "bundles": 0, "max_bundles": 100, "max_new_bundles": 75},
     {"state": "evicted", "bundles": null, "max_bundles": 100, "max_new_bundles": null}])");
-  EXPECT_EQ(compute_capacity(servers, 150)["spare_bundles"], 315);
+  EXPECT_EQ(compute_capacity(servers, 150)["spare_bundles"], 250);
   for (const auto& [bundle_count, expected] : {std::pair(0, 2), {100, 2}, {101, 1}, {200, 1}, {201, 0}}) {
     EXPECT_EQ(compute_capacity(servers, bundle_count)["tolerated_server_failures"], expected) << bundle_count;
   }

@@ -42,7 +42,7 @@ TEST(JoinAuction, RoundClosesWithoutASilentMember) {
 TEST(JoinAuction, RefusalNamesItsCause) {
   expect_transcript("", {{"peer id=2 bundle_count=900"},
                          {"peer id=3 bundle_count=900"},
-                         {"peer id=4 no_gateway"},
+                         {"peer id=4 bundle_count=0 no_gateway"},
                          {"join", "no_gateway->4"},
                          {"peer id=4 bundle_count=900"},
                          {"wait ms=100"},
@@ -58,6 +58,26 @@ TEST(JoinAuction, OnlyTheSessionOfAnIdleBundleMayUseTheReserve) {
                          {"peer id=4 bundle_count=1000"},
                          {"join agent=1", "server_full->4"},
                          {"join agent=2 resume", "award->2"}});
+}
+
+TEST(JoinAuction, EmptyServerTakesNoNewBundleWhileTheOthersFillTheReserve) {
+  expect_transcript("", {{"peer id=2 bundle_count=0"},
+                         {"peer id=3 bundle_count=1000"},
+                         {"peer id=4 bundle_count=1000"},
+                         {"join", "server_full->4"}});
+}
+
+TEST(JoinAuction, ReserveCoversTheLargestServer) {
+  expect_transcript("", {{"peer id=2 max_bundles=9000 bundle_count=1650"}, {"join", "server_full->4"}});
+  expect_transcript("", {{"peer id=2 max_bundles=9000 bundle_count=1649"}, {"join", "award->3"}});
+}
+
+TEST(JoinAuction, IdleBundleResumesAtADrainedServerIfTheOthersAreFull) {
+  expect_transcript("", {{"record epoch=1"},
+                         {"peer id=2 max_bundles=0 max_fallback_bundles=1000"},
+                         {"peer id=3 bundle_count=1000"},
+                         {"peer id=4 bundle_count=1000"},
+                         {"join resume", "award->2"}});
 }
 
 TEST(JoinAuction, SampleOfALargeGroupIncludesTheHighestSeed) {

@@ -214,6 +214,19 @@ void assess_capacity(const Json& health, ProblemList& problems) {
   }
 }
 
+// The reserve is the size of the largest server, as in BidBook::get_admission_limit().
+uint64_t count_unreserved_slots(const Json& servers, uint64_t bundle_count) {
+  std::vector<uint64_t> limits;
+  for (const Json& server : servers) {
+    const bool is_forward_only = server["state"] == "ready" && server["max_new_bundles"] == 0;
+    if (!is_forward_only && server.value("max_bundles", Json()).is_number()) limits.push_back(server["max_bundles"]);
+  }
+  if (limits.size() <= 1) return UINT64_MAX;
+  const uint64_t group_limit = std::max<uint64_t>(
+      limits.size(), std::accumulate(limits.begin(), limits.end(), uint64_t{0}) - std::ranges::max(limits));
+  return group_limit - std::min(group_limit, bundle_count);
+}
+
 }  // namespace
 
 Severity get_severity(ProblemCode code) {
@@ -259,6 +272,7 @@ Json compute_capacity(const Json& servers, uint64_t bundle_count) {
     spare_count += max_new_bundles - std::min(max_new_bundles, server["bundles"].get<uint64_t>());
     limits.push_back(server["max_bundles"]);
   }
+  spare_count = std::min(spare_count, count_unreserved_slots(servers, bundle_count));
   std::ranges::sort(limits);
   uint64_t remaining_limit = std::accumulate(limits.begin(), limits.end(), uint64_t{0});
   size_t failure_count = 0;

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "base/ids.h"
+
+namespace stackbond {
+
+struct AdmissionLoad {
+  uint32_t bundle_count = 0;
+  // The server's own limit for new bundles.
+  uint32_t max_new_bundles = 0;
+};
+
+// Returns each server's limit for new bundles, lowered in proportion until the servers cannot exceed `group_limit`
+// together. The result does not change while they fill up, so concurrent auctions agree on it.
+std::map<ServerId, uint32_t> compute_admission_limits(const std::map<ServerId, AdmissionLoad>& loads,
+                                                      uint64_t group_limit);
+
+}  // namespace stackbond
