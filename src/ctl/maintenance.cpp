@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "crypto/keys.h"
+#include "crypto/primitives.h"
 #include "group/bid_book.h"
 #include "group/seed_bid.h"
 #include "ledger/keys.h"
@@ -9,34 +11,50 @@
 namespace stackbond {
 namespace {
 
+// Every drain writes a random value here, so that concurrent ones conflict.
+constexpr std::string_view drain_lock_key = "/stackbond/v1/provisioning/drain_lock";
+
 struct Share {
   const ServerLoad* server = nullptr;
   uint64_t capacity = 0;
   // The bundles above the server's share, or below it if negative.
   int64_t surplus = 0;
+  bool is_rounded_down = false;
 };
 
 // Divides up to `bundle_count` bundles among `shares`, and returns how many fit.
 uint64_t divide_bundles(std::vector<Share>& shares, uint64_t bundle_count) {
   uint64_t total_capacity = 0;
-  for (const Share& share : shares) total_capacity += share.capacity;
+  uint64_t total_weight = 0;
+  for (const Share& share : shares) {
+    total_capacity += share.capacity;
+    total_weight += share.server->member.max_bundles();
+  }
   bundle_count = std::min(bundle_count, total_capacity);
   uint64_t remainder = bundle_count;
   for (Share& share : shares) {
-    const uint64_t count = bundle_count * share.capacity / total_capacity;
+    const uint64_t weighted_count = bundle_count * share.server->member.max_bundles();
+    const uint64_t count = std::min(share.capacity, weighted_count / total_weight);
     share.surplus = int64_t{share.server->bundle_count} - static_cast<int64_t>(count);
+    share.is_rounded_down = weighted_count % total_weight != 0;
     remainder -= count;
   }
   // Rounding up where the bundles already are saves moves.
-  std::ranges::stable_sort(shares, std::greater(), &Share::surplus);
-  for (size_t index = 0; index < remainder; ++index) --shares[index].surplus;
+  std::ranges::stable_sort(shares, std::greater(),
+                           [](const Share& share) { return std::pair(share.is_rounded_down, share.surplus); });
+  for (size_t index = 0; remainder > 0; index = (index + 1) % shares.size()) {
+    Share& share = shares[index];
+    if (int64_t{share.server->bundle_count} - share.surplus == static_cast<int64_t>(share.capacity)) continue;
+    --share.surplus;
+    --remainder;
+  }
   return bundle_count;
 }
 
-std::vector<Share> compute_shares(const std::vector<ServerLoad>& servers) {
+std::vector<Share> compute_shares(const std::vector<ServerLoad>& servers, size_t absent_bidder_count) {
   std::map<uint32_t, std::vector<Share>, std::greater<>> shares_by_seed;
   uint64_t bundle_count = 0;
-  size_t bidder_count = 0;
+  size_t bidder_count = absent_bidder_count;
   for (const ServerLoad& server : servers) {
     const auto seed = SeedBid::parse(server.member.seed_bid()).value_or(SeedBid()).get_value();
     if (!seed || server.member.max_bundles() == 0) continue;
@@ -62,10 +80,38 @@ void write_key(LedgerClient& client, const std::string& key, const std::optional
   }
 }
 
+void set_drained(LedgerClient& client, const std::string& key, bool is_drained) {
+  if (is_drained) return commit_drain(client, key, [] {});
+  // After a conflict, this deletion or a concurrent command has applied. A repeat could undo a later drain.
+  client.commit_transactions({make_replacement(client.read_keys({key}).front(), std::nullopt)});
+}
+
 }  // namespace
 
-ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers) {
-  std::vector<Share> shares = compute_shares(servers);
+void commit_drain(LedgerClient& client, const std::string& drain_key, const std::function<void()>& check_capacity) {
+  const std::string token = encode_key(SystemRandom().generate_array<sizeof(Key)>());
+  while (true) {
+    const std::vector<KeyValue> entries = client.read_keys({std::string(drain_lock_key), drain_key});
+    check_capacity();
+    Transaction transaction = make_replacement(entries[0], token);
+    transaction.conditions.push_back({drain_key, entries[1].revision});
+    transaction.writes.push_back({drain_key, std::string()});
+    const TransactionResult result = client.commit_transactions({transaction}).front();
+    if (result.is_applied || result.current[0].value == token || result.current[1].revision != entries[1].revision)
+      return;
+  }
+}
+
+std::set<std::string> list_drain_keys(LedgerClient& client) {
+  std::set<std::string> keys;
+  for (const std::string_view prefix : {drained_server_prefix, drained_gateway_prefix}) {
+    for (const KeyValue& entry : client.read_prefix(std::string(prefix))) keys.insert(entry.key);
+  }
+  return keys;
+}
+
+ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers, size_t absent_bidder_count) {
+  std::vector<Share> shares = compute_shares(servers, absent_bidder_count);
   ledger::RebalanceRecord record;
   for (Share& source : shares) {
     for (Share& destination : shares) {
@@ -84,11 +130,11 @@ ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers) {
 }
 
 void set_server_drained(LedgerClient& client, ServerId server_id, bool is_drained) {
-  write_key(client, make_drain_key(server_id), is_drained ? std::optional(std::string()) : std::nullopt);
+  set_drained(client, make_drain_key(server_id), is_drained);
 }
 
 void set_gateway_drained(LedgerClient& client, GatewayId gateway_id, bool is_drained) {
-  write_key(client, make_drain_key(gateway_id), is_drained ? std::optional(std::string()) : std::nullopt);
+  set_drained(client, make_drain_key(gateway_id), is_drained);
 }
 
 void remove_gateway(LedgerClient& client, GatewayId gateway_id) {

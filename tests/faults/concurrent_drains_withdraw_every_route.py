@@ -7,7 +7,7 @@ Both servers of a group are drained by two commands that start together. --contr
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 
 MAX_ATTEMPT_COUNT = 5
@@ -36,4 +36,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

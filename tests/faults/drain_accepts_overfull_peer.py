@@ -7,7 +7,7 @@ Two servers own 3 bundles each. A reload lowers max_bundles of server-2 to 2, wh
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import SetupError
 
@@ -29,4 +29,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -7,7 +7,7 @@ would need 6 slots. --control waits for the first drain.
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group, Stream
 
 
@@ -29,4 +29,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -8,7 +8,7 @@ server-3 restarts with id = 13 and the same name, so the ledger has a stopped an
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import SetupError
 
@@ -40,4 +40,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -9,7 +9,7 @@ Then it gets seed_bid = "default" and max_bundles = 400 beside two servers with 
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import SetupError
 
@@ -49,4 +49,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -5,7 +5,7 @@ Three servers have max_bundles = 6, so each admits 4 new bundles. They own 6, 2 
 --control undrains server-3 before the rebalance.
 """
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import SetupError
 
@@ -30,4 +30,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -14,7 +14,7 @@ struct Server {
 };
 
 // Returns the bundle counts after the planned moves, followed by the number of moves.
-std::vector<uint32_t> apply_plan(const std::vector<Server>& servers) {
+std::vector<uint32_t> apply_plan(const std::vector<Server>& servers, size_t absent_bidder_count = 0) {
   std::vector<ServerLoad> loads;
   std::vector<uint32_t> counts;
   for (const Server& server : servers) {
@@ -25,7 +25,7 @@ std::vector<uint32_t> apply_plan(const std::vector<Server>& servers) {
     counts.push_back(server.bundle_count);
   }
   counts.push_back(0);
-  const ledger::RebalanceRecord record = plan_rebalance(loads);
+  const ledger::RebalanceRecord record = plan_rebalance(loads, absent_bidder_count);
   for (const ledger::RebalanceRecord::Transfer& transfer : record.transfers()) {
     counts.at(transfer.source_id() - 1) -= transfer.bundle_count();
     counts.at(transfer.destination_id() - 1) += transfer.bundle_count();
@@ -46,6 +46,12 @@ TEST(Rebalance, FollowsMaxBundles) { EXPECT_THAT(apply_plan({{40}, {0, 300}}), E
 TEST(Rebalance, FillsTheHighestSeedUpToItsReserveAndSkipsForwardOnly) {
   EXPECT_THAT(apply_plan({{60}, {0, 100, "offload"}, {0, 100, "forward-only"}}), ElementsAre(10, 50, 0, 50));
 }
+
+TEST(Rebalance, CountsADrainedServerForTheReserve) {
+  EXPECT_THAT(apply_plan({{6, 6}, {2, 6}}, 1), ElementsAre(4, 4, 2));
+}
+
+TEST(Rebalance, DoesNotRoundUpAWholeShare) { EXPECT_THAT(apply_plan({{6, 400}, {0}, {0}}), ElementsAre(4, 1, 1, 2)); }
 
 TEST(Rebalance, TakesNoSlotOfTheReserve) { EXPECT_THAT(apply_plan({{100}, {20}}), ElementsAre(70, 50, 30)); }
 

@@ -19,11 +19,21 @@ constexpr Duration progress_timeout = 6s;
 using Members = std::map<ServerId, ledger::MemberRecord>;
 using Statuses = std::map<ServerId, management::ServerStatus>;
 
+// A server that has got a new id leaves an evicted record with its name.
 ServerId find_server(const Members& members, const std::string& name) {
-  const auto entry = std::ranges::find_if(members, [&](const auto& member) { return member.second.name() == name; });
-  if (entry == members.end())
+  std::vector<ServerId> active_ids;
+  std::vector<ServerId> evicted_ids;
+  for (const auto& [server_id, member] : members) {
+    if (member.name() == name) (member.is_evicted() ? evicted_ids : active_ids).push_back(server_id);
+  }
+  const std::vector<ServerId>& server_ids = active_ids.empty() ? evicted_ids : active_ids;
+  if (server_ids.empty())
     throw std::runtime_error(fmt::format("no server or gateway is named {}", absl::CHexEscape(name)));
-  return entry->first;
+  if (server_ids.size() > 1) {
+    throw std::runtime_error(fmt::format("the servers with the ids {} and {} are both named {}; rename or remove one",
+                                         to_underlying(server_ids[0]), to_underlying(server_ids[1]), name));
+  }
+  return server_ids.front();
 }
 
 // Leaves out the members that are evicted or do not answer.
@@ -54,14 +64,22 @@ uint64_t wait_for_moves(const std::function<uint64_t()>& count_remaining) {
   }
 }
 
-void check_free_slots(const Members& members, const Statuses& statuses, ServerId drained_id) {
+void check_free_slots(const Members& members, const Statuses& statuses, const std::set<std::string>& drain_keys,
+                      ServerId drained_id) {
   uint64_t slot_count = 0;
+  uint64_t pending_move_count = 0;
   size_t ready_count = 0;
   for (const auto& [server_id, status] : statuses) {
-    if (server_id == drained_id || !status.is_ready()) continue;
-    ++ready_count;
-    if (members.at(server_id).seed_bid() != "forward-only") slot_count += status.max_bundles() - status.bundle_count();
+    if (server_id == drained_id) continue;
+    if (status.is_draining() || drain_keys.contains(make_drain_key(server_id))) {
+      pending_move_count += status.bundle_count();
+    } else if (status.is_ready()) {
+      ++ready_count;
+      if (members.at(server_id).seed_bid() != "forward-only")
+        slot_count += status.max_bundles() - std::min(status.max_bundles(), status.bundle_count());
+    }
   }
+  slot_count -= std::min(slot_count, pending_move_count);
   const uint32_t bundle_count = statuses.at(drained_id).bundle_count();
   if (ready_count > 0 && slot_count >= bundle_count) return;
   throw std::runtime_error(
@@ -114,10 +132,14 @@ Report run_drain(Context& context, const std::string& name, DrainOptions options
   const Members members = context.ledger.list_members();
   const ServerId server_id = find_server(members, name);
   Report report;
-  const Statuses statuses = query_servers(context, members, report.warnings);
-  const bool is_running = statuses.contains(server_id);
-  if (is_running && !options.is_forced) check_free_slots(members, statuses, server_id);
-  set_server_drained(context.ledger, server_id, true);
+  bool is_running = false;
+  commit_drain(context.ledger, make_drain_key(server_id), [&] {
+    report.warnings.clear();
+    const Statuses statuses = query_servers(context, members, report.warnings);
+    is_running = statuses.contains(server_id);
+    if (is_running && !options.is_forced)
+      check_free_slots(members, statuses, list_drain_keys(context.ledger), server_id);
+  });
   if (is_running && options.should_wait) wait_until_drained(context, server_id, members.at(server_id));
   const char* state = is_running && !options.should_wait ? "draining" : "drained";
   report.json = {{"name", name}, {"state", state}};
@@ -136,10 +158,19 @@ Report run_rebalance(Context& context, bool is_dry_run) {
   Report report;
   const Statuses statuses = query_servers(context, members, report.warnings);
   std::vector<ServerLoad> loads;
-  for (const auto& [server_id, status] : statuses) {
-    if (status.is_ready()) loads.push_back({server_id, members.at(server_id), status.bundle_count()});
+  size_t absent_bidder_count = 0;
+  for (const auto& [server_id, member] : members) {
+    const auto entry = statuses.find(server_id);
+    if (entry == statuses.end() || !entry->second.is_ready()) {
+      if (member.seed_bid() != "forward-only") ++absent_bidder_count;
+      continue;
+    }
+    loads.push_back({server_id, member, entry->second.bundle_count()});
+    // A reload does not change the member record.
+    loads.back().member.set_max_bundles(entry->second.max_bundles());
+    loads.back().member.set_seed_bid(entry->second.seed_bid());
   }
-  const ledger::RebalanceRecord record = plan_rebalance(loads);
+  const ledger::RebalanceRecord record = plan_rebalance(loads, absent_bidder_count);
   Json rows = Json::array();
   uint64_t move_count = 0;
   for (const ledger::RebalanceRecord::Transfer& transfer : record.transfers()) {
