@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/random.h"
@@ -68,6 +69,13 @@ TEST(BundleAccountTest, HeldPacketsOfAReplicaMayHaveReachedTheOwner) {
   account.start_recovery(/*held_count=*/5);
   account.start_term(SessionId{1}, make_account(103));
   EXPECT_EQ(count_explained_packets(account) + account.get_pending_count(), 105);
+}
+
+// A known issue, so the expectation fails.
+TEST(BundleAccountTest, SiteCannotInventQueueDrops) {
+  BundleAccount account = make_account(0);
+  account.apply_checkpoint(0, 0, SiteReport{.queue_dropped_count = huge_count});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(account.get_upstream_counts().queue_dropped, 1'000'000), "queue_dropped");
 }
 
 }  // namespace
