@@ -9,6 +9,6 @@
 **Fix.** `LogWriter` writes on a thread of its own, with a backlog of 256 KiB. Further lines are discarded, and the next line of
 that event states their number. `O_NONBLOCK` was no option, because other processes share the open file.
 
-**Cost.** One thread per daemon. A caller that finds no backlog waits up to 2 ms for its line, so that a crash does not lose it.
+**Cost.** One thread per daemon. A crash can lose the latest lines, so the caller waits up to 2 ms for an error's line.
 
 **Tests.** `Logging.CountsWhatItSuppressedWhileTheReaderDoesNotRead`, `tests/faults/blocked_log_hangs_server.py`.

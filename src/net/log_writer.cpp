@@ -14,7 +14,6 @@
 namespace stackbond {
 namespace {
 
-// A caller that finds no backlog waits this long for its line, so that a crash does not lose the line before it.
 constexpr Duration line_write_timeout = 2ms;
 constexpr Duration backlog_flush_timeout = 1s;
 
@@ -79,13 +78,13 @@ LogWriter::~LogWriter() {
   state_->line_added.notify_one();
 }
 
-bool LogWriter::try_write_line(std::string_view line) {
+bool LogWriter::try_write_line(std::string_view line, bool is_error) {
   std::unique_lock lock(state_->mutex);
   if (state_->backlog_size >= max_backlog_size) return false;
   state_->lines.emplace_back(line);
   state_->backlog_size += line.size();
   state_->line_added.notify_one();
-  if (state_->lines.size() == 1) state_->wait_for_backlog(lock, line_write_timeout);
+  if (is_error && state_->lines.size() == 1) state_->wait_for_backlog(lock, line_write_timeout);
   return true;
 }
 

@@ -19,8 +19,9 @@ class LogWriter {
   // Waits at most 1 s for the backlog.
   ~LogWriter();
 
-  // Returns false, and discards `line`, if the backlog is full.
-  bool try_write_line(std::string_view line);
+  // Returns false, and discards `line`, if the backlog is full. With `is_error` and no backlog it waits up to 2 ms for
+  // the write, because a crash may follow.
+  bool try_write_line(std::string_view line, bool is_error);
   // Returns when the backlog is written, or after 1 s.
   void flush_backlog();
 

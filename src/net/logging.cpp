@@ -78,7 +78,8 @@ class RateLimitedSink final : public spdlog::sinks::base_sink<std::mutex> {
     }
     if (limit.suppressed_count > 0) message += fmt::format(" suppressed={}", limit.suppressed_count);
     const std::string line = (format_ == LogFormat::json ? format_json_line : format_text_line)(entry, message) + '\n';
-    limit.suppressed_count = writer_.try_write_line(line) ? 0 : limit.suppressed_count + 1;
+    limit.suppressed_count =
+        writer_.try_write_line(line, entry.level >= spdlog::level::err) ? 0 : limit.suppressed_count + 1;
   }
 
   void flush_() override { writer_.flush_backlog(); }  // NOLINT(readability-identifier-naming)

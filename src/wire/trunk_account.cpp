@@ -74,7 +74,7 @@ void BundleAccount::merge_checkpoint(const BundleAccount& checkpoint) {
   const State& other = checkpoint.state_;
   const bool is_newer =
       other.position > state_.position || other.report.delivered_count > state_.report.delivered_count;
-  if (!state_.recovered_counts || other.session_id != state_.session_id || !is_newer)
+  if (!state_.recovered_counts || checkpoint.get_session_id() != get_session_id() || !is_newer)
     return raise_byte_totals(checkpoint);
   const BundleAccount previous(std::exchange(state_, other));
   state_.has_position = false;
