@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from fixture.routed_group import Deployment, Traffic, open_stream_pair
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message
 
 # The round trip is below 5 ms.
@@ -49,4 +49,4 @@ def test_shutdown():
     )
 
 
-run_test(test_shutdown, Expected.FAILURE)
+run_test(test_shutdown)
