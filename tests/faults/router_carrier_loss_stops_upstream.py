@@ -8,7 +8,7 @@ router-2. --control sets the interface down on router-1 itself, as tests/install
 import time
 
 from fixture.routed_group import Deployment, Traffic, open_stream_pair
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message, run_command
 
 OBSERVATION_S = 75
@@ -49,4 +49,4 @@ def test_carrier_loss():
     )
 
 
-run_test(test_carrier_loss, Expected.FAILURE)
+run_test(test_carrier_loss)

@@ -65,7 +65,13 @@ std::string format_host_tables(const AddressFamily& family) {
 # Kernel table 147 has the routes that this host serves, and table 148 those for which it is the standby.
 ipv{0} table active{0};
 ipv{0} table standby{0};
-protocol kernel {{ kernel table 147; learn; ipv{0} {{ table active{0}; import all; export none; }}; }}
+protocol kernel {{
+  kernel table 147;
+  learn;
+  # A takeover changes all routed prefixes at once. A lost notification would leave a wrong route until the next scan.
+  netlink rx buffer 268435456;
+  ipv{0} {{ table active{0}; import all; export none; }};
+}}
 protocol kernel {{ kernel table 148; learn; ipv{0} {{ table standby{0}; import all; export none; }}; }}
 protocol pipe {{ table active{0}; peer table master{0}; import none; export filter {{ preference = 20; accept; }}; }}
 protocol pipe {{
@@ -96,7 +102,9 @@ std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, co
         plan.geneve_device ? fmt::format("ifname = \"{}\"; {}bgp_med = {}; ", get_geneve_device_name(host),
                                          family.is_ipv4 ? "" : "gw = fe80::1; ", host.id)
                            : "";
-    rules += fmt::format("if net ~ subscribers{} then {{ {}accept; }} ", family.bird_suffix, tunnel_attributes);
+    // With the MTU, the router fragments or reports a packet that is too large for a bundle.
+    rules += fmt::format("if net ~ subscribers{} then {{ {}krt_mtu = 1500; accept; }} ", family.bird_suffix,
+                         tunnel_attributes);
   }
   return fmt::format("  ipv{} {{ import filter {{ {}reject; }}; }};\n", family.bird_suffix, rules);
 }
@@ -133,6 +141,8 @@ protocol kernel {{
   merge paths on limit 255;
   # Learns the router's own default route, which the hosts get, and prefers it to another router's.
   learn;
+  # Only a scan shows that the link of that route has lost its carrier.
+  scan time 1;
   ipv{} {{ preference 200; import where net = {}; export all; }};
 }}
 )",
@@ -169,6 +179,24 @@ std::vector<IpPrefix> list_private_prefixes(const GroupPlan& plan) {
   return prefixes;
 }
 
+// A gateway knows neither the routers' other addresses nor what else listens at the published ones.
+std::string format_subscriber_rules(const GroupPlan& plan, const AddressFamily& family) {
+  const std::vector<std::string> prefixes = select_prefixes(plan.subscriber_prefixes, family);
+  if (prefixes.empty()) return "";
+  const std::string match = fmt::format("    ip{} saddr {{ {} }} meta l4proto {{ tcp, udp }}", family.nftables_suffix,
+                                        fmt::join(prefixes, ", "));
+  std::set<std::string> published_addresses;
+  for (const HostPlan& host : plan.hosts) {
+    for (const IpAddress& address : host.published_addresses) {
+      if (address.is_ipv4() == family.is_ipv4) published_addresses.insert(address.to_string());
+    }
+  }
+  std::string rules = match + " fib daddr type local counter drop\n";
+  if (published_addresses.empty()) return rules;
+  return rules + fmt::format("{} ip{} daddr {{ {} }} th dport != {} counter drop\n", match, family.nftables_suffix,
+                             fmt::join(published_addresses, ", "), plan.published_address.port);
+}
+
 // The gateways drop what subscribers send to the private network through their bundles. This drops what arrives from
 // anywhere else, such as a site's uplink. It keeps no connection state, so either router can carry either direction.
 std::string format_router_filter(const GroupPlan& plan) {
@@ -181,6 +209,7 @@ std::string format_router_filter(const GroupPlan& plan) {
 )",
                          family.nftables_suffix, fmt::join(prefixes, ", "));
   }
+  for (const AddressFamily& family : address_families) rules += format_subscriber_rules(plan, family);
   return fmt::format(R"(# Written by `stackbondctl init`. Only the private network reaches the group's private ports.
 # BGP, the ledger, BFD, the servers and gateways, and Geneve.
 define private_ports = {{ 179, {}-{}, 3784, {}, {}-4899, {} }}
@@ -214,14 +243,11 @@ net.ipv4.fib_multipath_hash_policy = 1
 net.ipv6.fib_multipath_hash_policy = 1
 # A packet between two subscribers leaves through the interface on which it arrived.
 net.ipv4.conf.*.send_redirects = 0
-# During a handover, a subscriber's packets come from another gateway than the one that its route names.
-net.ipv4.conf.all.rp_filter = 2
-)";
-
-constexpr const char* geneve_kernel_settings = R"(# On a device without an address, even the loose check is strict.
-net.ipv4.conf.all.rp_filter = 0
-net.ipv4.conf.sbgeneve*.rp_filter = 0
-net.ipv4.conf.default.rp_filter = 0
+# A subscriber's packets can arrive before its route does, and from another gateway than the one that it names.
+net.ipv4.conf.*.rp_filter = 0
+# Use the other router's default route while the uplink has no carrier.
+net.ipv4.conf.*.ignore_routes_with_linkdown = 1
+net.ipv6.conf.*.ignore_routes_with_linkdown = 1
 )";
 
 }  // namespace
@@ -261,10 +287,7 @@ std::map<std::string, Files> make_router_files(const GroupPlan& plan) {
     files = {{"bird.conf", format_router_bird_config(plan, *plan.bgp, index)},
              {"filter.nft", format_router_filter(plan)},
              {"sysctl.conf", router_kernel_settings}};
-    if (plan.geneve_device) {
-      files["geneve.ip"] = format_geneve_devices(plan);
-      files["sysctl.conf"] += geneve_kernel_settings;
-    }
+    if (plan.geneve_device) files["geneve.ip"] = format_geneve_devices(plan);
   }
   return files_by_router;
 }
