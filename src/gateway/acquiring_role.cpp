@@ -12,7 +12,8 @@ ledger::ShardRecord::Source select_source(const ShardState& shard, bool is_hando
   return has_replica && is_recent ? ledger::ShardRecord::REPLICA : ledger::ShardRecord::LEDGER;
 }
 
-// This gateway's own earlier tenures have ended, because one process runs per identifier.
+// This gateway's own earlier tenures have ended, because only one process can listen at an address. A second process
+// with its identifier may still run at another address.
 void list_earlier_leases(const ShardState& shard, ledger::ShardRecord& record) {
   const ledger::ShardRecord& previous = shard.record.get_record();
   auto leases = previous.earlier_leases();
@@ -22,8 +23,11 @@ void list_earlier_leases(const ShardState& shard, ledger::ShardRecord& record) {
   latest.set_holder_id(previous.holder_id());
   latest.set_standby_id(previous.standby_id());
   *latest.mutable_witness_ids() = previous.witness_ids();
+  const bool has_moved = previous.holder_id() == record.holder_id() && !previous.trunk_address().empty() &&
+                         previous.trunk_address() != record.trunk_address();
   for (const ledger::ShardLease& lease : leases) {
-    if (lease.holder_id() != 0 && lease.holder_id() != record.holder_id()) *record.add_earlier_leases() = lease;
+    if (lease.holder_id() != 0 && (lease.holder_id() != record.holder_id() || has_moved))
+      *record.add_earlier_leases() = lease;
   }
 }
 
@@ -107,19 +111,29 @@ void AcquiringRole::handle_offer(const standby::Offer& offer) {
 TimePoint AcquiringRole::find_stop_time(uint32_t gateway_id) const {
   const auto id = static_cast<GatewayId>(gateway_id);
   if (id == shard_.get_self_id()) return shard_.last_grant_time;
-  // An operator removes only a gateway that has stopped.
-  if (shard_.is_directory_current() && !shard_.context.directory.is_registered(id)) return distant_past;
   return first_offer_times_.contains(id) ? first_offer_times_.at(id) : no_deadline;
+}
+
+bool AcquiringRole::is_removed(uint32_t gateway_id) const {
+  return shard_.is_directory_current() && !shard_.context.directory.is_registered(static_cast<GatewayId>(gateway_id));
+}
+
+// A gateway that an operator has removed or replaced may only be paused. Without enough votes, it is assumed to use
+// and to grant no lease that starts after the commit.
+TimePoint AcquiringRole::find_last_grant_time(const ledger::ShardLease& lease) const {
+  const TimePoint standby_time = is_removed(lease.standby_id()) ? commit_time_ : find_stop_time(lease.standby_id());
+  const TimePoint quorum_time =
+      find_quorum_time(lease, standby_time, [this](ServerId id) { return shard_.get_vote(id).earlier_grant_time; });
+  if (is_removed(lease.holder_id()) || lease.holder_id() == to_underlying(shard_.get_self_id()))
+    return quorum_time == no_deadline ? commit_time_ : quorum_time;
+  return std::min(quorum_time, find_stop_time(lease.holder_id()));
 }
 
 TimePoint AcquiringRole::find_settling_time() const {
   if (predecessor_) return commit_time_ + standby::core_port_delay;
   TimePoint grant_time = distant_past;
   for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
-    const TimePoint quorum_time = find_quorum_time(lease, find_stop_time(lease.standby_id()), [this](ServerId id) {
-      return shard_.get_vote(id).earlier_grant_time;
-    });
-    grant_time = std::max(grant_time, std::min(quorum_time, find_stop_time(lease.holder_id())));
+    grant_time = std::max(grant_time, find_last_grant_time(lease));
   }
   return grant_time == no_deadline ? no_deadline : grant_time + standby::takeover_delay;
 }

@@ -40,6 +40,8 @@ class AcquiringRole {
   void start_notice_delivery();
   // Returns since when the gateway has neither used nor granted an earlier lease, or no_deadline if that is unknown.
   [[nodiscard]] TimePoint find_stop_time(uint32_t gateway_id) const;
+  [[nodiscard]] bool is_removed(uint32_t gateway_id) const;
+  [[nodiscard]] TimePoint find_last_grant_time(const ledger::ShardLease& lease) const;
   // Returns when the last packet of an earlier holder has reached the core, or no_deadline while votes are missing.
   [[nodiscard]] TimePoint find_settling_time() const;
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <bit>
 #include <map>
 #include <optional>
@@ -46,28 +47,33 @@ class AddressTable {
     if (addresses.ipv6_prefix != 0) insert_entry(by_ipv6_prefix_, {ipv6_mask, addresses.ipv6_prefix}, bundle);
   }
 
+  [[nodiscard]] bool contains(const SubscriberAddresses& addresses, const Bundle& bundle) const {
+    return (addresses.ipv4_address == 0 || by_ipv4_address_.find(addresses.ipv4_address) == &bundle) &&
+           (addresses.ipv6_prefix == 0 || by_ipv6_prefix_.find(addresses.ipv6_prefix) == &bundle);
+  }
+
   void erase(const SubscriberAddresses& addresses, const Bundle& bundle) {
     erase_entry(by_ipv4_address_, {ipv4_mask, addresses.ipv4_address}, bundle);
     erase_entry(by_ipv6_prefix_, {ipv6_mask, addresses.ipv6_prefix}, bundle);
   }
 
-  // Replaces the routed prefixes of `bundle`. Texts that are no prefix of length 1 to 64 are ignored.
+  // Replaces the routed prefixes of `bundle`, with no gap for an address that stays routed. Texts that are no prefix of
+  // length 1 to 64 are ignored.
   template <typename Texts>
   void set_routed_prefixes(const Texts& texts, Bundle& bundle) {
-    if (const auto previous = routes_by_bundle_.extract(&bundle)) {
-      for (const auto& [mask, value] : previous.mapped()) {
-        const auto routes = routes_by_mask_.find(mask);
-        if (routes == routes_by_mask_.end()) continue;
-        erase_entry(routes->second, {mask, value}, bundle);
-        if (routes->second.empty()) routes_by_mask_.erase(routes);
-      }
-    }
+    const auto previous = routes_by_bundle_.extract(&bundle);
+    std::vector<Route> current;
     for (const std::string& text : texts) {
-      const auto route = parse_route(text);
-      if (!route) continue;
-      insert_entry(routes_by_mask_[route->mask], *route, bundle);
-      routes_by_bundle_[&bundle].push_back(*route);
+      if (const auto route = parse_route(text))
+        insert_entry(routes_by_mask_[route->mask], current.emplace_back(*route), bundle);
     }
+    for (const Route& route : previous ? previous.mapped() : std::vector<Route>()) {
+      const auto routes = routes_by_mask_.find(route.mask);
+      if (routes == routes_by_mask_.end() || std::ranges::count(current, route) > 0) continue;
+      erase_entry(routes->second, route, bundle);
+      if (routes->second.empty()) routes_by_mask_.erase(routes);
+    }
+    if (!current.empty()) routes_by_bundle_[&bundle] = std::move(current);
   }
 
   // Replaces `bundles` with each packet's destination, or null. The cache misses overlap.
@@ -105,6 +111,7 @@ class AddressTable {
     Mask mask;
     uint64_t value = 0;
 
+    friend bool operator==(const Route&, const Route&) = default;
     [[nodiscard]] uint64_t get_key() const { return value >> std::countr_zero(mask.bits); }
     [[nodiscard]] IpPrefix to_prefix() const {
       IpAddress address;

@@ -169,6 +169,7 @@ std::optional<ShardId> Forwarder::count_core_drops(const CoreDrops& drops) {
 
 TimePoint Forwarder::poll(TimePoint now) {
   now_ = now;
+  path_failure_time_ = path_.has_failed() ? std::min(path_failure_time_, now) : no_deadline;
   for (Shard& shard : shards_) poll_shard(shard);
   const TimePoint backlog_time = drain_backlogs();
   upstream_.write_batch();
@@ -182,7 +183,7 @@ TimePoint Forwarder::poll(TimePoint now) {
 
 void Forwarder::poll_shard(Shard& shard) {
   shard.lease_loss_time = now_ < shard.lease_deadline ? no_deadline : std::min(shard.lease_loss_time, now_);
-  if (shard.lease_loss_time <= now_ - max_unleased_duration)
+  if (shard.lease_loss_time <= now_ - max_unleased_duration || has_lost_core())
     detach_owners(shard, std::nullopt, trunk::SignalKind::close);
   handle_deferred_messages(shard);
   if (now_ >= shard.suspension_deadline) {

@@ -144,6 +144,10 @@ class Forwarder {
   void find_bundles(std::span<const ByteView> packets);
   void forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet);
   void poll_shard(Shard& shard);
+  // Returns whether the thread serves no owner because of its path, so that the sites learn of the outage.
+  [[nodiscard]] bool has_lost_core() const {
+    return path_.has_failed() && path_failure_time_ <= now_ - timing::resume_limit;
+  }
   void select_probe_address();
   TimePoint flush_trunks();
 
@@ -151,6 +155,7 @@ class Forwarder {
   void prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message);
   // `is_upstream` marks a packet for the core.
   [[nodiscard]] bool can_handle_message(const Shard& shard, bool is_upstream) const;
+  [[nodiscard]] TimePoint get_write_deadline(const Shard& shard) const;
   void defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message);
   void handle_deferred_messages(Shard& shard);
   bool dispatch_records(GatewayTrunk& trunk, ByteView message);
@@ -199,6 +204,8 @@ class Forwarder {
   // The time of the latest trunk message or poll.
   TimePoint now_ = distant_past;
   TimePoint last_trunk_message_time_ = distant_past;
+  // When a poll first found the path failed, or no_deadline.
+  TimePoint path_failure_time_ = no_deadline;
   AddressTable<FencedBundle> addresses_;
   PathMonitor path_;
   UpstreamWriter upstream_;

@@ -111,8 +111,16 @@ void Forwarder::handle_final_checkpoint(const GatewayTrunk& trunk, const trunk::
 }
 
 bool Forwarder::can_handle_message(const Shard& shard, bool is_upstream) const {
-  return shard.state != ShardState::closed && now_ + lease_margin < shard.lease_deadline &&
-         (!is_upstream || path_.is_usable());
+  if (shard.state == ShardState::closed) return false;
+  if (!is_upstream) return now_ + lease_margin < shard.lease_deadline;
+  return now_ + lease_margin < get_write_deadline(shard) && path_.is_usable() &&
+         !path_.has_unproven_sources(shard.fence.get_shard_id());
+}
+
+// A successor allows only core_port_delay for the queues behind the deadline filter. The probes measure a longer one.
+TimePoint Forwarder::get_write_deadline(const Shard& shard) const {
+  if (shard.lease_deadline == no_deadline) return no_deadline;
+  return shard.lease_deadline - std::max<Duration>(path_.get_round_trip_time() - standby::core_port_delay, 0s);
 }
 
 void Forwarder::defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message) {
@@ -209,7 +217,7 @@ void Forwarder::handle_record(FencedBundle& bundle, const trunk::UpstreamPacket&
     return upstream_.add_undelivered_range(bundle, range, LossReason::ignored);
   }
   if (has_source_address(packet.packet, bundle.addresses) || addresses_.has_routed_source(packet.packet, bundle)) {
-    return upstream_.add_packet(bundle, packet, get_shard(bundle).lease_deadline);
+    return upstream_.add_packet(bundle, packet, get_write_deadline(get_shard(bundle)));
   }
   if (const std::optional<IpAddress> source = read_ip_source(packet.packet)) {
     bundle.rejected_source = *source;

@@ -12,7 +12,8 @@ void Forwarder::dispatch_signal(GatewayTrunk& trunk, const trunk::Signal& signal
   const bool is_start = signal.kind == trunk::SignalKind::open || signal.kind == trunk::SignalKind::resume;
   const auto attachment = shard.attachments.find(trunk.stream_id);
   if (!is_start && attachment == shard.attachments.end()) return;
-  if (is_start && (shard.state != ShardState::open || !can_handle_message(shard, /*is_upstream=*/false))) {
+  if (is_start &&
+      (shard.state != ShardState::open || has_lost_core() || !can_handle_message(shard, /*is_upstream=*/false))) {
     shard.waiting_signals[trunk.stream_id] = signal;
   } else if (is_start) {
     attach_owner(shard, trunk, signal);

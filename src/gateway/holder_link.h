@@ -31,7 +31,11 @@ class HolderLink {
     shard_.last_refusal_time = shard_.context.now;
   }
   void handle_record(const standby::Heartbeat& heartbeat);
-  void handle_record(const standby::BundleState& state) { shard_.replicator.import_bundle(state); }
+  void handle_record(const standby::BundleState& state) {
+    // A shard without a NoticeReader loses its routed prefixes.
+    shard_.start_reading_notices();
+    shard_.replicator.import_bundle(state);
+  }
   void handle_record(const standby::SourceState& state) { shard_.reporter.import_source(state); }
   void handle_record(const standby::Handover& handover);
   void handle_record(const standby::ForwardedPacket& record);

@@ -10,6 +10,7 @@ constexpr Duration resumption_timeout = standby::lease_duration;
 // A handover stalls the shard until the successor's commit. It therefore starts only this soon after a commit that has
 // applied and that the successor has read.
 constexpr Duration max_test_commit_age = timing::silence_timeout;
+constexpr Duration max_drain_duration = Gateway::shutdown_timeout / 2;
 // A grant that shows the same fault of the trunks at the standby arrives within this time.
 constexpr Duration trunk_comparison_time = 3 * standby::heartbeat_interval;
 // A standby that ranks above the holder gets the shard after it has been responsive and healthy for this long.
@@ -47,7 +48,7 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<Ho
 
 TimePoint HolderRole::get_lease_deadline() const {
   if (shard_.record.get_tenure() != tenure_ || context_.is_stopping) return distant_past;
-  return lease_start_ == no_deadline ? no_deadline : lease_start_ + standby::lease_duration;
+  return (lease_start_ == no_deadline ? own_grant_time_ : lease_start_) + standby::lease_duration;
 }
 
 // The first grants may arrive after the start, and a standby that grants has not seen a takeover.
@@ -64,6 +65,24 @@ void HolderRole::update_lease() {
   if (std::exchange(lease_inputs_, inputs) == inputs) return;
   lease_start_ = find_lease_start(record.get_record());
   if (const auto& proposal = record.get_proposal()) lease_start_ = std::min(lease_start_, find_lease_start(*proposal));
+}
+
+// An operator may have removed a paused holder that is the only voter, so that reads its record before it writes again.
+// It waits only briefly, because the traffic must not depend on the ledger.
+void HolderRole::renew_own_grant() {
+  const TimePoint now = context_.now;
+  if (std::exchange(poll_time_, now) <= now - standby::lease_duration && lease_start_ == no_deadline) {
+    record_read_deadline_ = now + timing::commit_timeout;
+    record_read_.emplace(context_.store, make_shard_key(shard_.id), [this](const WatchUpdate& update) {
+      for (const KeyValue& entry : update.entries) {
+        if (entry.key == make_shard_key(shard_.id)) shard_.record.apply_entry(entry);
+      }
+      record_read_deadline_ = distant_past;
+    });
+  }
+  if (now < record_read_deadline_) return;
+  record_read_.reset();
+  own_grant_time_ = now;
 }
 
 TimePoint HolderRole::find_lease_start(const ledger::ShardRecord& record) const {
@@ -125,6 +144,7 @@ TimePoint HolderRole::poll() {
     close_link();
   }
   update_lease();
+  renew_own_grant();
   shard_.reporter.apply_dropped_counts(tenure_);
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
   if (shard_.forwarded_packets.empty()) {
@@ -319,13 +339,25 @@ bool HolderRole::prepare_planned_handover() {
       !standby.is_held_down &&
       context_.now - std::max(link_->get_responsive_time(), poor_standby_trunks_time_) >= return_delay &&
       directory.get_rank(shard_.id, link_->get_standby_id()) < directory.get_rank(shard_.id, shard_.get_self_id());
-  if (!context_.is_draining && !is_return_due) return false;
+  if ((!context_.is_draining && !is_return_due) || context_.now < schedule_handover()) return false;
   if (context_.now - test_commit_time_ < max_test_commit_age) {
     return standby.record_revision >= static_cast<uint64_t>(shard_.record.get_revision());
   }
   test_commit_time_ = context_.now;
   shard_.record.commit_record(shard_.record.get_record());
   return false;
+}
+
+// The routed prefixes of many shards at once would keep the routers busy for longer than a previous holder forwards.
+// The threads interleave their handovers. Each is followed by the changes of the standbys' routes.
+TimePoint HolderRole::schedule_handover() {
+  if (handover_time_ > context_.now - timing::stall_timeout) return handover_time_;
+  const auto shard_count = static_cast<int64_t>(context_.directory.get_shards().size() /
+                                                std::max<size_t>(context_.directory.get_gateway_count(), 1));
+  const Duration interval = std::min(3 * shard_.estimate_rerouting_time(), max_drain_duration / (shard_count + 1));
+  handover_time_ = std::max(context_.next_handover_time, context_.now + context_.options.thread_index * interval);
+  context_.next_handover_time = handover_time_ + context_.options.thread_count * interval;
+  return handover_time_;
 }
 
 // After a failure the owners could not suspend in time, so their terms end.

@@ -5,6 +5,7 @@
 #include "gateway/holder_link.h"
 #include "gateway/outage_recorder.h"
 #include "gateway/standby_link.h"
+#include "ledger/scoped_watch.h"
 
 namespace stackbond {
 
@@ -39,6 +40,7 @@ class HolderRole {
   TimePoint release_queued_packets();
   TimePoint collect_totals();
   void update_lease();
+  void renew_own_grant();
   [[nodiscard]] TimePoint find_lease_start(const ledger::ShardRecord& record) const;
   void update_witnesses();
   void commit_voters(ledger::ShardRecord record);
@@ -60,6 +62,8 @@ class HolderRole {
   const char* detect_failure();
   // Returns whether a planned handover should start now.
   bool prepare_planned_handover();
+  // Returns when a planned handover may start.
+  TimePoint schedule_handover();
   void start_handover(const char* reason, Duration suspension_timeout);
 
   ShardState& shard_;
@@ -76,6 +80,11 @@ class HolderRole {
   TimePoint standby_grant_time_ = distant_past;
   // It is no_deadline while this gateway is the only voter.
   TimePoint lease_start_ = distant_past;
+  // The lease of an only voter starts here.
+  TimePoint own_grant_time_ = start_time_;
+  TimePoint poll_time_ = start_time_;
+  std::optional<ScopedWatch> record_read_;
+  TimePoint record_read_deadline_ = distant_past;
   // What `lease_start_` was computed from: the votes, the standby's grant, the record and a proposal.
   std::tuple<uint64_t, TimePoint, Revision, bool> lease_inputs_;
   TimePoint next_witness_check_time_ = distant_past;
@@ -89,6 +98,7 @@ class HolderRole {
   TimePoint removal_time_ = distant_past;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
+  TimePoint handover_time_ = distant_past;
   bool is_suspending_ = false;
 };
 

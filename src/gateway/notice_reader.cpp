@@ -1,6 +1,7 @@
 #include "gateway/notice_reader.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "ledger/shard_notice.h"
 
@@ -9,6 +10,15 @@ namespace {
 
 // An ordinary update takes effect at once, whatever backlog the thread's other shards have.
 constexpr size_t max_immediate_notice_count = 16;
+// The holder and the standby announce a change within this time of each other.
+constexpr Duration max_announcement_skew = timing::stall_timeout;
+
+bool is_nested_prefix(const IpPrefix& prefix, const IpPrefix& outer) {
+  const bool is_ipv4 = outer.address.is_ipv4();
+  if (prefix.address.is_ipv4() != is_ipv4 || prefix.length <= outer.length) return false;
+  return outer.length <= (is_ipv4 ? std::countl_zero(prefix.address.to_ipv4() ^ outer.address.to_ipv4())
+                                  : std::countl_zero(prefix.address.get_word(0) ^ outer.address.get_word(0)));
+}
 
 }  // namespace
 
@@ -79,20 +89,45 @@ bool NoticeReader::needs_host_route(uint32_t ipv4_address) const {
 }
 
 void NoticeReader::update_routes(BundleId bundle_id, const ledger::BundleRecord& record) {
-  if (record.routed_prefixes().empty() && !needs_host_route(record.ipv4_address())) {
-    if (routes_.erase(bundle_id) > 0) has_route_change_ = true;
-    return;
-  }
+  const bool has_routes = !record.routed_prefixes().empty() || needs_host_route(record.ipv4_address());
+  if (!has_routes && !routes_.contains(bundle_id)) return;
   SubscriberRoutes routes{get_addresses(record)};
   for (const std::string& text : record.routed_prefixes()) {
     if (const auto prefix = IpPrefix::parse(text)) routes.routed_prefixes.push_back(*prefix);
   }
-  if (std::exchange(routes_[bundle_id], routes) != routes) has_route_change_ = true;
+  const SubscriberRoutes previous = std::exchange(routes_[bundle_id], routes);
+  if (previous != routes || !has_routes) has_route_change_ = true;
+  if (!has_routes) routes_.erase(bundle_id);
+  routed_prefix_count_ = routed_prefix_count_ + routes.routed_prefixes.size() - previous.routed_prefixes.size();
+  add_nested_prefixes(bundle_id, routes.routed_prefixes, previous.routed_prefixes);
+  add_nested_prefixes(bundle_id, previous.routed_prefixes, routes.routed_prefixes);
 }
 
-void NoticeReader::append_subscriber_routes(std::vector<IpPrefix>& prefixes) const {
+void NoticeReader::add_nested_prefixes(BundleId bundle_id, const std::vector<IpPrefix>& prefixes,
+                                       const std::vector<IpPrefix>& outer_prefixes) {
+  for (const IpPrefix& prefix : prefixes) {
+    if (std::ranges::any_of(outer_prefixes, [&](const IpPrefix& outer) { return is_nested_prefix(prefix, outer); }))
+      nested_prefixes_.emplace(bundle_id, NestedPrefix{prefix});
+  }
+}
+
+bool NoticeReader::take_route_change(TimePoint now) {
+  for (auto& [bundle_id, nested] : nested_prefixes_)
+    nested.expiry_time = std::min(nested.expiry_time, now + max_announcement_skew);
+  const size_t expired_count =
+      std::erase_if(nested_prefixes_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  return std::exchange(has_route_change_, false) || expired_count > 0;
+}
+
+void NoticeReader::append_subscriber_routes(bool is_preferred, std::vector<IpPrefix>& prefixes) const {
   for (const auto& [bundle_id, routes] : routes_) {
+    const ptrdiff_t start_index = std::ssize(prefixes);
     prefixes.insert(prefixes.end(), routes.routed_prefixes.begin(), routes.routed_prefixes.end());
+    for (auto [nested, end] = nested_prefixes_.equal_range(bundle_id); nested != end; ++nested) {
+      prefixes.erase(std::remove(prefixes.begin() + start_index, prefixes.end(), nested->second.prefix),
+                     prefixes.end());
+      if (is_preferred) prefixes.push_back(nested->second.prefix);
+    }
     // A notice can arrive before the record of its pool.
     if (!needs_host_route(routes.addresses.ipv4_address)) continue;
     prefixes.push_back({IpAddress::from_ipv4(routes.addresses.ipv4_address), 32});

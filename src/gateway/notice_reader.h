@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/timing.h"
 #include "ledger/scoped_watch.h"
 #include "ledger/shard_layout.h"
 
@@ -46,9 +47,10 @@ class NoticeReader {
   [[nodiscard]] bool has_stored_notice() const { return !stored_notices_.empty(); }
 
   // Appends the bundles' routed prefixes, and their addresses outside the shard's blocks.
-  void append_subscriber_routes(std::vector<IpPrefix>& prefixes) const;
+  void append_subscriber_routes(bool is_preferred, std::vector<IpPrefix>& prefixes) const;
   // Returns whether those have changed since the previous call.
-  bool take_route_change() { return std::exchange(has_route_change_, false); }
+  bool take_route_change(TimePoint now);
+  [[nodiscard]] size_t get_routed_prefix_count() const { return routed_prefix_count_; }
 
  private:
   struct StoredNotice {
@@ -63,6 +65,16 @@ class NoticeReader {
     friend bool operator==(const SubscriberRoutes&, const SubscriberRoutes&) = default;
   };
 
+  // A router uses the longest prefix whatever its preference. While a routed prefix is narrowed or widened, the standby
+  // therefore announces the longer one later than the holder, and withdraws it earlier.
+  struct NestedPrefix {
+    IpPrefix prefix;
+    // take_route_change() sets it.
+    TimePoint expiry_time = no_deadline;
+  };
+
+  void add_nested_prefixes(BundleId bundle_id, const std::vector<IpPrefix>& prefixes,
+                           const std::vector<IpPrefix>& outer_prefixes);
   void read_updates(size_t& budget);
   void read_entry(KeyValue entry, bool is_snapshot);
   void update_routes(BundleId bundle_id, const ledger::BundleRecord& record);
@@ -80,6 +92,8 @@ class NoticeReader {
   absl::btree_map<BundleId, StoredNotice> stored_notices_;
   Handler handle_notice_;
   std::map<BundleId, SubscriberRoutes> routes_;
+  std::multimap<BundleId, NestedPrefix> nested_prefixes_;
+  size_t routed_prefix_count_ = 0;
   bool has_route_change_ = false;
   ScopedWatch watch_;
 };

@@ -9,6 +9,8 @@ constexpr Duration max_reordering = PathMonitor::suspicion_interval_count * Path
 constexpr size_t max_probe_count = 4096;
 constexpr int fallback_probes_per_interval = 4;
 constexpr Duration route_probe_interval = PathMonitor::probe_interval / 2;
+// For all shards. They must leave room for the other probes in the port's ring.
+constexpr size_t max_pending_source_count = 64;
 
 }  // namespace
 
@@ -26,11 +28,21 @@ void PathMonitor::set_address(const std::optional<IpAddress>& address, ShardId s
 
 bool PathMonitor::handle_packet(ByteView packet) {
   const std::optional<PathProbe> returned = parse_path_probe(packet);
-  if (!returned || returned->token != core_port_.get_probe_token()) return false;
+  if (!returned) {
+    // An ICMP error goes to the probe's source, and would show a subscriber the token.
+    const std::optional<uint64_t> token = read_quoted_probe_token(packet);
+    return token && *token == core_port_.get_probe_token();
+  }
+  if (returned->token != core_port_.get_probe_token()) return false;
   const uint64_t offset = returned->number - first_link_number_;
   if (offset / number_range_size == 1) {
     const auto entry = route_probes_.find(static_cast<ShardId>(returned->shard_id));
     if (entry != route_probes_.end()) entry->second.rounds.handle_return(offset - number_range_size);
+    return true;
+  }
+  if (offset / number_range_size == 2) {
+    const auto entry = source_probes_.find(static_cast<ShardId>(returned->shard_id));
+    if (entry != source_probes_.end()) entry->second.handle_return(static_cast<uint32_t>(offset));
     return true;
   }
   if (!target_) return true;
@@ -63,7 +75,10 @@ uint64_t PathMonitor::request_probe() {
 
 TimePoint PathMonitor::poll(TimePoint now) {
   if (!target_) return no_deadline;
-  if (std::exchange(has_new_return_, false)) last_return_time_ = now;
+  if (std::exchange(has_new_return_, false)) {
+    last_return_time_ = now;
+    if (silent_interval_count_ == 0) round_trip_time_ = now - returned_send_time_;
+  }
   // The latest obsolete probe stays, because it precedes the packets of the next.
   while (probes_.size() > max_probe_count || (probes_.size() > 1 && probes_[1].send_time < obsolete_before_)) {
     probes_.pop_front();
@@ -76,6 +91,7 @@ TimePoint PathMonitor::poll(TimePoint now) {
     probes_.push_back({now, link_probes_.get_number(path_index_)});
   }
   if (is_interval_due) handle_interval(now);
+  write_source_probes(now);
   obsolete_before_ = returned_send_time_ - max_reordering;
   declare_losses(obsolete_before_);
   return next_interval_time_;
@@ -108,6 +124,20 @@ void PathMonitor::handle_interval(TimePoint now) {
     if (!probe) break;
     probe->number = number;
     core_port_.write_probe(*probe, {.path_index = index});
+  }
+}
+
+void PathMonitor::write_source_probes(TimePoint now) {
+  std::erase_if(source_probes_, [](const auto& entry) { return entry.second.is_finished(); });
+  if (!is_usable() || !target_) return;
+  PathProbe probe = proven_target_.value_or(*target_);
+  for (auto& [shard_id, probes] : source_probes_) {
+    probe.shard_id = to_underlying(shard_id);
+    probes.write_round(now, max_pending_source_count / source_probes_.size(), [&](uint32_t source) {
+      probe.number = first_link_number_ + 2 * number_range_size + source;
+      probe.source = IpAddress::from_ipv4(source);
+      core_port_.write_probe(probe, {.path_index = path_index_});
+    });
   }
 }
 

@@ -9,6 +9,7 @@
 #include "gateway/core_port.h"
 #include "gateway/fallback_probes.h"
 #include "gateway/router_probes.h"
+#include "gateway/source_probes.h"
 
 namespace stackbond {
 
@@ -59,9 +60,21 @@ class PathMonitor {
   // Returns nothing until every router with a working link sends the shard's packets here.
   [[nodiscard]] std::optional<TimePoint> find_route_change_time(ShardId shard_id) const;
 
+  // Tests whether the path accepts packets from `prefixes`. The shard's packets should wait meanwhile.
+  void probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes) {
+    source_probes_.insert_or_assign(shard_id, SourceProbes(prefixes));
+  }
+  [[nodiscard]] bool has_unproven_sources(ShardId shard_id) const {
+    const auto entry = source_probes_.find(shard_id);
+    return entry != source_probes_.end() && !entry->second.is_finished();
+  }
+  // That of the latest probe that has returned.
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
+
  private:
   static constexpr uint32_t path_index_count = RouterProbes::path_index_count;
-  // The link probes, the route probes and `probes_` each have a range of this many numbers, in that order.
+  // The link probes, the route probes, the source probes and `probes_` each have a range of this many numbers, in that
+  // order.
   static constexpr uint64_t number_range_size = uint64_t{1} << 48;
 
   struct Probe {
@@ -78,6 +91,7 @@ class PathMonitor {
 
   [[nodiscard]] uint64_t get_next_number() const { return first_number_ + probes_.size(); }
   void handle_interval(TimePoint now);
+  void write_source_probes(TimePoint now);
   void declare_losses(TimePoint sent_before);
   void write_probe(uint64_t number, uint32_t path_index);
 
@@ -92,10 +106,11 @@ class PathMonitor {
   FallbackProbes fallback_probes_;
   RouterProbes link_probes_;
   std::map<ShardId, RouteProbes> route_probes_;
+  std::map<ShardId, SourceProbes> source_probes_;
   uint64_t first_link_number_;
   // The probes with `path_index_`. The first has the number `first_number_`.
   std::deque<Probe> probes_;
-  uint64_t first_number_ = first_link_number_ + 2 * number_range_size;
+  uint64_t first_number_ = first_link_number_ + 3 * number_range_size;
   bool is_probe_requested_ = false;
   TimePoint next_interval_time_ = distant_past;
   // Counted in intervals and not in time, so that a stall of this thread is not held against the path.
@@ -105,6 +120,7 @@ class PathMonitor {
   TimePoint last_return_time_ = distant_past;
   // The latest send time of a probe in `probes_` that has returned.
   TimePoint returned_send_time_ = distant_past;
+  Duration round_trip_time_{};
   // The earlier probes had their verdicts at the latest poll().
   TimePoint obsolete_before_ = distant_past;
 };

@@ -17,12 +17,15 @@ void RouterProbes::handle_return(uint64_t number) {
   if (round > router.round + 1) record_gap(router, send_time);
   router = {round, send_time, router.recovery_time == distant_past ? send_time : router.recovery_time};
   for (Router& other : routers_) {
-    if (round >= other.round + reroute_round_count_) record_gap(other, send_time);
+    // The gap of a router that stays silent doubles, which bounds the commits.
+    if (round < other.round + std::max(reroute_round_count_, 2 * other.listed_round_count)) continue;
+    other.listed_round_count = round - other.round;
+    record_gap(other, send_time);
   }
 }
 
 void RouterProbes::record_gap(Router& router, TimePoint end_time) {
-  if (router.recovery_time == distant_past) return;
+  if (router.send_time == distant_past) return;
   router.recovery_time = distant_past;
   if (gaps_.size() == max_gap_count) gaps_.pop_front();
   gaps_.push_back({router.send_time, end_time});

@@ -20,7 +20,8 @@ class RouterProbes {
     TimePoint end_time;
   };
 
-  // A router stops using a dead link after `reroute_round_count` rounds, if another router has a working one.
+  // A router counts as failed after `reroute_round_count` rounds. Its gap lasts until its probes return, because no
+  // probe shows whether it sends the packets through another router meanwhile.
   RouterProbes(size_t router_count, uint64_t reroute_round_count)
       : reroute_round_count_(reroute_round_count), routers_(router_count) {}
 
@@ -41,9 +42,11 @@ class RouterProbes {
   struct Router {
     // Of the latest probe that has returned.
     uint64_t round = 0;
-    TimePoint send_time;
+    TimePoint send_time = distant_past;
     // The send time of the first probe after the latest loss, or distant_past if the router does not work.
     TimePoint recovery_time = distant_past;
+    // The rounds after `round` that a gap covers.
+    uint64_t listed_round_count = 0;
   };
 
   void record_gap(Router& router, TimePoint end_time);

@@ -17,6 +17,9 @@ constexpr Duration handover_timeout = timing::commit_timeout + standby::lease_du
 constexpr Duration announcement_overlap = 40ms;
 // A new holder's probes need the standby's route until the core prefers this gateway.
 constexpr Duration standby_route_overlap = timing::stall_timeout;
+// How long a gateway that has left a shard still counts the packets for its routed prefixes. After an address
+// quarantine, which is longer, another shard may get an overlapping prefix.
+constexpr Duration prefix_retention_time = timing::resume_limit;
 // A packet that waits longer for a takeover or a handover to begin is dropped and counted.
 constexpr Duration max_packet_age = timing::stall_timeout;
 
@@ -36,6 +39,11 @@ TimePoint Shard::poll() {
   if (has_role<IdleRole>() || has_role<StandbyRole>()) {
     state_.core_packets.drop_packets_before(context_.now - max_packet_age);
   }
+  expire_routed_prefixes();
+  if (get_announcement().preference == RoutePreference::none) unannounced_time_ = context_.now;
+  // The routers may have lost this gateway's routes, and get them back one by one.
+  if (is_serving() && context_.forwarder.get_last_probe_return_time() < context_.now - timing::progress_timeout)
+    check_sources();
   report_counts();
   request_lease();
   update_diversion();
@@ -92,6 +100,22 @@ void Shard::request_lease() {
   context_.witnesses.set_held_shard(held, is_serving() ? state_.accounted_time : distant_past);
 }
 
+void Shard::expire_routed_prefixes() {
+  if (context_.now < prefix_expiry_time_) return;
+  prefix_expiry_time_ = no_deadline;
+  if (state_.notices) return;
+  EpochFence& fence = state_.replicator.get_fence();
+  for (FencedBundle& bundle : fence.get_bundles()) fence.set_routed_prefixes(bundle, {});
+}
+
+void Shard::check_sources() {
+  PathMonitor& path = context_.forwarder.get_path_monitor();
+  if (path.has_unproven_sources(state_.id)) return;
+  GatewayRoutes routes;
+  append_routes(routes);
+  path.probe_sources(state_.id, routes.preferred.empty() ? routes.backup : routes.preferred);
+}
+
 TimePoint Shard::plan_offer() const {
   if (state_.record.get_revision() == 0 || is_named_holder()) return no_deadline;
   const size_t rank = state_.get_standby_rank(state_.get_self_id());
@@ -141,12 +165,10 @@ std::nullopt_t Shard::become_idle() {
   state_.reporter.finish_forwarding(/*are_counts_confirmed=*/state_.forwarded_packets.empty());
   state_.forwarded_packets.discard_packets();
   state_.core_packets.drop_packets_before(no_deadline);
+  if (state_.notices) prefix_expiry_time_ = context_.now + prefix_retention_time;
   state_.notices.reset();
   // A standby's takeover goes before this gateway acquires its own shard again.
   state_.acquisition_time = plan_acquisition();
-  // Another shard may get an overlapping prefix.
-  EpochFence& fence = state_.replicator.get_fence();
-  for (FencedBundle& bundle : fence.get_bundles()) fence.set_routed_prefixes(bundle, {});
   return set_role<IdleRole>();
 }
 
@@ -172,7 +194,9 @@ std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
   spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
   served_tenure_ = role.get_tenure();
   const bool has_outage = role.has_outage();
-  return set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_previous_holder_id(), has_outage);
+  set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_previous_holder_id(), has_outage);
+  if (unannounced_time_ > context_.now - timing::resume_limit) check_sources();
+  return std::nullopt;
 }
 
 std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
@@ -197,13 +221,16 @@ std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
   if (is_named_holder()) {
     role.link->restart_idle_timeout();
     state_.last_grant_time = context_.now;
+  } else {
+    role.commit_time = std::min(role.commit_time, context_.now);
   }
   const TimePoint deadline = role.link->poll();
   const TimePoint wait_start = std::max(role.start_time, context_.health.get_last_no_quorum_time());
   if (is_named_holder() && context_.now >= wait_start + handover_timeout) role.link->close();
   if (state_.holder_silence_time <= context_.now - standby::response_timeout) role.link->close();
   if (role.link->is_closed()) return become_idle();
-  const TimePoint overlap_end = state_.change_time + announcement_overlap;
+  if (role.commit_time == no_deadline) return deadline;
+  const TimePoint overlap_end = role.commit_time + announcement_overlap;
   return context_.now < overlap_end ? std::min(deadline, overlap_end) : deadline;
 }
 
@@ -290,7 +317,7 @@ Shard::Announcement Shard::get_announcement() const {
     return {acquiring->is_committed() ? preferred : backup, true};
   }
   if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
-    if (!is_named_holder() && now >= state_.change_time + announcement_overlap) return {backup};
+    if (forwarding->commit_time <= now - announcement_overlap) return {backup};
     return {now < forwarding->lease_deadline ? preferred : backup};
   }
   return has_role<StandbyRole>() && state_.is_named_standby() ? Announcement{backup, true} : Announcement{};
@@ -308,7 +335,7 @@ void Shard::append_routes(GatewayRoutes& routes) const {
     prefixes.push_back(block.ipv4_prefix);
     if (block.ipv6_prefix) prefixes.push_back(*block.ipv6_prefix);
   }
-  if (state_.notices) state_.notices->append_subscriber_routes(prefixes);
+  if (state_.notices) state_.notices->append_subscriber_routes(preference == RoutePreference::preferred, prefixes);
 }
 
 TimePoint Shard::update_probes() {

@@ -17,6 +17,8 @@ struct ForwardingRole {
   TimePoint start_time;
   // Another gateway may take over from then on, if the handover has not reached it.
   TimePoint lease_deadline;
+  // When this gateway read its successor's commit.
+  TimePoint commit_time = no_deadline;
 };
 
 //   Idle        -> Standby     the placement asks for an offer, the record names this gateway, or the holder is silent
@@ -71,7 +73,7 @@ class Shard {
 
   [[nodiscard]] Announcement get_announcement() const;
   // Returns whether the shard's prefixes have changed since the previous call.
-  bool take_prefix_change() { return state_.notices && state_.notices->take_route_change(); }
+  bool take_prefix_change() { return state_.notices && state_.notices->take_route_change(context_.now); }
   void append_routes(GatewayRoutes& routes) const;
 
   // Returns false while this gateway has to serve the shard and does not yet.
@@ -97,6 +99,8 @@ class Shard {
   void end_served_tenure();
   void report_counts();
   void request_lease();
+  void expire_routed_prefixes();
+  void check_sources();
   [[nodiscard]] TimePoint plan_offer() const;
   [[nodiscard]] TimePoint plan_acquisition() const;
   [[nodiscard]] bool is_acquisition_due() const;
@@ -127,6 +131,9 @@ class Shard {
   uint64_t followed_vote_version_ = 0;
   // This gateway's latest tenure, until the record names another.
   Incarnation served_tenure_{};
+  // The latest poll in which this gateway did not announce the shard.
+  TimePoint unannounced_time_ = distant_past;
+  TimePoint prefix_expiry_time_ = no_deadline;
   bool is_diverting_ = false;
 };
 

@@ -34,6 +34,8 @@ struct ShardContext {
   ShardId trial_shard_id{};
   bool is_draining = false;
   TimePoint drain_start_time = distant_past;
+  // The earliest start of the thread's next planned handover.
+  TimePoint next_handover_time = distant_past;
   // The thread carries no more packets, and saves its accounts before it ends.
   bool is_stopping = false;
   // The first poll after the latest packet from the core, or no_deadline until that poll.

@@ -34,6 +34,12 @@ struct ShardState {
   [[nodiscard]] WitnessLinks::Vote get_vote(ServerId server_id) const {
     return context.witnesses.get_vote(server_id, id, record.get_tenure());
   }
+  // Returns how much longer than for a single route the core may take to follow a handover.
+  [[nodiscard]] Duration estimate_rerouting_time() const {
+    constexpr Duration time_per_prefix = 100us;
+    const auto count = static_cast<int64_t>(notices ? notices->get_routed_prefix_count() : 0);
+    return std::min<Duration>(count * time_per_prefix, standby::response_timeout);
+  }
   void start_reading_notices() {
     if (!notices) notices.emplace(context.store, id, placement.blocks);
   }

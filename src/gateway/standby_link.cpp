@@ -132,7 +132,8 @@ TimePoint StandbyLink::poll_forwarding() {
   const TimePoint deadline =
       route_change_time_ == no_deadline
           ? last_activity_time_ + idle_forwarding_timeout
-          : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time);
+          : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time) +
+                shard_.estimate_rerouting_time();
   const TimePoint end_time = deadline + std::min(context_.core_lag, max_forwarding_lag);
   if (context_.now < end_time) return std::min(end_time, next_heartbeat_time_);
   writer_.append_record(standby::ForwardingFinished{}, *stream_);

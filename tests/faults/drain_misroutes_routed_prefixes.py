@@ -13,7 +13,7 @@ import sys
 import time
 
 from fixture.routed_group import CORE_NAMES, INTERNET_IPV6_ADDRESS, Deployment, Stream, Traffic
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message, run_command, wait_until
 
 SUBSCRIBER_COUNT = int(os.environ.get("SUBSCRIBER_COUNT", 8000))
@@ -90,4 +90,4 @@ def test_drain():
     )
 
 
-run_test(test_drain, Expected.FAILURE)
+run_test(test_drain)

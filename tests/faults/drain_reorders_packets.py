@@ -9,7 +9,7 @@ that.
 import time
 
 from fixture.routed_group import INTERNET_ADDRESS, Deployment, Stream, Traffic
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message
 
 MAX_ROUND_COUNT = 12
@@ -68,4 +68,4 @@ def test_handover():
     )
 
 
-run_test(test_handover, Expected.FAILURE)
+run_test(test_handover)

@@ -8,7 +8,7 @@ and removed again, 60 changes in all. --control runs the same commands with an u
 import time
 
 from fixture.routed_group import INTERNET_ADDRESS, Deployment, Stream, Traffic
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message, run_command
 
 CHANGE_COUNT = 60
@@ -60,4 +60,4 @@ def test_prefix_change():
     )
 
 
-run_test(test_prefix_change, Expected.FAILURE)
+run_test(test_prefix_change)

@@ -7,7 +7,7 @@ servers stay reachable. With --control the same outage comes from a crash of the
 
 import signal
 
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, format_result, run_test
 from fixture.site_router import POOLS, Fixture, get_lan_path
 from fixture.system import log_message, measure_time_until, run_command, wait_until
 
@@ -56,4 +56,4 @@ def check_fallback():
     )
 
 
-run_test(check_fallback, Expected.FAILURE)
+run_test(check_fallback)

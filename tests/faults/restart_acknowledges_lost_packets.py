@@ -3,7 +3,7 @@
 
 Ten sites in different shards send upstream from their pool address and from a routed prefix. The gateways of core-2 and
 core-3 are killed together and started again, at most 8 times. With --single the group has one gateway, which gets
-SIGTERM and is started again. --control does the same with rp_filter = 0 on the routers in place of the generated 2.
+SIGTERM and is started again. The routers have a loose reverse path check, except with --control.
 """
 
 import signal
@@ -11,7 +11,7 @@ import sys
 import time
 
 from fixture.routed_group import INTERNET_ADDRESS, PLAN, Deployment, Stream, Traffic
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import log_message, run_command, wait_until
 
 MAX_ROUND_COUNT = 8
@@ -29,8 +29,8 @@ def test_restart():
     deployment = Deployment(plan)
     deployment.start_group()
     deployment.wait_for_placement(gateway_count)
-    for router in deployment.router_names if IS_CONTROL else ():
-        run_command("sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.eth0.rp_filter=0", router)
+    for router in deployment.router_names:
+        run_command(f"sysctl -q net.ipv4.conf.all.rp_filter={0 if IS_CONTROL else 2}", router)
     placement = deployment.read_placement()
     shard_ids = [
         shard_id
@@ -105,4 +105,4 @@ def test_restart():
     )
 
 
-run_test(test_restart, Expected.FAILURE)
+run_test(test_restart)

@@ -9,7 +9,7 @@ Case 1 replaces another prefix of the subscriber 20 times. Case 2 narrows the tw
 import time
 
 from fixture.recorded_group import Deployment, record_trigger, sum_packet_counters
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 USED_PREFIXES = "203.0.113.0/26 2001:db8:1ff::/56"
 OTHER_PREFIXES = " ".join(f"203.0.113.{192 + 4 * index}/30" for index in range(6))
@@ -45,4 +45,4 @@ def check_promise():
     return (not any(missing for _, missing, _ in results), f"expected 0 missing packets; got {got}")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -42,6 +42,45 @@ TEST_F(ConfirmationTest, SlowCoreDelaysTheConfirmationAndLeavesNoDoubt) {
   EXPECT_EQ(count_unconfirmed(), 0);
 }
 
+TEST_F(ConfirmationTest, PacketsWaitUntilThePathAcceptsTheirSource) {
+  core_.rejected_source = get_address(1);
+  forwarder_.get_path_monitor().probe_sources(first_shard, std::array{IpPrefix{get_address(0), 24}});
+  send_every_millisecond(300ms);
+  core_.rejected_source.reset();
+  run_for(100ms);
+  expect_conservation();
+  EXPECT_EQ(core_.received[1].size(), 300);
+}
+
+TEST_F(ConfirmationTest, LongQueueEndsTheWritesBeforeTheLease) {
+  core_.is_returning_probes = false;
+  std::deque<std::vector<Bytes>> queue(200);
+  const TimePoint deadline = now_ + 1s;
+  forwarder_.set_lease_deadline(first_shard, deadline);
+  TimePoint last_write_time = distant_past;
+  size_t written_count = 0;
+  run_for(1s, [&](int /*index*/) {
+    send_upstream(1);
+    queue.push_back(std::exchange(core_.probes, {}));
+    forwarder_.handle_core_packets(std::vector<ByteView>(queue.front().begin(), queue.front().end()));
+    queue.pop_front();
+    if (std::exchange(written_count, core_.received[1].size()) != core_.received[1].size()) last_write_time = now_;
+  });
+  EXPECT_GT(written_count, 700);
+  EXPECT_LE(last_write_time + 200ms, deadline + standby::core_port_delay);
+}
+
+TEST_F(ConfirmationTest, OwnersHaveNoGatewayDuringALongOutageOfTheCore) {
+  core_.is_connected = false;
+  run_for(2s);
+  EXPECT_THAT(trunks_.list_reachable_shards(), testing::SizeIs(2));
+  run_for(2s);
+  EXPECT_THAT(trunks_.list_reachable_shards(), testing::IsEmpty());
+  core_.is_connected = true;
+  run_for(100ms);
+  EXPECT_THAT(trunks_.list_reachable_shards(), testing::SizeIs(2));
+}
+
 class CoreOutageTest : public ConfirmationTest, public testing::WithParamInterface<int> {};
 
 TEST_P(CoreOutageTest, NoPacketThatMissedTheCoreCountsAsDelivered) {
@@ -49,6 +88,14 @@ TEST_P(CoreOutageTest, NoPacketThatMissedTheCoreCountsAsDelivered) {
   core_.is_connected = false;
   send_every_millisecond(GetParam() * 1ms);
   core_.is_connected = true;
+  // A long outage ends the term. In the next one, the site repeats what is not settled.
+  if (GetParam() * 1ms > timing::resume_limit) {
+    const SequenceNumber sent_count = owned_[1].next_sequence;
+    run_for(100ms);
+    claim_bundle(1, first_shard, /*claim_index=*/1);
+    owned_[1].next_sequence = owned_[1].accepted_position.value_or(0);
+    while (owned_[1].next_sequence < sent_count) send_upstream(1);
+  }
   send_every_millisecond(300ms);
   run_for(200ms);
   expect_conservation();

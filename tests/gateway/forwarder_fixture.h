@@ -5,6 +5,7 @@
 #include "gateway/forwarder.h"
 #include "server/trunk_client.h"
 #include "tests/support/buffered_io.h"
+#include "wire/ip_packet.h"
 #include "wire/stream_acceptor.h"
 
 namespace stackbond {
@@ -21,6 +22,7 @@ class ForwarderTest : public testing::Test {
       for (CorePacket& packet : packets) {
         packet.result = WriteResult::written;
         if (!is_connected || failed_router == options.path_index % 2) continue;
+        if (rejected_source && read_ip_source(packet.packet) == rejected_source) continue;
         if (packet.bundle_id == BundleId{}) probes.emplace_back(packet.packet.begin(), packet.packet.end());
         if (packet.bundle_id != BundleId{}) received[to_underlying(packet.bundle_id)].push_back(packet.sequence);
       }
@@ -30,6 +32,7 @@ class ForwarderTest : public testing::Test {
     bool is_connected = true;
     bool is_returning_probes = true;
     std::optional<uint32_t> failed_router;
+    std::optional<IpAddress> rejected_source;
     std::vector<Bytes> probes;
     std::map<uint32_t, std::vector<SequenceNumber>> received;
     uint32_t rate_limit = max_bundle_packet_rate;

@@ -43,10 +43,10 @@ class OutageTest : public testing::Test {
 
 class LinkOutageTest : public OutageTest, public testing::WithParamInterface<uint32_t> {};
 
-TEST_P(LinkOutageTest, DeadLinkToOneRouterIsListedUntilBfdHasReacted) {
+TEST_P(LinkOutageTest, DeadLinkToOneRouterIsListedUntilItReturns) {
   const TimePoint start_time = group.now;
   fail_links(first, {GetParam()}, 5s);
-  expect_outage(start_time, 250ms, 300ms);
+  expect_outage(start_time, 5s, 5050ms);
   EXPECT_EQ(group.read_shard().holder_id(), 1);
 }
 

@@ -248,8 +248,85 @@ TEST_F(ShardRoleTest, RemovalOfAFailedHolderAndStandbyLetsAnotherGatewayAcquire)
   for (const GatewayId id : {GatewayId{1}, GatewayId{2}}) {
     group.store.apply_transaction({.writes = {{make_gateway_key(id), std::nullopt}}});
   }
-  EXPECT_LT(measure_until_serving(third), 100ms);
+  // A removed gateway may only be paused, so its lease must end first.
+  EXPECT_THAT(measure_until_serving(third) - standby::takeover_delay,
+              testing::AllOf(testing::Ge(0ms), testing::Lt(100ms)));
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
+}
+
+TEST_F(ShardRoleTest, PreviousHolderNeverPrefersItselfAgain) {
+  group.start_gateway(3);
+  group.run_for(1s);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  int change_count = 0;
+  for (int step = 0; step < 400; ++step) {
+    const bool was_preferred = !first.routes.preferred.empty();
+    if (step == 100) group.store.write_key(make_shard_key(ShardId{1}), group.read_shard().SerializeAsString());
+    group.run_for(GatewayGroup::step_duration);
+    if (was_preferred == first.routes.preferred.empty()) ++change_count;
+  }
+  EXPECT_EQ(change_count, 1);
+}
+
+TEST_F(ShardRoleTest, StandbyNeverAnnouncesALongerPrefixThanTheHolder) {
+  const auto set_prefix = [&](const char* prefix) {
+    ledger::BundleRecord record = make_subscriber(first_pool_address);
+    record.add_routed_prefixes(prefix);
+    group.write_subscriber(BundleId{1}, record);
+    group.run_for(100ms);
+  };
+  set_prefix("203.0.113.0/26");
+  set_prefix("203.0.113.0/27");
+  EXPECT_THAT(format_prefixes(first.routes.preferred), Contains("203.0.113.0/27"));
+  EXPECT_THAT(format_prefixes(second.routes.backup), testing::Not(Contains("203.0.113.0/27")));
+  group.run_for(1s);
+  EXPECT_THAT(format_prefixes(second.routes.backup), Contains("203.0.113.0/27"));
+  set_prefix("203.0.113.0/26");
+  EXPECT_THAT(format_prefixes(first.routes.preferred), Contains("203.0.113.0/27"));
+  EXPECT_THAT(format_prefixes(second.routes.backup), testing::Not(Contains("203.0.113.0/27")));
+  group.run_for(1s);
+  EXPECT_THAT(format_prefixes(first.routes.preferred), UnorderedElementsAre("100.64.0.0/12", "203.0.113.0/26"));
+}
+
+TEST_F(ShardRoleTest, PreviousHolderCountsLatePacketsForARoutedPrefix) {
+  ledger::BundleRecord record = make_subscriber(first_pool_address);
+  record.add_routed_prefixes("203.0.113.0/28");
+  group.write_subscriber(BundleId{1}, record);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(3s);
+  const IpAddress address = *IpAddress::parse("203.0.113.1");
+  first.gateway->handle_core_packet(make_ip_packet(address, address));
+  group.run_for(1200ms);
+  EXPECT_EQ(read_down_counters(second).queue_dropped_packets(), 1);
+}
+
+TEST(ShardGroupTest, OnlyGatewayWaitsBrieflyForItsRecordAfterAPause) {
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/16", 1);
+  GatewayGroup::Node& holder = group.start_gateway(1);
+  group.run_for(1s);
+  holder.is_paused = true;
+  group.run_for(2s);
+  holder.is_paused = group.has_quorum = false;
+  group.run_for(900ms);
+  EXPECT_THAT(holder.routes.preferred, IsEmpty());
+  group.run_for(200ms);
+  EXPECT_THAT(holder.routes.preferred, testing::Not(IsEmpty()));
+}
+
+TEST(ShardGroupTest, GatewayWaitsForTheLeaseOfItsIdentifierAtAnotherAddress) {
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/16", 1);
+  ledger::ShardRecord record;
+  record.set_holder_id(1);
+  record.set_tenure(5);
+  record.set_trunk_address("10.0.2.1:4703");
+  group.store.write_key(make_shard_key(ShardId{1}), record.SerializeAsString());
+  group.start_gateway(1);
+  group.run_for(standby::takeover_delay);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 acquiring"));
+  group.run_for(100ms);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 holder"));
 }
 
 TEST(ShardGroupTest, GatewayOnAnotherHostReplacesAStandbyOnTheHoldersHost) {

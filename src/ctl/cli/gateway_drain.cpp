@@ -72,7 +72,7 @@ std::optional<Report> undrain_gateway(Context& context, const std::string& name)
   return Report{{{"name", name}, {"state", "undrained"}}, fmt::format("{} is no longer drained\n", name)};
 }
 
-// The other gateways acquire a removed holder's shards without a lease, so its process must have ended.
+// The other gateways acquire a removed holder's shards even without its voters, so it must not be running.
 Report run_gateway_remove(Context& context, const std::string& name) {
   const Gateways gateways = context.ledger.list_gateways();
   const auto gateway = find_gateway(gateways, name);

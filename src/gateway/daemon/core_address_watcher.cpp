@@ -17,6 +17,9 @@ CoreAddressWatcher::CoreAddressWatcher(CorePortSet& ports, Store& store) : ports
   watch_records<ledger::MemberRecord>(store, member_prefix, [this](const ledger::MemberRecord& record) {
     add_group_address(record.control_address());
     add_group_address(record.tunnel_address());
+    for (const std::string& text : record.published_addresses()) {
+      if (const auto address = SocketAddress::parse(text)) ports_.add_published_address(address->address);
+    }
   });
   watch_records<ledger::GatewayRecord>(store, gateway_prefix, [this](const ledger::GatewayRecord& record) {
     add_group_address(record.trunk_address());
