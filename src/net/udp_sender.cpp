@@ -42,11 +42,22 @@ bool is_segmentation_error(int error_number) {
 
 }  // namespace
 
-UdpSender::UdpSender(const UdpSocket& socket, const UdpSenderOptions& options)
-    : socket_(socket), options_(options), buffer_(queue_byte_capacity + max_udp_payload_size) {
+UdpSender::UdpSender(const UdpSocket& socket, const UdpSenderOptions& options) : socket_(socket), options_(options) {}
+
+[[gnu::noinline]] void UdpSender::allocate_queue() {
+  buffer_.resize(queue_byte_capacity + max_udp_payload_size);
   // Messages point into these.
   batches_.reserve(queue_datagram_capacity);
   vectors_.reserve(3 * queue_datagram_capacity);
+}
+
+void UdpSender::release_queue() {
+  flush();
+  buffer_ = Bytes();
+  datagrams_ = std::vector<Datagram>();
+  batches_ = std::vector<Batch>();
+  vectors_ = std::vector<iovec>();
+  messages_ = std::vector<mmsghdr>();
 }
 
 bool UdpSender::has_capacity(size_t size) const {
@@ -61,6 +72,7 @@ bool UdpSender::can_continue_run(const DatagramPath& path, size_t size) const {
 
 MutableByteView UdpSender::append_datagram(const DatagramPath& path, size_t size) {
   STACKBOND_CHECK(size <= queue_byte_capacity);
+  if (buffer_.empty()) allocate_queue();
   if (!has_capacity(size) && !can_continue_run(path, size)) flush();
   Datagram& datagram = datagrams_.emplace_back();
   datagram.path = path;

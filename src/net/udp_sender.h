@@ -56,6 +56,8 @@ class UdpSender final : public DatagramSender {
 
   // Sends the queue. Returns the queue indexes of the rejected datagrams, valid until the next call on this sender.
   std::span<const uint32_t> flush();
+  // Sends the queue, and frees its memory until the next append_datagram().
+  void release_queue();
 
   [[nodiscard]] const UdpSendCounters& get_counters() const { return counters_; }
 
@@ -82,6 +84,7 @@ class UdpSender final : public DatagramSender {
     alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(int))> control;
   };
 
+  void allocate_queue();
   [[nodiscard]] bool can_continue_run(const DatagramPath& path, size_t size) const;
   // Returns the entry of batch_table_ for `path`.
   uint32_t& find_batch_index(const DatagramPath& path);

@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, set_isp_filter
 
 UPLINK_COUNT = 8
@@ -42,4 +42,4 @@ def check_memory():
     return (growth_mib <= 48, format_result("at most 48 MiB above the idle size", f"{growth_mib:.1f} MiB"))
 
 
-run_test(check_memory, Expected.FAILURE)
+run_test(check_memory)

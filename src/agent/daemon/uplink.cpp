@@ -173,6 +173,7 @@ void Uplink::retire_current_port() {
 void Uplink::retire_port(std::shared_ptr<Port> port) {
   const TimePoint now = read_monotonic_clock();
   port->endpoint.flush(now);
+  port->endpoint.get_sender().release_queue();
   port->close_time = now + retired_port_lifetime;
   retired_ports_.push_back(std::move(port));
   if (retired_ports_.size() > max_retired_port_count) close_oldest_port();
