@@ -64,13 +64,19 @@ TimePoint Agent::Impl::poll(TimePoint now) {
   return session_ ? std::min(deadline, poll_link(now)) : deadline;
 }
 
+TimePoint Agent::Impl::probe_channels(TimePoint now) {
+  for (ChannelIndex index = 0; index < channels_.size(); ++index) session_->link.request_probe(index);
+  return session_->link.poll(now);
+}
+
 TimePoint Agent::Impl::poll_link(TimePoint now) {
   AgentLink& link = session_->link;
   TimePoint deadline = link.poll(now);
+  for (int count = session_->stall_reporter.take_probe_count(); count > 0; count -= static_cast<int>(channels_.size()))
+    deadline = probe_channels(now);
   if (const auto round = session_->stall_reporter.poll(link.get_stall_start_time(), now)) {
     // The probes go first, so that their answers precede the replies to the reports.
-    for (ChannelIndex index = 0; index < channels_.size(); ++index) link.request_probe(index);
-    deadline = link.poll(now);
+    deadline = probe_channels(now);
     ChannelHeader header{.owner = session_->owner,
                          .bundle_id = options_.bundle_id,
                          .epoch = session_->term->epoch,
@@ -143,6 +149,7 @@ void Agent::Impl::discard_session() {
 
 void Agent::Impl::start_term(const Announcement& announcement, TimePoint now) {
   session_->term = announcement.term;
+  session_->stall_reporter.start_term();
   session_->owner = announcement.owner;
   session_->key_result_time = no_deadline;
   session_->link.start_term({.bundle_id = options_.bundle_id,

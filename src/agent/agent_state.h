@@ -94,6 +94,8 @@ class Agent::Impl {
   void start_term(const Announcement& announcement, TimePoint now);
   void open_channel(ChannelIndex index, TimePoint now);
   TimePoint poll_lease(TimePoint now);
+  // Sends one probe on every channel, and returns the link's deadline.
+  TimePoint probe_channels(TimePoint now);
   TimePoint poll_link(TimePoint now);
 
   // agent_receive.cpp

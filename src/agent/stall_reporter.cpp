@@ -7,6 +7,9 @@ namespace {
 
 // With two, one lost probe at the end of a channel's outage causes no move.
 constexpr int min_answered_round_count = 2;
+// A stall of this length that ends without a new term shows lossy channels, for `loss_memory`.
+constexpr Duration min_lossy_stall = timing::stall_report_interval;
+constexpr Duration loss_memory = 30s;
 // Before the round that completes a proof, the link has tried other ports and relayed replies, and the group has
 // replaced an owner that has crashed.
 constexpr Duration first_round_delay = timing::min_reported_stall - timing::stall_report_interval;
@@ -20,21 +23,23 @@ constexpr uint32_t round_number_mask = 0xffffff;
 }  // namespace
 
 std::optional<StallReporter::Round> StallReporter::poll(TimePoint stall_start_time, TimePoint now) {
+  if (stall_ && stall_->start_time != stall_start_time && now - stall_->start_time >= min_lossy_stall)
+    lossy_until_ = now + loss_memory;
   if (stall_start_time == no_deadline) {
     stall_.reset();
     return std::nullopt;
   }
   if (!stall_ || stall_->start_time != stall_start_time) {
     stall_ = {stall_start_time, stall_start_time + first_round_delay, last_round_number_ + 1};
+    stall_->required_round_count = min_answered_round_count + (now < lossy_until_ ? 1 : 0);
   }
   if (now < stall_->next_round_time) return std::nullopt;
   const Duration duration = now - stall_start_time;
   if (now - stall_->reply_time > reply_timeout) stall_->answered_round_count = 0;
   const bool is_slow = duration >= timing::resume_limit && stall_->answered_round_count == 0;
   stall_->next_round_time = now + (is_slow ? slow_round_interval : timing::stall_report_interval);
-  const bool is_proven = stall_->answered_round_count >= min_answered_round_count;
   const auto duration_ms = static_cast<uint32_t>(std::min<int64_t>(duration / 1ms, UINT32_MAX));
-  return Round{++last_round_number_ & round_number_mask, {stall_->challenge, is_proven ? duration_ms : 0}};
+  return Round{++last_round_number_ & round_number_mask, {stall_->challenge, is_proven() ? duration_ms : 0}};
 }
 
 bool StallReporter::handle_reply(uint32_t round_number, const StallReply& reply, TimePoint now) {
@@ -47,7 +52,8 @@ bool StallReporter::handle_reply(uint32_t round_number, const StallReply& reply,
   if (std::exchange(stall_->answered_round_number, number) == number) return true;
   stall_->reply_time = now;
   stall_->next_round_time = std::min(stall_->next_round_time, now + timing::stall_report_interval);
-  if (++stall_->answered_round_count == min_answered_round_count) stall_->next_round_time = now;
+  if (++stall_->answered_round_count == stall_->required_round_count) stall_->next_round_time = now;
+  stall_->needs_probe_burst = !is_proven();
   return true;
 }
 

@@ -7,7 +7,8 @@
 namespace stackbond {
 
 // Times the stall reports of one term. A round of reports goes out on every channel, together with probes. Replies to
-// two rounds whose probes got no answer show that the channels work and the owner does not.
+// two rounds whose probes got no answer show that the channels work and the owner does not. Lossy channels
+// can produce that by chance, so a burst of probes follows each earlier reply, and recent loss requires a third round.
 class StallReporter {
  public:
   struct Round {
@@ -20,8 +21,14 @@ class StallReporter {
   [[nodiscard]] TimePoint get_deadline() const { return stall_ ? stall_->next_round_time : no_deadline; }
   // Returns false if `round_number` is not one of the current stall.
   bool handle_reply(uint32_t round_number, const StallReply& reply, TimePoint now);
+  // Returns how many probes to send now, over all channels.
+  int take_probe_count() { return stall_ && std::exchange(stall_->needs_probe_burst, false) ? burst_probe_count : 0; }
+  void start_term() { stall_.reset(); }
 
  private:
+  // At 70% loss in each direction, 19 of 20 bursts get an answer.
+  static constexpr int burst_probe_count = 32;
+
   struct Stall {
     TimePoint start_time;
     TimePoint next_round_time;
@@ -31,10 +38,15 @@ class StallReporter {
     int answered_round_count = 0;
     TimePoint reply_time = distant_past;
     uint64_t challenge = 0;
+    int required_round_count = 0;
+    bool needs_probe_burst = false;
   };
+
+  [[nodiscard]] bool is_proven() const { return stall_->answered_round_count >= stall_->required_round_count; }
 
   std::optional<Stall> stall_;
   uint32_t last_round_number_ = 0;
+  TimePoint lossy_until_ = distant_past;
 };
 
 }  // namespace stackbond

@@ -154,5 +154,19 @@ TEST_F(ControlQueueTest, StaleDataLeavesRoomForJoins) {
   EXPECT_TRUE(queue.has_room_for_join());
 }
 
+TEST(LossyStallTest, ProbeBurstsAndAThirdRoundPrecedeTheProof) {
+  StallReporter reporter;
+  reporter.poll(TimePoint{1s}, TimePoint{1s});
+  reporter.poll(no_deadline, TimePoint{1400ms});
+  constexpr TimePoint stall_start_time{2s};
+  TimePoint now = stall_start_time + 250ms;
+  for (int index = 0; index < 4; ++index) {
+    const auto round = reporter.poll(stall_start_time, now += 250ms).value();
+    EXPECT_EQ(round.report.duration_ms > 0, index == 3);
+    ASSERT_TRUE(reporter.handle_reply(round.number, {.challenge = 1}, now));
+    EXPECT_EQ(reporter.take_probe_count(), index < 2 ? 32 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace stackbond

@@ -1,0 +1,14 @@
+# Loss on a site's own channels moved its bundle
+
+**Found by** a model that wrote none of the code. Ten sites with 70% loss had 7 to 14 stall moves in 60 s, which lost packets and demoted healthy servers.
+
+**Cause.** Two answered rounds of stall reports without an answered probe counted as proof against the owner. Under random loss that happens by chance.
+
+**Fix.** After each answered round but the last, the agent sends 32 probes at once. One answer ends the stall. A site whose earlier stall has
+ended by itself within 30 s also needs a third round. Asking the owner whether it hears the site cannot decide this, because an owner that
+receives and cannot send must lose the bundle.
+
+**Cost.** 32 or 64 small datagrams per reported stall, and up to 250 ms more before a move after recent loss. The test stays statistical: a dead owner
+and a run of losses look alike for any finite time. At 70% loss each burst makes a wrong move 20 times rarer. Older agents are unchanged.
+
+**Tests.** `LossyStallTest`, `tests/faults/lossy_site_channels_move_bundle.py`.
