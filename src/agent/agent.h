@@ -84,6 +84,8 @@ class Agent {
   static constexpr int prefetch_level_count = 2 + link_prefetch_level_count;
 
   [[nodiscard]] std::optional<Term> get_term() const;
+  // Returns whether stopping now would leave no upstream packet undelivered and uncounted.
+  [[nodiscard]] bool is_settled() const;
   [[nodiscard]] OwnerContact get_owner_contact() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex channel) const;
   [[nodiscard]] const Counters<DropReason>& get_drop_counters() const;

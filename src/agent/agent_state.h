@@ -31,6 +31,7 @@ class Agent::Impl {
   void prefetch_state(LinkAccess access, int level) const;
   [[nodiscard]] std::optional<Term> get_term() const { return session_ ? session_->term : std::nullopt; }
 
+  [[nodiscard]] bool is_settled() const { return !session_ || session_->link.is_settled(); }
   [[nodiscard]] OwnerContact get_owner_contact() const;
   [[nodiscard]] ChannelStatus get_channel_status(ChannelIndex index) const;
   [[nodiscard]] const Counters<DropReason>& get_drop_counters() const { return drops_; }
@@ -147,6 +148,8 @@ class Agent::Impl {
   // From this time on, repeated `timeout` refusals replace `handshake_`.
   TimePoint request_renewal_time_ = no_deadline;
   TimePoint confirmation_port_deadline_;
+  // The queue drops of the previous session that the next one reports.
+  uint64_t unreported_drop_count_ = 0;
   // The result of the running handle_datagram().
   bool has_answer_ = false;
   Counters<DropReason> drops_;

@@ -22,6 +22,16 @@ class AgentLink final : public Connection {
   // When a channel first timed out after the owner's latest receipt of a new datagram on any channel, in this term. It
   // is no_deadline if none has.
   [[nodiscard]] TimePoint get_stall_start_time() const { return path_manager_.get_stall_start_time(); }
+  // Returns whether the owner has acknowledged every packet, and has been sent the number of dropped ones.
+  [[nodiscard]] bool is_settled() const {
+    return get_queued_bytes() == 0 && get_sender().get_source().get_buffer().get_range().size() == 0 &&
+           get_queue_dropped_count() == announced_report_.queue_dropped_count;
+  }
+  // Drops the queued packets at the end of the session. Returns how many drops no report has included.
+  uint64_t drop_queued_packets() {
+    get_sender().get_source().get_queue().drop_older_than(no_deadline);
+    return get_queue_dropped_count() - announced_report_.queue_dropped_count;
+  }
   // Returns nothing until the owner of this term has sent one.
   [[nodiscard]] std::optional<OutagePolicy> get_outage_policy() const;
   // Extends that of Connection, for a datagram on the channel of the previous one.

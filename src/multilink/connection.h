@@ -47,6 +47,7 @@ class Connection : protected ReassemblerListener,
   // Belongs to level 1 of LinkAccess::receive, for a datagram of `size` bytes.
   void prefetch_for_datagram(ChannelIndex index, size_t size) const;
 
+  void add_queue_drops(uint64_t count) { queue_dropped_count_ += count; }
   [[nodiscard]] uint64_t get_queue_dropped_count() const { return queue_dropped_count_; }
   // The size of the packets that wait for a sequence number.
   [[nodiscard]] size_t get_queued_bytes() const { return sender_.get_source().get_queued_bytes(); }

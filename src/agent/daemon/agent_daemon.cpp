@@ -25,6 +25,8 @@ constexpr Duration agent_batch_interval = 1ms;
 constexpr int unbatched_iteration_count = 1000;
 // The kernel delays carrier notifications by up to a second, so an unavailable uplink is also polled.
 constexpr Duration uplink_retry_interval = 250ms;
+// Covers the replacement of an owner, and the delivery of its backlog.
+constexpr Duration shutdown_timeout = 4s;
 constexpr Duration channel_report_interval = 250ms;
 
 class AgentDaemon final : private AgentListener {
@@ -67,9 +69,24 @@ class AgentDaemon final : private AgentListener {
     bool is_running = true;
     loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
     while (is_running) loop_.run_once(poll_and_flush());
+    loop_.remove_descriptor(termination_descriptor);
+    settle_upstream_packets();
   }
 
  private:
+  void settle_upstream_packets() {
+    loop_.remove_descriptor(site_interface_.get_device().get_descriptor());
+    const TimePoint end_time = read_monotonic_clock() + shutdown_timeout;
+    for (TimePoint deadline = poll_and_flush(); !agent_.is_settled(); deadline = poll_and_flush()) {
+      if (read_monotonic_clock() >= end_time) {
+        return spdlog::warn(
+            "upstream packets are lost, because no server acknowledged them within {} s of the stop signal",
+            to_seconds(shutdown_timeout));
+      }
+      loop_.run_once(std::min(deadline, end_time));
+    }
+  }
+
   std::string format_status() {
     report_channels(read_monotonic_clock());
     session_status_.addresses = site_interface_.get_addresses();
