@@ -5,10 +5,11 @@
 **Cause.** Two answered rounds of stall reports without an answered probe counted as proof against the owner. Under random loss that happens by chance.
 
 **Fix.** After each answered round but the last, the agent sends 32 probes at once. One answer ends the stall. A site whose earlier stall has
-ended by itself within 30 s also needs a third round. Asking the owner whether it hears the site cannot decide this, because an owner that
+ended by itself within 30 s also needs a third round. That left 0 and 1 moves in two runs, so an unanswered round
+adds one too, up to four. Asking the owner whether it hears the site cannot decide this, because an owner that
 receives and cannot send must lose the bundle.
 
-**Cost.** 32 or 64 small datagrams per reported stall, and up to 250 ms more before a move after recent loss. The test stays statistical: a dead owner
+**Cost.** 32 to 96 small datagrams per reported stall, and up to 500 ms more before a move after recent loss. The test stays statistical: a dead owner
 and a run of losses look alike for any finite time. At 70% loss each burst makes a wrong move 20 times rarer. Older agents are unchanged.
 
-**Tests.** `LossyStallTest`, `tests/faults/lossy_site_channels_move_bundle.py`.
+**Tests.** `LossyStallTest`, `tests/faults/lossy_site_channels_move_bundle.py`, which is marked as intermittent.

@@ -7,6 +7,8 @@ namespace {
 
 // With two, one lost probe at the end of a channel's outage causes no move.
 constexpr int min_answered_round_count = 2;
+// Each sign of loss on the channels adds one round, up to this count.
+constexpr int max_answered_round_count = 4;
 // A stall of this length that ends without a new term shows lossy channels, for `loss_memory`.
 constexpr Duration min_lossy_stall = timing::stall_report_interval;
 constexpr Duration loss_memory = 30s;
@@ -49,6 +51,10 @@ bool StallReporter::handle_reply(uint32_t round_number, const StallReply& reply,
     return false;
   }
   stall_->challenge = reply.challenge;
+  const bool follows_unanswered_round =
+      number > std::max(stall_->first_round_number, stall_->answered_round_number + 1);
+  if (follows_unanswered_round && !is_proven())
+    stall_->required_round_count = std::min(stall_->required_round_count + 1, max_answered_round_count);
   if (std::exchange(stall_->answered_round_number, number) == number) return true;
   stall_->reply_time = now;
   stall_->next_round_time = std::min(stall_->next_round_time, now + timing::stall_report_interval);

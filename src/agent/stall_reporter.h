@@ -8,7 +8,7 @@ namespace stackbond {
 
 // Times the stall reports of one term. A round of reports goes out on every channel, together with probes. Replies to
 // two rounds whose probes got no answer show that the channels work and the owner does not. Lossy channels
-// can produce that by chance, so a burst of probes follows each earlier reply, and recent loss requires a third round.
+// can produce that by chance, so a burst of probes follows each earlier reply, and recent loss requires another round.
 class StallReporter {
  public:
   struct Round {

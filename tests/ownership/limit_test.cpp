@@ -168,5 +168,16 @@ TEST(LossyStallTest, ProbeBurstsAndAThirdRoundPrecedeTheProof) {
   }
 }
 
+TEST(LossyStallTest, UnansweredRoundAddsARound) {
+  StallReporter reporter;
+  TimePoint now = origin + 500ms;
+  ASSERT_TRUE(reporter.poll(origin, now));
+  for (int index = 0; index < 4; ++index) {
+    const auto round = reporter.poll(origin, now += 250ms).value();
+    EXPECT_EQ(round.report.duration_ms > 0, index == 3);
+    ASSERT_TRUE(reporter.handle_reply(round.number, {.challenge = 1}, now));
+  }
+}
+
 }  // namespace
 }  // namespace stackbond
