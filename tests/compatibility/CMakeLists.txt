@@ -1,3 +1,5 @@
+stackbond_add_tests(compatibility stackbond_wire)
+
 # Each directory holds the files of one release. The packages come from tests/installation.
 file(GLOB fixture_files CONFIGURE_DEPENDS */expected.json)
 foreach(fixture_file ${fixture_files})
