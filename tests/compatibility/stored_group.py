@@ -12,7 +12,12 @@ CORE_NAMES = ("core-1", "core-2", "core-3")
 GATEWAY_NAMES = CORE_NAMES[:2]
 # Each site's host has the name of its subscriber.
 SITE_NAMES = ("farm", "mill")
-ROUTER_ADDRESS = virtual_network.ROUTER_ADDRESSES["router-2"]
+# It has enrolled with a token, and has heard of its suspension.
+SUSPENDED_SITE_NAME = "suspended"
+# The hosts of stackbond-radius and of FreeRADIUS.
+RADIUS_NAME = "core-3"
+BILLING_NAME = "core-4"
+INTERNET_ADDRESS = virtual_network.INTERNET_ADDRESS
 # By the key of the rows in the command's JSON.
 REPORT_COMMANDS = {"subscribers": "subscriber list --all", "pools": "pool list", "usage": "subscriber usage"}
 wait_until = virtual_network.wait_until
@@ -25,28 +30,45 @@ class StoredGroup:
         self.network = virtual_network.VirtualNetwork(directory, package_directory)
         self.hosts = self.network.hosts
 
-    def create_hosts(self, router_config: str) -> None:
+    def create_hosts(self) -> None:
         self.network.create_hosts(["router-2"])
-        (self.hosts["router-2"].home / "bird.conf").write_text(router_config)
-        self.hosts["router-2"].run_script("install -g bird -m 640 bird.conf /etc/bird/; systemctl start bird")
+        self.router = self.hosts["router-2"]
         self.core = self.hosts[CORE_NAMES[0]]
         for name in SITE_NAMES:
-            self.network.add_site(name)
+            self.add_site(name)
         self.network.run_on_hosts(CORE_NAMES, "apt-get install --yes ./stackbond-{cli,ledger,server,gateway}_*.deb")
-        self.network.run_on_hosts(SITE_NAMES, "apt-get install --yes ./stackbond-agent_*.deb")
+
+    def add_site(self, name: str) -> None:
+        self.network.add_site(name).run_script("""ip link add lan0 up type veth peer name lan1
+                                                  apt-get install --yes ./stackbond-agent_*.deb""")
+
+    def add_radius_hosts(self) -> None:
+        self.hosts[RADIUS_NAME].run_script("apt-get install --yes ./stackbond-radius_*.deb")
+        # The stand-in for systemctl has no optional files, no supplementary groups, and only stackbond's notifications.
+        self.network.add_core_host(BILLING_NAME).run_script(
+            "sed -Ei '/^(EnvironmentFile|User|Type)=/d' /lib/systemd/system/freeradius.service")
+
+    def start_router(self) -> None:
+        self.router.run_script("install -g bird -m 640 bird.conf /etc/bird/; systemctl start bird")
+
+    def start_radius(self) -> None:
+        self.hosts[BILLING_NAME].run_script("systemctl start freeradius")
+        self.hosts[RADIUS_NAME].run_script("systemctl start stackbond-radius")
 
     def run_ctl(self, arguments: str) -> Any:
         return json.loads(self.core.run_script(f"stackbondctl --json {arguments}"))
 
     def start_gateways_and_servers(self) -> None:
-        self.network.run_on_hosts(GATEWAY_NAMES, """sysctl net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1
-                                                    systemctl start stackbond-gateway""")
+        self.network.run_on_hosts(GATEWAY_NAMES, """
+            grep 'kind = "ip"' /etc/stackbond/gateway.toml ||
+              sysctl net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1
+            systemctl start stackbond-gateway""")
         self.network.run_on_hosts(CORE_NAMES, "systemctl start stackbond-server bird")
 
-    def connect_sites(self) -> None:
-        self.network.run_on_hosts(SITE_NAMES, f"""
+    def connect_sites(self, names: tuple[str, ...] = SITE_NAMES) -> None:
+        self.network.run_on_hosts(names, f"""
             systemctl start stackbond-agent
-            timeout 60 sh -c 'until ping -c 1 -W 1 -I stackbond0 {ROUTER_ADDRESS}; do sleep 0.2; done'""")
+            timeout 60 sh -c 'until ping -c 1 -W 1 -I stackbond0 {INTERNET_ADDRESS}; do sleep 0.2; done'""")
 
     def read_reports(self) -> dict[str, list[dict[str, Any]]]:
         wait_until("every shard is served", lambda: self.core.try_script("stackbondctl subscriber usage").stdout)

@@ -26,10 +26,6 @@ def read_upgrade_blocks(release: str) -> list[str]:
 
 
 class UpgradeTest(ReleaseTest):
-    def wait_for_voters(self) -> None:
-        wait_until("every ledger member votes",
-                   lambda: {row["state"] for row in self.group.run_ctl("ledger status")["members"]} == {"voter"})
-
     def count_upstream_loss(self) -> int:
         counters = self.group.run_ctl("show bundle farm")["up"]
         return int(counters["lost_packets"] + counters["queue_dropped_packets"])
@@ -43,6 +39,8 @@ class UpgradeTest(ReleaseTest):
         self.wait_for_voters()
         self.group.start_gateways_and_servers()
         self.group.connect_sites()
+        if self.has_history:
+            self.start_radius()
 
     def test_upgrade_steps(self) -> None:
         self.start_release()
