@@ -71,8 +71,18 @@ class StoredGroup:
             timeout 60 sh -c 'until ping -c 1 -W 1 -I stackbond0 {INTERNET_ADDRESS}; do sleep 0.2; done'""")
 
     def read_reports(self) -> dict[str, list[dict[str, Any]]]:
-        wait_until("every shard is served", lambda: self.core.try_script("stackbondctl subscriber usage").stdout)
-        return {key: self.run_ctl(command)[key] for key, command in REPORT_COMMANDS.items()}
+        reports = {}
+
+        def read_report(key: str) -> bool:
+            result = self.core.try_script(f"stackbondctl --json {REPORT_COMMANDS[key]}")
+            if result.returncode == 0:
+                reports[key] = json.loads(result.stdout)[key]
+            return key in reports
+
+        # `subscriber usage` fails while a shard has no holder or moves to another gateway.
+        for key in REPORT_COMMANDS:
+            wait_until(f"the report of {key} is complete", lambda: read_report(key))
+        return reports
 
     def read_epochs(self) -> dict[str, int]:
         return {bundle["name"]: bundle["epoch"] for bundle in self.run_ctl("show bundles")["bundles"]}
