@@ -14,6 +14,13 @@ constexpr Duration quorum_probe_timeout = 1s;
 constexpr Duration membership_change_timeout = 2s;
 // TCP's retransmission backoff would outlast the end of a partition, so a connection this silent is replaced.
 constexpr Duration reconnect_timeout = 3s;
+// etcd reads its whole database for a hash.
+constexpr Duration hash_timeout = 20s;
+
+// It is within ledger_prefix, so a restore keeps it.
+std::string make_admission_key(const std::string& endpoint) {
+  return fmt::format("{}ledger_members/{}", ledger_prefix, endpoint);
+}
 
 }  // namespace
 
@@ -56,10 +63,11 @@ class MemberClient::Connections {
   }
 
   template <typename Response, typename Message>
-  Response call_cluster_service(const std::string& endpoint, const std::string& name, const Message& request) {
-    const std::string method = "/etcdserverpb.Cluster/" + name;
+  Response call_etcd(const std::string& endpoint, const std::string& name, const Message& request,
+                     etcd::Leader leader = etcd::Leader::required) {
+    const std::string method = "/etcdserverpb." + name;
     auto responses =
-        call_members<Response>({endpoint}, Port::client, method.c_str(), request, membership_change_timeout);
+        call_members<Response>({endpoint}, Port::client, method.c_str(), request, membership_change_timeout, leader);
     if (responses.empty()) throw std::runtime_error(fmt::format("etcd's {} failed: {}", name, last_error_));
     return std::move(responses.begin()->second);
   }
@@ -105,6 +113,35 @@ std::map<std::string, etcd_cluster::StatusResponse> MemberClient::query_etcd_sta
       etcd::Leader::optional);
 }
 
+bool MemberClient::is_responsive(const std::string& endpoint, Port port, Duration timeout) {
+  const auto responses = connections_->call_members<etcd_cluster::StatusResponse>(
+      {endpoint}, port, "/etcdserverpb.Maintenance/Status", etcd_cluster::Empty(), timeout, etcd::Leader::optional);
+  return !responses.empty();
+}
+
+std::optional<etcd_cluster::HashResponse> MemberClient::query_hash(const std::string& endpoint, int64_t revision) {
+  etcd_cluster::HashRequest request;
+  request.set_revision(revision);
+  const auto responses = connections_->call_members<etcd_cluster::HashResponse>(
+      {endpoint}, Port::client, "/etcdserverpb.Maintenance/HashKV", request, hash_timeout, etcd::Leader::optional);
+  return responses.empty() ? std::nullopt : std::optional(responses.begin()->second);
+}
+
+std::vector<std::string> MemberClient::list_member_endpoints(const std::string& endpoint) {
+  const auto list = connections_->call_etcd<etcd_cluster::MemberListResponse>(
+      endpoint, "Cluster/MemberList", etcd_cluster::Empty(), etcd::Leader::optional);
+  std::vector<std::string> endpoints;
+  for (const etcd_cluster::Member& member : list.members()) {
+    for (const std::string& url : member.peer_urls()) {
+      std::optional<SocketAddress> address = SocketAddress::parse(url.substr(url.rfind('/') + 1));
+      if (!address) continue;
+      address->port -= static_cast<uint16_t>(Port::peer);
+      endpoints.push_back(address->to_string());
+    }
+  }
+  return endpoints;
+}
+
 std::string MemberClient::describe_failure(const std::string& endpoint, Port port) {
   const std::string address = get_member_address(endpoint, port);
   return fmt::format("{} does not answer ({})", address, connections_->get_error(address));
@@ -128,14 +165,33 @@ bool MemberClient::find_quorum(const std::vector<std::string>& endpoints) {
   return !responses.empty();
 }
 
-// etcd 3.4 answers MemberList from local state. The linearizable read before it makes that state current.
-std::optional<etcd_cluster::Member> MemberClient::find_member(const std::string& endpoint) {
+const std::string& MemberClient::find_quorum_without(const std::string& endpoint) {
   std::vector<std::string> others = connections_->get_endpoints();
   std::erase(others, endpoint);
   if (!find_quorum(others))
     throw std::runtime_error("the other members have no quorum: " + connections_->get_last_error());
-  const auto list = connections_->call_cluster_service<etcd_cluster::MemberListResponse>(quorum_endpoint_, "MemberList",
-                                                                                         etcd_cluster::Empty());
+  return quorum_endpoint_;
+}
+
+std::string MemberClient::read_admission(const std::string& endpoint) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(make_admission_key(endpoint));
+  const auto response =
+      connections_->call_etcd<etcdserverpb::RangeResponse>(find_quorum_without(endpoint), "KV/Range", request);
+  return response.kvs().empty() ? "" : response.kvs(0).value();
+}
+
+void MemberClient::write_admission(const std::string& endpoint, std::string_view value) {
+  etcdserverpb::PutRequest request;
+  request.set_key(make_admission_key(endpoint));
+  request.set_value(std::string(value));
+  connections_->call_etcd<etcd_cluster::Empty>(find_quorum_without(endpoint), "KV/Put", request);
+}
+
+// etcd 3.4 answers MemberList from local state. The linearizable read before it makes that state current.
+std::optional<etcd_cluster::Member> MemberClient::find_member(const std::string& endpoint) {
+  const auto list = connections_->call_etcd<etcd_cluster::MemberListResponse>(
+      find_quorum_without(endpoint), "Cluster/MemberList", etcd_cluster::Empty());
   for (const etcd_cluster::Member& member : list.members()) {
     if (std::ranges::count(member.peer_urls(), get_member_url(endpoint, Port::peer)) > 0) return member;
   }
@@ -147,7 +203,7 @@ bool MemberClient::remove_member(const std::string& endpoint) {
   if (!member) return false;
   etcd_cluster::MemberRequest request;
   request.set_id(member->id());
-  connections_->call_cluster_service<etcd_cluster::Empty>(quorum_endpoint_, "MemberRemove", request);
+  connections_->call_etcd<etcd_cluster::Empty>(quorum_endpoint_, "Cluster/MemberRemove", request);
   return true;
 }
 
@@ -158,7 +214,7 @@ std::string MemberClient::add_learner(const std::string& endpoint) {
   request.add_peer_urls(own_url);
   request.set_is_learner(true);
   const auto response =
-      connections_->call_cluster_service<etcd_cluster::MemberAddResponse>(quorum_endpoint_, "MemberAdd", request);
+      connections_->call_etcd<etcd_cluster::MemberAddResponse>(quorum_endpoint_, "Cluster/MemberAdd", request);
   std::vector<std::string> entries;
   for (const etcd_cluster::Member& member : response.members()) {
     for (const std::string& url : member.peer_urls()) {
@@ -173,7 +229,7 @@ void MemberClient::promote_member(const std::string& endpoint) {
   if (!member || !member->is_learner()) return;
   etcd_cluster::MemberRequest request;
   request.set_id(member->id());
-  connections_->call_cluster_service<etcd_cluster::Empty>(quorum_endpoint_, "MemberPromote", request);
+  connections_->call_etcd<etcd_cluster::Empty>(quorum_endpoint_, "Cluster/MemberPromote", request);
 }
 
 }  // namespace stackbond::supervisor

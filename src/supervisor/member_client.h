@@ -13,6 +13,10 @@
 
 namespace stackbond::supervisor {
 
+// The values of a member's admission key.
+inline constexpr std::string_view admitted_value = "admitted";
+inline constexpr std::string_view removed_value = "removed";
+
 // Blocking calls to the supervisors and the etcd processes of the members in `options.endpoints`.
 class MemberClient {
  public:
@@ -22,6 +26,12 @@ class MemberClient {
   // Each asks all members at once, and returns by client endpoint the answers that arrive within `timeout`.
   std::map<std::string, Status> call_supervisors(const Request& request, Duration timeout);
   std::map<std::string, etcd_cluster::StatusResponse> query_etcd_statuses(Duration timeout);
+  // Whether the etcd at `endpoint` answers on `port`, with or without a quorum.
+  [[nodiscard]] bool is_responsive(const std::string& endpoint, Port port, Duration timeout);
+  // Returns etcd's hash of the keys up to `revision`, or nothing if the member does not have that revision.
+  std::optional<etcd_cluster::HashResponse> query_hash(const std::string& endpoint, int64_t revision);
+  // Returns the client endpoints in the member list of the etcd at `endpoint`. Throws std::runtime_error.
+  std::vector<std::string> list_member_endpoints(const std::string& endpoint);
   // Returns the address of `port` of the member at `endpoint`, and why the latest call to it failed.
   std::string describe_failure(const std::string& endpoint, Port port);
 
@@ -34,6 +44,12 @@ class MemberClient {
 
   // These need a quorum, and throw std::runtime_error without one.
 
+  // Returns a member other than `endpoint` that has a quorum.
+  const std::string& find_quorum_without(const std::string& endpoint);
+  [[nodiscard]] bool has_member(const std::string& endpoint) { return find_member(endpoint).has_value(); }
+  // The admission key says whether the supervisor at `endpoint` may add itself. Returns "" if there is none.
+  std::string read_admission(const std::string& endpoint);
+  void write_admission(const std::string& endpoint, std::string_view value);
   // Removes the etcd member at `endpoint`. Returns false if there is none.
   bool remove_member(const std::string& endpoint);
   // Returns the value of etcd's --initial-cluster for the new member.

@@ -11,6 +11,14 @@ uint64_t get_disk_version(const DiskState& disk, const std::string& endpoint, ui
   return disk.cluster().generation() != generation || entry == disk.disk_versions().end() ? 0 : entry->second;
 }
 
+size_t count_peers(uint64_t generation, const PeerDisks& peers) {
+  return std::ranges::count(peers, generation, [](const auto& entry) { return entry.second.cluster().generation(); });
+}
+
+bool has_running_witness(const std::string& endpoint, const DiskState& disk, const Evidence& evidence) {
+  return get_disk_version(evidence.witnessed_state, endpoint, disk.cluster().generation()) > 0;
+}
+
 }  // namespace
 
 uint64_t get_witnessed_version(const std::string& endpoint, uint64_t generation, const Evidence& evidence) {
@@ -29,28 +37,59 @@ Cluster get_newest_cluster(const PeerDisks& peers) {
   return newest;
 }
 
-bool is_disk_stale(const std::string& endpoint, const DiskState& disk, const Evidence& evidence) {
+bool is_disk_stale(const std::string& endpoint, const DiskState& disk, const Evidence& evidence, size_t member_count) {
   const uint64_t generation = disk.cluster().generation();
-  return get_newest_cluster(evidence.peers).generation() > generation ||
+  const auto has_replaced_disk = [&](const auto& entry) {
+    const uint64_t peer_generation = entry.second.cluster().generation();
+    return peer_generation > generation && entry.second.disk_versions().contains(endpoint) &&
+           2 * count_peers(peer_generation, evidence.peers) > member_count;
+  };
+  return std::ranges::any_of(evidence.peers, has_replaced_disk) ||
          evidence.witnessed_state.cluster().generation() > generation ||
          get_witnessed_version(endpoint, generation, evidence) > get_disk_version(disk, endpoint, generation);
+}
+
+bool has_voting_majority(uint64_t generation, const Evidence& evidence, size_t member_count) {
+  const size_t voter_count = std::ranges::count(evidence.voter_endpoints, generation, [&](const std::string& endpoint) {
+    return evidence.peers.at(endpoint).cluster().generation();
+  });
+  return 2 * voter_count > member_count;
+}
+
+std::optional<std::string> find_conflicting_peer(const std::string& endpoint, const DiskState& disk,
+                                                 const Evidence& evidence, size_t member_count) {
+  const uint64_t generation = disk.cluster().generation();
+  const bool has_majority = 2 * (count_peers(generation, evidence.peers) + 1) > member_count;
+  for (const auto& [peer_endpoint, peer] : evidence.peers) {
+    const uint64_t peer_generation = peer.cluster().generation();
+    const bool is_rolled_back =
+        peer_generation < generation && has_majority && disk.disk_versions().contains(peer_endpoint);
+    const bool is_unused =
+        has_running_witness(endpoint, disk, evidence) && !evidence.voter_endpoints.contains(peer_endpoint);
+    if (peer_generation != 0 && peer_generation != generation && !is_rolled_back && !is_unused) return peer_endpoint;
+  }
+  return std::nullopt;
 }
 
 StartDecision decide_start(const std::string& endpoint, const DiskState& disk, const Evidence& evidence,
                            size_t member_count, Duration elapsed_time) {
   const uint64_t generation = disk.cluster().generation();
-  if (generation == 0 || is_disk_stale(endpoint, disk, evidence)) {
+  for (const auto& [peer_endpoint, peer] : evidence.peers) {
+    if (peer.cluster().generation() != generation &&
+        has_voting_majority(peer.cluster().generation(), evidence, member_count))
+      return StartDecision::rejoin_as_learner;
+  }
+  if (generation == 0 || is_disk_stale(endpoint, disk, evidence, member_count)) {
     return get_newest_cluster(evidence.peers).phase() == OPEN ? StartDecision::rejoin_as_learner
                                                               : StartDecision::wait_for_bootstrap;
   }
-  const bool has_running_witness = get_disk_version(evidence.witnessed_state, endpoint, generation) > 0;
-  const size_t peer_witness_count = std::ranges::count(
-      evidence.peers, generation, [](const auto& entry) { return entry.second.cluster().generation(); });
+  if (find_conflicting_peer(endpoint, disk, evidence, member_count)) return StartDecision::wait_for_operator;
+  const bool has_witness = has_running_witness(endpoint, disk, evidence);
   // Otherwise this member may have committed entries together with members that do not answer.
-  const bool has_witness_in_every_quorum = 2 * (member_count - peer_witness_count) <= member_count;
+  const bool has_witness_in_every_quorum = 2 * (member_count - count_peers(generation, evidence.peers)) <= member_count;
   const bool has_evidence = evidence.peers.size() + 1 == member_count
-                                ? has_running_witness || elapsed_time >= witness_timeout
-                                : (has_running_witness || has_witness_in_every_quorum) && elapsed_time >= peer_timeout;
+                                ? has_witness || elapsed_time >= witness_timeout
+                                : (has_witness || has_witness_in_every_quorum) && elapsed_time >= peer_timeout;
   return has_evidence || evidence.is_start_forced ? StartDecision::start_as_voter : StartDecision::wait_for_peers;
 }
 

@@ -4,6 +4,8 @@
 // keep the evidence: the highest version of it that they have seen. See journal/ledger_recovery.md.
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.h"
@@ -20,6 +22,8 @@ struct Evidence {
   DiskState witnessed_state;
   // The operator has run `stackbondctl ledger force-start`.
   bool is_start_forced = false;
+  // The peers in the state "voter".
+  std::set<std::string> voter_endpoints;
 };
 
 // How long a member waits for the evidence of every peer before less suffices.
@@ -27,7 +31,7 @@ inline constexpr Duration peer_timeout = 3s;
 // How long a member waits for a client's report although every peer has answered. All disks may be old copies.
 inline constexpr Duration witness_timeout = peer_timeout / 2;
 
-enum class StartDecision { wait_for_bootstrap, wait_for_peers, start_as_voter, rejoin_as_learner };
+enum class StartDecision { wait_for_bootstrap, wait_for_peers, wait_for_operator, start_as_voter, rejoin_as_learner };
 
 // Returns the highest version of the disk of `endpoint` in `generation` that a peer or a running process has seen.
 uint64_t get_witnessed_version(const std::string& endpoint, uint64_t generation, const Evidence& evidence);
@@ -35,8 +39,17 @@ uint64_t get_witnessed_version(const std::string& endpoint, uint64_t generation,
 // Returns the cluster with the highest generation and, within that, the latest phase.
 Cluster get_newest_cluster(const PeerDisks& peers);
 
-// True if `disk` belongs to a replaced cluster, or a later version of it has been seen.
-bool is_disk_stale(const std::string& endpoint, const DiskState& disk, const Evidence& evidence);
+// True if anyone has seen a later version of `disk`, or if a client or a majority of the members has a later cluster in
+// which this member took part.
+bool is_disk_stale(const std::string& endpoint, const DiskState& disk, const Evidence& evidence, size_t member_count);
+
+// True if a majority of the members votes in the cluster `generation` without this member.
+bool has_voting_majority(uint64_t generation, const Evidence& evidence, size_t member_count);
+
+// Returns a peer whose disk has another cluster, if the evidence does not show which of the two is the group's. A
+// generation is only a clock reading, so the higher one may be that of an unrelated ledger.
+std::optional<std::string> find_conflicting_peer(const std::string& endpoint, const DiskState& disk,
+                                                 const Evidence& evidence, size_t member_count);
 
 // `elapsed_time` counts from when the member began to wait.
 StartDecision decide_start(const std::string& endpoint, const DiskState& disk, const Evidence& evidence,

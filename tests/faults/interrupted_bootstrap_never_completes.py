@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import poll_until, wait_until
 
 
@@ -48,4 +48,4 @@ def check_promise() -> tuple[bool, str]:
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

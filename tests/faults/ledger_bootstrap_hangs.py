@@ -8,7 +8,7 @@ restart of stackbond-ledger, and then tries a write. With --control etcd runs di
 
 import shutil
 
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, format_result, run_test
 from fixture.site_router import Fixture
 from fixture.system import log_message, run_command, try_command
 
@@ -66,4 +66,4 @@ hosts = [{ id = 1, name = "core-1", address = "127.0.0.1", roles = ["ledger", "s
     )
 
 
-run_test(check_bootstrap, Expected.FAILURE)
+run_test(check_bootstrap)

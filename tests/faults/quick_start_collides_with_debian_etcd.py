@@ -9,14 +9,10 @@ import subprocess
 from pathlib import Path
 
 from fixture.ledger_group import Group, Service
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import run_command, wait_until
 
-PLAN = """version = 1
-published_address = "10.0.0.1:4700"
-subscriber_prefixes = ["100.64.0.0/16"]
-hosts = [{ id = 1, name = "core-1", address = "127.0.0.1", roles = ["ledger", "server", "gateway"] }]
-"""
+PLAN = Path("docs/quick-start.md").read_text().partition("cat > group.toml <<'END'\n")[2].partition("END\n")[0]
 
 
 def is_port_open(port: int) -> bool:
@@ -31,10 +27,6 @@ def check_promise() -> tuple[bool, str]:
             WORK_DIRECTORY / "etcd.log",
         )
         wait_until("Debian's etcd listens", lambda: is_port_open(2379))
-    guide = Path("docs/quick-start.md").read_text()
-    # A guide that turns Debian's etcd off, or that uses another address, keeps the promise.
-    if not IS_CONTROL and ("disable --now etcd" in guide or PLAN not in guide):
-        return True, "expected the quick start to avoid the ports of Debian's etcd, got a guide that has changed so"
     group = Group(WORK_DIRECTORY)
     group.roles = {1: ["ledger", "server", "gateway"]}
     (WORK_DIRECTORY / "group.toml").write_text(PLAN)
@@ -50,4 +42,4 @@ def check_promise() -> tuple[bool, str]:
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

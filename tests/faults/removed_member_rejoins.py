@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 
 
 def check_promise() -> tuple[bool, str]:
@@ -48,4 +48,4 @@ def check_promise() -> tuple[bool, str]:
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

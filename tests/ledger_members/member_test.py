@@ -1,13 +1,15 @@
 """Members that return with old disks, and an etcd that fails with and without its data."""
 
+import os
 import shutil
+import signal
 import socket
 import subprocess
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from local_group import MEMBER_IDS, LocalGroupTest, wait_until
+from local_group import MEMBER_IDS, PROGRAM_DIRECTORY, LocalGroupTest, wait_until
 
 # Above the 3 s after which a member no longer waits for every peer.
 OBSERVATION_TIME_S = 5
@@ -93,6 +95,33 @@ class LateMemberTest(LocalGroupTest):
             self.assertEqual(len(result.result()["members"]), 3)
 
 
+class AuthorityTest(LocalGroupTest):
+    def test_replacement_ends_access(self) -> None:
+        """Follows "Replacing the certificate authority" in docs/ledger.md."""
+        shutil.copytree(self.directory / "hosts/1", self.directory / "removed")
+        secrets = self.directory / "group/secrets"
+        shutil.copytree(self.directory / "secrets", secrets)
+        self.run_ctl("init plan.toml --output-directory new")
+        old, new = self.directory / "secrets", self.directory / "new/secrets"
+        for authorities in (old, new), (new, old), (new,):
+            certificates = [(authority / "ledger-ca.crt").read_text() for authority in authorities]
+            (secrets / "ledger-ca.crt").write_text("".join(certificates))
+            shutil.copy(authorities[0] / "ledger-ca.key", secrets)
+            self.run_ctl("init plan.toml --output-directory group")
+            for member_id in MEMBER_IDS:
+                self.kill_members(member_id)
+                for name in "ledger-ca.crt", "host.crt", "host.key":
+                    path = f"hosts/{member_id}/{name}"
+                    shutil.copy(self.directory / "group" / path, self.directory / path)
+                self.start_members(member_id)
+                self.wait_for_states("voter", "voter", "voter")
+            shutil.copy(secrets / "ledger-ca.crt", self.directory / "removed")
+            command = [str(PROGRAM_DIRECTORY / "stackbondctl"), *"-c removed/ctl.toml --timeout 4 pool list".split()]
+            result = subprocess.run(command, cwd=self.directory, capture_output=True)
+            self.assertEqual(result.returncode, 0 if old in authorities else 1, result.stderr)
+        self.run_ctl("pool add 100.64.0.0/24")
+
+
 class FailingEtcdTest(LocalGroupTest):
     def restart_third_member(self, etcd_commands: str) -> None:
         self.kill_members(3)
@@ -108,6 +137,14 @@ class FailingEtcdTest(LocalGroupTest):
         self.restart_third_member('set -- "$@" --unknown-flag; [ "$1" != --version ] || set -- --version')
         self.wait_for_states("voter", "voter", "etcd_failing")
         self.set_etcd_script(3, "")
+        self.check_disk_is_kept()
+
+    def test_hung_process(self) -> None:
+        self.restart_third_member(f"echo $$ > {self.directory}/etcd.pid")
+        self.wait_for_states("voter", "voter", "voter")
+        time.sleep(1)
+        os.kill(int((self.directory / "etcd.pid").read_text()), signal.SIGSTOP)
+        wait_until("member 3 answers again", lambda: self.run_ctl("ledger status")["members"][2].get("role"))
         self.check_disk_is_kept()
 
     def test_port_in_use(self) -> None:

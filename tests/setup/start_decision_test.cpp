@@ -62,16 +62,53 @@ TEST(StartDecision, TakesNoEmptyDiskAsAWitness) {
   EXPECT_EQ(decide_start("a", own_disk, evidence, 5, 100s), waits);
 }
 
-TEST(StartDecision, RejoinsIfOnePeerOrClientHasSeenALaterVersionOrCluster) {
-  for (const DiskState& witness : {make_disk({{"a", 101}}), make_disk({}, 8)}) {
-    EXPECT_EQ(decide_start("a", own_disk, {{{"b", agreeing_disk}, {"c", witness}}}, 3, 100s), rejoins);
-    EXPECT_EQ(decide_start("a", own_disk, make_evidence(2, witness), 3, 100s), rejoins);
+TEST(StartDecision, RejoinsIfOnePeerOrClientHasSeenALaterVersion) {
+  const DiskState witness = make_disk({{"a", 101}});
+  EXPECT_EQ(decide_start("a", own_disk, {{{"b", agreeing_disk}, {"c", witness}}}, 3, 100s), rejoins);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(2, witness), 3, 100s), rejoins);
+}
+
+TEST(StartDecision, RejoinsIfAClientOrAMajorityHasALaterClusterOfThisMember) {
+  const DiskState restored_disk = make_disk({{"a", 5}}, 8);
+  EXPECT_EQ(decide_start("a", own_disk, make_evidence(2, make_disk({}, 8)), 3, 100s), rejoins);
+  EXPECT_TRUE(is_disk_stale("a", own_disk, {{{"b", restored_disk}, {"c", restored_disk}}}, 3));
+  EXPECT_FALSE(is_disk_stale("a", own_disk, {{{"b", make_disk({}, 8)}, {"c", make_disk({}, 8)}}}, 3));
+}
+
+TEST(StartDecision, KeepsItsDataButDoesNotVoteIfOnePeerHasAnotherCluster) {
+  for (const DiskState& other_disk : {make_disk({{"a", 5}}, 8), make_disk({}, 8), make_disk({}, 6)}) {
+    Evidence evidence{.peers = {{"b", agreeing_disk}, {"c", other_disk}}, .is_start_forced = true};
+    EXPECT_FALSE(is_disk_stale("a", own_disk, evidence, 3));
+    EXPECT_EQ(decide_start("a", own_disk, evidence, 3, 100s), StartDecision::wait_for_operator);
+    EXPECT_EQ(find_conflicting_peer("a", own_disk, evidence, 3), "c");
+    evidence.witnessed_state = agreeing_disk;
+    EXPECT_EQ(decide_start("a", own_disk, evidence, 3, 100s), votes);
+    evidence.voter_endpoints = {"c"};
+    EXPECT_EQ(decide_start("a", own_disk, evidence, 3, 100s), StartDecision::wait_for_operator);
+  }
+}
+
+TEST(StartDecision, VotesWithAMajorityBesideAPeerFromBeforeTheRestore) {
+  const DiskState disk = make_disk({{"a", 100}, {"c", 100}});
+  const DiskState earlier_disk = make_disk({}, 6);
+  EXPECT_EQ(decide_start("a", disk, {{{"b", disk}, {"c", earlier_disk}}}, 3, 100s), votes);
+  EXPECT_EQ(decide_start("a", disk, {{{"b", DiskState()}, {"c", earlier_disk}}}, 3, 100s),
+            StartDecision::wait_for_operator);
+}
+
+TEST(StartDecision, JoinsAVotingMajorityOfAnotherCluster) {
+  for (const uint64_t generation : {6, 8}) {
+    Evidence evidence{.peers = {{"b", make_disk({}, generation)}, {"c", make_disk({}, generation)}},
+                      .voter_endpoints = {"b"}};
+    EXPECT_EQ(decide_start("a", own_disk, evidence, 3, 100s), StartDecision::wait_for_operator);
+    evidence.voter_endpoints.insert("c");
+    EXPECT_EQ(decide_start("a", own_disk, evidence, 3, 0s), rejoins);
   }
 }
 
 TEST(StartDecision, IgnoresVersionsOfAnEarlierCluster) {
   const DiskState earlier_disk = make_disk({{"a", 500}}, 6);
-  EXPECT_FALSE(is_disk_stale("a", own_disk, {{{"b", earlier_disk}}, earlier_disk}));
+  EXPECT_FALSE(is_disk_stale("a", own_disk, {{{"b", earlier_disk}}, earlier_disk}, 3));
 }
 
 TEST(StartDecision, NeverFormsAClusterFromEmptyDisks) {

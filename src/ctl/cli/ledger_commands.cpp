@@ -49,11 +49,28 @@ Json describe_etcd_status(const etcd_cluster::StatusResponse& status) {
           {"database_mib", static_cast<double>(status.database_size()) / (1 << 20)}};
 }
 
+// Such a member counts toward the quorum.
+void warn_of_unlisted_members(supervisor::MemberClient& client, const std::string& voter_endpoint,
+                              const EtcdOptions& options, Report& report) {
+  try {
+    for (const std::string& endpoint : client.list_member_endpoints(voter_endpoint)) {
+      if (std::ranges::count(options.endpoints, endpoint) > 0) continue;
+      report.warnings.push_back(fmt::format(
+          "{} is a member, but is not in ledger.endpoints: install the current files, or run `ledger remove-member`",
+          endpoint));
+    }
+  } catch (const std::runtime_error& error) {
+    report.warnings.emplace_back(error.what());
+  }
+}
+
 }  // namespace
 
 Report run_ledger_bootstrap(const GroupAccess& access) {
   ClusterCreation creation(access.config.ledger, access.ledger_timeout);
-  if (!creation.has_cluster(supervisor::OPEN)) {
+  if (creation.has_cluster(supervisor::OPEN)) {
+    creation.wait_for_quorum();
+  } else {
     if (creation.has_cluster(supervisor::RESTORING)) throw std::runtime_error("a restore was interrupted: repeat it");
     if (creation.has_waiting_client()) {
       throw std::runtime_error(
@@ -79,6 +96,8 @@ Report run_ledger_status(const GroupAccess& access) {
                               : status != etcd_statuses.end() ? "unsupervised"
                                                               : "unreachable";
     Json& row = rows.emplace_back(Json{{"endpoint", endpoint}, {"state", state}});
+    if (entry != supervisors.end() && !entry->second.warning().empty())
+      report.warnings.push_back(fmt::format("{}: {}", endpoint, entry->second.warning()));
     if (status == etcd_statuses.end()) {
       report.warnings.push_back(
           state == "empty" ? endpoint + " has no data: run `ledger bootstrap` for a new group, or `ledger restore`"
@@ -90,6 +109,10 @@ Report run_ledger_status(const GroupAccess& access) {
       report.warnings.push_back(fmt::format("{}: {}", endpoint, error));
   }
   report.json = {{"members", rows}};
+  const auto voter = std::ranges::find_if(supervisors, [&](const auto& entry) {
+    return entry.second.state() == "voter" && etcd_statuses.contains(entry.first);
+  });
+  if (voter != supervisors.end()) warn_of_unlisted_members(client, voter->first, access.config.ledger, report);
   report.text = format_table(rows, {"endpoint", "state", "role", "version", "raft_index", "database_mib"});
   return report;
 }
@@ -141,10 +164,19 @@ Report run_ledger_remove_member(const GroupAccess& access, const std::string& en
   if (std::ranges::count(access.config.ledger.endpoints, endpoint) > 0) {
     throw std::invalid_argument(fmt::format("{} is still in ledger.endpoints of the configuration", endpoint));
   }
-  if (!supervisor::MemberClient(access.config.ledger).remove_member(endpoint)) {
-    throw std::runtime_error(fmt::format("the ledger has no member at {}", endpoint));
-  }
+  supervisor::MemberClient client(access.config.ledger);
+  if (!client.has_member(endpoint)) throw std::runtime_error(fmt::format("the ledger has no member at {}", endpoint));
+  client.write_admission(endpoint, supervisor::removed_value);
+  client.remove_member(endpoint);
   return {{{"removed", endpoint}}, fmt::format("removed {}\n", endpoint)};
+}
+
+Report run_ledger_add_member(const GroupAccess& access, const std::string& endpoint) {
+  if (std::ranges::count(access.config.ledger.endpoints, endpoint) == 0) {
+    throw std::invalid_argument(fmt::format("{} is not in ledger.endpoints of the configuration", endpoint));
+  }
+  supervisor::MemberClient(access.config.ledger).write_admission(endpoint, supervisor::admitted_value);
+  return {{{"admitted", endpoint}}, fmt::format("{} joins when its stackbond-ledger runs\n", endpoint)};
 }
 
 Report run_ledger_force_start(const GroupAccess& access) {

@@ -29,6 +29,8 @@ Report run_ledger_status(const GroupAccess& access);
 Report run_ledger_backup(Context& context, const std::filesystem::path& path);
 Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arguments);
 Report run_ledger_remove_member(const GroupAccess& access, const std::string& endpoint);
+// Lets a removed member return.
+Report run_ledger_add_member(const GroupAccess& access, const std::string& endpoint);
 // Lets the members in the state waiting_for_peers vote. Throws std::runtime_error if there is none.
 Report run_ledger_force_start(const GroupAccess& access);
 

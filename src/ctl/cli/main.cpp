@@ -124,6 +124,10 @@ class CommandLine {
                 [this] { return run_ledger_remove_member(read_group_access(), name_); })
         ->add_option("ENDPOINT", name_, "Its former element of ledger.endpoints")
         ->required();
+    add_command(group, "add-member", "Let a removed member return",
+                [this] { return run_ledger_add_member(read_group_access(), name_); })
+        ->add_option("ENDPOINT", name_, "Its element of ledger.endpoints")
+        ->required();
   }
 
   void add_key_commands(CLI::App& group) {

@@ -32,19 +32,40 @@ bool ClusterCreation::has_waiting_client() {
 
 void ClusterCreation::stage_cluster(supervisor::Phase phase) {
   // The clock orders this cluster after one that only a detached disk remembers.
-  auto generation = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
-  for (const auto& [endpoint, status] : statuses_)
-    generation = std::max(generation, status.disk().cluster().generation() + 1);
-  request_.mutable_cluster()->set_generation(generation);
+  const auto time_ms = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  request_.mutable_cluster()->set_generation(std::max(time_ms, get_highest_generation() + 1));
   request_.mutable_cluster()->set_phase(phase);
-  wait_for_members(request_);
+  // A member whose etcd is stopped before it has stored the member list can never start with that data.
+  supervisor::MemberClient staging_client(get_staging_options());
+  wait_for_members([&](const std::string& endpoint, const supervisor::Status& status) {
+    // A running server may report a generation from a clock that was ahead.
+    if (status.witnessed_generation() > request_.cluster().generation())
+      request_.mutable_cluster()->set_generation(status.witnessed_generation() + 1);
+    return has_requested_cluster(status) &&
+           staging_client.has_quorum_at(get_member_address(endpoint, supervisor::Port::staging));
+  });
+}
+
+uint64_t ClusterCreation::get_highest_generation() const {
+  uint64_t generation = 0;
+  for (const auto& [endpoint, status] : statuses_)
+    generation = std::max({generation, status.disk().cluster().generation(), status.witnessed_generation()});
+  return generation;
+}
+
+bool ClusterCreation::has_requested_cluster(const supervisor::Status& status) const {
+  const supervisor::Cluster& cluster = status.disk().cluster();
+  return cluster.generation() == request_.cluster().generation() && cluster.phase() == request_.cluster().phase();
+}
+
+EtcdOptions ClusterCreation::get_staging_options() const {
+  EtcdOptions options = options_;
+  for (std::string& endpoint : options.endpoints) endpoint = get_member_address(endpoint, supervisor::Port::staging);
+  return options;
 }
 
 void ClusterCreation::store_contents(const LedgerContents& contents) {
-  EtcdOptions staging_options = options_;
-  for (std::string& endpoint : staging_options.endpoints)
-    endpoint = get_member_address(endpoint, supervisor::Port::staging);
-  EtcdStore store(staging_options);
+  EtcdStore store(get_staging_options());
   LedgerClient client(store, timeout_);
   std::vector<Transaction> transactions;
   // Several keys share a transaction and its condition, which costs etcd as much as a write.
@@ -66,32 +87,35 @@ void ClusterCreation::store_contents(const LedgerContents& contents) {
 
 void ClusterCreation::open_cluster() {
   request_.mutable_cluster()->set_phase(supervisor::OPEN);
-  wait_for_members(request_);
+  wait_for_members([&](const std::string& /*endpoint*/, const supervisor::Status& status) {
+    return has_requested_cluster(status) && status.state() == "voter";
+  });
 }
 
-void ClusterCreation::wait_for_members(const supervisor::Request& request) {
-  const auto is_ready = [&](const supervisor::Status& status) {
-    if (!request.has_cluster()) return true;
-    const supervisor::Cluster& cluster = status.disk().cluster();
-    return cluster.generation() == request.cluster().generation() && cluster.phase() == request.cluster().phase() &&
-           (cluster.phase() != supervisor::OPEN || status.state() == "voter");
-  };
+void ClusterCreation::wait_for_quorum() {
+  wait_for_members(
+      [&](const std::string& /*endpoint*/, const supervisor::Status& /*status*/) { return client_.has_quorum(); });
+}
+
+void ClusterCreation::wait_for_members(const MemberCondition& is_ready) {
   const TimePoint deadline = read_monotonic_clock() + timeout_;
   while (true) {
-    statuses_ = client_.call_supervisors(request, 1s);
+    statuses_ = client_.call_supervisors(request_, 1s);
     std::vector<std::string> causes;
     for (const std::string& endpoint : options_.endpoints) {
       const auto entry = statuses_.find(endpoint);
       if (entry == statuses_.end()) {
         causes.push_back(client_.describe_failure(endpoint, supervisor::Port::supervisor));
-      } else if (!is_ready(entry->second)) {
-        causes.push_back(fmt::format("{} is in the state {}", endpoint, entry->second.state()));
+      } else if (is_ready && !is_ready(endpoint, entry->second)) {
+        const std::string& warning = entry->second.warning();
+        causes.push_back(fmt::format("{} is in the state {}{}", endpoint, entry->second.state(),
+                                     warning.empty() ? "" : " (" + warning + ")"));
       }
     }
     if (causes.empty()) return;
     if (read_monotonic_clock() >= deadline) {
-      throw std::runtime_error(fmt::format("stackbond-ledger must run on every member; after {} s, {}",
-                                           to_seconds(timeout_), fmt::join(causes, ", ")));
+      throw std::runtime_error(fmt::format("every member of the ledger must run; after {} s, {}", to_seconds(timeout_),
+                                           fmt::join(causes, ", ")));
     }
     std::this_thread::sleep_for(50ms);
   }

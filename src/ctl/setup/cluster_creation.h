@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "ctl/setup/backup_file.h"
 #include "supervisor/member_client.h"
 
@@ -24,10 +26,17 @@ class ClusterCreation {
   void store_contents(const LedgerContents& contents);
   // Makes the cluster reachable.
   void open_cluster();
+  // For a cluster that exists already.
+  void wait_for_quorum();
 
  private:
-  // Repeats `request` until every member reports its cluster.
-  void wait_for_members(const supervisor::Request& request);
+  using MemberCondition = std::function<bool(const std::string& endpoint, const supervisor::Status&)>;
+
+  // Repeats request_ until every member answers and meets `is_ready`, which may be empty.
+  void wait_for_members(const MemberCondition& is_ready);
+  [[nodiscard]] uint64_t get_highest_generation() const;
+  [[nodiscard]] bool has_requested_cluster(const supervisor::Status& status) const;
+  [[nodiscard]] EtcdOptions get_staging_options() const;
 
   EtcdOptions options_;
   Duration timeout_;

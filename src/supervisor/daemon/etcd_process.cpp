@@ -37,9 +37,9 @@ std::string format_all_members(const std::vector<std::string>& endpoints) {
 }
 
 std::vector<std::string> make_arguments(const SupervisorConfig& config, const std::filesystem::path& etcd_directory,
-                                        const Cluster& cluster, const EtcdMembership& membership, uint32_t release) {
-  const std::string client_url =
-      get_member_url(config.endpoint, cluster.phase() == OPEN ? Port::client : Port::staging);
+                                        const Cluster& cluster, const EtcdMembership& membership, Port client_port,
+                                        uint32_t release) {
+  const std::string client_url = get_member_url(config.endpoint, client_port);
   const std::string peer_url = get_member_url(config.endpoint, Port::peer);
   std::vector<std::string> arguments{
       config.etcd_program, "--name=" + config.endpoint, "--data-dir=" + etcd_directory.string(),
@@ -121,7 +121,8 @@ bool can_etcd_run(const SupervisorConfig& config, const std::filesystem::path& s
   // The second member never exists, and it gives the trial a cluster identifier of its own.
   const std::string members =
       format_all_members({config.endpoint}) + ",absent=" + get_member_url(config.endpoint, Port::staging);
-  EtcdProcess etcd(config, scratch_directory, cluster, {members});
+  EtcdProcess etcd(config, scratch_directory, cluster, {members},
+                   cluster.phase() == OPEN ? Port::client : Port::staging);
   const TimePoint start_deadline = read_monotonic_clock() + trial_start_timeout;
   while (!exists(scratch_directory / "member" / "wal")) {
     if (etcd.poll_exit_status() || read_monotonic_clock() >= start_deadline) return false;
@@ -132,10 +133,11 @@ bool can_etcd_run(const SupervisorConfig& config, const std::filesystem::path& s
 }
 
 EtcdProcess::EtcdProcess(const SupervisorConfig& config, const std::filesystem::path& etcd_directory,
-                         const Cluster& cluster, const EtcdMembership& membership)
+                         const Cluster& cluster, const EtcdMembership& membership, Port client_port)
     : phase_(cluster.phase()),
+      client_port_(client_port),
       release_(query_etcd_release(config)),
-      process_id_(spawn_process(make_arguments(config, etcd_directory, cluster, membership, release_))) {}
+      process_id_(spawn_process(make_arguments(config, etcd_directory, cluster, membership, client_port, release_))) {}
 
 EtcdProcess::~EtcdProcess() {
   if (exit_status_) return;

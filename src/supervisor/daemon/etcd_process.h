@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "ledger/etcd/member_ports.h"
 #include "ledger/etcd/supervisor.pb.h"
 #include "supervisor/daemon/supervisor_config.h"
 
@@ -30,9 +31,9 @@ struct EtcdMembership {
 // A child process that runs etcd with the ledger's settings. The kernel kills it when the constructing thread ends.
 class EtcdProcess {
  public:
-  // Throws std::runtime_error.
+  // etcd serves clients on `client_port`. Throws std::runtime_error.
   EtcdProcess(const SupervisorConfig& config, const std::filesystem::path& etcd_directory, const Cluster& cluster,
-              const EtcdMembership& membership);
+              const EtcdMembership& membership, Port client_port);
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   // Lets etcd hand over its leadership, and waits for its end.
@@ -41,11 +42,13 @@ class EtcdProcess {
   // Returns the exit status, or signal_status_base plus the number of the fatal signal, once etcd has ended.
   std::optional<int> poll_exit_status();
   [[nodiscard]] Phase get_phase() const { return phase_; }
+  [[nodiscard]] Port get_client_port() const { return client_port_; }
   // See query_etcd_release().
   [[nodiscard]] uint32_t get_release() const { return release_; }
 
  private:
   Phase phase_;
+  Port client_port_;
   uint32_t release_;
   pid_t process_id_;
   std::optional<int> exit_status_;

@@ -16,11 +16,14 @@ class MemberDisk {
   [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / "current"; }
   // On the same file system, for a trial run of etcd.
   [[nodiscard]] std::filesystem::path get_scratch_directory() const { return directory_ / "trial"; }
-  // Returns an empty state unless the state file and etcd's log both exist.
+  // Returns an empty state unless etcd's log and an undamaged state file both exist.
   [[nodiscard]] DiskState read_state() const;
   void write_state(const DiskState& state) const;
-  // Starts an empty etcd directory. Existing data moves to replaced-GENERATION, and replaces an earlier copy there.
+  // Starts an empty etcd directory. Existing data moves to a new directory replaced-GENERATION or
+  // replaced-GENERATION.NUMBER.
   void archive_data() const;
+  // Starts an empty etcd directory, and keeps nothing.
+  void delete_data() const;
 
  private:
   [[nodiscard]] DiskState read_state_file() const;

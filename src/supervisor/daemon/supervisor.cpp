@@ -6,6 +6,7 @@
 
 #include "ledger/etcd/disk_witness.h"
 #include "net/service_notifier.h"
+#include "supervisor/daemon/database_monitor.h"
 #include "supervisor/daemon/etcd_process.h"
 #include "supervisor/daemon/member_disk.h"
 #include "supervisor/daemon/supervisor_service.h"
@@ -23,6 +24,8 @@ constexpr Duration stable_run_time = 10s;
 // The pause between attempts while etcd fails for another cause than its data.
 constexpr Duration failure_retry_interval = 2s;
 static_assert(witness_timeout >= 1s + 2 * etcd::witness_report_interval, "a client notices a lost quorum after 1 s");
+// etcd is restarted after so many consecutive queries without an answer, which take about 20 s.
+constexpr int max_unanswered_query_count = 20;
 // A new disk starts this far above the witnessed version, which a peer that is down may know slightly higher.
 constexpr uint64_t new_disk_version_gap = 1'000'000;
 
@@ -33,6 +36,7 @@ class Supervisor {
         disk_(config.data_directory),
         state_(disk_.read_state()),
         client_(config.ledger),
+        database_monitor_(config),
         status_(make_status()),
         service_(config, std::bind_front(&Supervisor::handle_request, this)) {}
 
@@ -42,7 +46,11 @@ class Supervisor {
     bool is_running = true;
     loop.add_descriptor(termination_descriptor, [&] { is_running = false; });
     while (is_running) {
-      poll_member();
+      try {
+        poll_member();
+      } catch (const std::system_error& error) {
+        handle_disk_error(error);
+      }
       loop.run_once(read_monotonic_clock() + poll_interval);
     }
   }
@@ -56,7 +64,17 @@ class Supervisor {
     const TimePoint now = read_monotonic_clock();
     if (request.has_witnessed_state()) last_report_time_ = now;
     status_.set_has_waiting_client(now < last_report_time_ + witness_timeout);
+    status_.set_witnessed_generation(received_evidence_.witnessed_state.cluster().generation());
     return status_;
+  }
+
+  // A member must not vote while its disk version cannot advance.
+  void handle_disk_error(const std::system_error& error) {
+    etcd_.reset();
+    reload_state();
+    retry_time_ = read_monotonic_clock() + failure_retry_interval;
+    set_activity("etcd_failing", error.what());
+    publish_status();
   }
 
   void poll_member() {
@@ -68,7 +86,8 @@ class Supervisor {
       record_peer_disks(state_, evidence.peers);
       ++(*state_.mutable_disk_versions())[config_.endpoint];
       disk_.write_state(state_);
-      if (etcd_->get_phase() != state_.cluster().phase()) start_etcd();
+      if (etcd_->get_phase() == OPEN) check_database(evidence);
+      if (etcd_ && etcd_->get_client_port() != get_client_port()) start_etcd();
     }
     publish_status();
     if (!etcd_ || etcd_->get_phase() != OPEN) return;
@@ -76,6 +95,17 @@ class Supervisor {
       set_activity("starting", "etcd runs");
     if (activity_ != "voter") promote_member();
     if (activity_ == "voter") store_disk_state();
+    stop_hung_etcd();
+  }
+
+  void stop_hung_etcd() {
+    if (client_.is_responsive(config_.endpoint, etcd_->get_client_port(), peer_query_timeout)) {
+      unanswered_query_count_ = 0;
+    } else if (unanswered_query_count_ && ++*unanswered_query_count_ >= max_unanswered_query_count) {
+      spdlog::error("etcd does not answer, and is restarted: query_count={}", max_unanswered_query_count);
+      etcd_.reset();
+      reload_state();
+    }
   }
 
   Evidence collect_evidence() {
@@ -84,7 +114,9 @@ class Supervisor {
     Evidence evidence = received_evidence_;
     received_evidence_.is_start_forced = false;
     for (const auto& [endpoint, status] : statuses) {
-      if (endpoint != config_.endpoint) evidence.peers[endpoint] = status.disk();
+      if (endpoint == config_.endpoint) continue;
+      evidence.peers[endpoint] = status.disk();
+      if (status.state() == "voter") evidence.voter_endpoints.insert(endpoint);
     }
     return evidence;
   }
@@ -111,7 +143,7 @@ class Supervisor {
 
   void check_etcd(const Evidence& evidence) {
     const std::optional<int> exit_status = etcd_->poll_exit_status();
-    if (!exit_status && !is_disk_stale(config_.endpoint, state_, evidence)) return;
+    if (!exit_status && !is_disk_stale(config_.endpoint, state_, evidence, get_member_count())) return;
     if (exit_status) spdlog::error("etcd has ended: exit_status={}", *exit_status);
     const TimePoint now = read_monotonic_clock();
     // A signal, such as the kernel's when memory runs out, says nothing about the data.
@@ -119,29 +151,68 @@ class Supervisor {
     failure_count_ = is_failure && now - state_change_time_ < stable_run_time ? failure_count_ + 1 : 0;
     retry_time_ = now + (1 + std::min(failure_count_, max_failure_count)) * poll_interval;
     etcd_.reset();
+    reload_state();
+    if (is_failure && state_.cluster().generation() == 0) {
+      set_activity("etcd_failing", "etcd fails with an empty directory; its own message has the cause");
+      retry_time_ = now + failure_retry_interval;
+    }
+  }
+
+  // Call this after etcd has ended. This process then is a witness of the versions that it has published.
+  void reload_state() {
     {
       const std::lock_guard lock(mutex_);
-      etcd::merge_disk_versions(received_evidence_.witnessed_state, state_);
+      if (status_.disk().cluster().phase() == OPEN)
+        etcd::merge_disk_versions(received_evidence_.witnessed_state, status_.disk());
     }
     state_ = disk_.read_state();
-    state_change_time_ = now;
+    state_change_time_ = read_monotonic_clock();
   }
+
+  void check_database(const Evidence& evidence) {
+    database_monitor_.poll(etcd_->get_client_port(), read_monotonic_clock());
+    if (database_monitor_.get_verdict() == DatabaseVerdict::damaged) {
+      spdlog::error("the database differs from that of a majority of the members");
+      etcd_.reset();
+      reload_state();
+      discard_disk();
+      set_activity("waiting_for_quorum", "the data must be copied from the other members");
+    } else if (database_monitor_.is_finished() || !have_peers_quorum(evidence)) {
+      is_database_unchecked_ = false;
+    }
+  }
+
+  [[nodiscard]] bool have_peers_quorum(const Evidence& evidence) const {
+    return has_voting_majority(state_.cluster().generation(), evidence, get_member_count());
+  }
+
+  [[nodiscard]] Port get_client_port() const {
+    return state_.cluster().phase() == OPEN && !is_database_unchecked_ ? Port::client : Port::staging;
+  }
+
+  [[nodiscard]] size_t get_member_count() const { return config_.ledger.endpoints.size(); }
 
   void try_start_etcd(const Evidence& evidence) {
     const TimePoint now = read_monotonic_clock();
     if (now < retry_time_) return;
     // The only evidence that the disk is old may be with a process that is about to fail.
-    if (is_disk_stale(config_.endpoint, state_, evidence)) discard_disk();
-    switch (
-        decide_start(config_.endpoint, state_, evidence, config_.ledger.endpoints.size(), now - state_change_time_)) {
+    if (is_disk_stale(config_.endpoint, state_, evidence, get_member_count())) discard_disk();
+    switch (decide_start(config_.endpoint, state_, evidence, get_member_count(), now - state_change_time_)) {
       case StartDecision::wait_for_bootstrap:
         return set_activity("empty", "waiting for `stackbondctl ledger bootstrap`, a restore or the peers");
       case StartDecision::wait_for_peers:
         return set_activity("waiting_for_peers", "no peer or running server has shown yet that this disk is current");
+      case StartDecision::wait_for_operator:
+        return set_activity(
+            "conflict", fmt::format("its disk and that of {} belong to different ledgers",
+                                    *find_conflicting_peer(config_.endpoint, state_, evidence, get_member_count())));
       case StartDecision::start_as_voter:
+        // This finds a full file system before etcd does.
+        disk_.write_state(state_);
         if (detect_host_failure()) return;
         // The last of these failures lies between two successful trial runs, so only the data explains it.
         if (failure_count_ > max_failure_count && try_rejoin(evidence)) return;
+        is_database_unchecked_ &= have_peers_quorum(evidence);
         return start_etcd();
       case StartDecision::rejoin_as_learner:
         if (!detect_host_failure()) try_rejoin(evidence);
@@ -164,34 +235,64 @@ class Supervisor {
     return true;
   }
 
+  // Returns false if the member should try its own data again.
   bool try_rejoin(const Evidence& evidence) {
     std::string members;
+    Cluster cluster;
     try {
-      if (client_.remove_member(config_.endpoint)) discard_disk();
+      const auto peer = evidence.peers.find(client_.find_quorum_without(config_.endpoint));
+      if (peer == evidence.peers.end()) throw std::runtime_error("the supervisor of a running member does not answer");
+      cluster = peer->second.cluster();
+      const bool is_allowed = check_admission(cluster);
+      discard_disk();
+      if (!is_allowed) {
+        set_activity("removed", "`ledger remove-member` has removed it, and `ledger add-member` lets it return");
+        failure_count_ = 0;
+        return true;
+      }
+      client_.remove_member(config_.endpoint);
       members = client_.add_learner(config_.endpoint);
+    } catch (const std::system_error&) {
+      throw;
     } catch (const std::runtime_error& error) {
       set_activity("waiting_for_quorum", error.what());
       failure_count_ = 0;
       return state_.cluster().generation() == 0;
     }
-    const Cluster cluster = get_newest_cluster(evidence.peers);
     const uint64_t version = get_witnessed_version(config_.endpoint, cluster.generation(), evidence);
     start_with_empty_disk(cluster, version + new_disk_version_gap, {members, /*is_cluster_running=*/true});
+    is_data_copy_ = true;
     set_activity("learner", "catching up without a vote");
     return true;
   }
 
+  // Returns whether this member may join `cluster`, and records that, because the evidence ends with its data.
+  bool check_admission(const Cluster& cluster) {
+    const std::string admission = client_.read_admission(config_.endpoint);
+    if (admission == admitted_value) return true;
+    const bool was_member = admission == removed_value || state_.cluster().generation() == cluster.generation();
+    const bool is_allowed = !was_member || client_.has_member(config_.endpoint);
+    const std::string_view value = is_allowed ? admitted_value : removed_value;
+    if (value != admission) client_.write_admission(config_.endpoint, value);
+    return is_allowed;
+  }
+
   void discard_disk() {
     if (state_.cluster().generation() == 0) return;
-    spdlog::warn("the data directory is old or damaged, and this member will not vote with it");
-    disk_.archive_data();
+    spdlog::warn("the data directory is old, damaged or of another ledger, and this member will not vote with it");
+    clear_disk();
+  }
+
+  void clear_disk() {
+    // Archives of a learner that fails again and again would fill the file system.
+    std::exchange(is_data_copy_, false) ? disk_.delete_data() : disk_.archive_data();
     state_.Clear();
+    is_database_unchecked_ = false;
   }
 
   void start_with_empty_disk(const Cluster& cluster, uint64_t version, const EtcdMembership& membership) {
     etcd_.reset();
-    disk_.archive_data();
-    state_.Clear();
+    clear_disk();
     *state_.mutable_cluster() = cluster;
     (*state_.mutable_disk_versions())[config_.endpoint] = version;
     disk_.write_state(state_);
@@ -200,7 +301,10 @@ class Supervisor {
   }
 
   void start_etcd(const EtcdMembership& membership = {}) {
-    etcd_.emplace(config_, disk_.get_etcd_directory(), state_.cluster(), membership);
+    // A database that has just been compared needs no second comparison.
+    if (!etcd_) database_monitor_.reset();
+    unanswered_query_count_.reset();
+    etcd_.emplace(config_, disk_.get_etcd_directory(), state_.cluster(), membership, get_client_port());
     state_change_time_ = read_monotonic_clock();
     if (activity_ != "etcd_failing") set_activity("starting", "etcd runs");
   }
@@ -210,6 +314,7 @@ class Supervisor {
     try {
       if (!client_.has_quorum_at(config_.endpoint)) return client_.promote_member(config_.endpoint);
       state_.set_etcd_release(std::max(state_.etcd_release(), etcd_->get_release()));
+      is_data_copy_ = false;
       set_activity("voter", "the ledger has a quorum");
     } catch (const std::runtime_error& error) {
       spdlog::debug("{}", error.what());
@@ -217,6 +322,7 @@ class Supervisor {
   }
 
   void set_activity(const std::string& activity, std::string_view detail) {
+    activity_detail_ = detail;
     if (std::exchange(activity_, activity) != activity) spdlog::info("{}: state={}", detail, activity);
   }
 
@@ -230,6 +336,11 @@ class Supervisor {
     Status status;
     *status.mutable_disk() = state_;
     status.set_state(activity_.empty() ? "waiting_for_peers" : activity_);
+    if (activity_ == "conflict" || activity_ == "removed" || activity_ == "etcd_failing") {
+      status.set_warning(activity_detail_);
+    } else if (etcd_ && database_monitor_.get_verdict() == DatabaseVerdict::disputed) {
+      status.set_warning("its database differs from another member's, and no majority shows which one is damaged");
+    }
     return status;
   }
 
@@ -237,13 +348,21 @@ class Supervisor {
   MemberDisk disk_;
   DiskState state_;
   MemberClient client_;
+  DatabaseMonitor database_monitor_;
   std::optional<EtcdProcess> etcd_;
+  // While the others have a quorum, the data that this process has found serves no client before it is compared.
+  bool is_database_unchecked_ = true;
+  // The data came from the other members, and has not voted.
+  bool is_data_copy_ = false;
   // When etcd last started or ended.
   TimePoint state_change_time_ = read_monotonic_clock();
   int failure_count_ = 0;
+  // Nothing until its first answer, because a starting etcd answers only once it has a quorum.
+  std::optional<int> unanswered_query_count_;
   TimePoint retry_time_ = distant_past;
   TimePoint next_store_time_ = distant_past;
   std::string activity_;
+  std::string activity_detail_;
 
   // Shared with gRPC's threads.
   std::mutex mutex_;
