@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/account_record.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
@@ -19,43 +20,14 @@ constexpr size_t requested_accounts_per_round = 1024;
 constexpr size_t max_empty_chunks_per_poll = 2;
 
 template <typename Enum, typename Field>
-void write_counters(const Counters<Enum>& counters, Field& field) {
-  field.Add(counters.values.begin(), counters.values.end());
-}
-
-template <typename Enum, typename Field>
 void read_counters(const Field& field, Counters<Enum>& counters) {
   std::copy_n(field.begin(), std::min<size_t>(field.size(), counters.values.size()), counters.values.begin());
-}
-
-void write_counts(const PacketCounts& counts, ledger::PacketCounts& record) {
-  record.set_delivered(counts.delivered);
-  record.set_delivered_bytes(counts.delivered_bytes);
-  record.set_queue_dropped(counts.queue_dropped);
-  write_counters(counts.undelivered, *record.mutable_undelivered());
 }
 
 PacketCounts read_counts(const ledger::PacketCounts& record) {
   PacketCounts counts{record.delivered(), record.delivered_bytes(), record.queue_dropped()};
   read_counters(record.undelivered(), counts.undelivered);
   return counts;
-}
-
-// Omits what a gateway discards when it recovers the account: the undelivered ranges and the term.
-void write_account(const BundleAccount::State& state, ledger::Account& record) {
-  record.set_session_id(to_underlying(state.session_id));
-  record.set_position(state.position);
-  write_counts(state.closed_up, *record.mutable_closed_up());
-  write_counts(state.closed_down, *record.mutable_closed_down());
-  write_counters(state.gateway_counts, *record.mutable_gateway_counts());
-  record.set_handed_count(state.handed_count);
-  record.set_dropped_count(state.dropped_before_term + state.dropped_in_term);
-  record.set_sent_bytes(state.sent_bytes_in_term);
-  record.set_owner_failure_count(state.owner_failure_count);
-  record.set_site_delivered_count(state.report.delivered_count);
-  record.set_site_passed_count(state.report.passed_count);
-  record.set_site_gap_timeout_count(state.report.gap_timeout_count);
-  record.set_site_queue_dropped_count(state.report.queue_dropped_count);
 }
 
 BundleAccount read_account(const ledger::Account& record) {

@@ -83,6 +83,8 @@ std::optional<GatewayQuery> parse_gateway_query(StreamId stream_id, ByteView mes
 void extend_query_response(ShardContext& context, std::map<ShardId, Shard>& shards, GatewayQuery& query) {
   if (!query.request) return context.capture.handle_stream_closed(query.stream_id);
   const management::Request& request = *query.request;
+  if (request.has_record_request())
+    context.directory.get_settings().export_settings(*query.response.mutable_record_page());
   extend_status(context, shards, *query.response.mutable_gateway());
   for (auto& [shard_id, shard] : shards) {
     const EpochFence& fence = shard.get_fence();

@@ -40,6 +40,7 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
     gateways_.erase(GatewayId{id});
     if (entry.revision != 0) gateways_[GatewayId{id}] = parse_gateway_description(entry.value);
   }
+  settings_.apply_update(group_prefix, update);
   has_group_ = true;
   if (gateways_ != previous_gateways || shards_.size() != previous_shard_count) update_placement();
 }
@@ -60,6 +61,7 @@ void ShardDirectory::apply_pool_update(const WatchUpdate& update) {
       spdlog::error("ignoring a malformed pool record: key={}", entry.key);
     }
   }
+  settings_.apply_update(pool_prefix, update);
   has_pools_ = true;
   update_placement();
 }

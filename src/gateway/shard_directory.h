@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "gateway/shard_placement.h"
+#include "ledger/settings_copy.h"
 #include "ledger/shard_layout.h"
 #include "ledger/store.h"
 
@@ -42,6 +43,7 @@ class ShardDirectory {
   [[nodiscard]] size_t get_rank(ShardId shard_id, GatewayId gateway_id) const;
   // Returns how many gateways would be a better standby for `holder_id`. Those of other hosts are better.
   [[nodiscard]] size_t get_standby_rank(ShardId shard_id, GatewayId holder_id, GatewayId gateway_id) const;
+  [[nodiscard]] const SettingsCopy& get_settings() const { return settings_; }
 
  private:
   void apply_group_update(const WatchUpdate& update);
@@ -55,6 +57,7 @@ class ShardDirectory {
   // By the index in the key. A pool is never removed or changed.
   std::map<uint32_t, ledger::PoolRecord> pools_;
   std::map<ShardId, Entry> shards_;
+  SettingsCopy settings_;
   uint64_t version_ = 0;
   bool has_group_ = false;
   bool has_pools_ = false;

@@ -45,7 +45,9 @@ void Directory::handle_update(const WatchUpdate& update) {
     shard_addresses_.clear();
     gateway_records_.clear();
   }
+  settings_.apply_update(group_prefix, update);
   for (const KeyValue& entry : update.entries) {
+    highest_revision_ = std::max(highest_revision_, entry.revision);
     apply_maintenance(entry);
     const auto id = parse_key_id(entry.key);
     if (id && entry.key.starts_with(member_prefix)) apply_member(ServerId(*id), entry);

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "group/control_context.h"
 #include "ledger/records.pb.h"
+#include "ledger/settings_copy.h"
 #include "wire/outage_policy.h"
 
 namespace stackbond {
@@ -53,6 +54,9 @@ class Directory {
   [[nodiscard]] const Rebalance& get_rebalance() const { return rebalance_; }
   // Returns nothing until an operator has set one.
   [[nodiscard]] std::optional<OutagePolicy> get_outage_policy() const { return outage_policy_; }
+  [[nodiscard]] const SettingsCopy& get_settings() const { return settings_; }
+  // This copy has every change up to the returned revision.
+  [[nodiscard]] Revision get_highest_revision() const { return highest_revision_; }
 
   [[nodiscard]] const Member* find_member(ServerId server_id) const;
   // Returns 0 for an unknown server.
@@ -75,6 +79,8 @@ class Directory {
   std::map<std::string, ledger::GatewayRecord> gateway_records_;
   std::set<ServerId> drained_ids_;
   Rebalance rebalance_;
+  SettingsCopy settings_;
+  Revision highest_revision_ = 0;
   std::optional<OutagePolicy> outage_policy_;
   size_t bidder_count_ = 0;
   bool is_loaded_ = false;

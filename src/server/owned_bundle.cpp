@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "base/timing.h"
+#include "ledger/account_record.h"
 #include "server/bundle_description.h"
 #include "wire/handshake.h"
 
@@ -277,6 +278,12 @@ management::OwnedBundle OwnedBundle::describe(TimePoint now) const {
   management::OwnedBundle description;
   description.set_bundle_id(to_underlying(get_id()));
   description.set_epoch(to_underlying(get_epoch()));
+  if (account_) {
+    ledger::Account account;
+    account.set_bundle_id(description.bundle_id());
+    write_account(account_->get_state(), account);
+    description.set_account(account.SerializeAsString());
+  }
   if (!link_) return description;
   description.set_queued_bytes(link_->get_queued_bytes());
   describe_channels(*link_, channels_, *rate_meter_, now, description);

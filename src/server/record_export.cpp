@@ -6,6 +6,7 @@ namespace stackbond {
 
 void export_records(const Directory& directory, const PartitionCache& cache, const Ownership& ownership,
                     const management::RecordRequest& request, management::RecordPage& page) {
+  directory.get_settings().export_settings(page);
   RecordPageWriter writer(request, page);
   const auto visit_record = [&](BundleId bundle_id, const ledger::BundleRecord& record, Revision revision) {
     if (writer.visit_bundle(bundle_id)) writer.add_record(bundle_id, record, revision);

@@ -7,7 +7,7 @@ server-3 is cut off and evicted. The operator removes its record, and the host's
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group
 from fixture.system import measure_time_until, wait_until
 
@@ -47,4 +47,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

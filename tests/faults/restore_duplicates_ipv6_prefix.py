@@ -7,7 +7,7 @@ After the backup, a subscriber moves from a pool with IPv6 to one without. With 
 import time
 
 from fixture.ledger_group import CORE_IPV6_ADDRESS, Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import poll_until, run_command
 
 
@@ -49,4 +49,4 @@ def check_promise() -> tuple[bool, str]:
     return not duplicates, (f"expected no other subscriber with farm's prefix {farm['ipv6_prefix']}, got {duplicates}")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -8,7 +8,7 @@ runs before both changes.
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import poll_until, run_command
 
 # The quarantine of 150 s, and a margin.
@@ -58,4 +58,4 @@ def check_promise() -> tuple[bool, str]:
     return addresses["farm"] != addresses["mill"], f"expected two different addresses, got {addresses}"
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

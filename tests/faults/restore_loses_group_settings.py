@@ -9,7 +9,7 @@ import json
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import run_command
 
 
@@ -46,4 +46,4 @@ def check_promise() -> tuple[bool, str]:
     return delay_s == 60, f"expected fallback_after_s 60 after the restore, got {delay_s}"
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -8,7 +8,7 @@ running.
 import time
 
 from fixture.ledger_group import CORE_ADDRESS, Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import run_command
 
 
@@ -46,4 +46,4 @@ def check_promise() -> tuple[bool, str]:
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -6,7 +6,7 @@ No server or gateway runs during either restore. With --control, the second rest
 
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 
 
 def check_promise() -> tuple[bool, str]:
@@ -32,4 +32,4 @@ def check_promise() -> tuple[bool, str]:
     return terms["mill"]["id"] != terms["school"]["id"], f"expected two different ids, got {terms}"
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

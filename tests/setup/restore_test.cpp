@@ -54,13 +54,16 @@ class RestoreTest : public testing::Test {
     cached.set_revision(revision);
   }
 
-  void reconcile(std::chrono::sys_seconds now = unset_clock) { result_ = reconcile_backup(backup_, knowledge_, {now}); }
+  void reconcile(std::chrono::sys_seconds now = unset_clock) {
+    result_ = reconcile_backup(backup_, knowledge_, {now}, backup_revision_);
+  }
 
   ledger::BundleRecord get_record(uint32_t id) const {
     return parse_ledger_record<ledger::BundleRecord>({.value = result_.contents.at(make_bundle_key(BundleId{id}))});
   }
 
   LedgerContents backup_;
+  Revision backup_revision_ = 0;
   GroupKnowledge knowledge_{.is_complete = true};
   Reconciliation result_;
 };
@@ -110,7 +113,54 @@ TEST_F(RestoreTest, RaisesEpochsThatNoProcessRemembersAtEachRestore) {
   const uint32_t first_epoch = get_record(1).epoch();
   reconcile(day + std::chrono::days(1));
   EXPECT_EQ(get_record(1).epoch(), first_epoch + 86'400);
+}
+
+TEST_F(RestoreTest, SkipsMoreIdentifiersAtALaterRestore) {
+  knowledge_.is_complete = false;
+  reconcile();
   EXPECT_EQ(result_.contents.at(std::string(last_id_key)), "1000001");
+  reconcile(unset_clock + 600s);
+  EXPECT_EQ(result_.contents.at(std::string(last_id_key)), "1060001");
+}
+
+TEST_F(RestoreTest, PrefersTheBackupToAnOlderCopyOfAServer) {
+  backup_revision_ = 50;
+  ledger::BundleRecord record = make_record("farm", first_address, 5);
+  record.set_down_rate_kbps(1000);
+  add_knowledge(1, record, 40);
+  reconcile();
+  EXPECT_EQ(get_record(1).down_rate_kbps(), 0);
+  add_knowledge(1, record, 51);
+  reconcile();
+  EXPECT_EQ(get_record(1).down_rate_kbps(), 1000);
+}
+
+TEST_F(RestoreTest, EndsTheQuarantineOfAddressesThatAGatewayUses) {
+  ledger::BundleRecord record = make_record("mill", first_address + 1, 2);
+  record.set_ipv6_prefix(7);
+  for (const char* address : {"100.64.0.4", "100.64.0.5"}) record.add_quarantined_bindings(address);
+  backup_[make_bundle_key(BundleId{2})] = record.SerializeAsString();
+  add_knowledge(2, make_record("", first_address + 2, 3), 0);
+  add_knowledge(1, make_record("", first_address + 3, 6), 0);
+  reconcile();
+  EXPECT_EQ(get_record(1).ipv4_address(), first_address + 3);
+  EXPECT_EQ(get_record(2).ipv6_prefix(), 0);
+  EXPECT_THAT(get_record(2).quarantined_bindings(), ElementsAre("100.64.0.3"));
+}
+
+TEST_F(RestoreTest, TakesPoolsAndDrainsFromRunningProcesses) {
+  backup_[make_drain_key(ServerId{1})] = "";
+  ledger::PoolRecord pool;
+  pool.set_ipv4_prefix("100.64.1.0/24");
+  pool.set_gateway_id(4);
+  const std::string pool_key = std::string(pool_prefix) + "1";
+  auto& entries = *knowledge_.settings.emplace_back().mutable_entries();
+  entries[pool_key].set_value(pool.SerializeAsString());
+  for (const std::string& key : {pool_key, make_drain_key(ServerId{2})}) entries[key].set_revision(9);
+  reconcile();
+  EXPECT_EQ(result_.contents.at(pool_key), pool.SerializeAsString());
+  EXPECT_FALSE(result_.contents.contains(make_drain_key(ServerId{1})));
+  EXPECT_TRUE(result_.contents.contains(make_drain_key(ServerId{2})));
 }
 
 TEST_F(RestoreTest, RecoversTheLatestRecordOfANewerSubscriber) {

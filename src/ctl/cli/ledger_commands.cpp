@@ -119,8 +119,10 @@ Report run_ledger_status(const GroupAccess& access) {
 
 Report run_ledger_backup(Context& context, const std::filesystem::path& path) {
   Backup backup{.creation_time = std::chrono::floor<std::chrono::seconds>(read_wall_clock())};
-  for (KeyValue& entry : context.ledger.read_prefix(std::string(ledger_prefix)))
+  for (KeyValue& entry : context.ledger.read_prefix(std::string(ledger_prefix))) {
     backup.contents[entry.key] = std::move(entry.value);
+    backup.revision = std::max(backup.revision, entry.revision);
+  }
   write_backup_file(path, backup);
   return {{{"path", path.string()}, {"key_count", backup.contents.size()}},
           fmt::format("wrote {} keys to {}\n", backup.contents.size(), path.string())};
@@ -140,7 +142,7 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   ChangeStamp stamp = create_change_stamp();
   stamp.earliest_time = backup.creation_time;
   stamp.actor = "restore by " + stamp.actor;
-  Reconciliation result = reconcile_backup(std::move(backup.contents), knowledge, stamp);
+  Reconciliation result = reconcile_backup(std::move(backup.contents), knowledge, stamp, backup.revision);
   creation.store_contents(result.contents);
   // The gateways have gone on counting meanwhile, and they restart from these keys.
   survey_options.extra_addresses = knowledge.gateway_addresses;
@@ -153,7 +155,7 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   return {
       {{"subscriber_count", result.subscriber_count},
        {"recovered_count", result.recovered_count},
-       {"is_complete", knowledge.is_complete}},
+       {"is_complete", knowledge.is_complete && result.has_all_counters}},
       fmt::format("restored {} subscribers: the backup of {:%F %T} UTC, and {} newer ones from the running servers\n",
                   result.subscriber_count, fmt::gmtime(std::chrono::system_clock::to_time_t(backup.creation_time)),
                   result.recovered_count),

@@ -24,6 +24,7 @@ std::string compute_checksum(std::string_view body) {
 void write_backup_file(const std::filesystem::path& path, const Backup& backup) {
   backup::Contents message;
   message.set_creation_time(backup.creation_time.time_since_epoch().count());
+  message.set_revision(backup.revision);
   for (const auto& [key, value] : backup.contents) {
     backup::Contents::Entry& entry = *message.add_entries();
     entry.set_key(key);
@@ -45,7 +46,8 @@ Backup read_backup_file(const std::filesystem::path& path) {
   if (bytes.substr(backup_header.size(), sizeof(Key)) != compute_checksum(body) || !message.ParseFromString(body)) {
     throw std::invalid_argument(fmt::format("{} is truncated or damaged: its checksum differs", path.string()));
   }
-  Backup backup{.creation_time = std::chrono::sys_seconds(std::chrono::seconds(message.creation_time()))};
+  Backup backup{.creation_time = std::chrono::sys_seconds(std::chrono::seconds(message.creation_time())),
+                .revision = message.revision()};
   for (const backup::Contents::Entry& entry : message.entries()) backup.contents[entry.key()] = entry.value();
   return backup;
 }

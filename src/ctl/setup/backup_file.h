@@ -13,6 +13,8 @@ using LedgerContents = std::map<std::string, std::string>;
 struct Backup {
   LedgerContents contents;
   std::chrono::sys_seconds creation_time;
+  // The highest revision of the keys, or 0 if it is unknown.
+  int64_t revision = 0;
 };
 
 // Replaces `path` atomically. The file is independent of etcd's version. Throws std::runtime_error.

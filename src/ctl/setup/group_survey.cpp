@@ -2,11 +2,34 @@
 
 #include <fmt/ranges.h>
 
+#include <span>
+
 #include "ctl/ledger_client.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
 namespace {
+
+// Adds to a server's `records` the accounts of the bundles that it owns.
+void read_owner_accounts(const std::function<management::Response(const management::Request&)>& send_request,
+                         std::span<management::CachedRecord> records) {
+  if (records.empty()) return;
+  std::map<uint32_t, management::CachedRecord*> records_by_id;
+  management::Request request;
+  for (management::CachedRecord& cached : records) {
+    if (records_by_id.emplace(cached.bundle_id(), &cached).second) request.add_bundle_ids(cached.bundle_id());
+  }
+  const management::Response response = send_request(request);
+  for (const management::OwnedBundle& bundle : response.owned_bundles()) {
+    const auto entry = records_by_id.find(bundle.bundle_id());
+    if (entry == records_by_id.end()) continue;
+    management::CachedRecord& cached = *entry->second;
+    cached.set_account(bundle.account());
+    cached.set_shard_id(
+        parse_ledger_record<ledger::BundleRecord>({make_bundle_key(BundleId{cached.bundle_id()}), cached.record()})
+            .gateway_id());
+  }
+}
 
 class Survey {
  public:
@@ -57,7 +80,11 @@ class Survey {
       has_empty_server_ |= response.has_server() && page.peer_addresses().empty();
       if (response.has_gateway()) knowledge_.gateway_addresses.insert(address);
       record_shards(address, response.gateway());
-      knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
+      has_server_ |= response.has_server();
+      if (page.has_settings() && page.next_bundle_id() == 0) knowledge_.settings.push_back(page.settings());
+      const auto first_record =
+          knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
+      if (response.has_server()) read_owner_accounts(send_request, {first_record, knowledge_.records.end()});
       for (const std::string& peer_address : page.peer_addresses()) add_address(peer_address, true);
       request.mutable_record_request()->set_first_bundle_id(page.next_bundle_id());
     } while (request.record_request().first_bundle_id() != 0);
@@ -81,7 +108,7 @@ class Survey {
 
   void check_silent_processes() {
     std::vector<std::string> errors;
-    knowledge_.is_complete = !knowledge_.records.empty() && !has_empty_server_;
+    knowledge_.is_complete = !knowledge_.records.empty() && has_server_ && !has_empty_server_;
     for (const auto& [address, process] : processes_) {
       if (process.error.empty() || !process.is_required || thread_addresses_.contains(address.to_string())) continue;
       knowledge_.is_complete = false;
@@ -101,6 +128,7 @@ class Survey {
   // The further threads of the gateways that have answered. Servers name them as peers, but they take no query.
   std::set<std::string> thread_addresses_;
   GroupKnowledge knowledge_;
+  bool has_server_ = false;
   bool has_empty_server_ = false;
 };
 

@@ -1,7 +1,7 @@
 #include "ctl/setup/reconciliation.h"
 
 #include <absl/strings/numbers.h>
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -9,6 +9,7 @@
 #include "ctl/provisioning_keys.h"
 #include "ctl/radius_records.h"
 #include "ledger/keys.h"
+#include "ledger/settings_copy.h"
 #include "ledger/shard_layout.h"
 #include "ledger/shard_notice.h"
 #include "ledger/subscriber_record.h"
@@ -23,6 +24,10 @@ constexpr uint32_t epoch_margin = 1000;
 constexpr std::chrono::sys_days epoch_origin = std::chrono::year(2026) / 1 / 1;
 // Without a complete answer, this many identifiers are skipped, because unknown subscribers may have them.
 constexpr uint32_t identifier_margin = 1'000'000;
+// An earlier restore of the same backup has skipped that margin too, so it grows with the backup's age: at this rate
+// at first, and then by one per second.
+constexpr int64_t skipped_identifiers_per_second = 100;
+constexpr int64_t fast_skip_duration_s = std::chrono::days(2) / 1s;
 
 // In ascending order of trust.
 enum class Source { backup, gateway, server };
@@ -35,6 +40,8 @@ struct MergedRecord {
   uint32_t highest_epoch = 0;
   // Empty for a newer subscriber.
   ledger::BundleRecord backup_record;
+  // This shows that the running processes have used the backup's cluster.
+  bool has_copy_of_backup_epoch = false;
 };
 
 LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix) {
@@ -44,33 +51,59 @@ LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix)
   return extracted;
 }
 
-void merge_record(MergedRecord& merged, const ledger::BundleRecord& record, Revision revision) {
-  merged.highest_epoch = std::max(merged.highest_epoch, record.epoch());
-  if (revision > merged.revision && (merged.source != Source::backup || record.epoch() >= merged.record.epoch())) {
-    merged.record = record;
-    merged.source = Source::server;
-    merged.revision = revision;
-  } else if (revision == 0 && merged.source == Source::backup && record.ipv4_address() != 0 &&
-             record.epoch() >= merged.record.epoch()) {
-    if (!record.routed_prefixes().empty()) merged.record.clear_routed_prefixes();
-    merged.record.MergeFrom(record);
-    merged.source = Source::gateway;
-  }
+bool is_from_gateway(const management::CachedRecord& cached) { return cached.revision() == 0; }
+
+// Each restore raises every epoch, so the revisions of two copies with the same epoch are those of one cluster.
+void merge_server_record(MergedRecord& merged, const ledger::BundleRecord& record, Revision revision) {
+  if (std::pair(record.epoch(), revision) <= std::pair(merged.record.epoch(), merged.revision)) return;
+  merged.record = record;
+  merged.source = Source::server;
+  merged.revision = revision;
+}
+
+void merge_gateway_record(MergedRecord& merged, const ledger::BundleRecord& fenced) {
+  ledger::BundleRecord& record = merged.record;
+  if (record.gateway_id() == 0) record.set_gateway_id(fenced.gateway_id());
+  const bool is_newer =
+      fenced.epoch() > record.epoch() || (fenced.epoch() == record.epoch() && merged.source == Source::backup);
+  if (!is_newer || fenced.ipv4_address() == 0 || record.is_removed()) return;
+  auto& quarantined = *record.mutable_quarantined_bindings();
+  const std::string address = IpAddress::from_ipv4(fenced.ipv4_address()).to_string();
+  quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), address), quarantined.end());
+  if (record.ipv4_address() != 0 && record.ipv4_address() != fenced.ipv4_address())
+    record.add_quarantined_bindings(IpAddress::from_ipv4(record.ipv4_address()).to_string());
+  if (!fenced.routed_prefixes().empty()) record.clear_routed_prefixes();
+  record.MergeFrom(fenced);
+  // MergeFrom() skips a value of 0.
+  record.set_ipv6_prefix(fenced.ipv6_prefix());
+  merged.source = std::max(merged.source, Source::gateway);
 }
 
 // Returns the most trusted records first.
-std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, const GroupKnowledge& knowledge) {
+std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Revision backup_revision,
+                                        const GroupKnowledge& knowledge) {
   std::map<uint32_t, MergedRecord> records;
   for (const auto& [key, value] : bundle_entries) {
     const auto record = parse_ledger_record<ledger::BundleRecord>({key, value});
-    records[parse_key_id(key).value()] = {.record = record, .highest_epoch = record.epoch(), .backup_record = record};
+    records[parse_key_id(key).value()] = {
+        .record = record, .revision = backup_revision, .highest_epoch = record.epoch(), .backup_record = record};
   }
+  std::vector<std::pair<uint32_t, ledger::BundleRecord>> gateway_records;
   for (const management::CachedRecord& cached : knowledge.records) {
     auto record =
         parse_ledger_record<ledger::BundleRecord>({make_bundle_key(BundleId{cached.bundle_id()}), cached.record()});
     if (cached.shard_id() != 0) record.set_gateway_id(cached.shard_id());
-    merge_record(records[cached.bundle_id()], record, cached.revision());
+    MergedRecord& merged = records[cached.bundle_id()];
+    merged.highest_epoch = std::max(merged.highest_epoch, record.epoch());
+    merged.has_copy_of_backup_epoch |=
+        !merged.backup_record.name().empty() && record.epoch() == merged.backup_record.epoch();
+    if (is_from_gateway(cached)) {
+      gateway_records.emplace_back(cached.bundle_id(), std::move(record));
+    } else {
+      merge_server_record(merged, record, cached.revision());
+    }
   }
+  for (const auto& [id, record] : gateway_records) merge_gateway_record(records[id], record);
   std::vector<MergedRecord> result;
   for (auto& [id, merged] : records) result.emplace_back(std::move(merged)).id = BundleId{id};
   std::ranges::sort(result, std::greater(),
@@ -86,12 +119,27 @@ void release_bundle(MergedRecord& merged, uint32_t min_epoch) {
   record.clear_owner_incarnation();
 }
 
+// Returns the identifier of the subscriber that has `binding` afterwards, in decimal.
+const std::string& claim_binding(const std::string& binding, const std::string& id_text, LedgerContents& contents) {
+  return contents.try_emplace(make_binding_key(binding), id_text).first->second;
+}
+
+// Call this after every restore_bindings(): the quarantine of a binding that another subscriber uses has ended.
+void restore_quarantine(MergedRecord& merged, LedgerContents& contents) {
+  const std::string id_text = std::to_string(to_underlying(merged.id));
+  const auto is_reused = [&](const std::string& binding) {
+    return claim_binding(binding, id_text, contents) != id_text;
+  };
+  auto& bindings = *merged.record.mutable_quarantined_bindings();
+  bindings.erase(std::remove_if(bindings.begin(), bindings.end(), is_reused), bindings.end());
+}
+
 // An older record loses a binding that was freed and given to another subscriber since.
 void restore_bindings(MergedRecord& merged, Reconciliation& result) {
   ledger::BundleRecord& record = merged.record;
   const std::string id_text = std::to_string(to_underlying(merged.id));
   const auto try_bind = [&](const std::string& binding) {
-    const std::string& holder = result.contents.try_emplace(make_binding_key(binding), id_text).first->second;
+    const std::string& holder = claim_binding(binding, id_text, result.contents);
     if (holder == id_text) return true;
     result.warnings.push_back(fmt::format("subscriber {} has lost {}, which now belongs to the subscriber with id {}",
                                           record.name(), binding, holder));
@@ -102,12 +150,13 @@ void restore_bindings(MergedRecord& merged, Reconciliation& result) {
     record.clear_ipv6_prefix();
     record.clear_is_resigned();
   }
-  std::vector lists{record.mutable_routed_prefixes(), record.mutable_quarantined_bindings()};
-  if (record.radius_state().has_coa())
-    lists.push_back(record.mutable_radius_state()->mutable_coa()->mutable_base()->mutable_routed_prefixes());
-  for (auto* bindings : lists) {
-    bindings->erase(std::remove_if(bindings->begin(), bindings->end(), std::not_fn(try_bind)), bindings->end());
-  }
+  const auto bind_prefixes = [&](auto& prefixes) {
+    prefixes.erase(std::remove_if(prefixes.begin(), prefixes.end(), std::not_fn(try_bind)), prefixes.end());
+  };
+  bind_prefixes(*record.mutable_routed_prefixes());
+  // These return to the subscriber when its CoA ends.
+  if (!record.radius_state().coa().base().routed_prefixes().empty())
+    bind_prefixes(*record.mutable_radius_state()->mutable_coa()->mutable_base()->mutable_routed_prefixes());
 }
 
 // A name is reused only after a removal, and always with a higher identifier.
@@ -119,13 +168,62 @@ void restore_names(std::vector<MergedRecord>& records, LedgerContents& contents)
   }
 }
 
-void restore_last_identifier(const std::vector<MergedRecord>& records, bool is_complete, LedgerContents& contents) {
+void restore_last_identifier(const std::vector<MergedRecord>& records, bool is_complete, const ChangeStamp& stamp,
+                             LedgerContents& contents) {
   std::string& value = contents[std::string(last_id_key)];
   uint32_t last_id = 0;
   if (!value.empty() && !absl::SimpleAtoi(value, &last_id))
     throw std::runtime_error("the backup's last_id is no number");
   for (const MergedRecord& merged : records) last_id = std::max(last_id, to_underlying(merged.id));
-  value = std::to_string(last_id + (is_complete ? 0 : identifier_margin));
+  const int64_t age_s = std::max<int64_t>((stamp.time - stamp.earliest_time) / 1s, 0);
+  const int64_t margin =
+      identifier_margin + age_s + (skipped_identifiers_per_second - 1) * std::min(age_s, fast_skip_duration_s);
+  value = std::to_string(last_id + (is_complete ? 0 : std::min<int64_t>(margin, (UINT32_MAX - last_id) / 2)));
+}
+
+// Only settings above `min_revision` replace those of the backup.
+void restore_settings(const GroupKnowledge& knowledge, Revision min_revision, Reconciliation& result) {
+  std::map<std::string, Revision> revisions;
+  for (const management::CachedSettings& settings : knowledge.settings) {
+    for (const auto& [key, entry] : settings.entries()) {
+      Revision& revision = revisions.try_emplace(key, key.starts_with(pool_prefix) ? 0 : min_revision).first->second;
+      if (entry.revision() <= revision) continue;
+      revision = entry.revision();
+      result.contents[key] = entry.value();
+    }
+  }
+  // A deletion has no revision. A revived drain can stop traffic, so a drain stays only if no process lacks it.
+  for (const std::string_view prefix : {drained_server_prefix, drained_gateway_prefix}) {
+    for (const auto& drain : extract_prefix(result.contents, prefix)) {
+      const size_t copy_count = std::ranges::count_if(
+          knowledge.settings, [&](const auto& settings) { return settings.entries().contains(drain.first); });
+      const bool is_kept = copy_count == knowledge.settings.size();
+      if (is_kept) result.contents.insert(drain);
+      if (!is_kept && copy_count == 0) continue;
+      result.warnings.push_back(
+          fmt::format("the {} with id {} {}", prefix == drained_server_prefix ? "server" : "gateway",
+                      parse_key_id(drain.first).value_or(0),
+                      is_kept ? "is drained" : "is not drained now, because only some processes knew of its drain"));
+    }
+  }
+}
+
+void check_counter_sources(const std::vector<MergedRecord>& records, const GroupKnowledge& knowledge,
+                           Reconciliation& result) {
+  std::set<uint32_t> shard_ids;
+  for (const MergedRecord& merged : records) {
+    if (merged.record.ipv4_address() != 0) shard_ids.insert(merged.record.gateway_id());
+  }
+  shard_ids.erase(0);
+  for (const auto& [shard_id, shard] : knowledge.shards) shard_ids.erase(to_underlying(shard_id));
+  for (const management::CachedRecord& cached : knowledge.records) {
+    if (is_from_gateway(cached)) shard_ids.erase(cached.shard_id());
+  }
+  result.has_all_counters = shard_ids.empty();
+  if (result.has_all_counters) return;
+  result.warnings.push_back(fmt::format(
+      "no gateway had the counters of the shards {}: their bundles without a running owner have the backup's usage",
+      fmt::join(shard_ids, ", ")));
 }
 
 void evict_members(LedgerContents& contents) {
@@ -184,8 +282,13 @@ void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge) {
         account.handed_count());
   };
   std::map<std::string, ledger::AccountChunk> chunks;
+  std::set<uint32_t> gateway_account_ids;
   for (const management::CachedRecord& cached : knowledge.records) {
-    if (cached.account().empty()) continue;
+    if (is_from_gateway(cached) && !cached.account().empty()) gateway_account_ids.insert(cached.bundle_id());
+  }
+  for (const management::CachedRecord& cached : knowledge.records) {
+    if (cached.account().empty() || (!is_from_gateway(cached) && gateway_account_ids.contains(cached.bundle_id())))
+      continue;
     const std::string key = make_account_prefix(static_cast<ShardId>(cached.shard_id())) +
                             std::to_string(cached.bundle_id() / account_chunk_size);
     if (!chunks.contains(key)) chunks[key] = parse_ledger_record<ledger::AccountChunk>({key, accounts[key]});
@@ -201,8 +304,10 @@ void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge) {
   for (const auto& [key, chunk] : chunks) accounts[key] = chunk.SerializeAsString();
 }
 
-Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp) {
-  std::vector<MergedRecord> records = merge_records(extract_prefix(contents, bundle_prefix), knowledge);
+Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp,
+                                Revision backup_revision) {
+  std::vector<MergedRecord> records =
+      merge_records(extract_prefix(contents, bundle_prefix), backup_revision, knowledge);
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
   for (const std::string_view key : {rebalance_key, allocation_cursors_key}) contents.erase(std::string(key));
@@ -213,22 +318,28 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
   result.accounts = extract_prefix(result.contents, std::string(ledger_prefix) + "accounts/");
   merge_accounts(result.accounts, knowledge);
+  check_counter_sources(records, knowledge, result);
+  restore_settings(knowledge,
+                   std::ranges::any_of(records, &MergedRecord::has_copy_of_backup_epoch) ? backup_revision : 0, result);
   const auto min_epoch = static_cast<uint32_t>(std::clamp<int64_t>((stamp.time - epoch_origin) / 1s, 0, INT32_MAX));
   for (MergedRecord& merged : records) {
     if (merged.record.name().empty()) {
       merged.record.set_name(fmt::format("recovered-{}", to_underlying(merged.id)));
-      result.warnings.push_back(fmt::format(
-          "only a gateway knew subscriber {}: it keeps its address, and cannot join until it has a public key",
-          merged.record.name()));
+      merged.record.set_is_removed(merged.record.ipv4_address() == 0);
+      result.warnings.push_back(fmt::format("only a gateway knew subscriber {}: {}", merged.record.name(),
+                                            merged.record.is_removed()
+                                                ? "it had no address, so it is removed and keeps its usage"
+                                                : "it keeps its address, and cannot join until it has a public key"));
     } else if (merged.backup_record.name().empty()) {
       ++result.recovered_count;
     }
     release_bundle(merged, min_epoch);
     restore_bindings(merged, result);
   }
+  for (MergedRecord& merged : records) restore_quarantine(merged, result.contents);
   match_pools(records, result);
   restore_names(records, result.contents);
-  restore_last_identifier(records, knowledge.is_complete, result.contents);
+  restore_last_identifier(records, knowledge.is_complete, stamp, result.contents);
   for (const MergedRecord& merged : records) {
     result.contents[make_bundle_key(merged.id)] = merged.record.SerializeAsString();
     const Transaction::Write notice = make_notice(merged.id, merged.record);

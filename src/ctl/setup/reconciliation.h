@@ -17,6 +17,8 @@ namespace stackbond {
 
 struct GroupKnowledge {
   std::vector<management::CachedRecord> records;
+  // One element for each process that has read the ledger.
+  std::vector<management::CachedSettings> settings;
   // The shards that a gateway serves now.
   std::map<ShardId, ledger::ShardRecord> shards;
   std::set<SocketAddress> gateway_addresses;
@@ -31,15 +33,18 @@ struct Reconciliation {
   size_t subscriber_count = 0;
   // Subscribers that are not in the backup, and whose whole record a server had.
   size_t recovered_count = 0;
+  // A gateway has reported on the shard of every subscriber that has an address.
+  bool has_all_counters = true;
   // What the operator must repair.
   std::vector<std::string> warnings;
 };
 
 // Returns a ledger in which no bundle has an owner, every epoch is above all earlier ones, and every address that a
 // process knew is bound. The earliest_time of `stamp` is that of the backup.
-Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp);
+Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp,
+                                Revision backup_revision = 0);
 
-// Replaces each bundle's counters in `accounts` with those of a gateway, unless they are lower.
+// Replaces each bundle's counters in `accounts` with those of a gateway or else of an owner, unless they are lower.
 void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge);
 
 }  // namespace stackbond

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "ledger/keys.h"
+#include "ledger/store.h"
+#include "wire/management.pb.h"
+
+namespace stackbond {
+
+inline bool is_drain_key(std::string_view key) {
+  return key.starts_with(drained_server_prefix) || key.starts_with(drained_gateway_prefix);
+}
+
+// The drains, the outage policy and the pools that a process has read, for a restore of the ledger.
+class SettingsCopy {
+ public:
+  // `update` is from a watch of `prefix`, which is group_prefix or pool_prefix.
+  void apply_update(std::string_view prefix, const WatchUpdate& update) {
+    has_group_ |= prefix == group_prefix;
+    if (update.is_snapshot) std::erase_if(entries_, [&](const auto& entry) { return entry.first.starts_with(prefix); });
+    for (const KeyValue& entry : update.entries) {
+      if (entry.revision == 0) {
+        entries_.erase(entry.key);
+      } else if (is_drain_key(entry.key) || entry.key == outage_policy_key || prefix == pool_prefix) {
+        entries_[entry.key] = entry;
+      }
+    }
+  }
+
+  void export_settings(management::RecordPage& page) const {
+    if (!has_group_ || page.has_settings()) return;
+    management::CachedSettings& settings = *page.mutable_settings();
+    for (const auto& [key, entry] : entries_) {
+      management::CachedSettings::Entry& exported = (*settings.mutable_entries())[key];
+      exported.set_value(entry.value);
+      exported.set_revision(entry.revision);
+    }
+  }
+
+ private:
+  std::map<std::string, KeyValue> entries_;
+  bool has_group_ = false;
+};
+
+}  // namespace stackbond
