@@ -70,7 +70,7 @@ TEST(StreamFormat, KeepsTheHelloTheEncryptionAndTheKeyChange) {
 }
 
 TEST(StreamFormat, KeepsTheRecordsOfATrunk) {
-  using namespace trunk;
+  using namespace trunk;  // NOLINT(google-build-using-namespace): the test names most of its records.
   const BundleId id{1};
   const Epoch epoch{2};
   const BundleAccount account = make_filled_account();
@@ -110,7 +110,7 @@ TEST(StreamFormat, KeepsTheRecordsOfATrunk) {
 }
 
 TEST(StreamFormat, KeepsTheRecordsOfAWitness) {
-  using namespace witness;
+  using namespace witness;  // NOLINT(google-build-using-namespace): the test names most of its records.
   const HeldShard shard{
       .shard_id = ShardId{3}, .tenure = Incarnation{4}, .first_tenure = Incarnation{5}, .accounted_unix_ms = 6};
   expect_stored_record<Records>(
@@ -127,7 +127,7 @@ TEST(StreamFormat, KeepsTheRecordsOfAWitness) {
 }
 
 TEST(StreamFormat, KeepsTheRecordsOfAStandby) {
-  using namespace standby;
+  using namespace standby;  // NOLINT(google-build-using-namespace): the test names most of its records.
   expect_stored_record<StandbyRecords>(
       "standby.offer", Offer{.shard_id = ShardId{1}, .gateway_id = GatewayId{2}, .tenure = Incarnation{3}});
   expect_stored_record<StandbyRecords>("standby.grant", Grant{.send_time = 1,
@@ -147,7 +147,7 @@ TEST(StreamFormat, KeepsTheRecordsOfAStandby) {
 }
 
 TEST(StreamFormat, KeepsTheRecordsOfAHolder) {
-  using namespace standby;
+  using namespace standby;  // NOLINT(google-build-using-namespace): the test names most of its records.
   expect_stored_record<HolderRecords>("holder.refusal", standby::Refusal());
   expect_stored_record<HolderRecords>(
       "holder.heartbeat",
