@@ -22,7 +22,7 @@ class QuickStartTest(DeploymentTest):
                                          stackbondctl init group.toml --output-directory other
                                          stackbondctl --config other/hosts/core-1/ctl.toml ledger status""")
         self.assertRegex(result.stderr, r"^warning: .*server.toml:\d+: worker: unknown key\n"
-                                        r"warning: etcd at 127.0.0.1:2379 does not answer .*handshake failed.*\n$")
+                                        r"warning: etcd at 127.0.0.2:2379 does not answer .*handshake failed.*\n$")
 
         self.site.run_script("sed -i s/:4700/:4799/ /etc/stackbond/agent.toml; systemctl restart stackbond-agent")
         self.assertIn("no server answers", self.site.run_script("stackbond-agent status"))
