@@ -162,6 +162,8 @@ class LedgerMemberTest(DeploymentTest):
         first.run_script("""sed 's/, "10.0.0.3:2379"//' /etc/stackbond/ctl.toml > /etc/stackbond/two.toml
                             stackbondctl --config /etc/stackbond/two.toml ledger remove-member 10.0.0.3:2379""")
         third.run_script("systemctl start stackbond-ledger")
+        wait_until("the member stays out", lambda: self.list_ledger_states()[2] == "removed")
+        first.run_script("stackbondctl ledger add-member 10.0.0.3:2379")
         wait_until("the member returns", lambda: third.read_log("stackbond-ledger").count("state=learner") == 2)
         self.wait_for_voters()
         self.check_service(bundles)
