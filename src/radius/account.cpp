@@ -90,13 +90,15 @@ Packet make_accounting_request(const GroupOptions& options, BundleId id, const s
   return request;
 }
 
-bool acknowledge_request(Account& account) {
+bool acknowledge_request(Account& account, const AccountingSession& sent_session) {
+  if (account.sessions().empty()) return false;
+  if (account.sessions(0).start_time() != sent_session.start_time()) return true;
   AccountingSession& session = *account.mutable_sessions(0);
-  if (!session.is_start_acknowledged()) {
+  if (!sent_session.is_start_acknowledged()) {
     session.set_is_start_acknowledged(true);
     return session.terminate_cause() != 0 || session.usage().ByteSizeLong() > 0;
   }
-  if (session.terminate_cause() == 0) return false;
+  if (sent_session.terminate_cause() == 0) return session.SerializeAsString() != sent_session.SerializeAsString();
   account.mutable_sessions()->erase(account.sessions().begin());
   return !account.sessions().empty();
 }

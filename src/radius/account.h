@@ -21,7 +21,8 @@ void update_account(Account& account, const ledger::BundleRecord& record, const 
 Packet make_accounting_request(const GroupOptions& options, BundleId id, const std::string& name,
                                const Account& account, WallTime now);
 
-// Records the response to that request. Returns false if the account has nothing further to report.
-bool acknowledge_request(Account& account);
+// Records the response to the request that was made when the oldest session was `sent_session`. Returns false if the
+// account has nothing further to report.
+bool acknowledge_request(Account& account, const AccountingSession& sent_session);
 
 }  // namespace stackbond::radius

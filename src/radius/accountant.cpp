@@ -1,5 +1,7 @@
 #include "radius/accountant.h"
 
+#include <algorithm>
+
 #include "ctl/radius_records.h"
 #include "ledger/keys.h"
 #include "radius/account.h"
@@ -10,18 +12,34 @@ namespace {
 
 // The last packets of a session reach the gateway's totals within this time.
 constexpr Duration usage_settling_time = 2s;
+// A later call of process_subscribers() handles the responses of an exchange that takes longer.
+constexpr Duration exchange_wait_time = 100ms;
+// The maximum time for which a Start waits for the subscriber's first answer. It covers three silent servers.
+constexpr Duration class_timeout = 20s;
 
 KeyValue read_origin_entry(LedgerClient& ledger) {
   return ledger.read_keys({std::string(accounting_origin_key)}).front();
 }
 
+// After a restore, this request ends the sessions that the ledger no longer has.
+Packet make_accounting_on(const GroupOptions& options, const KeyValue& origin_entry) {
+  const int64_t time = parse_ledger_record<AccountingOrigin>(origin_entry).time();
+  Packet request = make_request(Code::accounting_request, options);
+  request.attributes.insert(request.attributes.end(), {{"Acct-Status-Type", "Accounting-On"},
+                                                       {"Acct-Session-Id", fmt::format("0-{:x}", time)},
+                                                       {"Event-Timestamp", std::to_string(Duration(time) / 1s)}});
+  return request;
+}
+
 }  // namespace
 
-Accountant::Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage)
+Accountant::Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage,
+                       std::launch launch_policy)
     : options_(std::move(options)),
       ledger_(ledger),
       exchange_(std::move(exchange)),
       query_usage_(std::move(query_usage)),
+      launch_policy_(launch_policy),
       schedule_(options_.interim_interval, usage_settling_time) {
   for (const KeyValue& entry : ledger_.read_prefix(std::string(account_prefix)))
     entries_[BundleId{parse_key_id(entry.key).value_or(0)}] = {parse_ledger_record<Account>(entry), entry.revision};
@@ -41,12 +59,17 @@ void Accountant::process_subscribers(const BundleRecords& records, TimePoint now
   }
   if (!options_.authorization_servers.empty()) copy_classes(accounts);
   for (const BundleId id : store_accounts(accounts)) {
-    schedule_.mark_processed(id, now);
+    const bool is_class_pending =
+        std::ranges::any_of(entries_[id].account.sessions(), &AccountingSession::is_class_pending);
+    schedule_.mark_processed(id, now, is_class_pending ? 1s : Duration::max());
     enqueue_subscriber(id);
   }
-  if (!announce_origin()) return;
   // A new session needs two requests, because its Start has no figures.
-  for (int index = 0; index < 2; ++index) send_requests();
+  for (int index = 0; index < 2; ++index) {
+    if (!responses_.valid()) start_exchange();
+    if (!responses_.valid() || responses_.wait_for(exchange_wait_time) == std::future_status::timeout) return;
+    handle_responses(responses_.get());
+  }
 }
 
 // Without this, the first sessions would have all usage since their subscribers were added.
@@ -69,35 +92,32 @@ bool Accountant::exclude_earlier_usage() {
   return origin_entry_.revision != 0;
 }
 
-// After a restore, this ends the sessions that the ledger no longer has.
-bool Accountant::announce_origin() {
-  auto origin = parse_ledger_record<AccountingOrigin>(origin_entry_);
-  if (origin.is_acknowledged()) return true;
-  Packet request = make_request(Code::accounting_request, options_);
-  request.attributes.insert(request.attributes.end(),
-                            {{"Acct-Status-Type", "Accounting-On"},
-                             {"Acct-Session-Id", fmt::format("0-{:x}", origin.time())},
-                             {"Event-Timestamp", std::to_string(Duration(origin.time()) / 1s)}});
-  if (!exchange_({request}).front()) return false;
-  origin.set_is_acknowledged(true);
-  ledger_.commit_transactions({make_replacement(origin_entry_, origin.SerializeAsString())});
-  origin_entry_ = read_origin_entry(ledger_);
-  return true;
+bool Accountant::is_origin_acknowledged() const {
+  return parse_ledger_record<AccountingOrigin>(origin_entry_).is_acknowledged();
 }
 
-// A server may derive a session's identity from Class, so a session keeps the values that it started with.
+// A server may derive a session's identity from Class, so a session keeps the values of its Start.
 void Accountant::copy_classes(std::map<BundleId, Account>& accounts) {
   std::vector<std::string> keys;
-  std::vector<AccountingSession*> new_sessions;
+  std::vector<AccountingSession*> sessions;
   for (auto& [id, account] : accounts) {
-    for (int index = entries_[id].account.sessions_size(); index < account.sessions_size(); ++index) {
+    for (int index = 0; index < account.sessions_size(); ++index) {
+      AccountingSession& session = *account.mutable_sessions(index);
+      // A leader of an earlier release sends the Start regardless of is_class_pending.
+      if (session.is_start_acknowledged()) session.clear_is_class_pending();
+      if (index < entries_[id].account.sessions_size() && !session.is_class_pending()) continue;
       keys.push_back(make_authorization_key(id));
-      new_sessions.push_back(account.mutable_sessions(index));
+      sessions.push_back(&session);
     }
   }
-  auto session = new_sessions.begin();
-  for (const KeyValue& entry : ledger_.read_keys(keys))
-    *(*session++)->mutable_classes() = parse_ledger_record<Authorization>(entry).classes();
+  const int64_t now = to_stored_time(ledger_.create_stamp().time);
+  auto next_session = sessions.begin();
+  for (const KeyValue& entry : ledger_.read_keys(keys)) {
+    AccountingSession& session = **next_session++;
+    *session.mutable_classes() = parse_ledger_record<Authorization>(entry).classes();
+    session.set_is_class_pending(entry.revision == 0 &&
+                                 std::chrono::abs(Duration(now - session.start_time())) < class_timeout);
+  }
 }
 
 std::vector<BundleId> Accountant::store_accounts(const std::map<BundleId, Account>& accounts) {
@@ -129,23 +149,48 @@ void Accountant::enqueue_subscriber(BundleId id) {
   if (!entry.account.sessions().empty() && !std::exchange(entry.is_queued, true)) queue_.push_back(id);
 }
 
-void Accountant::send_requests() {
-  std::vector<BundleId> ids;
+std::vector<Packet> Accountant::dequeue_requests() {
   std::vector<Packet> requests;
-  for (; !queue_.empty() && ids.size() < max_batch_size; queue_.pop_front()) {
-    Entry& entry = entries_[queue_.front()];
+  for (; !queue_.empty() && requests.size() < max_batch_size; queue_.pop_front()) {
+    const BundleId id = queue_.front();
+    Entry& entry = entries_[id];
     entry.is_queued = false;
-    if (entry.account.sessions().empty()) continue;
-    ids.push_back(queue_.front());
-    requests.push_back(
-        make_accounting_request(options_, ids.back(), entry.name, entry.account, ledger_.create_stamp().time));
+    if (entry.account.sessions().empty() || entry.account.sessions(0).is_class_pending()) continue;
+    sent_sessions_.emplace_back(id, entry.account.sessions(0));
+    requests.push_back(make_accounting_request(options_, id, entry.name, entry.account, ledger_.create_stamp().time));
+  }
+  return requests;
+}
+
+void Accountant::start_exchange() {
+  sent_sessions_.clear();
+  std::vector<Packet> requests =
+      is_origin_acknowledged() ? dequeue_requests() : std::vector{make_accounting_on(options_, origin_entry_)};
+  if (!requests.empty()) responses_ = std::async(launch_policy_, std::ref(exchange_), std::move(requests));
+}
+
+void Accountant::handle_responses(const std::vector<std::optional<Packet>>& responses) {
+  if (sent_sessions_.empty()) {
+    if (!responses.front()) return;
+    auto origin = parse_ledger_record<AccountingOrigin>(origin_entry_);
+    origin.set_is_acknowledged(true);
+    ledger_.commit_transactions({make_replacement(origin_entry_, origin.SerializeAsString())});
+    origin_entry_ = read_origin_entry(ledger_);
+    return;
   }
   std::map<BundleId, Account> accounts;
-  auto id = ids.begin();
-  for (const std::optional<Packet>& response : exchange_(requests)) {
-    if (!response || acknowledge_request(accounts[*id] = entries_[*id].account)) enqueue_subscriber(*id);
-    ++id;
+  std::vector<BundleId> unanswered_ids;
+  auto response = responses.begin();
+  for (const auto& [id, session] : sent_sessions_) {
+    if (!*response++) {
+      unanswered_ids.push_back(id);
+    } else if (acknowledge_request(accounts[id] = entries_[id].account, session)) {
+      enqueue_subscriber(id);
+    }
   }
+  // The client abandons a batch whose first requests are all unanswered, so in a fixed order they would block the rest.
+  std::ranges::shuffle(unanswered_ids, random_);
+  for (const BundleId id : unanswered_ids) enqueue_subscriber(id);
   store_accounts(accounts);
 }
 

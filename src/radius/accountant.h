@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <future>
+#include <random>
 
 #include "radius/client.h"
 #include "radius/schedule.h"
@@ -15,7 +17,10 @@ class Accountant {
   // Returns the gateways' totals. It omits the subscribers whose gateway does not answer.
   using UsageQuery = std::function<UsageMap(const BundleRecords&, const std::set<BundleId>& periodic_ids)>;
 
-  Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage);
+  // `exchange` runs on another thread, one call at a time, so sessions are recorded while it waits for a server. With a
+  // `launch_policy` of std::launch::deferred, it runs within process_subscribers().
+  Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage,
+             std::launch launch_policy = std::launch::async);
 
   Schedule& get_schedule() { return schedule_; }
   // Updates the accounts of the result of Schedule::take_due_subscribers(), and sends their requests.
@@ -31,22 +36,30 @@ class Accountant {
 
   // Returns false if that is not possible yet.
   bool exclude_earlier_usage();
-  bool announce_origin();
   void copy_classes(std::map<BundleId, Account>& accounts);
   // Returns the subscribers whose account is now as given. The others' entries are refreshed.
   std::vector<BundleId> store_accounts(const std::map<BundleId, Account>& accounts);
   void enqueue_subscriber(BundleId id);
-  void send_requests();
+  [[nodiscard]] bool is_origin_acknowledged() const;
+  std::vector<Packet> dequeue_requests();
+  void start_exchange();
+  void handle_responses(const std::vector<std::optional<Packet>>& responses);
 
   GroupOptions options_;
   LedgerClient& ledger_;
   Exchange exchange_;
   UsageQuery query_usage_;
+  std::launch launch_policy_;
   Schedule schedule_;
   KeyValue origin_entry_;
   absl::flat_hash_map<BundleId, Entry> entries_;
   // The subscribers that have a request to send.
   std::deque<BundleId> queue_;
+  std::minstd_rand random_{std::random_device()()};
+  // The state that each request of the current exchange reports. It is empty for an Accounting-On.
+  std::vector<std::pair<BundleId, AccountingSession>> sent_sessions_;
+  // Declared last, because its destructor waits for the thread that uses `exchange_`.
+  std::future<std::vector<std::optional<Packet>>> responses_;
 };
 
 }  // namespace stackbond::radius

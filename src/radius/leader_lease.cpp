@@ -13,7 +13,11 @@ bool LeaderLease::poll(TimePoint now) {
   const KeyValue entry = ledger_.read_keys({std::string(leader_key)}).front();
   if (std::exchange(revision_, entry.revision) != entry.revision) {
     revision_time_ = no_deadline;
-    is_holder_ = false;
+    // Another instance has held the lease. Even if it is free again, the caller must first discard its state.
+    if (std::exchange(is_holder_, false)) {
+      expiry_time_ = distant_past;
+      return false;
+    }
   }
   if (is_holder_ || revision_ == 0 || revision_time_ < now - lease_time) {
     // The time tells this write from that of another process with the same name, if the result is ambiguous.

@@ -1,5 +1,7 @@
 #include "radius/service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <thread>
 
 #include "base/host_prefix.h"
@@ -137,8 +139,13 @@ class Leader {
       }
       return totals;
     };
-    Accountant accountant(options_, connection.ledger, make_exchange(options_.accounting_servers, stop_token),
-                          query_usage);
+    std::stop_source exchange_stop_source;
+    const auto stop_exchange = [&] { exchange_stop_source.request_stop(); };
+    const std::stop_callback stop_callback(stop_token, stop_exchange);
+    Accountant accountant(options_, connection.ledger,
+                          make_exchange(options_.accounting_servers, exchange_stop_source.get_token()), query_usage);
+    // After an exception, the destructor of `accountant` must not wait for the timeout of each server.
+    const absl::Cleanup cleanup = stop_exchange;
     run_batches(accountant, "accounting", stop_token);
   }
 

@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.radius_group import Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, run_command, wait_until
 
 
@@ -47,4 +47,4 @@ def test_figures_after_pause():
     return compare_values({"up_bytes": usage["up_bytes"]}, {"up_bytes": sum(latest_up_bytes.values())})
 
 
-run_test(test_figures_after_pause, Expected.FAILURE)
+run_test(test_figures_after_pause)

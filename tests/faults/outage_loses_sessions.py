@@ -8,7 +8,7 @@ return. With --control their ports are closed instead, so that each request fail
 import time
 
 from fixture.radius_group import Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, poll_until, wait_until
 
 
@@ -51,4 +51,4 @@ def test_sessions_during_outage():
     return compare_values(addresses, list_session_addresses())
 
 
-run_test(test_sessions_during_outage, Expected.FAILURE)
+run_test(test_sessions_during_outage)

@@ -8,7 +8,7 @@ another subscriber after its default reject_delay of 1 s. With --control it acce
 import time
 
 from fixture.radius_group import FreeRadius, Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import wait_until
 
 FARM_ACCOUNT = 'farm Cleartext-Password := "farm"\n  Class = 0x1234\n'
@@ -39,4 +39,4 @@ def test_class_beside_rejected_subscriber():
     )
 
 
-run_test(test_class_beside_rejected_subscriber, Expected.FAILURE)
+run_test(test_class_beside_rejected_subscriber)

@@ -9,7 +9,7 @@ subscriber "farm" at once. --control has 63 subscribers in the realm.
 import time
 
 from fixture.radius_group import SECRET, FreeRadius, Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, poll_until, wait_until
 
 TIMEOUT_S = 120
@@ -57,4 +57,4 @@ def test_accounting_behind_unanswered_requests():
     return compare_values({f"Stop within {TIMEOUT_S} s": True}, {f"Stop within {TIMEOUT_S} s": has_stop})
 
 
-run_test(test_accounting_behind_unanswered_requests, Expected.FAILURE)
+run_test(test_accounting_behind_unanswered_requests)

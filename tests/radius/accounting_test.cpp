@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <mutex>
 #include <random>
 
 #include "ctl/radius_records.h"
@@ -20,10 +21,15 @@ class AccountingTest : public testing::Test, protected RadiusGroup {
     bool has_stopped = false;
   };
 
-  std::unique_ptr<Accountant> start_accountant() {
+  AccountingTest() { set_class("0x01"); }
+
+  std::unique_ptr<Accountant> start_accountant(std::launch launch_policy = std::launch::deferred) {
     const auto exchange = [this](const std::vector<Packet>& requests) {
+      const std::unique_lock lock(server_mutex_, std::chrono::system_clock::now() + 30s);
+      EXPECT_TRUE(lock.owns_lock());
       std::vector<std::optional<Packet>> responses(requests.size());
       for (size_t index = 0; index < requests.size() && is_server_up_; ++index) {
+        if (requests[index].find_value("User-Name") == ignored_name_) break;
         record_request(codec_.decode_request(codec_.encode_request(requests[index], 0)));
         if (!loses_responses_) responses[index] = Packet{Code::accounting_response};
       }
@@ -34,7 +40,7 @@ class AccountingTest : public testing::Test, protected RadiusGroup {
       for (const auto& [id, record] : records) totals[id].set_down_bytes(record.name() == "farm" ? down_bytes_ : 0);
       return is_gateway_up_ ? totals : UsageMap();
     };
-    return std::make_unique<Accountant>(options, ledger, exchange, query_usage);
+    return std::make_unique<Accountant>(options, ledger, exchange, query_usage, launch_policy);
   }
 
   void record_request(const Packet& request) {
@@ -69,6 +75,10 @@ class AccountingTest : public testing::Test, protected RadiusGroup {
   }
 
   Codec codec_{"secret"};
+  // An exchange blocks while a test holds it.
+  std::timed_mutex server_mutex_;
+  // An exchange ends without a response at this subscriber's request.
+  std::string ignored_name_;
   bool is_server_up_ = true;
   bool loses_responses_ = false;
   bool is_gateway_up_ = true;
@@ -139,6 +149,47 @@ TEST_F(AccountingTest, ReportsNoUsageTwiceAfterARestore) {
   run_seconds(600);
   EXPECT_EQ(sum_sessions(), 101);
   EXPECT_EQ(std::ranges::count(types_, "on"), 2);
+}
+
+TEST_F(AccountingTest, RecordsSessionsWhileAnExchangeBlocks) {
+  const auto count_sessions = [&] {
+    return parse_ledger_record<Account>(store.read_key(make_account_key(BundleId{1}))).sessions_size();
+  };
+  set_session(1);
+  run_seconds(5);
+  accountant_ = start_accountant(std::launch::async);
+  {
+    const std::lock_guard lock(server_mutex_);
+    run_seconds(1);
+    for (const uint64_t session_id : {2, 3, 0}) {
+      set_session(session_id);
+      run_seconds(4);
+    }
+    EXPECT_EQ(count_sessions(), 3);
+  }
+  for (int index = 0; index < 300 && count_sessions() > 0; ++index) run_seconds(1);
+  accountant_.reset();
+  EXPECT_THAT(types_, ElementsAre("on", "start", "interim", "stop", "start", "stop", "start", "stop"));
+}
+
+TEST_F(AccountingTest, SendsTheRequestBehindAnUnansweredOne) {
+  ledger::BundleRecord record = read_record("mill");
+  record.set_owner_id(1);
+  record.mutable_session()->set_id(8);
+  store.write_key(make_bundle_key(BundleId{2}), record.SerializeAsString());
+  set_session(7);
+  ignored_name_ = "farm";
+  run_seconds(100);
+  EXPECT_THAT(sessions_, ElementsAre(testing::Key(testing::StartsWith("2-"))));
+}
+
+TEST_F(AccountingTest, DelaysTheStartUntilTheFirstAnswer) {
+  store.apply_transaction(make_replacement(store.read_key(make_authorization_key(BundleId{1})), std::nullopt));
+  set_session(7);
+  run_seconds(5);
+  set_class("0xaa");
+  run_seconds(2);
+  EXPECT_THAT(sessions_, ElementsAre(testing::Key(testing::EndsWith("0xaa"))));
 }
 
 TEST_F(AccountingTest, MergesSessionsDuringALongOutage) {

@@ -54,6 +54,19 @@ TEST(RadiusClient, RetransmitsAndSkipsServersWithoutAValidAnswer) {
                   testing::Pair(wrong_server.get_address().to_string(), testing::HasSubstr("shared secret"))));
 }
 
+TEST(LeaderLease, ReportsALossAlthoughTheSuccessorHasReleasedIt) {
+  RadiusGroup group;
+  LeaderLease first(group.ledger, "first");
+  LeaderLease second(group.ledger, "second");
+  TimePoint now;
+  ASSERT_TRUE(first.poll(now));
+  while (!second.poll(now)) now += 100ms;
+  second.release_lease();
+  EXPECT_FALSE(first.poll(now));
+  EXPECT_FALSE(first.is_valid(now));
+  EXPECT_TRUE(first.poll(now + 1s));
+}
+
 TEST(LeaderLease, IsNeverValidAtTwoInstances) {
   RadiusGroup group;
   group.store.repeats_transaction = [](const Transaction&) { return true; };

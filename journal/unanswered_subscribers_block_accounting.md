@@ -1,0 +1,14 @@
+# Unanswered records blocked the accounting of other subscribers
+
+Found by a model that wrote none of the code.
+
+**Symptom.** While a server ignored 64 subscribers, another subscriber's Stop was never sent.
+
+**Cause.** The client abandons a batch if its first 64 requests are unanswered, and the batch was repeated in the same
+order.
+
+**Fix.** Unanswered records are queued behind the others, in random order. Other records still wait for the batches
+before them, at least 6 s each.
+
+**Tests.** `AccountingTest.SendsTheRequestBehindAnUnansweredOne` and
+`tests/faults/unanswered_subscribers_block_accounting.py`.
