@@ -1,9 +1,5 @@
 # Each script is one test. README.md describes them.
-
-# These take minutes, or repeat a fault until its timing is unlucky. Their fixes also have deterministic tests.
-set(long_scripts double_failover_loses_uncounted_packets gateway_route_loss_drops_billed_bytes
-  host_failure_counts_packets_twice lossy_gateway_counts_packets_twice stopped_server_raises_alert)
-
+file(STRINGS long_scripts.txt long_scripts)
 file(GLOB scripts CONFIGURE_DEPENDS *.py)
 foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)

@@ -44,7 +44,6 @@ def serve_radius(rejected_names: set[str], answer_log: list[tuple[str, bool]]) -
 def check_promise() -> tuple[bool, str]:
     rejected_names: set[str] = set()
     answer_log: list[tuple[str, bool]] = []
-    threading.Thread(target=serve_radius, args=(rejected_names, answer_log), daemon=True).start()
     (WORK_DIRECTORY / "radius.secret").write_bytes(SECRET + b"\n")
     group = Group(WORK_DIRECTORY)
     group.plan_suffix = """[radius]
@@ -55,6 +54,7 @@ def check_promise() -> tuple[bool, str]:
         nas_address = "10.0.0.1"
         """
     group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger", "server"], 3: ["ledger"]})
+    threading.Thread(target=serve_radius, args=(rejected_names, answer_log), daemon=True).start()
     group.run_ctl("pool add 100.64.0.0/16")
     group.start_data_plane()
     group.start_services("radius", 1)
