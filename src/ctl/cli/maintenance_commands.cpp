@@ -1,4 +1,5 @@
 #include "ctl/cli/maintenance_commands.h"
+#include "ledger/keys.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
