@@ -4,6 +4,7 @@
 
 #include "ctl/provisioning_keys.h"
 #include "ctl/radius_records.h"
+#include "radius/client.h"
 #include "radius/schedule.h"
 #include "radius/settings.h"
 
