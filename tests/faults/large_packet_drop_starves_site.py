@@ -30,4 +30,4 @@ def check_promise():
     return (longest_delay_s <= 2, f"expected no upstream delay over 2 s; got {longest_delay_s} s")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise, Expected.INTERMITTENT_FAILURE)

@@ -12,13 +12,13 @@ from fixture.system import log_message, measure_time_until, run_command
 
 
 def apply_lease(host_number, metric_option):
-    result = run_command(
+    run_command(
         f"""ip -4 address flush dev wan0 label wan0
         ip -4 address add 10.1.0.{host_number}/24 dev wan0 label wan0
         ip -4 route add default via 10.1.0.1 dev wan0 {metric_option} || true""",
         "site",
     )
-    log_message(f"applied the lease 10.1.0.{host_number}: stderr={result.stderr.strip()!r}")
+    log_message(f"applied the lease 10.1.0.{host_number}")
 
 
 def check_return():
