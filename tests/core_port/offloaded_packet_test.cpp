@@ -1,5 +1,7 @@
 #include "wire/offloaded_packet.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/internet_checksum.h"
 #include "base/random.h"
 #include "tests/core_port/core_network.h"
@@ -70,6 +72,16 @@ TEST(OffloadedPacketTest, ChangesNoPaddedInnerPacketWhateverItsChecksum) {
     const Bytes packet = wrap_in_gre(inner, 0);
     ASSERT_THAT(restore_packets(packet, 0), testing::ElementsAre(packet)) << checksum;
   }
+}
+
+// A known issue, expected to fail: the Geneve port cannot tell this checksum from a pending one.
+TEST(OffloadedPacketTest, LeavesAWrongChecksumThatEqualsThePseudoHeaderSum) {
+  Bytes packet = make_tcp_packet(0, 0x10, 40, 0);
+  const uint32_t pseudo_sum = sum_words(0xc6120001) + sum_words(0x64400002) + 6 + 60;
+  boost::endian::store_big_u16(&packet[36], static_cast<uint16_t>(~complement_sum(pseudo_sum)));
+  const std::vector<Bytes> restored_packets = restore_packets(packet, 0);
+  ASSERT_EQ(restored_packets.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_packets[0], packet), "restored_packets");
 }
 
 TEST(OffloadedPacketTest, RefusesToSegmentAnUnknownProtocol) {
