@@ -52,11 +52,14 @@ class UpgradeTest(ReleaseTest):
         stream.wait_for_delivery()
 
         for block in read_upgrade_blocks(Path(os.environ["STACKBOND_FIXTURE_DIRECTORY"]).name):
-            names = re.findall(r"core-\d", block.partition("\n")[0])
-            if "restart stackbond-ledger" in block:
+            names = re.findall(r"core-\d|router-\d", block.partition("\n")[0])
+            if "systemctl restart stackbond-" in block:
                 for name in names:
                     self.group.hosts[name].run_script(block)
                     self.wait_for_voters()
+                    if "gateway server" in block:
+                        wait_until("status has no warning",
+                                   lambda: not self.group.core.try_script("stackbondctl status").stderr)
             else:
                 # The packages of a build have the release's version until the next release.
                 self.network.run_on_hosts(names, block.replace("apt-get install", "apt-get install --reinstall"))
