@@ -73,16 +73,15 @@ class StoredGroup:
     def read_reports(self) -> dict[str, list[dict[str, Any]]]:
         reports = {}
 
-        def read_report(key: str) -> bool:
-            result = self.core.try_script(f"stackbondctl --json {REPORT_COMMANDS[key]}")
+        def read_usage() -> bool:
+            result = self.core.try_script(f"stackbondctl --json {REPORT_COMMANDS['usage']}")
             if result.returncode == 0:
-                reports[key] = json.loads(result.stdout)[key]
-            return key in reports
+                reports["usage"] = json.loads(result.stdout)["usage"]
+            return "usage" in reports
 
         # `subscriber usage` fails while a shard has no holder or moves to another gateway.
-        for key in REPORT_COMMANDS:
-            wait_until(f"the report of {key} is complete", lambda: read_report(key))
-        return reports
+        wait_until("every shard is served", read_usage)
+        return {key: self.run_ctl(command)[key] for key, command in REPORT_COMMANDS.items() if key != "usage"} | reports
 
     def read_epochs(self) -> dict[str, int]:
         return {bundle["name"]: bundle["epoch"] for bundle in self.run_ctl("show bundles")["bundles"]}

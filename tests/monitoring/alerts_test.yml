@@ -60,6 +60,15 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{alertname="StackbondHealthUnknown"}', value: 1}]
 
+  - name: an unavailable ledger raises its own alert in place of the unknown health
+    interval: 30s
+    input_series:
+      - {series: 'stackbond_problem{code="ledger_unavailable"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="StackbondLedgerUnavailable"}', value: 1}]
+
   - name: a server that is stopped for maintenance raises no alert, and hides no other failed scrape
     interval: 30s
     input_series:

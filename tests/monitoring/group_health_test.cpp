@@ -153,6 +153,8 @@ TEST(Capacity, AssumesThatTheLargestReadyServersFail) {
     {"state": "drained", "bundles": 0, "max_bundles": 100, "max_new_bundles": 75},
     {"state": "evicted", "bundles": null, "max_bundles": 100, "max_new_bundles": null}])");
   EXPECT_EQ(compute_capacity(servers, 150)["spare_bundles"], 250);
+  // Here the servers' own limits are lower than the group's.
+  EXPECT_EQ(compute_capacity(servers, 0)["spare_bundles"], 315);
   for (const auto& [bundle_count, expected] : {std::pair(0, 2), {100, 2}, {101, 1}, {200, 1}, {201, 0}}) {
     EXPECT_EQ(compute_capacity(servers, bundle_count)["tolerated_server_failures"], expected) << bundle_count;
   }

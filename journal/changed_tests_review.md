@@ -1,0 +1,42 @@
+# Review of the tests that changed since 15c68c6
+
+**Reviewed by** a model that wrote none of the changes. It read `git diff --diff-filter=MD 15c68c6 -- tests lab/checker lab/scenarios`,
+without `failed_seeds.toml`, and the later edits of the scripts in `tests/faults`. Each test had to be as strict as before, unless the
+old one was wrong. No scenario and no limit of the checker changed, and the checker gained an upper bound on the counters' sum.
+
+## Strictness that was lost, and is restored
+
+| Test | Loss | Repair |
+|---|---|---|
+| `Capacity.AssumesThatTheLargestReadyServersFail` | The group's new limit of 250 hid the sum of the servers' own limits. | It expects 315 too, with fewer bundles. |
+| `tests/compatibility`, `read_reports` | It repeated every failed report, where only `subscriber usage` may fail. | The other two must succeed at once. |
+| `alerts_test.yml`, 22 alerts instead of 23 | Nothing showed that the missing one is the one that `ledger_unavailable` replaces. | A case names the alert that fires. |
+
+## The old expectation was wrong
+
+| Test | Old | New |
+|---|---|---|
+| `LinkOutageTest.DeadLinkToOneRouter*` | The outage ends after 300 ms, although packets were still lost. | It ends with the fault, within the same 50 ms. |
+| `ShardRoleTest.RemovalOfAFailedHolder*` | A start during the paused holder's lease. | Within the same 100 ms of the lease's end. |
+| `IpPacketTest.KeepsIpFragmentsInOneFlow` | Fragments of different flows share a queue, which reordered each. | Two tests of the flow and the order. |
+| `Releasing.*` | The release precedes the worker's drop, which lost packets. | The exact transcripts of the new order. |
+| `StartDecision.RejoinsIfOnePeer*` | One peer with a later cluster erases a disk. | A client or a majority does. The case of a later version is unchanged. |
+| `GatewayQuarantine.StartsAgainWith*` | A further binding restarts the 150 s. | Each binding ends within 1 s of its own time. |
+| `ReplicatedUsage.*`, removed with its function | The lower of two reads is safe, although it could still fall. | `GatewayCounters.SavesTheUsageOnRequest`, `usage_falls_after_host_failure.py` |
+| `JoinAuction.RefusalNamesItsCause` | `no_gateway` in a group that has reached its limit. | The same transcript in a group with room. |
+| `LedgerMemberTest` | A removed member returns by itself. | It stays out, and returns after `add-member`. |
+| `QuickStartTest` | The ledger at the address of Debian's etcd. | 127.0.0.2 |
+
+## As exact as before, for a behaviour that now costs more
+
+| Test | Change | Recorded in |
+|---|---|---|
+| `AuthorizationTest.SuspendsARejectedSubscriber*` | The fourth rejection suspends, 9 s later, and no earlier one. | [rejection_of_valid_account.md](rejection_of_valid_account.md) |
+| `ListedOutageTest`, with an owner's crash | The listed outage lasts 4,250 ms instead of 750 ms, within the same 50 ms. | [packets_counted_twice.md](packets_counted_twice.md) |
+| `CoreOutageTest`, 6 s | The site claims again. The expectations are the same. | [no_fallback_without_core.md](no_fallback_without_core.md) |
+| `AccountingTest` | Its subscriber starts with an answer. `DelaysTheStartUntilTheFirstAnswer` has the other case. | [session_lacks_class.md](session_lacks_class.md) |
+
+The other changes add expectations, tighten a tolerance, move a helper, or follow a changed signature. The planted defects are the same.
+In `tests/faults`, `restart_acknowledges_lost_packets` sets the reverse path check that the routers' files no longer have, and
+`quick_start_collides_with_debian_etcd` runs the guide's own plan. `collapsed_channel_loses_backlog` was added and removed in this
+release, because it showed no loss.
