@@ -71,6 +71,7 @@ class AgentDaemon final : private AgentListener {
     while (is_running) loop_.run_once(poll_and_flush());
     loop_.remove_descriptor(termination_descriptor);
     settle_upstream_packets();
+    site_routing_.handle_stop();
   }
 
  private:

@@ -3,8 +3,6 @@
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/daemon/forwarding_block.h"
-
 namespace stackbond {
 
 SiteRouting::SiteRouting(const AgentConfig& config, SiteInterface& site_interface, TimePoint now)
@@ -13,11 +11,6 @@ SiteRouting::SiteRouting(const AgentConfig& config, SiteInterface& site_interfac
       record_file_(config.state_path, config.options.bundle_id),
       timer_(record_file_.get_record(), now) {
   restore_configuration();
-}
-
-SiteRouting::~SiteRouting() {
-  record_file_.poll(timer_.get_record(), distant_past);
-  set_forwarding_blocked(config_, timer_.get_record().is_refused, failure_log_);
 }
 
 void SiteRouting::set_addresses(const std::optional<SubscriberAddresses>& addresses, TimePoint now) {

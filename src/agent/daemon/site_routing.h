@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/daemon/agent_config.h"
+#include "agent/daemon/forwarding_block.h"
 #include "agent/daemon/outage_record_file.h"
 #include "agent/daemon/site_interface.h"
 
@@ -16,8 +17,10 @@ class SiteRouting {
   SiteRouting(const AgentConfig& config, SiteInterface& site_interface, TimePoint now);
   SiteRouting(const SiteRouting&) = delete;
   SiteRouting& operator=(const SiteRouting&) = delete;
-  // The LAN of a refused subscriber stays blocked.
-  ~SiteRouting();
+  ~SiteRouting() { record_file_.poll(timer_.get_record(), distant_past); }
+
+  // Lifts the forwarding block, unless the subscriber is refused. Any other exit of the agent leaves the block.
+  void handle_stop() { set_forwarding_blocked(config_, timer_.get_record().is_refused, failure_log_); }
 
   // Nothing means that the site has no session, or that its lease has expired.
   void set_addresses(const std::optional<SubscriberAddresses>& addresses, TimePoint now);
