@@ -10,8 +10,11 @@ will drop packets. Preloaded packets that are dropped anyway, or discarded with 
 to term and from session to session at one owner, and starts empty after a stall move. Billing at the preload would have billed honest sites
 for packets that they never get, and charging the drops to the plan would have stopped their calls for seconds.
 
-**Cost.** Under an unresponsive flood above its plan, a site does not use its slow channels. A modified agent keeps 3% of its plan and a burst of
-6 s, or of 3 s after a stall move. A subscriber without a plan has no budget, so `down_bytes` can still omit what a modified agent reads
-from dropped payloads; `queue_dropped_packets` includes them.
+A second limit applies with or without a plan: such packets may take 8 MiB plus 1/32 of the bytes billed at this owner, and the 8 MiB are
+absent after a stall move. Without it, a subscriber with no plan or a very high one could read any amount unbilled.
+
+**Cost.** A modified agent keeps 3% of its bill and, per owner, 8 MiB and one receive window. With a plan it keeps at most 3% of the plan and a burst of
+6 s, or of 3 s after a stall move. An honest site that has exceeded the second limit uses only its fast channels until they have carried 32 times
+the excess. [The first version cost more](preload_budget_starves_honest_sites.md).
 
 **Tests.** `PreloadBudgetTest`, `PreloadCancellationTest`, `tests/faults/payloads_escape_bill_and_rate_plan.py`.

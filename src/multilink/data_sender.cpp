@@ -202,8 +202,14 @@ PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, co
 
   queue_limits_.follow(limits, now - std::exchange(queue_limits_time_, now));
   const TimePoint abandon_before = now - std::max(repair_deadline, 3 * fastest.get_feedback_delay(now));
+  QueueLimits current_limits = now < recovery_end_time_ ? QueueLimits{.target = 1000s} : queue_limits_;
+  // Otherwise a queue that the rate limit causes would count as short until PreloadBudget stops the preloading.
+  if (current_limits.needs_tail_drop) {
+    current_limits.target_bytes = static_cast<size_t>(std::min(
+        static_cast<double>(current_limits.target_bytes), source_.get_max_rate() * to_seconds(current_limits.target)));
+  }
   return {.now = now,
-          .queue_limits = now < recovery_end_time_ ? QueueLimits{.target = 1000s} : queue_limits_,
+          .queue_limits = current_limits,
           .abandon_before = abandon_before > outage_end_time_ ? abandon_before : distant_past};
 }
 

@@ -43,6 +43,8 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
                                              ? unmatched_fragment_key
                                              : static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count));
   Flow& flow = flows_[index];
+  if (backlogged_flow_count_ > 0 && !flow.manager.try_admit_packet(flow.bytes))
+    return listener_.handle_packet_dropped(packet);
   const bool is_backlog = bytes_ > max_burst_bytes;
   PacketDescriptor stored = account_.store_packet(packet, is_backlog);
   if (!stored) stored = store_after_drops(packet, flow);
@@ -201,7 +203,10 @@ void FlowQueue::drop_older_than(TimePoint time) {
   if (!batch_.empty() && batch_.front().enqueue_time < time) distribute_batch();
   if (backlogged_flow_count_ == 0) return;
   for (Flow& flow : flows_) {
-    while (!flow.packets.empty() && flow.packets.front().enqueue_time < time) drop_packet(pop_packet(flow));
+    while (!flow.packets.empty() && flow.packets.front().enqueue_time < time) {
+      flow.manager.handle_expired_packet();
+      drop_packet(pop_packet(flow));
+    }
   }
 }
 
@@ -355,7 +360,8 @@ FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
   distribute_batch();
   for (size_t count = std::min(flows_.size(), max_searched_flow_count); count > 0; --count, ++search_position_) {
     Flow& flow = flows_[search_position_ % flows_.size()];
-    if (flow.packets.empty() || flow.profile.is_tunnel_with_call()) continue;
+    if (flow.packets.empty() || flow.profile.is_tunnel_with_call() || flow.manager.has_excess_backlog(flow.bytes))
+      continue;
     const size_t last_size = flow.packets.back().is_preloaded ? max_packet_size : flow.packets.back().size;
     if (flow.direct_bytes < flow_lead + last_size) continue;
     // The channels that are not slow have lost capacity since these packets were left to them.
@@ -369,14 +375,16 @@ FlowQueue::Flow* FlowQueue::find_preload_flow(size_t lead_bytes) {
 QueuedPacket FlowQueue::pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now) {
   Duration target = bytes_ < limits.target_bytes ? limits.target * short_queue_factor : limits.target;
   // The call waits behind the rest of its tunnel.
-  if (flow.profile.is_tunnel_with_call()) target = min_queue_target;
+  const bool has_call = flow.profile.is_tunnel_with_call();
+  if (has_call) target = min_queue_target;
   while (!flow.packets.empty()) {
     const Duration sojourn = now - flow.packets.front().enqueue_time;
     const QueueVerdict verdict = flow.manager.judge_packet(sojourn, flow.bytes, target, now);
     const QueuedPacket packet = pop_packet(flow);
-    if (verdict == QueueVerdict::send) return packet;
-    if (verdict == QueueVerdict::signal_congestion && mark_congestion(packet.get_bytes())) {
-      if (packet.is_preloaded) listener_.cancel_preload(packet);
+    const bool is_marked = verdict == QueueVerdict::signal_congestion && mark_congestion(packet.get_bytes());
+    if (is_marked && packet.is_preloaded) listener_.cancel_preload(packet);
+    if (is_marked || verdict == QueueVerdict::send) {
+      flow.manager.record_sent_packet(packet.size, has_call ? QueueLimits() : limits, now);
       return packet;
     }
     drop_packet(packet);

@@ -27,6 +27,11 @@ class OwnerLink final : public Connection {
   // policy.
   void announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy, TimePoint now);
 
+  // Limits the downstream packets, and the preloaded ones that are dropped. 0 removes the limit.
+  void set_plan_rate(uint32_t kilobits_per_second) {
+    set_rate_limit(kilobits_per_second);
+    get_preload_budget().set_plan_rate(kilobits_per_second, get_sender().get_source().get_preloaded_bytes());
+  }
   [[nodiscard]] PreloadBudget& get_preload_budget() { return get_sender().get_source().get_preload_budget(); }
   // Returns the budget for the next term.
   [[nodiscard]] PreloadBudget get_final_preload_budget() const {

@@ -57,6 +57,7 @@ class PacketSource final : private FlowQueueListener {
   // Returns the size of the packets that wait for the channels that are not slow.
   [[nodiscard]] size_t get_backlog_bytes() const { return buffer_.get_pending_bytes() + queue_.get_direct_bytes(); }
   [[nodiscard]] size_t get_queued_bytes() const { return queue_.get_bytes(); }
+  [[nodiscard]] size_t get_preloaded_bytes() const { return queue_.get_bytes() - queue_.get_direct_bytes(); }
   [[nodiscard]] bool exceeds_guarantee() const { return account_.exceeds_guarantee(); }
   // Writes repairs and then the packets at the head of the queue.
   void write_head_data(const Context& context, ByteWriter& writer, PieceList& pieces);
@@ -83,6 +84,9 @@ class PacketSource final : private FlowQueueListener {
  private:
   // Until the first receipt of a term.
   static constexpr size_t initial_window = 512 << 10;
+  // Of the rate limit. Bindings must make up for the time in which a fast channel below that rate sends a flow's lead.
+  static constexpr Duration plain_burst_duration = 20ms;
+  static constexpr Duration late_binding_burst_duration = 150ms;
 
   void handle_packet_dropped(ByteView packet) override { listener_.handle_packet_dropped(packet); }
   void cancel_preload(const PacketDescriptor& packet) override {
@@ -115,7 +119,7 @@ class PacketSource final : private FlowQueueListener {
   FlowQueue queue_;
   PayloadTable payloads_;
   SendBuffer buffer_;
-  RateLimiter rate_limiter_{20ms};
+  RateLimiter rate_limiter_{plain_burst_duration};
   size_t window_ = initial_window;
   Scheduling scheduling_ = Scheduling::late_binding;
   bool duplicates_sparse_flows_ = false;

@@ -25,9 +25,18 @@ void QueueLimits::follow(const QueueLimits& current, Duration elapsed) {
   target = std::max(current.target, Duration(std::lround(static_cast<double>(target.count()) * factor)));
   target_bytes =
       std::max(current.target_bytes, static_cast<size_t>(std::lround(static_cast<double>(target_bytes) * factor)));
+  needs_tail_drop = current.needs_tail_drop;
+}
+
+void QueueManager::record_sent_packet(size_t size, const QueueLimits& limits, TimePoint now) {
+  if (!limits.needs_tail_drop || next_check_time_ == no_deadline) return backlog_limiter_.reset();
+  if (!backlog_limiter_) backlog_limiter_.emplace();
+  backlog_limiter_->record_sent_packet(size, limits.target + overload_margin, now);
 }
 
 QueueVerdict QueueManager::judge_packet(Duration sojourn, size_t backlog_bytes, Duration target, TimePoint now) {
+  if (is_dropping_tail() && backlog_limiter_->has_recent_drop())
+    return sojourn > target + burst_overload_margin ? QueueVerdict::drop : QueueVerdict::send;
   if (sojourn < target || backlog_bytes <= 4 * max_packet_size) {
     reset();
     return QueueVerdict::send;

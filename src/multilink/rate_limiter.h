@@ -20,6 +20,8 @@ class RateLimiter {
     kilobits_per_second_ = kilobits_per_second;
   }
 
+  void set_burst_duration(Duration duration) { burst_duration_ = duration; }
+
   [[nodiscard]] double get_bytes_per_second() const {
     return kilobits_per_second_ == 0 ? INFINITY : kilobits_per_second_ * 125.0;
   }

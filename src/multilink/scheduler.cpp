@@ -166,6 +166,7 @@ void set_thresholds(Schedule& schedule, Scheduling scheduling) {
     // After a congestion signal CUBIC keeps 70% of its window, which must still fill the channel and the threshold.
     if (!assignment.is_slow) head_feedback_delay = std::max(head_feedback_delay, channel.feedback_delay);
     limits.target = std::max(limits.target, min_queue_target + threshold_time * 3 / 2 + head_feedback_delay / 2);
+    limits.needs_tail_drop = limits.needs_tail_drop || (assignment.is_slow && scheduling == Scheduling::late_binding);
     capacity += channel.capacity;
     is_ramping = is_ramping || channel.is_accelerating;
   }

@@ -39,8 +39,7 @@ void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
   upstream_policer_.set_rate(plan.up_kbps);
   rate_plan_ = plan;
   if (!link_) return;
-  link_->set_rate_limit(plan.down_kbps);
-  link_->get_preload_budget().set_plan_rate(plan.down_kbps);
+  link_->set_plan_rate(plan.down_kbps);
   announce_policies(now);
 }
 

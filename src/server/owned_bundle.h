@@ -165,7 +165,7 @@ class OwnedBundle final : private LinkListener {
   uint32_t claim_count_ = 0;
   RatePlan rate_plan_;
   // For the link of the next term.
-  PreloadBudget preload_budget_;
+  PreloadBudget preload_budget_ = PreloadBudget::create_billed();
   TimePoint term_start_time_;
   TimePoint flush_deadline_;
   std::optional<ChannelRateMeter> rate_meter_;

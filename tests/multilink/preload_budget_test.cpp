@@ -7,8 +7,15 @@ class PreloadBudgetTest : public LinkPairTest {
  protected:
   void start_with_plan(uint32_t kilobits_per_second) {
     start({make_channel(2, 2, 10ms), make_channel(30, 5, 300ms)});
-    pair->get_owner_link().set_rate_limit(kilobits_per_second);
-    pair->get_owner_link().get_preload_budget().set_plan_rate(kilobits_per_second);
+    pair->get_owner_link().get_preload_budget() = PreloadBudget::create_billed();
+    pair->get_owner_link().set_plan_rate(kilobits_per_second);
+  }
+
+  // Returns the rate at which `flow` is delivered during 8 s, in Mbit/s.
+  double measure_delivery(const UdpFlow& flow) {
+    const uint64_t start_count = flow.get_delivered_count();
+    pair->run_for(8s);
+    return static_cast<double>(flow.get_delivered_count() - start_count) * 1500e-6;
   }
 };
 
@@ -25,12 +32,37 @@ TEST_P(PreloadBudgetTest, TcpFillsAPlanThatNeedsTheSlowChannel) {
   EXPECT_GT(measure_goodput(40s), 9);
 }
 
+TEST_P(PreloadBudgetTest, UnresponsiveFlowAboveThePlanGetsThePlan) {
+  start_with_plan(10'000);
+  const UdpFlow& flow = add_udp_flow(sender, 12);
+  pair->run_for(8s);
+  for (int interval = 0; interval < 8; ++interval) EXPECT_NEAR(measure_delivery(flow), 10, 0.2);
+}
+
+TEST_P(PreloadBudgetTest, FloodWithoutAPlanKeepsTheSlowChannel) {
+  start_with_plan(0);
+  const UdpFlow& flow = add_udp_flow(sender, 80);
+  pair->run_for(30s);
+  for (int interval = 0; interval < 4; ++interval) EXPECT_GT(measure_delivery(flow), 27);
+}
+
+TEST_P(PreloadBudgetTest, ChangeOfThePlanLeavesNoDebt) {
+  start_with_plan(20'000);
+  const UdpFlow& flow = add_udp_flow(sender, 15);
+  pair->run_for(12s);
+  pair->get_owner_link().set_plan_rate(250);
+  pair->run_for(6s);
+  pair->get_owner_link().set_plan_rate(20'000);
+  pair->run_for(8s);
+  EXPECT_GT(measure_delivery(flow), 14);
+}
+
 INSTANTIATE_TEST_SUITE_P(Directions, PreloadBudgetTest, testing::Values(Side::owner), name_direction);
 
 TEST(PreloadCancellationTest, TakesUnderFourPercentOfThePlan) {
   constexpr size_t plan_bytes_per_second = 125'000;
   PreloadBudget budget;
-  budget.set_plan_rate(1000);
+  budget.set_plan_rate(1000, 0);
   int cancelled_seconds = 0;
   for (TimePoint now{1000s}; now < TimePoint{2000s}; now += 1s) {
     if (!budget.check_queue(plan_bytes_per_second, now)) continue;
@@ -38,6 +70,19 @@ TEST(PreloadCancellationTest, TakesUnderFourPercentOfThePlan) {
     ++cancelled_seconds;
   }
   EXPECT_THAT(cancelled_seconds, testing::AllOf(testing::Gt(30), testing::Lt(40)));
+}
+
+TEST(PreloadCancellationTest, TakesUnderFourPercentOfTheBilledBytesWithoutAPlan) {
+  constexpr size_t step_bytes = 1'000'000;
+  PreloadBudget budget = PreloadBudget::create_billed();
+  int cancelled_step_count = 0;
+  for (TimePoint now{1000s}; now < TimePoint{3000s}; now += 1s) {
+    budget.record_billed_bytes(step_bytes);
+    if (!budget.check_queue(step_bytes, now)) continue;
+    budget.charge_cancellation(step_bytes, now);
+    ++cancelled_step_count;
+  }
+  EXPECT_THAT(cancelled_step_count, testing::AllOf(testing::Gt(60), testing::Lt(80)));
 }
 
 }  // namespace
