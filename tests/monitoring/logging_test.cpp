@@ -71,8 +71,12 @@ TEST(Logging, CountsWhatItSuppressedWhileTheReaderDoesNotRead) {
   writer = {};
   reading.join();
   const std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipEmpty());
-  const std::string suppressed_count = nlohmann::json::parse(lines.back()).at("/fields/suppressed"_json_pointer);
-  EXPECT_EQ(lines.size() + std::stoul(suppressed_count), message_count);
+  // If the writer's thread starts late, the backlog fills twice, and two lines have a count.
+  size_t suppressed_count = 0;
+  for (const std::string& line : lines)
+    suppressed_count += std::stoul(nlohmann::json::parse(line).value("/fields/suppressed"_json_pointer, "0"));
+  EXPECT_GT(suppressed_count, 0);
+  EXPECT_EQ(lines.size() + suppressed_count, message_count);
 }
 
 }  // namespace
