@@ -174,11 +174,13 @@ bool OwnedBundle::needs_new_term() const {
   return link_ && (datagram_count_ >= environment_.options.max_term_datagram_count || link_->has_expired_data());
 }
 
+bool OwnedBundle::has_unreported_counts() const {
+  return link_->get_queue_dropped_count() != last_checkpoint_.queue_dropped_count ||
+         link_->get_site_report() != last_checkpoint_.report || sent_bytes_ != last_checkpoint_.sent_bytes;
+}
+
 TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
-  if (link_->get_queue_dropped_count() == last_checkpoint_.queue_dropped_count &&
-      link_->get_site_report() == last_checkpoint_.report && sent_bytes_ == last_checkpoint_.sent_bytes) {
-    return no_deadline;
-  }
+  if (!has_unreported_counts()) return no_deadline;
   if (now < next_checkpoint_time_) return next_checkpoint_time_;
   next_checkpoint_time_ = now + trunk::checkpoint_interval;
   rate_meter_->sample_counters(*link_, now);

@@ -57,9 +57,9 @@ class OwnedBundle final : private LinkListener {
 
   // Counts the upstream packets that wait in reassembly, unless the site sends them again in `next_session_id`.
   void end_session(SessionId next_session_id);
-  // Reports the downstream bytes since the latest checkpoint. Call it before the bundle is destroyed.
+  // Reports the counts since the latest checkpoint. Call it before the bundle is destroyed.
   void send_final_checkpoint() {
-    if (link_ && sent_bytes_ != last_checkpoint_.sent_bytes) send_checkpoint();
+    if (link_ && has_unreported_counts()) send_checkpoint();
   }
   // Asks the gateway for a new term. Requires a connected trunk.
   void send_claim();
@@ -123,6 +123,7 @@ class OwnedBundle final : private LinkListener {
   TimePoint poll_checkpoint(TimePoint now);
   TimePoint poll_idle_timeout(TimePoint now);
   void release_slot(ChannelIndex channel);
+  [[nodiscard]] bool has_unreported_counts() const;
   void send_checkpoint();
 
   // owned_bundle_handover.cpp
