@@ -20,8 +20,7 @@ long queue.
 **Failed attempt.** At first only the latest handover's source was kept. TCP delivered a cut-off gateway's counts to the witnesses
 seconds later, after the next handover, and they were counted again.
 
-**What remains.** What a holder knows of other gateways' reports goes to its successor in a handover, and not in a takeover. A
-report that is repeated after a second failover is counted twice. `tests/simulator/failed_seeds.toml` has such seeds.
+**What remained** is in [counts_of_other_gateways_added_twice.md](counts_of_other_gateways_added_twice.md).
 
 **Tests.** `BundleAccountTest.CountsNoPacketTwiceAfterTheLossOfHolderAndOwner`,
 `BundleAccountTest.HeldPacketsOfAReplicaMayHaveReachedTheOwner`, `OneWayPartitionTest` under the stricter checker,

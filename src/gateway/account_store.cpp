@@ -30,6 +30,7 @@ PacketCounts read_counts(const ledger::PacketCounts& record) {
   return counts;
 }
 
+// The result excludes the record's `held_count`.
 BundleAccount read_account(const ledger::Account& record) {
   BundleAccount::State state{.handed_count = record.handed_count(),
                              .session_id = SessionId{record.session_id()},
@@ -44,7 +45,26 @@ BundleAccount read_account(const ledger::Account& record) {
                                         .gap_timeout_count = record.site_gap_timeout_count(),
                                         .queue_dropped_count = record.site_queue_dropped_count()}};
   read_counters(record.gateway_counts(), state.gateway_counts);
+  uint64_t& unconfirmed_count = state.gateway_counts[GatewayEvent::unconfirmed];
+  unconfirmed_count -= std::min(unconfirmed_count, record.held_count());
   return BundleAccount(std::move(state));
+}
+
+void write_source(const standby::SourceState& state, ledger::CountSource& record) {
+  record.set_source(to_underlying(state.source));
+  record.set_report_number(state.report_number);
+  record.set_version(state.version);
+  for (const auto& [bundle_id, packet_count] : state.counts) {
+    record.add_bundle_ids(to_underlying(bundle_id));
+    record.add_packet_counts(packet_count);
+  }
+}
+
+standby::SourceState read_source(const ledger::CountSource& record) {
+  standby::SourceState state{Incarnation{record.source()}, record.report_number(), record.version()};
+  for (int index = 0; index < std::min(record.bundle_ids_size(), record.packet_counts_size()); ++index)
+    state.counts.push_back({BundleId{record.bundle_ids(index)}, record.packet_counts(index)});
+  return state;
 }
 
 }  // namespace
@@ -56,7 +76,11 @@ ledger::Account make_account_record(const standby::BundleState& state) {
   account.set_sequence_error_count(state.sequence_error_count);
   account.set_read_count(state.read_count);
   account.set_is_incomplete(state.account.is_incomplete());
-  write_account(state.account.get_state(), account);
+  account.set_held_count(state.held_count);
+  // A checkpoint is read only after this gateway has ended, and its queued packets with it.
+  BundleAccount::State saved_state = state.account.get_state();
+  saved_state.gateway_counts[GatewayEvent::unconfirmed] += state.held_count;
+  write_account(saved_state, account);
   return account;
 }
 
@@ -83,9 +107,11 @@ void AccountStore::load_chunk(const KeyValue& entry, Incarnation first_tenure, R
   if (!chunk) return;
   EpochFence& fence = replicator.get_fence();
   fence.set_unattributed_count(std::max(fence.get_unattributed_count(), chunk->unattributed_count()));
+  for (const ledger::CountSource& source : chunk->sources()) reporter_.import_source(read_source(source));
   const bool is_current = first_tenure != Incarnation{} && Incarnation{chunk->first_tenure()} == first_tenure;
   for (const ledger::Account& account : chunk->accounts()) {
     const standby::BundleState state{.bundle_id = BundleId{account.bundle_id()},
+                                     .held_count = account.held_count(),
                                      .read_count = account.read_count(),
                                      .sequence_error_count = account.sequence_error_count(),
                                      .account = read_account(account)};
@@ -154,6 +180,10 @@ size_t AccountStore::write_chunk(uint32_t chunk_index, Replicator& replicator, R
     usages.emplace_back(state.bundle_id, state.account);
   });
   if (chunk.ByteSizeLong() == 0) return 0;
+  const uint32_t first_id = chunk_index * account_chunk_size;
+  for (const auto& source :
+       reporter_.list_recent_sources(BundleId{first_id}, BundleId{first_id + account_chunk_size - 1}))
+    write_source(source, *chunk.add_sources());
   chunk.set_first_tenure(to_underlying(replicator.get_first_tenure()));
   const std::string key = make_account_prefix(shard_id_) + std::to_string(chunk_index);
   const auto handle_result = [this, &fence, chunk_index, is_requested, usages](const TransactionResult& result) {

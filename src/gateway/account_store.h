@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "gateway/shard_context.h"
+#include "gateway/loss_reporter.h"
 #include "ledger/scoped_watch.h"
 
 namespace stackbond {
@@ -14,7 +14,8 @@ ledger::Account make_account_record(const standby::BundleState& state);
 class AccountStore {
  public:
   // The store must run no callback after the destruction of this object.
-  AccountStore(ShardContext& context, ShardId shard_id) : context_(context), shard_id_(shard_id) {}
+  AccountStore(ShardContext& context, ShardId shard_id, LossReporter& reporter)
+      : context_(context), shard_id_(shard_id), reporter_(reporter) {}
 
   // Call it after the commit of a tenure. Unless the caller `is_loading` the accounts with load_chunk(), poll() merges
   // the ledger's into the fence before it writes any, because they can be newer than a replica.
@@ -41,6 +42,7 @@ class AccountStore {
 
   ShardContext& context_;
   ShardId shard_id_;
+  LossReporter& reporter_;
   // By chunk index. A wrong one costs a retry.
   std::map<uint32_t, Revision> revisions_;
   std::vector<uint32_t> failed_chunk_indexes_;

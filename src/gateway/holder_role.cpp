@@ -146,6 +146,7 @@ TimePoint HolderRole::poll() {
   update_lease();
   renew_own_grant();
   shard_.reporter.apply_dropped_counts(tenure_);
+  apply_returned_counts();
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
   if (shard_.forwarded_packets.empty()) {
     if (has_all_forwarded_packets_) shard_.reporter.retire_forwarding_source();
@@ -169,6 +170,13 @@ TimePoint HolderRole::poll() {
   update_lease();
   context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
   return std::min(deadline, link_ ? link_->poll() : collect_totals());
+}
+
+// A witness that has not read a takeover returns the successor's counts to the holder that it has replaced.
+void HolderRole::apply_returned_counts() {
+  if (returned_counts_.empty() || (may_be_replaced() && !context_.is_stopping)) return;
+  for (const witness::Counts& counts : std::exchange(returned_counts_, {}))
+    shard_.reporter.apply_returned_counts(counts);
 }
 
 // The witnesses need the totals most while no standby receives the changes.

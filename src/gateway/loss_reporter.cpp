@@ -6,6 +6,8 @@ namespace {
 constexpr Duration report_interval = standby::lease_duration;
 // Each end of another gateway's process can add a source.
 constexpr size_t max_source_count = 64;
+// A source enlarges every checkpoint for this long after its latest counts.
+constexpr Duration checkpoint_retention_time = std::chrono::minutes(5);
 
 // That of a forwarding source whose packets are all in the accounts. Its counts have version 0.
 constexpr uint64_t retired_version = 1;
@@ -13,6 +15,18 @@ constexpr uint64_t retired_version = 1;
 // Tenures and senders are odd.
 Incarnation get_forwarding_source(Incarnation tenure) { return Incarnation{to_underlying(tenure) ^ 1}; }
 bool is_forwarding_source(Incarnation source) { return to_underlying(source) % 2 == 0; }
+
+// A source's version rises to a multiple of this for a report, which is its number, and again for the answer.
+constexpr uint64_t report_version_step = uint64_t{1} << 32;
+
+uint64_t get_next_report_version(uint64_t version) { return (version / report_version_step + 1) * report_version_step; }
+
+// Returns the lowest version whose `unreported` counts exclude the packets of the report with `number`.
+uint64_t get_answered_version(uint64_t number) {
+  if (number == 0) return 0;
+  // Earlier releases number their reports like any other change.
+  return number % report_version_step == 0 ? get_next_report_version(number) : number + 1;
+}
 
 }  // namespace
 
@@ -48,6 +62,17 @@ void LossReporter::count_sent_packet(BundleId bundle_id) {
   ++forwarded_counts_[bundle_id];
 }
 
+void LossReporter::settle_held_counts(bool is_tenure_continued) {
+  for (const auto& [bundle_id, count] : std::exchange(held_counts_, {})) {
+    if (is_tenure_continued) {
+      forwarded_counts_[bundle_id] += count;
+      ++version_;
+    } else if (FencedBundle* const bundle = replicator_.get_fence().find_bundle(bundle_id)) {
+      bundle->record_event(GatewayEvent::unconfirmed, count);
+    }
+  }
+}
+
 void LossReporter::count_received_packet(BundleId bundle_id) {
   ++get_source(forwarding_source_).counts[bundle_id];
   ++forwarded_counts_[bundle_id];
@@ -61,7 +86,10 @@ void LossReporter::count_discarded_packet(BundleId bundle_id) {
 }
 
 void LossReporter::finish_forwarding(bool are_counts_confirmed) {
-  if (std::exchange(is_forwarding_, false) && are_counts_confirmed) forwarded_counts_.clear();
+  if (std::exchange(is_forwarding_, false) && are_counts_confirmed) {
+    forwarded_counts_.clear();
+    held_counts_.clear();
+  }
   for (const auto& [bundle_id, count] : std::exchange(awaited_counts_, {}))
     forwarded_counts_[bundle_id] = std::max(forwarded_counts_[bundle_id], count);
 }
@@ -93,16 +121,19 @@ void LossReporter::send_report(const ShardRecordCopy& record) {
   stream_.emplace(context_, *address, StreamPurpose::standby, standby::StandbyRecords::encode_message(*report_),
                   [this](ByteView) {
                     report_.reset();
-                    ++version_;
+                    version_ = get_next_report_version(version_);
+                    if (dropped_counts_.empty() && needs_empty_report_) next_report_time_ = distant_past;
                     return false;
                   });
 }
 
 void LossReporter::prepare_report(Incarnation tenure) {
   const bool is_forwarded = has_unconfirmed_forwarding();
-  report_ = is_forwarded ? standby::LossReport{shard_id_, forwarding_source_, ++version_}
-                         : standby::LossReport{shard_id_, context_.witnesses.get_sender(), ++version_, tenure};
+  version_ = get_next_report_version(version_);
+  report_ = is_forwarded ? standby::LossReport{shard_id_, forwarding_source_, version_}
+                         : standby::LossReport{shard_id_, context_.witnesses.get_sender(), version_, tenure};
   std::map<BundleId, uint64_t>& counts = is_forwarded ? forwarded_counts_ : dropped_counts_;
+  if (counts.empty()) needs_empty_report_ = false;
   while (!counts.empty() && report_->dropped_counts.size() < witness::max_counts_per_record) {
     const auto node = counts.extract(counts.begin());
     report_->dropped_counts.push_back({node.key(), node.mapped()});
@@ -111,7 +142,8 @@ void LossReporter::prepare_report(Incarnation tenure) {
 
 void LossReporter::apply_dropped_counts(Incarnation tenure) {
   stream_.reset();
-  for (; has_unreported_drops(); ++version_) {
+  settle_held_counts(/*is_tenure_continued=*/true);
+  for (; has_unreported_drops(); version_ = get_next_report_version(version_)) {
     if (!report_) prepare_report(tenure);
     apply_report(*std::exchange(report_, std::nullopt), tenure);
   }
@@ -119,14 +151,22 @@ void LossReporter::apply_dropped_counts(Incarnation tenure) {
 
 void LossReporter::apply_report(const standby::LossReport& report, Incarnation tenure) {
   Source& source = get_source(report.source);
+  source.checkpoint_expiry_time = context_.now + checkpoint_retention_time;
   if (is_forwarding_source(report.source)) {
     if (source.version != retired_version) raise_source_counts(report.source, report.dropped_counts);
     return;
   }
   if (report.number <= source.report_number) return;
-  source.report_number = report.number;
+  source.version = std::max(source.version, get_answered_version(std::exchange(source.report_number, report.number)));
+  source.reported_counts.clear();
+  if (report.dropped_counts.empty()) {
+    source.version = std::max(source.version, report.number);
+    for (auto& [bundle_id, packet_count] : source.counts)
+      replicator_.merge_with_earlier_total(bundle_id, std::exchange(packet_count, 0));
+  }
   const GatewayEvent event = report.exact_tenure == tenure ? GatewayEvent::queue_dropped : GatewayEvent::unconfirmed;
   for (auto [bundle_id, packet_count] : report.dropped_counts) {
+    source.reported_counts[bundle_id] = packet_count;
     // A source that was only paused reports the packets that the witnesses have returned meanwhile.
     if (const auto returned = source.counts.find(bundle_id); returned != source.counts.end()) {
       const uint64_t known_count = std::min(returned->second, packet_count);
@@ -139,10 +179,20 @@ void LossReporter::apply_report(const standby::LossReport& report, Incarnation t
 
 void LossReporter::apply_returned_counts(const witness::Counts& record) {
   if (record.kind == witness::CountKind::total) return replicator_.apply_earlier_totals(record.source, record.counts);
+  // A witness that this thread cannot reach keeps outdated counts of it.
+  if (record.source == context_.witnesses.get_sender()) return;
   Source& source = get_source(record.source);
   if (record.version < source.version) return;
   source.version = record.version;
-  raise_source_counts(record.source, record.counts);
+  source.checkpoint_expiry_time = context_.now + checkpoint_retention_time;
+  std::vector<witness::BundleCount> counts = record.counts;
+  if (record.version < get_answered_version(source.report_number)) {
+    for (auto& [bundle_id, packet_count] : counts) {
+      if (const auto reported = source.reported_counts.find(bundle_id); reported != source.reported_counts.end())
+        packet_count -= std::min(packet_count, reported->second);
+    }
+  }
+  raise_source_counts(record.source, counts);
 }
 
 void LossReporter::raise_source_counts(Incarnation source_id, std::span<const witness::BundleCount> counts) {
@@ -159,10 +209,29 @@ void LossReporter::raise_source_counts(Incarnation source_id, std::span<const wi
   }
 }
 
-std::vector<standby::SourceState> LossReporter::export_sources() const {
+// The record has no `reported_counts`, so its version excludes the returned counts that need them.
+standby::SourceState LossReporter::make_source_header(Incarnation source_id, const Source& source) {
+  return {source_id, source.report_number, std::max(source.version, get_answered_version(source.report_number))};
+}
+
+std::vector<standby::SourceState> LossReporter::list_recent_sources(BundleId first_id, BundleId last_id) const {
   std::vector<standby::SourceState> states;
   for (const auto& [id, source] : sources_) {
-    const standby::SourceState header{id, source.report_number, source.version};
+    if (context_.now >= source.checkpoint_expiry_time) continue;
+    standby::SourceState& state = states.emplace_back(make_source_header(id, source));
+    for (const auto& [bundle_id, packet_count] :
+         std::ranges::subrange(source.counts.lower_bound(first_id), source.counts.upper_bound(last_id))) {
+      if (packet_count > 0) state.counts.push_back({bundle_id, packet_count});
+    }
+  }
+  return states;
+}
+
+std::vector<standby::SourceState> LossReporter::export_sources(bool includes_unchanged) {
+  std::vector<standby::SourceState> states;
+  for (auto& [id, source] : sources_) {
+    if (!std::exchange(source.is_changed, false) && !includes_unchanged) continue;
+    const standby::SourceState header = make_source_header(id, source);
     states.push_back(header);
     for (const auto& [bundle_id, packet_count] : source.counts) {
       if (states.back().counts.size() == witness::max_counts_per_record) states.push_back(header);
@@ -185,6 +254,7 @@ LossReporter::Source& LossReporter::get_source(Incarnation source) {
   }
   Source& entry = sources_[source];
   entry.use_time = context_.now;
+  entry.is_changed = true;
   return entry;
 }
 
@@ -194,6 +264,8 @@ void LossReporter::update_witnesses() {
     for (const auto& [source, totals] : replicator_.take_totals()) {
       witness::send_counts({shard_id_, witness::CountKind::total, source}, totals, witnesses);
     }
+    // The totals may include packets that were pending.
+    next_send_time_ = distant_past;
   }
   if (version_ == 0 || sent_versions_ == std::pair(version_, witnesses.get_keeper_version())) return;
   if (context_.now >= next_send_time_ || context_.is_stopping) send_unreported_counts();

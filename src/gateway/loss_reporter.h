@@ -14,8 +14,9 @@ class LossReporter {
  public:
   LossReporter(ShardContext& context, ShardId shard_id) : context_(context), shard_id_(shard_id) {}
 
-  // A packet is *pending* from its arrival until it is dropped, or until every pending packet has reached an account.
+  // A packet is *pending* from its arrival until it is dropped or has reached an account.
   void count_pending_packets(BundleId bundle_id, uint64_t count);
+  void remove_pending_packets(BundleId bundle_id, uint64_t count);
   void count_dropped_packets(BundleId bundle_id, uint64_t count);
   void clear_pending_counts();
 
@@ -24,6 +25,10 @@ class LossReporter {
   void start_forwarding(Incarnation tenure);
   // At the previous holder, for a pending packet.
   void count_sent_packet(BundleId bundle_id);
+  // The packets sent so far come from the bundles' queues, so this gateway's totals include them.
+  void separate_held_counts() { held_counts_ = std::exchange(forwarded_counts_, {}); }
+  // They count as forwarded if the next holder has the same first tenure. Otherwise it receives those totals.
+  void settle_held_counts(bool is_tenure_continued);
   // At the successor. The packet will reach an account, unless count_discarded_packet() follows.
   void count_received_packet(BundleId bundle_id);
   void count_discarded_packet(BundleId bundle_id);
@@ -32,17 +37,22 @@ class LossReporter {
   // At the successor, once every forwarded packet has reached an account.
   void retire_forwarding_source();
 
+  // After a takeover has replaced this gateway. Its totals include pending packets that the witnesses may have returned
+  // to the new holder, so an empty report follows that of its drops.
+  void handle_replacement() { needs_empty_report_ = true; }
   // While another gateway holds the shard.
   void send_report(const ShardRecordCopy& record);
   [[nodiscard]] bool has_unreported_drops() const {
-    return report_ || !dropped_counts_.empty() || has_unconfirmed_forwarding();
+    return report_ || !dropped_counts_.empty() || has_unconfirmed_forwarding() || needs_empty_report_;
   }
   // While this gateway holds the shard in `tenure`.
   void apply_dropped_counts(Incarnation tenure);
   void apply_report(const standby::LossReport& report, Incarnation tenure);
   void apply_returned_counts(const witness::Counts& record);
-  // For a handover.
-  [[nodiscard]] std::vector<standby::SourceState> export_sources() const;
+  // For the standby. Returns the sources that have changed since the previous call, or all.
+  std::vector<standby::SourceState> export_sources(bool includes_unchanged);
+  // For a checkpoint of the bundles from `first_id` to `last_id`.
+  [[nodiscard]] std::vector<standby::SourceState> list_recent_sources(BundleId first_id, BundleId last_id) const;
   void import_source(const standby::SourceState& state);
   // In every role.
   void update_witnesses();
@@ -54,10 +64,14 @@ class LossReporter {
     // The `unreported` counts that witnesses have returned.
     uint64_t version = 0;
     std::map<BundleId, uint64_t> counts;
+    // Those of the latest report. The source's `unreported` counts include them until it has the answer.
+    std::map<BundleId, uint64_t> reported_counts;
+    bool is_changed = true;
+    TimePoint checkpoint_expiry_time = distant_past;
   };
 
+  static standby::SourceState make_source_header(Incarnation source_id, const Source& source);
   [[nodiscard]] bool has_unconfirmed_forwarding() const { return !is_forwarding_ && !forwarded_counts_.empty(); }
-  void remove_pending_packets(BundleId bundle_id, uint64_t count);
   void raise_source_counts(Incarnation source_id, std::span<const witness::BundleCount> counts);
   void prepare_report(Incarnation tenure);
   Source& get_source(Incarnation source);
@@ -70,10 +84,12 @@ class LossReporter {
   std::map<BundleId, uint64_t> dropped_counts_;
   Incarnation forwarding_source_{};
   std::map<BundleId, uint64_t> forwarded_counts_;
+  std::map<BundleId, uint64_t> held_counts_;
   // What the previous holder is known to have sent, while more packets can arrive.
   std::map<BundleId, uint64_t> awaited_counts_;
   bool is_forwarding_ = false;
   bool is_forwarding_source_retired_ = false;
+  bool needs_empty_report_ = false;
   TimePoint next_report_time_ = distant_past;
   // It stays until the holder has answered.
   std::optional<standby::LossReport> report_;

@@ -12,7 +12,9 @@ class PacketQueue {
   // For all queues of one thread: 700 ms at 3 Gbit/s.
   static constexpr size_t max_queued_bytes = size_t{256} << 20;
 
-  PacketQueue(ShardContext& context, LossReporter& reporter) : context_(context), reporter_(reporter) {}
+  // `has_pending_packets` is true if `reporter` counts the queue's packets as pending.
+  PacketQueue(ShardContext& context, LossReporter& reporter, bool has_pending_packets)
+      : context_(context), reporter_(reporter), has_pending_packets_(has_pending_packets) {}
   PacketQueue(const PacketQueue&) = delete;
   PacketQueue& operator=(const PacketQueue&) = delete;
 
@@ -39,7 +41,10 @@ class PacketQueue {
         prefetch_memory(packets[index].data(), packets[index].size());
       }
       context_.forwarder.forward_packets({packets.data(), packet_count});
-      for (size_t index = 0; index < packet_count; ++index) remove_first_packet();
+      for (size_t index = 0; index < packet_count; ++index) {
+        if (has_pending_packets_) reporter_.remove_pending_packets(entries_.front().bundle_id, 1);
+        remove_first_packet();
+      }
     }
     if (empty()) unreleased_count_ = SIZE_MAX;
   }
@@ -77,6 +82,7 @@ class PacketQueue {
 
   ShardContext& context_;
   LossReporter& reporter_;
+  bool has_pending_packets_;
   std::deque<Entry> entries_;
   // The entries' packets, none of which is empty. A chunk is never reallocated.
   std::deque<Bytes> chunks_;

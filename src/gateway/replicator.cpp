@@ -50,10 +50,7 @@ void Replicator::export_chunk(uint32_t chunk_index, const StateHandler& handle_s
     if (bundle == nullptr) continue;
     Changes::clear_ledger_flag(*bundle);
     if (bundle->account.is_empty()) continue;
-    // A checkpoint is read only after this gateway has ended, and its queued packets with it.
-    standby::BundleState state = describe_bundle(*bundle);
-    state.account.record_event(GatewayEvent::unconfirmed, std::exchange(state.held_count, 0));
-    handle_state(state);
+    handle_state(describe_bundle(*bundle));
   }
 }
 
@@ -107,6 +104,15 @@ void Replicator::count_foreign_packets(BundleId bundle_id, GatewayEvent event, u
   bundle->read_count += packet_count;
   bundle->record_event(event, packet_count);
   collect_total(*bundle);
+}
+
+void Replicator::merge_with_earlier_total(BundleId bundle_id, uint64_t packet_count) {
+  FencedBundle* const bundle = fence_->find_bundle(bundle_id);
+  if (bundle == nullptr || packet_count == 0) return;
+  packet_count = std::min(packet_count, bundle->read_count);
+  bundle->read_count -= packet_count;
+  if (bundle->inherited_count) *bundle->inherited_count += packet_count;
+  bundle->mark_urgent();
 }
 
 void Replicator::apply_earlier_totals(Incarnation first_tenure, std::span<const witness::BundleCount> totals) {

@@ -51,6 +51,8 @@ class Replicator {
   void count_foreign_packets(BundleId bundle_id, GatewayEvent event, uint64_t packet_count);
   // `totals` are from the holders with the earlier `first_tenure`.
   void apply_earlier_totals(Incarnation first_tenure, std::span<const witness::BundleCount> totals);
+  // For packets of count_foreign_packets() that an earlier holder's total includes too.
+  void merge_with_earlier_total(BundleId bundle_id, uint64_t packet_count);
 
  private:
   void collect_total(const FencedBundle& bundle);

@@ -75,12 +75,14 @@ void Shard::follow_votes() {
 // A takeover can also replace a holder whose handover has not arrived.
 void Shard::end_served_tenure() {
   served_tenure_ = {};
-  if (is_named_holder() ||
-      Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure())
-    return;
+  const bool is_handover =
+      Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure();
+  state_.reporter.settle_held_counts(is_handover);
+  if (is_named_holder() || is_handover) return;
   context_.forwarder.close_shard(state_.id);
   // Only this gateway knows of the packets that the core sent until its route changed.
   state_.replicator.collect_all_totals();
+  state_.reporter.handle_replacement();
 }
 
 void Shard::report_counts() {
@@ -275,7 +277,7 @@ bool Shard::handle_loss_report(SecureStream& stream, const standby::LossReport& 
 }
 
 void Shard::handle_returned_counts(const witness::Counts& counts) {
-  if (is_serving()) state_.reporter.apply_returned_counts(counts);
+  if (auto* holder = std::get_if<HolderRole>(&role_)) holder->handle_returned_counts(counts);
 }
 
 StandbyLink* Shard::find_standby_link(StreamId stream_id) const {

@@ -65,12 +65,12 @@ struct ShardState {
   // Until then, every packet from the core is counted or within an outage of the record. distant_past means unknown.
   TimePoint accounted_time = distant_past;
   std::optional<NoticeReader> notices;
-  AccountStore accounts{context, id};
-  AddressQuarantine quarantine{context.store};
   LossReporter reporter{context, id};
+  AccountStore accounts{context, id, reporter};
+  AddressQuarantine quarantine{context.store};
   // The packets that the previous holder has forwarded are older than those that the core has sent here.
-  PacketQueue forwarded_packets{context, reporter};
-  PacketQueue core_packets{context, reporter};
+  PacketQueue forwarded_packets{context, reporter, /*has_pending_packets=*/false};
+  PacketQueue core_packets{context, reporter, /*has_pending_packets=*/true};
 };
 
 }  // namespace stackbond

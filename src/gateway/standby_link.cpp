@@ -88,6 +88,8 @@ TimePoint StandbyLink::poll_replication() {
 void StandbyLink::send_bundles(size_t max_count) {
   shard_.replicator.export_changes(
       max_count, [this](const standby::BundleState& state) { writer_.append_record(state, *stream_); });
+  for (const standby::SourceState& state : shard_.reporter.export_sources(!std::exchange(has_sent_sources_, true)))
+    writer_.append_record(state, *stream_);
 }
 
 void StandbyLink::hand_over() {
@@ -97,13 +99,13 @@ void StandbyLink::hand_over() {
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
   handover.accounted_age = standby::encode_age(shard_.accounted_time, context_.now);
-  for (const standby::SourceState& state : shard_.reporter.export_sources()) writer_.append_record(state, *stream_);
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   phase_ = Phase::forwarding;
   shard_.reporter.start_forwarding(shard_.record.get_tenure());
   context_.forwarder.detach_shard(shard_.id,
                                   [this](BundleId bundle_id, ByteView packet) { forward_packet(bundle_id, packet); });
+  shard_.reporter.separate_held_counts();
   next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
   last_activity_time_ = context_.now;
 }

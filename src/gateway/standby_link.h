@@ -64,6 +64,7 @@ class StandbyLink {
   int unanswered_heartbeat_count_ = 0;
 
   bool has_forwarded_packet_ = false;
+  bool has_sent_sources_ = false;
   TimePoint last_activity_time_;
   TimePoint route_change_time_ = no_deadline;
 };

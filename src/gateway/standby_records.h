@@ -76,7 +76,8 @@ struct LossReport {
   // The only tenure that can have received the report, or 0 if there are several or some packets may have been
   // delivered.
   Incarnation exact_tenure{};
-  // What the sender has dropped while it did not hold the shard.
+  // What the sender has dropped while it did not hold the shard. If empty, every other packet of its earlier
+  // `unreported` counts is in its totals.
   std::vector<witness::BundleCount> dropped_counts;
   STACKBOND_FIELDS(shard_id, source, number, exact_tenure, dropped_counts);
 };
@@ -117,7 +118,7 @@ struct BundleState {
                    addresses, routed_prefixes, sequence_error_count, account);
 };
 
-// Precedes a Handover: what the accounts already include of one source's LossReport and witness::Counts records.
+// Follows the bundles: what the accounts already include of one source's LossReport and witness::Counts records.
 struct SourceState {
   Incarnation source{};
   uint64_t report_number = 0;

@@ -61,11 +61,15 @@ void BundleAccount::start_term(SessionId session_id, const std::optional<BundleA
 // The owner's copy is newer in everything but `gateway_counts`, which it knows only from the start of its term.
 void BundleAccount::adopt_owner_copy(const BundleAccount& copy) {
   Counters<GatewayEvent> counts = state_.gateway_counts;
+  // A packet that was held in this copy may have been dropped before the owner's term.
+  uint64_t explained_count = copy.count_handed_packets();
   for (size_t index = 0; index < counts.values.size(); ++index) {
-    counts.values[index] +=
+    const uint64_t new_count =
         compute_excess(copy.state_.gateway_counts.values[index], state_.recovered_counts->values[index]);
+    counts.values[index] += new_count;
+    if (static_cast<GatewayEvent>(index) != GatewayEvent::failover) explained_count += new_count;
   }
-  counts[GatewayEvent::unconfirmed] += compute_excess(count_handed_packets(), copy.count_handed_packets());
+  counts[GatewayEvent::unconfirmed] += compute_excess(count_handed_packets(), explained_count);
   raise_byte_totals(BundleAccount(std::exchange(state_, copy.state_)));
   state_.gateway_counts = counts;
 }

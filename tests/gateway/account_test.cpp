@@ -71,6 +71,15 @@ TEST(BundleAccountTest, HeldPacketsOfAReplicaMayHaveReachedTheOwner) {
   EXPECT_EQ(count_explained_packets(account) + account.get_pending_count(), 105);
 }
 
+TEST(BundleAccountTest, HeldPacketsOfAReplicaMayHaveBeenDroppedBeforeTheOwnersTerm) {
+  BundleAccount account = make_account(100);
+  account.start_recovery(/*held_count=*/5);
+  BundleAccount copy = make_account(100);
+  copy.record_event(GatewayEvent::no_owner, 5);
+  account.start_term(SessionId{1}, copy);
+  EXPECT_EQ(count_explained_packets(account) + account.get_pending_count(), 105);
+}
+
 // A known issue, so the expectation fails.
 TEST(BundleAccountTest, SiteCannotInventQueueDrops) {
   BundleAccount account = make_account(0);

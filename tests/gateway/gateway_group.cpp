@@ -23,6 +23,7 @@ GatewayGroup::Node::Node(GatewayGroup& group, GatewayOptions node_options)
 
 void GatewayGroup::Node::commit_transaction(Transaction transaction,
                                             std::function<void(TransactionResult)> handle_result) {
+  if (!has_ledger_link) return;
   group_.store.commit_transaction(std::move(transaction), [this, handle_result](const TransactionResult& result) {
     inbox_.emplace_back([=] { handle_result(result); });
   });
@@ -32,7 +33,7 @@ WatchId GatewayGroup::Node::start_watch(std::string prefix, std::function<void(W
   const auto watch_id = std::make_shared<WatchId>();
   *watch_id = group_.store.start_watch(std::move(prefix), [=, this](WatchUpdate update) {
     inbox_.emplace_back([=, this]() mutable {
-      if (watch_ids_.contains(*watch_id)) handle_update(std::move(update));
+      if (has_ledger_link && watch_ids_.contains(*watch_id)) handle_update(std::move(update));
     });
   });
   watch_ids_.insert(*watch_id);

@@ -30,6 +30,8 @@ class GatewayGroup {
     GatewayRoutes routes;
     bool is_paused = false;
     bool has_core_link = true;
+    // Without it, commits and watch updates are lost.
+    bool has_ledger_link = true;
 
    private:
     friend class GatewayGroup;

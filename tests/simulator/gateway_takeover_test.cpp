@@ -53,6 +53,30 @@ TEST(LossReportTest, IsRepeatedOnTheNextConnection) {
   EXPECT_EQ(count_declared_packets(read_counters_at_home(simulation)), count_missing_packets(report));
 }
 
+// The witnesses keep the counts from before the report, and return them after it.
+TEST(LossReportTest, ReplacesTheOutdatedCountsOfTheWitnesses) {
+  SimulationPlan plan = make_single_site_plan();
+  add_fault(plan, FaultKind::ledger_stop, 1s, 2500ms);
+  add_fault(plan, FaultKind::gateway_pause, 2s, 600ms);
+  Fault& partition = add_fault(plan, FaultKind::gateway_partition, 2900ms, 5s);
+  partition.gateway_index = 1;
+  partition.peers = PartitionPeers::servers;
+  Simulation simulation(plan);
+  const Report report = finish_and_expect_pass(simulation);
+  EXPECT_EQ(count_declared_packets(read_counters_at_home(simulation)), count_missing_packets(report));
+}
+
+// The standby stalls during its takeover, and releases its queue after the witnesses have returned its counts.
+TEST(LossReportTest, ReturnedCountsMergeWithTheTotalsOfAReplacedHolder) {
+  for (Duration pause_time = 2450ms; pause_time <= 2510ms; pause_time += 20ms) {
+    SCOPED_TRACE(pause_time / 1ms);
+    SimulationPlan plan = make_single_site_plan();
+    add_fault(plan, FaultKind::gateway_crash, 2s, 100ms);
+    add_fault(plan, FaultKind::gateway_pause, pause_time, 3s).gateway_index = 1;
+    run_and_expect_pass(plan);
+  }
+}
+
 class StandbyCrashTest : public testing::TestWithParam<Duration> {};
 
 // Without a quorum the standby only queues and drops what the core sends it, and the holder cannot hear its reports.
@@ -82,6 +106,27 @@ TEST(LossReportTest, SurvivesACrashOfTheOnlyGatewayWithoutACheckpoint) {
   // The bundle has no owner for 5.9 s before the crash, and the shard no gateway for under 1 s after it.
   EXPECT_GT(count_missing_packets(report), 4000);
   EXPECT_GT(7 * count_declared_packets(read_counters_at_home(simulation)), 6 * count_missing_packets(report));
+}
+
+// The site returns at once, so its session ends before the owner's next periodic checkpoint.
+TEST(GatewayCountersTest, EndOfASessionWithoutDownstreamTrafficSavesTheSitesQueueDrops) {
+  uint64_t previous_count = 0;
+  for (Duration end_time = 4s; end_time <= 4400ms; end_time += 200ms) {
+    SimulationPlan plan = make_test_plan(3, 1, 6s);
+    plan.scenario.traffic.interactive_sites_percent = 0;
+    plan.scenario.traffic.rate_mbps[Direction::up] = 6;
+    for (const size_t profile_index : {dsl_profile, cellular_profile}) {
+      Fault& fault = add_fault(plan, FaultKind::channel_slowdown, 1s, end_time - 1s);
+      fault.profile_index = profile_index;
+      fault.rate_percent = 20;
+    }
+    add_fault(plan, FaultKind::site_power_loss, end_time, 1ms);
+    Simulation simulation(plan);
+    simulation.run_until(end_time + 300ms);
+    const uint64_t count = read_counters_at_home(simulation).up().queue_dropped_packets();
+    EXPECT_GT(count, previous_count);
+    previous_count = count;
+  }
 }
 
 class ListedOutageTest : public testing::TestWithParam<bool> {};
