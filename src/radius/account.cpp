@@ -16,6 +16,18 @@ TerminateCause get_terminate_cause(const ledger::BundleRecord& record) {
   return get_online_session_id(record) == 0 ? TerminateCause::lost_carrier : TerminateCause::user_request;
 }
 
+// Advances the session's update_time to `now`. A step of the wall clock changes only its clock_offset.
+void advance_session(AccountingSession& session, WallTime now, std::optional<Duration> elapsed_time) {
+  // The two clocks are read before and after a query of the gateways.
+  constexpr Duration min_step = 3s;
+  const Duration wall_elapsed_time = now - to_wall_time(session.update_time() + session.clock_offset());
+  const Duration expected_time = elapsed_time.value_or(std::max(wall_elapsed_time, Duration{}));
+  const bool has_stepped = std::chrono::abs(wall_elapsed_time - expected_time) >= min_step;
+  session.set_update_time(session.update_time() +
+                          std::max(has_stepped ? expected_time : wall_elapsed_time, Duration{}).count());
+  if (has_stepped) session.set_clock_offset(to_stored_time(now) - session.update_time());
+}
+
 void start_session(Account& account, const ledger::BundleRecord& record, WallTime now) {
   // Two sessions that start in one update need different identifiers.
   const int64_t earliest_time = account.sessions().empty() ? 0 : account.sessions().rbegin()->update_time() + 1;
@@ -23,6 +35,7 @@ void start_session(Account& account, const ledger::BundleRecord& record, WallTim
   session.set_bundle_session_id(get_online_session_id(record));
   session.set_start_time(std::max(to_stored_time(now), earliest_time));
   session.set_update_time(session.start_time());
+  advance_session(session, now, Duration{});
   session.set_ipv4_address(record.ipv4_address());
   session.set_ipv6_prefix(record.ipv6_prefix());
 }
@@ -41,9 +54,10 @@ void add_usage_attributes(const std::string& direction, uint64_t byte_count, uin
 }  // namespace
 
 void update_account(Account& account, const ledger::BundleRecord& record, const provisioning::UsageTotals& totals,
-                    WallTime now) {
+                    WallTime now, std::optional<Duration> elapsed_time) {
   const uint64_t session_id = get_online_session_id(record);
   const provisioning::UsageTotals new_usage = subtract_usage(totals, account.assigned_usage());
+  if (find_open_session(account) != nullptr) advance_session(*account.mutable_sessions()->rbegin(), now, elapsed_time);
   // The usage of an offline site is from a session that no update saw, or was counted late. It gets its own session.
   if (find_open_session(account) == nullptr && (session_id != 0 || new_usage.ByteSizeLong() > 0))
     start_session(account, record, now);
@@ -51,7 +65,6 @@ void update_account(Account& account, const ledger::BundleRecord& record, const 
   AccountingSession& session = *account.mutable_sessions()->rbegin();
   *session.mutable_usage() = add_usage(session.usage(), new_usage);
   *account.mutable_assigned_usage() = add_usage(account.assigned_usage(), new_usage);
-  session.set_update_time(std::max(session.update_time(), to_stored_time(now)));
   if (session_id != 0 && session_id == session.bundle_session_id()) return;
   if (account.sessions_size() >= max_unacknowledged_session_count) return;
   session.set_terminate_cause(static_cast<uint32_t>(get_terminate_cause(record)));
@@ -62,7 +75,7 @@ Packet make_accounting_request(const GroupOptions& options, BundleId id, const s
                                const Account& account, WallTime now) {
   const AccountingSession& session = account.sessions(0);
   const bool is_start = !session.is_start_acknowledged();
-  const int64_t event_time = is_start ? session.start_time() : session.update_time();
+  const int64_t event_time = (is_start ? session.start_time() : session.update_time()) + session.clock_offset();
   Packet request = make_request(Code::accounting_request, options);
   const auto add_attribute = [&](const char* attribute_name, const auto& value) {
     request.attributes.push_back({attribute_name, fmt::to_string(value)});

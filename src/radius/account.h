@@ -13,9 +13,10 @@ namespace stackbond::radius {
 inline constexpr int max_unacknowledged_session_count = 16;
 
 // Assigns new usage to the open session, and stops and starts sessions to match `record`. Totals that are lower than
-// earlier ones, as after the failure of a gateway, add nothing.
+// earlier ones, as after the failure of a gateway, add nothing. `elapsed_time` is the monotonic time since the
+// previous update of `account`, if it is known.
 void update_account(Account& account, const ledger::BundleRecord& record, const provisioning::UsageTotals& totals,
-                    WallTime now);
+                    WallTime now, std::optional<Duration> elapsed_time);
 
 // Returns the Start, the Stop or an Interim-Update of the oldest session, which must exist.
 Packet make_accounting_request(const GroupOptions& options, BundleId id, const std::string& name,

@@ -34,11 +34,12 @@ Packet make_accounting_on(const GroupOptions& options, const KeyValue& origin_en
 }  // namespace
 
 Accountant::Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage,
-                       std::launch launch_policy)
+                       SessionLimits& limits, std::launch launch_policy)
     : options_(std::move(options)),
       ledger_(ledger),
       exchange_(std::move(exchange)),
       query_usage_(std::move(query_usage)),
+      limits_(limits),
       launch_policy_(launch_policy),
       schedule_(options_.interim_interval, usage_settling_time) {
   for (const KeyValue& entry : ledger_.read_prefix(std::string(account_prefix)))
@@ -54,8 +55,11 @@ void Accountant::process_subscribers(const BundleRecords& records, TimePoint now
     if (session != nullptr && session->bundle_session_id() == get_online_session_id(record)) periodic_ids.insert(id);
   }
   for (const auto& [id, totals] : query_usage_(records, periodic_ids)) {
-    entries_[id].name = records.at(id).name();
-    update_account(accounts[id] = entries_[id].account, records.at(id), totals, ledger_.create_stamp().time);
+    Entry& entry = entries_[id];
+    entry.name = records.at(id).name();
+    const std::optional<TimePoint> previous_time = std::exchange(entry.update_time, now);
+    update_account(accounts[id] = entry.account, records.at(id), totals, ledger_.create_stamp().time,
+                   previous_time ? std::optional(now - *previous_time) : std::nullopt);
   }
   if (!options_.authorization_servers.empty()) copy_classes(accounts);
   for (const BundleId id : store_accounts(accounts)) {
@@ -66,9 +70,9 @@ void Accountant::process_subscribers(const BundleRecords& records, TimePoint now
   }
   // A new session needs two requests, because its Start has no figures.
   for (int index = 0; index < 2; ++index) {
-    if (!responses_.valid()) start_exchange();
+    if (!responses_.valid()) start_exchange(now);
     if (!responses_.valid() || responses_.wait_for(exchange_wait_time) == std::future_status::timeout) return;
-    handle_responses(responses_.get());
+    handle_responses(responses_.get(), now);
   }
 }
 
@@ -139,6 +143,7 @@ std::vector<BundleId> Accountant::store_accounts(const std::map<BundleId, Accoun
     entry.account = result.is_applied ? accounts.at(*id) : parse_ledger_record<Account>(result.current.front());
     entry.revision = result.is_applied ? result.revision : result.current.front().revision;
     if (result.is_applied) stored_ids.push_back(*id);
+    if (!result.is_applied && !is_equal(entry.account, accounts.at(*id))) entry.update_time.reset();
     ++id;
   }
   return stored_ids;
@@ -149,27 +154,33 @@ void Accountant::enqueue_subscriber(BundleId id) {
   if (!entry.account.sessions().empty() && !std::exchange(entry.is_queued, true)) queue_.push_back(id);
 }
 
-std::vector<Packet> Accountant::dequeue_requests() {
+std::vector<Packet> Accountant::dequeue_requests(TimePoint now) {
+  std::vector<BundleId> deferred_ids;
   std::vector<Packet> requests;
   for (; !queue_.empty() && requests.size() < max_batch_size; queue_.pop_front()) {
     const BundleId id = queue_.front();
     Entry& entry = entries_[id];
     entry.is_queued = false;
     if (entry.account.sessions().empty() || entry.account.sessions(0).is_class_pending()) continue;
+    if (!entry.account.sessions(0).is_start_acknowledged() && !limits_.may_send_start(id, now)) {
+      deferred_ids.push_back(id);
+      continue;
+    }
     sent_sessions_.emplace_back(id, entry.account.sessions(0));
     requests.push_back(make_accounting_request(options_, id, entry.name, entry.account, ledger_.create_stamp().time));
   }
+  for (const BundleId id : deferred_ids) enqueue_subscriber(id);
   return requests;
 }
 
-void Accountant::start_exchange() {
+void Accountant::start_exchange(TimePoint now) {
   sent_sessions_.clear();
   std::vector<Packet> requests =
-      is_origin_acknowledged() ? dequeue_requests() : std::vector{make_accounting_on(options_, origin_entry_)};
+      is_origin_acknowledged() ? dequeue_requests(now) : std::vector{make_accounting_on(options_, origin_entry_)};
   if (!requests.empty()) responses_ = std::async(launch_policy_, std::ref(exchange_), std::move(requests));
 }
 
-void Accountant::handle_responses(const std::vector<std::optional<Packet>>& responses) {
+void Accountant::handle_responses(const std::vector<std::optional<Packet>>& responses, TimePoint now) {
   if (sent_sessions_.empty()) {
     if (!responses.front()) return;
     auto origin = parse_ledger_record<AccountingOrigin>(origin_entry_);
@@ -184,11 +195,12 @@ void Accountant::handle_responses(const std::vector<std::optional<Packet>>& resp
   for (const auto& [id, session] : sent_sessions_) {
     if (!*response++) {
       unanswered_ids.push_back(id);
-    } else if (acknowledge_request(accounts[id] = entries_[id].account, session)) {
-      enqueue_subscriber(id);
+      continue;
     }
+    if (acknowledge_request(accounts[id] = entries_[id].account, session)) enqueue_subscriber(id);
+    if (session.is_start_acknowledged() && session.terminate_cause() != 0) limits_.record_stop(id, now);
   }
-  // The client abandons a batch whose first requests are all unanswered, so in a fixed order they would block the rest.
+  // A batch that is canceled or meets a failure loses its last requests, so a fixed order could starve those.
   std::ranges::shuffle(unanswered_ids, random_);
   for (const BundleId id : unanswered_ids) enqueue_subscriber(id);
   store_accounts(accounts);

@@ -6,6 +6,7 @@
 
 #include "radius/client.h"
 #include "radius/schedule.h"
+#include "radius/session_limits.h"
 
 namespace stackbond::radius {
 
@@ -20,7 +21,7 @@ class Accountant {
   // `exchange` runs on another thread, one call at a time, so sessions are recorded while it waits for a server. With a
   // `launch_policy` of std::launch::deferred, it runs within process_subscribers().
   Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage,
-             std::launch launch_policy = std::launch::async);
+             SessionLimits& limits, std::launch launch_policy = std::launch::async);
 
   Schedule& get_schedule() { return schedule_; }
   // Updates the accounts of the result of Schedule::take_due_subscribers(), and sends their requests.
@@ -32,6 +33,8 @@ class Accountant {
     Revision revision = 0;
     std::string name;
     bool is_queued = false;
+    // When this object last updated `account`, unless another one may have done so since.
+    std::optional<TimePoint> update_time;
   };
 
   // Returns false if that is not possible yet.
@@ -41,14 +44,15 @@ class Accountant {
   std::vector<BundleId> store_accounts(const std::map<BundleId, Account>& accounts);
   void enqueue_subscriber(BundleId id);
   [[nodiscard]] bool is_origin_acknowledged() const;
-  std::vector<Packet> dequeue_requests();
-  void start_exchange();
-  void handle_responses(const std::vector<std::optional<Packet>>& responses);
+  std::vector<Packet> dequeue_requests(TimePoint now);
+  void start_exchange(TimePoint now);
+  void handle_responses(const std::vector<std::optional<Packet>>& responses, TimePoint now);
 
   GroupOptions options_;
   LedgerClient& ledger_;
   Exchange exchange_;
   UsageQuery query_usage_;
+  SessionLimits& limits_;
   std::launch launch_policy_;
   Schedule schedule_;
   KeyValue origin_entry_;

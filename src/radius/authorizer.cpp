@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ctl/radius_records.h"
+
 namespace stackbond::radius {
 namespace {
 
@@ -20,44 +22,55 @@ Packet make_access_request(const GroupOptions& options, const std::string& name)
 
 // FreeRADIUS gives this reason if the account is valid and has as many sessions as Simultaneous-Use permits.
 bool is_session_limit(const Packet& response) {
-  return std::ranges::any_of(response.list_values("Reply-Message"), [](const std::string& message) {
-    return message.find("already logged in") != std::string::npos;
-  });
+  return response.code != Code::access_accept &&
+         std::ranges::any_of(response.list_values("Reply-Message"), [](const std::string& message) {
+           return message.find("already logged in") != std::string::npos;
+         });
 }
 
 }  // namespace
 
-void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now) {
-  writer_.fence_earlier_writers();
-  std::vector<Subscriber> subscribers;
-  std::vector<Packet> requests;
+void Authorizer::start_requests(const BundleRecords& records, TimePoint now) {
   for (const auto& [id, record] : records) {
     if (record.is_removed()) {
       failed_ids_.erase(id);
       rejection_counts_.erase(id);
+      limits_.record_answer(id, false);
       schedule_.mark_processed(id, now);
       continue;
     }
-    subscribers.push_back({id, record});
-    requests.push_back(make_access_request(options_, record.name()));
+    pending_requests_[id] = {{id, record}, now};
+    schedule_.mark_pending(id);
+    exchange_.start_request(to_underlying(id), make_access_request(options_, record.name()));
   }
+}
+
+void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now) {
+  // A later call handles the responses that take longer.
+  constexpr Duration response_wait_time = 150ms;
+  writer_.fence_earlier_writers();
+  start_requests(records, now);
   std::vector<Answer> answers;
-  auto next_subscriber = subscribers.begin();
-  for (const std::optional<Packet>& response : exchange_(requests)) {
-    const Subscriber& subscriber = *next_subscriber++;
-    if (!response) continue;
-    if (const std::optional<Duration> delay = defer_rejection(subscriber, *response)) {
-      schedule_.mark_processed(subscriber.id, now, *delay);
+  for (const auto& [key, response] : exchange_.collect_results(response_wait_time)) {
+    const auto [subscriber, start_time] = std::move(pending_requests_.extract(BundleId{key}).mapped());
+    if (response) limits_.record_answer(subscriber.id, is_session_limit(*response));
+    if (!response) {
+      schedule_.mark_unanswered(subscriber.id, now);
+    } else if (const std::optional<Duration> delay = defer_rejection(subscriber, *response)) {
+      schedule_.mark_processed(subscriber.id, start_time, *delay);
     } else {
       answers.push_back({subscriber.id, *response, subscriber.record.radius_state().latest_request().arrival_time()});
     }
   }
+  schedule_.set_batch_size(exchange_.get_free_capacity());
   for (const Answer& answer : answers) failed_ids_.erase(answer.id);
   failed_ids_.merge(writer_.apply_answers(answers));
   for (const Answer& answer : answers) {
     const bool is_refused = answer.response.code != Code::access_accept || failed_ids_.contains(answer.id);
     schedule_.mark_processed(answer.id, now, is_refused ? refused_subscriber_interval : Duration::max());
   }
+  stopped_ids_.merge(limits_.take_stopped_ids());
+  std::erase_if(stopped_ids_, [&](BundleId id) { return schedule_.mark_urgent(id, now); });
   status_.set_problem(
       "answers", failed_ids_.empty() ? "" : "some RADIUS answers cannot be applied; see `stackbondctl radius errors`");
 }
@@ -67,12 +80,14 @@ std::optional<Duration> Authorizer::defer_rejection(const Subscriber& subscriber
   constexpr int min_rejection_count = 4;
   constexpr Duration confirmation_interval = 3s;
   const auto& [id, record] = subscriber;
-  if (response.code != Code::access_accept && !record.is_suspended()) {
-    const bool is_at_limit = is_session_limit(response);
-    if (is_at_limit && get_online_session_id(record) != 0) {
-      rejection_counts_.erase(id);
-      return Duration::max();
-    }
+  const bool is_at_limit = is_session_limit(response);
+  const bool is_online = get_online_session_id(record) != 0;
+  if (is_at_limit && (is_online || record.is_suspended() || has_unacknowledged_stop(id))) {
+    rejection_counts_.erase(id);
+    return is_online ? Duration::max() : refused_subscriber_interval;
+  }
+  // An operator's suspension needs the confirmation too, because an acceptance after a stored rejection ends it.
+  if (response.code != Code::access_accept && !record.radius_state().answer().is_suspended()) {
     // A billing system that has just sent a Disconnect request means the rejection.
     const WallTime request_time = to_wall_time(record.radius_state().latest_request().arrival_time());
     const bool is_requested = !is_at_limit && !record.has_session() && ledger_.create_stamp().time < request_time + 10s;
@@ -80,6 +95,11 @@ std::optional<Duration> Authorizer::defer_rejection(const Subscriber& subscriber
   }
   rejection_counts_.erase(id);
   return std::nullopt;
+}
+
+bool Authorizer::has_unacknowledged_stop(BundleId id) {
+  return !options_.accounting_servers.empty() &&
+         !parse_ledger_record<Account>(ledger_.read_keys({make_account_key(id)}).front()).sessions().empty();
 }
 
 }  // namespace stackbond::radius

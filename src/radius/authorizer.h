@@ -5,6 +5,7 @@
 #include "radius/answer_writer.h"
 #include "radius/client.h"
 #include "radius/schedule.h"
+#include "radius/session_limits.h"
 
 namespace stackbond::radius {
 
@@ -12,27 +13,42 @@ namespace stackbond::radius {
 // ledger.
 class Authorizer {
  public:
-  Authorizer(GroupOptions options, LedgerClient& ledger, Exchange exchange, Status& status)
+  Authorizer(GroupOptions options, LedgerClient& ledger, AsyncExchange& exchange, SessionLimits& limits, Status& status)
       : options_(std::move(options)),
         ledger_(ledger),
-        exchange_(std::move(exchange)),
+        exchange_(exchange),
+        limits_(limits),
         status_(status),
         schedule_(options_.authorization_interval, {}) {}
 
   Schedule& get_schedule() { return schedule_; }
-  // Takes the result of Schedule::take_due_subscribers(). Throws LedgerTimeout.
+  // Takes the result of Schedule::take_due_subscribers(), and applies the answers that have arrived. Throws
+  // LedgerTimeout, after which the object and its exchange must be discarded.
   void process_subscribers(const BundleRecords& records, TimePoint now);
 
  private:
+  struct PendingRequest {
+    // Its state before the request was sent.
+    Subscriber subscriber;
+    TimePoint start_time;
+  };
+
+  void start_requests(const BundleRecords& records, TimePoint now);
   // Returns when to ask again if `response` is a rejection that does not count yet.
   std::optional<Duration> defer_rejection(const Subscriber& subscriber, const Packet& response);
+  // Returns whether a server may count a session of this group for the subscriber.
+  bool has_unacknowledged_stop(BundleId id);
 
   GroupOptions options_;
   LedgerClient& ledger_;
-  Exchange exchange_;
+  AsyncExchange& exchange_;
+  SessionLimits& limits_;
   Status& status_;
   Schedule schedule_;
   AnswerWriter writer_{ledger_};
+  std::map<BundleId, PendingRequest> pending_requests_;
+  // From SessionLimits::take_stopped_ids(). Each waits for the end of its pending request.
+  std::set<BundleId> stopped_ids_;
   // The consecutive rejections that have not suspended their subscriber yet.
   std::map<BundleId, int> rejection_counts_;
   // Their latest answer could not be applied.

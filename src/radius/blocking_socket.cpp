@@ -10,10 +10,14 @@
 
 namespace stackbond::radius {
 
-bool wait_until_readable(int descriptor, Duration timeout) {
-  pollfd request{.fd = descriptor, .events = POLLIN};
+bool wait_until_readable(int descriptor, Duration timeout) { return wait_until_any_readable({descriptor}, timeout); }
+
+bool wait_until_any_readable(const std::vector<int>& descriptors, Duration timeout) {
+  std::vector<pollfd> requests;
+  requests.reserve(descriptors.size());
+  for (const int descriptor : descriptors) requests.push_back({.fd = descriptor, .events = POLLIN});
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(std::max(timeout, Duration{}));
-  return poll(&request, 1, static_cast<int>(timeout_ms.count())) > 0;
+  return poll(requests.data(), requests.size(), static_cast<int>(timeout_ms.count())) > 0;
 }
 
 BlockingSocket::BlockingSocket(const SocketAddress& local_address)

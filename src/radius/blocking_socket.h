@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/time.h"
@@ -11,6 +12,7 @@ namespace stackbond::radius {
 
 // Returns false after `timeout`.
 bool wait_until_readable(int descriptor, Duration timeout);
+bool wait_until_any_readable(const std::vector<int>& descriptors, Duration timeout);
 
 // A UDP socket for a thread without an event loop. Its functions throw std::system_error.
 class BlockingSocket {
@@ -28,6 +30,7 @@ class BlockingSocket {
 
   void send_datagram(const SocketAddress& destination, std::string_view bytes) const;
   [[nodiscard]] std::optional<Datagram> receive_datagram(Duration timeout) const;
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
 
  private:

@@ -5,25 +5,42 @@
 #include "radius/client.h"
 
 namespace stackbond::radius {
+namespace {
+
+constexpr Duration retry_delay = 2s;
+
+// Each has is_periodic, due_time and the subscriber.
+using Candidates = std::vector<std::tuple<bool, TimePoint, BundleId>>;
+
+// Keeps the `max_count` most urgent elements.
+void truncate_candidates(Candidates& candidates, size_t max_count) {
+  if (candidates.size() <= max_count) return;
+  std::ranges::nth_element(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(max_count));
+  candidates.resize(max_count);
+}
+
+}  // namespace
 
 uint64_t get_online_session_id(const ledger::BundleRecord& record) {
   return record.owner_id() != 0 || record.is_resigned() ? record.session().id() : 0;
 }
 
 BundleRecords Schedule::take_due_subscribers(const BundleRecords& records, TimePoint now) {
-  constexpr Duration retry_delay = 2s;
   const bool is_first_call = entries_.empty();
-  std::vector<std::tuple<bool, TimePoint, BundleId>> candidates;
+  Candidates candidates;
+  Candidates unanswered_candidates;
   for (const auto& [id, record] : records) {
     const uint64_t session_id = get_online_session_id(record);
     Entry& entry = entries_.try_emplace(id, Entry{session_id, now, is_first_call}).first->second;
+    if (entry.is_pending) continue;
     if (entry.session_id != session_id) entry = {session_id, entry.is_periodic ? now + change_delay_ : entry.due_time};
-    if (entry.due_time <= now) candidates.emplace_back(entry.is_periodic, entry.due_time, id);
+    if (entry.due_time <= now)
+      (entry.is_unanswered ? unanswered_candidates : candidates).emplace_back(entry.is_periodic, entry.due_time, id);
   }
-  if (candidates.size() > max_batch_size) {
-    std::ranges::nth_element(candidates, candidates.begin() + max_batch_size);
-    candidates.resize(max_batch_size);
-  }
+  const size_t batch_size = std::min(batch_size_, max_batch_size);
+  truncate_candidates(candidates, batch_size - std::min(batch_size / 4, unanswered_candidates.size()));
+  truncate_candidates(unanswered_candidates, batch_size - candidates.size());
+  candidates.insert(candidates.end(), unanswered_candidates.begin(), unanswered_candidates.end());
   BundleRecords due_records;
   for (const auto& [is_periodic, due_time, id] : candidates) {
     entries_[id] = {entries_[id].session_id, now + retry_delay, true};
@@ -34,6 +51,19 @@ BundleRecords Schedule::take_due_subscribers(const BundleRecords& records, TimeP
 
 void Schedule::mark_processed(BundleId id, TimePoint now, Duration max_delay) {
   entries_[id].due_time = now + std::min(interval_, max_delay);
+  entries_[id].is_pending = false;
+}
+
+bool Schedule::mark_urgent(BundleId id, TimePoint now) {
+  Entry& entry = entries_[id];
+  if (entry.is_pending) return false;
+  entry = {entry.session_id, now};
+  return true;
+}
+
+void Schedule::mark_unanswered(BundleId id, TimePoint now) {
+  mark_processed(id, now, retry_delay);
+  entries_[id].is_unanswered = true;
 }
 
 }  // namespace stackbond::radius

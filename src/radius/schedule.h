@@ -16,21 +16,31 @@ class Schedule {
  public:
   Schedule(Duration interval, Duration change_delay) : interval_(interval), change_delay_(change_delay) {}
 
-  // Returns at most max_batch_size due subscribers. Those that are new or have a changed session come first. Each is
-  // due again after a short retry delay, unless mark_processed() is called.
+  // Returns a batch of due subscribers. Those that are new or have a changed session come first, and unanswered ones
+  // get the rest, or a quarter of the batch. Each is due again after a short retry delay, unless it is marked.
   BundleRecords take_due_subscribers(const BundleRecords& records, TimePoint now);
   // Makes the subscriber due after the interval, or after `max_delay` if that is shorter.
   void mark_processed(BundleId id, TimePoint now, Duration max_delay = Duration::max());
+  // The subscriber is not due until it is marked again. A change of its session takes effect then.
+  void mark_pending(BundleId id) { entries_[id].is_pending = true; }
+  // Makes the subscriber due like one whose session has changed. Returns false, and does nothing, if it is pending.
+  bool mark_urgent(BundleId id, TimePoint now);
+  void mark_unanswered(BundleId id, TimePoint now);
+  // Batches have at most `size` subscribers, and never more than max_batch_size.
+  void set_batch_size(size_t size) { batch_size_ = size; }
 
  private:
   struct Entry {
     uint64_t session_id = 0;
     TimePoint due_time;
     bool is_periodic = false;
+    bool is_pending = false;
+    bool is_unanswered = false;
   };
 
   Duration interval_;
   Duration change_delay_;
+  size_t batch_size_ = SIZE_MAX;
   absl::flat_hash_map<BundleId, Entry> entries_;
 };
 

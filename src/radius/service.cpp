@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/host_prefix.h"
+#include "ctl/cli/clock_query.h"
 #include "ctl/cli/ledger_mirror.h"
 #include "ctl/radius_records.h"
 #include "net/group_key_watcher.h"
@@ -12,6 +13,7 @@
 #include "radius/accountant.h"
 #include "radius/authorizer.h"
 #include "radius/coa_server.h"
+#include "radius/corrected_clock.h"
 #include "radius/leader_lease.h"
 
 namespace stackbond::radius {
@@ -26,6 +28,7 @@ struct Environment {
   const Config& config;
   Codec codec{config.options.secret};
   Status status;
+  CorrectedClock clock;
 };
 
 // One thread's connection to the ledger.
@@ -84,12 +87,9 @@ class Leader {
   }
 
  private:
-  Exchange make_exchange(const std::vector<SocketAddress>& servers, const std::stop_token& stop_token) {
-    const auto may_send = [this, stop_token] {
-      return !stop_token.stop_requested() && lease_.is_valid(read_monotonic_clock());
-    };
-    return std::bind_front(&Client::exchange_packets,
-                           Client({servers, may_send}, environment_.codec, environment_.status));
+  Client::Options make_client_options(const std::vector<SocketAddress>& servers, const std::stop_token& stop_token) {
+    return {servers,
+            [this, stop_token] { return !stop_token.stop_requested() && lease_.is_valid(read_monotonic_clock()); }};
   }
 
   void run_batches(auto& processor, const char* name, const std::stop_token& stop_token) {
@@ -104,8 +104,10 @@ class Leader {
   }
 
   void run_authorizer(Connection& connection, const std::stop_token& stop_token) {
-    Authorizer authorizer(options_, connection.ledger, make_exchange(options_.authorization_servers, stop_token),
-                          environment_.status);
+    Client::Options client_options = make_client_options(options_.authorization_servers, stop_token);
+    client_options.may_copy_requests = true;
+    Client client(std::move(client_options), environment_.codec, environment_.status);
+    Authorizer authorizer(options_, connection.ledger, client, session_limits_, environment_.status);
     run_batches(authorizer, "authorization", stop_token);
   }
 
@@ -127,6 +129,9 @@ class Leader {
   }
 
   void run_accountant(Connection& connection, const std::stop_token& stop_token) {
+    connection.ledger.create_stamp = [this] {
+      return ChangeStamp{environment_.clock.get_time(read_monotonic_clock())};
+    };
     TimePoint last_error_time = distant_past;
     const auto query_usage = [&](const BundleRecords& records, const std::set<BundleId>& periodic_ids) {
       std::vector<std::string> errors;
@@ -142,8 +147,10 @@ class Leader {
     std::stop_source exchange_stop_source;
     const auto stop_exchange = [&] { exchange_stop_source.request_stop(); };
     const std::stop_callback stop_callback(stop_token, stop_exchange);
-    Accountant accountant(options_, connection.ledger,
-                          make_exchange(options_.accounting_servers, exchange_stop_source.get_token()), query_usage);
+    Client client(make_client_options(options_.accounting_servers, exchange_stop_source.get_token()),
+                  environment_.codec, environment_.status);
+    Accountant accountant(options_, connection.ledger, std::bind_front(&Client::exchange_packets, &client), query_usage,
+                          session_limits_);
     // After an exception, the destructor of `accountant` must not wait for the timeout of each server.
     const absl::Cleanup cleanup = stop_exchange;
     run_batches(accountant, "accounting", stop_token);
@@ -154,18 +161,36 @@ class Leader {
   const LeaderLease& lease_;
   Connection connection_;
   ctl::LedgerMirror mirror_{connection_};
+  SessionLimits session_limits_;
   std::vector<std::jthread> threads_;
 };
 
 void store_status(const Environment& environment, LedgerClient& ledger, bool is_leader) {
   InstanceStatus status = environment.status.to_record();
-  status.set_time(to_stored_time(read_wall_clock()));
+  status.set_time(to_stored_time(environment.clock.get_agreed_time(read_monotonic_clock())));
   status.set_is_leader(is_leader);
   const KeyValue entry = ledger.read_keys({std::string(instance_prefix) + environment.config.name}).front();
   ledger.commit_transactions({make_replacement(entry, status.SerializeAsString())});
 }
 
+void correct_clock(Environment& environment, Connection& connection) {
+  const WallTime local_time = read_wall_clock();
+  const TimePoint now = read_monotonic_clock();
+  environment.clock.apply_measurement(ctl::query_group_clock(connection), local_time, now);
+}
+
+// It has its own thread, because a server that does not answer must not delay the renewal of the lease.
+void run_clock_correction(Environment& environment, Connection& connection, const std::stop_token& stop_token) {
+  for (TimePoint query_time = distant_past; !stop_token.stop_requested(); std::this_thread::sleep_for(100ms)) {
+    if (read_monotonic_clock() - query_time < status_interval) continue;
+    query_time = read_monotonic_clock();
+    correct_clock(environment, connection);
+    environment.status.set_problem("clock", "");
+  }
+}
+
 void run_election(Environment& environment, Connection& connection, const std::stop_token& stop_token) {
+  if (!environment.clock.has_measurement()) correct_clock(environment, connection);
   LeaderLease lease(connection.ledger, environment.config.name);
   std::optional<Leader> leader;
   for (TimePoint status_time = distant_past; !stop_token.stop_requested(); std::this_thread::sleep_for(100ms)) {
@@ -213,6 +238,8 @@ void run_service(const Config& config, int termination_descriptor) {
     coa_thread =
         start_task(environment, "CoA", std::bind_front(run_coa_server, std::ref(environment), std::cref(*coa_socket)));
   }
+  const std::jthread clock_thread =
+      start_task(environment, "clock", std::bind_front(run_clock_correction, std::ref(environment)));
   const std::jthread election_thread =
       start_task(environment, "election", std::bind_front(run_election, std::ref(environment)));
   notify_service_manager("READY=1");

@@ -8,7 +8,7 @@ the first one is stopped.
 import time
 
 from fixture.radius_group import Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, poll_until, wait_until
 
 
@@ -38,4 +38,4 @@ def test_status_after_outage():
     return compare_values({"problem_count": 0}, {"problem_count": len(list_problems(group))})
 
 
-run_test(test_status_after_outage, Expected.FAILURE)
+run_test(test_status_after_outage)

@@ -8,7 +8,7 @@ answers at once. With --control only the first one is silent.
 import time
 
 from fixture.radius_group import REJECT, Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, poll_until, wait_until
 
 SUBSCRIBER_COUNT = 3000
@@ -44,4 +44,4 @@ def test_resumption_with_silent_servers():
     )
 
 
-run_test(test_resumption_with_silent_servers, Expected.FAILURE)
+run_test(test_resumption_with_silent_servers)

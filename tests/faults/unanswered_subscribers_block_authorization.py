@@ -8,7 +8,7 @@ once for "farm", which it begins to reject. --control has 63 such subscribers.
 import time
 
 from fixture.radius_group import NO_ANSWER, REJECT, Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, poll_until
 
 TIMEOUT_S = 150
@@ -34,4 +34,4 @@ def test_reject_behind_unanswered_requests():
     return compare_values({f"suspended within {TIMEOUT_S} s": True}, {f"suspended within {TIMEOUT_S} s": is_suspended})
 
 
-run_test(test_reject_behind_unanswered_requests, Expected.FAILURE)
+run_test(test_reject_behind_unanswered_requests)

@@ -3,10 +3,12 @@
 #include <mutex>
 #include <random>
 
+#include "ctl/cli/radius_commands.h"
 #include "ctl/radius_records.h"
 #include "ctl/setup/reconciliation.h"
 #include "radius/account.h"
 #include "radius/accountant.h"
+#include "radius/corrected_clock.h"
 #include "tests/radius/radius_group.h"
 
 namespace stackbond::radius {
@@ -40,10 +42,11 @@ class AccountingTest : public testing::Test, protected RadiusGroup {
       for (const auto& [id, record] : records) totals[id].set_down_bytes(record.name() == "farm" ? down_bytes_ : 0);
       return is_gateway_up_ ? totals : UsageMap();
     };
-    return std::make_unique<Accountant>(options, ledger, exchange, query_usage, launch_policy);
+    return std::make_unique<Accountant>(options, ledger, exchange, query_usage, limits, launch_policy);
   }
 
   void record_request(const Packet& request) {
+    last_request_ = request;
     const std::string type = request.find_value("Acct-Status-Type").value();
     types_.push_back(
         std::map<std::string, std::string>{{"1", "start"}, {"2", "stop"}, {"3", "interim"}, {"7", "on"}}[type]);
@@ -83,6 +86,7 @@ class AccountingTest : public testing::Test, protected RadiusGroup {
   bool loses_responses_ = false;
   bool is_gateway_up_ = true;
   uint64_t down_bytes_ = 0;
+  Packet last_request_;
   std::vector<std::string> types_;
   std::map<std::string, Session> sessions_;
   std::unique_ptr<Accountant> accountant_ = start_accountant();
@@ -110,6 +114,63 @@ TEST_F(AccountingTest, ReportsTheUsageOfALateStartWithoutWaitingForTheInterval) 
   accountant_ = start_accountant();
   run_seconds(1);
   EXPECT_EQ(sum_sessions(), 500);
+}
+
+TEST_F(AccountingTest, AStepOfTheClockChangesNeitherTheDurationNorTheTimeOfTheStop) {
+  options.interim_interval = 2s;
+  accountant_ = start_accountant();
+  for (const Duration offset : {86400s, -86400s}) {
+    set_session(7);
+    run_seconds(3);
+    clock_offset = offset;
+    run_seconds(10);
+    clock_offset = {};
+    run_seconds(10);
+    accountant_ = start_accountant();
+    run_seconds(10);
+    set_session(0);
+    run_seconds(3);
+    EXPECT_EQ(types_.back(), "stop");
+    EXPECT_NEAR(std::stod(last_request_.find_value("Acct-Session-Time").value()), 33, 2);
+    EXPECT_NEAR(std::stod(last_request_.find_value("Event-Timestamp").value()),
+                to_seconds(ledger.create_stamp().time.time_since_epoch()), 2);
+  }
+}
+
+TEST(RadiusStatus, JudgesInstancesByTheClocksOfTheServers) {
+  const WallTime true_time(1'800'000'000s);
+  const auto get_state = [&](Duration instance_offset, Duration reader_offset, Duration age) {
+    CorrectedClock clock;
+    clock.apply_measurement(estimate_group_clock({-instance_offset, -instance_offset}), true_time + instance_offset,
+                            TimePoint(9s));
+    EXPECT_EQ(clock.get_time(TimePoint(10s)), true_time + 1s);
+    InstanceStatus status;
+    status.set_time(to_stored_time(clock.get_agreed_time(TimePoint(9s))));
+    return ctl::describe_radius_instances({{"core-1", status}}, true_time + age + reader_offset,
+                                          estimate_group_clock({-reader_offset}))[0]["state"]
+        .get<std::string>();
+  };
+  for (const Duration offset : {3600s, -30s}) {
+    EXPECT_EQ(get_state(offset, -offset, 5s), "standby");
+    EXPECT_EQ(get_state(offset, -offset, 20s), "down");
+  }
+}
+
+TEST_F(AccountingTest, AStartWaitsForAnAnswerAfterTheStopOfASessionAtItsLimit) {
+  set_session(7);
+  run_seconds(5);
+  limits.record_answer(BundleId{1}, true);
+  set_session(8);
+  run_seconds(5);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "stop"));
+  EXPECT_THAT(limits.take_stopped_ids(), ElementsAre(BundleId{1}));
+  limits.record_answer(BundleId{1}, false);
+  run_seconds(1);
+  EXPECT_EQ(types_.back(), "start");
+  limits.record_answer(BundleId{1}, true);
+  set_session(9);
+  run_seconds(9);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start", "stop", "start"));
 }
 
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {

@@ -13,8 +13,23 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-class AuthorizationTest : public testing::Test, protected RadiusGroup {
+class AuthorizationTest : public testing::Test, protected RadiusGroup, protected AsyncExchange {
  protected:
+  void start_request(uint32_t key, Packet request) override {
+    EXPECT_TRUE(pending_names_.emplace(key, request.find_value("User-Name").value()).second);
+  }
+
+  Results collect_results(Duration /*timeout*/) override {
+    Results results;
+    for (const auto& [key, name] : pending_names_) {
+      if (name != delayed_name_) results[key] = answers_[name];
+    }
+    for (const auto& [key, response] : results) pending_names_.erase(key);
+    return results;
+  }
+
+  [[nodiscard]] size_t get_free_capacity() const override { return free_capacity_; }
+
   void accept_farm(std::vector<Attribute> attributes) {
     answers_["farm"] = Packet{Code::access_accept, std::move(attributes)};
     run_batch(authorizer_, options.authorization_interval);
@@ -35,18 +50,14 @@ class AuthorizationTest : public testing::Test, protected RadiusGroup {
     return send_datagram(codec_.encode_request({code, std::move(attributes)}, 1));
   }
 
+  std::map<uint32_t, std::string> pending_names_;
+  // The request about this subscriber stays pending.
+  std::string delayed_name_;
+  size_t free_capacity_ = max_batch_size;
   Duration queue_delay_{};
   Codec codec_{options.secret};
   std::map<std::string, std::optional<Packet>> answers_;
-  Authorizer authorizer_{options, ledger,
-                         [this](const std::vector<Packet>& requests) {
-                           std::vector<std::optional<Packet>> responses(requests.size());
-                           std::ranges::transform(requests, responses.begin(), [&](const Packet& request) {
-                             return answers_[request.find_value("User-Name").value()];
-                           });
-                           return responses;
-                         },
-                         status};
+  Authorizer authorizer_{options, ledger, *this, limits, status};
   CoaServer coa_server_{options, ledger, status};
 };
 
@@ -88,11 +99,61 @@ TEST_F(AuthorizationTest, SuspendsARejectedSubscriberAndAsksAgainAfterAMinute) {
   EXPECT_FALSE(read_record().is_suspended());
 }
 
+TEST_F(AuthorizationTest, APendingRequestDelaysNobodyElseAndIsRepeatedAfterAChangeOfSession) {
+  delayed_name_ = "farm";
+  answers_ = {{"farm", Packet{Code::access_accept}}, {"mill", Packet{Code::access_reject}}};
+  run_batch(authorizer_, 1s);
+  set_session(7);
+  for (int index = 0; index < 3; ++index) run_batch(authorizer_, 3s);
+  EXPECT_TRUE(read_record("mill").is_suspended());
+  delayed_name_.clear();
+  run_batch(authorizer_, 1s);
+  answers_["farm"] = Packet{Code::access_accept, {{"Mikrotik-Rate-Limit", "3M"}}};
+  run_batch(authorizer_, 1s);
+  EXPECT_EQ(read_record().down_rate_kbps(), 3000);
+}
+
+TEST_F(AuthorizationTest, AnUnansweredSubscriberYieldsToTheOthers) {
+  free_capacity_ = 1;
+  answers_["mill"] = Packet{Code::access_reject};
+  for (int index = 0; index < 4; ++index) run_batch(authorizer_, 3s);
+  EXPECT_TRUE(read_record("mill").is_suspended());
+}
+
 TEST_F(AuthorizationTest, ASessionDoesNotCountAgainstItsOwnLimit) {
   set_session(7);
   answers_["farm"] = Packet{Code::access_reject, {{"Reply-Message", "You are already logged in - access denied"}}};
   for (int index = 0; index < 9; ++index) run_batch(authorizer_, options.authorization_interval);
   EXPECT_FALSE(read_record().is_suspended());
+}
+
+const Packet session_limit_rejection{Code::access_reject, {{"Reply-Message", "You are already logged in"}}};
+
+TEST_F(AuthorizationTest, NeitherOneRejectionNorTheSessionLimitEndsAnOperatorsSuspension) {
+  accept_farm({});
+  apply_changes(ledger, {{.name = "farm", .is_suspended = true}});
+  answers_["farm"] = Packet{Code::access_reject};
+  run_batch(authorizer_, options.authorization_interval);
+  answers_["farm"] = session_limit_rejection;
+  for (int index = 0; index < 9; ++index) run_batch(authorizer_, 60s);
+  accept_farm({});
+  EXPECT_TRUE(read_record().is_suspended());
+}
+
+TEST_F(AuthorizationTest, WaitsForTheStopOfASessionAtItsLimitAndThenAsksAgain) {
+  options.accounting_servers = options.authorization_servers;
+  Authorizer authorizer(options, ledger, *this, limits, status);
+  Account account;
+  account.add_sessions()->set_terminate_cause(2);
+  store.write_key(make_account_key(BundleId{1}), account.SerializeAsString());
+  answers_["farm"] = session_limit_rejection;
+  for (int index = 0; index < 9; ++index) run_batch(authorizer, 60s);
+  EXPECT_FALSE(read_record().is_suspended());
+  limits.record_stop(BundleId{1}, now);
+  answers_["farm"] = Packet{Code::access_accept, {{"Mikrotik-Rate-Limit", "3M"}}};
+  for (int index = 0; index < 2; ++index) run_batch(authorizer, 250ms);
+  EXPECT_EQ(read_record().down_rate_kbps(), 3000);
+  EXPECT_TRUE(limits.may_send_start(BundleId{1}, now));
 }
 
 TEST_F(AuthorizationTest, ANewRateKeepsTheOperatorsOtherSettings) {

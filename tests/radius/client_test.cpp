@@ -54,6 +54,100 @@ TEST(RadiusClient, RetransmitsAndSkipsServersWithoutAValidAnswer) {
                   testing::Pair(wrong_server.get_address().to_string(), testing::HasSubstr("shared secret"))));
 }
 
+Packet make_named_request(const std::string& name) { return {Code::access_request, {{"User-Name", name}}}; }
+
+void answer_request(const BlockingSocket& server, const BlockingSocket::Datagram& request) {
+  server.send_datagram(request.source, Codec("secret").encode_response({Code::access_accept}, request.bytes));
+}
+
+// Runs `client` until `server` receives a datagram.
+BlockingSocket::Datagram wait_for_request(Client& client, const BlockingSocket& server) {
+  std::optional<BlockingSocket::Datagram> request;
+  for (int index = 0; index < 3000 && !request; ++index) {
+    client.collect_results({});
+    request = server.receive_datagram(10ms);
+  }
+  return request.value();
+}
+
+TEST(RadiusClient, CompletesARequestBehindUnansweredOnes) {
+  const BlockingSocket server(any_loopback_port);
+  Status status;
+  Client client({.servers = {server.get_local_address()}, .retransmission_timeout = 3600s}, Codec("secret"), status);
+  client.start_request(1, make_named_request("ignored"));
+  wait_for_request(client, server);
+  client.start_request(2, make_named_request("farm"));
+  answer_request(server, wait_for_request(client, server));
+  EXPECT_THAT(client.collect_results(100ms), testing::ElementsAre(testing::Pair(2, Packet{Code::access_accept})));
+}
+
+TEST(RadiusClient, SendsNoRequestToSilentServersWhileAnotherAnswers) {
+  const std::array silent_servers{BlockingSocket(any_loopback_port), BlockingSocket(any_loopback_port)};
+  const LossyServer server("secret");
+  Status status;
+  Client client(
+      {.servers = {silent_servers[0].get_local_address(), silent_servers[1].get_local_address(), server.get_address()},
+       .retransmission_timeout = 300ms,
+       .probe_interval = 3600s,
+       .may_copy_requests = true},
+      Codec("secret"), status);
+  ASSERT_TRUE(client.exchange_packets({make_named_request("farm")}).front());
+  ASSERT_TRUE(client.exchange_packets({make_named_request("mill")}).front());
+  for (const BlockingSocket& silent_server : silent_servers) {
+    while (const auto datagram = silent_server.receive_datagram({}))
+      EXPECT_NE(Codec("secret").decode_request(datagram->bytes), make_named_request("mill"));
+  }
+}
+
+TEST(RadiusClient, EndsTheProblemOfARecoveredServerThatIsNotInUse) {
+  for (const bool may_copy_requests : {false, true}) {
+    const std::array servers{BlockingSocket(any_loopback_port), BlockingSocket(any_loopback_port)};
+    Status status;
+    Client client({.servers = {servers[0].get_local_address(), servers[1].get_local_address()},
+                   .retransmission_timeout = 300ms,
+                   .probe_interval = {},
+                   .may_copy_requests = may_copy_requests},
+                  Codec("secret"), status);
+    ASSERT_FALSE(client.exchange_packets({make_named_request("farm")}).front());
+    ASSERT_EQ(status.to_record().problems_size(), 2);
+    while (servers[0].receive_datagram({}) || servers[1].receive_datagram({})) {
+    }
+    client.start_request(1, make_named_request("farm"));
+    answer_request(servers[0], wait_for_request(client, servers[0]));
+    ASSERT_TRUE(client.collect_results(30s).at(1));
+    if (may_copy_requests) {
+      EXPECT_EQ(status.to_record().problems_size(), 1);
+      answer_request(servers[1], wait_for_request(client, servers[1]));
+      EXPECT_THAT(client.collect_results({}), testing::IsEmpty());
+    }
+    EXPECT_EQ(status.to_record().problems_size(), 0);
+  }
+}
+
+// Returns the requests that a server has answered after 30 s. It takes `service_time` for each, one at a time, and
+// holds each response for `response_delay`.
+int simulate_server(Duration service_time, Duration response_delay) {
+  SendWindow window(2s);
+  std::deque<std::pair<TimePoint, uint64_t>> responses;
+  TimePoint idle_time;
+  int response_count = 0;
+  for (TimePoint now; now < TimePoint(30s); now += 10ms) {
+    for (; !responses.empty() && responses.front().first <= now; responses.pop_front(), ++response_count)
+      window.add_response(responses.front().second, now);
+    for (window.expire_entries(now); window.is_open(now);) {
+      idle_time = std::max(idle_time, now) + service_time;
+      responses.emplace_back(idle_time + response_delay, window.add_request(now));
+    }
+    EXPECT_LT(responses.back().first, now + 2s);
+  }
+  return response_count;
+}
+
+TEST(SendWindow, FollowsTheRateOfTheServerWithoutTimeouts) {
+  EXPECT_GT(simulate_server(1ms, 1s), 18'000);
+  EXPECT_GT(simulate_server(10ms, 0s), 2900);
+}
+
 TEST(LeaderLease, ReportsALossAlthoughTheSuccessorHasReleasedIt) {
   RadiusGroup group;
   LeaderLease first(group.ledger, "first");

@@ -3,6 +3,7 @@
 #include "ctl/provisioning.h"
 #include "ctl/radius_config.h"
 #include "ledger/keys.h"
+#include "radius/session_limits.h"
 #include "radius/status.h"
 #include "tests/support/memory_store.h"
 
@@ -11,7 +12,9 @@ namespace stackbond::radius {
 // A ledger in memory with the subscribers "farm" (1, 10.0.0.2) and "mill" (2, 10.0.0.3), and a virtual clock.
 struct RadiusGroup {
   RadiusGroup() {
-    ledger.create_stamp = [this] { return ChangeStamp{WallTime(1'800'000'000s) + now.time_since_epoch(), "test"}; };
+    ledger.create_stamp = [this] {
+      return ChangeStamp{WallTime(1'800'000'000s) + now.time_since_epoch() + clock_offset, "test"};
+    };
     add_pool(ledger, {parse_prefix("10.0.0.0/23"), parse_prefix("2001:db8::/48"), GatewayId{1}});
     apply_changes(ledger, {{.name = "farm", .public_key = Key{1}, .ipv4_address = parse_ipv4_address("10.0.0.2")},
                            {.name = "mill", .public_key = Key{2}, .ipv4_address = parse_ipv4_address("10.0.0.3")}});
@@ -36,11 +39,14 @@ struct RadiusGroup {
   MemoryStore store;
   LedgerClient ledger{store, [this](const auto&) { store.run_callbacks(); }};
   TimePoint now;
+  // The error of the wall clock.
+  Duration clock_offset{};
   SocketAddress coa_client{IpAddress::from_ipv4(0xc000'0201), 40000};
   GroupOptions options{.authorization_servers = {coa_client},
                        .coa_clients = {coa_client.address},
                        .secret = "secret",
                        .nas_address = IpAddress::from_ipv4(0xc000'0202)};
+  SessionLimits limits;
   Status status;
 };
 

@@ -1,7 +1,5 @@
 #include "ctl/cli/clock_query.h"
 
-#include "ctl/cli/group_view.h"
-
 namespace stackbond::ctl {
 
 GroupClock query_group_clock(Context& context) {
@@ -9,7 +7,11 @@ GroupClock query_group_clock(Context& context) {
   // An offset is too high by its server's response time, which context.query_timeout bounds.
   const WallTime request_time = context.ledger.create_stamp().time;
   std::vector<std::string> ignored_warnings;
-  const std::vector<OptionalResponse> responses = query_targets(context, targets, {}, ignored_warnings);
+  return compare_server_clocks(targets, query_targets(context, targets, {}, ignored_warnings), request_time);
+}
+
+GroupClock compare_server_clocks(const std::vector<QueryTarget>& targets,
+                                 const std::vector<OptionalResponse>& responses, WallTime request_time) {
   std::set<IpAddress> host_addresses;
   std::vector<Duration> offsets;
   for (size_t index = 0; index < targets.size(); ++index) {

@@ -1,11 +1,15 @@
 #pragma once
 
 #include "ctl/cli/context.h"
+#include "ctl/cli/group_view.h"
 #include "ctl/group_clock.h"
 
 namespace stackbond::ctl {
 
 // Compares the local clock with those of the servers that answer.
 GroupClock query_group_clock(Context& context);
+// The same for the `responses` of `targets`, which were queried at the local `request_time`.
+GroupClock compare_server_clocks(const std::vector<QueryTarget>& targets,
+                                 const std::vector<OptionalResponse>& responses, WallTime request_time);
 
 }  // namespace stackbond::ctl

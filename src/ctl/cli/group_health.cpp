@@ -167,7 +167,7 @@ Json assess_ledger(const GroupObservation& observation, ProblemList& problems) {
 
 Json assess_radius(const GroupObservation& observation, ProblemList& problems) {
   const WallTime read_time = read_wall_clock() - observation.ledger_age.value_or(Duration{});
-  const Json instances = describe_radius_instances(observation.layout.radius_instances, read_time);
+  const Json instances = describe_radius_instances(observation.layout.radius_instances, read_time, observation.clock);
   size_t ready_count = 0;
   for (const Json& instance : instances) {
     const std::string name = instance["name"];

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "ctl/cli/clock_query.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ledger/bundle_state.h"
@@ -127,7 +128,10 @@ GroupObservation observe_group(const Context& context, GroupLayout layout,
   management::Request request;
   request.set_includes_census(true);
   std::vector<std::string> errors;
-  const auto responses = run_exchanges(context, group.list_server_targets(), make_exchange(request), errors);
+  const std::vector<QueryTarget> targets = group.list_server_targets();
+  const WallTime request_time = read_wall_clock();
+  const auto responses = run_exchanges(context, targets, make_exchange(request), errors);
+  observation.clock = compare_server_clocks(targets, responses, request_time);
   observation.servers = describe_servers(group, responses, errors);
   gateways.get();
   for (auto& [endpoint, probe] : ledger_probes) observation.ledger_members[endpoint] = probe.get();

@@ -4,6 +4,7 @@
 
 #include "ctl/cli/group_view.h"
 #include "ctl/cli/radius_commands.h"
+#include "ctl/group_clock.h"
 
 namespace stackbond::ctl {
 
@@ -46,6 +47,7 @@ struct GroupObservation {
   // Whether each endpoint answers a linearizable read.
   std::map<std::string, bool> ledger_members;
   Census census;
+  GroupClock clock;
 };
 
 // Counts the records of one member's own copy. Throws std::runtime_error if no member answers.

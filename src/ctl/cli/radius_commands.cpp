@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "ctl/cli/clock_query.h"
 #include "ctl/cli/group_view.h"
 #include "ctl/cli/inspection_commands.h"
 #include "ctl/radius_records.h"
@@ -10,8 +11,9 @@
 namespace stackbond::ctl {
 namespace {
 
-Report run_radius_status(LedgerClient& client) {
-  const Json rows = describe_radius_instances(read_radius_instances(client), read_wall_clock());
+Report run_radius_status(Context& context) {
+  const GroupClock clock = query_group_clock(context);
+  const Json rows = describe_radius_instances(read_radius_instances(context.ledger), read_wall_clock(), clock);
   Report report{{{"instances", rows}},
                 format_table(rows, {"name", "state", "answered", "unanswered", "invalid", "coa_ack", "coa_nak"})};
   for (const Json& row : rows)
@@ -54,11 +56,12 @@ Report run_radius_show(LedgerClient& client, const std::string& name) {
     report.warnings.push_back("the latest answer cannot be applied: " + authorization.error());
   }
   for (const radius::AccountingSession& session : account.sessions()) {
-    report.json["sessions"].push_back({{"session_id", radius::format_session_id(subscriber->id, session)},
-                                       {"start", format_wall_time(to_wall_time(session.start_time()))},
-                                       {"ended", session.terminate_cause() != 0},
-                                       {"down_bytes", session.usage().down_bytes()},
-                                       {"up_bytes", session.usage().up_bytes()}});
+    report.json["sessions"].push_back(
+        {{"session_id", radius::format_session_id(subscriber->id, session)},
+         {"start", format_wall_time(to_wall_time(session.start_time() + session.clock_offset()))},
+         {"ended", session.terminate_cause() != 0},
+         {"down_bytes", session.usage().down_bytes()},
+         {"up_bytes", session.usage().up_bytes()}});
   }
   report.text +=
       format_table(report.json["settings"], {"source", "address", "routed_prefixes", "down_mbps", "up_mbps"});
@@ -100,12 +103,12 @@ RadiusInstances read_radius_instances(LedgerClient& client) {
   return instances;
 }
 
-Json describe_radius_instances(const RadiusInstances& instances, WallTime now) {
+Json describe_radius_instances(const RadiusInstances& instances, WallTime now, const GroupClock& clock) {
   Json rows = Json::array();
   for (const auto& [name, status] : instances) {
     Json& row = rows.emplace_back(Json{{"name", name}, {"state", "down"}, {"problems", Json::object()}});
     row.update(to_sorted_json(status.counters()));
-    if (now - to_wall_time(status.time()) > 3 * radius::status_interval) continue;
+    if (std::chrono::abs(now + clock.min_offset - to_wall_time(status.time())) > 3 * radius::status_interval) continue;
     row["state"] = status.is_leader() ? "leader" : "standby";
     row["problems"] = std::map<std::string, std::string>(status.problems().begin(), status.problems().end());
   }
@@ -116,7 +119,7 @@ void add_radius_commands(CLI::App& group, const CommandHost& host) {
   const auto name = std::make_shared<std::string>();
   const auto get_ledger = [connect = host.connect_to_group]() -> LedgerClient& { return connect().ledger; };
   host.add_command(group, "status", "List the instances of stackbond-radius",
-                   [=] { return run_radius_status(get_ledger()); });
+                   [connect = host.connect_to_group] { return run_radius_status(connect()); });
   host.add_command(group, "show", "Show a subscriber's latest answer and its accounting sessions",
                    [=] { return run_radius_show(get_ledger(), *name); })
       ->add_option("NAME", *name, "Subscriber name")

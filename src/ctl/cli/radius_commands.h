@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ctl/cli/report.h"
+#include "ctl/group_clock.h"
 #include "ctl/ledger_client.h"
 #include "ledger/radius.pb.h"
 
@@ -17,7 +18,7 @@ using RadiusInstances = std::map<std::string, radius::InstanceStatus>;
 
 RadiusInstances read_radius_instances(LedgerClient& client);
 // Returns objects with "name", "state", "problems" and the counters. The state is "leader", "standby" or "down".
-Json describe_radius_instances(const RadiusInstances& instances, WallTime now);
+Json describe_radius_instances(const RadiusInstances& instances, WallTime now, const GroupClock& clock);
 
 void add_radius_commands(CLI::App& group, const CommandHost& host);
 
