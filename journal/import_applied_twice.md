@@ -11,7 +11,7 @@ conflict and planned the row again, on top of later changes.
 even if the subscriber has changed again. Comparing the subscriber's record would not. `outage-policy set` and `history prune` had the
 same loop. The cost is one read for each conflict.
 
-Not changed: a command that has timed out may still apply later, and an import that meets a conflicting command stops after some rows.
+Not changed: a command that has timed out may still apply later. [An import that met a conflict](import_stopped_by_conflict.md) has its own entry.
 etcd bounds a transaction's size, so a large import cannot be one.
 
 **Tests.** `Provisioning.LostResponseDoesNotReviveASubscriberThatWasRemovedSince`, `tests/faults/import_revives_removed_subscriber.py`.

@@ -9,6 +9,7 @@
 
 #include "crypto/keys.h"
 #include "ctl/address_allocator.h"
+#include "ctl/import_lock.h"
 #include "ctl/provisioning_keys.h"
 #include "ledger/keys.h"
 
@@ -103,12 +104,13 @@ void add_pool(LedgerClient& client, const Pool& pool) {
   std::vector<std::string> details{"ipv4_prefix=" + pool.ipv4_prefix.to_string()};
   if (pool.ipv6_prefix) details.push_back("ipv6_prefix=" + pool.ipv6_prefix->to_string());
   for (int attempt_count = 0; check_new_pool(client, pool); ++attempt_count) {
+    if (attempt_count > 0) ImportLock::wait_until_free(client);
     const Transaction::Condition lock = take_route_lock(client, attempt_count);
     const std::optional<size_t> pool_count = check_new_pool(client, pool);
     if (!pool_count) return;
     const std::string key = fmt::format("{}{}", pool_prefix, *pool_count);
     const Transaction transaction{
-        .conditions = {{key, 0}, lock},
+        .conditions = {{key, 0}, lock, ImportLock::make_free_condition()},
         .writes = {{key, make_pool_record(pool).SerializeAsString()},
                    make_audit_write(pool_subject, "add pool", details, client.create_stamp())}};
     const bool is_applied = client.commit_transactions({transaction}).front().is_applied;

@@ -10,6 +10,7 @@
 
 #include "ctl/commit_window.h"
 #include "ctl/error_list.h"
+#include "ctl/import_lock.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/record_editor.h"
 #include "ledger/keys.h"
@@ -101,6 +102,14 @@ struct Task {
   [[nodiscard]] bool is_addition() const { return stored.bundle_revision == 0; }
   [[nodiscard]] bool needs_identifier() const { return is_addition() && reserved_id == BundleId{}; }
   [[nodiscard]] bool needs_route_lock() const { return std::ranges::any_of(new_bindings, is_routed_prefix); }
+  [[nodiscard]] bool changes_record() const {
+    return result->record.SerializeAsString() != stored.subscriber.record.SerializeAsString();
+  }
+  [[nodiscard]] bool may_invalidate_import() const {
+    const ledger::BundleRecord& previous = stored.subscriber.record;
+    return is_addition() || !new_bindings.empty() || result->record.public_key() != previous.public_key() ||
+           result->record.next_public_key() != previous.next_public_key();
+  }
   [[nodiscard]] RecordEditor make_editor() {
     return {*change, stored.subscriber.id, stored.subscriber.record, result->record, new_bindings};
   }
@@ -215,7 +224,7 @@ void assign_identifiers(LedgerClient& client, std::vector<Task>& tasks) {
 
 // Returns nothing if the ledger already holds the task's result.
 std::optional<Transaction> make_transaction(const Task& task, const Transaction::Condition& route_lock,
-                                            const ChangeStamp& stamp) {
+                                            const ImportLock& import_lock, const ChangeStamp& stamp) {
   Transaction transaction = task.change->additions;
   std::string value = task.result->record.SerializeAsString();
   if (value == task.stored.subscriber.record.SerializeAsString())
@@ -227,17 +236,20 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
   add_history(transaction, *task.result, task.stored.subscriber.record, stamp);
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
+  if (!import_lock.is_held() && task.may_invalidate_import())
+    transaction.conditions.push_back(ImportLock::make_free_condition());
   return transaction;
 }
 
 // Appends the tasks that need another attempt to `remaining`.
 void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction::Condition& route_lock,
-                  ChangeResult& result, std::vector<Task>& remaining) {
+                  ImportLock& import_lock, ChangeResult& result, std::vector<Task>& remaining) {
+  import_lock.renew_lock();
   const ChangeStamp stamp = client.create_stamp();
   std::vector<Transaction> transactions;
   std::vector<Task*> attempted;
   for (Task& task : tasks) {
-    if (std::optional<Transaction> transaction = make_transaction(task, route_lock, stamp)) {
+    if (std::optional<Transaction> transaction = make_transaction(task, route_lock, import_lock, stamp)) {
       transactions.push_back(std::move(*transaction));
       attempted.push_back(&task);
     }
@@ -254,14 +266,58 @@ void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction
 
 // Returns the tasks that need another attempt.
 std::vector<Task> commit_tasks(LedgerClient& client, std::span<Task> tasks, const Transaction::Condition& route_lock,
-                               ChangeResult& result) {
+                               ImportLock& import_lock, ChangeResult& result) {
   // A chunk has one time in the history, so it must commit within a fraction of a second.
   constexpr size_t max_chunk_size = 2048;
   std::vector<Task> remaining;
   for (size_t index = 0; index < tasks.size(); index += max_chunk_size)
-    commit_chunk(client, tasks.subspan(index, std::min(max_chunk_size, tasks.size() - index)), route_lock, result,
-                 remaining);
+    commit_chunk(client, tasks.subspan(index, std::min(max_chunk_size, tasks.size() - index)), route_lock, import_lock,
+                 result, remaining);
   return remaining;
+}
+
+// A row whose subscriber has been removed since an earlier attempt counts as applied before the removal.
+void drop_removed_rows(std::vector<Task>& tasks) {
+  std::erase_if(tasks, [](const Task& task) {
+    return task.change->is_imported && task.is_addition() && !task.change->public_key && task.result->id != BundleId{};
+  });
+}
+
+bool needs_import_lock(const std::vector<Task>& tasks) {
+  return tasks.size() > 1 && tasks.front().change->is_imported && std::ranges::any_of(tasks, &Task::changes_record);
+}
+
+void run_tasks(LedgerClient& client, std::vector<Task> tasks, ImportLock& import_lock, ChangeResult& result) {
+  for (int attempt_count = 0; !tasks.empty();) {
+    if (!import_lock.is_held() && attempt_count > 0 && std::ranges::any_of(tasks, &Task::may_invalidate_import))
+      ImportLock::wait_until_free(client);
+    read_stored_states(client, tasks);
+    import_lock.renew_lock();
+    if (attempt_count > 0) drop_removed_rows(tasks);
+    drop_outdated_tasks(client, tasks, result);
+    std::optional<AddressAllocator> allocator = plan_records(client, tasks);
+    if (!import_lock.is_held() && needs_import_lock(tasks)) {
+      import_lock.acquire_lock();
+      continue;
+    }
+    if (allocator) close_abandoned_windows(client);
+    Transaction::Condition route_lock;
+    if (std::ranges::any_of(tasks, &Task::needs_route_lock)) {
+      import_lock.renew_lock();
+      route_lock = take_route_lock(client, attempt_count);
+      allocator.emplace(plan_records(client, tasks).value());
+    }
+    for (const Task& task : tasks) {
+      if (!task.error.empty()) result.errors[task.index] = task.error;
+    }
+    std::erase_if(tasks, [](const Task& task) { return !task.error.empty(); });
+    assign_identifiers(client, tasks);
+    const bool has_bindings = std::ranges::any_of(tasks, [](const Task& task) { return !task.new_bindings.empty(); });
+    tasks = commit_tasks(client, tasks, route_lock, import_lock, result);
+    release_route_lock(client, route_lock, attempt_count++);
+    // After a conflict, the next attempt examines the same addresses again.
+    if (has_bindings && tasks.empty()) allocator->store_cursors();
+  }
 }
 
 }  // namespace
@@ -273,27 +329,16 @@ ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberCha
   tasks.reserve(changes.size());
   for (const SubscriberChange& change : changes)
     tasks.push_back({&change, &result.subscribers[tasks.size()], tasks.size()});
-  for (int attempt_count = 0; !tasks.empty(); ++attempt_count) {
-    read_stored_states(client, tasks);
-    drop_outdated_tasks(client, tasks, result);
-    std::optional<AddressAllocator> allocator = plan_records(client, tasks);
-    if (allocator) close_abandoned_windows(client);
-    Transaction::Condition route_lock;
-    if (std::ranges::any_of(tasks, &Task::needs_route_lock)) {
-      route_lock = take_route_lock(client, attempt_count);
-      allocator.emplace(plan_records(client, tasks).value());
-    }
-    for (const Task& task : tasks) {
-      if (!task.error.empty()) result.errors[task.index] = task.error;
-    }
-    std::erase_if(tasks, [](const Task& task) { return !task.error.empty(); });
-    assign_identifiers(client, tasks);
-    const bool has_bindings = std::ranges::any_of(tasks, [](const Task& task) { return !task.new_bindings.empty(); });
-    tasks = commit_tasks(client, tasks, route_lock, result);
-    release_route_lock(client, route_lock, attempt_count);
-    // After a conflict, the next attempt examines the same addresses again.
-    if (has_bindings && tasks.empty()) allocator->store_cursors();
+  ImportLock import_lock(client);
+  try {
+    run_tasks(client, std::move(tasks), import_lock, result);
+  } catch (const LedgerTimeout&) {
+    throw;
+  } catch (const std::exception&) {
+    import_lock.release_lock();
+    throw;
   }
+  import_lock.release_lock();
   return result;
 }
 

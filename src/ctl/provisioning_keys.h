@@ -16,6 +16,8 @@ namespace stackbond {
 inline constexpr std::string_view last_id_key = "/stackbond/v1/provisioning/last_id";
 // Only its revision matters; see take_route_lock().
 inline constexpr std::string_view route_lock_key = "/stackbond/v1/provisioning/route_lock";
+// Exists while an import writes; see ImportLock.
+inline constexpr std::string_view import_lock_key = "/stackbond/v1/provisioning/import_lock";
 // Holds AllocationCursors. Without it, the next binding reads all others.
 inline constexpr std::string_view allocation_cursors_key = "/stackbond/v1/provisioning/cursors";
 // Followed by a name. Each holds a subscriber's identifier in decimal.

@@ -142,6 +142,47 @@ TEST_F(Provisioning, LostResponseDoesNotReviveASubscriberThatWasRemovedSince) {
   EXPECT_TRUE(find_subscriber(client_, "a")->record.is_removed());
 }
 
+TEST_F(Provisioning, AnotherCommandCannotMakeAnImportFailAfterItsFirstRow) {
+  add_pool(client_, {*IpPrefix::parse("10.0.0.0/24"), {}, GatewayId{1}});
+  const uint32_t address = parse_ipv4_address("10.0.0.9");
+  const auto adds_name = [](const Transaction& transaction, const std::string& name) {
+    return !transaction.writes.empty() && transaction.writes[0].key == make_name_key(name);
+  };
+  // This command's transaction is delayed until the import's first row.
+  Transaction delayed_transaction;
+  store_.before_transaction = [&](const Transaction& transaction) {
+    if (!adds_name(transaction, "other")) return;
+    delayed_transaction = transaction;
+    throw LedgerTimeout("delayed");
+  };
+  EXPECT_THROW(apply_changes(client_, {{.name = "other", .public_key = Key{9}, .ipv4_address = address}}),
+               LedgerTimeout);
+  store_.drop_clients();
+  store_.before_transaction = [&](const Transaction& transaction) {
+    if (adds_name(transaction, "a")) store_.apply_transaction(delayed_transaction);
+  };
+  const std::vector<SubscriberChange> rows{
+      {.name = "a", .public_key = Key{1}, .is_imported = true},
+      {.name = "b", .public_key = Key{2}, .ipv4_address = address, .is_imported = true}};
+  EXPECT_EQ(apply_changes(client_, rows).added_count, 2);
+  EXPECT_FALSE(find_subscriber(client_, "other"));
+  EXPECT_EQ(store_.read_key(std::string(import_lock_key)).revision, 0);
+}
+
+TEST_F(Provisioning, ARemovalDoesNotMakeAnImportFailAfterItsFirstRow) {
+  apply_changes(client_, {{"a", Key{1}}, {"b", Key{2}}});
+  store_.before_transaction = [&](const Transaction& transaction) {
+    if (transaction.writes.empty() || transaction.writes[0].key != make_bundle_key(BundleId{1})) return;
+    auto record = parse_ledger_record<ledger::BundleRecord>(store_.read_key(make_bundle_key(BundleId{2})));
+    record.set_is_removed(true);
+    store_.write_key(make_bundle_key(BundleId{2}), record.SerializeAsString());
+  };
+  const std::vector<SubscriberChange> rows{{.name = "a", .down_rate_kbps = 1000, .is_imported = true},
+                                           {.name = "b", .down_rate_kbps = 1000, .is_imported = true}};
+  EXPECT_EQ(apply_changes(client_, rows).changed_count, 1);
+  EXPECT_TRUE(find_subscriber(client_, "b")->record.is_removed());
+}
+
 TEST_F(Provisioning, WaitsForAProcessThatHasLostTheRouteLockBefore) {
   const Transaction::Condition lock = take_route_lock(client_, 7);
   int read_count = 0;

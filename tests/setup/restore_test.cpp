@@ -97,6 +97,22 @@ TEST_F(RestoreTest, TakesEachBundlesHighestCounters) {
   EXPECT_THAT(list_bytes(prefix + "1"), ElementsAre(7));
 }
 
+TEST_F(RestoreTest, KeepsATokenUsedIfAGatewayHasCountedItsSitesTraffic) {
+  ledger::BundleRecord record = make_record("farm", first_address, 5);
+  record.mutable_enrolment()->set_secret_hash("hash");
+  backup_[make_bundle_key(BundleId{1})] = record.SerializeAsString();
+  add_knowledge(1, make_record("", first_address, 6), 0);
+  ledger::Account account;
+  account.set_bundle_id(1);
+  for (const uint64_t byte_count : {0, 84}) {
+    account.set_sent_bytes(byte_count);
+    knowledge_.records.back().set_account(account.SerializeAsString());
+    reconcile();
+    EXPECT_EQ(get_record(1).enrolment().is_used(), byte_count > 0);
+  }
+  EXPECT_THAT(result_.warnings, testing::Contains(testing::HasSubstr("farm has enrolled since the backup")));
+}
+
 TEST_F(RestoreTest, OrphansEachBundleAboveEveryKnownEpoch) {
   add_knowledge(1, make_record("", first_address, 90'000), 0);
   reconcile();

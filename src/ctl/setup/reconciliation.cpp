@@ -42,6 +42,7 @@ struct MergedRecord {
   ledger::BundleRecord backup_record;
   // This shows that the running processes have used the backup's cluster.
   bool has_copy_of_backup_epoch = false;
+  bool has_traffic = false;
 };
 
 LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix) {
@@ -49,6 +50,10 @@ LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix)
   auto entry = contents.lower_bound(std::string(prefix));
   while (entry != contents.end() && entry->first.starts_with(prefix)) extracted.insert(contents.extract(entry++));
   return extracted;
+}
+
+uint64_t sum_traffic_bytes(const ledger::Account& account) {
+  return account.closed_up().delivered_bytes() + account.closed_down().delivered_bytes() + account.sent_bytes();
 }
 
 bool is_from_gateway(const management::CachedRecord& cached) { return cached.revision() == 0; }
@@ -98,6 +103,7 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
     merged.has_copy_of_backup_epoch |=
         !merged.backup_record.name().empty() && record.epoch() == merged.backup_record.epoch();
     if (is_from_gateway(cached)) {
+      merged.has_traffic |= sum_traffic_bytes(parse_ledger_record<ledger::Account>({"", cached.account()})) > 0;
       gateway_records.emplace_back(cached.bundle_id(), std::move(record));
     } else {
       merge_server_record(merged, record, cached.revision());
@@ -109,6 +115,18 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
   std::ranges::sort(result, std::greater(),
                     [](const MergedRecord& merged) { return std::tuple(merged.source, merged.revision, merged.id); });
   return result;
+}
+
+// Only a site with a key has traffic, so a subscriber that has both traffic and no key has enrolled since the backup.
+void restore_token(MergedRecord& merged, Reconciliation& result) {
+  ledger::BundleRecord& record = merged.record;
+  if (!merged.has_traffic || merged.source == Source::server || !record.public_key().empty() ||
+      !record.has_enrolment() || record.enrolment().is_used())
+    return;
+  record.mutable_enrolment()->set_is_used(true);
+  result.warnings.push_back(fmt::format(
+      "subscriber {} has enrolled since the backup, and no server knew its key: it needs that key or a new token",
+      record.name()));
 }
 
 void release_bundle(MergedRecord& merged, uint32_t min_epoch) {
@@ -277,9 +295,7 @@ void match_pools(std::vector<MergedRecord>& records, Reconciliation& result) {
 void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge) {
   // Every counter of a bundle only rises, so one sum orders two copies.
   const auto get_progress = [](const ledger::Account& account) {
-    return std::pair(
-        account.closed_up().delivered_bytes() + account.closed_down().delivered_bytes() + account.sent_bytes(),
-        account.handed_count());
+    return std::pair(sum_traffic_bytes(account), account.handed_count());
   };
   std::map<std::string, ledger::AccountChunk> chunks;
   std::set<uint32_t> gateway_account_ids;
@@ -310,7 +326,8 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
       merge_records(extract_prefix(contents, bundle_prefix), backup_revision, knowledge);
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
-  for (const std::string_view key : {rebalance_key, allocation_cursors_key}) contents.erase(std::string(key));
+  for (const std::string_view key : {rebalance_key, allocation_cursors_key, import_lock_key})
+    contents.erase(std::string(key));
   extract_prefix(contents, std::string(ledger_prefix) + "notices/");
   extract_prefix(contents, radius::accounting_prefix);
   evict_members(contents);
@@ -333,6 +350,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     } else if (merged.backup_record.name().empty()) {
       ++result.recovered_count;
     }
+    restore_token(merged, result);
     release_bundle(merged, min_epoch);
     restore_bindings(merged, result);
   }
