@@ -411,6 +411,7 @@ void Shard::add_status(management::GatewayStatus& status) const {
   const ShardDirectory& directory = context_.directory;
   management::ShardStatus& shard = *status.add_shards();
   shard.set_shard_id(to_underlying(state_.id));
+  shard.set_tenure(to_underlying(served_tenure_));
   shard.set_standby_id(to_underlying(standby_id));
   shard.set_is_takeover_allowed(state_.record.get_record().is_takeover_allowed());
   shard.set_unattributed_packets(get_fence().get_unattributed_count());

@@ -108,11 +108,14 @@ void add_shard_metrics(const management::ShardStatus& shard, const ShardTotals& 
       shard.standby_id() != 0 && shard.is_takeover_allowed() && !shard.is_standby_on_same_host(), {label});
   const auto entry = totals.find(shard.shard_id());
   if (entry == totals.end()) return;
-  add_direction_metrics(entry->second.down(), {label, {"direction", "down"}}, metrics);
-  add_direction_metrics(entry->second.up(), {label, {"direction", "up"}}, metrics);
+  // A tenure continues the counters from a checkpoint or another holder. Within one series, Prometheus would take a
+  // lower value for a reset to 0, and a higher one for traffic of this gateway.
+  const prometheus::ClientMetric::Label tenure{"tenure", fmt::format("{:x}", shard.tenure())};
+  add_direction_metrics(entry->second.down(), {label, tenure, {"direction", "down"}}, metrics);
+  add_direction_metrics(entry->second.up(), {label, tenure, {"direction", "up"}}, metrics);
   metrics.add_counter("stackbond_gateway_source_rejected_packets_total",
                       "Upstream packets whose source address was not the subscriber's.",
-                      entry->second.up().source_rejected_packets(), {label});
+                      entry->second.up().source_rejected_packets(), {label, tenure});
 }
 
 void add_gateway_metrics(const management::GatewayStatus& status, const ShardTotals& totals, MetricList& metrics) {

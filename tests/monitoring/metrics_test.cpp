@@ -25,5 +25,20 @@ TEST(Metrics, CounterNeverFallsAndGaugeDoes) {
   EXPECT_THAT(scrape_gateway(45), has_counter("down", 45));
 }
 
+TEST(Metrics, EachTenureOfAShardHasItsOwnSeries) {
+  CounterMaxima maxima;
+  for (const auto& [tenure, byte_count] : {std::pair(1, 900), std::pair(2, 800)}) {
+    management::Response response;
+    management::ShardStatus& shard = *response.mutable_gateway()->add_shards();
+    shard.set_shard_id(1);
+    shard.set_tenure(tenure);
+    ShardTotals totals;
+    totals[1].mutable_up()->set_delivered_bytes(byte_count);
+    EXPECT_THAT(format_metrics(response, totals, /*is_reload_successful=*/true, maxima),
+                testing::HasSubstr(R"(bytes_total{shard="1",tenure=")" + std::to_string(tenure) +
+                                   R"(",direction="up"} )" + std::to_string(byte_count) + '\n'));
+  }
+}
+
 }  // namespace
 }  // namespace stackbond
