@@ -8,7 +8,7 @@ Found by a model that wrote none of the code.
 order.
 
 **Fix.** Unanswered records are queued behind the others, in random order. Other records still wait for the batches
-before them, at least 6 s each.
+before them, at least 6 s each. [Independent requests](radius_requests_block_each_other.md) have since replaced both.
 
 **Tests.** `AccountingTest.SendsTheRequestBehindAnUnansweredOne` and
 `tests/faults/unanswered_subscribers_block_accounting.py`.

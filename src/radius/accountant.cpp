@@ -12,8 +12,9 @@ namespace {
 
 // The last packets of a session reach the gateway's totals within this time.
 constexpr Duration usage_settling_time = 2s;
-// A later call of process_subscribers() handles the responses of an exchange that takes longer.
-constexpr Duration exchange_wait_time = 100ms;
+// A later call of process_subscribers() handles the responses that take longer.
+constexpr Duration exchange_wait_time = 75ms;
+constexpr Duration record_retry_delay = 1s;
 // The maximum time for which a Start waits for the subscriber's first answer. It covers three silent servers.
 constexpr Duration class_timeout = 20s;
 
@@ -33,14 +34,13 @@ Packet make_accounting_on(const GroupOptions& options, const KeyValue& origin_en
 
 }  // namespace
 
-Accountant::Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage,
-                       SessionLimits& limits, std::launch launch_policy)
+Accountant::Accountant(GroupOptions options, LedgerClient& ledger, AsyncExchange& exchange, UsageQuery query_usage,
+                       SessionLimits& limits)
     : options_(std::move(options)),
       ledger_(ledger),
-      exchange_(std::move(exchange)),
+      exchange_(exchange),
       query_usage_(std::move(query_usage)),
       limits_(limits),
-      launch_policy_(launch_policy),
       schedule_(options_.interim_interval, usage_settling_time) {
   for (const KeyValue& entry : ledger_.read_prefix(std::string(account_prefix)))
     entries_[BundleId{parse_key_id(entry.key).value_or(0)}] = {parse_ledger_record<Account>(entry), entry.revision};
@@ -70,9 +70,8 @@ void Accountant::process_subscribers(const BundleRecords& records, TimePoint now
   }
   // A new session needs two requests, because its Start has no figures.
   for (int index = 0; index < 2; ++index) {
-    if (!responses_.valid()) start_exchange(now);
-    if (!responses_.valid() || responses_.wait_for(exchange_wait_time) == std::future_status::timeout) return;
-    handle_responses(responses_.get(), now);
+    start_requests(now);
+    handle_results(exchange_.collect_results(exchange_wait_time), now);
   }
 }
 
@@ -154,35 +153,40 @@ void Accountant::enqueue_subscriber(BundleId id) {
   if (!entry.account.sessions().empty() && !std::exchange(entry.is_queued, true)) queue_.push_back(id);
 }
 
-std::vector<Packet> Accountant::dequeue_requests(TimePoint now) {
-  std::vector<BundleId> deferred_ids;
-  std::vector<Packet> requests;
-  for (; !queue_.empty() && requests.size() < max_batch_size; queue_.pop_front()) {
-    const BundleId id = queue_.front();
-    Entry& entry = entries_[id];
-    entry.is_queued = false;
-    if (entry.account.sessions().empty() || entry.account.sessions(0).is_class_pending()) continue;
-    if (!entry.account.sessions(0).is_start_acknowledged() && !limits_.may_send_start(id, now)) {
-      deferred_ids.push_back(id);
-      continue;
-    }
-    sent_sessions_.emplace_back(id, entry.account.sessions(0));
-    requests.push_back(make_accounting_request(options_, id, entry.name, entry.account, ledger_.create_stamp().time));
+void Accountant::start_requests(TimePoint now) {
+  if (!is_origin_acknowledged()) {
+    if (now < origin_send_time_) return;
+    origin_send_time_ = no_deadline;
+    return exchange_.start_request(0, make_accounting_on(options_, origin_entry_));
   }
-  for (const BundleId id : deferred_ids) enqueue_subscriber(id);
-  return requests;
+  const size_t capacity = std::min(exchange_.get_free_capacity(), max_batch_size);
+  std::vector<BundleId> ids;
+  // Retries get a quarter of the capacity, and what the other records leave.
+  const size_t retry_capacity = capacity - std::min(queue_.size(), capacity - capacity / 4);
+  for (; ids.size() < retry_capacity && !retry_queue_.empty() && retry_queue_.front().first <= now;
+       retry_queue_.pop_front())
+    ids.push_back(retry_queue_.front().second);
+  for (; ids.size() < capacity && !queue_.empty(); queue_.pop_front()) ids.push_back(queue_.front());
+  for (const BundleId id : ids) start_request(id, now);
 }
 
-void Accountant::start_exchange(TimePoint now) {
-  sent_sessions_.clear();
-  std::vector<Packet> requests =
-      is_origin_acknowledged() ? dequeue_requests(now) : std::vector{make_accounting_on(options_, origin_entry_)};
-  if (!requests.empty()) responses_ = std::async(launch_policy_, std::ref(exchange_), std::move(requests));
+void Accountant::start_request(BundleId id, TimePoint now) {
+  Entry& entry = entries_[id];
+  if (entry.account.sessions().empty() || entry.account.sessions(0).is_class_pending()) {
+    entry.is_queued = false;
+  } else if (!entry.account.sessions(0).is_start_acknowledged() && !limits_.may_send_start(id, now)) {
+    queue_.push_back(id);
+  } else {
+    sent_sessions_[id] = entry.account.sessions(0);
+    exchange_.start_request(to_underlying(id), make_accounting_request(options_, id, entry.name, entry.account,
+                                                                       ledger_.create_stamp().time));
+  }
 }
 
-void Accountant::handle_responses(const std::vector<std::optional<Packet>>& responses, TimePoint now) {
-  if (sent_sessions_.empty()) {
-    if (!responses.front()) return;
+void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint now) {
+  if (results.contains(0)) {
+    origin_send_time_ = now + record_retry_delay;
+    if (!results.at(0)) return;
     auto origin = parse_ledger_record<AccountingOrigin>(origin_entry_);
     origin.set_is_acknowledged(true);
     ledger_.commit_transactions({make_replacement(origin_entry_, origin.SerializeAsString())});
@@ -190,19 +194,17 @@ void Accountant::handle_responses(const std::vector<std::optional<Packet>>& resp
     return;
   }
   std::map<BundleId, Account> accounts;
-  std::vector<BundleId> unanswered_ids;
-  auto response = responses.begin();
-  for (const auto& [id, session] : sent_sessions_) {
-    if (!*response++) {
-      unanswered_ids.push_back(id);
+  for (const auto& [key, response] : results) {
+    const BundleId id{key};
+    const AccountingSession session = std::move(sent_sessions_.extract(id).mapped());
+    if (!response) {
+      retry_queue_.emplace_back(now + record_retry_delay, id);
       continue;
     }
+    entries_[id].is_queued = false;
     if (acknowledge_request(accounts[id] = entries_[id].account, session)) enqueue_subscriber(id);
     if (session.is_start_acknowledged() && session.terminate_cause() != 0) limits_.record_stop(id, now);
   }
-  // A batch that is canceled or meets a failure loses its last requests, so a fixed order could starve those.
-  std::ranges::shuffle(unanswered_ids, random_);
-  for (const BundleId id : unanswered_ids) enqueue_subscriber(id);
   store_accounts(accounts);
 }
 

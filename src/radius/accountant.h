@@ -1,8 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <future>
-#include <random>
 
 #include "radius/client.h"
 #include "radius/schedule.h"
@@ -12,16 +10,15 @@ namespace stackbond::radius {
 
 // Reports the subscribers' sessions to RADIUS. It writes each figure to the ledger by compare-and-swap before it sends
 // it, so a successor continues the same sessions with figures that are no lower. Its functions throw LedgerTimeout,
-// after which the object must be discarded.
+// after which the object and its exchange must be discarded.
 class Accountant {
  public:
   // Returns the gateways' totals. It omits the subscribers whose gateway does not answer.
   using UsageQuery = std::function<UsageMap(const BundleRecords&, const std::set<BundleId>& periodic_ids)>;
 
-  // `exchange` runs on another thread, one call at a time, so sessions are recorded while it waits for a server. With a
-  // `launch_policy` of std::launch::deferred, it runs within process_subscribers().
-  Accountant(GroupOptions options, LedgerClient& ledger, Exchange exchange, UsageQuery query_usage,
-             SessionLimits& limits, std::launch launch_policy = std::launch::async);
+  // No function waits long for `exchange`, so sessions are recorded while the servers are silent.
+  Accountant(GroupOptions options, LedgerClient& ledger, AsyncExchange& exchange, UsageQuery query_usage,
+             SessionLimits& limits);
 
   Schedule& get_schedule() { return schedule_; }
   // Updates the accounts of the result of Schedule::take_due_subscribers(), and sends their requests.
@@ -32,6 +29,7 @@ class Accountant {
     Account account;
     Revision revision = 0;
     std::string name;
+    // It is in one of the queues, or its request is pending.
     bool is_queued = false;
     // When this object last updated `account`, unless another one may have done so since.
     std::optional<TimePoint> update_time;
@@ -44,26 +42,26 @@ class Accountant {
   std::vector<BundleId> store_accounts(const std::map<BundleId, Account>& accounts);
   void enqueue_subscriber(BundleId id);
   [[nodiscard]] bool is_origin_acknowledged() const;
-  std::vector<Packet> dequeue_requests(TimePoint now);
-  void start_exchange(TimePoint now);
-  void handle_responses(const std::vector<std::optional<Packet>>& responses, TimePoint now);
+  void start_requests(TimePoint now);
+  void start_request(BundleId id, TimePoint now);
+  void handle_results(const AsyncExchange::Results& results, TimePoint now);
 
   GroupOptions options_;
   LedgerClient& ledger_;
-  Exchange exchange_;
+  AsyncExchange& exchange_;
   UsageQuery query_usage_;
   SessionLimits& limits_;
-  std::launch launch_policy_;
   Schedule schedule_;
   KeyValue origin_entry_;
   absl::flat_hash_map<BundleId, Entry> entries_;
   // The subscribers that have a request to send.
   std::deque<BundleId> queue_;
-  std::minstd_rand random_{std::random_device()()};
-  // The state that each request of the current exchange reports. It is empty for an Accounting-On.
-  std::vector<std::pair<BundleId, AccountingSession>> sent_sessions_;
-  // Declared last, because its destructor waits for the thread that uses `exchange_`.
-  std::future<std::vector<std::optional<Packet>>> responses_;
+  // Those whose request was not answered, each with the time of its retry.
+  std::deque<std::pair<TimePoint, BundleId>> retry_queue_;
+  // The state that each pending request reports.
+  std::map<BundleId, AccountingSession> sent_sessions_;
+  // When the Accounting-On may be sent. It is no_deadline while that request is pending.
+  TimePoint origin_send_time_ = distant_past;
 };
 
 }  // namespace stackbond::radius

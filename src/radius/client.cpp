@@ -47,15 +47,6 @@ size_t Client::get_free_capacity() const {
   return capacity - std::min(capacity, waiting_count);
 }
 
-std::vector<std::optional<Packet>> Client::exchange_packets(const std::vector<Packet>& requests) {
-  for (uint32_t index = 0; index < requests.size(); ++index) start_request(index, requests[index]);
-  std::vector<std::optional<Packet>> responses(requests.size());
-  while (has_pending_requests()) {
-    for (auto& [index, response] : collect_results(1s)) responses[index] = std::move(response);
-  }
-  return responses;
-}
-
 Client::Server* Client::select_server(const Request& request, TimePoint now) {
   Server* silent_server = nullptr;
   for (Server& server : servers_) {

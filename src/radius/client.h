@@ -14,9 +14,6 @@ namespace stackbond::radius {
 
 inline constexpr size_t max_batch_size = 250;
 
-// Returns the verified response to each request, in order, or nothing for one that no server has answered.
-using Exchange = std::function<std::vector<std::optional<Packet>>(const std::vector<Packet>& requests)>;
-
 // Returns a request with the attributes that identify the group.
 Packet make_request(Code code, const GroupOptions& options);
 
@@ -56,9 +53,6 @@ class Client final : public AsyncExchange {
   void start_request(uint32_t key, Packet request) override;
   Results collect_results(Duration timeout) override;
   [[nodiscard]] size_t get_free_capacity() const override;
-
-  // An Exchange. Blocks. No other request may be pending.
-  std::vector<std::optional<Packet>> exchange_packets(const std::vector<Packet>& requests);
 
  private:
   struct Server {

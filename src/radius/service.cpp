@@ -1,7 +1,5 @@
 #include "radius/service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <thread>
 
 #include "base/host_prefix.h"
@@ -144,15 +142,9 @@ class Leader {
       }
       return totals;
     };
-    std::stop_source exchange_stop_source;
-    const auto stop_exchange = [&] { exchange_stop_source.request_stop(); };
-    const std::stop_callback stop_callback(stop_token, stop_exchange);
-    Client client(make_client_options(options_.accounting_servers, exchange_stop_source.get_token()),
-                  environment_.codec, environment_.status);
-    Accountant accountant(options_, connection.ledger, std::bind_front(&Client::exchange_packets, &client), query_usage,
-                          session_limits_);
-    // After an exception, the destructor of `accountant` must not wait for the timeout of each server.
-    const absl::Cleanup cleanup = stop_exchange;
+    Client client(make_client_options(options_.accounting_servers, stop_token), environment_.codec,
+                  environment_.status);
+    Accountant accountant(options_, connection.ledger, client, query_usage, session_limits_);
     run_batches(accountant, "accounting", stop_token);
   }
 

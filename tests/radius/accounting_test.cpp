@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <mutex>
 #include <random>
 
 #include "ctl/cli/radius_commands.h"
@@ -16,7 +15,7 @@ namespace {
 
 using testing::ElementsAre;
 
-class AccountingTest : public testing::Test, protected RadiusGroup {
+class AccountingTest : public testing::Test, protected RadiusGroup, protected AsyncExchange {
  protected:
   struct Session {
     uint64_t down_bytes = 0;
@@ -25,24 +24,32 @@ class AccountingTest : public testing::Test, protected RadiusGroup {
 
   AccountingTest() { set_class("0x01"); }
 
-  std::unique_ptr<Accountant> start_accountant(std::launch launch_policy = std::launch::deferred) {
-    const auto exchange = [this](const std::vector<Packet>& requests) {
-      const std::unique_lock lock(server_mutex_, std::chrono::system_clock::now() + 30s);
-      EXPECT_TRUE(lock.owns_lock());
-      std::vector<std::optional<Packet>> responses(requests.size());
-      for (size_t index = 0; index < requests.size() && is_server_up_; ++index) {
-        if (requests[index].find_value("User-Name") == ignored_name_) break;
-        record_request(codec_.decode_request(codec_.encode_request(requests[index], 0)));
-        if (!loses_responses_) responses[index] = Packet{Code::accounting_response};
-      }
-      return responses;
-    };
+  void start_request(uint32_t key, Packet request) override {
+    EXPECT_TRUE(pending_requests_.emplace(key, std::move(request)).second);
+  }
+
+  Results collect_results(Duration /*timeout*/) override {
+    Results results;
+    for (const auto& [key, request] : pending_requests_) {
+      if (is_exchange_blocked_ || request.find_value("User-Name") == ignored_name_) continue;
+      if (is_server_up_) record_request(codec_.decode_request(codec_.encode_request(request, 0)));
+      results[key] =
+          is_server_up_ && !loses_responses_ ? std::optional(Packet{Code::accounting_response}) : std::nullopt;
+    }
+    for (const auto& [key, response] : results) pending_requests_.erase(key);
+    return results;
+  }
+
+  [[nodiscard]] size_t get_free_capacity() const override { return max_batch_size; }
+
+  std::unique_ptr<Accountant> start_accountant() {
+    AsyncExchange& exchange = *this;
     const auto query_usage = [this](const BundleRecords& records, const std::set<BundleId>& /*periodic_ids*/) {
       UsageMap totals;
       for (const auto& [id, record] : records) totals[id].set_down_bytes(record.name() == "farm" ? down_bytes_ : 0);
       return is_gateway_up_ ? totals : UsageMap();
     };
-    return std::make_unique<Accountant>(options, ledger, exchange, query_usage, limits, launch_policy);
+    return std::make_unique<Accountant>(options, ledger, exchange, query_usage, limits);
   }
 
   void record_request(const Packet& request) {
@@ -78,9 +85,10 @@ class AccountingTest : public testing::Test, protected RadiusGroup {
   }
 
   Codec codec_{"secret"};
-  // An exchange blocks while a test holds it.
-  std::timed_mutex server_mutex_;
-  // An exchange ends without a response at this subscriber's request.
+  std::map<uint32_t, Packet> pending_requests_;
+  // All requests stay pending.
+  bool is_exchange_blocked_ = false;
+  // This subscriber's request stays pending.
   std::string ignored_name_;
   bool is_server_up_ = true;
   bool loses_responses_ = false;
@@ -218,18 +226,16 @@ TEST_F(AccountingTest, RecordsSessionsWhileAnExchangeBlocks) {
   };
   set_session(1);
   run_seconds(5);
-  accountant_ = start_accountant(std::launch::async);
-  {
-    const std::lock_guard lock(server_mutex_);
-    run_seconds(1);
-    for (const uint64_t session_id : {2, 3, 0}) {
-      set_session(session_id);
-      run_seconds(4);
-    }
-    EXPECT_EQ(count_sessions(), 3);
+  accountant_ = start_accountant();
+  is_exchange_blocked_ = true;
+  run_seconds(1);
+  for (const uint64_t session_id : {2, 3, 0}) {
+    set_session(session_id);
+    run_seconds(4);
   }
+  EXPECT_EQ(count_sessions(), 3);
+  is_exchange_blocked_ = false;
   for (int index = 0; index < 300 && count_sessions() > 0; ++index) run_seconds(1);
-  accountant_.reset();
   EXPECT_THAT(types_, ElementsAre("on", "start", "interim", "stop", "start", "stop", "start", "stop"));
 }
 

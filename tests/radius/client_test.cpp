@@ -34,6 +34,13 @@ class LossyServer {
   std::jthread thread_;
 };
 
+std::vector<std::optional<Packet>> exchange_packets(Client& client, const std::vector<Packet>& requests) {
+  for (uint32_t index = 0; index < requests.size(); ++index) client.start_request(index, requests[index]);
+  std::vector<std::optional<Packet>> responses(requests.size());
+  for (const auto& [index, response] : client.collect_results(60s)) responses[index] = response;
+  return responses;
+}
+
 TEST(RadiusClient, RetransmitsAndSkipsServersWithoutAValidAnswer) {
   const BlockingSocket silent_server(any_loopback_port);
   const LossyServer wrong_server("other");
@@ -45,7 +52,7 @@ TEST(RadiusClient, RetransmitsAndSkipsServersWithoutAValidAnswer) {
   std::vector<Packet> requests;
   while (requests.size() < max_batch_size)
     requests.push_back({Code::access_request, {{"User-Name", "a\\n" + std::to_string(requests.size())}}});
-  const std::vector<std::optional<Packet>> responses = client.exchange_packets(requests);
+  const std::vector<std::optional<Packet>> responses = exchange_packets(client, requests);
   for (size_t index = 0; index < requests.size(); ++index)
     ASSERT_EQ(responses[index], (Packet{Code::access_accept, requests[index].attributes}));
   EXPECT_THAT(status.to_record().problems(),
@@ -91,8 +98,8 @@ TEST(RadiusClient, SendsNoRequestToSilentServersWhileAnotherAnswers) {
        .probe_interval = 3600s,
        .may_copy_requests = true},
       Codec("secret"), status);
-  ASSERT_TRUE(client.exchange_packets({make_named_request("farm")}).front());
-  ASSERT_TRUE(client.exchange_packets({make_named_request("mill")}).front());
+  ASSERT_TRUE(exchange_packets(client, {make_named_request("farm")}).front());
+  ASSERT_TRUE(exchange_packets(client, {make_named_request("mill")}).front());
   for (const BlockingSocket& silent_server : silent_servers) {
     while (const auto datagram = silent_server.receive_datagram({}))
       EXPECT_NE(Codec("secret").decode_request(datagram->bytes), make_named_request("mill"));
@@ -108,7 +115,7 @@ TEST(RadiusClient, EndsTheProblemOfARecoveredServerThatIsNotInUse) {
                    .probe_interval = {},
                    .may_copy_requests = may_copy_requests},
                   Codec("secret"), status);
-    ASSERT_FALSE(client.exchange_packets({make_named_request("farm")}).front());
+    ASSERT_FALSE(exchange_packets(client, {make_named_request("farm")}).front());
     ASSERT_EQ(status.to_record().problems_size(), 2);
     while (servers[0].receive_datagram({}) || servers[1].receive_datagram({})) {
     }
