@@ -7,6 +7,7 @@
 
 #include "ctl/cli/group_view.h"
 #include "ctl/maintenance.h"
+#include "ledger/keys.h"
 
 namespace stackbond::ctl {
 namespace {
@@ -46,17 +47,21 @@ std::optional<Report> drain_gateway(Context& context, const std::string& name, D
   const auto gateway = find_gateway(gateways, name);
   if (gateway == gateways.end()) return std::nullopt;
   Report report;
-  const bool is_running = query_gateway(context, gateway->second, report.warnings).has_value();
-  const auto is_successor = [&](const auto& entry) {
-    const auto status =
-        entry.first == gateway->first ? std::nullopt : query_gateway(context, entry.second, report.warnings);
-    return status && status->is_ready() && !status->is_draining();
-  };
-  if (is_running && !options.is_forced && std::ranges::none_of(gateways, is_successor)) {
+  bool is_running = false;
+  commit_drain(context.ledger, make_drain_key(gateway->first), [&] {
+    report.warnings.clear();
+    is_running = query_gateway(context, gateway->second, report.warnings).has_value();
+    if (!is_running || options.is_forced) return;
+    const std::set<std::string> drain_keys = list_drain_keys(context.ledger);
+    const auto is_successor = [&](const auto& entry) {
+      if (entry.first == gateway->first || drain_keys.contains(make_drain_key(entry.first))) return false;
+      const auto status = query_gateway(context, entry.second, report.warnings);
+      return status && status->is_ready() && !status->is_draining();
+    };
+    if (std::ranges::any_of(gateways, is_successor)) return;
     throw std::runtime_error(
         fmt::format("no other gateway is ready to take the shards of {}; --force drains it once one is", name));
-  }
-  set_gateway_drained(context.ledger, gateway->first, true);
+  });
   if (is_running && options.should_wait) wait_until_drained(context, gateway->second);
   const char* state = is_running && !options.should_wait ? "draining" : "drained";
   report.json = {{"name", name}, {"state", state}};
