@@ -10,6 +10,8 @@ namespace stackbond {
 namespace {
 
 constexpr Duration idle_event_interval = 2s;
+// Longer than a takeover, and short enough to reach a geostationary site within the resume limit.
+constexpr Duration confirmation_timeout = timing::resume_limit / 2;
 
 }  // namespace
 
@@ -127,6 +129,7 @@ void OwnedBundle::handle_record(const trunk::Confirmation& record, TimePoint now
 }
 
 void OwnedBundle::acknowledge_packets(TimePoint now) {
+  refusal_time_ = no_deadline;
   if (const auto position = account_->get_position()) {
     link_->acknowledge_packets(*position, account_->get_undelivered_ranges(), now);
   }
@@ -167,7 +170,8 @@ TimePoint OwnedBundle::poll(TimePoint now) {
   if (!link_) return no_deadline;
   link_time_ = now;
   const TimePoint link_deadline = link_->poll(now);
-  return std::min({link_deadline, handover_deadline, poll_checkpoint(now), poll_idle_timeout(now)});
+  return std::min(
+      {link_deadline, handover_deadline, poll_checkpoint(now), poll_confirmation(now), poll_idle_timeout(now)});
 }
 
 bool OwnedBundle::needs_new_term() const {
@@ -192,6 +196,23 @@ void OwnedBundle::send_checkpoint() {
   last_checkpoint_ = {get_id(), get_epoch(), link_->get_queue_dropped_count(), link_->get_site_report(), sent_bytes_};
   account_->apply_checkpoint(last_checkpoint_.queue_dropped_count, sent_bytes_, last_checkpoint_.report);
   trunk_.send_record(last_checkpoint_);
+}
+
+// A holder without its lease keeps its trunks, and the site's channels work, so nothing else shows that stall.
+TimePoint OwnedBundle::poll_confirmation(TimePoint now) {
+  if (forwarded_below_ <= account_->get_position()) return refusal_time_ = no_deadline;
+  if (refusal_time_ == no_deadline) refusal_time_ = now + confirmation_timeout;
+  if (now < refusal_time_) return refusal_time_;
+  ChannelHeader header{.owner = environment_.options.server_id,
+                       .bundle_id = get_id(),
+                       .epoch = get_epoch(),
+                       .claim_tag = static_cast<uint8_t>(term_.claim_index)};
+  for (; header.channel < channels_.size(); ++header.channel) {
+    if (!channels_[header.channel]) continue;
+    const Bytes refusal = seal_stall_reply(header, {.refusal_reason = RefusalReason::no_gateway}, get_session_secret());
+    std::ranges::copy(refusal, append_datagram(header.channel, refusal.size()).begin());
+  }
+  return refusal_time_ = now + timing::stall_report_interval;
 }
 
 TimePoint OwnedBundle::poll_idle_timeout(TimePoint now) {

@@ -121,6 +121,7 @@ class OwnedBundle final : private LinkListener {
   // The traffic keys are used up, or the site occupies memory with data that cannot be delivered.
   [[nodiscard]] bool needs_new_term() const;
   TimePoint poll_checkpoint(TimePoint now);
+  TimePoint poll_confirmation(TimePoint now);
   TimePoint poll_idle_timeout(TimePoint now);
   void release_slot(ChannelIndex channel);
   [[nodiscard]] bool has_unreported_counts() const;
@@ -157,6 +158,8 @@ class OwnedBundle final : private LinkListener {
   TimePoint link_time_;
   TimePoint next_checkpoint_time_ = distant_past;
   TimePoint next_idle_event_time_ = distant_past;
+  // When the site is told that the gateway confirms none of its packets.
+  TimePoint refusal_time_ = no_deadline;
   trunk::Checkpoint last_checkpoint_;
   std::array<std::optional<ChannelPath>, max_channel_count> channels_;
   // A copy of the gateway's account.

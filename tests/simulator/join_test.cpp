@@ -75,6 +75,20 @@ TEST(JoinTest, OwnerWithoutAGatewayTellsItsSite) {
   EXPECT_LT(times.front(), 4100ms);
 }
 
+// The holder keeps its trunk to the owner, and has neither enough voters nor the ledger.
+TEST(JoinTest, OwnerWhoseGatewayHasNoLeaseTellsItsSite) {
+  SimulationPlan plan = make_test_plan(3, 1, 8s);
+  prefer_first_server(plan);
+  add_fault(plan, FaultKind::server_pause, 2s, 5s, {1, 2});
+  add_fault(plan, FaultKind::gateway_crash, 2s, 5s).gateway_index = 1;
+  Simulation simulation(plan);
+  size_t refusal_count = 0;
+  simulation.set_event_observer(
+      [&](const Event& event) { refusal_count += std::holds_alternative<ResumptionRefused>(event.data) ? 1 : 0; });
+  simulation.run_until(4500ms);
+  EXPECT_GT(refusal_count, 0);
+}
+
 TEST(JoinTest, SlowChannelJoinsInTimeAfterHalfASecondOfLoss) {
   SimulationPlan plan = make_mixed_plan(3s);
   add_fault(plan, FaultKind::channel_blackhole, {}, 500ms).profile_index = cellular_profile;
