@@ -13,6 +13,7 @@
 | A new holder's queue stayed `unreported` until it was empty, while its totals had the released part. | Each released packet leaves the count. |
 | A stalled holder released its queue after the witnesses had returned the count. | It sends an empty report, and those packets then merge with its totals. |
 | A failed handover left the bundles' queues in the totals and in the forwarded counts. | They count as forwarded only once the successor has committed. |
+| A shard returned to its previous holder before that had reported its forwarded packets. | They merge with what the successor had received. |
 | A witness without the ledger returned a successor's totals to the holder that it had replaced. | A holder applies returned counts only while nobody can have replaced it. |
 | A checkpoint made held packets `unconfirmed`, and the owner's copy had them too. | The checkpoint says how many were held. |
 | A replica's held packets had become `no_owner` in the owner's copy. | The two copies merge by their totals. |
@@ -30,6 +31,6 @@ for a takeover.
 - A core link fails and returns within a pause of its gateway of under 450 ms, so no probe shows an outage (1003555).
 - A session that its site never received leaves its packets `unconfirmed` without a gateway fault (1005871). The sum is right.
 
-**Tests.** `LossReporterTest.*`, `HeldPacketTest.*`, `LossReportTest.ReplacesTheOutdatedCountsOfTheWitnesses`,
+**Tests.** `LossReporterTest.*`, `HeldPacketTest.*`, `ForwardedCountTest.*`, `LossReportTest.ReplacesTheOutdatedCountsOfTheWitnesses`,
 `LossReportTest.ReturnedCountsMergeWithTheTotalsOfAReplacedHolder`,
 `BundleAccountTest.HeldPacketsOfAReplicaMayHaveBeenDroppedBeforeTheOwnersTerm`.

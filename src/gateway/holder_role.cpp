@@ -190,6 +190,8 @@ TimePoint HolderRole::release_queued_packets() {
   const TimePoint deadline = predecessor_ ? predecessor_->poll() : no_deadline;
   // The core may have returned to the previous holder during a stall of this thread.
   if (predecessor_) shard_.core_packets.drop_packets_before(context_.health.get_stale_packet_time());
+  // Or because this gateway's path has failed. The packets that it then forwards are the newer ones.
+  if (predecessor_ && context_.health.is_path_down()) shard_.core_packets.drop_packets_before(no_deadline);
   if (context_.forwarder.has_unresumed_trunk(shard_.id) && context_.now < start_time_ + resumption_timeout) {
     return std::min(deadline, start_time_ + resumption_timeout);
   }

@@ -49,10 +49,13 @@ void LossReporter::count_dropped_packets(BundleId bundle_id, uint64_t count) {
 }
 
 void LossReporter::start_forwarding(Incarnation tenure) {
-  forwarding_source_ = get_forwarding_source(tenure);
   // The holder has not answered the report of an earlier handover.
+  is_forwarding_ = false;
+  standby::LossReport report{shard_id_, forwarding_source_};
   for (const auto& [bundle_id, count] : std::exchange(forwarded_counts_, {}))
-    replicator_.count_foreign_packets(bundle_id, GatewayEvent::unconfirmed, count);
+    report.dropped_counts.push_back({bundle_id, count});
+  if (!report.dropped_counts.empty()) apply_report(report, tenure);
+  forwarding_source_ = get_forwarding_source(tenure);
   is_forwarding_ = true;
   is_forwarding_source_retired_ = false;
 }

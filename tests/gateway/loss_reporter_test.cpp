@@ -1,5 +1,7 @@
 // Packets that have reached another gateway than the holder are counted once, however often their counts arrive.
 
+#include "gateway/loss_reporter.h"
+
 #include "tests/gateway/gateway_fixture.h"
 #include "tests/gateway/gateway_group.h"
 
@@ -125,6 +127,31 @@ TEST_F(LossReporterTest, HeldPacketsOfAFailedHandoverAreOnlyInTheTotals) {
   group_.run_for(8s);
   ASSERT_EQ(group_.read_shard().holder_id(), 1);
   EXPECT_EQ(count_missing_packets(*holder_), 7);
+}
+
+TEST(ForwardedCountTest, UnreportedCountsMergeWithWhatTheSuccessorHadReceived) {
+  const GatewayOptions options{GatewayId{1}, "gateway", group_key};
+  MemoryStore store;
+  BufferedStreams streams;
+  SeededRandom random{1};
+  BufferedCorePort core_port;
+  StreamAcceptor acceptor(group_key, streams, random, {}, {});
+  ShardContext context{options, store, streams, acceptor, random, core_port};
+  LossReporter previous_holder(context, ShardId{1});
+  LossReporter successor(context, ShardId{1});
+  const FencedBundle& bundle = context.forwarder.get_replicator(ShardId{1})
+                                   .get_fence()
+                                   .get_or_create_bundle(bundle_id, Epoch{1}, site_addresses);
+  previous_holder.start_forwarding(Incarnation{3});
+  successor.start_forwarding(Incarnation{3});
+  for (int count = 0; count < 4; ++count) previous_holder.count_sent_packet(bundle_id);
+  for (int count = 0; count < 3; ++count) successor.count_received_packet(bundle_id);
+  previous_holder.finish_forwarding(/*are_counts_confirmed=*/false);
+  // The shard returns before the report.
+  for (const standby::SourceState& state : successor.export_sources(/*includes_unchanged=*/true))
+    previous_holder.import_source(state);
+  previous_holder.start_forwarding(Incarnation{5});
+  EXPECT_EQ(bundle.account.get_downstream_counts().undelivered[LossReason::unconfirmed], 1);
 }
 
 using HeldPacketTest = GatewayTest;

@@ -165,6 +165,17 @@ TEST_F(ShardRoleTest, StandbyCountsWhatArrivesBeforeItsTakeoverAndRecordsTheOuta
   EXPECT_NEAR(outage.end_unix_ms() - crash_ms, 200, 5);
 }
 
+// The core returns to the previous holder, whose forwarded packets would overtake the queue.
+TEST_F(ShardRoleTest, NewHolderDropsItsQueueIfItsPathFailsDuringTheForwarding) {
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  measure_until_serving(second);
+  first.is_paused = true;
+  send_core_packets(second, 5);
+  second.has_core_link = false;
+  group.run_for(1s);
+  EXPECT_EQ(read_down_counters(second).queue_dropped_packets(), 5);
+}
+
 TEST_F(ShardRoleTest, NewHolderEmptiesItsQueueAtAnyArrivalRate) {
   constexpr size_t backlog_count = 50'000;
   constexpr size_t step_count = 40;
