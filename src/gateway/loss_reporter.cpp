@@ -222,9 +222,9 @@ std::vector<standby::SourceState> LossReporter::list_recent_sources(BundleId fir
   for (const auto& [id, source] : sources_) {
     if (context_.now >= source.checkpoint_expiry_time) continue;
     standby::SourceState& state = states.emplace_back(make_source_header(id, source));
-    for (const auto& [bundle_id, packet_count] :
-         std::ranges::subrange(source.counts.lower_bound(first_id), source.counts.upper_bound(last_id))) {
-      if (packet_count > 0) state.counts.push_back({bundle_id, packet_count});
+    const auto end = source.counts.upper_bound(last_id);
+    for (auto entry = source.counts.lower_bound(first_id); entry != end; ++entry) {
+      if (entry->second > 0) state.counts.push_back({entry->first, entry->second});
     }
   }
   return states;
