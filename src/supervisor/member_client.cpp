@@ -17,12 +17,12 @@ constexpr Duration reconnect_timeout = 3s;
 // etcd reads its whole database for a hash.
 constexpr Duration hash_timeout = 20s;
 
+}  // namespace
+
 // It is within ledger_prefix, so a restore keeps it.
 std::string make_admission_key(const std::string& endpoint) {
   return fmt::format("{}ledger_members/{}", ledger_prefix, endpoint);
 }
-
-}  // namespace
 
 class MemberClient::Connections {
  public:

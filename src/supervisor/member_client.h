@@ -13,6 +13,8 @@
 
 namespace stackbond::supervisor {
 
+std::string make_admission_key(const std::string& endpoint);
+
 // The values of a member's admission key.
 inline constexpr std::string_view admitted_value = "admitted";
 inline constexpr std::string_view removed_value = "removed";

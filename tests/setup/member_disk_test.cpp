@@ -53,6 +53,20 @@ TEST_F(MemberDiskTest, ReadsAFileWithoutAChecksum) {
   EXPECT_TRUE(is_state_intact());
 }
 
+TEST_F(MemberDiskTest, ReadsAFileThatAnEarlierReleaseHasRewritten) {
+  for (const uint32_t etcd_release : {304, 0}) {
+    state_.set_etcd_release(etcd_release);
+    create_data();
+    ASSERT_TRUE(is_state_intact());
+    // That release parses the whole file, and serializes every field again, also an unknown one.
+    DiskState rewritten_state;
+    ASSERT_TRUE(rewritten_state.ParseFromString(read_whole_file(state_path_)));
+    for (DiskState* state : {&state_, &rewritten_state}) ++(*state->mutable_disk_versions())["10.0.0.1:2379"];
+    write_file_atomically(state_path_, rewritten_state.SerializeAsString());
+    EXPECT_TRUE(is_state_intact());
+  }
+}
+
 TEST_F(MemberDiskTest, KeepsEveryArchiveOfOneGeneration) {
   disk_.archive_data();
   create_data();

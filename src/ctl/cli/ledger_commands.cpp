@@ -143,6 +143,10 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   stamp.earliest_time = backup.creation_time;
   stamp.actor = "restore by " + stamp.actor;
   Reconciliation result = reconcile_backup(std::move(backup.contents), knowledge, stamp, backup.revision);
+  // A member may have been removed since its admission. Those of the new cluster need none.
+  for (auto& [key, value] : result.contents) {
+    if (key.starts_with(supervisor::make_admission_key(""))) value = supervisor::removed_value;
+  }
   creation.store_contents(result.contents);
   // The gateways have gone on counting meanwhile, and they restart from these keys.
   survey_options.extra_addresses = knowledge.gateway_addresses;

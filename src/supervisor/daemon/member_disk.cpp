@@ -1,6 +1,7 @@
 #include "supervisor/daemon/member_disk.h"
 
 #include <fcntl.h>
+#include <google/protobuf/unknown_field_set.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
@@ -13,13 +14,24 @@ namespace {
 
 constexpr const char* state_file_name = "supervisor.state";
 
-// Returns the encoding of DiskState.checksum for the preceding bytes.
-std::string encode_checksum_field(std::string_view bytes) {
+std::string encode_release_field(uint64_t value) {
+  google::protobuf::UnknownFieldSet fields;
+  fields.AddVarint(DiskState::kEtcdReleaseFieldNumber, value);
+  std::string bytes;
+  fields.SerializeToString(&bytes);
+  return bytes;
+}
+
+// Returns the bytes that follow `body` in the state file: the field etcd_release with a CRC-32 as its value, and again
+// with its real value. A parser keeps only the last one. In a field of its own, an earlier release would preserve the
+// checksum while it changes the rest.
+std::string encode_trailer(const std::string& body, uint32_t etcd_release) {
+  constexpr uint64_t fixed_size_bit = uint64_t{1} << 32;
+  const std::string release_field = encode_release_field(etcd_release);
   boost::crc_32_type crc;
-  crc.process_bytes(bytes.data(), bytes.size());
-  DiskState field;
-  field.set_checksum(crc.checksum());
-  return field.SerializeAsString();
+  crc.process_bytes(body.data(), body.size());
+  crc.process_bytes(release_field.data(), release_field.size());
+  return encode_release_field(fixed_size_bit | crc.checksum()) + release_field;
 }
 
 }  // namespace
@@ -35,7 +47,7 @@ DiskState MemberDisk::read_state() const { return has_etcd_log() ? read_state_fi
 
 void MemberDisk::write_state(const DiskState& state) const {
   const std::string bytes = state.SerializeAsString();
-  write_file_atomically(get_etcd_directory() / state_file_name, bytes + encode_checksum_field(bytes));
+  write_file_atomically(get_etcd_directory() / state_file_name, bytes + encode_trailer(bytes, state.etcd_release()));
 }
 
 void MemberDisk::archive_data() const {
@@ -58,17 +70,18 @@ DiskState MemberDisk::read_state_file() const {
   const std::filesystem::path path = get_etcd_directory() / state_file_name;
   if (!exists(path)) return {};
   const std::string bytes = read_whole_file(path);
-  const std::string body = bytes.substr(0, bytes.size() - std::min(bytes.size(), encode_checksum_field("").size()));
   DiskState state;
+  const auto has_valid_checksum = [&] {
+    const size_t trailer_size = encode_trailer("", state.etcd_release()).size();
+    const std::string body = bytes.substr(0, bytes.size() - std::min(bytes.size(), trailer_size));
+    return bytes == body + encode_trailer(body, state.etcd_release());
+  };
   // Files of earlier releases have no checksum. A damaged length can hide one from the parser, but not from the size.
   const auto has_no_checksum = [&] {
     state.DiscardUnknownFields();
-    return !state.has_checksum() && state.ByteSizeLong() == bytes.size();
+    return state.ByteSizeLong() == bytes.size();
   };
-  if (state.ParseFromString(bytes) && (bytes == body + encode_checksum_field(body) || has_no_checksum())) {
-    state.clear_checksum();
-    return state;
-  }
+  if (state.ParseFromString(bytes) && (has_valid_checksum() || has_no_checksum())) return state;
   spdlog::error("the state file is damaged, so this member has no usable data: path={}", path.string());
   return {};
 }

@@ -270,7 +270,13 @@ class Supervisor {
   bool check_admission(const Cluster& cluster) {
     const std::string admission = client_.read_admission(config_.endpoint);
     if (admission == admitted_value) return true;
-    const bool was_member = admission == removed_value || state_.cluster().generation() == cluster.generation();
+    // A restore changes the generation, and its backup may be older than the removal.
+    const DiskState& disk = state_.cluster().generation() == 0 ? discarded_state_ : state_;
+    const bool knows_peer = std::ranges::any_of(config_.ledger.endpoints, [&](const std::string& endpoint) {
+      return endpoint != config_.endpoint && disk.disk_versions().contains(endpoint);
+    });
+    const bool was_member =
+        admission == removed_value || disk.cluster().generation() == cluster.generation() || knows_peer;
     const bool is_allowed = !was_member || client_.has_member(config_.endpoint);
     const std::string_view value = is_allowed ? admitted_value : removed_value;
     if (value != admission) client_.write_admission(config_.endpoint, value);
@@ -280,6 +286,7 @@ class Supervisor {
   void discard_disk() {
     if (state_.cluster().generation() == 0) return;
     spdlog::warn("the data directory is old, damaged or of another ledger, and this member will not vote with it");
+    discarded_state_ = state_;
     clear_disk();
   }
 
@@ -347,6 +354,8 @@ class Supervisor {
   const SupervisorConfig& config_;
   MemberDisk disk_;
   DiskState state_;
+  // The latest that discard_disk() has cleared.
+  DiskState discarded_state_;
   MemberClient client_;
   DatabaseMonitor database_monitor_;
   std::optional<EtcdProcess> etcd_;
