@@ -1,6 +1,6 @@
 stackbond_add_library(test_etcd_cluster cluster stackbond_etcd nlohmann_json::nlohmann_json)
 
-stackbond_add_tests(etcd stackbond_ctl stackbond_test_etcd_cluster)
+stackbond_add_tests(etcd stackbond_ctl_setup stackbond_test_etcd_cluster)
 target_compile_definitions(etcd_tests PRIVATE STACKBONDCTL_PATH="$<TARGET_FILE:stackbondctl>")
 add_dependencies(etcd_tests stackbondctl)
 

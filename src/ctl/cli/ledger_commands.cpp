@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include "ctl/setup/account_tracker.h"
 #include "ctl/setup/cluster_creation.h"
 #include "ctl/setup/group_survey.h"
 #include "ledger/keys.h"
@@ -152,7 +153,9 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   survey_options.extra_addresses = knowledge.gateway_addresses;
   merge_accounts(result.accounts, survey_group({}, survey_options));
   creation.store_contents(result.accounts);
+  AccountTracker tracker(survey_options, std::move(result.accounts), access.config.ledger, access.ledger_timeout);
   creation.open_cluster();
+  std::ranges::move(tracker.wait_for_gateways(), std::back_inserter(result.warnings));
   if (!knowledge.is_complete) {
     result.warnings.emplace_back("not every server and gateway took part, so changes since the backup may be missing");
   }
