@@ -139,6 +139,23 @@ TEST_F(RestoreTest, SkipsMoreIdentifiersAtALaterRestore) {
   EXPECT_EQ(result_.contents.at(std::string(last_id_key)), "1060001");
 }
 
+TEST_F(RestoreTest, EndsAPrefixThatOverlapsANewerPrefixOrPool) {
+  ledger::BundleRecord former = make_record("farm", first_address, 5);
+  for (const char* prefix : {"203.0.113.8/29", "2001:db8::/48", "100.64.0.128/28", "203.0.113.16/28"})
+    former.add_routed_prefixes(prefix);
+  former.add_quarantined_bindings("203.0.113.0/30");
+  backup_[make_bundle_key(BundleId{1})] = former.SerializeAsString();
+  ledger::BundleRecord newer = make_record("mill", first_address + 1, 1);
+  for (const char* prefix : {"203.0.113.0/28", "2001:db8:0:100::/56"}) newer.add_routed_prefixes(prefix);
+  add_knowledge(2, newer, 90);
+  reconcile();
+  EXPECT_THAT(get_record(1).routed_prefixes(), ElementsAre("203.0.113.16/28"));
+  EXPECT_THAT(get_record(1).quarantined_bindings(), testing::IsEmpty());
+  EXPECT_EQ(get_record(2).routed_prefixes_size(), 2);
+  EXPECT_FALSE(result_.contents.contains(make_binding_key("203.0.113.8/29")));
+  EXPECT_THAT(result_.warnings, testing::Contains(HasSubstr("farm has lost")).Times(3));
+}
+
 TEST_F(RestoreTest, PrefersTheBackupToAnOlderCopyOfAServer) {
   backup_revision_ = 50;
   ledger::BundleRecord record = make_record("farm", first_address, 5);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "ctl/ledger_client.h"
+#include "ctl/prefix_range.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/radius_records.h"
 #include "ledger/keys.h"
@@ -137,16 +138,44 @@ void release_bundle(MergedRecord& merged, uint32_t min_epoch) {
   record.clear_owner_incarnation();
 }
 
-// Returns the identifier of the subscriber that has `binding` afterwards, in decimal.
-const std::string& claim_binding(const std::string& binding, const std::string& id_text, LedgerContents& contents) {
-  return contents.try_emplace(make_binding_key(binding), id_text).first->second;
+LedgerContents select_entries(const LedgerContents& contents, const std::string& key_prefix) {
+  return {contents.lower_bound(key_prefix), contents.lower_bound(key_prefix + '\xff')};
+}
+
+// Describes the pool, or the subscriber other than `id_text`, that has a part of `prefix`.
+std::optional<std::string> find_overlap_holder(const IpPrefix& prefix, const std::string& id_text,
+                                               const LedgerContents& contents) {
+  const auto has_overlap = [range = PrefixRange(prefix)](std::string_view text) {
+    const std::optional<IpPrefix> other = IpPrefix::parse(text);
+    return other && range.overlaps(PrefixRange(*other));
+  };
+  for (const auto& [key, value] : select_entries(contents, std::string(pool_prefix))) {
+    const auto pool = parse_ledger_record<ledger::PoolRecord>({key, value});
+    if (has_overlap(pool.ipv4_prefix()) || has_overlap(pool.ipv6_prefix())) return "the pool " + pool.ipv4_prefix();
+  }
+  for (const std::string& text : list_overlap_text_prefixes(prefix)) {
+    for (const auto& [key, holder] : select_entries(contents, std::string(route_prefix) + text)) {
+      if (holder != id_text && has_overlap(key.substr(route_prefix.size()))) return "the subscriber with id " + holder;
+    }
+  }
+  return std::nullopt;
+}
+
+// Gives `binding` to the subscriber `id_text`, or describes who has it or a part of it.
+std::optional<std::string> claim_binding(const std::string& binding, const std::string& id_text,
+                                         LedgerContents& contents) {
+  const std::string key = make_binding_key(binding);
+  const std::optional<IpPrefix> prefix = key.starts_with(route_prefix) ? IpPrefix::parse(binding) : std::nullopt;
+  if (auto holder = prefix ? find_overlap_holder(*prefix, id_text, contents) : std::nullopt) return holder;
+  const std::string& holder = contents.try_emplace(key, id_text).first->second;
+  return holder == id_text ? std::nullopt : std::optional("the subscriber with id " + holder);
 }
 
 // Call this after every restore_bindings(): the quarantine of a binding that another subscriber uses has ended.
 void restore_quarantine(MergedRecord& merged, LedgerContents& contents) {
   const std::string id_text = std::to_string(to_underlying(merged.id));
   const auto is_reused = [&](const std::string& binding) {
-    return claim_binding(binding, id_text, contents) != id_text;
+    return claim_binding(binding, id_text, contents).has_value();
   };
   auto& bindings = *merged.record.mutable_quarantined_bindings();
   bindings.erase(std::remove_if(bindings.begin(), bindings.end(), is_reused), bindings.end());
@@ -157,10 +186,10 @@ void restore_bindings(MergedRecord& merged, Reconciliation& result) {
   ledger::BundleRecord& record = merged.record;
   const std::string id_text = std::to_string(to_underlying(merged.id));
   const auto try_bind = [&](const std::string& binding) {
-    const std::string& holder = claim_binding(binding, id_text, result.contents);
-    if (holder == id_text) return true;
-    result.warnings.push_back(fmt::format("subscriber {} has lost {}, which now belongs to the subscriber with id {}",
-                                          record.name(), binding, holder));
+    const std::optional<std::string> holder = claim_binding(binding, id_text, result.contents);
+    if (!holder) return true;
+    result.warnings.push_back(
+        fmt::format("subscriber {} has lost {}, which now belongs to {}", record.name(), binding, *holder));
     return false;
   };
   if (record.ipv4_address() != 0 && !try_bind(IpAddress::from_ipv4(record.ipv4_address()).to_string())) {
