@@ -395,6 +395,8 @@ Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {
 }
 
 void remove_server(LedgerClient& client, const std::string& name) {
+  // A server that has got a new id leaves an evicted record with its name, before or after its own.
+  bool is_member = false;
   for (const KeyValue& entry : client.read_prefix(std::string(member_prefix))) {
     const auto member = parse_ledger_record<ledger::MemberRecord>(entry);
     if (member.name() != name) continue;
@@ -405,8 +407,9 @@ void remove_server(LedgerClient& client, const std::string& name) {
       const TransactionResult result = client.commit_transactions({deletion}).front();
       if (result.is_applied || result.current.front().revision == 0) return;
     }
-    throw std::runtime_error(fmt::format("server {} is a member: stop it first", name));
+    is_member = true;
   }
+  if (is_member) throw std::runtime_error(fmt::format("server {} is a member: stop it first", name));
   throw std::runtime_error(fmt::format("no server is named {}", absl::CHexEscape(name)));
 }
 

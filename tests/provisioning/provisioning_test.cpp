@@ -183,6 +183,17 @@ TEST_F(Provisioning, ARemovalDoesNotMakeAnImportFailAfterItsFirstRow) {
   EXPECT_TRUE(find_subscriber(client_, "b")->record.is_removed());
 }
 
+TEST_F(Provisioning, RemovesTheEvictedRecordOfAServerThatHasANewId) {
+  for (const uint16_t id : {1, 2}) {
+    ledger::MemberRecord member;
+    member.set_name("core");
+    member.set_is_evicted(id == 2);
+    store_.write_key(make_member_key(ServerId{id}), member.SerializeAsString());
+  }
+  remove_server(client_, "core");
+  EXPECT_THAT(client_.list_members(), ElementsAre(testing::Key(ServerId{1})));
+}
+
 TEST_F(Provisioning, WaitsForAProcessThatHasLostTheRouteLockBefore) {
   const Transaction::Condition lock = take_route_lock(client_, 7);
   int read_count = 0;

@@ -17,17 +17,36 @@ constexpr Duration drain_timeout = 20s;
 
 using Gateways = std::map<GatewayId, ledger::GatewayRecord>;
 
-Gateways::const_iterator find_gateway(const Gateways& gateways, const std::string& name) {
-  return std::ranges::find_if(gateways, [&](const auto& entry) { return entry.second.name() == name; });
-}
-
-std::optional<management::GatewayStatus> query_gateway(const Context& context, const ledger::GatewayRecord& gateway,
+std::optional<management::GatewayStatus> query_gateway(const Context& context, const Gateways::value_type& gateway,
                                                        std::vector<std::string>& warnings) {
-  const auto response = query_targets(context, {{gateway.name(), gateway.trunk_address()}}, {}, warnings).front();
-  return response ? std::optional(response->gateway()) : std::nullopt;
+  const auto& [id, record] = gateway;
+  const auto response = query_targets(context, {{record.name(), record.trunk_address()}}, {}, warnings).front();
+  if (!response) return std::nullopt;
+  const uint32_t responder_id = response->gateway().gateway_id();
+  if (responder_id == 0 || responder_id == to_underlying(id)) return response->gateway();
+  warnings.push_back(fmt::format("the gateway with id {} has the address of {}", responder_id, record.name()));
+  return std::nullopt;
 }
 
-void wait_until_drained(const Context& context, const ledger::GatewayRecord& gateway) {
+// A gateway that has got a new id leaves a record with its name. Among several, this selects by `is_running`.
+Gateways::const_iterator find_gateway(const Context& context, const Gateways& gateways, const std::string& name,
+                                      bool is_running) {
+  std::vector<Gateways::const_iterator> matches;
+  for (auto gateway = gateways.begin(); gateway != gateways.end(); ++gateway) {
+    if (gateway->second.name() == name) matches.push_back(gateway);
+  }
+  if (matches.size() <= 1) return matches.empty() ? gateways.end() : matches.front();
+  const std::string error = fmt::format("the gateways with the ids {} and {} are both named {}; rename or remove one",
+                                        to_underlying(matches[0]->first), to_underlying(matches[1]->first), name);
+  std::vector<std::string> ignored_warnings;
+  std::erase_if(matches, [&](const auto& gateway) {
+    return query_gateway(context, *gateway, ignored_warnings).has_value() != is_running;
+  });
+  if (matches.empty() || (is_running && matches.size() > 1)) throw std::runtime_error(error);
+  return matches.front();
+}
+
+void wait_until_drained(const Context& context, const Gateways::value_type& gateway) {
   for (const TimePoint deadline = read_monotonic_clock() + drain_timeout;;
        std::this_thread::sleep_for(shard_poll_interval)) {
     std::vector<std::string> warnings;
@@ -35,7 +54,7 @@ void wait_until_drained(const Context& context, const ledger::GatewayRecord& gat
     if (!status) throw std::runtime_error(warnings.front() + "; it stays drained");
     if (status->is_drained()) return;
     if (read_monotonic_clock() < deadline) continue;
-    throw std::runtime_error(fmt::format("{} still serves {} shards after {} s; it keeps trying", gateway.name(),
+    throw std::runtime_error(fmt::format("{} still serves {} shards after {} s; it keeps trying", gateway.second.name(),
                                          status->shards_size(), to_seconds(drain_timeout)));
   }
 }
@@ -44,25 +63,25 @@ void wait_until_drained(const Context& context, const ledger::GatewayRecord& gat
 
 std::optional<Report> drain_gateway(Context& context, const std::string& name, DrainOptions options) {
   const Gateways gateways = context.ledger.list_gateways();
-  const auto gateway = find_gateway(gateways, name);
+  const auto gateway = find_gateway(context, gateways, name, /*is_running=*/true);
   if (gateway == gateways.end()) return std::nullopt;
   Report report;
   bool is_running = false;
   commit_drain(context.ledger, make_drain_key(gateway->first), [&] {
     report.warnings.clear();
-    is_running = query_gateway(context, gateway->second, report.warnings).has_value();
+    is_running = query_gateway(context, *gateway, report.warnings).has_value();
     if (!is_running || options.is_forced) return;
     const std::set<std::string> drain_keys = list_drain_keys(context.ledger);
     const auto is_successor = [&](const auto& entry) {
       if (entry.first == gateway->first || drain_keys.contains(make_drain_key(entry.first))) return false;
-      const auto status = query_gateway(context, entry.second, report.warnings);
+      const auto status = query_gateway(context, entry, report.warnings);
       return status && status->is_ready() && !status->is_draining();
     };
     if (std::ranges::any_of(gateways, is_successor)) return;
     throw std::runtime_error(
         fmt::format("no other gateway is ready to take the shards of {}; --force drains it once one is", name));
   });
-  if (is_running && options.should_wait) wait_until_drained(context, gateway->second);
+  if (is_running && options.should_wait) wait_until_drained(context, *gateway);
   const char* state = is_running && !options.should_wait ? "draining" : "drained";
   report.json = {{"name", name}, {"state", state}};
   report.text = fmt::format("{} is {}\n", name, state);
@@ -71,7 +90,7 @@ std::optional<Report> drain_gateway(Context& context, const std::string& name, D
 
 std::optional<Report> undrain_gateway(Context& context, const std::string& name) {
   const Gateways gateways = context.ledger.list_gateways();
-  const auto gateway = find_gateway(gateways, name);
+  const auto gateway = find_gateway(context, gateways, name, /*is_running=*/true);
   if (gateway == gateways.end()) return std::nullopt;
   set_gateway_drained(context.ledger, gateway->first, false);
   return Report{{{"name", name}, {"state", "undrained"}}, fmt::format("{} is no longer drained\n", name)};
@@ -80,11 +99,11 @@ std::optional<Report> undrain_gateway(Context& context, const std::string& name)
 // The other gateways acquire a removed holder's shards even without its voters, so it must not be running.
 Report run_gateway_remove(Context& context, const std::string& name) {
   const Gateways gateways = context.ledger.list_gateways();
-  const auto gateway = find_gateway(gateways, name);
+  const auto gateway = find_gateway(context, gateways, name, /*is_running=*/false);
   if (gateway == gateways.end())
     throw std::runtime_error(fmt::format("no gateway is named {}", absl::CHexEscape(name)));
   std::vector<std::string> query_errors;
-  if (query_gateway(context, gateway->second, query_errors)) {
+  if (query_gateway(context, *gateway, query_errors)) {
     throw std::runtime_error(fmt::format("gateway {} is running: stop it first", name));
   }
   remove_gateway(context.ledger, gateway->first);
