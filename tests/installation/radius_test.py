@@ -6,6 +6,7 @@ from deployment_fixture import DeploymentTest, read_guide_blocks, run_tests
 from radius_detail import Record, index_usage, parse_records, sum_accounted_bytes
 from virtual_network import wait_until
 
+SITE_PATH = "/etc/freeradius/3.0/sites-available/default"
 USERS_PATH = "/etc/freeradius/3.0/mods-config/files/authorize"
 AUTHENTICATOR = "Message-Authenticator = 0x00"
 
@@ -101,10 +102,12 @@ class RadiusAuthorizationTest(RadiusTest):
         self.edit_users("s/100.64.0.50/192.0.2.50/; s/100M/50M/")
         self.wait_for_problem("cannot be applied")
         self.assertIn("192.0.2.50", self.run_ctl("radius errors")["errors"][0]["error"])
+        self.billing.run_script(f"sed -i 's/Message-Authenticator := 0x00$/Class := 0x00/' {SITE_PATH}")
         self.edit_users("s/192.0.2.50/100.64.0.50/; s/^farm/closed/; s/Message-Authenticator/Class/")
         self.wait_for_problem("no Message-Authenticator")
         self.assertEqual((self.read_farm()["state"], self.read_farm()["down_mbps"]), ("active", 100))
 
+        self.billing.run_script(f"sed -i 's/Class := 0x00$/Message-Authenticator := 0x00/' {SITE_PATH}")
         self.edit_users("s/Class/Message-Authenticator/")
         self.wait_for_records("Stop", 2)
         self.assertEqual(self.read_farm()["state"], "suspended")
