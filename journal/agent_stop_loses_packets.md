@@ -10,8 +10,14 @@ its queue, and the next session reports those drops.
 
 **Cost.** A stop takes a round trip longer under load, and 4 s in an outage.
 
-**Still open.** An outage that outlasts the 4 s, and the packets in flight when the group ends a session. The agent cannot know which of those
-arrived, so reporting them as drops would count delivered packets twice. The next session would have to tell the gateway the previous one's last
-sequence number, from a state file after a restart. That needs a new frame and a new field of the stored account, and was not built.
+**Second fix,** for an outage that outlasts the 4 s and for the packets in flight when the group ends a session. The agent cannot know which of
+those arrived, but the account does. Each owner's attachment now has a `CountMark`: the low bits of the count of all earlier sessions. The agent
+adds what it numbered and reported, compares the sum with the next session's mark, and reports the difference as queue drops. A stopped agent
+leaves these figures in `stackbond0.state.uncounted`, which the next one deletes. No stored account or trunk record changed.
 
-**Tests.** In `tests/faults`: `agent_restart_loses_uncounted_packets`, and `agent_restart_in_long_outage_loses_packets`, which is expected to fail.
+**Cost.** From a bundle's second session on, each term has one more datagram. Older agents ignore the three bytes.
+
+**Limits.** The agent reports only its certain drops if the gateway failed between the two marks, because the account may then lack delivered packets.
+So it does if the server is older or has counted nothing yet. A crash of the agent leaves no file.
+
+**Tests.** `UncountedPacketsTest`; in `tests/faults`, `agent_restart_loses_uncounted_packets` and `agent_restart_in_long_outage_loses_packets`.

@@ -112,7 +112,7 @@ void Agent::Impl::start_session(const NoiseResult& result, ByteView message, Ser
   if (had_session) discard_session();
   session_ = std::make_unique<Session>(*this, *handshake_, now);
   handshake_.reset();
-  session_->link.add_queue_drops(std::exchange(unreported_drop_count_, 0));
+  session_->link.set_uncounted_packets(uncounted_packets_);
   session_->response.assign(message.begin(), message.end());
   session_->keys = SessionKeys::from_handshake(result);
   session_->owner = owner;
@@ -144,7 +144,7 @@ void Agent::Impl::end_session() {
 
 void Agent::Impl::discard_session() {
   replaced_handshake_ = session_->term ? nullptr : std::make_unique<NoiseInitiator>(session_->handshake);
-  unreported_drop_count_ = session_->link.drop_queued_packets();
+  uncounted_packets_ = session_->link.finish_session();
   listener_.handle_session_ended();
   session_.reset();
 }
@@ -205,6 +205,10 @@ void Agent::set_channel_transport(ChannelIndex channel, ChannelTransport transpo
 }
 
 bool Agent::is_settled() const { return impl_->is_settled(); }
+
+void Agent::set_uncounted_packets(const UncountedPackets& packets) { impl_->set_uncounted_packets(packets); }
+
+UncountedPackets Agent::finish_counting() { return impl_->finish_counting(); }
 
 OwnerContact Agent::get_owner_contact() const { return impl_->get_owner_contact(); }
 

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "crypto/keys.h"
 #include "multilink/link.h"
+#include "multilink/uncounted_packets.h"
 
 namespace stackbond {
 
@@ -78,6 +79,10 @@ class Agent {
   void set_channel_transport(ChannelIndex channel, ChannelTransport transport, TimePoint now);
   // Uses `keys` from now on, and proves them to the owner without ending the session.
   void change_keys(const KeyPair& keys);
+  // Call it before the first poll(), with the result of the previous agent's finish_counting().
+  void set_uncounted_packets(const UncountedPackets& packets);
+  // Drops the queued packets. It must be the last call.
+  UncountedPackets finish_counting();
   TimePoint poll(TimePoint now);
   // For a thread that runs many agents: starts to load one level of the state of this one into the cache.
   void prefetch_state(LinkAccess access, int level) const;

@@ -27,6 +27,8 @@ class Agent::Impl {
   void set_channel_available(ChannelIndex index, bool is_available, TimePoint now);
   void set_channel_transport(ChannelIndex index, ChannelTransport transport, TimePoint now);
   void change_keys(const KeyPair& keys);
+  void set_uncounted_packets(const UncountedPackets& packets) { uncounted_packets_ = packets; }
+  UncountedPackets finish_counting() { return session_ ? session_->link.finish_session() : uncounted_packets_; }
   TimePoint poll(TimePoint now);
   void prefetch_state(LinkAccess access, int level) const;
   [[nodiscard]] std::optional<Term> get_term() const { return session_ ? session_->term : std::nullopt; }
@@ -148,8 +150,8 @@ class Agent::Impl {
   // From this time on, repeated `timeout` refusals replace `handshake_`.
   TimePoint request_renewal_time_ = no_deadline;
   TimePoint confirmation_port_deadline_;
-  // The queue drops of the previous session that the next one reports.
-  uint64_t unreported_drop_count_ = 0;
+  // What the next session reports.
+  UncountedPackets uncounted_packets_;
   // The result of the running handle_datagram().
   bool has_answer_ = false;
   Counters<DropReason> drops_;

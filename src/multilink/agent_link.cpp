@@ -70,6 +70,24 @@ void AgentLink::apply_rate_plan() {
   set_rate_limit(reader.is_valid() ? kilobits_per_second - kilobits_per_second / 256 : 0);
 }
 
+void AgentLink::apply_count_mark() {
+  const ByteView value = get_attachments().get_peer_value();
+  if (value.size() % sizeof(uint32_t) == CountMark::encoded_size)
+    add_queue_drops(uncounted_packets_.apply_mark(CountMark::decode_bytes(value.last(CountMark::encoded_size))));
+}
+
+UncountedPackets AgentLink::finish_session() {
+  PacketSource& source = get_sender().get_source();
+  source.get_queue().drop_older_than(no_deadline);
+  const SequenceRange unacknowledged = source.get_buffer().get_range();
+  const uint64_t reported_count = announced_report_.queue_dropped_count;
+  const CountMark& mark = uncounted_packets_.expected_mark;
+  return {.drop_count = get_queue_dropped_count() - reported_count,
+          .uncertain_count = uncounted_packets_.uncertain_count + unacknowledged.size() + reported_count,
+          .expected_mark =
+              CountMark::from_totals(mark.packet_count + unacknowledged.end + reported_count, mark.failover_count)};
+}
+
 std::optional<OutagePolicy> AgentLink::get_outage_policy() const {
   ByteReader reader(get_attachments().get_peer_value());
   reader.read_bytes(sizeof(uint32_t));
@@ -87,7 +105,10 @@ void AgentLink::change_settings(TimePoint now) {
 
 void AgentLink::apply_role_frames(const Frames& frames, TimePoint /*now*/) {
   if (frames.acknowledgement) apply_acknowledgement(*frames.acknowledgement);
-  if (frames.attachment) apply_rate_plan();
+  if (frames.attachment) {
+    apply_rate_plan();
+    apply_count_mark();
+  }
   if (frames.hints) hints_ = *frames.hints;
   if (frames.probe_request != 0) path_manager_.handle_probe_request(frames.probe_request);
 }

@@ -2,6 +2,7 @@
 
 #include "multilink/agent_path_manager.h"
 #include "multilink/connection.h"
+#include "multilink/uncounted_packets.h"
 
 namespace stackbond {
 
@@ -27,11 +28,13 @@ class AgentLink final : public Connection {
     return get_queued_bytes() == 0 && get_sender().get_source().get_buffer().get_range().size() == 0 &&
            get_queue_dropped_count() == announced_report_.queue_dropped_count;
   }
-  // Drops the queued packets at the end of the session. Returns how many drops no report has included.
-  uint64_t drop_queued_packets() {
-    get_sender().get_source().get_queue().drop_older_than(no_deadline);
-    return get_queue_dropped_count() - announced_report_.queue_dropped_count;
+  // Call it at the start of the session, with the result of the previous one's finish_session().
+  void set_uncounted_packets(const UncountedPackets& packets) {
+    uncounted_packets_ = packets;
+    add_queue_drops(std::exchange(uncounted_packets_.drop_count, 0));
   }
+  // Drops the queued packets.
+  UncountedPackets finish_session();
   // Returns nothing until the owner of this term has sent one.
   [[nodiscard]] std::optional<OutagePolicy> get_outage_policy() const;
   // Extends that of Connection, for a datagram on the channel of the previous one.
@@ -60,6 +63,7 @@ class AgentLink final : public Connection {
   void repair_state(uint8_t state_items) override;
 
   void apply_rate_plan();
+  void apply_count_mark();
   void change_settings(TimePoint now);
   void apply_acknowledgement(const AcknowledgementFrame& acknowledgement);
   [[nodiscard]] SiteReport make_report() const;
@@ -77,6 +81,8 @@ class AgentLink final : public Connection {
   SequenceRange retained_;
   // What the latest owner has measured.
   HintsFrame hints_;
+  // Of the earlier sessions.
+  UncountedPackets uncounted_packets_;
 };
 
 }  // namespace stackbond

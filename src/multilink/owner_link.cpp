@@ -39,8 +39,10 @@ void OwnerLink::request_probe(ChannelIndex index) {
 
 void OwnerLink::announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy,
                                   TimePoint now) {
-  Bytes value = kilobits_per_second != 0 || outage_policy ? encode_to_bytes(kilobits_per_second) : Bytes();
+  const bool has_mark = count_mark_ != CountMark();
+  Bytes value = kilobits_per_second != 0 || outage_policy || has_mark ? encode_to_bytes(kilobits_per_second) : Bytes();
   if (outage_policy) std::ranges::copy(encode_to_bytes(outage_policy->fallback_delay_s), std::back_inserter(value));
+  if (has_mark) count_mark_.append_bytes(value);
   get_attachments().set_value(value, now);
   if (std::exchange(announced_rate_kbps_, kilobits_per_second) == kilobits_per_second) return;
   has_unsent_rate_plan_ = true;

@@ -5,6 +5,7 @@
 
 #include "multilink/connection.h"
 #include "multilink/owner_path_manager.h"
+#include "wire/count_mark.h"
 
 namespace stackbond {
 
@@ -26,6 +27,8 @@ class OwnerLink final : public Connection {
   // Tells the agent the rate at which its packets are policed (0 means no limit) and, within about a second, the outage
   // policy.
   void announce_policies(uint32_t kilobits_per_second, std::optional<OutagePolicy> outage_policy, TimePoint now);
+  // The next announce_policies() includes it.
+  void set_count_mark(CountMark mark) { count_mark_ = mark; }
 
   // Limits the downstream packets, and the preloaded ones that are dropped. 0 removes the limit.
   void set_plan_rate(uint32_t kilobits_per_second) {
@@ -100,6 +103,7 @@ class OwnerLink final : public Connection {
   TimePoint send_check_time_;
   // What the agent has been told.
   HintsFrame hints_;
+  CountMark count_mark_;
 };
 
 }  // namespace stackbond

@@ -13,6 +13,14 @@ constexpr Duration idle_event_interval = 2s;
 // Longer than a takeover, and short enough to reach a geostationary site within the resume limit.
 constexpr Duration confirmation_timeout = timing::resume_limit / 2;
 
+// Each step of the position adds to one count, so the result is constant within a session.
+CountMark make_count_mark(const BundleAccount::State& account) {
+  const PacketCounts& counts = account.closed_up;
+  return CountMark::from_totals(
+      counts.delivered + counts.undelivered.get_total() + counts.queue_dropped - account.position,
+      account.gateway_counts[GatewayEvent::failover]);
+}
+
 }  // namespace
 
 // A gap blocks the packets behind it for at most the gap timeout plus resume_limit.
@@ -102,6 +110,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   link_ = std::make_unique<OwnerLink>(environment_.options.link, parameters, environment_.pool,
                                       static_cast<LinkListener&>(*this), now);
   link_->get_preload_budget() = preload_budget_;
+  link_->set_count_mark(make_count_mark(account_->get_state()));
   set_rate_plan(rate_plan_, now);
   rate_meter_.emplace(now);
   acknowledge_packets(now);

@@ -9,7 +9,7 @@ import threading
 import time
 
 from fixture.recorded_group import Lab, Recorder, subtract_counters, sum_packet_counters
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 
 def check_promise():
@@ -37,4 +37,4 @@ def check_promise():
     return (counted_count >= read_count, f"expected {read_count} counted upstream packets; got {counted_count}")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

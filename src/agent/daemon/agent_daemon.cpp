@@ -10,6 +10,7 @@
 #include "agent/daemon/site_routing.h"
 #include "agent/daemon/status_socket.h"
 #include "agent/daemon/tcp_coalescer.h"
+#include "agent/daemon/uncounted_packets_file.h"
 #include "agent/daemon/uplink.h"
 #include "net/service_notifier.h"
 #include "net/signals.h"
@@ -66,11 +67,13 @@ class AgentDaemon final : private AgentListener {
 
   void run(int termination_descriptor) {
     const ServiceNotifier service_notifier(loop_);
+    agent_.set_uncounted_packets(take_uncounted_packets(config_.state_path, config_.options.bundle_id));
     bool is_running = true;
     loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
     while (is_running) loop_.run_once(poll_and_flush());
     loop_.remove_descriptor(termination_descriptor);
     settle_upstream_packets();
+    save_uncounted_packets(config_.state_path, config_.options.bundle_id, agent_.finish_counting());
     site_routing_.handle_stop();
   }
 
