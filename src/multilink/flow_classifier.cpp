@@ -4,7 +4,7 @@
 
 namespace stackbond {
 
-FlowIdentity FlowClassifier::classify_fragment(const FlowIdentity& fragment) {
+FlowIdentity FlowClassifier::classify_fragment(const FlowIdentity& fragment, bool may_guess) {
   buckets_.resize(bucket_count_);
   Bucket& bucket = buckets_[(fragment.fragment_address_hash >> 1) % bucket_count_];
   if (!fragment.is_unmatched_fragment) {
@@ -16,7 +16,7 @@ FlowIdentity FlowClassifier::classify_fragment(const FlowIdentity& fragment) {
   for (const FlowIdentity& first : bucket) {
     if (first.fragment_address_hash != fragment.fragment_address_hash) continue;
     if (first.identification == fragment.identification) return first;
-    if (match == nullptr) match = &first;
+    if (may_guess && match == nullptr) match = &first;
   }
   return match != nullptr ? *match : fragment;
 }

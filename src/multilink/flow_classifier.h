@@ -14,9 +14,10 @@ class FlowClassifier {
   // The pairs of addresses share `bucket_count` buckets.
   explicit FlowClassifier(size_t bucket_count) : bucket_count_(bucket_count) {}
 
-  FlowIdentity classify_packet(ByteView packet) {
+  // With `may_guess`, a fragment whose first one is unknown gets the latest fragmented flow between its addresses.
+  FlowIdentity classify_packet(ByteView packet, bool may_guess = true) {
     const FlowIdentity identity = identify_flow(packet);
-    return identity.fragment_address_hash == 0 ? identity : classify_fragment(identity);
+    return identity.fragment_address_hash == 0 ? identity : classify_fragment(identity, may_guess);
   }
   // Call it for a packet whose flow is not needed.
   void observe_packet(ByteView packet) {
@@ -27,7 +28,7 @@ class FlowClassifier {
   // The latest first fragments, newest first.
   using Bucket = std::array<FlowIdentity, 32>;
 
-  FlowIdentity classify_fragment(const FlowIdentity& fragment);
+  FlowIdentity classify_fragment(const FlowIdentity& fragment, bool may_guess);
 
   size_t bucket_count_;
   std::vector<Bucket> buckets_;

@@ -37,8 +37,10 @@ void FlowQueue::set_options(const LinkOptions& options) {
 }
 
 void FlowQueue::enqueue(ByteView packet, TimePoint now) {
-  const FlowIdentity identity =
-      discipline_ == QueueDiscipline::fair ? classifier_.classify_packet(packet) : FlowIdentity();
+  // A fragment that leaves early reorders no datagram, but one behind the backlog of a wrongly guessed flow does.
+  const FlowIdentity identity = discipline_ == QueueDiscipline::fair
+                                    ? classifier_.classify_packet(packet, /*may_guess=*/urgent_fragment_budget_ == 0)
+                                    : FlowIdentity();
   const FlowIndex index = get_flow_index(identity.is_unmatched_fragment
                                              ? unmatched_fragment_key
                                              : static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count));

@@ -292,6 +292,18 @@ TEST_F(FlowQueueTest, KeepsTheOrderOfAFlowWithFragmentedDatagrams) {
   }
 }
 
+TEST_F(FlowQueueTest, DoesNotQueueTheRestOfADatagramBehindAnotherFragmentedFlow) {
+  enqueue_packets(20, make_udp_packet(false, 1, 7, 0));
+  // The first fragment has passed the previous owner.
+  enqueue_packets(1, make_udp_packet(false, 2, 1, 1));
+  enqueue_packets(1, make_udp_packet(false, 2, 2));
+  queue.distribute_batch();
+  std::vector<uint8_t> identifications;
+  while (const QueuedPacket packet = dequeue_packet()) identifications.push_back(packet.get_bytes().back());
+  std::erase(identifications, 7);
+  EXPECT_THAT(identifications, testing::ElementsAre(1, 2));
+}
+
 TEST(IpPacketTest, MarksOnlyEcnCapableIpv6Packets) {
   Bytes packet(40);
   packet[0] = 0x60;
