@@ -21,6 +21,19 @@ uint64_t count_lost_packets(const PacketCounts& counts) {
          counts.undelivered[LossReason::ignored];
 }
 
+// Nothing verifies a site's upstream queue drops, or the sequence numbers that it skips. In figures that are added over
+// the bundles, each such count is therefore at most the site's delivered packets plus an allowance.
+PacketCounts limit_unverified_counts(PacketCounts up) {
+  constexpr uint64_t allowance = 10'000;
+  const uint64_t max_count = up.delivered + allowance;
+  up.queue_dropped = std::min(up.queue_dropped, max_count);
+  for (const LossReason reason :
+       {LossReason::passed, LossReason::gap_timeout, LossReason::core_port, LossReason::unconfirmed}) {
+    up.undelivered[reason] = std::min(up.undelivered[reason], max_count);
+  }
+  return up;
+}
+
 void fill_direction_counters(const PacketCounts& counts, management::DirectionCounters& output) {
   output.set_delivered_packets(counts.delivered);
   output.set_delivered_bytes(counts.delivered_bytes);
@@ -92,7 +105,7 @@ void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& 
   PacketCounts total_down;
   for (size_t index = request.start_index(); index < end_index; ++index) {
     const FencedBundle& bundle = fence.get_bundles()[index];
-    const PacketCounts up = bundle.account.get_upstream_counts();
+    const PacketCounts up = limit_unverified_counts(bundle.account.get_upstream_counts());
     const PacketCounts down = bundle.account.get_downstream_counts();
     add_packet_counts(up, total_up);
     add_packet_counts(down, total_down);

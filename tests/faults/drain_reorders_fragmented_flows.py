@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
 """ORDER-3, MAINT-1: each flow keeps its order through a server's drain, also if its datagrams are fragmented.
 
-One host of the core sends four UDP flows of 2,000-byte datagrams, 2% above the site's rate plan, so that the owner has a
-queue. The owner is drained four times. --control drains nothing.
+One host of the core sends four UDP flows of 2,000-byte datagrams, 2% above the site's rate plan, so that the owner has
+a queue. The owner is drained four times. --control drains nothing.
 """
 
 import time

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/random.h"
@@ -78,13 +77,6 @@ TEST(BundleAccountTest, HeldPacketsOfAReplicaMayHaveBeenDroppedBeforeTheOwnersTe
   copy.record_event(GatewayEvent::no_owner, 5);
   account.start_term(SessionId{1}, copy);
   EXPECT_EQ(count_explained_packets(account) + account.get_pending_count(), 105);
-}
-
-// A known issue, so the expectation fails.
-TEST(BundleAccountTest, SiteCannotInventQueueDrops) {
-  BundleAccount account = make_account(0);
-  account.apply_checkpoint(0, 0, SiteReport{.queue_dropped_count = huge_count});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(account.get_upstream_counts().queue_dropped, 1'000'000), "queue_dropped");
 }
 
 }  // namespace

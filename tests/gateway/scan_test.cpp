@@ -30,5 +30,22 @@ TEST_F(GatewayTest, PagesOfAScanCountEachBundleOnce) {
   EXPECT_THAT(lost_counts, testing::ElementsAre(2048, 2048, 904));
 }
 
+TEST_F(GatewayTest, SiteCannotInventLossesInTheTotals) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  owner.send_packet(1, 0);
+  owner.send_records(trunk::Checkpoint{bundle_id, Epoch{1}, 0, SiteReport{.queue_dropped_count = uint64_t{1} << 62}},
+                     trunk::Skip{bundle_id, Epoch{1}, {1, 1'000'000}, LossReason::passed});
+
+  StreamClient client(group_key, StreamPurpose::management, make_exchange(streams_.connect_stream({})));
+  management::Request request;
+  request.mutable_scan();
+  client.get_stream().send_message(view_bytes(request.SerializeAsString()));
+  management::Response response;
+  ASSERT_TRUE(response.ParseFromString(to_byte_string(client.receive_messages().at(0))));
+  EXPECT_EQ(response.scan().up().queue_dropped_packets(), 10'001);
+  EXPECT_EQ(response.scan().up().lost_packets(), 10'001);
+}
+
 }  // namespace
 }  // namespace stackbond
