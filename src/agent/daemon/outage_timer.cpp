@@ -36,6 +36,14 @@ OutageRecord load_outage_record(const std::filesystem::path& path, BundleId bund
   }
 }
 
+uint64_t load_lan_prefix(const std::filesystem::path& path) {
+  try {
+    return parse_outage_record(ConfigFile(path)).ipv6_prefix;
+  } catch (const std::runtime_error&) {
+    return 0;
+  }
+}
+
 void save_outage_record(const std::filesystem::path& path, BundleId bundle_id, const OutageRecord& record) {
   try {
     write_file_atomically(

@@ -22,6 +22,8 @@ struct OutageRecord {
 OutageRecord parse_outage_record(const ConfigFile& file);
 // A file that is missing, damaged or another subscriber's allows no fallback. A failure is logged.
 OutageRecord load_outage_record(const std::filesystem::path& path, BundleId bundle_id);
+// Returns the IPv6 prefix in the file, whichever subscriber it belongs to, or 0.
+uint64_t load_lan_prefix(const std::filesystem::path& path);
 // Throws std::system_error, after an attempt to delete the outdated file.
 void save_outage_record(const std::filesystem::path& path, BundleId bundle_id, const OutageRecord& record);
 

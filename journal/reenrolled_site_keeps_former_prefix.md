@@ -1,0 +1,9 @@
+# A router kept its former IPv6 prefix after it was enrolled as another subscriber
+
+**Found by** a model that wrote none of the code. The LAN interface had both prefixes until a reboot.
+
+**Cause.** A stopped agent leaves the prefix on the interface, and the next one ignored the state file of another subscriber, with that prefix.
+
+**Fix.** The agent reads the prefix from any subscriber's file, and removes it unless it is its own.
+
+**Test.** `tests/faults/reenrolled_site_keeps_former_ipv6_prefix.py`.
