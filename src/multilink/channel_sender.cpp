@@ -44,7 +44,7 @@ void ChannelSender::start_term() {
   sample_ = {};
   assume_path(rtt, {});
   controller_.start_term();
-  mtu_prober_.cancel_probes();
+  mtu_prober_.start_term();
   penalty_ = {};
   is_stalled_ = has_foreign_queue_ = false;
 }

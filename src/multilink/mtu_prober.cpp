@@ -14,6 +14,8 @@ constexpr uint16_t black_hole_loss_count = 3;
 // A lost probe may have been a random loss and a path may change, so the search repeats at growing intervals.
 constexpr Duration first_search_interval = 5s;
 constexpr uint8_t max_search_count = 4;
+// The probes would delay the backlog with which a term starts.
+constexpr Duration term_search_delay = 2s;
 
 }  // namespace
 
@@ -22,8 +24,17 @@ void MtuProber::assume_size(size_t size) {
   is_measured_ = true;
 }
 
+void MtuProber::start_term() {
+  cancel_probes();
+  if (max_size_ <= initial_size) return;
+  restart_search();
+  assume_size(initial_size);
+  is_search_deferred_ = true;
+}
+
 MtuProber::ProbeSizes MtuProber::start_probes(TimePoint now) {
   ProbeSizes sizes;
+  if (std::exchange(is_search_deferred_, false)) next_probe_time_ = now + term_search_delay;
   if (outstanding_count_ > 0 || now < next_probe_time_) return sizes;
   if (failed_size_ == no_failed_size) {
     std::ranges::copy_if(common_sizes, std::back_inserter(sizes),

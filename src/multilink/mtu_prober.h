@@ -28,6 +28,8 @@ class MtuProber {
   // Returns the sizes of the probes to send now. Call it after sending a full datagram.
   ProbeSizes start_probes(TimePoint now);
   void handle_probe_result(size_t size, bool is_delivered, TimePoint now);
+  // Falls back to initial_size, which every owner accepts, and searches again a little later.
+  void start_term();
   // The results of the outstanding probes will never be known.
   void cancel_probes() { outstanding_count_ = 0; }
 
@@ -50,6 +52,8 @@ class MtuProber {
   uint8_t outstanding_count_ = 0;
   uint8_t search_count_ = 0;
   bool is_measured_ = false;
+  // The next start_probes() only sets `next_probe_time_`.
+  bool is_search_deferred_ = false;
   TimePoint next_probe_time_ = distant_past;
 };
 

@@ -8,7 +8,7 @@ server with the old value to one with the new value. --control keeps 1500.
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group, Stream, finish_streams
 
 ONE_WAY_DELAYS_MS = [(150, 160), (310, 320)]
@@ -39,4 +39,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)
