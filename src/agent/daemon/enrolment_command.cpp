@@ -11,11 +11,13 @@
 
 #include "agent/daemon/agent_config.h"
 #include "agent/daemon/agent_config_text.h"
+#include "agent/daemon/policy_routing.h"
 #include "agent/daemon/server_resolver.h"
 #include "agent/daemon/uplink_state.h"
 #include "base/standard_error.h"
 #include "net/datagram_stream.h"
 #include "net/files.h"
+#include "net/signals.h"
 #include "net/udp_endpoint.h"
 #include "wire/enrolment.h"
 
@@ -27,6 +29,8 @@ constexpr Duration enrolment_repeat_interval = 250ms;
 constexpr size_t repeats_per_path = 8;
 // The next uplink or address family starts after this many repeats, so that a working one is usually the last to start.
 constexpr size_t repeats_per_dialer_start = 2;
+// Above every table that an agent's first_routing_table can select, and before the rule of the main table.
+constexpr uint32_t first_enrolment_table = 32'100;
 
 struct EnrolmentArguments {
   std::string token;
@@ -115,13 +119,19 @@ class EnrolmentDialer {
   size_t send_count_ = 0;
 };
 
-// Dials on all uplinks and in both address families at once.
+// Dials on all uplinks and in both address families at once. Its policy routing lets the replies pass a strict
+// reverse-path filter.
 class EnrolmentClient {
  public:
-  EnrolmentClient(const EnrolmentToken& token, const KeyPair& keys, const std::vector<std::string>& interfaces)
-      : resolver_(token.server, environment_.loop, [] {}) {
-    for (const std::string& interface : interfaces) {
-      for (const bool is_ipv4 : {true, false}) dialers_.emplace_back(environment_, token, keys, interface, is_ipv4);
+  EnrolmentClient(const EnrolmentToken& token, const KeyPair& keys, const AgentConfig& config)
+      : policy_routing_(config, /*device_index=*/0), resolver_(token.server, environment_.loop, [] {}) {
+    environment_.loop.add_descriptor(policy_routing_.get_descriptor(), [this] { policy_routing_.refresh_tables(); });
+    // The exception removes the routes and rules.
+    environment_.loop.add_descriptor(termination_signals_.get(),
+                                     [] { throw std::runtime_error("interrupted by a signal; repeat this command"); });
+    for (const UplinkConfig& uplink : config.uplinks) {
+      for (const bool is_ipv4 : {true, false})
+        dialers_.emplace_back(environment_, token, keys, uplink.interface, is_ipv4);
     }
   }
 
@@ -147,6 +157,8 @@ class EnrolmentClient {
     }
   }
 
+  FileDescriptor termination_signals_ = open_termination_signals();
+  PolicyRouting policy_routing_;
   EnrolmentDialer::Environment environment_;
   ServerResolver resolver_;
   std::deque<EnrolmentDialer> dialers_;
@@ -198,10 +210,11 @@ void enrol_site(const EnrolmentArguments& arguments) {
                            {*IpPrefix::parse("0.0.0.0/0"), *IpPrefix::parse("::/0")},
                            arguments.interfaces};
   // A mistake in the arguments must not use up the token.
-  read_agent_config(ConfigFile(config_path, format_agent_config(values)));
+  AgentConfig config = read_agent_config(ConfigFile(config_path, format_agent_config(values)));
+  config.first_routing_table = first_enrolment_table;
 
   const std::optional<EnrolmentResult> result =
-      EnrolmentClient(*token, keys, arguments.interfaces)
+      EnrolmentClient(*token, keys, config)
           .exchange_datagrams(read_monotonic_clock() + std::chrono::seconds(arguments.timeout_s));
   if (!result &&
       std::ranges::none_of(arguments.interfaces, [](const auto& name) { return if_nametoindex(name.c_str()) != 0; }))
