@@ -33,6 +33,15 @@ TEST(OutageTimerTest, RefusedSubscriberNeedsALaterContact) {
   }
 }
 
+TEST(OutageTimerTest, RefusalOfAnAuthorizedSubscriberAllowsTheFallbackAgain) {
+  for (const auto reason : {RefusalReason::no_gateway, RefusalReason::server_full}) {
+    OutageTimer timer(fallback_record, TimePoint(0s));
+    timer.handle_refusal(RefusalReason::suspended_subscriber, TimePoint(2s));
+    timer.handle_refusal(reason, TimePoint(9s));
+    EXPECT_EQ(timer.get_fallback_time(), TimePoint(32s));
+  }
+}
+
 TEST(OutageTimerTest, ForgetsThePolicyOnlyAfterALongContactWithoutOne) {
   OutageTimer timer(fallback_record, TimePoint(0s));
   for (const Duration time : {1s, 1000s}) timer.handle_contact({TimePoint(time)});

@@ -67,6 +67,8 @@ void OutageTimer::handle_contact(const OwnerContact& contact) {
 }
 
 void OutageTimer::handle_refusal(RefusalReason reason, TimePoint now) {
+  // A server gives these reasons only after it has checked that the subscriber may join.
+  if (reason == RefusalReason::no_gateway || reason == RefusalReason::server_full) record_.is_refused = false;
   if (reason != RefusalReason::suspended_subscriber && reason != RefusalReason::removed_subscriber &&
       reason != RefusalReason::unknown_subscriber) {
     return;
