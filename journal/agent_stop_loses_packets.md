@@ -15,9 +15,6 @@ those arrived, but the account does. Each owner's attachment now has a `CountMar
 adds what it numbered and reported, compares the sum with the next session's mark, and reports the difference as queue drops. A stopped agent
 leaves these figures in `stackbond0.state.uncounted`, which the next one deletes. No stored account or trunk record changed.
 
-A model that wrote none of the code then found that a quick restart left 1,760 of 2,500 packets uncounted: the owner sent a session's last
-checkpoint only if its downstream bytes had changed. It now does for any count (`agent_restart_loses_queue_drops`).
-
 **Cost.** From a bundle's second session on, each term has one more datagram. Older agents ignore the three bytes.
 
 **Limits.** The agent reports only its certain drops if the gateway failed between the two marks, because the account may then lack delivered packets.

@@ -120,7 +120,6 @@ class OwnedBundle final : private LinkListener {
   void acknowledge_packets(TimePoint now);
   // The traffic keys are used up, or the site occupies memory with data that cannot be delivered.
   [[nodiscard]] bool needs_new_term() const;
-  [[nodiscard]] bool has_unreported_counts() const;
   TimePoint poll_checkpoint(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
   TimePoint poll_idle_timeout(TimePoint now);
