@@ -31,6 +31,33 @@ std::string sign_radius_packet(ByteView input, ByteView request_authenticator, c
   return to_byte_string(packet);
 }
 
+// Answers each request with `input`, signed for that request.
+class FuzzedExchange final : public radius::AsyncExchange {
+ public:
+  FuzzedExchange(ByteView input, std::string secret) : input_(input), secret_(std::move(secret)) {}
+
+  void start_request(uint32_t key, radius::Packet packet) override {
+    const radius::Codec codec(secret_);
+    const std::string request = codec.encode_request(packet, 0);
+    const ByteView authenticator = view_bytes(request).subspan(radius_authenticator_offset, radius_digest_size);
+    std::optional<radius::Packet>& response = results_[key];
+    try {
+      response = codec.decode_response(sign_radius_packet(input_, authenticator, secret_), request);
+    } catch (const std::invalid_argument& error) {
+      STACKBOND_CHECK(*error.what() != '\0');
+    }
+  }
+
+  Results collect_results(Duration /*timeout*/) override { return std::exchange(results_, {}); }
+
+  [[nodiscard]] size_t get_free_capacity() const override { return radius::max_batch_size; }
+
+ private:
+  ByteView input_;
+  std::string secret_;
+  Results results_;
+};
+
 void run_radius_input(ByteView input) {
   radius::RadiusGroup group;
   group.set_session(7);
@@ -41,19 +68,8 @@ void run_radius_input(ByteView input) {
   const std::string& secret = group.options.secret;
   server.handle_datagram({group.coa_client, sign_radius_packet(input, Bytes(radius_digest_size), secret)}, {});
 
-  const auto exchange = [&](const std::vector<radius::Packet>& requests) {
-    const radius::Codec codec(secret);
-    const std::string request = codec.encode_request(requests.front(), 0);
-    const ByteView authenticator = view_bytes(request).subspan(radius_authenticator_offset, radius_digest_size);
-    std::vector<std::optional<radius::Packet>> responses(requests.size());
-    try {
-      responses.front() = codec.decode_response(sign_radius_packet(input, authenticator, secret), request);
-    } catch (const std::invalid_argument& error) {
-      STACKBOND_CHECK(*error.what() != '\0');
-    }
-    return responses;
-  };
-  radius::Authorizer authorizer(group.options, group.ledger, exchange, group.status);
+  FuzzedExchange exchange(input, secret);
+  radius::Authorizer authorizer(group.options, group.ledger, exchange, group.limits, group.status);
   // The second batch parses what the first has stored.
   for (int index = 0; index < 2; ++index) group.run_batch(authorizer, group.options.authorization_interval);
 }
