@@ -14,6 +14,7 @@ namespace {
 constexpr size_t channel_read_size = size_t{16} << 10;
 // Fits IPv6's minimum MTU. Path MTU discovery fails behind ECMP, which sends the ICMP message to another server.
 constexpr int channel_segment_size = 1220;
+constexpr int min_ipv4_segment_size = 536;
 
 // Above one retransmission in this many bytes, CUBIC gets under 10 Mbit/s at a round trip of 40 ms.
 constexpr uint64_t min_bytes_per_retransmission = uint64_t{1} << 20;
@@ -40,8 +41,11 @@ FileDescriptor open_channel_socket(const IpAddress& address) {
 
 }  // namespace
 
-FileDescriptor connect_channel_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server) {
+FileDescriptor connect_channel_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server,
+                                      bool uses_min_segments) {
   FileDescriptor descriptor = open_channel_socket(server.address);
+  if (uses_min_segments && server.address.is_ipv4())
+    set_socket_option(descriptor.get(), IPPROTO_TCP, TCP_MAXSEG, min_ipv4_segment_size, "TCP_MAXSEG");
   if (interface_index != 0) {
     set_socket_option(descriptor.get(), SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(interface_index),
                       "SO_BINDTOIFINDEX");

@@ -8,7 +8,9 @@
 namespace stackbond {
 
 // Starts a non-blocking TCP connection. `source` may be a wildcard, and `interface_index` 0. Throws std::system_error.
-FileDescriptor connect_channel_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server);
+// With `uses_min_segments`, the segments of both directions fit the minimum MTU of IPv4 too.
+FileDescriptor connect_channel_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server,
+                                      bool uses_min_segments = false);
 // Throws std::system_error.
 FileDescriptor open_channel_listener(const SocketAddress& address);
 

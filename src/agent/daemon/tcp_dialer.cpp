@@ -10,6 +10,8 @@ namespace {
 // Added to the measured round trips: the group's time for an answer, or one retransmission.
 constexpr Duration answer_time_margin = 300ms;
 constexpr Duration connection_budget_poll_interval = 250ms;
+// An older connection that stalls has more likely lost its server than its large segments.
+constexpr Duration max_stalled_connection_age = 10s;
 
 }  // namespace
 
@@ -20,11 +22,13 @@ bool TcpDialer::poll(TimePoint now) {
   // The round trip may have grown.
   if (stream_ && stream_->is_open() && !has_pong_)
     answer_timeout_ = std::min(answer_timeout_ * 3 / 2, max_answer_timeout);
+  if (stream_ && stream_->is_open() && has_carried_channel_ && now < connect_time_ + max_stalled_connection_age)
+    uses_min_segments_ = true;
   stream_.reset();
-  has_pong_ = false;
+  has_pong_ = has_carried_channel_ = false;
   connect_time_ = now;
   try {
-    stream_.emplace(loop_, callbacks_.connect_socket(),
+    stream_.emplace(loop_, callbacks_.connect_socket(uses_min_segments_),
                     DatagramStream::Handlers{std::bind_front(&TcpDialer::handle_datagram, this)});
     stream_->send_datagram(ping_);
   } catch (const std::system_error& error) {
@@ -45,6 +49,7 @@ TimePoint TcpDialer::get_deadline(TimePoint now) const {
 void TcpDialer::stop_dialing() {
   stream_.reset();
   answer_timeout_ = initial_answer_timeout;
+  uses_min_segments_ = false;
   answered_until_ = distant_past;
 }
 
@@ -61,7 +66,10 @@ void TcpDialer::handle_datagram(ByteView datagram) {
   const auto parsed = parse_channel_header(datagram);
   const auto* header = std::get_if<ChannelHeader>(&parsed);
   if (header != nullptr && header->type == DatagramType::data) last_data_time_ = now;
-  if (!std::ranges::equal(datagram, pong_)) return callbacks_.handle_datagram(datagram, now);
+  if (!std::ranges::equal(datagram, pong_)) {
+    has_carried_channel_ = true;
+    return callbacks_.handle_datagram(datagram, now);
+  }
   has_pong_ = true;
   answered_until_ = no_deadline;
   // The pong took two round trips, and a join with its confirmation takes two more.

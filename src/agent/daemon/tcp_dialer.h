@@ -14,7 +14,7 @@ class TcpDialer {
  public:
   struct Callbacks {
     // Returns connect_channel_socket() for the next server. May throw std::system_error.
-    std::function<FileDescriptor()> connect_socket;
+    std::function<FileDescriptor(bool uses_min_segments)> connect_socket;
     // May call any function but poll() and stop_dialing().
     std::function<void(ByteView, TimePoint)> handle_datagram;
   };
@@ -55,6 +55,10 @@ class TcpDialer {
   TimePoint last_data_time_;
   Duration answer_timeout_ = initial_answer_timeout;
   bool has_pong_ = false;
+  // The current connection has delivered a datagram other than its pong.
+  bool has_carried_channel_ = false;
+  // A connection carried the channel and then stalled at once, as it does on a path that drops full segments.
+  bool uses_min_segments_ = false;
   // It is no_deadline while the current connection has its pong and nobody has asked for another.
   TimePoint answered_until_ = distant_past;
   TokenBucket connection_budget_{1s, max_connection_burst_count};

@@ -100,9 +100,9 @@ IpAddress Uplink::get_source_address(const SocketAddress& server) const {
   return server.address.is_ipv4() ? IpAddress::from_ipv4(0) : find_ipv6_source(state_, server).value_or(IpAddress{});
 }
 
-FileDescriptor Uplink::connect_tcp_socket() {
+FileDescriptor Uplink::connect_tcp_socket(bool uses_min_segments) {
   const SocketAddress server = choose_server_address(tcp_server_index_).value_or(current_port_->server_address);
-  return connect_channel_socket(get_source_address(server), state_.interface_index, server);
+  return connect_channel_socket(get_source_address(server), state_.interface_index, server, uses_min_segments);
 }
 
 std::shared_ptr<Uplink::Port> Uplink::try_open_port(uint64_t& server_index) {

@@ -65,7 +65,7 @@ class Uplink {
   [[nodiscard]] IpAddress get_source_address(const SocketAddress& server) const;
   void record_failure(UplinkFailure failure);
   std::shared_ptr<Port> try_open_port(uint64_t& server_index);
-  FileDescriptor connect_tcp_socket();
+  FileDescriptor connect_tcp_socket(bool uses_min_segments);
   TimePoint poll_transport(TimePoint now);
   void send_ping();
   bool read_port(const std::shared_ptr<Port>& port);
