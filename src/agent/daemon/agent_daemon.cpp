@@ -12,6 +12,7 @@
 #include "agent/daemon/tcp_coalescer.h"
 #include "agent/daemon/uncounted_packets_file.h"
 #include "agent/daemon/uplink.h"
+#include "base/timing.h"
 #include "net/service_notifier.h"
 #include "net/signals.h"
 #include "wire/handshake.h"
@@ -139,11 +140,23 @@ class AgentDaemon final : private AgentListener {
     }
   }
 
+  // An owner repeats no_gateway while the stall lasts. Its term may then continue, so no other event clears the
+  // refusal.
+  void clear_ended_gateway_refusal() {
+    if (session_status_.refusal != RefusalReason::no_gateway ||
+        agent_.get_owner_contact().last_receive_time < last_refusal_time_ + timing::stall_timeout) {
+      return;
+    }
+    session_status_.refusal.reset();
+    logged_refusal_.reset();
+  }
+
   TimePoint poll_and_flush() {
     if (read_monotonic_clock() >= next_refresh_time_) refresh_uplinks();
     const TimePoint now = read_monotonic_clock();
     // The keepalives wake the loop often enough for this.
     if (now >= next_report_time_) report_channels(now);
+    clear_ended_gateway_refusal();
     TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
     deadline = std::min({deadline, pacer_.poll(now), site_routing_.poll(agent_.get_owner_contact(), now)});
     coalescer_.flush();
@@ -206,7 +219,8 @@ class AgentDaemon final : private AgentListener {
 
   void handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration retry_delay) override {
     session_status_.refusal = session_status_.channel_refusals.at(channel) = reason;
-    site_routing_.handle_refusal(reason, read_monotonic_clock());
+    last_refusal_time_ = read_monotonic_clock();
+    site_routing_.handle_refusal(reason, last_refusal_time_);
     const bool is_repeated = std::exchange(logged_refusal_, reason) == reason;
     spdlog::log(is_repeated ? spdlog::level::debug : spdlog::level::warn,
                 "channel {} was refused: {}; the next attempt is in {:.0f} ms", channel, get_name(reason),
@@ -221,7 +235,8 @@ class AgentDaemon final : private AgentListener {
 
   void handle_resumption_refused(RefusalReason reason) override {
     session_status_.refusal = reason;
-    site_routing_.handle_refusal(reason, read_monotonic_clock());
+    last_refusal_time_ = read_monotonic_clock();
+    site_routing_.handle_refusal(reason, last_refusal_time_);
     if (std::exchange(logged_refusal_, reason) != reason)
       spdlog::warn("the bundle has no service, and its request for another owner was refused: {}", get_name(reason));
   }
@@ -241,6 +256,7 @@ class AgentDaemon final : private AgentListener {
   Bytes channel_report_;
   TimePoint next_report_time_ = distant_past;
   std::optional<RefusalReason> logged_refusal_;
+  TimePoint last_refusal_time_;
   PacketPool pool_;
   DeliveryPacer pacer_{pool_, std::bind_front(&TcpCoalescer::add_packet, &coalescer_)};
   Agent agent_;
