@@ -6,6 +6,6 @@
 
 **Cause.** Only an owner's datagram cleared the agent's record of the suspension.
 
-**Fix.** `no_gateway` and `server_full` clear it too, because a server checks the subscriber before it gives either.
+**Fix.** `no_gateway` and `server_full` clear it too, because a suspended subscriber gets neither.
 
 **Tests.** `OutageTimerTest.RefusalOfAnAuthorizedSubscriberAllowsTheFallbackAgain`, `tests/faults/resumed_site_never_falls_back.py`.

@@ -72,9 +72,14 @@ void BundleLifecycle::serve_join(const SiteRequest& request) {
   ControlContext& context = environment_.context;
   Handshaker& handshaker = environment_.handshaker;
   ledger::BundleRecord& record = versioned_.record;
-  if (!environment_.reachable_shards.contains(ShardId(record.gateway_id())))
-    return handshaker.refuse_join(request, RefusalReason::no_gateway);
   const uint64_t request_id = get_request_id(request.get_datagram());
+  if (!environment_.reachable_shards.contains(ShardId(record.gateway_id()))) {
+    // An agent takes no_gateway as a sign that its subscriber may join.
+    const auto identity = handshaker.authenticate_join(request);
+    const bool is_unknown =
+        identity && !identity->matches_record(record) && find_session(record, request_id) == nullptr;
+    return handshaker.refuse_join(request, is_unknown ? RefusalReason::unknown_subscriber : RefusalReason::no_gateway);
+  }
   if (const ledger::Session* session = find_session(record, request_id)) return accept_join(request, *session);
   if (is_retired(record, request_id)) {
     ++context.drops[DropReason::replayed];

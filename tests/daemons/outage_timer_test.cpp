@@ -42,6 +42,16 @@ TEST(OutageTimerTest, RefusalOfAnAuthorizedSubscriberAllowsTheFallbackAgain) {
   }
 }
 
+TEST(OutageTimerTest, GatewayOutageDoesNotUnblockAnUnknownOrRemovedSubscriber) {
+  for (const auto reason : {RefusalReason::unknown_subscriber, RefusalReason::removed_subscriber}) {
+    OutageTimer timer(fallback_record, TimePoint(0s));
+    timer.handle_refusal(RefusalReason::suspended_subscriber, TimePoint(1s));
+    timer.handle_refusal(reason, TimePoint(2s));
+    timer.handle_refusal(RefusalReason::no_gateway, TimePoint(9s));
+    EXPECT_EQ(timer.get_fallback_time(), no_deadline);
+  }
+}
+
 TEST(OutageTimerTest, ForgetsThePolicyOnlyAfterALongContactWithoutOne) {
   OutageTimer timer(fallback_record, TimePoint(0s));
   for (const Duration time : {1s, 1000s}) timer.handle_contact({TimePoint(time)});

@@ -67,13 +67,15 @@ void OutageTimer::handle_contact(const OwnerContact& contact) {
 }
 
 void OutageTimer::handle_refusal(RefusalReason reason, TimePoint now) {
-  // A server gives these reasons only after it has checked that the subscriber may join.
-  if (reason == RefusalReason::no_gateway || reason == RefusalReason::server_full) record_.is_refused = false;
+  // These reasons show that a suspension has ended. A server of 15c68c6 gives no_gateway before it checks the key.
+  if (is_suspended_ && (reason == RefusalReason::no_gateway || reason == RefusalReason::server_full))
+    record_.is_refused = false;
   if (reason != RefusalReason::suspended_subscriber && reason != RefusalReason::removed_subscriber &&
       reason != RefusalReason::unknown_subscriber) {
     return;
   }
   record_.is_refused = true;
+  is_suspended_ = reason == RefusalReason::suspended_subscriber;
   last_answer_time_ = now;
 }
 

@@ -43,6 +43,8 @@ class OutageTimer {
 
  private:
   OutageRecord record_;
+  // The reason of the latest refusal that set `is_refused` was suspended_subscriber.
+  bool is_suspended_ = false;
   // Of an owner, or of a refusal that set `is_refused`.
   TimePoint last_answer_time_;
   // For how long owners have been heard without a policy.
