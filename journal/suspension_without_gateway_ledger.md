@@ -13,7 +13,7 @@ The owner compares the epochs, so a late notice cannot end a later ownership. Ta
 coordinator's cache would need no field, but would lose the notice when a coordinator loads the partition after the change.
 
 **Not possible.** An owner and a gateway that hear neither the ledger nor any coordinator see a ledger outage, in which traffic must
-continue. The address is safe then too: its quarantine starts only when the gateway has applied the fence.
+continue, unless [the command tells them](suspension_not_confirmed.md). The address is safe then too: its quarantine starts only when the gateway has applied the fence.
 
 **Test.** `SubscriberLifeCycle.SuspensionStopsTrafficThatTheGatewayDoesNotFence`, the script, and an operator's fence in `model/ownership.pml`.
 

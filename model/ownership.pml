@@ -36,6 +36,9 @@ bool is_unconditional[COORDINATOR_COUNT];
 #define is_award_current(index) (award_epochs[index] == ledger.epoch + 1)
 #endif
 
+/* The epoch of the operator's latest fence while it is above fence_epoch, or 0. */
+byte operator_epoch;
+
 /* The gateway. */
 byte fence_epoch;
 byte fence_owner;
@@ -70,6 +73,7 @@ inline write_to_core(packet_epoch, packet_session, sequence) {
 inline raise_fence(new_epoch, new_owner) {
   fence_epoch = new_epoch;
   fence_owner = new_owner;
+  operator_epoch = (operator_epoch > new_epoch -> operator_epoch : 0);
 #ifndef WITHOUT_FENCE
   trunk_owner = 0
 #endif
@@ -90,7 +94,10 @@ end:
   :: d_step { award_epochs[index] == 0 && ledger.epoch < MAX_EPOCH ->
        award_epochs[index] = ledger.epoch + 1 }
   /* An operator's change fences the owner. */
-  :: d_step { index == 0 && ledger.owner != 0 && ledger.epoch < MAX_EPOCH -> ledger.epoch++; ledger.owner = 0 }
+  :: d_step { index == 0 && ledger.owner != 0 && ledger.epoch < MAX_EPOCH ->
+       ledger.epoch++;
+       ledger.owner = 0;
+       operator_epoch = ledger.epoch }
   /* An owner accepts a pending session before it commits it, so the session can be lost. */
   :: d_step { index == 0 && ledger.pending_sessions != 0 -> ledger.pending_sessions = 0 }
   od
@@ -256,6 +263,8 @@ end:
   do
   /* The watch on the ledger lags by any amount. */
   :: d_step { ledger.epoch > fence_epoch -> raise_fence(ledger.epoch, ledger.owner) }
+  /* The operator's command tells the gateway, after any delay. */
+  :: d_step { operator_epoch > fence_epoch -> raise_fence(operator_epoch, 0) }
   :: d_step { !has_gateway_restarted ->
        has_gateway_restarted = true;
        trunk_owner = 0;

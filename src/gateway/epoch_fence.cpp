@@ -25,6 +25,14 @@ void EpochFence::apply_record(BundleId bundle_id, const ledger::BundleRecord& re
   }
 }
 
+void EpochFence::apply_fence(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses) {
+  const FencedBundle* const known = find_bundle(bundle_id);
+  if (known == nullptr || known->epoch >= epoch) return;
+  FencedBundle& bundle = get_or_create_bundle(bundle_id, epoch, addresses);
+  raise_epoch(bundle, epoch, Incarnation{});
+  bundle.is_released = true;
+}
+
 FencedBundle* EpochFence::admit_claim(const trunk::Claim& claim) {
   FencedBundle& bundle = get_or_create_bundle(claim.bundle_id, claim.term.epoch, claim.addresses);
   if (claim.term.epoch > bundle.epoch) raise_epoch(bundle, claim.term.epoch, claim.incarnation);

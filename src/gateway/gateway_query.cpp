@@ -70,7 +70,8 @@ void extend_capture(PacketCapture& capture, GatewayQuery& query) {
 std::optional<GatewayQuery> parse_gateway_query(StreamId stream_id, ByteView message) {
   GatewayQuery query{stream_id, management::Request()};
   if (!query.request->ParseFromArray(message.data(), static_cast<int>(message.size())) ||
-      query.request->bundle_ids_size() > max_query_bundle_count) {
+      query.request->bundle_ids_size() > max_query_bundle_count ||
+      query.request->fences_size() > query.request->bundle_ids_size()) {
     return std::nullopt;
   }
   // Any thread can clear these.
@@ -87,11 +88,13 @@ void extend_query_response(ShardContext& context, std::map<ShardId, Shard>& shar
     context.directory.get_settings().export_settings(*query.response.mutable_record_page());
   extend_status(context, shards, *query.response.mutable_gateway());
   for (auto& [shard_id, shard] : shards) {
-    const EpochFence& fence = shard.get_fence();
+    EpochFence& fence = shard.get_fence();
     if (request.has_record_request() && shard.has_current_fence()) {
       export_fence_records(fence, request.record_request(), *query.response.mutable_record_page());
     }
     if (!shard.is_serving()) continue;
+    for (const management::Fence& entry : request.fences())
+      fence.apply_fence(BundleId{entry.bundle_id()}, Epoch{entry.epoch()}, {entry.ipv4_address(), entry.ipv6_prefix()});
     extend_counters(shard, context.now, query);
     if (request.has_scan()) extend_scan(shard_id, fence, context.now, query);
   }

@@ -69,6 +69,7 @@ class Shard {
   // Returns whether the fence has the shard's current state or a replica of it.
   [[nodiscard]] bool has_current_fence() const;
   [[nodiscard]] const EpochFence& get_fence() const { return state_.replicator.get_fence(); }
+  EpochFence& get_fence() { return state_.replicator.get_fence(); }
   AccountStore& get_accounts() { return state_.accounts; }
 
   [[nodiscard]] Announcement get_announcement() const;

@@ -83,6 +83,12 @@ class ControlPlane::Impl {
     queries_.set_bundle_source([this](management::Response& response) {
       ownership_.visit_records([&](BundleId id, const auto&...) { response.add_owned_bundle_ids(to_underlying(id)); });
     });
+    queries_.set_fence_handler([this](const management::Fence& fence, management::Response& response) {
+      ownership_.apply_fence(BundleId{fence.bundle_id()}, Epoch{fence.epoch()});
+      const BundleLifecycle* const bundle = ownership_.find_bundle(BundleId{fence.bundle_id()});
+      if (bundle != nullptr && bundle->is_in_state<BundleLifecycle::Awarded>())
+        response.add_awarded_bundle_ids(fence.bundle_id());
+    });
   }
 
   void handle_control_datagram(ByteView datagram, TimePoint now) {

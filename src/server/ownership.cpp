@@ -86,11 +86,16 @@ void Ownership::serve_request(const SiteRequest& request) {
 }
 
 void Ownership::handle_record_changed(const control::RecordChanged& message) {
-  update_bundle(BundleId{message.bundle_id()}, [&](BundleLifecycle& bundle) {
-    if (message.fence_epoch() == 0) return bundle.handle_record_changed(message.revision());
-    // An award in progress may be for a later epoch. If it is not, a repeat of the message ends it.
+  const BundleId bundle_id{message.bundle_id()};
+  if (message.fence_epoch() != 0) return apply_fence(bundle_id, Epoch{message.fence_epoch()});
+  update_bundle(bundle_id, [&](BundleLifecycle& bundle) { bundle.handle_record_changed(message.revision()); });
+}
+
+void Ownership::apply_fence(BundleId bundle_id, Epoch fence_epoch) {
+  update_bundle(bundle_id, [&](BundleLifecycle& bundle) {
+    // An award in progress may be for a later epoch. If it is not, a repeat of the fence ends it.
     const Epoch epoch = bundle.get_installed_epoch();
-    if (epoch != Epoch{} && epoch < Epoch{message.fence_epoch()}) bundle.end_ownership();
+    if (epoch != Epoch{} && epoch < fence_epoch) bundle.end_ownership();
   });
 }
 

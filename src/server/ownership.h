@@ -28,6 +28,8 @@ class Ownership {
                     const std::optional<SiteRequest>& request);
   void serve_request(const SiteRequest& request);
   void handle_record_changed(const control::RecordChanged& message);
+  // Drops the bundle if its installed epoch is below `fence_epoch`.
+  void apply_fence(BundleId bundle_id, Epoch fence_epoch);
   void handle_owner_replaced(const control::BundleEpoch& notice);
   void cancel_move(BundleId bundle_id);
 

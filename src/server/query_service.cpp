@@ -34,7 +34,7 @@ bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream
   management::Request request;
   if (stream.get_purpose() != StreamPurpose::management || queries_.contains(stream_id) ||
       !request.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
-      request.bundle_ids_size() > max_query_bundle_count) {
+      request.bundle_ids_size() > max_query_bundle_count || request.fences_size() > request.bundle_ids_size()) {
     return false;
   }
   if (request.has_record_request()) {
@@ -46,6 +46,8 @@ bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream
   }
   Query& query = queries_[stream_id];
   query.pending_worker_count = ids_by_worker.size();
+  // A worker handles its commands in order, so its answer shows the result.
+  for (const management::Fence& fence : request.fences()) apply_fence_(fence, query.response);
   if (request.includes_census()) cache_.fill_census(*query.response.mutable_census());
   if (request.includes_owned_bundle_ids()) fill_owned_ids_(query.response);
   if (request.history_bundle_id() != 0) {

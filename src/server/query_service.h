@@ -18,6 +18,8 @@ class QueryService {
   using RecordSource = std::function<void(const management::RecordRequest&, management::RecordPage&)>;
   // Fills owned_bundle_ids.
   using BundleSource = std::function<void(management::Response&)>;
+  // Applies the fence, and adds to awarded_bundle_ids.
+  using FenceHandler = std::function<void(const management::Fence&, management::Response&)>;
 
   QueryService(const ServerOptions& options, StreamTransport& streams, ControlContext& context,
                const PartitionCache& cache, std::function<void(management::ServerStatus&)> fill_status,
@@ -25,6 +27,7 @@ class QueryService {
 
   void set_record_source(RecordSource fill_record_page) { fill_record_page_ = std::move(fill_record_page); }
   void set_bundle_source(BundleSource fill_owned_ids) { fill_owned_ids_ = std::move(fill_owned_ids); }
+  void set_fence_handler(FenceHandler apply_fence) { apply_fence_ = std::move(apply_fence); }
   void handle_event(BundlesQueried event);
   StreamAcceptor& get_acceptor() { return acceptor_; }
 
@@ -44,6 +47,7 @@ class QueryService {
   std::function<void(uint16_t, WorkerCommand)> post_command_;
   RecordSource fill_record_page_;
   BundleSource fill_owned_ids_;
+  FenceHandler apply_fence_;
   ShardWitness witness_;
   StreamAcceptor acceptor_;
   // A connection has one query at a time.

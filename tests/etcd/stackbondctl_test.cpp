@@ -94,6 +94,31 @@ TEST_F(Stackbondctl, ShowsServersAndRemovesOnlyEvictedOnes) {
   EXPECT_THAT(run_command("server remove server-1"), FieldsAre(1, HasSubstr("no server is named")));
 }
 
+TEST_F(Stackbondctl, FailsUnlessTheEndOfTheTrafficIsConfirmed) {
+  run_json("pool add 100.64.0.0/24 --gateway 1");
+  ASSERT_EQ(add_subscriber("farm")["id"], 1);
+  EtcdStore store(cluster_.get_options());
+  LedgerClient client(store);
+  const auto write_record = [&](const std::string& key, const auto& record) {
+    client.commit_transactions({make_replacement(client.read_keys({key}).front(), record.SerializeAsString())});
+  };
+  ledger::MemberRecord member;
+  member.set_name("server-1");
+  member.set_is_evicted(true);
+  member.set_control_address(cluster_.get_options().endpoints[0]);
+  write_record(make_member_key(ServerId{1}), member);
+  ledger::BundleRecord record = client.list_bundles().at(BundleId{1});
+  record.set_owner_id(1);
+  write_record(make_bundle_key(BundleId{1}), record);
+
+  EXPECT_THAT(run_command("subscriber suspend farm"),
+              FieldsAre(1, HasSubstr("stored, but the traffic of farm may continue: server-1 is unreachable")));
+  EXPECT_EQ(run_json("subscriber list")["subscribers"][0]["suspended"], true);
+  member.set_has_left(true);
+  write_record(make_member_key(ServerId{1}), member);
+  EXPECT_EQ(run_command("subscriber suspend farm").exit_status, 0);
+}
+
 TEST_F(Stackbondctl, ConcurrentProcessesBindEachAddressOnce) {
   run_json("pool add 100.64.0.0/28 --gateway 1");
   std::vector<std::future<json>> results;

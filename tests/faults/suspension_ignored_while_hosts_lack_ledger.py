@@ -7,7 +7,7 @@ No server and no gateway can reach the ledger's client port, but the operator ca
 import time
 
 from fixture.provisioning_lab import CORE_ADDRESS, Lab
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError, run_command
 
 RULES = "table inet test { chain input { type filter hook input priority 0; tcp sport 2379 drop; }; }"
@@ -32,4 +32,4 @@ def check_suspension():
         return not is_served, f"expected is_served=False 5 s after `suspend`; got {is_served}"
 
 
-run_test(check_suspension, Expected.FAILURE)
+run_test(check_suspension)

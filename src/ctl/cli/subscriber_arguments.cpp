@@ -29,7 +29,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
       if (path_.empty() && !change_.public_key)
         throw std::invalid_argument("expected NAME --public-key KEY, or --file FILE");
       const auto changes = path_.empty() ? std::vector{change_} : read_subscriber_file(path_);
-      return run_subscriber_change(get_ledger(), changes);
+      return run_subscriber_change(connect_to_group_(), changes);
     });
     CLI::Option* name = add.add_option("NAME", change_.name, "Subscriber name");
     add_parsed_option(add, "--public-key", change_.public_key, parse_public_key, "The site's public key")->needs(name);
@@ -47,14 +47,14 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
     rotate.add_flag("--revoke", change_.revokes_current_key, "Refuse the old key at once and end the session");
 
     add_name(add_command("remove", "Remove a subscriber; its address is free after the quarantine",
-                         [this] { return run_subscriber_remove(get_ledger(), change_.name); }));
+                         [this] { return run_subscriber_remove(connect_to_group_(), change_.name); }));
   }
 
   void add_file_commands() {
     CLI::App& import_command = add_command("import", "Add and change subscribers from a CSV file", [this] {
       std::istringstream file = read_input_file(path_);
       const auto changes = read_subscriber_csv(file, path_, csv_options_);
-      return run_subscriber_import(get_ledger(), changes);
+      return run_subscriber_import(connect_to_group_(), changes);
     });
     import_command.add_option("FILE", path_, "CSV file with a header row")->required();
     import_command.add_option("--ignore-column", csv_options_.ignored_columns, "A column that is not a setting")
@@ -121,7 +121,7 @@ class SubscriberCommandLine : public std::enable_shared_from_this<SubscriberComm
   CLI::App& add_change_command(const char* name, const char* description, std::optional<bool> is_suspended = {}) {
     CLI::App& command = add_command(name, description, [this, is_suspended] {
       change_.is_suspended = is_suspended;
-      return run_subscriber_change(get_ledger(), {change_});
+      return run_subscriber_change(connect_to_group_(), {change_});
     });
     add_name(command);
     return command;

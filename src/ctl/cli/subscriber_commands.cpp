@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 
 #include "base/bounded_file.h"
+#include "ctl/cli/fence_confirmation.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ctl/csv.h"
 #include "ctl/error_list.h"
@@ -67,13 +68,32 @@ Report make_subscriber_report(const std::vector<Subscriber>& subscribers) {
 }
 
 std::vector<std::string> make_address_warnings(const std::vector<Subscriber>& subscribers) {
-  const auto unbound_count =
-      std::ranges::count(subscribers, 0U, [](const Subscriber& row) { return row.record.ipv4_address(); });
+  const auto unbound_count = std::ranges::count_if(
+      subscribers, [](const Subscriber& row) { return row.record.ipv4_address() == 0 && !row.record.is_removed(); });
   if (unbound_count == 0) return {};
   return {fmt::format(
       "no pool has a free address: {} of {} subscribers are stored without one, and their joins are refused with "
       "no_address; add a pool, or wait for the quarantine of a removed address, and repeat this command",
       unbound_count, subscribers.size())};
+}
+
+std::string confirm_subscriber_fences(Context& context, const std::vector<Subscriber>& subscribers) {
+  // It covers a gateway's takeover.
+  constexpr Duration confirmation_timeout = 3s;
+  const std::string error = confirm_fences(context, subscribers, confirmation_timeout);
+  return error.empty() ? "" : fmt::format("the change is stored, but {}; repeat the command to check again", error);
+}
+
+// `subscribers` are the results of `changes`.
+std::string confirm_changes(Context& context, const std::vector<SubscriberChange>& changes,
+                            const std::vector<Subscriber>& subscribers) {
+  std::vector<Subscriber> stopped_subscribers;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const SubscriberChange& change = changes[index];
+    if (change.is_suspended.value_or(false) || change.revokes_current_key || change.ipv4_address)
+      stopped_subscribers.push_back(subscribers[index]);
+  }
+  return confirm_subscriber_fences(context, stopped_subscribers);
 }
 
 }  // namespace
@@ -106,23 +126,29 @@ std::vector<SubscriberChange> read_subscriber_file(const std::string& path) {
   return changes;
 }
 
-Report run_subscriber_change(LedgerClient& client, const std::vector<SubscriberChange>& changes) {
-  const ChangeResult result = apply_changes(client, changes);
+Report run_subscriber_change(Context& context, const std::vector<SubscriberChange>& changes) {
+  const ChangeResult result = apply_changes(context.ledger, changes);
   Report report = make_subscriber_report(result.subscribers);
   report.warnings = make_address_warnings(result.subscribers);
+  report.error = confirm_changes(context, changes, result.subscribers);
   return report;
 }
 
-Report run_subscriber_import(LedgerClient& client, const std::vector<SubscriberChange>& changes) {
-  const auto [subscribers, added_count, changed_count, outdated_indexes, errors] = apply_changes(client, changes);
+Report run_subscriber_import(Context& context, const std::vector<SubscriberChange>& changes) {
+  const auto [subscribers, added_count, changed_count, outdated_indexes, errors] =
+      apply_changes(context.ledger, changes);
   const size_t unchanged_count = subscribers.size() - added_count - changed_count;
   return {{{"added", added_count}, {"changed", changed_count}, {"unchanged", unchanged_count}},
           fmt::format("{} added, {} changed, {} unchanged\n", added_count, changed_count, unchanged_count),
-          make_address_warnings(subscribers)};
+          make_address_warnings(subscribers),
+          confirm_changes(context, changes, subscribers)};
 }
 
-Report run_subscriber_remove(LedgerClient& client, const std::string& name) {
-  return make_subscriber_report({remove_subscriber(client, name)});
+Report run_subscriber_remove(Context& context, const std::string& name) {
+  const std::vector subscribers{remove_subscriber(context.ledger, name)};
+  Report report = make_subscriber_report(subscribers);
+  report.error = confirm_subscriber_fences(context, subscribers);
+  return report;
 }
 
 Report run_subscriber_list(LedgerClient& client, const SubscriberPage& page) {

@@ -18,10 +18,11 @@ std::istringstream read_input_file(const std::string& path);
 // Reads lines of "NAME PUBLIC_KEY". Empty lines and lines that start with # are ignored.
 std::vector<SubscriberChange> read_subscriber_file(const std::string& path);
 
-// Both apply `changes`. The first lists the subscribers, and the second counts them.
-Report run_subscriber_change(LedgerClient& client, const std::vector<SubscriberChange>& changes);
-Report run_subscriber_import(LedgerClient& client, const std::vector<SubscriberChange>& changes);
-Report run_subscriber_remove(LedgerClient& client, const std::string& name);
+// Both apply `changes`. The first lists the subscribers, and the second counts them. A change that stops a
+// site's traffic sets the report's error unless the hosts confirm that.
+Report run_subscriber_change(Context& context, const std::vector<SubscriberChange>& changes);
+Report run_subscriber_import(Context& context, const std::vector<SubscriberChange>& changes);
+Report run_subscriber_remove(Context& context, const std::string& name);
 Report run_subscriber_list(LedgerClient& client, const SubscriberPage& page);
 Report run_subscriber_export(LedgerClient& client, char separator);
 // Reads one name per line, with the same exceptions as read_subscriber_file().
