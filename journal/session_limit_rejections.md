@@ -17,4 +17,5 @@ and the next Start waits up to 5 s for the answer.
 **Tests.** `AuthorizationTest.NeitherOneRejectionNorTheSessionLimitEndsAnOperatorsSuspension`,
 `AuthorizationTest.WaitsForTheStopOfASessionAtItsLimitAndThenAsksAgain`, `AccountingTest.AStartWaitsForAnAnswerAfterTheStopOfASessionAtItsLimit`,
 and in `tests/faults/`: `single_rejection_resumes_suspended_subscriber.py`, `session_limit_hides_changed_answer.py`, and
-`session_limit_hides_periodic_answer.py`, which is expected to fail without that policy.
+`session_limit_hides_periodic_answer.py`, which is expected to fail without that policy. Another tester showed the suspension of an offline
+site in an outage of accounting with `accounting_outage_suspends_offline_subscriber.py`, which passes since this fix.

@@ -1,0 +1,42 @@
+#!/usr/bin/python3 -B
+"""RADIUS-1: "A RADIUS outage therefore locks nobody out."
+
+FreeRADIUS counts sessions in SQL, and the account has Simultaneous-Use := 1. Its accounting port drops all requests.
+The site loses power for longer than idle_timeout_s, and dials again. With --control accounting works.
+"""
+
+import time
+
+from fixture.radius_group import Group
+from fixture.radius_sql import SqlFreeRadius, restart_server
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.system import poll_until, run_command, wait_until
+
+
+def check_service():
+    group = Group(WORK_DIRECTORY, "idle_timeout_s = 10")
+    server = SqlFreeRadius(group, ["farm"], has_session_check=True)
+    # SQLite's packaged simul_verify_query compares the user name with the group. MySQL's uses SQL-User-Name.
+    path = server.directory / "mods-config/sql/main/sqlite/queries.conf"
+    path.write_text(path.read_text().replace("username = '%{${group_attribute}}'", "username = '%{SQL-User-Name}'"))
+    # docs/radius.md, step 1: sign every rejection.
+    script = r"/^\s*attr_filter.access_reject/a update reply {\n Message-Authenticator := 0x00\n}"
+    run_command(["sed", "-i", script, server.directory / "sites-available/default"])
+    restart_server(server)
+    server.run_query("INSERT INTO radcheck VALUES (NULL, 'farm', 'Simultaneous-Use', ':=', '1')")
+    group.add_subscriber("farm")
+    group.start_connector()
+    group.wait_for_answer("farm")
+    group.start_site("farm")
+    wait_until("the session is in radacct", lambda: server.run_query("SELECT * FROM radacct"), 15)
+    if not IS_CONTROL:
+        run_command("nft 'table ip test { chain input { type filter hook input priority 0; udp dport 1813 drop; }; }'")
+    group.stop_process("agent-farm")
+    time.sleep(30)
+    group.start_again("agent-farm")
+    has_service = poll_until(lambda: group.has_service("farm"), 70, interval_s=1)
+    group.print_history("farm")
+    return compare_values({"has service": True}, {"has service": has_service})
+
+
+run_test(check_service)
