@@ -61,7 +61,7 @@ void Accountant::process_subscribers(const BundleRecords& records, TimePoint now
     update_account(accounts[id] = entry.account, records.at(id), totals, ledger_.create_stamp().time,
                    previous_time ? std::optional(now - *previous_time) : std::nullopt);
   }
-  if (!options_.authorization_servers.empty()) copy_classes(accounts);
+  if (!options_.authorization_servers.empty()) copy_classes(accounts, now);
   for (const BundleId id : store_accounts(accounts)) {
     const bool is_class_pending =
         std::ranges::any_of(entries_[id].account.sessions(), &AccountingSession::is_class_pending);
@@ -100,7 +100,7 @@ bool Accountant::is_origin_acknowledged() const {
 }
 
 // A server may derive a session's identity from Class, so a session keeps the values of its Start.
-void Accountant::copy_classes(std::map<BundleId, Account>& accounts) {
+void Accountant::copy_classes(std::map<BundleId, Account>& accounts, TimePoint now) {
   std::vector<std::string> keys;
   std::vector<AccountingSession*> sessions;
   for (auto& [id, account] : accounts) {
@@ -111,15 +111,17 @@ void Accountant::copy_classes(std::map<BundleId, Account>& accounts) {
       if (index < entries_[id].account.sessions_size() && !session.is_class_pending()) continue;
       keys.push_back(make_authorization_key(id));
       sessions.push_back(&session);
+      // This precedes the read, because the Authorizer stores an answer before it permits the Start.
+      session.set_is_class_pending(!limits_.may_send_start(id, now));
     }
   }
-  const int64_t now = to_stored_time(ledger_.create_stamp().time);
+  const int64_t wall_time = to_stored_time(ledger_.create_stamp().time);
   auto next_session = sessions.begin();
   for (const KeyValue& entry : ledger_.read_keys(keys)) {
     AccountingSession& session = **next_session++;
     *session.mutable_classes() = parse_ledger_record<Authorization>(entry).classes();
-    session.set_is_class_pending(entry.revision == 0 &&
-                                 std::chrono::abs(Duration(now - session.start_time())) < class_timeout);
+    if (entry.revision == 0 && std::chrono::abs(Duration(wall_time - session.start_time())) < class_timeout)
+      session.set_is_class_pending(true);
   }
 }
 
@@ -202,8 +204,15 @@ void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint
       continue;
     }
     entries_[id].is_queued = false;
-    if (acknowledge_request(accounts[id] = entries_[id].account, session)) enqueue_subscriber(id);
-    if (session.is_start_acknowledged() && session.terminate_cause() != 0) limits_.record_stop(id, now);
+    Account& account = accounts[id] = entries_[id].account;
+    // Its Start has not been sent, because that follows this record's acknowledgement.
+    const bool is_open_session_next = account.sessions_size() == 2 && find_open_session(account) != nullptr &&
+                                      account.sessions(0).start_time() == session.start_time();
+    if (acknowledge_request(account, session)) enqueue_subscriber(id);
+    if (!session.is_start_acknowledged() || session.terminate_cause() == 0) continue;
+    if (!limits_.record_stop(id, now) || !is_open_session_next) continue;
+    account.mutable_sessions(0)->set_is_class_pending(true);
+    schedule_.mark_urgent(id, now);
   }
   store_accounts(accounts);
 }

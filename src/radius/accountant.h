@@ -37,7 +37,7 @@ class Accountant {
 
   // Returns false if that is not possible yet.
   bool exclude_earlier_usage();
-  void copy_classes(std::map<BundleId, Account>& accounts);
+  void copy_classes(std::map<BundleId, Account>& accounts, TimePoint now);
   // Returns the subscribers whose account is now as given. The others' entries are refreshed.
   std::vector<BundleId> store_accounts(const std::map<BundleId, Account>& accounts);
   void enqueue_subscriber(BundleId id);

@@ -53,10 +53,10 @@ void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now
   std::vector<Answer> answers;
   for (const auto& [key, response] : exchange_.collect_results(response_wait_time)) {
     const auto [subscriber, start_time] = std::move(pending_requests_.extract(BundleId{key}).mapped());
-    if (response) limits_.record_answer(subscriber.id, is_session_limit(*response));
     if (!response) {
       schedule_.mark_unanswered(subscriber.id, now);
     } else if (const std::optional<Duration> delay = defer_rejection(subscriber, *response)) {
+      limits_.record_answer(subscriber.id, is_session_limit(*response));
       schedule_.mark_processed(subscriber.id, start_time, *delay);
     } else {
       answers.push_back({subscriber.id, *response, subscriber.record.radius_state().latest_request().arrival_time()});
@@ -66,6 +66,7 @@ void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now
   for (const Answer& answer : answers) failed_ids_.erase(answer.id);
   failed_ids_.merge(writer_.apply_answers(answers));
   for (const Answer& answer : answers) {
+    limits_.record_answer(answer.id, is_session_limit(answer.response));
     const bool is_refused = answer.response.code != Code::access_accept || failed_ids_.contains(answer.id);
     schedule_.mark_processed(answer.id, now, is_refused ? refused_subscriber_interval : Duration::max());
   }

@@ -24,13 +24,14 @@ class SessionLimits {
     }
   }
 
-  // Call it when a server has acknowledged a Stop.
-  void record_stop(BundleId id, TimePoint now) {
+  // Call it when a server has acknowledged a Stop. Returns whether the next Start waits for an answer.
+  bool record_stop(BundleId id, TimePoint now) {
     constexpr Duration answer_timeout = 5s;
     const std::lock_guard lock(mutex_);
-    if (!start_times_.contains(id)) return;
+    if (!start_times_.contains(id)) return false;
     start_times_[id] = now + answer_timeout;
     stopped_ids_.insert(id);
+    return true;
   }
 
   // Returns the subscribers that need an Access-Request because of record_stop().

@@ -181,6 +181,19 @@ TEST_F(AccountingTest, AStartWaitsForAnAnswerAfterTheStopOfASessionAtItsLimit) {
   EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start", "stop", "start"));
 }
 
+TEST_F(AccountingTest, TakesTheClassOfTheAnswerForWhichTheStartHasWaited) {
+  set_session(7);
+  run_seconds(5);
+  limits.record_answer(BundleId{1}, true);
+  set_session(8);
+  run_seconds(5);
+  set_class("0xbb");
+  limits.record_answer(BundleId{1}, false);
+  run_seconds(1);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start"));
+  EXPECT_EQ(last_request_.find_value("Class"), "0xbb");
+}
+
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {
   run_seconds(5);
   const Revision revision = store.get_revision();
