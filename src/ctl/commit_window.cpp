@@ -66,6 +66,21 @@ void close_abandoned_windows(LedgerClient& client) {
   }
 }
 
+void prune_commit_windows(LedgerClient& client, WallTime horizon) {
+  std::map<WallTime, Transaction> deletions;
+  for (const KeyValue& entry : client.read_prefix(std::string(closed_window_prefix))) {
+    if (parse_window_time(entry.value) < horizon)
+      deletions[parse_window_time(entry.key)] = make_replacement(entry, std::nullopt);
+  }
+  if (deletions.empty()) return;
+  for (const KeyValue& entry : client.read_prefixes(binding_history_prefix, {""}))
+    deletions.erase(to_wall_time(parse_ledger_record<provisioning::BindingEvent>(entry).time()));
+  std::vector<Transaction> transactions;
+  transactions.reserve(deletions.size());
+  for (auto& [start_time, deletion] : deletions) transactions.push_back(std::move(deletion));
+  client.commit_transactions(transactions);
+}
+
 std::map<WallTime, WallTime> read_commit_windows(LedgerClient& client) {
   std::map<WallTime, WallTime> windows;
   for (const KeyValue& entry : client.read_prefix(std::string(open_window_prefix)))

@@ -16,6 +16,9 @@ std::vector<TransactionResult> commit_in_window(LedgerClient& client, std::vecto
 // Ends the windows of processes that have timed out or failed. Their transactions cannot apply afterwards.
 void close_abandoned_windows(LedgerClient& client);
 
+// Deletes the closed windows that ended before `horizon` and that no stored binding event has as its time.
+void prune_commit_windows(LedgerClient& client, WallTime horizon);
+
 // Returns each window's end by its start. An open one ends now.
 std::map<WallTime, WallTime> read_commit_windows(LedgerClient& client);
 

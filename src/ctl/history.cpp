@@ -225,6 +225,7 @@ size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count, co
       delete_keys({{entry.key, entry.revision}});
   }
   client.commit_transactions(deletions);
+  prune_commit_windows(client, *horizon);
   return deletions.size() + prune_usage_snapshots(client, *horizon, now);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "ctl/commit_window.h"
 #include "ctl/provisioning.h"
 #include "ctl/provisioning_keys.h"
 #include "tests/support/memory_store.h"
@@ -73,6 +74,20 @@ TEST_F(HistoryTest, BoundsTheTimeOfACommitThatTheLedgerDelays) {
   bind_subscriber("a", "10.0.1.3");
   day_ += 10;
   EXPECT_THAT(list_intervals("10.0.1.2/31"), ElementsAre("10.0.1.2 a 1001 1002..1007", "10.0.1.3 a 1002..1007 now"));
+}
+
+TEST_F(HistoryTest, PrunesACommitWindowWithItsLastEvent) {
+  store_.before_transaction = [&](const Transaction& transaction) { day_ += transaction.writes.size() > 2 ? 5 : 0; };
+  bind_subscriber("current", "10.0.1.2");
+  const auto current_windows = read_commit_windows(client_);
+  ASSERT_EQ(current_windows.size(), 1);
+  bind_subscriber("old", "10.0.1.3");
+  remove_and_free("old");
+  ASSERT_GT(read_commit_windows(client_).size(), 1);
+  store_.before_transaction = [](const Transaction& /*transaction*/) {};
+  day_ += 100;
+  prune_history(client_, 30);
+  EXPECT_EQ(read_commit_windows(client_), current_windows);
 }
 
 TEST_F(HistoryTest, GivesOutUnusedAddressesFirstAndThenTheOneThatWasFreedFirst) {
