@@ -279,7 +279,12 @@ std::vector<Task> commit_tasks(LedgerClient& client, std::span<Task> tasks, cons
 // A row whose subscriber has been removed since an earlier attempt counts as applied before the removal.
 void drop_removed_rows(std::vector<Task>& tasks) {
   std::erase_if(tasks, [](const Task& task) {
-    return task.change->is_imported && task.is_addition() && !task.change->public_key && task.result->id != BundleId{};
+    const bool has_existed = task.result->id != BundleId{} && task.result->id != task.reserved_id;
+    if (!task.change->is_imported || !task.is_addition() || !has_existed) return false;
+    // The planned record was not committed.
+    task.result->record.Clear();
+    task.result->record.set_is_removed(true);
+    return true;
   });
 }
 

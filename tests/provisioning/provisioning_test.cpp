@@ -170,17 +170,22 @@ TEST_F(Provisioning, AnotherCommandCannotMakeAnImportFailAfterItsFirstRow) {
 }
 
 TEST_F(Provisioning, ARemovalDoesNotMakeAnImportFailAfterItsFirstRow) {
-  apply_changes(client_, {{"a", Key{1}}, {"b", Key{2}}});
+  apply_changes(client_, {{"a", Key{1}}, {"b", Key{2}}, {"c", Key{3}}});
   store_.before_transaction = [&](const Transaction& transaction) {
     if (transaction.writes.empty() || transaction.writes[0].key != make_bundle_key(BundleId{1})) return;
-    auto record = parse_ledger_record<ledger::BundleRecord>(store_.read_key(make_bundle_key(BundleId{2})));
-    record.set_is_removed(true);
-    store_.write_key(make_bundle_key(BundleId{2}), record.SerializeAsString());
+    for (const BundleId id : {BundleId{2}, BundleId{3}}) {
+      auto record = parse_ledger_record<ledger::BundleRecord>(store_.read_key(make_bundle_key(id)));
+      record.set_is_removed(true);
+      store_.write_key(make_bundle_key(id), record.SerializeAsString());
+    }
   };
-  const std::vector<SubscriberChange> rows{{.name = "a", .down_rate_kbps = 1000, .is_imported = true},
-                                           {.name = "b", .down_rate_kbps = 1000, .is_imported = true}};
+  const std::vector<SubscriberChange> rows{
+      {.name = "a", .down_rate_kbps = 1000, .is_imported = true},
+      {.name = "b", .down_rate_kbps = 1000, .is_imported = true},
+      {.name = "c", .public_key = Key{3}, .down_rate_kbps = 1000, .is_imported = true}};
   EXPECT_EQ(apply_changes(client_, rows).changed_count, 1);
   EXPECT_TRUE(find_subscriber(client_, "b")->record.is_removed());
+  EXPECT_TRUE(find_subscriber(client_, "c")->record.is_removed());
 }
 
 TEST_F(Provisioning, RemovesTheEvictedRecordOfAServerThatHasANewId) {
