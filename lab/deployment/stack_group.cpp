@@ -35,7 +35,6 @@ cpu_set_t select_cpus(size_t cpu_count) {
 StackGroup::StackGroup(DeploymentOptions options)
     : options_(std::move(options)),
       memory_file_system_(create_memory_file_system()),
-      group_key_(generate_key()),
       identity_(KeyPair::from_private_key(generate_key())),
       fabric_(options_) {
   if (options_.directory.empty()) options_.directory = get_descriptor_path(memory_file_system_);
@@ -65,7 +64,7 @@ StackGroup::StackGroup(DeploymentOptions options)
 void StackGroup::write_shared_files() {
   const std::filesystem::path& directory = options_.directory;
   std::filesystem::create_directories(directory);
-  replace_key_file(directory / group_key_file_name, group_key_);
+  replace_key_file(directory / group_key_file_name, generate_key());
   replace_key_file(directory / identity_key_file_name, identity_.private_key);
   replace_key_file(directory / monitoring_token_file_name, SystemRandom().generate_array<sizeof(Key)>());
   const NetworkNamespace& management = fabric_.get_namespace(management_host);
@@ -148,9 +147,11 @@ void StackGroup::apply_fault_effects(const FaultEffects& effects) {
 management::Response StackGroup::query_host(FabricHost host, std::span<const BundleId> bundle_ids,
                                             Duration timeout) const {
   const SocketAddress address = get_management_address(options_, host);
+  // The user may change the group key while the lab runs.
+  const GroupKeyring group_key(read_group_key_file(options_.directory / group_key_file_name));
   management::Response response;
   fabric_.get_namespace(management_host).run_inside([&] {
-    response = query_management(address, group_key_, bundle_ids, timeout);
+    response = query_management(address, group_key, bundle_ids, timeout);
   });
   return response;
 }

@@ -51,7 +51,6 @@ class StackGroup {
   DeploymentOptions options_;
   // Holds etcd's data, so that the fsync latency of the host's disk does not cause elections.
   FileDescriptor memory_file_system_;
-  Key group_key_;
   KeyPair identity_;
   Fabric fabric_;
   CoreRouter core_router_{options_, fabric_};

@@ -5,45 +5,15 @@ The script follows steps 1 to 4 of docs/operations.md, waits 5 s, and then drops
 for 6.0 to 6.5 s. It does that twice. --control leaves out the key change.
 """
 
-import subprocess
 import time
 
+from fixture.lab_key import change_group_key
 from fixture.recorded_group import Lab, Recorder, subtract_counters
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, run_test
-from fixture.system import SetupError
+from fixture.runner import IS_CONTROL, run_test
 
 PROFILE_NAMES = ["dsl", "satellite"] * 8
 ROUND_COUNT = 2
 PACKET_RATE = 20
-
-
-def write_group_keys(lab, *keys):
-    """All processes of the lab read one file."""
-    path = lab.directory / "group.key.new"
-    path.write_text("".join(f"{key}\n" for key in keys))
-    path.chmod(0o600)
-    path.rename(lab.directory / "group.key")
-    time.sleep(2)
-    status = lab.run_ctl("key", "status")
-    if any(row["key_1"] != "primary" or row.get("key_2", "accepted") != "accepted" for row in status["processes"]):
-        raise SetupError(f"a process has not read the keys: {status}")
-
-
-def change_group_key(lab, new_key_path):
-    old_key = (lab.directory / "group.key").read_text().strip()
-    subprocess.run(
-        [PROGRAM_DIRECTORY / "stackbondctl", "key", "generate", new_key_path], check=True, stdout=subprocess.DEVNULL
-    )
-    new_key = new_key_path.read_text().strip()
-    write_group_keys(lab, old_key, new_key)
-    write_group_keys(lab, new_key, old_key)
-    lab.run_ctl("key", "rewrap")
-    secret_counts = lab.run_ctl("key", "status")["session_secrets"]
-    if secret_counts["key_2"] != 0:
-        raise SetupError(f"secrets remain under the old key: {secret_counts}")
-    time.sleep(3)
-    write_group_keys(lab, new_key)
-    print(f"changed the group key: session_secrets={secret_counts}")
 
 
 def count_session_starts(lab, site_index):
