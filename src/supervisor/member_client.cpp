@@ -17,6 +17,17 @@ constexpr Duration reconnect_timeout = 3s;
 // etcd reads its whole database for a hash.
 constexpr Duration hash_timeout = 20s;
 
+std::vector<std::string> list_client_endpoints(const etcd_cluster::Member& member) {
+  std::vector<std::string> endpoints;
+  for (const std::string& url : member.peer_urls()) {
+    std::optional<SocketAddress> address = SocketAddress::parse(url.substr(url.rfind('/') + 1));
+    if (!address) continue;
+    address->port -= static_cast<uint16_t>(Port::peer);
+    endpoints.push_back(address->to_string());
+  }
+  return endpoints;
+}
+
 }  // namespace
 
 // It is within ledger_prefix, so a restore keeps it.
@@ -131,14 +142,8 @@ std::vector<std::string> MemberClient::list_member_endpoints(const std::string& 
   const auto list = connections_->call_etcd<etcd_cluster::MemberListResponse>(
       endpoint, "Cluster/MemberList", etcd_cluster::Empty(), etcd::Leader::optional);
   std::vector<std::string> endpoints;
-  for (const etcd_cluster::Member& member : list.members()) {
-    for (const std::string& url : member.peer_urls()) {
-      std::optional<SocketAddress> address = SocketAddress::parse(url.substr(url.rfind('/') + 1));
-      if (!address) continue;
-      address->port -= static_cast<uint16_t>(Port::peer);
-      endpoints.push_back(address->to_string());
-    }
-  }
+  for (const etcd_cluster::Member& member : list.members())
+    std::ranges::move(list_client_endpoints(member), std::back_inserter(endpoints));
   return endpoints;
 }
 
@@ -189,9 +194,19 @@ void MemberClient::write_admission(const std::string& endpoint, std::string_view
 }
 
 // etcd 3.4 answers MemberList from local state. The linearizable read before it makes that state current.
+etcd_cluster::MemberListResponse MemberClient::read_members_without(const std::string& endpoint) {
+  return connections_->call_etcd<etcd_cluster::MemberListResponse>(find_quorum_without(endpoint), "Cluster/MemberList",
+                                                                   etcd_cluster::Empty());
+}
+
+std::vector<std::string> MemberClient::list_learner_endpoints(const std::string& own_endpoint) {
+  const auto list = read_members_without(own_endpoint);
+  const auto learner = std::ranges::find_if(list.members(), &etcd_cluster::Member::is_learner);
+  return learner == list.members().end() ? std::vector<std::string>() : list_client_endpoints(*learner);
+}
+
 std::optional<etcd_cluster::Member> MemberClient::find_member(const std::string& endpoint) {
-  const auto list = connections_->call_etcd<etcd_cluster::MemberListResponse>(
-      find_quorum_without(endpoint), "Cluster/MemberList", etcd_cluster::Empty());
+  const auto list = read_members_without(endpoint);
   for (const etcd_cluster::Member& member : list.members()) {
     if (std::ranges::count(member.peer_urls(), get_member_url(endpoint, Port::peer)) > 0) return member;
   }

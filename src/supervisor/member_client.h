@@ -49,6 +49,8 @@ class MemberClient {
   // Returns a member other than `endpoint` that has a quorum.
   const std::string& find_quorum_without(const std::string& endpoint);
   [[nodiscard]] bool has_member(const std::string& endpoint) { return find_member(endpoint).has_value(); }
+  // Returns the client endpoints of etcd's one learner, if it has one.
+  std::vector<std::string> list_learner_endpoints(const std::string& own_endpoint);
   // The admission key says whether the supervisor at `endpoint` may add itself. Returns "" if there is none.
   std::string read_admission(const std::string& endpoint);
   void write_admission(const std::string& endpoint, std::string_view value);
@@ -64,6 +66,7 @@ class MemberClient {
 
   // Sets quorum_endpoint_ to one of `endpoints` that serves a linearizable read.
   bool find_quorum(const std::vector<std::string>& endpoints);
+  etcd_cluster::MemberListResponse read_members_without(const std::string& endpoint);
   std::optional<etcd_cluster::Member> find_member(const std::string& endpoint);
 
   std::unique_ptr<Connections> connections_;

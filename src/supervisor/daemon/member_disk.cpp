@@ -13,6 +13,7 @@ namespace stackbond::supervisor {
 namespace {
 
 constexpr const char* state_file_name = "supervisor.state";
+constexpr const char* discarded_state_file_name = "discarded.state";
 
 std::string encode_release_field(uint64_t value) {
   google::protobuf::UnknownFieldSet fields;
@@ -34,40 +35,7 @@ std::string encode_trailer(const std::string& body, uint32_t etcd_release) {
   return encode_release_field(fixed_size_bit | crc.checksum()) + release_field;
 }
 
-}  // namespace
-
-MemberDisk::MemberDisk(const std::filesystem::path& directory) : directory_(directory) {
-  create_private_directory(directory);
-  lock_ = FileDescriptor(
-      check_system_call(open(directory.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + directory.string()));
-  check_system_call(flock(lock_.get(), LOCK_EX | LOCK_NB), "another stackbond-ledger uses " + directory.string());
-}
-
-DiskState MemberDisk::read_state() const { return has_etcd_log() ? read_state_file() : DiskState(); }
-
-void MemberDisk::write_state(const DiskState& state) const {
-  const std::string bytes = state.SerializeAsString();
-  write_file_atomically(get_etcd_directory() / state_file_name, bytes + encode_trailer(bytes, state.etcd_release()));
-}
-
-void MemberDisk::archive_data() const {
-  if (exists(get_etcd_directory() / "member")) {
-    const std::string name = fmt::format("replaced-{}", read_state_file().cluster().generation());
-    std::filesystem::path archive = directory_ / name;
-    for (int number = 2; exists(archive); ++number) archive = directory_ / fmt::format("{}.{}", name, number);
-    std::filesystem::rename(get_etcd_directory(), archive);
-    spdlog::info("moved the previous data: directory={}", archive.string());
-  }
-  delete_data();
-}
-
-void MemberDisk::delete_data() const {
-  std::filesystem::remove_all(get_etcd_directory());
-  create_private_directory(get_etcd_directory());
-}
-
-DiskState MemberDisk::read_state_file() const {
-  const std::filesystem::path path = get_etcd_directory() / state_file_name;
+DiskState read_state_file(const std::filesystem::path& path) {
   if (!exists(path)) return {};
   const std::string bytes = read_whole_file(path);
   DiskState state;
@@ -84,6 +52,51 @@ DiskState MemberDisk::read_state_file() const {
   if (state.ParseFromString(bytes) && (has_valid_checksum() || has_no_checksum())) return state;
   spdlog::error("the state file is damaged, so this member has no usable data: path={}", path.string());
   return {};
+}
+
+void write_state_file(const std::filesystem::path& path, const DiskState& state) {
+  const std::string bytes = state.SerializeAsString();
+  write_file_atomically(path, bytes + encode_trailer(bytes, state.etcd_release()));
+}
+
+}  // namespace
+
+MemberDisk::MemberDisk(const std::filesystem::path& directory) : directory_(directory) {
+  create_private_directory(directory);
+  lock_ = FileDescriptor(
+      check_system_call(open(directory.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + directory.string()));
+  check_system_call(flock(lock_.get(), LOCK_EX | LOCK_NB), "another stackbond-ledger uses " + directory.string());
+}
+
+DiskState MemberDisk::read_state() const {
+  return has_etcd_log() ? read_state_file(get_etcd_directory() / state_file_name) : DiskState();
+}
+
+void MemberDisk::write_state(const DiskState& state) const {
+  write_state_file(get_etcd_directory() / state_file_name, state);
+}
+
+DiskState MemberDisk::read_discarded_state() const { return read_state_file(directory_ / discarded_state_file_name); }
+
+void MemberDisk::write_discarded_state(const DiskState& state) const {
+  write_state_file(directory_ / discarded_state_file_name, state);
+}
+
+void MemberDisk::archive_data() const {
+  if (exists(get_etcd_directory() / "member")) {
+    const std::string name =
+        fmt::format("replaced-{}", read_state_file(get_etcd_directory() / state_file_name).cluster().generation());
+    std::filesystem::path archive = directory_ / name;
+    for (int number = 2; exists(archive); ++number) archive = directory_ / fmt::format("{}.{}", name, number);
+    std::filesystem::rename(get_etcd_directory(), archive);
+    spdlog::info("moved the previous data: directory={}", archive.string());
+  }
+  delete_data();
+}
+
+void MemberDisk::delete_data() const {
+  std::filesystem::remove_all(get_etcd_directory());
+  create_private_directory(get_etcd_directory());
 }
 
 bool MemberDisk::has_etcd_log() const { return exists(get_etcd_directory() / "member" / "wal"); }

@@ -19,6 +19,9 @@ class MemberDisk {
   // Returns an empty state unless etcd's log and an undamaged state file both exist.
   [[nodiscard]] DiskState read_state() const;
   void write_state(const DiskState& state) const;
+  // The last state of data that the member has discarded. It is outside etcd's directory, and never gives a vote.
+  [[nodiscard]] DiskState read_discarded_state() const;
+  void write_discarded_state(const DiskState& state) const;
   // Starts an empty etcd directory. Existing data moves to a new directory replaced-GENERATION or
   // replaced-GENERATION.NUMBER.
   void archive_data() const;
@@ -26,7 +29,6 @@ class MemberDisk {
   void delete_data() const;
 
  private:
-  [[nodiscard]] DiskState read_state_file() const;
   [[nodiscard]] bool has_etcd_log() const;
 
   std::filesystem::path directory_;

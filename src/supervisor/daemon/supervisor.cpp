@@ -26,6 +26,8 @@ constexpr Duration failure_retry_interval = 2s;
 static_assert(witness_timeout >= 1s + 2 * etcd::witness_report_interval, "a client notices a lost quorum after 1 s");
 // etcd is restarted after so many consecutive queries without an answer, which take about 20 s.
 constexpr int max_unanswered_query_count = 20;
+// A learner is removed if its supervisor has not reported a running etcd for this long. It covers a restart.
+constexpr Duration learner_timeout = 10s;
 // A new disk starts this far above the witnessed version, which a peer that is down may know slightly higher.
 constexpr uint64_t new_disk_version_gap = 1'000'000;
 
@@ -117,6 +119,8 @@ class Supervisor {
       if (endpoint == config_.endpoint) continue;
       evidence.peers[endpoint] = status.disk();
       if (status.state() == "voter") evidence.voter_endpoints.insert(endpoint);
+      if (status.state() == "voter" || status.state() == "learner" || status.state() == "starting")
+        peer_running_times_[endpoint] = read_monotonic_clock();
     }
     return evidence;
   }
@@ -251,6 +255,7 @@ class Supervisor {
         return true;
       }
       client_.remove_member(config_.endpoint);
+      remove_failed_learner();
       members = client_.add_learner(config_.endpoint);
     } catch (const std::system_error&) {
       throw;
@@ -266,12 +271,23 @@ class Supervisor {
     return true;
   }
 
+  // etcd admits one learner at a time. A removed one has had no vote, and adds itself again when it returns.
+  void remove_failed_learner() {
+    for (const std::string& endpoint : client_.list_learner_endpoints(config_.endpoint)) {
+      const TimePoint now = read_monotonic_clock();
+      if (now < peer_running_times_.try_emplace(endpoint, now).first->second + learner_timeout) continue;
+      // An earlier release adds a learner without this key.
+      if (client_.read_admission(endpoint).empty()) client_.write_admission(endpoint, admitted_value);
+      if (client_.remove_member(endpoint)) spdlog::warn("removed a learner that does not run: endpoint={}", endpoint);
+    }
+  }
+
   // Returns whether this member may join `cluster`, and records that, because the evidence ends with its data.
   bool check_admission(const Cluster& cluster) {
     const std::string admission = client_.read_admission(config_.endpoint);
     if (admission == admitted_value) return true;
     // A restore changes the generation, and its backup may be older than the removal.
-    const DiskState& disk = state_.cluster().generation() == 0 ? discarded_state_ : state_;
+    const DiskState disk = state_.cluster().generation() == 0 ? disk_.read_discarded_state() : state_;
     const bool knows_peer = std::ranges::any_of(config_.ledger.endpoints, [&](const std::string& endpoint) {
       return endpoint != config_.endpoint && disk.disk_versions().contains(endpoint);
     });
@@ -286,7 +302,7 @@ class Supervisor {
   void discard_disk() {
     if (state_.cluster().generation() == 0) return;
     spdlog::warn("the data directory is old, damaged or of another ledger, and this member will not vote with it");
-    discarded_state_ = state_;
+    disk_.write_discarded_state(state_);
     clear_disk();
   }
 
@@ -354,8 +370,6 @@ class Supervisor {
   const SupervisorConfig& config_;
   MemberDisk disk_;
   DiskState state_;
-  // The latest that discard_disk() has cleared.
-  DiskState discarded_state_;
   MemberClient client_;
   DatabaseMonitor database_monitor_;
   std::optional<EtcdProcess> etcd_;
@@ -368,6 +382,8 @@ class Supervisor {
   int failure_count_ = 0;
   // Nothing until its first answer, because a starting etcd answers only once it has a quorum.
   std::optional<int> unanswered_query_count_;
+  // By endpoint, when a peer last reported a running etcd, or else when it was first seen as a learner.
+  std::map<std::string, TimePoint> peer_running_times_;
   TimePoint retry_time_ = distant_past;
   TimePoint next_store_time_ = distant_past;
   std::string activity_;
