@@ -4,6 +4,8 @@
 --control leaves out the key change.
 """
 
+import re
+
 from fixture.lab_key import change_group_key
 from fixture.recorded_group import Lab
 from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
@@ -14,7 +16,7 @@ def check_rotation():
     lab = Lab([["dsl", "dsl"]])
 
     def list_rotation_changes():
-        return [line.split()[-7] for line in (lab.directory / "supervisor.log").read_text().splitlines() if "rotation" in line]
+        return re.findall(r"(\d+) of 3 servers are in rotation", (lab.directory / "supervisor.log").read_text())
 
     if not IS_CONTROL:
         change_group_key(lab, WORK_DIRECTORY / "new.key")
