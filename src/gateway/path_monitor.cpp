@@ -62,7 +62,8 @@ bool PathMonitor::handle_packet(ByteView packet) {
   } else {
     return true;
   }
-  if (returned->address == target_->address) proven_target_ = target_;
+  // Another router can have the new route before the one that carries the packets does.
+  if (returned->address == target_->address && (offset >= number_range_size || !is_usable())) proven_target_ = target_;
   has_new_return_ = true;
   has_failed_ = false;
   return true;

@@ -208,5 +208,26 @@ TEST_F(ConfirmationTest, SiteCannotLoseMorePacketsThanItCanSend) {
   EXPECT_EQ(report_counters().up().lost_packets(), 5000);
 }
 
+TEST(PathMonitorTest, KeepsThePreviousAddressUntilTheRouterInUseHasTheNewRoute) {
+  BufferedCorePort core_port;
+  core_port.router_count = 2;
+  SeededRandom random(3);
+  PathMonitor path(core_port, random);
+  TimePoint now{1s};
+  const auto exchange_probes = [&] {
+    for (int round = 0; round < 8; ++round) {
+      path.poll(now += PathMonitor::probe_interval);
+      for (const Bytes& probe : std::exchange(core_port.probes, {})) path.handle_packet(probe);
+    }
+  };
+  path.set_address(IpAddress::from_ipv4(1), ShardId{1});
+  exchange_probes();
+  core_port.foreign_routes.emplace(0, IpAddress::from_ipv4(2));
+  path.set_address(IpAddress::from_ipv4(2), ShardId{1});
+  exchange_probes();
+  EXPECT_TRUE(path.is_usable());
+  EXPECT_EQ(path.get_path_index(), 0);
+}
+
 }  // namespace
 }  // namespace stackbond
