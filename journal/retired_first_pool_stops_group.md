@@ -14,4 +14,8 @@ and those of the 75 ms before count as unconfirmed. A group with one pool behave
 
 **Limit.** A thread whose shards have blocks only in pools without a route has no address that the core returns to it, and stays down.
 
-**Tests.** `FallbackProbesTest`, `tests/faults/retired_first_pool_stops_group.py`.
+**A twin.** A tester added a pool that the routers did not accept yet. A thread that probed one of its shards stopped the shards of
+the first pool too. The same fix covers it.
+
+**Tests.** `FallbackProbesTest`, `UnroutedPoolTest`, and in `tests/faults/`: `retired_first_pool_stops_group.py`,
+`unrouted_pool_stops_other_sites.py`.

@@ -23,4 +23,4 @@ trusted.
 
 **Tests.** `GatewayCounters.Bills*`, `GatewayCounters.SavesTheUsageOnRequest`, and in `tests/faults/`:
 `session_end_loses_down_bytes.py`, `down_bytes_omit_end_of_each_session.py`, `gateway_route_loss_drops_billed_bytes.py`,
-`usage_falls_after_host_failure.py`.
+`usage_falls_after_host_failure.py`. `gateway_failure_drops_billed_bytes.py` is a tester's attempt to break the fix, and passes.

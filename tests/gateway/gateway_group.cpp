@@ -87,6 +87,9 @@ void GatewayGroup::Node::run_step() {
 
 void GatewayGroup::Node::poll_gateway() {
   if (!has_core_link) core_port.probes.clear();
+  std::erase_if(core_port.probes, [this](const Bytes& probe) {
+    return group_.unrouted_block && group_.unrouted_block->contains(parse_path_probe(probe).value().address.to_ipv4());
+  });
   core_port.return_probes(*gateway);
   gateway->poll(group_.now);
   routes = gateway->take_route_change().value_or(routes);

@@ -6,6 +6,7 @@
 
 #include "gateway/gateway.h"
 #include "ledger/records.pb.h"
+#include "ledger/shard_layout.h"
 #include "server/shard_witness.h"
 #include "tests/support/buffered_io.h"
 #include "tests/support/memory_store.h"
@@ -73,6 +74,8 @@ class GatewayGroup {
 
   MemoryStore store;
   bool has_quorum = true;
+  // The core returns no probe for its addresses.
+  std::optional<PoolBlock> unrouted_block;
   // Of the gateways that start later.
   uint32_t router_count = 1;
   TimePoint now{1s};

@@ -409,6 +409,37 @@ TEST(ShardGroupTest, GatewayWithoutACorePathStandsByForOneShardUntilThePathRetur
   EXPECT_EQ(count_shards_by_holder(group, 8), initial_counts);
 }
 
+using UnroutedPoolTest = testing::TestWithParam<uint32_t>;
+
+TEST_P(UnroutedPoolTest, DoesNotHideAWorkingPath) {
+  const uint32_t shard_count = GetParam();
+  GatewayGroup group;
+  group.add_pool("203.0.113.0/24", 0, 2);
+  group.unrouted_block = PoolBlock{.ipv4_prefix = IpPrefix::parse("100.65.0.0/16").value()};
+  for (uint16_t id = 1; id <= 3; ++id) group.start_witness(id);
+  std::array nodes{&group.start_gateway(1), &group.start_gateway(2), &group.start_gateway(3)};
+  group.run_for(8s);
+  group.add_pool("100.65.0.0/16", 0, shard_count);
+  group.run_for(8s);
+  const std::array first_tenures{group.read_shard(1).first_tenure(), group.read_shard(2).first_tenure()};
+  for (uint16_t id = 1; id <= 3; ++id) {
+    nodes[id - 1]->gateway->start_shutdown(group.now, 10s);
+    group.run_for(4s);
+    nodes[id - 1]->is_paused = true;
+    nodes[id - 1] = &group.start_gateway(id);
+    group.run_for(8s);
+    for (uint16_t shard_id = 1; shard_id <= 2; ++shard_id) {
+      const ledger::ShardRecord record = group.read_shard(shard_id);
+      EXPECT_EQ(record.first_tenure(), first_tenures[shard_id - 1]) << id << " " << shard_id;
+      EXPECT_NE(record.standby_id(), 0) << id << " " << shard_id;
+      EXPECT_FALSE(record.is_standby_unfit()) << id << " " << shard_id;
+      EXPECT_FALSE(group.query_gateway(*nodes[record.holder_id() - 1], {}).gateway().is_core_path_down()) << id;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ShardCounts, UnroutedPoolTest, testing::Values(4, 8, 16, 32));
+
 TEST(ShardGroupTest, FirstThreadAnswersForTheShardsOfAllThreads) {
   GatewayGroup group;
   group.add_pool("100.64.0.0/16", 0, 4);
