@@ -413,6 +413,7 @@ void Shard::add_status(management::GatewayStatus& status) const {
   shard.set_shard_id(to_underlying(state_.id));
   shard.set_tenure(to_underlying(served_tenure_));
   shard.set_standby_id(to_underlying(standby_id));
+  *shard.mutable_witness_ids() = state_.record.get_record().witness_ids();
   shard.set_is_takeover_allowed(state_.record.get_record().is_takeover_allowed());
   shard.set_unattributed_packets(get_fence().get_unattributed_count());
   shard.set_is_standby_on_same_host(directory.share_host(state_.get_self_id(), standby_id));

@@ -7,7 +7,7 @@ The gateway is killed when `ledger restore` returns, before it has restarted. Wi
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
 from fixture.system import poll_until, run_command, wait_until
 
 SHARD_COUNT = 32
@@ -62,4 +62,4 @@ def check_promise() -> tuple[bool, str]:
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -101,8 +101,15 @@ class Survey {
       // A gateway of release 0.2.0 reports no threads.
       const auto thread = threads.find(status.shard_id() % std::max<uint32_t>(threads.size(), 1));
       shard.set_trunk_address(thread != threads.end() ? thread->second : address.to_string());
-      // Without a standby and witnesses, no other gateway can end the lease of the running holder.
       shard.set_is_takeover_allowed(status.is_takeover_allowed());
+      // Without witnesses, which a gateway of 15c68c6 does not report, no other gateway can end the holder's lease.
+      *shard.mutable_witness_ids() = status.witness_ids();
+      shard.clear_earlier_leases();
+      // A successor waits for the standby's vote too. A named standby would delay the holder's own restart.
+      ledger::ShardLease& lease = *shard.add_earlier_leases();
+      lease.set_holder_id(gateway.gateway_id());
+      lease.set_standby_id(status.standby_id());
+      *lease.mutable_witness_ids() = status.witness_ids();
     }
   }
 
