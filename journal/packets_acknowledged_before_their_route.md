@@ -19,6 +19,5 @@ still tests the gateway.
 
 **Not fixed:** A router with a loose check can still drop IPv6 packets at that moment, and the first packets of a new prefix.
 Loss between two probes cannot be seen at all: a router acknowledges nothing, so the gateway's inputs are the same with and
-without it (`core_link_loss_counted_as_delivered`, expected to fail). The same holds for what `fq_codel` drops after it has
-accepted a packet. Its counter is shared with the host's other traffic, and reading it takes the kernel's routing lock on the
-packet path. Tail drops now count with Geneve too (`GeneveLinkTest.ReportsWhatTheQdiscDropsAsFailed`).
+without it (`core_link_loss_counted_as_delivered`, expected to fail). `qdisc_drops_counted_as_delivered.md` covers the host's
+qdisc. Tail drops now count with Geneve too (`GeneveLinkTest.ReportsWhatTheQdiscDropsAsFailed`).

@@ -3,6 +3,7 @@
 #include <linux/pkt_sched.h>
 #include <net/if.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 
@@ -14,6 +15,9 @@ namespace {
 
 constexpr unsigned routing_groups =
     RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1);
+
+// These drop at the head of a queue. `cake` does too, but it is also a shaper.
+constexpr std::array<std::string_view, 5> silent_qdisc_kinds{"fq_codel", "codel", "sfq", "hhf", "pfifo_head_drop"};
 
 template <typename Header>
 NetlinkRequest make_request(uint16_t type, const Header& header) {
@@ -52,11 +56,53 @@ void Netlink::disable_link_local_address(unsigned interface_index) {
   send_request(message, "cannot disable the IPv6 link-local address");
 }
 
-void Netlink::remove_queue(unsigned interface_index) {
-  const NetlinkRequest request(RTM_NEWQDISC, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE,
-                               tcmsg{.tcm_ifindex = static_cast<int>(interface_index), .tcm_parent = TC_H_ROOT});
-  mnl_attr_put_strz(request.get_message(), TCA_KIND, "noqueue");
-  send_request(request.get_message(), "cannot set the qdisc noqueue");
+void Netlink::remove_queue(unsigned interface_index) { replace_qdisc(interface_index, {TC_H_ROOT, 0, "noqueue"}); }
+
+std::string Netlink::enforce_tail_drop(unsigned interface_index) {
+  const auto drops_silently = [](const Qdisc& qdisc) { return std::ranges::count(silent_qdisc_kinds, qdisc.kind) > 0; };
+  std::vector<Qdisc> qdiscs = list_qdiscs(interface_index);
+  const auto first = std::ranges::find_if(qdiscs, drops_silently);
+  if (first == qdiscs.end()) return "";
+  std::string kind = first->kind;
+  // The queues of the kernel's default `mq` cannot be addressed, because it has no handle.
+  if (TC_H_MAJ(first->parent) == 0) {
+    replace_qdisc(interface_index, {TC_H_ROOT, TC_H_MAKE(1U << 16, 0), "mq"});
+    qdiscs = list_qdiscs(interface_index);
+  }
+  for (const Qdisc& qdisc : qdiscs) {
+    if (drops_silently(qdisc)) replace_qdisc(interface_index, {qdisc.parent, 0, "pfifo_fast"});
+  }
+  return kind;
+}
+
+std::vector<Netlink::Qdisc> Netlink::list_qdiscs(unsigned interface_index) {
+  constexpr const char* action = "cannot list the qdiscs";
+  // An error leaves the rest of a dump in its socket.
+  const NetlinkSocket socket = open_netlink_socket(0, 0);
+  const NetlinkRequest request(RTM_GETQDISC, NLM_F_DUMP, tcmsg{.tcm_ifindex = static_cast<int>(interface_index)});
+  check_system_call(mnl_socket_sendto(socket.get(), request.get_message(), request.get_message()->nlmsg_len), action);
+  std::vector<Qdisc> qdiscs;
+  alignas(nlmsghdr) std::array<uint8_t, 32768> reply{};
+  while (true) {
+    auto size =
+        static_cast<int>(check_system_call(mnl_socket_recvfrom(socket.get(), reply.data(), reply.size()), action));
+    for (const auto* message = reinterpret_cast<const nlmsghdr*>(reply.data()); mnl_nlmsg_ok(message, size);
+         message = mnl_nlmsg_next(message, &size)) {
+      if (message->nlmsg_type != RTM_NEWQDISC) return qdiscs;
+      const auto& header = get_header<tcmsg>(message);
+      const ByteView kind = find_attribute<tcmsg>(message, TCA_KIND);
+      if (header.tcm_ifindex != static_cast<int>(interface_index) || kind.empty()) continue;
+      qdiscs.push_back({header.tcm_parent, header.tcm_handle, std::string(kind.begin(), kind.end() - 1)});
+    }
+  }
+}
+
+void Netlink::replace_qdisc(unsigned interface_index, const Qdisc& qdisc) {
+  const NetlinkRequest request(
+      RTM_NEWQDISC, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE,
+      tcmsg{.tcm_ifindex = static_cast<int>(interface_index), .tcm_handle = qdisc.handle, .tcm_parent = qdisc.parent});
+  mnl_attr_put_strz(request.get_message(), TCA_KIND, qdisc.kind.c_str());
+  send_request(request.get_message(), "cannot set the qdisc " + qdisc.kind);
 }
 
 void Netlink::add_address(unsigned interface_index, const IpPrefix& address) {

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/address.h"
 
@@ -29,6 +31,10 @@ class Netlink {
   // Replaces the root qdisc with `noqueue`, so that each packet is transmitted at once on its sender's CPU.
   void remove_queue(unsigned interface_index);
 
+  // Replaces each qdisc of the interface that drops packets after it has accepted them with `pfifo_fast`, whose drops
+  // the sender sees. A shaper above it stays. Returns the kind of one that it has replaced, or an empty string.
+  std::string enforce_tail_drop(unsigned interface_index);
+
   void add_address(unsigned interface_index, const IpPrefix& address);
   void remove_address(unsigned interface_index, const IpPrefix& address);
 
@@ -37,6 +43,14 @@ class Netlink {
   void remove_route(unsigned interface_index, const IpPrefix& destination);
 
  private:
+  struct Qdisc {
+    uint32_t parent = 0;
+    uint32_t handle = 0;
+    std::string kind;
+  };
+
+  std::vector<Qdisc> list_qdiscs(unsigned interface_index);
+  void replace_qdisc(unsigned interface_index, const Qdisc& qdisc);
   void change_address(uint16_t type, unsigned interface_index, const IpPrefix& address, std::string_view action);
   void change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination, std::string_view action);
   void send_request(nlmsghdr* message, std::string_view action);

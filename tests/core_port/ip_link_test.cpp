@@ -126,6 +126,22 @@ TEST_F(IpLinkTest, ReturnsNoProbeWhileAnEarlierFilterBypassesTheDeadline) {
   EXPECT_GT(exchange_probes(), 0);
 }
 
+TEST_F(IpLinkTest, ReplacesAQdiscThatDropsAcceptedPackets) {
+  const auto run_tc = [&](const std::string& arguments) {
+    lab::run_checked_command({"sh", "-c", "tc " + arguments}, &gateway_);
+  };
+  run_tc("qdisc add dev eth0 root handle 1: tbf rate 8kbit burst 1600 limit 1600");
+  run_tc("qdisc add dev eth0 parent 1:1 pfifo_head_drop limit 2");
+  open_ports(make_config(LinkKind::ip));
+  run_tc("qdisc show dev eth0 | grep -q tbf");
+  const Bytes packet = make_udp_packet("100.64.0.2:7", "198.18.0.1:9", 100);
+  int failed_count = 0;
+  for (int count = 0; count < 1500; ++count) failed_count += write_packet(packet) == WriteResult::failed;
+  // Each drop of the qdisc was reported.
+  EXPECT_GT(failed_count, 0);
+  run_tc(fmt::format("-s qdisc show dev eth0 root | grep -q 'dropped {},'", failed_count));
+}
+
 TEST_F(IpLinkTest, ReportsARemovedFilterAndStopsWriting) {
   open_ports(make_config(LinkKind::ip));
   lab::run_checked_command({"tc", "qdisc", "delete", "dev", "eth0", "clsact"}, &gateway_);

@@ -6,6 +6,7 @@
 #include "gateway/core_port.h"
 #include "gateway/daemon/core_port_config.h"
 #include "gateway/daemon/core_programs.h"
+#include "gateway/daemon/qdisc_guard.h"
 #include "gateway/daemon/segmentation_device.h"
 #include "gateway/daemon/tc_filter.h"
 
@@ -29,6 +30,7 @@ class CoreLink {
   // good.
   virtual void refresh_state() {
     for (const TcFilter& filter : filters_) filter.check_attachment();
+    for (QdiscGuard& guard : qdisc_guards_) guard.check_qdiscs();
     if (segmentation_device_) segmentation_device_->check_state();
   }
 
@@ -38,10 +40,12 @@ class CoreLink {
   void attach_filter(const std::string& device_name, TcFilter::Hook hook, uint32_t handle, int program_descriptor) {
     filters_.emplace_back(device_name, hook, handle, program_descriptor);
   }
+  void guard_qdiscs(const std::string& device_name) { qdisc_guards_.emplace_back(device_name); }
 
  private:
   std::optional<SegmentationDevice> segmentation_device_;
   std::deque<TcFilter> filters_;
+  std::deque<QdiscGuard> qdisc_guards_;
 };
 
 // `programs` must outlive the result. Each throws std::invalid_argument or std::runtime_error.
