@@ -3,9 +3,15 @@
 namespace stackbond {
 namespace {
 
+// An abort drops the forwarded packets, so it comes late. It leaves time for a takeover and for the owners' claims.
+constexpr Duration handover_commit_timeout = timing::resume_limit - 2 * standby::takeover_delay;
+
 ledger::ShardRecord::Source select_source(const ShardState& shard, bool is_handover) {
   if (is_handover) return ledger::ShardRecord::HANDOVER;
-  const bool has_replica = shard.record.get_revision() != 0 && shard.replicated_tenure == shard.record.get_tenure();
+  // Nobody has served the tenure of an aborted handover.
+  const auto& [aborted_tenure, resumed_tenure] = shard.aborted_handover;
+  const Incarnation tenure = shard.record.get_tenure() == aborted_tenure ? resumed_tenure : shard.record.get_tenure();
+  const bool has_replica = shard.record.get_revision() != 0 && shard.replicated_tenure == tenure;
   // The ledger is newer than the replica of a former standby.
   const bool is_recent = shard.is_named_standby() || shard.record.get_holder_id() == shard.get_self_id() ||
                          shard.context.now - shard.last_grant_time < timing::resume_limit;
@@ -40,7 +46,8 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
       previous_tenure_(shard.record.get_tenure()),
       previous_first_tenure_(Incarnation{shard.record.get_record().first_tenure()}),
       tenure_(Incarnation{shard.context.random.generate_uint64() | 1}),
-      source_(select_source(shard, predecessor_ != nullptr)) {
+      source_(select_source(shard, predecessor_ != nullptr)),
+      start_time_(shard.context.now) {
   if (source_ == ledger::ShardRecord::REPLICA)
     shard.replicator.start_recovery(previous_tenure_, previous_first_tenure_);
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
@@ -61,7 +68,8 @@ void AcquiringRole::propose_tenure() {
   record.set_first_tenure(predecessor_ ? shard_.record.get_record().first_tenure() : record.tenure());
   const ledger::ShardRecord& previous = shard_.record.get_record();
   *record.mutable_outages() = previous.outages();
-  if (!predecessor_) list_earlier_leases(shard_, record);
+  // After an abort of a handover, the previous holder uses its lease again.
+  list_earlier_leases(shard_, record);
   if (shard_.context.directory.get_gateway_count() > 1) {
     for (const ServerId id : shard_.context.witnesses.get_responsive_ids()) record.add_witness_ids(to_underlying(id));
     // Nobody can replace a holder that is the only voter.
@@ -70,8 +78,21 @@ void AcquiringRole::propose_tenure() {
   shard_.record.commit_record(record, {NoticeReader::make_barrier(shard_.id, tenure_)});
 }
 
+TimePoint AcquiringRole::abort_slow_handover() {
+  if (!predecessor_ || !predecessor_->is_abortable()) return no_deadline;
+  // The result of the commit may have waited during a stall of this thread.
+  const TimePoint abort_time =
+      std::max(start_time_ + handover_commit_timeout, shard_.context.health.get_stale_packet_time());
+  if (shard_.context.now < abort_time) return abort_time;
+  spdlog::warn("aborting a handover, because the ledger does not answer: shard_id={}", to_underlying(shard_.id));
+  shard_.aborted_handover = {tenure_, previous_tenure_};
+  predecessor_->abort_handover();
+  return no_deadline;
+}
+
 // After a handover the previous holder has stopped, so a change of its record is no reason to give up.
 bool AcquiringRole::has_failed() const {
+  if (is_aborted()) return predecessor_->is_closed();
   return !is_committed() && !shard_.record.is_committing() &&
          !(predecessor_ && shard_.record.get_tenure() == previous_tenure_);
 }
@@ -79,9 +100,10 @@ bool AcquiringRole::has_failed() const {
 TimePoint AcquiringRole::poll() {
   const TimePoint now = shard_.context.now;
   const TimePoint link_deadline = predecessor_ ? predecessor_->poll() : no_deadline;
+  if (is_aborted()) return link_deadline;
   if (!is_committed()) {
     if (!has_failed() && !shard_.record.is_committing()) propose_tenure();
-    return link_deadline;
+    return std::min(link_deadline, abort_slow_handover());
   }
   if (phase_ == Phase::committing) start_loading();
   if (phase_ == Phase::loading_accounts) {

@@ -19,7 +19,8 @@ class AcquiringRole {
   TimePoint poll();
 
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
-  [[nodiscard]] bool is_committed() const { return shard_.record.get_tenure() == tenure_; }
+  // Returns false after an abort of the handover, whatever becomes of its commit.
+  [[nodiscard]] bool is_committed() const { return shard_.record.get_tenure() == tenure_ && !is_aborted(); }
   // Returns whether the tenure is known not to be, or no longer to be, the current one.
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool is_ready() const { return phase_ == Phase::ready; }
@@ -33,7 +34,10 @@ class AcquiringRole {
  private:
   enum class Phase : uint8_t { committing, loading_accounts, awaiting_barrier, loading_notices, settling, ready };
 
+  [[nodiscard]] bool is_aborted() const { return predecessor_ && predecessor_->is_aborted(); }
   void propose_tenure();
+  // Gives the shard back to the previous holder if the commit takes too long. Returns when to call it again.
+  TimePoint abort_slow_handover();
   void start_loading();
   // Returns whether the accounts are complete.
   bool load_accounts();
@@ -53,6 +57,7 @@ class AcquiringRole {
   Incarnation tenure_;
   ledger::ShardRecord::Source source_;
   Phase phase_ = Phase::committing;
+  TimePoint start_time_;
   TimePoint commit_time_;
   std::map<GatewayId, TimePoint> first_offer_times_;
   std::optional<ScopedWatch> account_watch_;

@@ -110,7 +110,11 @@ standby::Handover Forwarder::finish_suspension(ShardId shard_id) {
 void Forwarder::detach_shard(ShardId shard_id, const PacketHandler& handle_packet) {
   Shard& shard = get_shard(shard_id);
   for (FencedBundle& bundle : shard.fence.get_bundles()) {
-    downstream_.take_packets(bundle, [&](ByteView packet) { handle_packet(bundle.id, packet); });
+    downstream_.take_packets(bundle, [&](ByteView packet) {
+      // Whoever counts the packet reads it again.
+      if (bundle.read_count > 0) --bundle.read_count;
+      handle_packet(bundle.id, packet);
+    });
   }
   detach_owners(shard, AttachmentState::suspended, trunk::SignalKind::detach);
   close_shard(shard_id);

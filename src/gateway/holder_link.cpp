@@ -36,7 +36,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
       standby::Grant{.send_time = heartbeat.send_time,
                      .record_revision = static_cast<uint64_t>(shard_.record.get_revision()),
                      .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
-                     .has_quorum = context.store.has_quorum(),
+                     .has_quorum = context.store.has_quorum() && !shard_.record.is_committing(),
                      .is_draining = context.is_draining,
                      .is_unfit = shard_.is_unfit_standby(),
                      .has_stable_path = context.health.has_stable_path(),
@@ -66,8 +66,19 @@ void HolderLink::handle_record(const standby::ForwardedPacket& record) {
 }
 
 void HolderLink::handle_record(const standby::ForwardingFinished& record) {
-  set_phase(Phase::finished);
+  if (is_aborted()) {
+    // This gateway reports them like any other drops, so the holder must not count them too.
+    shard_.forwarded_packets.drop_packets_before(no_deadline);
+    shard_.reporter.retire_forwarding_source();
+  } else {
+    set_phase(Phase::finished);
+  }
   stream_.send_message(standby::StandbyRecords::encode_message(record));
+}
+
+void HolderLink::abort_handover() {
+  set_phase(Phase::aborted);
+  stream_.send_message(standby::StandbyRecords::encode_message(standby::HandoverAborted{}));
 }
 
 void HolderLink::set_phase(Phase phase) {
@@ -77,10 +88,13 @@ void HolderLink::set_phase(Phase phase) {
 
 TimePoint HolderLink::poll() {
   if (is_closed()) return no_deadline;
+  const bool is_committed = shard_.record.get_holder_id() == shard_.get_self_id();
   // Without a core path the route cannot change, and the previous holder is needed as a standby.
-  const bool has_lost_path =
-      shard_.record.get_holder_id() == shard_.get_self_id() && shard_.context.health.is_path_down();
-  if (phase_ == Phase::handed_over && (shard_.core_packets.get_last_arrival_time() >= phase_time_ || has_lost_path)) {
+  const bool has_lost_path = is_committed && shard_.context.health.is_path_down();
+  // During a slow commit the previous holder's lease ends, and with it its preference. An abort needs the connection.
+  const bool has_route = shard_.core_packets.get_last_arrival_time() >= phase_time_ &&
+                         (is_committed || shard_.context.now < phase_time_ + timing::progress_timeout);
+  if (phase_ == Phase::handed_over && (has_route || has_lost_path)) {
     set_phase(Phase::route_changed);
     stream_.send_message(standby::StandbyRecords::encode_message(standby::RouteChanged{}));
   }
@@ -93,7 +107,7 @@ TimePoint HolderLink::poll() {
 
 // After the route change the core's packets wait for the end of the connection, so no data extends it.
 TimePoint HolderLink::get_silence_deadline() const {
-  if (phase_ == Phase::route_changed) return phase_time_ + holder_silence_timeout;
+  if (phase_ == Phase::route_changed || is_aborted()) return phase_time_ + holder_silence_timeout;
   return stream_.get_receive_time() + (is_handed_over() ? forwarding_silence_timeout : holder_silence_timeout);
 }
 

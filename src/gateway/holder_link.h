@@ -14,6 +14,11 @@ class HolderLink {
   // Closes a connection that has been silent for too long.
   TimePoint poll();
 
+  // Requires is_abortable(). The caller must never serve the tenure that it has proposed for the handover.
+  void abort_handover();
+
+  [[nodiscard]] bool is_abortable() const { return phase_ == Phase::handed_over && !is_closed(); }
+  [[nodiscard]] bool is_aborted() const { return phase_ == Phase::aborted; }
   [[nodiscard]] bool is_closed() const { return stream_.is_closed(); }
   [[nodiscard]] bool is_standby_required() const { return is_standby_required_; }
   [[nodiscard]] bool is_handed_over() const { return phase_ != Phase::replicating; }
@@ -23,7 +28,7 @@ class HolderLink {
   [[nodiscard]] bool is_forwarding_finished() const { return phase_ == Phase::finished; }
 
  private:
-  enum class Phase : uint8_t { replicating, handed_over, route_changed, finished };
+  enum class Phase : uint8_t { replicating, handed_over, route_changed, finished, aborted };
 
   bool handle_message(ByteView message);
   void handle_record(const standby::Refusal& /*refusal*/) {

@@ -56,6 +56,8 @@ void LossReporter::start_forwarding(Incarnation tenure) {
     report.dropped_counts.push_back({bundle_id, count});
   if (!report.dropped_counts.empty()) apply_report(report, tenure);
   forwarding_source_ = get_forwarding_source(tenure);
+  // An aborted handover of `tenure` has used that source.
+  while (sources_.contains(forwarding_source_)) forwarding_source_ = Incarnation{to_underlying(forwarding_source_) + 2};
   is_forwarding_ = true;
   is_forwarding_source_retired_ = false;
 }

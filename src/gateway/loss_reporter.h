@@ -40,6 +40,9 @@ class LossReporter {
   // After a takeover has replaced this gateway. Its totals include pending packets that the witnesses may have returned
   // to the new holder, so an empty report follows that of its drops.
   void handle_replacement() { needs_empty_report_ = true; }
+  // At the holder, after an abort. The tenure's next handover then counts under another source.
+  void reserve_forwarding_source() { get_source(forwarding_source_); }
+
   // While another gateway holds the shard.
   void send_report(const ShardRecordCopy& record);
   [[nodiscard]] bool has_unreported_drops() const {

@@ -72,11 +72,12 @@ void Shard::follow_votes() {
                                      });
 }
 
-// A takeover can also replace a holder whose handover has not arrived.
+// A takeover can also replace a holder whose handover has not arrived. The commit of an aborted handover can replace
+// one that has resumed, and a takeover then follows.
 void Shard::end_served_tenure() {
   served_tenure_ = {};
   const bool is_handover =
-      Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure();
+      Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure() && !is_serving();
   state_.reporter.settle_held_counts(is_handover);
   if (is_named_holder() || is_handover) return;
   context_.forwarder.close_shard(state_.id);
@@ -174,6 +175,15 @@ std::nullopt_t Shard::become_idle() {
   return set_role<IdleRole>();
 }
 
+std::nullopt_t Shard::resume_tenure(const StandbyLink& link) {
+  spdlog::warn("resuming a shard after an aborted handover: shard_id={}", to_underlying(state_.id));
+  state_.reporter.reserve_forwarding_source();
+  if (link.is_forwarding_finished()) state_.reporter.retire_forwarding_source();
+  // A draining holder waits for the standby's next offer.
+  state_.change_time = context_.now;
+  return set_role<HolderRole>(served_tenure_, nullptr, state_.get_self_id(), /*has_outage=*/false);
+}
+
 std::optional<TimePoint> Shard::poll_role(IdleRole& /*role*/) {
   if (is_acquisition_due()) return set_role<AcquiringRole>(nullptr);
   const TimePoint offer_time = state_.get_offer_time();
@@ -230,7 +240,10 @@ std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
   const TimePoint wait_start = std::max(role.start_time, context_.health.get_last_no_quorum_time());
   if (is_named_holder() && context_.now >= wait_start + handover_timeout) role.link->close();
   if (state_.holder_silence_time <= context_.now - standby::response_timeout) role.link->close();
-  if (role.link->is_closed()) return become_idle();
+  if (role.link->is_closed()) {
+    const bool may_resume = role.link->is_aborted() && served_tenure_ == state_.record.get_tenure();
+    return may_resume ? resume_tenure(*role.link) : become_idle();
+  }
   if (role.commit_time == no_deadline) return deadline;
   const TimePoint overlap_end = role.commit_time + announcement_overlap;
   return context_.now < overlap_end ? std::min(deadline, overlap_end) : deadline;

@@ -26,6 +26,7 @@ struct ForwardingRole {
 //   Standby     -> Acquiring   a handover, or the holder's silence
 //   Acquiring   -> Holder      the commit has applied, the earlier leases have ended and the fence is current
 //   Holder      -> Forwarding  a handover
+//   Forwarding  -> Holder      the successor has aborted the handover
 //   any other   -> Idle        the record names another tenure, or the role's work is done
 using ShardRole = std::variant<IdleRole, StandbyRole, AcquiringRole, HolderRole, ForwardingRole>;
 
@@ -114,6 +115,7 @@ class Shard {
   template <typename Role, typename... Arguments>
   std::nullopt_t set_role(Arguments... arguments);
   std::nullopt_t become_idle();
+  std::nullopt_t resume_tenure(const StandbyLink& link);
 
   // Returns an address that the core should route to this gateway because of its role.
   [[nodiscard]] std::optional<IpAddress> find_probe_address(size_t block_index) const;

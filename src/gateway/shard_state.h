@@ -16,16 +16,23 @@ struct ShardState {
   [[nodiscard]] size_t get_named_standby_rank() const {
     return record.get_record().is_standby_unfit() ? SIZE_MAX : get_standby_rank(record.get_standby_id());
   }
-  // Returns when this gateway should offer to be the standby. An unfit one only fills a vacancy that no other has.
+  // Returns when this gateway should offer to be the standby.
   [[nodiscard]] TimePoint get_offer_time() const {
-    if (holder_silence_time != no_deadline && !context.is_draining) return holder_silence_time;
-    // The offer of an earlier holder ends its successor's wait.
+    if (holder_silence_time == no_deadline || context.is_stopping) return get_planned_offer_time();
+    return std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time());
+  }
+  // An unfit gateway only fills a vacancy that no other has.
+  [[nodiscard]] TimePoint get_planned_offer_time() const {
+    // The offer of an earlier holder ends its successor's wait. After a handover nobody waits.
     const auto is_own_lease = [this](const auto& lease) { return lease.holder_id() == to_underlying(get_self_id()); };
-    if (std::ranges::any_of(record.get_record().earlier_leases(), is_own_lease)) return offer_time;
+    const bool is_lease_awaited = record.get_record().source() != ledger::ShardRecord::HANDOVER;
+    if (is_lease_awaited && std::ranges::any_of(record.get_record().earlier_leases(), is_own_lease)) return offer_time;
     if (context.is_draining || offer_time == no_deadline) return no_deadline;
     if (!is_unfit_standby()) return offer_time;
     return record.get_standby_id() == GatewayId{} ? offer_time + timing::stall_timeout : no_deadline;
   }
+  // A draining gateway replaces a silent holder only after every other gateway could have.
+  [[nodiscard]] Duration get_drain_delay() const { return context.is_draining ? 2 * standby::lease_duration : 0s; }
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const {
     return context.directory.get_standby_rank(id, record.get_holder_id(), gateway_id);
   }
@@ -57,6 +64,11 @@ struct ShardState {
   TimePoint acquisition_time = no_deadline;
   // The tenure of whose state the fence has a complete copy, or 0.
   Incarnation replicated_tenure{};
+  // The latest handover that this gateway has aborted.
+  struct AbortedHandover {
+    Incarnation proposed_tenure{};
+    Incarnation resumed_tenure{};
+  } aborted_handover;
   // An earlier process of this gateway may have granted a lease just before this one started.
   TimePoint last_grant_time = context.now;
   // When the holder last refused an offer, and since when half of its voters have reported it as silent.

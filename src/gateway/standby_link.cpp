@@ -137,7 +137,7 @@ TimePoint StandbyLink::poll_forwarding() {
           : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time) +
                 shard_.estimate_rerouting_time();
   const TimePoint end_time = deadline + std::min(context_.core_lag, max_forwarding_lag);
-  if (context_.now < end_time) return std::min(end_time, next_heartbeat_time_);
+  if (context_.now < end_time && !is_aborted_) return std::min(end_time, next_heartbeat_time_);
   writer_.append_record(standby::ForwardingFinished{}, *stream_);
   phase_ = Phase::finishing;
   return no_deadline;

@@ -24,6 +24,10 @@ class StandbyLink {
   // Call this until the standby's commit is known, because the core's route cannot change earlier.
   void restart_idle_timeout();
 
+  // Returns whether the standby has given the shard back after hand_over().
+  [[nodiscard]] bool is_aborted() const { return is_aborted_; }
+  // Returns whether the standby has confirmed every forwarded packet.
+  [[nodiscard]] bool is_forwarding_finished() const { return phase_ == Phase::finished; }
   [[nodiscard]] bool is_closed() const { return stream_ == nullptr; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] GatewayId get_standby_id() const { return standby_id_; }
@@ -41,6 +45,7 @@ class StandbyLink {
   void handle_record(const standby::Grant& grant);
   void handle_record(const standby::RouteChanged& record);
   void handle_record(const standby::ForwardingFinished& record);
+  void handle_record(const standby::HandoverAborted& /*record*/) { is_aborted_ = phase_ != Phase::replicating; }
   // They only start a connection.
   void handle_record(const standby::Offer& /*offer*/) {}
   void handle_record(const standby::LossReport& /*report*/) {}
@@ -65,6 +70,7 @@ class StandbyLink {
 
   bool has_forwarded_packet_ = false;
   bool has_sent_sources_ = false;
+  bool is_aborted_ = false;
   TimePoint last_activity_time_;
   TimePoint route_change_time_ = no_deadline;
 };

@@ -152,7 +152,13 @@ struct ForwardingFinished {
   STACKBOND_FIELDS();
 };
 
-using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished>;
+// After a Handover: the successor will never serve the tenure that it has proposed, so the holder may resume its own.
+// It ends the forwarding first. A holder that does not know this record closes the connection, and does not resume.
+struct HandoverAborted {
+  STACKBOND_FIELDS();
+};
+
+using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished, HandoverAborted>;
 using HolderRecords =
     trunk::RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished, SourceState>;
 

@@ -55,8 +55,9 @@ TimePoint StandbyRole::get_takeover_time() const {
   if (!shard_.record.get_record().is_takeover_allowed() || !context.store.has_quorum()) return no_deadline;
   TimePoint silence_start = shard_.holder_silence_time;
   if (silence_start != no_deadline) {
-    silence_start = std::max({silence_start, shard_.last_grant_time, shard_.last_refusal_time}) +
-                    static_cast<int>(shard_.get_standby_rank(shard_.get_self_id())) * offer_retry_delay;
+    silence_start =
+        std::max({silence_start + shard_.get_drain_delay(), shard_.last_grant_time, shard_.last_refusal_time}) +
+        static_cast<int>(shard_.get_standby_rank(shard_.get_self_id())) * offer_retry_delay;
   }
   if (shard_.is_named_standby()) {
     silence_start = std::min(

@@ -10,7 +10,7 @@ import threading
 import time
 
 from fixture.recorded_group import Deployment, record_trigger
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 SITE_COUNT = 12
 PAUSE_S = 6
@@ -49,4 +49,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

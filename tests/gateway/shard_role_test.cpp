@@ -98,6 +98,49 @@ TEST_F(ShardRoleTest, DrainedHolderHandsOverAndBecomesIdle) {
   EXPECT_THAT(group.read_shard().outages(), IsEmpty());
 }
 
+TEST_F(ShardRoleTest, HolderResumesIfTheLedgerFailsDuringAHandover) {
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(5ms);
+  group.has_quorum = false;
+  send_core_packets(first, 3);
+  group.run_for(600ms);
+  send_core_packets(second, 2);
+  group.run_for(3s);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 forwarding", "2 acquiring", "1 holder", "2 standby"));
+  EXPECT_THAT(format_prefixes(first.routes.preferred), Contains("100.64.0.0/12"));
+  const auto count_packets = [&](GatewayGroup::Node& node) {
+    const management::DirectionCounters counters = read_down_counters(node);
+    return counters.lost_packets() + counters.queue_dropped_packets();
+  };
+  EXPECT_EQ(count_packets(first), 5);
+
+  // The aborted commit applies, so its gateway must wait for the resumed holder's lease.
+  group.has_quorum = true;
+  EXPECT_THAT(measure_until_serving(second), testing::AllOf(testing::Ge(standby::lease_duration), testing::Lt(1s)));
+  EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::REPLICA);
+  group.run_for(3s);
+  EXPECT_EQ(count_packets(second), 5);
+}
+
+TEST_F(ShardRoleTest, HolderResumesOnlyAfterTheSuccessorHasAborted) {
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(5ms);
+  group.has_quorum = false;
+  second.is_paused = true;
+  group.run_for(5s);
+  EXPECT_THAT(group.take_transcript(), ElementsAre("1 forwarding", "2 acquiring"));
+}
+
+TEST_F(ShardRoleTest, DrainedGatewayReplacesAFailedSuccessor) {
+  for (uint16_t id = 1; id <= 3; ++id) group.start_witness(id);
+  group.run_for(1s);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(3s);
+  ASSERT_EQ(group.read_shard().holder_id(), 2);
+  second.is_paused = true;
+  EXPECT_LT(measure_until_serving(first), 2500ms);
+}
+
 TEST_F(ShardRoleTest, DrainedHolderKeepsTheShardFromAStandbyWithoutACorePath) {
   second.has_core_link = false;
   group.run_for(200ms);

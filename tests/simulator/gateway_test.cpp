@@ -128,7 +128,8 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGatewayThatForwards) {
   EXPECT_GT(count_dropped_packets(simulation), 100);
   EXPECT_GE(count_dropped_packets(simulation),
             down["offered_packets"].get<uint64_t>() - down["delivered_packets"].get<uint64_t>());
-  EXPECT_EQ(read_first_site(simulation).gateway_failovers(), 0);
+  // The successor aborts the handover, and takes the shard over when the ledger returns.
+  EXPECT_EQ(read_first_site(simulation).gateway_failovers(), 1);
 }
 
 TEST_F(ShardTest, RestartOfEveryGatewayLosesNothing) {
@@ -226,20 +227,33 @@ TEST_F(ShardTest, CrashOfASuccessorBeforeItsCommitIsDeclaredAsAFailover) {
 }
 
 // The parameter is the interval between two downstream packets of a site.
-class DelayedHandoverTest : public ShardTest, public testing::WithParamInterface<Duration> {};
+class DelayedHandoverTest : public ShardTest, public testing::WithParamInterface<Duration> {
+ protected:
+  // The ledger stops just before gateway 0 hands over its shard.
+  void stop_ledger_before_handover(Duration outage_duration, Duration packet_interval) {
+    plan.scenario.traffic.interactive_interval = packet_interval;
+    plan.scenario.groups[0].count = 1;
+    plan.scenario.duration = 30s;
+    add_fault(plan, FaultKind::gateway_partition, 2s, 600ms).peers = PartitionPeers::servers;
+    add_fault(plan, FaultKind::ledger_stop, 2200ms, outage_duration);
+  }
+};
 
-// The ledger stops just before gateway 0 hands over its shard, and for longer than an accepted stream may be silent.
-TEST_P(DelayedHandoverTest, ForwardingLastsUntilTheSuccessorHasCommitted) {
-  plan.scenario.traffic.interactive_interval = GetParam();
-  plan.scenario.groups[0].count = 1;
-  plan.scenario.duration = 30s;
-  add_fault(plan, FaultKind::gateway_partition, 2s, 600ms).peers = PartitionPeers::servers;
-  add_fault(plan, FaultKind::ledger_stop, 2200ms, 20s);
+TEST_F(DelayedHandoverTest, ForwardingLastsUntilTheSuccessorHasCommitted) {
+  stop_ledger_before_handover(1200ms, 100ms);
   Simulation simulation(plan);
-  simulation.run_until(24s);
+  simulation.run_until(5s);
   ASSERT_EQ(read_first_shard(simulation).source(), ledger::ShardRecord::HANDOVER);
   finish_and_expect_pass(simulation);
   EXPECT_EQ(read_first_site(simulation).gateway_failovers(), 0);
+}
+
+TEST_P(DelayedHandoverTest, HolderResumesDuringALongOutageOfTheLedger) {
+  stop_ledger_before_handover(20s, GetParam());
+  Simulation simulation(plan);
+  const Report report = finish_and_expect_pass(simulation);
+  EXPECT_LT(report["longest_stall_ms"], (GetParam() + 3s) / 1ms);
+  EXPECT_LE(read_first_site(simulation).gateway_failovers(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Intervals, DelayedHandoverTest, testing::Values(100ms, 4s));
