@@ -62,6 +62,7 @@ class SiteRoutingTest : public PrivateNetworkTest {
 TEST_F(SiteRoutingTest, BlocksAFamilyThatTheBundleLacks) {
   routing_->set_addresses(SubscriberAddresses{dual_stack_addresses.ipv4_address}, TimePoint());
   EXPECT_EQ(find_lan_outputs(), "bond none");
+  routing_->handle_stop();
   routing_.reset();
   interface_.reset();
   EXPECT_EQ(find_lan_outputs(), "wan wan");
