@@ -28,6 +28,11 @@ uint64_t get_witnessed_version(const std::string& endpoint, uint64_t generation,
   return version;
 }
 
+bool may_replace_cluster(const Request& request, const Cluster& cluster) {
+  return cluster.phase() != OPEN || !request.has_replaceable() ||
+         std::ranges::count(request.replaceable().generations(), cluster.generation()) > 0;
+}
+
 Cluster get_newest_cluster(const PeerDisks& peers) {
   const auto get_rank = [](const Cluster& cluster) { return std::pair(cluster.generation(), cluster.phase()); };
   Cluster newest;

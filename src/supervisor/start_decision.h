@@ -36,6 +36,9 @@ enum class StartDecision { wait_for_bootstrap, wait_for_peers, wait_for_operator
 // Returns the highest version of the disk of `endpoint` in `generation` that a peer or a running process has seen.
 uint64_t get_witnessed_version(const std::string& endpoint, uint64_t generation, const Evidence& evidence);
 
+// Returns false if `cluster` is open, and the sender of `request` had not seen that when it decided to replace it.
+bool may_replace_cluster(const Request& request, const Cluster& cluster);
+
 // Returns the cluster with the highest generation and, within that, the latest phase.
 Cluster get_newest_cluster(const PeerDisks& peers);
 

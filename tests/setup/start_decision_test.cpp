@@ -34,6 +34,16 @@ TEST(StartDecision, VotesOnceEveryPeerAgreesAndClientsHadTimeToReport) {
   EXPECT_EQ(decide_start("a", own_disk, {}, 1, witness_timeout), votes);
 }
 
+TEST(StartDecision, ReplacesAnOpenClusterOnlyIfTheCommandHasSeenIt) {
+  Request request;
+  // An earlier release sends no list.
+  EXPECT_TRUE(may_replace_cluster(request, own_disk.cluster()));
+  request.mutable_replaceable()->add_generations(6);
+  EXPECT_FALSE(may_replace_cluster(request, own_disk.cluster()));
+  EXPECT_TRUE(may_replace_cluster(request, make_disk({}, 7, RESTORING).cluster()));
+  EXPECT_TRUE(may_replace_cluster(request, make_disk({}, 6).cluster()));
+}
+
 TEST(StartDecision, WaitsWhileTheSilentPeersAndItselfAreAQuorum) {
   EXPECT_EQ(decide_start("a", own_disk, make_evidence(1), 3, 100s), waits);
   EXPECT_EQ(decide_start("a", own_disk, make_evidence(2), 5, 100s), waits);

@@ -133,7 +133,7 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   SurveyOptions survey_options = make_survey_options(access, arguments);
   Backup backup = read_backup_file(arguments.path);
   ClusterCreation creation(access.config.ledger, access.ledger_timeout);
-  if (supervisor::MemberClient(access.config.ledger).has_quorum()) {
+  if (creation.poll_quorum()) {
     throw std::runtime_error("the ledger has a quorum, and is newer than any backup");
   }
   // A silent process is found before anything is changed, but the records are read only after the last commit.

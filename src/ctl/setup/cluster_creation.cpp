@@ -15,6 +15,31 @@ namespace stackbond {
 ClusterCreation::ClusterCreation(const EtcdOptions& options, Duration timeout)
     : options_(options), timeout_(timeout), client_(options) {
   wait_for_members({});
+  supervisor::GenerationList& replaceable = *request_.mutable_replaceable();
+  for (const auto& [endpoint, status] : statuses_) {
+    const supervisor::Cluster& cluster = status.disk().cluster();
+    if (cluster.phase() == supervisor::OPEN) replaceable.add_generations(cluster.generation());
+  }
+}
+
+bool ClusterCreation::poll_quorum() {
+  for (const TimePoint deadline = read_monotonic_clock() + timeout_; !client_.has_quorum(); wait_for_members({})) {
+    if (!has_running_majority() || read_monotonic_clock() >= deadline) return false;
+    std::this_thread::sleep_for(50ms);
+  }
+  return true;
+}
+
+// One open member suffices, because the others of its cluster follow it.
+bool ClusterCreation::has_running_majority() const {
+  return std::ranges::any_of(request_.replaceable().generations(), [this](uint64_t generation) {
+    const size_t running_count = std::ranges::count_if(statuses_, [&](const auto& entry) {
+      const supervisor::Status& status = entry.second;
+      return status.disk().cluster().generation() == generation &&
+             (status.state() == "starting" || status.state() == "voter");
+    });
+    return 2 * running_count > options_.endpoints.size();
+  });
 }
 
 bool ClusterCreation::has_cluster(supervisor::Phase phase) const {
@@ -38,6 +63,8 @@ void ClusterCreation::stage_cluster(supervisor::Phase phase) {
   // A member whose etcd is stopped before it has stored the member list can never start with that data.
   supervisor::MemberClient staging_client(get_staging_options());
   wait_for_members([&](const std::string& endpoint, const supervisor::Status& status) {
+    if (!supervisor::may_replace_cluster(request_, status.disk().cluster()))
+      throw std::runtime_error("another command has opened a ledger meanwhile; see `ledger status`");
     // A running server may report a generation from a clock that was ahead.
     if (status.witnessed_generation() > request_.cluster().generation())
       request_.mutable_cluster()->set_generation(status.witnessed_generation() + 1);

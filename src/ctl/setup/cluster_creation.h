@@ -17,10 +17,14 @@ class ClusterCreation {
   // Returns whether a member has a cluster in `phase`.
   [[nodiscard]] bool has_cluster(supervisor::Phase phase) const;
 
+  // Returns whether the ledger has a quorum. It waits for one while a majority runs an open cluster.
+  bool poll_quorum();
+
   // Returns whether a running server or gateway has used an earlier ledger. It waits for their reports.
   bool has_waiting_client();
 
-  // Stops the old cluster, and starts an empty one that servers and gateways cannot reach.
+  // Stops the old cluster, and starts an empty one that servers and gateways cannot reach. It fails if another
+  // command has opened a cluster since the construction of this object.
   void stage_cluster(supervisor::Phase phase);
   // Adds keys to the staged cluster.
   void store_contents(const LedgerContents& contents);
@@ -34,6 +38,7 @@ class ClusterCreation {
 
   // Repeats request_ until every member answers and meets `is_ready`, which may be empty.
   void wait_for_members(const MemberCondition& is_ready);
+  [[nodiscard]] bool has_running_majority() const;
   [[nodiscard]] uint64_t get_highest_generation() const;
   [[nodiscard]] bool has_requested_cluster(const supervisor::Status& status) const;
   [[nodiscard]] EtcdOptions get_staging_options() const;

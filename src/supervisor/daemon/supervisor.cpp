@@ -60,7 +60,7 @@ class Supervisor {
  private:
   Status handle_request(const Request& request) {
     const std::lock_guard lock(mutex_);
-    if (request.has_cluster()) requested_cluster_ = request.cluster();
+    if (request.has_cluster()) cluster_request_ = request;
     etcd::merge_disk_versions(received_evidence_.witnessed_state, request.witnessed_state());
     received_evidence_.is_start_forced |= request.forces_start() && status_.state() == "waiting_for_peers";
     const TimePoint now = read_monotonic_clock();
@@ -135,11 +135,12 @@ class Supervisor {
 
   void apply_requested_cluster() {
     std::unique_lock lock(mutex_);
-    const Cluster cluster = std::exchange(requested_cluster_, {});
+    const Request request = std::exchange(cluster_request_, {});
     lock.unlock();
+    const Cluster& cluster = request.cluster();
     if (cluster.phase() == OPEN) {
       if (cluster.generation() == state_.cluster().generation()) *state_.mutable_cluster() = cluster;
-    } else if (cluster.generation() > state_.cluster().generation()) {
+    } else if (cluster.generation() > state_.cluster().generation() && may_replace_cluster(request, state_.cluster())) {
       spdlog::info("creating a new cluster: generation={}", cluster.generation());
       start_with_empty_disk(cluster, 0, {});
     }
@@ -147,7 +148,9 @@ class Supervisor {
 
   void check_etcd(const Evidence& evidence) {
     const std::optional<int> exit_status = etcd_->poll_exit_status();
-    if (!exit_status && !is_disk_stale(config_.endpoint, state_, evidence, get_member_count())) return;
+    if (!exit_status && !is_disk_stale(config_.endpoint, state_, evidence, get_member_count()) &&
+        !is_staged_cluster_obsolete(evidence))
+      return;
     if (exit_status) spdlog::error("etcd has ended: exit_status={}", *exit_status);
     const TimePoint now = read_monotonic_clock();
     // A signal, such as the kernel's when memory runs out, says nothing about the data.
@@ -160,6 +163,18 @@ class Supervisor {
       set_activity("etcd_failing", "etcd fails with an empty directory; its own message has the cause");
       retry_time_ = now + failure_retry_interval;
     }
+  }
+
+  // True if this member has staged a cluster while the others have opened another one.
+  bool is_staged_cluster_obsolete(const Evidence& evidence) {
+    const auto is_in_other_majority = [&](const auto& peer) {
+      const uint64_t generation = peer.second.cluster().generation();
+      return generation != state_.cluster().generation() &&
+             has_voting_majority(generation, evidence, get_member_count());
+    };
+    // A member remains in the state "voter" after it has lost its quorum.
+    return state_.cluster().phase() != OPEN && std::ranges::any_of(evidence.peers, is_in_other_majority) &&
+           client_.has_quorum();
   }
 
   // Call this after etcd has ended. This process then is a witness of the versions that it has published.
@@ -392,7 +407,7 @@ class Supervisor {
   // Shared with gRPC's threads.
   std::mutex mutex_;
   Status status_;
-  Cluster requested_cluster_;
+  Request cluster_request_;
   // Without the peers.
   Evidence received_evidence_;
   TimePoint last_report_time_ = distant_past;
