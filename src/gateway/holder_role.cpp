@@ -152,7 +152,7 @@ TimePoint HolderRole::poll() {
     if (has_all_forwarded_packets_) shard_.reporter.retire_forwarding_source();
     if (!predecessor_) shard_.reporter.finish_forwarding(/*are_counts_confirmed=*/true);
   }
-  outages_.update(predecessor_ != nullptr);
+  outages_.update(predecessor_ != nullptr, !may_be_replaced() || context_.is_stopping);
   if (!is_suspending()) {
     compare_trunks();
     update_standby();

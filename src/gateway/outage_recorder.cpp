@@ -43,6 +43,22 @@ ledger::ShardOutage extend_outage(ledger::ShardOutage outage, Duration earlier_d
   return outage;
 }
 
+// The replica's time is too late if the standby read it with a delay, or if the holder's packets reached no server
+// while its heartbeats reached the standby. What is older than max_copy_age is in the replica.
+TimePoint limit_to_witness_times(const ShardState& shard, TimePoint replica_time) {
+  const ShardContext& context = shard.context;
+  const int64_t now_unix_ms = context.options.convert_to_unix_ms(context.now);
+  std::vector<TimePoint> times;
+  for (const ServerId id : context.witnesses.get_responsive_ids()) {
+    if (const auto unix_ms = static_cast<int64_t>(shard.get_vote(id).accounted_unix_ms); unix_ms != 0)
+      times.push_back(context.now - (now_unix_ms - unix_ms) * 1ms);
+  }
+  if (times.empty() || replica_time == distant_past) return replica_time;
+  const auto [earliest_time, latest_time] = std::ranges::minmax(times);
+  const TimePoint failure_time = std::min(replica_time, latest_time);
+  return std::clamp(earliest_time, failure_time - max_copy_age, failure_time);
+}
+
 }  // namespace
 
 OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, bool has_takeover_outage)
@@ -53,9 +69,18 @@ OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, 
       probe_return_time_(start_time_),
       collected_time_(start_time_) {
   (previous_holder_id == GatewayId{} ? shard.accounted_time : takeover_time_) = start_time_;
+  if (shard.record.get_record().source() == ledger::ShardRecord::REPLICA)
+    shard.accounted_time = limit_to_witness_times(shard, shard.accounted_time);
 }
 
-void OutageRecorder::update(bool is_forwarding) {
+void OutageRecorder::update(bool is_forwarding, bool is_preferred) {
+  if (!is_preferred) {
+    preference_loss_time_ = std::min(preference_loss_time_, shard_.context.now);
+  } else if (const TimePoint time = std::exchange(preference_loss_time_, no_deadline); time != no_deadline) {
+    // The core may have sent the packets to a gateway that has failed with its counts.
+    add_outage(shard_.get_self_id(), shard_.context.options.convert_to_unix_ms(time),
+               shard_.context.now + standby::core_port_delay);
+  }
   if (is_awaiting_route()) finish_takeover_outage();
   if (is_awaiting_route()) return;
   collect_link_outages();
@@ -63,7 +88,7 @@ void OutageRecorder::update(bool is_forwarding) {
     pending_outages_.push_back(extend_outage(*takeover_outage_, max_copy_age + max_pending_age));
     takeover_outage_.reset();
   }
-  if (pending_outages_.empty() && !is_forwarding) shard_.accounted_time = probe_return_time_;
+  if (pending_outages_.empty() && !is_forwarding && is_preferred) shard_.accounted_time = probe_return_time_;
 }
 
 void OutageRecorder::commit_outages() {
@@ -121,8 +146,10 @@ void OutageRecorder::collect_link_outages() {
   const std::deque<RouterProbes::Gap>& gaps = path.get_link_gaps();
   if (gaps.empty() || gaps.back().end_time <= collected_time_) return;
   for (const auto& [start_time, end_time] : gaps) {
-    if (end_time > collected_time_)
-      add_outage(shard_.get_self_id(), to_unix_ms(std::max(start_time, start_time_)), end_time);
+    if (end_time <= collected_time_) continue;
+    // The probe that ended the gap may be a later one of the round that started at `end_time`.
+    add_outage(shard_.get_self_id(), to_unix_ms(std::max(start_time, start_time_)),
+               std::min(end_time + PathMonitor::probe_interval, shard_.context.now));
   }
   collected_time_ = gaps.back().end_time;
 }

@@ -16,7 +16,8 @@ class OutageRecorder {
     has_takeover_outage_ = true;
   }
   // Collects outages, and advances ShardState::accounted_time. Packets may still end at a holder that `is_forwarding`.
-  void update(bool is_forwarding);
+  // Unless this gateway's route `is_preferred`, they may end at any other gateway.
+  void update(bool is_forwarding, bool is_preferred);
   // Call it only while the shard's record may be committed.
   void commit_outages();
   // Returns whether the end of the takeover's outage still depends on PathMonitor::probe_route().
@@ -38,6 +39,7 @@ class OutageRecorder {
   // Until it has been extended.
   std::optional<ledger::ShardOutage> takeover_outage_;
   TimePoint probe_return_time_;
+  TimePoint preference_loss_time_ = no_deadline;
   // The gaps that ended by then are in `pending_outages_` or in the record.
   TimePoint collected_time_;
   TimePoint next_commit_time_ = distant_past;

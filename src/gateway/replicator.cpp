@@ -16,6 +16,15 @@ uint64_t count_downstream_packets(const FencedBundle& bundle) {
          count_queued_packets(bundle);
 }
 
+// At least `packet_count` packets have reached the holders of earlier first tenures.
+void raise_earlier_count(FencedBundle& bundle, uint64_t packet_count) {
+  const uint64_t read_count = packet_count + bundle.read_count;
+  const uint64_t known_count = count_downstream_packets(bundle);
+  if (read_count <= known_count) return;
+  bundle.account.record_earlier_packets(read_count - known_count);
+  bundle.mark_urgent();
+}
+
 standby::BundleState describe_bundle(const FencedBundle& bundle) {
   return {.bundle_id = bundle.id,
           .epoch = bundle.epoch,
@@ -36,8 +45,8 @@ standby::BundleState describe_bundle(const FencedBundle& bundle) {
 void Replicator::export_changes(size_t max_count, const StateHandler& handle_state) {
   // The totals accumulate while no witness answers.
   const auto totals = totals_.find(first_tenure_);
-  if (totals != totals_.end() && totals->second.size() > 2 * fence_->get_bundle_count()) collect_all_totals();
-  fence_->get_changes().take_replica_changes(max_count, [&](const FencedBundle& bundle) {
+  if (totals != totals_.end() && totals->second.size() > 4 * fence_->get_bundle_count()) collect_all_totals();
+  fence_->get_changes().take_replica_changes(max_count, [&](FencedBundle& bundle) {
     collect_total(bundle);
     if (handle_state) handle_state(describe_bundle(bundle));
   });
@@ -69,6 +78,7 @@ void Replicator::import_bundle(const standby::BundleState& state, bool is_curren
   bundle.recovered_tenure.reset();
   bundle.ended_term.reset();
   bundle.inherited_count.reset();
+  bundle.collected_inherited_count = 0;
   if (is_current && !bundle.account.is_incomplete()) {
     const uint64_t known_count = count_downstream_packets(bundle);
     bundle.inherited_count = known_count - std::min(known_count, bundle.read_count);
@@ -80,22 +90,38 @@ void Replicator::import_bundle(const standby::BundleState& state, bool is_curren
 
 void Replicator::start_recovery(Incarnation tenure, Incarnation first_tenure) {
   recovered_first_tenure_ = first_tenure;
+  earlier_totals_.clear();
   for (FencedBundle& bundle : fence_->get_bundles()) {
     if (bundle.account.is_empty() || bundle.recovered_tenure == tenure) continue;
     if (std::exchange(bundle.recovered_tenure, tenure)) bundle.inherited_count.reset();
     bundle.trunk_token = {};
     bundle.read_count = 0;
+    bundle.collected_inherited_count = 0;
     bundle.account.start_recovery(std::exchange(bundle.replica_held_count, 0));
   }
 }
 
+// The recovery of this gateway's own state has reset the read counts, but not what the accounts know.
 void Replicator::collect_all_totals() {
   totals_.erase(first_tenure_);
-  for (const FencedBundle& bundle : fence_->get_bundles()) collect_total(bundle);
+  for (FencedBundle& bundle : fence_->get_bundles()) {
+    bundle.collected_inherited_count = 0;
+    if (bundle.read_count > 0 || bundle.recovered_tenure) append_total(bundle);
+  }
 }
 
-void Replicator::collect_total(const FencedBundle& bundle) {
-  if (bundle.read_count > 0) totals_[first_tenure_].push_back({bundle.id, count_downstream_packets(bundle)});
+void Replicator::collect_total(FencedBundle& bundle) {
+  if (bundle.read_count > 0) append_total(bundle);
+}
+
+void Replicator::append_total(FencedBundle& bundle) {
+  std::vector<witness::BundleCount>& totals = totals_[first_tenure_];
+  const uint64_t known_count = count_downstream_packets(bundle);
+  totals.push_back({bundle.id, known_count});
+  const uint64_t inherited_count = known_count - std::min(known_count, bundle.read_count);
+  if (inherited_count <= bundle.collected_inherited_count) return;
+  bundle.collected_inherited_count = inherited_count;
+  totals.push_back({BundleId{to_underlying(bundle.id) | witness::inherited_count_flag}, inherited_count});
 }
 
 void Replicator::count_foreign_packets(BundleId bundle_id, GatewayEvent event, uint64_t packet_count) {
@@ -116,22 +142,41 @@ void Replicator::merge_with_earlier_total(BundleId bundle_id, uint64_t packet_co
 }
 
 void Replicator::apply_earlier_totals(Incarnation first_tenure, std::span<const witness::BundleCount> totals) {
-  for (const auto& [bundle_id, packet_count] : totals) {
-    FencedBundle* const bundle = fence_->find_bundle(bundle_id);
+  for (const auto& [key, packet_count] : totals) {
+    const bool is_inherited_count = (to_underlying(key) & witness::inherited_count_flag) != 0;
+    FencedBundle* const bundle = fence_->find_bundle(BundleId{to_underlying(key) & ~witness::inherited_count_flag});
     if (bundle == nullptr) continue;
-    // After two takeovers, what the holder between them has read must not hide the earlier one's packets.
-    if (bundle->recovered_tenure && bundle->inherited_count && first_tenure != recovered_first_tenure_) {
-      if (packet_count <= *bundle->inherited_count) continue;
-      count_foreign_packets(bundle_id, GatewayEvent::unconfirmed,
-                            packet_count - *std::exchange(bundle->inherited_count, packet_count));
+    if (!bundle->recovered_tenure) {
+      raise_earlier_count(*bundle, packet_count);
       continue;
     }
-    const uint64_t read_count = packet_count + bundle->read_count;
-    const uint64_t known_count = count_downstream_packets(*bundle);
-    if (read_count <= known_count) continue;
-    bundle->account.record_earlier_packets(read_count - known_count);
-    bundle->mark_urgent();
+    const auto [entry, is_new] = earlier_totals_.try_emplace(bundle->id);
+    EarlierTotals& earlier = entry->second;
+    if (is_new) earlier.previous_inherited_count = bundle->inherited_count;
+    if (first_tenure != recovered_first_tenure_) {
+      earlier.older_total = std::max(earlier.older_total, packet_count);
+    } else if (is_inherited_count) {
+      earlier.previous_inherited_count = std::max(earlier.previous_inherited_count.value_or(0), packet_count);
+    } else {
+      earlier.previous_total = std::max(earlier.previous_total, packet_count);
+    }
+    merge_earlier_totals(*bundle, earlier);
   }
+}
+
+// After two takeovers, what the holder between them has read must neither hide the earlier one's packets nor repeat
+// them.
+void Replicator::merge_earlier_totals(FencedBundle& bundle, const EarlierTotals& earlier) {
+  if (bundle.inherited_count) {
+    // The previous holder's total has brought what that holder had learned after its copy.
+    const uint64_t known_count = std::max(*bundle.inherited_count, earlier.previous_inherited_count.value_or(0));
+    if (earlier.older_total > known_count)
+      bundle.record_event(GatewayEvent::unconfirmed, earlier.older_total - known_count);
+    bundle.inherited_count = std::max(known_count, earlier.older_total);
+  }
+  const uint64_t previous_read_count =
+      earlier.previous_total - std::min(earlier.previous_total, earlier.previous_inherited_count.value_or(UINT64_MAX));
+  raise_earlier_count(bundle, std::max(earlier.previous_total, earlier.older_total + previous_read_count));
 }
 
 }  // namespace stackbond

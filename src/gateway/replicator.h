@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 
@@ -55,12 +57,24 @@ class Replicator {
   void merge_with_earlier_total(BundleId bundle_id, uint64_t packet_count);
 
  private:
-  void collect_total(const FencedBundle& bundle);
+  // What the witnesses have returned for one bundle since the latest recovery.
+  struct EarlierTotals {
+    // Of the holders with `recovered_first_tenure_`, and the part of it that they had not read themselves, if known.
+    uint64_t previous_total = 0;
+    std::optional<uint64_t> previous_inherited_count;
+    // Of any holder before them.
+    uint64_t older_total = 0;
+  };
+
+  static void merge_earlier_totals(FencedBundle& bundle, const EarlierTotals& earlier);
+  void collect_total(FencedBundle& bundle);
+  void append_total(FencedBundle& bundle);
 
   EpochFence* fence_;
   Incarnation first_tenure_{};
   Incarnation recovered_first_tenure_{};
   Totals totals_;
+  absl::flat_hash_map<BundleId, EarlierTotals> earlier_totals_;
 };
 
 }  // namespace stackbond

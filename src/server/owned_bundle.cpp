@@ -37,12 +37,29 @@ OwnedBundle::OwnedBundle(const InstallBundle& installation, const OwnedBundle* p
     preload_budget_ =
         predecessor->link_ ? predecessor->link_->get_final_preload_budget() : predecessor->preload_budget_;
     rate_plan_ = predecessor->rate_plan_;
-    if (predecessor->installation_.session_id != installation.session_id) upstream_policer_.start_session();
+    if (predecessor->installation_.session_id != installation.session_id) {
+      upstream_policer_.start_session();
+      inherit_account(*predecessor);
+    }
   } else if (installation.is_stall_move) {
     // A site can cause such a move, so it gets no more credit than the longest stall needs.
     upstream_policer_.limit_credit(timing::resume_limit, now);
     preload_budget_.remove_credit(now);
   }
+}
+
+// If the gateway has failed, only this copy has the end of the previous session. With consecutive epochs no other owner
+// has served either session, so the new one starts at position 0.
+void OwnedBundle::inherit_account(const OwnedBundle& predecessor) {
+  if (!predecessor.account_ || to_underlying(predecessor.get_epoch()) + 1 != to_underlying(get_epoch()) ||
+      predecessor.installation_.shard_id != installation_.shard_id) {
+    return;
+  }
+  account_ = predecessor.account_;
+  account_->record_unconfirmed_returns(predecessor.returned_enqueue_times_.size());
+  if (const auto position = account_->get_position(); predecessor.link_ && position && predecessor.forwarded_below_)
+    account_->record_undelivered({*position, *predecessor.forwarded_below_}, LossReason::unconfirmed);
+  account_->start_session(installation_.session_id);
 }
 
 void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {

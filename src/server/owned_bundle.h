@@ -125,6 +125,7 @@ class OwnedBundle final : private LinkListener {
   TimePoint poll_idle_timeout(TimePoint now);
   void release_slot(ChannelIndex channel);
   [[nodiscard]] bool has_unreported_counts() const;
+  void inherit_account(const OwnedBundle& predecessor);
   void send_checkpoint();
 
   // owned_bundle_handover.cpp

@@ -60,7 +60,8 @@ struct Claim {
   Incarnation incarnation{};
   SessionId session_id{};
   SubscriberAddresses addresses;
-  // The owner's copy from an earlier term of this epoch. Only the successor of a failed gateway uses it.
+  // The owner's copy from an earlier term of this epoch, or from the session before it. Only the successor of a failed
+  // gateway uses it.
   std::optional<BundleAccount> account;
   ShardId shard_id{};
   STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, account, shard_id);

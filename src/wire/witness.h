@@ -63,6 +63,10 @@ struct BundleCount {
 // unreported  The downstream packets that have reached a thread and no account. The source is that `sender`.
 STACKBOND_NAMED_ENUM(CountKind, total, unreported);
 
+// Among totals, an entry with this bit in its `bundle_id` has the part of that total which was read before the source's
+// first tenure. It is sent only when it rises. Earlier releases keep it, and ignore it as that of an unknown bundle.
+inline constexpr uint32_t inherited_count_flag = uint32_t{1} << 31;
+
 // From a gateway: keep these counts. From a witness to the shard's holder: their source has fallen silent.
 struct Counts {
   ShardId shard_id{};
