@@ -46,6 +46,7 @@ struct DeploymentHistory {
   // In the order of time.
   std::vector<std::pair<Duration, ShardObserved>> shard_records;
   std::vector<std::pair<Duration, RouteObserved>> routes;
+  Duration time_tolerance{};
 };
 
 // Returns the intervals of `entries` that have `key`, or without one all of them.

@@ -1,7 +1,6 @@
 #include "lab/checker/checker.h"
 
 #include <deque>
-#include <map>
 
 #include "lab/checker/continuity_check.h"
 #include "lab/checker/join_check.h"
@@ -53,9 +52,7 @@ class SiteChecks {
                              event.sequence_error_count);
   }
 
-  // `unattributed_counts` has the packets per shard that its unattributed_packets have excused so far.
-  void finish(const DeploymentHistory& history, std::map<ShardId, uint64_t>& unattributed_counts,
-              const CheckContext& context) {
+  void finish(const DeploymentHistory& history, const CheckContext& context) {
     if (continuity_.has_session()) {
       ++context.findings.sites[SiteCounter::connected];
     } else if (joins_.is_refused()) {
@@ -65,11 +62,10 @@ class SiteChecks {
         !counter_read_time_ && !is_shard_readable(history, continuity_.get_shard(), context.time);
     if (!history.gateway_faults.empty() && is_unreadable) {
       ++context.findings.sites[SiteCounter::unchecked];
-      upstream_.finish(UINT64_MAX, context);
+      upstream_.finish(UINT64_MAX, list_gateway_failures(history), context);
     } else {
       check_conservation(
-          history, unattributed_counts[continuity_.get_shard()],
-          {context.plan, context.findings, context.site_index, counter_read_time_.value_or(context.time)});
+          history, {context.plan, context.findings, context.site_index, counter_read_time_.value_or(context.time)});
     }
     joins_.finish(history, context);
     continuity_.finish(history, context);
@@ -83,7 +79,16 @@ class SiteChecks {
   [[nodiscard]] std::span<const AddressLease> get_leases() const { return ownership_.get_leases(); }
 
  private:
-  void check_conservation(const DeploymentHistory& history, uint64_t& unattributed_count, const CheckContext& context) {
+  // Each extends to the site's next lasting term. No survivor may know which earlier packets have reached the core.
+  [[nodiscard]] std::vector<Interval> list_gateway_failures(const DeploymentHistory& history,
+                                                            std::span<const Interval> uncounted_intervals = {}) const {
+    std::vector<Interval> failures = find_holder_impairments(history, continuity_.get_shard());
+    std::ranges::copy(uncounted_intervals, std::back_inserter(failures));
+    for (Interval& failure : failures) failure.end = continuity_.get_owners().find_lasting_term_time(failure.end);
+    return failures;
+  }
+
+  void check_conservation(const DeploymentHistory& history, const CheckContext& context) {
     const bool has_lost_power = continuity_.has_lost_power();
     const bool has_gateway_fault = !history.gateway_faults.empty();
     // Only a gateway that has declared a failover may have left packets uncounted.
@@ -91,28 +96,20 @@ class SiteChecks {
         counters_.down.failover_count > 0
             ? find_uncounted_intervals(history, continuity_.get_shard(), has_lost_power, context)
             : std::vector<Interval>();
+    const std::vector<Interval> excuses =
+        find_loss_excuses(history, continuity_.get_shard(), intervals, context.plan.scenario);
     const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
     const CounterAllowance allowance{continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
-                                     has_lost_power && !intervals.empty()};
-    LossBounds down = downstream_.compute_loss_bounds(
-        find_downstream_excuses(history, continuity_.get_shard(), intervals, context.plan.scenario));
+                                     has_lost_power && !intervals.empty() && !excuses.empty()};
+    const LossBounds down = downstream_.compute_loss_bounds(excuses);
     context.findings.site_deliveries.push_back({context.get_site().bursts.down.peak_rate,
                                                 downstream_.get_matcher().get_offered_bytes(),
                                                 downstream_.get_matcher().get_delivered_bytes()});
-    if (has_gateway_fault) {
-      const uint64_t available_count =
-          counters_.down.unattributed_count - std::min(counters_.down.unattributed_count, unattributed_count);
-      const uint64_t count =
-          std::min(count_uncounted_packets(counters_.down, down, allowance.is_settled), available_count);
-      down.min_missing_count -= count;
-      unattributed_count += count;
-    }
     check_counters(counters_.down, down, allowance, context);
-    check_counters(counters_.up, upstream_.compute_loss_bounds(context.time, allowance.is_settled, intervals),
-                   allowance, context);
-    upstream_.finish(
-        has_gateway_failed ? (allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count) : 0,
-        context);
+    check_counters(counters_.up, upstream_.compute_loss_bounds(context.time, allowance.is_settled, excuses), allowance,
+                   context);
+    upstream_.finish(allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count,
+                     list_gateway_failures(history, intervals), context);
   }
 
   UpstreamCheck upstream_;
@@ -217,7 +214,8 @@ struct Checker::State {
   std::deque<Sink> sinks;
 };
 
-Checker::Checker(const RunPlan& plan) : state_(new State{plan, std::vector<SiteChecks>(plan.sites.size())}) {}
+Checker::Checker(const RunPlan& plan, Duration time_tolerance)
+    : state_(new State{plan, std::vector<SiteChecks>(plan.sites.size()), {.time_tolerance = time_tolerance}}) {}
 
 Checker::~Checker() = default;
 
@@ -227,11 +225,9 @@ Findings Checker::finish() {
   Findings findings;
   for (Sink& sink : state_->sinks) findings += sink.finish();
   std::vector<AddressLease> leases;
-  std::map<ShardId, uint64_t> unattributed_counts;
   for (size_t index = 0; index < state_->sites.size(); ++index) {
     SiteChecks& site = state_->sites[index];
-    site.finish(state_->history, unattributed_counts,
-                {state_->plan, findings, index, get_run_end(state_->plan.scenario)});
+    site.finish(state_->history, {state_->plan, findings, index, get_run_end(state_->plan.scenario)});
     std::ranges::copy(site.get_leases(), std::back_inserter(leases));
   }
   check_address_reuse(std::move(leases), state_->plan, findings);

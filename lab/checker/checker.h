@@ -17,8 +17,11 @@ namespace stackbond::lab {
 
 class Checker {
  public:
-  // `plan` must outlive the checker.
-  explicit Checker(const RunPlan& plan);
+  // A real run's generator may send a packet this long after it has recorded the offer, and its hosts' clocks differ.
+  static constexpr Duration default_time_tolerance = 50ms;
+
+  // `plan` must outlive the checker. `time_tolerance` is the error of comparing an offer with a listed outage.
+  explicit Checker(const RunPlan& plan, Duration time_tolerance = default_time_tolerance);
   Checker(const Checker&) = delete;
   Checker& operator=(const Checker&) = delete;
   ~Checker();

@@ -9,9 +9,11 @@ namespace {
 
 // A shorter stall meets any limit, so its excuses are not examined.
 constexpr Duration min_examined_stall = 250ms;
-// The limit after a gateway fault that no other fault accompanies, for a site with a channel of at most this delay.
-constexpr Duration takeover_limit = 1500ms;
-constexpr Duration max_takeover_channel_delay = 150ms;
+// The limits after a single fault, for a site with a channel of at most max_fast_channel_delay: a gateway's failure,
+// and a gateway or an owner that fails only in part.
+constexpr Duration takeover_limit = 1s;
+constexpr Duration partial_failure_limit = 2s;
+constexpr Duration max_fast_channel_delay = 150ms;
 constexpr Duration stall_window = 10s;
 constexpr Duration settle_duration = 2500ms;
 // Fewer packets than this may all be lost without any defect.
@@ -164,19 +166,49 @@ std::vector<Interval> ContinuityCheck::find_counted_parts(Interval stall, const 
   return split_interval(stall, owners_.find_excuses(stall, shard_, history, context));
 }
 
+// Returns the fault of the site's owner if it leaves the process running and is the only fault near `stall`, or null.
+const Fault* ContinuityCheck::find_single_partial_fault(Interval stall, const DeploymentHistory& history,
+                                                        const Scenario& scenario) const {
+  const Interval window{stall.begin - max_stall_limit, stall.end};
+  const auto is_near = [&](const Interval& interval) { return interval.overlaps(window); };
+  const auto is_fault_near = [&](const Fault& fault) { return is_near(get_fault_interval(scenario, fault)); };
+  if (std::ranges::count_if(scenario.faults, is_fault_near) != 1) return nullptr;
+  const auto fault = std::ranges::find_if(scenario.faults, is_fault_near);
+  if (fault->kind != FaultKind::server_partition && !fault->is_filter_fault()) return nullptr;
+  const std::optional<size_t> term_index = find_faulted_term(fault - scenario.faults.begin(), history, scenario);
+  if (!term_index) return nullptr;
+  const auto is_other_fault = [&](const auto& impairment) {
+    return is_near(impairment.second) &&
+           (impairment.first != owner_changes_[*term_index].owner || impairment.second.begin != fault->start);
+  };
+  const bool has_other_fault = std::ranges::any_of(history.server_impairments, is_other_fault) ||
+                               std::ranges::any_of(select_intervals(history.gateway_impairments), is_near) ||
+                               std::ranges::any_of(select_intervals(history.outages), is_near);
+  return has_other_fault ? nullptr : &*fault;
+}
+
+Duration ContinuityCheck::find_stall_limit(Interval stall, const DeploymentHistory& history,
+                                           const CheckContext& context) const {
+  const Scenario& scenario = context.plan.scenario;
+  if (stall.get_length() <= takeover_limit || get_lowest_delay(context.get_site()) > max_fast_channel_delay)
+    return scenario.stall_limit;
+  const Interval early_part{stall.begin, std::min(stall.end, stall.begin + partial_failure_limit)};
+  const Fault* const gateway_fault = find_single_gateway_fault(history, shard_, early_part, scenario);
+  const Fault* const fault =
+      gateway_fault != nullptr ? gateway_fault : find_single_partial_fault(early_part, history, scenario);
+  if (fault == nullptr) return scenario.stall_limit;
+  const Duration limit = fault == gateway_fault && !fault->is_filter_fault() ? takeover_limit : partial_failure_limit;
+  // Service that resumes just after an offer shows only at the next one.
+  return std::min(scenario.stall_limit,
+                  std::max(fault->start - stall.begin, Duration{}) + limit + scenario.traffic.interactive_interval);
+}
+
 // Returns the violations that it has reported.
 std::vector<Interval> ContinuityCheck::judge_stalls(const DeploymentHistory& history,
                                                     const CheckContext& context) const {
-  const Scenario& scenario = context.plan.scenario;
-  const bool has_fast_channel = get_lowest_delay(context.get_site()) <= max_takeover_channel_delay;
   std::vector<Interval> violations;
   for (const auto& [direction, stall] : stalls_) {
-    Duration limit = scenario.stall_limit;
-    if (has_fast_channel && stall.get_length() > takeover_limit) {
-      const auto start =
-          find_single_gateway_fault(history, shard_, {stall.begin, stall.begin + takeover_limit}, scenario);
-      if (start) limit = std::min(limit, std::max(*start, stall.begin) + takeover_limit - stall.begin);
-    }
+    const Duration limit = find_stall_limit(stall, history, context);
     for (const Interval& part : find_counted_parts(stall, history, context)) {
       context.findings.longest_stall = std::max(context.findings.longest_stall, part.get_length());
       if (part.get_length() <= limit) continue;

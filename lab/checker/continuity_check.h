@@ -40,6 +40,7 @@ class ContinuityCheck {
   void finish(const DeploymentHistory& history, const CheckContext& context);
 
   [[nodiscard]] ShardId get_shard() const { return shard_; }
+  [[nodiscard]] const OwnerHistory& get_owners() const { return owners_; }
   [[nodiscard]] bool has_session() const { return has_session_; }
   [[nodiscard]] bool has_lost_power() const { return has_lost_power_; }
   // True if the site had a session, one term and no outage for long enough to settle its counters by `context.time`.
@@ -69,6 +70,10 @@ class ContinuityCheck {
                                                         const Scenario& scenario) const;
   [[nodiscard]] std::vector<Interval> find_counted_parts(Interval stall, const DeploymentHistory& history,
                                                          const CheckContext& context) const;
+  [[nodiscard]] const Fault* find_single_partial_fault(Interval stall, const DeploymentHistory& history,
+                                                       const Scenario& scenario) const;
+  [[nodiscard]] Duration find_stall_limit(Interval stall, const DeploymentHistory& history,
+                                          const CheckContext& context) const;
   std::vector<Interval> judge_stalls(const DeploymentHistory& history, const CheckContext& context) const;
   void judge_refusals(const DeploymentHistory& history, const CheckContext& context) const;
   void classify_stall(size_t fault_index, const DeploymentHistory& history, const CheckContext& context) const;

@@ -132,9 +132,8 @@ struct CountersRead {
   uint64_t pending_count = 0;
   uint64_t source_rejected_count = 0;
   uint64_t sequence_error_count = 0;
-  // Downstream: the bundle's gateway_failovers, and the unattributed_packets of its whole shard.
+  // Downstream: the bundle's gateway_failovers.
   uint64_t failover_count = 0;
-  uint64_t unattributed_count = 0;
 };
 
 // A site host checks its packets itself. In its record, the next six events replace those of single packets.

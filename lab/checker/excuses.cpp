@@ -80,6 +80,13 @@ Duration OwnerHistory::find_next_term_time(Duration time) const {
   return position == term_times_.end() ? Duration::max() : *position;
 }
 
+Duration OwnerHistory::find_lasting_term_time(Duration time) const {
+  do {
+    time = find_next_term_time(time);
+  } while (time != Duration::max() && find_next_term_time(time) - time < max_flight_time);
+  return time;
+}
+
 Duration OwnerHistory::find_successor_term_time(EpochIterator epoch) const {
   Duration time = Duration::max();
   while (++epoch != epochs_.end()) time = std::min(time, epoch->second.first_term_time);

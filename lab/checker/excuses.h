@@ -27,6 +27,8 @@ class OwnerHistory {
   void add_commit(const OwnerCommitted& event, Duration time);
   void add_session_end(Duration time) { session_end_times_.push_back(time); }
 
+  // Returns the start of the first term after `time` that lasted for max_flight_time, or Duration::max().
+  [[nodiscard]] Duration find_lasting_term_time(Duration time) const;
   // Returns every excuse for `stall`, in which the site had power.
   [[nodiscard]] std::vector<Interval> find_excuses(Interval stall, ShardId shard, const DeploymentHistory& history,
                                                    const CheckContext& context) const;

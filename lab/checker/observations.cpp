@@ -61,7 +61,6 @@ void record_gateway_response(const management::Response& response, Duration time
     sink.record_event({time, get_site_index(bundle.bundle_id()), up});
     CountersRead down = convert_counters(Direction::down, bundle.down());
     down.failover_count = bundle.gateway_failovers();
-    down.unattributed_count = bundle.shard_unattributed_packets();
     sink.record_event({time, get_site_index(bundle.bundle_id()), down});
   }
 }

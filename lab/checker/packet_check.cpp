@@ -181,7 +181,8 @@ void UpstreamCheck::export_state(uint32_t site_index, EventSink& sink) {
   sink.record_event({{}, site_index, counted});
 }
 
-void UpstreamCheck::finish(uint64_t unconfirmed_count, const CheckContext& context) {
+void UpstreamCheck::finish(uint64_t unconfirmed_count, std::span<const Interval> gateway_failures,
+                           const CheckContext& context) {
   uint64_t lost_count = 0;
   std::pair<uint32_t, SequenceNumber> first_lost{UINT32_MAX, 0};
   for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
@@ -195,8 +196,11 @@ void UpstreamCheck::finish(uint64_t unconfirmed_count, const CheckContext& conte
   context.report_violation(ViolationKind::acknowledged_lost, lost_count,
                            "{} acknowledged packets never reached the core, first sequence {} of session {}",
                            lost_count, first_lost.second, first_lost.first);
-  if (early_skips_.size() <= unconfirmed_count) return;
   for (const auto& [time, packet] : early_skips_) {
+    const auto is_in_flight = [flight = Interval{packet.time, time}](const Interval& failure) {
+      return failure.overlaps(flight);
+    };
+    if (early_skips_.size() <= unconfirmed_count && std::ranges::any_of(gateway_failures, is_in_flight)) continue;
     CheckContext{context.plan, context.findings, context.site_index, time}.report_violation(
         ViolationKind::early_skip, 1, "up sequence {} was skipped {:.0f} ms after it was numbered", packet.sequence,
         to_milliseconds(time - packet.time));
@@ -292,12 +296,6 @@ LossBounds DownstreamCheck::compute_loss_bounds(std::span<const Interval> uncoun
           missing_count - excused_count, missing_count};
 }
 
-uint64_t count_uncounted_packets(const CountersRead& counters, const LossBounds& bounds, bool is_settled) {
-  return compute_excess(bounds.min_missing_count, counters.lost_count + counters.queue_dropped_count +
-                                                      counters.source_rejected_count +
-                                                      (is_settled ? 0 : counters.pending_count));
-}
-
 void check_counters(const CountersRead& counters, const LossBounds& bounds, CounterAllowance allowance,
                     const CheckContext& context) {
   const bool is_settled = allowance.is_settled;
@@ -306,7 +304,7 @@ void check_counters(const CountersRead& counters, const LossBounds& bounds, Coun
   const uint64_t exact_lost_count = compute_excess(counters.lost_count, counters.unconfirmed_count);
   const uint64_t uncounted = std::max({
       compute_excess(bounds.min_lost_count, counters.lost_count + allowed_pending),
-      count_uncounted_packets(counters, bounds, is_settled),
+      compute_excess(bounds.min_missing_count, counters.lost_count + dropped_count + allowed_pending),
       compute_excess(counters.delivered_count, bounds.delivered_count),
       counters.pending_count - allowed_pending,
   });

@@ -67,8 +67,9 @@ class UpstreamCheck {
   // Records the events that give another instance the same loss bounds and early skips.
   void export_state(uint32_t site_index, EventSink& sink);
 
-  // Reports what only the end of the run can show. A gateway's failure has skipped up to `unconfirmed_count` packets.
-  void finish(uint64_t unconfirmed_count, const CheckContext& context);
+  // Reports what only the end of the run can show. Up to `unconfirmed_count` packets may be skipped early, if
+  // they were in flight in one of the `gateway_failures`.
+  void finish(uint64_t unconfirmed_count, std::span<const Interval> gateway_failures, const CheckContext& context);
   // `is_settled`: the latest session has had the time to deliver or report everything before `read_time`.
   // What an earlier session lost in `uncounted_intervals` need not be counted.
   LossBounds compute_loss_bounds(Duration read_time, bool is_settled,
@@ -142,12 +143,10 @@ struct CounterAllowance {
   bool is_settled = false;
   // The site has lost power, or a gateway has failed.
   bool allows_unconfirmed = false;
-  // A session has ended while a gateway failed, so its last deliveries may be in no counter.
+  // A session has ended while its gateway was dead in a listed outage, so its last deliveries may be in no counter.
   bool allows_uncounted_deliveries = false;
 };
 
-// Returns how many of the missing packets are in no counter.
-uint64_t count_uncounted_packets(const CountersRead& counters, const LossBounds& bounds, bool is_settled);
 // Holds a gateway's counters against the packets.
 void check_counters(const CountersRead& counters, const LossBounds& bounds, CounterAllowance allowance,
                     const CheckContext& context);

@@ -17,8 +17,6 @@ constexpr Duration takeover_duration = 50ms;
 constexpr Duration load_duration = 1s;
 // The core sends to a previous holder whose session has failed until BFD's timeout.
 constexpr Duration route_change_duration = 200ms;
-// A shorter interruption of a link can fall between two rounds of probes, like a single lost packet.
-constexpr Duration min_listed_duration = 50ms;
 // A gateway has connected to the servers again this long after a fault.
 constexpr Duration reconnection_duration = 1s;
 // A bundle may be without an owner for this long after another fault.
@@ -58,9 +56,8 @@ std::vector<std::pair<GatewayId, Interval>> list_routes(const DeploymentHistory&
   return routes;
 }
 
-// Returns the intervals in which a packet that the core sent to `gateway` can be known to no surviving process.
-std::vector<Interval> find_dead_intervals(const DeploymentHistory& history, GatewayId gateway,
-                                          const Scenario& scenario) {
+// Returns the crashes of `gateway`, each with the preceding faults that kept it from reporting its counts.
+std::vector<Interval> find_crash_intervals(const DeploymentHistory& history, GatewayId gateway) {
   std::vector<Interval> intervals = select_intervals(history.gateway_crashes, gateway);
   std::vector<Interval> impairments = select_intervals(history.gateway_impairments, gateway);
   std::ranges::sort(impairments, std::greater(), &Interval::end);
@@ -69,6 +66,13 @@ std::vector<Interval> find_dead_intervals(const DeploymentHistory& history, Gate
       if (impairment.end > crash.begin - reconnection_duration) crash.begin = std::min(crash.begin, impairment.begin);
     }
   }
+  return intervals;
+}
+
+// Returns the intervals in which a packet that the core sent to `gateway` can be known to no surviving process.
+std::vector<Interval> find_dead_intervals(const DeploymentHistory& history, GatewayId gateway,
+                                          const Scenario& scenario) {
+  std::vector<Interval> intervals = find_crash_intervals(history, gateway);
   for (const Fault& fault : scenario.faults) {
     const bool cuts_link =
         fault.is_gateway_fault() && fault.peers == PartitionPeers::core && fault.direction != FaultDirection::outbound;
@@ -104,10 +108,10 @@ bool has_other_fault(const DeploymentHistory& history, Duration fault_start, Int
          });
 }
 
-// Returns the outages that the shard's record has listed, each starting `age` earlier.
-std::vector<Interval> list_outages(const DeploymentHistory& history, ShardId shard, Duration age) {
+std::vector<Interval> list_outages(const DeploymentHistory& history, ShardId shard) {
   std::vector<Interval> outages = select_intervals(history.listed_outages, shard);
-  for (Interval& outage : outages) outage = {outage.begin - age, outage.end + takeover_duration};
+  for (Interval& outage : outages)
+    outage = {outage.begin - history.time_tolerance, outage.end + history.time_tolerance};
   return outages;
 }
 
@@ -132,11 +136,15 @@ Interval extend_over_outages(Interval interval, const DeploymentHistory& history
   return interval;
 }
 
+ShardObserved find_shard_record(const DeploymentHistory& history, ShardId shard, Duration time) {
+  const std::vector<Period> periods = list_periods(history, shard);
+  return std::ranges::find_if(periods, [&](const Period& period) { return time < period.interval.end; })->record;
+}
+
 }  // namespace
 
 GatewayId find_shard_holder(const DeploymentHistory& history, ShardId shard, Duration time) {
-  const std::vector<Period> periods = list_periods(history, shard);
-  return std::ranges::find_if(periods, [&](const Period& period) { return time < period.interval.end; })->record.holder;
+  return find_shard_record(history, shard, time).holder;
 }
 
 std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, ShardId shard) {
@@ -155,35 +163,34 @@ bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration
   const Interval recent{time - recovery_duration, Duration::max()};
   const auto is_recent = [&](const Interval& outage) { return outage.overlaps(recent); };
   return shard != ShardId{} && !find_fault_start(history, find_shard_holder(history, shard, time), recent) &&
-         std::ranges::none_of(select_intervals(history.outages), is_recent);
+         std::ranges::none_of(select_intervals(history.outages, OutageKind::gateway), is_recent);
 }
 
-std::optional<Duration> find_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
-                                                  const Scenario& scenario) {
+const Fault* find_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
+                                       const Scenario& scenario) {
   const Interval window{stall.begin - recovery_duration, stall.end};
   const auto is_near = [&](const Interval& interval) { return interval.overlaps(window); };
   const auto is_cause = [&](const Fault& fault) {
-    return fault.is_gateway_fault() && !fault.is_filter_fault() && is_near(get_fault_interval(scenario, fault)) &&
-           find_shard_holder(history, shard, fault.start) == static_cast<GatewayId>(fault.gateway_index + 1) &&
+    if (!fault.is_gateway_fault() || !is_near(get_fault_interval(scenario, fault))) return false;
+    const ShardObserved record = find_shard_record(history, shard, fault.start);
+    return record.holder == static_cast<GatewayId>(fault.gateway_index + 1) && record.standby != GatewayId{} &&
            !has_other_fault(history, fault.start, window, scenario);
   };
   const auto fault = std::ranges::find_if(scenario.faults, is_cause);
-  if (fault == scenario.faults.end() || std::ranges::any_of(select_intervals(history.outages), is_near))
-    return std::nullopt;
-  return fault->start;
+  if (fault == scenario.faults.end() || std::ranges::any_of(select_intervals(history.outages), is_near)) return nullptr;
+  return &*fault;
 }
 
-std::vector<Interval> find_downstream_excuses(const DeploymentHistory& history, ShardId shard,
-                                              std::span<const Interval> uncounted_intervals, const Scenario& scenario) {
-  std::vector<Interval> excuses = intersect_intervals(uncounted_intervals, list_outages(history, shard, replica_age));
-  const std::vector<Interval> listed = list_outages(history, shard, owner_copy_age);
+std::vector<Interval> find_loss_excuses(const DeploymentHistory& history, ShardId shard,
+                                        std::span<const Interval> uncounted_intervals, const Scenario& scenario) {
+  const std::vector<Interval> listed = list_outages(history, shard);
+  std::vector<Interval> excuses = intersect_intervals(uncounted_intervals, listed);
   for (const auto& [gateway, route] : list_routes(history, shard)) {
     const std::vector<Interval> faults =
         gateway == GatewayId{} ? std::vector{route} : find_dead_intervals(history, gateway, scenario);
     for (const Interval& dead : intersect_intervals(faults, {&route, 1})) {
       const Interval interval{dead.begin - takeover_duration,
                               std::min(dead.end, get_run_end(scenario)) + takeover_duration};
-      if (dead.get_length() < min_listed_duration) excuses.push_back(interval);
       std::ranges::copy(intersect_intervals({&interval, 1}, listed), std::back_inserter(excuses));
     }
   }
@@ -217,6 +224,12 @@ std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history,
     const Duration time = periods[index].interval.begin;
     const Interval tenure{std::exchange(tenure_start, time), time};
     if (record.source == StateSource::handover) continue;
+    // A holder that survives its replacement reports what it has read.
+    const auto is_in_tenure = [&](const Interval& crash) { return crash.overlaps(tenure); };
+    if (std::ranges::none_of(find_crash_intervals(history, previous.holder), is_in_tenure) &&
+        !has_gateway_restart(context.plan.scenario)) {
+      continue;
+    }
     std::optional<Duration> fault_start = find_fault_start(history, previous.holder, tenure);
     if (!fault_start) fault_start = find_fault_start(history, std::nullopt, tenure);
     // The replica of a standby that failed first is as old as that fault.

@@ -13,25 +13,25 @@ GatewayId find_shard_holder(const DeploymentHistory& history, ShardId shard, Dur
 // Returns the intervals in which the core sent the shard's packets to an impaired gateway.
 std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, ShardId shard);
 
-// Returns whether the shard's holder must answer a query at `time`: it has had no fault, and the ledger no outage, for
-// long enough.
+// Returns whether the shard's holder must answer a query at `time`: it has had no fault, and has reached the ledger,
+// for long enough.
 bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time);
 
-// Returns the start of a crash, a pause or a partition of the shard's holder, if it is the only fault near `stall`.
-std::optional<Duration> find_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
-                                                  const Scenario& scenario);
+// Returns the fault of the shard's holder if it is the only fault near `stall` and the shard had a standby, or null.
+const Fault* find_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
+                                       const Scenario& scenario);
 
 // Returns the faults of the shard's holder during which no standby could replace it.
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, ShardId shard);
 
-// Returns the intervals in which a downstream packet may reach no counter: from the last state that outlived a failed
-// holder until its successor counted. `has_lost_power` applies to the site of `context`.
+// Returns the intervals in which a downstream packet may reach no counter: from the last state that outlived the end of
+// a holder's process until its successor counted. `has_lost_power` applies to the site of `context`.
 std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, ShardId shard, bool has_lost_power,
                                                const CheckContext& context);
 
-// Returns the intervals in which a downstream packet need not be counted: those parts of `uncounted_intervals`, and of
+// Returns the intervals in which a packet need not be counted: those parts of `uncounted_intervals`, and of
 // the core's routes to a dead host or link, for which the shard's record lists an outage.
-std::vector<Interval> find_downstream_excuses(const DeploymentHistory& history, ShardId shard,
-                                              std::span<const Interval> uncounted_intervals, const Scenario& scenario);
+std::vector<Interval> find_loss_excuses(const DeploymentHistory& history, ShardId shard,
+                                        std::span<const Interval> uncounted_intervals, const Scenario& scenario);
 
 }  // namespace stackbond::lab

@@ -111,7 +111,8 @@ Json SiteRecorder::finish() {
     site.upstream.export_state(static_cast<uint32_t>(site_index), events_);
     site.downstream.export_state(static_cast<uint32_t>(site_index), events_);
     // The merge judges the early skips, because it knows the gateways' faults.
-    site.upstream.finish(UINT64_MAX, {plan_, findings_, site_index, get_run_end(plan_.scenario)});
+    site.upstream.finish(UINT64_MAX, std::array{Interval{Duration::min(), Duration::max()}},
+                         {plan_, findings_, site_index, get_run_end(plan_.scenario)});
     site_index += shard_count_;
   }
   return {{"events", events_.encode_events()}, {"findings", findings_}};

@@ -60,6 +60,7 @@ class PlanGenerator {
     if (draw_chance(0.4)) draw_maintenance();
     // New kinds of faults are drawn last, so that a seed keeps the rest of its plan.
     while (draw_chance(0.3)) draw_partial_fault();
+    while (draw_chance(0.5)) draw_change();
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
     plan_.recovery_deadline = last_fault_end_ + recovery_limit;
     scenario_.duration = *plan_.recovery_deadline + observation_duration;
@@ -232,6 +233,14 @@ class PlanGenerator {
         options.max_term_datagram_count = 200;
       };
     }
+  }
+
+  // Even the lowest rate plan has room for the interactive flow.
+  void draw_change() {
+    plan_.changes.push_back({.kind = draw_enumerator<ChangeKind>(),
+                             .start = draw_chance(0.25) ? Duration{} : draw_maintenance_start(),
+                             .site_index = random_.draw_index(site_count_),
+                             .rate_kbps = uint32_t{200} << random_.draw_index(6)});
   }
 
   void draw_server_arguments(Fault& fault) {

@@ -19,13 +19,15 @@ constexpr Duration query_check_interval = 100us;
 constexpr size_t max_gateway_query_size = 2000;
 // From a shard's commit until the core has followed it.
 constexpr Duration route_delay = 20ms;
+// The core's link, and the rounding of a listed outage to milliseconds.
+constexpr Duration time_tolerance = 2ms;
 
 }  // namespace
 
 Simulation::Simulation(SimulationPlan plan, int verbosity)
     : plan_(std::move(plan)),
       run_plan_(make_run_plan(plan_.scenario)),
-      checker_(run_plan_),
+      checker_(run_plan_, time_tolerance),
       group_(plan_, *this),
       events_(group_.infrastructure.events),
       checker_sinks_(events_, [this](LaneIndex) { return &checker_.add_sink(); }),
@@ -40,6 +42,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   follow_shards();
   faults_.emplace(plan_, group_, origin_, [this] { handle_group_change(); });
   maintenance_.emplace(plan_.scenario, group_, origin_, [this] { handle_group_change(); });
+  changes_.emplace(plan_, group_, origin_);
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
   monitor_servers();
   rotation_.follow_announcements();

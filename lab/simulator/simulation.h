@@ -8,6 +8,7 @@
 #include "lab/checker/checker.h"
 #include "lab/checker/report.h"
 #include "lab/simulator/access_model.h"
+#include "lab/simulator/change_model.h"
 #include "lab/simulator/liveness_check.h"
 #include "lab/simulator/maintenance_model.h"
 
@@ -62,6 +63,7 @@ class Simulation final : private CorePort, private EventSink {
   Rotation rotation_;
   std::optional<FaultScheduler> faults_;
   std::optional<MaintenanceModel> maintenance_;
+  std::optional<ChangeModel> changes_;
   std::optional<AccessModel> access_;
   std::vector<DeploymentState> states_;
   // The latest status of each server process, by server index and start count.

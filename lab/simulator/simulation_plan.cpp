@@ -69,6 +69,11 @@ std::string describe_plan(const SimulationPlan& plan) {
     add_line(disturbance.start, disturbance.duration,
              fmt::format("{} {}", get_name(disturbance.kind), describe_arguments(disturbance)));
   }
+  for (const OperatorChange& change : plan.changes) {
+    add_line(
+        change.start, {},
+        fmt::format("change of {} site={} rate_kbps={}", get_name(change.kind), change.site_index, change.rate_kbps));
+  }
   std::string text = fmt::format(
       "servers={} workers={} gateways={} max_bundles={} max_channels={} publication={} direct_return={} "
       "announced_crashes={}\n",

@@ -39,9 +39,24 @@ struct Disturbance {
   LedgerDegradation ledger_degradation;
 };
 
+// rate_plan      The site gets `rate_kbps` in both directions.
+// routed_prefix  The site gets a further prefix, which carries no traffic.
+// site_key       A rotation of the site's key starts.
+// group_key      The group key is rotated.
+STACKBOND_NAMED_ENUM(ChangeKind, rate_plan, routed_prefix, site_key, group_key);
+
+// A change of the configuration that must interrupt nothing.
+struct OperatorChange {
+  ChangeKind kind{};
+  Duration start{};
+  size_t site_index = 0;
+  uint32_t rate_kbps = 0;
+};
+
 struct SimulationPlan {
   Scenario scenario;
   std::vector<Disturbance> disturbances;
+  std::vector<OperatorChange> changes;
   // Each host draws a drift between the negative and the positive value.
   double max_clock_drift = 0;
   // A crashing host closes its TCP connections, as after SIGKILL. Otherwise it is silent, as after a power loss.
@@ -56,7 +71,7 @@ struct SimulationPlan {
   std::function<void(ServerOptions&)> configure_server;
 };
 
-// Returns the group's size and one line per fault and disturbance.
+// Returns the group's size and one line per fault, disturbance and change.
 std::string describe_plan(const SimulationPlan& plan);
 
 }  // namespace stackbond::lab

@@ -33,6 +33,8 @@ class VirtualGroup {
   void query_process(FabricHost host, const management::Request& request, ResponseHandler handle_response);
 
   [[nodiscard]] VirtualProcess& get_process(FabricHost host);
+  // Every process uses this keyring.
+  [[nodiscard]] GroupKeyring& get_keyring() { return group_key_; }
   [[nodiscard]] const Key& get_public_key() const { return identity_.public_key; }
 
   Infrastructure infrastructure;
@@ -53,7 +55,7 @@ class VirtualGroup {
   void finish_query(StreamId stream_id, std::optional<management::Response> response);
 
   SeededRandom random_;
-  Key group_key_;
+  GroupKeyring group_key_;
   KeyPair identity_;
   HostClock operator_clock_;
   VirtualThread operator_thread_;

@@ -175,8 +175,8 @@ void VirtualServer::receive_datagram(const DatagramPath& path, Bytes datagram) {
   });
 }
 
-VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
-                               double max_clock_drift)
+VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, const GroupKeyring& group_key,
+                               CorePort& core_port, double max_clock_drift)
     : VirtualProcess(infrastructure, get_gateway_host(index), 1, max_clock_drift),
       options_{static_cast<GatewayId>(index + 1), get_host_name(get_host()), group_key, get_trunk_address(index)},
       fabric_(infrastructure.fabric),

@@ -110,7 +110,7 @@ class VirtualServer final : public VirtualProcess {
 
 class VirtualGateway final : public VirtualProcess, private CorePort {
  public:
-  VirtualGateway(Infrastructure& infrastructure, size_t index, const Key& group_key, CorePort& core_port,
+  VirtualGateway(Infrastructure& infrastructure, size_t index, const GroupKeyring& group_key, CorePort& core_port,
                  double max_clock_drift);
 
   // The queue of a paused gateway overflows.

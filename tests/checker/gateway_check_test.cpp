@@ -17,7 +17,7 @@ class GatewayCheck : public HistoryTest {
     }
   }
 
-  void fail_gateway() { events_.push_back({10s, 0, GatewayFaulted{14s, GatewayId{1}}}); }
+  void fail_gateway(uint8_t is_crash = 1) { events_.push_back({10s, 0, GatewayFaulted{14s, GatewayId{1}, is_crash}}); }
   void move_shard(StateSource source) {
     events_.push_back({10600ms, 0, ShardObserved{shard, GatewayId{2}, {}, source, 2}});
   }
@@ -49,10 +49,12 @@ TEST_F(GatewayCheck, ExcusesOnlyWhatTheCoreSentIntoTheHoldersDeadLink) {
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
 }
 
+// The packet was offered before the crash, so the core's route excuses nothing.
 TEST_F(GatewayCheck, ExcusesNothingUnlessTheCountersDeclareAFailover) {
   list_outage();
-  fail_gateway();
+  events_.push_back({10290ms, 0, GatewayFaulted{14s, GatewayId{1}, /*is_crash=*/1}});
   move_shard(StateSource::replica);
+  EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), Violations{});
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
 }
 
@@ -85,10 +87,36 @@ TEST_F(GatewayCheck, RequiresCountersUnlessTheHolderIsFaultedAtTheEnd) {
   EXPECT_EQ(check_events(), Violations{});
 }
 
-TEST_F(GatewayCheck, HoldsTheKernelsDropsToTheShardsCounter) {
+TEST_F(GatewayCheck, ExcusesNothingAtAGatewayThatSurvivesItsFault) {
+  fail_gateway(/*is_crash=*/0);
+  move_shard(StateSource::replica);
+  list_outage();
+  EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
+}
+
+TEST_F(GatewayCheck, ExcusesNothingBeforeTheListedOutage) {
   fail_gateway();
-  EXPECT_EQ(check_events({.lost_count = 1, .unattributed_count = 2}), Violations{});
-  EXPECT_EQ(check_events({.lost_count = 1, .unattributed_count = 1}), one_uncounted);
+  move_shard(StateSource::replica);
+  list_outage(10260ms);
+  EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
+}
+
+TEST_F(GatewayCheck, ExcusesNoShortInterruptionThatIsNotListed) {
+  fault_text_ = "[[faults]]\nkind = 'gateway_partition'\npeers = 'core'\nat_s = 10.19\nduration_s = 0.02\n";
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+}
+
+TEST_F(GatewayCheck, AllowsAnEarlySkipOnlyOfAPacketInFlightAtTheFault) {
+  fail_gateway(/*is_crash=*/0);
+  events_.push_back({10s, 0, GatewayImpaired{14s, GatewayId{1}}});
+  time_ = 14100ms;
+  send_upstream(2);
+  time_ += 100ms;
+  deliver_upstream(1);
+  const CountersRead up{.delivered_count = 1, .lost_count = 1, .unconfirmed_count = 1};
+  EXPECT_EQ(check_events({.lost_count = 3}, up), Violations{});
+  events_.push_back({14050ms, 0, TermStarted{{Epoch{1}, 1}, ServerId{1}}});
+  EXPECT_EQ(check_events({.lost_count = 3}, up), (Violations{{"early_skip", 1}}));
 }
 
 }  // namespace

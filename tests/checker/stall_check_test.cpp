@@ -216,25 +216,43 @@ TEST_F(StallCheck, ExcusesOnlyASiteWithoutAChannelThatWorksInBothDirections) {
 }
 
 TEST_F(StallCheck, MeasuresTheStallAfterAGatewayFault) {
-  run_gateway_crash(11400ms);
+  run_gateway_crash(10900ms);
   EXPECT_EQ(count_violations(), 0);
-  EXPECT_EQ(get_longest_stall(StallClass::gateway_faulted), 1420ms);
+  EXPECT_EQ(get_longest_stall(StallClass::gateway_faulted), 920ms);
   add_fault("server_crash", 10, 99, "servers = [1]");
   EXPECT_EQ(count_violations(), 0);
-  EXPECT_EQ(get_longest_stall(StallClass::gateway_and_server_faulted), 1420ms);
+  EXPECT_EQ(get_longest_stall(StallClass::gateway_and_server_faulted), 920ms);
 }
 
 TEST_F(StallCheck, AppliesTheScenariosLowerLimit) {
-  run_gateway_crash(11400ms);
+  run_gateway_crash(10900ms);
   EXPECT_EQ(count_violations(), 0);
-  replacements_ = {{"[servers]", "stall_limit_ms = 1300\n[servers]"}};
+  replacements_ = {{"[servers]", "stall_limit_ms = 800\n[servers]"}};
   EXPECT_EQ(count_violations(), 1);
 }
 
-TEST_F(StallCheck, HoldsAGatewayFaultTo1500MillisecondsUnlessAnotherFaultIsNear) {
-  run_gateway_crash(11600ms);
+TEST_F(StallCheck, HoldsAGatewayFaultToOneSecondUnlessAnotherFaultIsNear) {
+  run_gateway_crash(11040ms);
   EXPECT_EQ(count_violations(), 1);
   add_fault("server_crash", 10, 99, "servers = [1]");
+  EXPECT_EQ(count_violations(), 0);
+}
+
+TEST_F(StallCheck, HoldsAGatewaysPacketLossToTwoSeconds) {
+  stall_flow(10s, 12040ms);
+  add_fault("fabric_loss", 10, 4, "loss_percent = 30\ngateway = 0");
+  EXPECT_EQ(count_violations(), 1);
+  fault_text_.clear();
+  add_fault("fabric_loss", 10.1, 4, "loss_percent = 30\ngateway = 0");
+  EXPECT_EQ(count_violations(), 0);
+}
+
+TEST_F(StallCheck, HoldsAnOwnersPartialFailureToTwoSecondsUnlessAnotherFaultIsNear) {
+  stall_flow(10s, 12040ms);
+  start_term(2, 1);
+  add_fault("fabric_loss", 10, 4, "loss_percent = 30\nservers = [0]");
+  EXPECT_EQ(count_violations(), 1);
+  add_fault("server_pause", 10, 0.1, "servers = [2]");
   EXPECT_EQ(count_violations(), 0);
 }
 

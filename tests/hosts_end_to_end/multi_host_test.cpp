@@ -191,7 +191,7 @@ TEST_F(MultiHostTest, FollowsAGatewayTakeoverWhileSiteHostsDialTwoServers) {
   EXPECT_EQ(report["sites"]["unchecked"], 0);
   // Without a new route, the shard's downstream flows would stall until it returns to its home.
   EXPECT_GT(report["stall_ms"]["gateway_faulted"]["max"], 400);
-  EXPECT_LT(report["stall_ms"]["gateway_faulted"]["max"], 3000);
+  EXPECT_LT(report["stall_ms"]["gateway_faulted"]["max"], 1000);
   EXPECT_THAT(read_whole_file(directory_ / "core-0.txt"), HasSubstr("shard 1 has moved to gateway-1"));
 }
 

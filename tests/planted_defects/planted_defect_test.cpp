@@ -8,10 +8,7 @@ namespace {
 
 void crash_owner(SimulationPlan& plan) { add_fault(plan, FaultKind::server_crash, 1s, std::nullopt, {0}); }
 
-void crash_gateway(SimulationPlan& plan) {
-  plan.scenario.stall_limit = 1500ms;
-  add_fault(plan, FaultKind::gateway_crash, 1s, std::nullopt);
-}
+void crash_gateway(SimulationPlan& plan) { add_fault(plan, FaultKind::gateway_crash, 1s, std::nullopt); }
 
 // Server 2 owns no bundle.
 void crash_gateway_and_server(SimulationPlan& plan) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulator/test_plan.h"
 
 namespace stackbond::lab {
@@ -175,6 +177,125 @@ TEST(GatewayCountersTest, HolderThatStopsWhileCutOffWaitsForAWitness) {
   finish_and_expect_pass(simulation);
 }
 
+// The holder still hears its standby, so it starts a handover that never arrives, and then acquires its own shard
+// again.
+TEST(GatewayCountersTest, HolderThatCannotSendReportsItsTotalsAfterAFailedHandover) {
+  for (Duration start = 2s; start < 2100ms; start += 10ms) {
+    SCOPED_TRACE(start / 1ms);
+    SimulationPlan plan = make_single_site_plan();
+    add_fault(plan, FaultKind::gateway_partition, start, 5s).direction = FaultDirection::outbound;
+    run_and_expect_pass(plan);
+  }
+}
+
+// The second holder stops before its first checkpoint, so the first one takes the shard back from an older one.
+TEST(GatewayCountersTest, SecondHoldersPacketsDoNotHideThoseOfTheFirst) {
+  for (const Duration pause_time : {2560ms, 2600ms, 2700ms}) {
+    SCOPED_TRACE(pause_time / 1ms);
+    SimulationPlan plan = make_single_site_plan();
+    add_fault(plan, FaultKind::gateway_pause, 2s, 1300ms);
+    add_fault(plan, FaultKind::gateway_pause, pause_time, 5s).gateway_index = 1;
+    run_and_expect_pass(plan);
+  }
+}
+
+// The second holder receives the first one's totals after its last checkpoint.
+TEST(GatewayCountersTest, SecondHoldersTotalsDoNotRepeatThoseOfTheFirst) {
+  SimulationPlan plan = make_single_site_plan();
+  add_fault(plan, FaultKind::gateway_pause, 2s, 1600ms);
+  add_fault(plan, FaultKind::ledger_stop, 3550ms, 3650ms);
+  add_fault(plan, FaultKind::gateway_pause, 5500ms, 5s).gateway_index = 1;
+  run_and_expect_pass(plan);
+}
+
+TEST(GatewayCountersTest, NewSessionKeepsTheOwnersCopyForTheGatewaysSuccessor) {
+  SimulationPlan plan = make_single_site_plan();
+  plan.scenario.traffic.rate_mbps[Direction::up] = 2;
+  add_fault(plan, FaultKind::site_power_loss, 3990ms, 20ms);
+  add_fault(plan, FaultKind::gateway_pause, 4s, 3s);
+  run_and_expect_pass(plan);
+}
+
+TEST(OutageStartTest, PrecedesTheCrashAlthoughTheStandbyReadItsHeartbeatLate) {
+  for (const Duration crash_time : {2020ms, 2045ms, 2070ms}) {
+    SCOPED_TRACE(crash_time / 1ms);
+    SimulationPlan plan = make_single_site_plan();
+    add_fault(plan, FaultKind::gateway_pause, crash_time - 55ms, 130ms).gateway_index = 1;
+    add_fault(plan, FaultKind::gateway_crash, crash_time, 3s);
+    run_and_expect_pass(plan);
+  }
+}
+
+// Upstream packets request probes between two rounds.
+TEST(OutageEndTest, FollowsTheReturnOfTheCoreLink) {
+  for (Duration duration = 55ms; duration < 80ms; duration += 6ms) {
+    SCOPED_TRACE(duration / 1ms);
+    SimulationPlan plan = make_single_site_plan();
+    plan.scenario.traffic.rate_mbps[Direction::up] = 2;
+    add_fault(plan, FaultKind::gateway_partition, 2s, duration).peers = PartitionPeers::core;
+    run_and_expect_pass(plan);
+  }
+}
+
+TEST(OutageStartTest, CoversWhatACrashedHolderCouldNotSendToAnyServer) {
+  SimulationPlan plan = make_single_site_plan();
+  add_fault(plan, FaultKind::gateway_partition, 2s, 3s).peers = PartitionPeers::servers;
+  add_fault(plan, FaultKind::gateway_crash, 2200ms, 3s);
+  run_and_expect_pass(plan);
+}
+
+// The known issues of README.md in which no process survives that has counted the packets.
+class UncountedLossTest : public testing::Test {
+ protected:
+  // Returns the length of the outages that the shard lists at the end.
+  static Duration finish_with_known_issue(Simulation& simulation) {
+    const Report report = simulation.finish();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report["violations"]["uncounted_loss"], 0), "uncounted_loss");
+    Duration duration{};
+    const ledger::ShardRecord record = read_first_shard(simulation);
+    for (const ledger::ShardOutage& outage : record.outages())
+      duration += (outage.end_unix_ms() - outage.start_unix_ms()) * 1ms;
+    return duration;
+  }
+
+  SimulationPlan plan = make_single_site_plan();
+};
+
+// The core stays with the standby after the holder's pause, because the holder has no lease.
+TEST_F(UncountedLossTest, StandbyAndEveryServerCrash) {
+  plan.scenario.servers.count = 2;
+  add_fault(plan, FaultKind::gateway_pause, 2s, 1s);
+  add_fault(plan, FaultKind::server_crash, 2200ms, 4s, {0});
+  add_fault(plan, FaultKind::server_crash, 4500ms, 1700ms, {1});
+  add_fault(plan, FaultKind::gateway_crash, 4600ms, 20ms).gateway_index = 1;
+  Simulation simulation(plan);
+  EXPECT_GE(finish_with_known_issue(simulation), 2600ms);
+}
+
+TEST_F(UncountedLossTest, StandbyExitsWhileCutOff) {
+  plan.scenario.duration = 22s;
+  Fault& partition = add_fault(plan, FaultKind::gateway_partition, 2s, 14s);
+  partition.gateway_index = 1;
+  partition.direction = FaultDirection::outbound;
+  add_fault(plan, FaultKind::gateway_partition, 2020ms, 2s).peers = PartitionPeers::core;
+  Simulation simulation(plan);
+  VirtualGateway& standby = simulation.get_group().gateways[1];
+  simulation.run_until(2600ms);
+  standby.start_shutdown();
+  simulation.run_until(2700ms + Gateway::shutdown_timeout);
+  ASSERT_TRUE(standby.is_finished());
+  standby.set_running(false);
+  standby.set_running(true);
+  EXPECT_GE(finish_with_known_issue(simulation), 2s);
+}
+
+TEST_F(UncountedLossTest, CoreLinkFailsBetweenTwoProbes) {
+  for (const Duration start : {2000ms, 3008ms, 4016ms})
+    add_fault(plan, FaultKind::gateway_partition, start, 4ms).peers = PartitionPeers::core;
+  Simulation simulation(plan);
+  finish_with_known_issue(simulation);
+}
+
 class OneWayPartitionTest : public testing::TestWithParam<std::tuple<PartitionPeers, FaultDirection>> {};
 
 TEST_P(OneWayPartitionTest, StallsTheShardLikeAnyGatewayFaultAndCountsTheLoss) {
@@ -185,7 +306,7 @@ TEST_P(OneWayPartitionTest, StallsTheShardLikeAnyGatewayFaultAndCountsTheLoss) {
   const Report report = finish_and_expect_pass(simulation);
   EXPECT_GE(count_declared_packets(read_counters_at_home(simulation)), count_missing_packets(report));
   EXPECT_EQ(report["stall_ms"]["gateway_faulted"]["count"], 1);
-  EXPECT_LT(report["stall_ms"]["gateway_faulted"]["max"], 1500);
+  EXPECT_LT(report["stall_ms"]["gateway_faulted"]["max"], 1000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Partitions, OneWayPartitionTest,

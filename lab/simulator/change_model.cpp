@@ -1,0 +1,87 @@
+#include "lab/simulator/change_model.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/keys.h"
+#include "ledger/session_secret.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr Duration retry_interval = 50ms;
+// Between two steps of a group key's rotation.
+constexpr Duration rotation_step_interval = 1s;
+// 198.19.0.0/16 is divided into the routed prefixes.
+constexpr uint32_t first_routed_address = 0xc6130000;
+constexpr uint8_t routed_prefix_length = 24;
+
+}  // namespace
+
+ChangeModel::ChangeModel(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin)
+    : group_(group), events_(group.infrastructure.events), random_(plan.scenario.seed) {
+  for (const SiteGroup& site_group : plan.scenario.groups) site_count_ += site_group.count;
+  for (const OperatorChange& change : plan.changes)
+    events_.schedule_at(origin + change.start, [this, &change] { apply_change(change); });
+}
+
+void ChangeModel::apply_change(const OperatorChange& change) {
+  if (change.kind == ChangeKind::group_key) return start_key_rotation();
+  if (has_quorum()) return edit_record(change);
+  events_.schedule_after(retry_interval, [this, &change] { apply_change(change); });
+}
+
+void ChangeModel::edit_record(const OperatorChange& change) {
+  spdlog::info("changing the {} of site-{}", get_name(change.kind), change.site_index);
+  ledger::BundleRecord record = group_.read_bundle_record(change.site_index);
+  if (change.kind == ChangeKind::routed_prefix) {
+    const uint32_t address = first_routed_address + (routed_prefix_count_++ << (32 - routed_prefix_length));
+    record.add_routed_prefixes(IpPrefix{IpAddress::from_ipv4(address), routed_prefix_length}.to_string());
+    return group_.write_bundle_record(change.site_index, record);
+  }
+  if (change.kind == ChangeKind::rate_plan) {
+    record.set_down_rate_kbps(change.rate_kbps);
+    record.set_up_rate_kbps(change.rate_kbps);
+  } else if (record.next_public_key().empty()) {
+    const Key other_key = KeyPair::from_private_key(random_.generate_array<sizeof(Key)>()).public_key;
+    record.set_next_public_key(to_byte_string(other_key));
+    // A simulated site has one key, so only its first join can complete a rotation.
+    if (record.epoch() == 0) record.mutable_public_key()->swap(*record.mutable_next_public_key());
+  }
+  record.set_has_unapplied_change(record.owner_id() != 0);
+  group_.write_bundle_record(change.site_index, record);
+}
+
+// All processes share one keyring, so the step that only adds the new key would have no effect.
+void ChangeModel::start_key_rotation() {
+  GroupKeyring& keyring = group_.get_keyring();
+  if (keyring.get_keys().size() > 1) return;
+  spdlog::info("changing the primary group key");
+  keyring.set_keys({random_.generate_array<sizeof(Key)>(), keyring.get_keys().front()});
+  events_.schedule_after(rotation_step_interval, [this] { rewrap_session_secrets(); });
+}
+
+void ChangeModel::rewrap_session_secrets() {
+  if (!has_quorum() || !are_servers_responsive())
+    return events_.schedule_after(retry_interval, [this] { rewrap_session_secrets(); });
+  for (size_t index = 0; index < site_count_; ++index) {
+    ledger::BundleRecord record = group_.read_bundle_record(index);
+    if (!stackbond::rewrap_session_secrets(group_.get_keyring(), get_bundle_id(index), record, random_)) continue;
+    record.set_has_unapplied_change(record.owner_id() != 0);
+    group_.infrastructure.ledger.apply_transaction(
+        {.writes = {{make_bundle_key(get_bundle_id(index)), record.SerializeAsString()}}});
+  }
+  events_.schedule_after(rotation_step_interval, [this] {
+    spdlog::info("removing the previous group key");
+    group_.get_keyring().set_keys({group_.get_keyring().get_keys().front()});
+  });
+}
+
+bool ChangeModel::has_quorum() const { return group_.infrastructure.ledger.get_leader_host_index().has_value(); }
+
+// `stackbondctl key rewrap` requires an answer from the servers.
+bool ChangeModel::are_servers_responsive() const {
+  return std::ranges::all_of(
+      group_.servers, [](VirtualServer& server) { return server.is_running() && !server.get_thread(0).is_paused(); });
+}
+
+}  // namespace stackbond::lab

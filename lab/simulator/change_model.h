@@ -1,0 +1,28 @@
+#pragma once
+
+#include "lab/simulator/virtual_group.h"
+
+namespace stackbond::lab {
+
+// Applies the plan's OperatorChange entries with the ledger writes of stackbondctl. Each waits for a ledger quorum.
+class ChangeModel {
+ public:
+  // `plan` must outlive the model. `origin` is time 0 of the run.
+  ChangeModel(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin);
+
+ private:
+  void apply_change(const OperatorChange& change);
+  void edit_record(const OperatorChange& change);
+  void start_key_rotation();
+  void rewrap_session_secrets();
+  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] bool are_servers_responsive() const;
+
+  VirtualGroup& group_;
+  EventQueue& events_;
+  size_t site_count_ = 0;
+  SeededRandom random_;
+  uint32_t routed_prefix_count_ = 0;
+};
+
+}  // namespace stackbond::lab
