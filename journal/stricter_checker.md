@@ -40,7 +40,7 @@ an owner's crash; `make test` had none that combined them.
 | 500591, 500631, 504924, 1003555 | The core's link fails between two probes, or during a pause of its gateway. Nothing at the gateway differs from a run without those packets. | `UncountedLossTest.CoreLinkFailsBetweenTwoProbes` |
 | 412010342, 412014897 | The gateway that dropped the packets ends before it reaches a server, or with all that have its counts. The outage is listed. | `UncountedLossTest.Standby*` |
 | 1003190, 1004124, 1014184, 504474 | Holder and owner fail, and the next owner or the site's channels too. Lost packets are taken for later deliveries. | The seeds |
-| 502839, 504610 | A packet that waited at the holder for up to 250 ms before its crash precedes the listed outage. | The seeds |
+| 502839 | A holder stops receiving, and crashes later. Its packets of the first 40 ms precede the listed outage. | The seed |
 | 1005871 | A session that its site never received leaves its packets `unconfirmed` without a gateway fault. | The seed |
 
 Seeds 27102471 and 412008664 have `GatewayCountersTest.CutOffHoldersPacketsAreCountedAfterASecondFailover` and

@@ -152,6 +152,11 @@ void LossReporter::apply_dropped_counts(Incarnation tenure) {
     if (!report_) prepare_report(tenure);
     apply_report(*std::exchange(report_, std::nullopt), tenure);
   }
+  // A witness that this thread cannot reach would return its outdated counts to the next holder.
+  if (!pending_counts_.empty() || std::exchange(applied_version_, version_) == version_) return;
+  Source& source = get_source(context_.witnesses.get_sender());
+  source.version = std::max(source.version, version_);
+  source.checkpoint_expiry_time = context_.now + checkpoint_retention_time;
 }
 
 void LossReporter::apply_report(const standby::LossReport& report, Incarnation tenure) {

@@ -100,7 +100,9 @@ class LossReporter {
 
   // Rises with each change of the counts above.
   uint64_t version_ = 0;
-  // That version and the count keepers' at the latest send_unreported_counts().
+  // The latest one whose counts were all in the accounts.
+  uint64_t applied_version_ = 0;
+  // `version_` and the count keepers' at the latest send_unreported_counts().
   std::pair<uint64_t, uint64_t> sent_versions_;
   TimePoint next_send_time_ = distant_past;
   std::map<Incarnation, Source> sources_;

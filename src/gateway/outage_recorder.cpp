@@ -8,9 +8,6 @@ constexpr Duration max_route_delay = timing::resume_limit;
 // Just below BFD's timeout, for which the core waits if the previous holder's link fails during a handover.
 constexpr Duration max_handover_route_delay = 175ms;
 constexpr Duration max_vote_delay = timing::stall_timeout;
-// The standby's replica and the witnesses' totals are this old at most. Without an owner's copy, the outage starts
-// there.
-constexpr Duration max_copy_age = (ChangeLog<FencedBundle>::replication_tick_count + 2) * standby::heartbeat_interval;
 // Without an owner's copy, a lost packet that was pending in the replica can be taken for a later, delivered one. It
 // had waited in the owner's queue for up to 3 s, and for a checkpoint.
 constexpr Duration max_pending_age = 3s + trunk::checkpoint_interval;

@@ -1,8 +1,11 @@
 #include "gateway/standby_link.h"
 
+#include "gateway/outage_recorder.h"
+
 namespace stackbond {
 namespace {
 
+constexpr Duration max_trunk_silence = 5 * timing::heartbeat_interval / 2;
 constexpr size_t max_replication_backlog_size = size_t{4} << 20;
 constexpr size_t max_forwarding_backlog_size = size_t{64} << 20;
 // Forwarding ends after this much silence from the core, before and after the standby has seen the route change.
@@ -76,11 +79,15 @@ TimePoint StandbyLink::poll_replication() {
   }
   if (unanswered_heartbeat_count_ >= standby::max_unanswered_heartbeat_count) return next_heartbeat_time_;
   ++unanswered_heartbeat_count_;
+  // The packets that wait in a stalled trunk are in no owner's copy, and only the older ones are in the replica.
+  const bool has_stalled_trunk = context_.forwarder.count_trunks_silent_since(context_.now - max_trunk_silence) > 0;
+  const TimePoint accounted_time =
+      has_stalled_trunk ? std::min(shard_.accounted_time, context_.now - max_copy_age) : shard_.accounted_time;
   writer_.append_record(standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
                                            shard_.replicator.is_replica_complete(),
                                            shard_.replicator.get_fence().get_unattributed_count(),
                                            !context_.is_draining && !context_.store.has_quorum(),
-                                           standby::encode_age(shard_.accounted_time, context_.now)},
+                                           standby::encode_age(accounted_time, context_.now)},
                         *stream_);
   return next_heartbeat_time_;
 }

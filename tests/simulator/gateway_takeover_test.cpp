@@ -79,6 +79,19 @@ TEST(LossReportTest, ReturnedCountsMergeWithTheTotalsOfAReplacedHolder) {
   }
 }
 
+// A witness has the counts of the standby's queue, and misses their end. The shard then returns to the first holder.
+TEST(LossReportTest, OutdatedCountsOfThePreviousHolderAddNothing) {
+  for (const size_t server_index : {0, 1, 2}) {
+    SCOPED_TRACE(server_index);
+    SimulationPlan plan = make_single_site_plan();
+    add_fault(plan, FaultKind::gateway_pause, 2s, 2s);
+    add_fault(plan, FaultKind::ledger_stop, 2100ms, 900ms);
+    plan.disturbances.push_back(
+        {DisturbanceKind::one_way_partition, 2800ms, 9s, get_gateway_host(1), get_server_host(server_index)});
+    run_and_expect_pass(plan);
+  }
+}
+
 class StandbyCrashTest : public testing::TestWithParam<Duration> {};
 
 // Without a quorum the standby only queues and drops what the core sends it, and the holder cannot hear its reports.
@@ -224,6 +237,16 @@ TEST(OutageStartTest, PrecedesTheCrashAlthoughTheStandbyReadItsHeartbeatLate) {
     add_fault(plan, FaultKind::gateway_crash, crash_time, 3s);
     run_and_expect_pass(plan);
   }
+}
+
+// The witnesses hear the holder until its crash.
+TEST(OutageStartTest, CoversThePacketsInAStalledTrunk) {
+  SimulationPlan plan = make_single_site_plan();
+  Fault& mismatch = add_fault(plan, FaultKind::fabric_mtu_mismatch, 2s, 500ms);
+  mismatch.filter_scope = FilterScope::fabric;
+  mismatch.drop_rule.mtu_bytes = 1280;
+  add_fault(plan, FaultKind::gateway_crash, 2300ms, 3s);
+  run_and_expect_pass(plan);
 }
 
 // Upstream packets request probes between two rounds.
