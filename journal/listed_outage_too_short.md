@@ -19,4 +19,5 @@ and the fault tests `listed_outage_omits_lost_packets` and `large_downstream_pac
 to fail). For a dead host or link there is no fix: the surviving processes receive the same whether the core sent one packet
 there or a thousand. After a crash of the process alone, the kernel's maps still have the counts. The next process could open
 them only with `CAP_SYS_ADMIN` or from a pinned copy, and could not tell which of the packets that its predecessor had read are
-in an account. This was not built.
+in an account. This was not built. In the deployment guide's set-up, a killed process lost 122 of 1,000 packets a second, all within
+a listed outage of 146 ms. `crashed_process_keeps_its_routes.md` removes the one cause found of a much longer loss.

@@ -34,7 +34,8 @@ bool is_already_applied(uint16_t request_type, int error_number) {
 
 }  // namespace
 
-Netlink::Netlink(uint8_t table_id) : socket_(open_netlink_socket(0, 0)), table_id_(table_id) {}
+Netlink::Netlink(uint8_t table_id, uint32_t ipv4_next_hop)
+    : socket_(open_netlink_socket(0, 0)), table_id_(table_id), ipv4_next_hop_(ipv4_next_hop) {}
 
 void Netlink::set_link_up(unsigned interface_index, uint32_t mtu, uint32_t queue_length) {
   const NetlinkRequest request = make_request(
@@ -135,13 +136,16 @@ void Netlink::change_address(uint16_t type, unsigned interface_index, const IpPr
 
 void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination,
                            std::string_view action) {
+  const bool has_next_hop = destination.address.is_ipv4() && ipv4_next_hop_ != 0;
   NetlinkRequest request =
       make_request(type, rtmsg{.rtm_family = static_cast<uint8_t>(get_address_family(destination.address)),
                                .rtm_dst_len = destination.length,
                                .rtm_table = table_id_,
                                .rtm_protocol = RTPROT_STATIC,
-                               .rtm_scope = RT_SCOPE_LINK,
-                               .rtm_type = RTN_UNICAST});
+                               .rtm_scope = static_cast<uint8_t>(has_next_hop ? RT_SCOPE_UNIVERSE : RT_SCOPE_LINK),
+                               .rtm_type = RTN_UNICAST,
+                               .rtm_flags = has_next_hop ? RTNH_F_ONLINK : 0U});
+  if (has_next_hop) request.add_address(RTA_GATEWAY, IpAddress::from_ipv4(ipv4_next_hop_));
   request.add_address(RTA_DST, destination.address);
   mnl_attr_put_u32(request.get_message(), RTA_OIF, interface_index);
   // The lowest metric of each family: IPv6 replaces 0 with 1024.

@@ -21,8 +21,8 @@ class Netlink {
  public:
   static constexpr uint8_t main_table_id = 254;
 
-  // Routes are in the table `table_id`.
-  explicit Netlink(uint8_t table_id = main_table_id);
+  // Routes are in the table `table_id`. IPv4 routes have the on-link next hop `ipv4_next_hop`, unless that is 0.
+  explicit Netlink(uint8_t table_id = main_table_id, uint32_t ipv4_next_hop = 0);
 
   void set_link_up(unsigned interface_index, uint32_t mtu, uint32_t queue_length);
   // Without a link-local address the kernel sends no router solicitations. Call this before set_link_up().
@@ -57,6 +57,7 @@ class Netlink {
 
   NetlinkSocket socket_;
   uint8_t table_id_;
+  uint32_t ipv4_next_hop_;
   uint32_t last_sequence_ = 0;
 };
 

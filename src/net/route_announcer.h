@@ -32,9 +32,13 @@ class RouteAnnouncer {
                    const std::vector<IpPrefix>& backup_prefixes = {});
 
  private:
+  // The dummy address of RFC 7600. Linux reports that a device is down before it removes its IPv4 routes, and does not
+  // report their removal. BIRD's scan in between would keep them, unless they have a next hop on that device.
+  static constexpr uint32_t ipv4_next_hop = 0xc0000008;
+
   struct Table {
     uint8_t id = 0;
-    Netlink netlink{id};
+    Netlink netlink{id, ipv4_next_hop};
     std::vector<IpPrefix> prefixes;
   };
 

@@ -26,5 +26,12 @@ TEST_F(RouteAnnouncerTest, RoutesFollowTheUpdatesAndVanishWithoutThem) {
   EXPECT_EQ(count_routes(), 0);
 }
 
+// Only then does BIRD ignore a route whose device is down, in a scan that precedes the route's removal.
+TEST_F(RouteAnnouncerTest, Ipv4RoutesHaveANextHop) {
+  RouteAnnouncer announcer("announce0");
+  announcer.update({parse_prefix("192.0.2.1/32")}, read_monotonic_clock());
+  EXPECT_EQ(count_routes(RTNH_F_ONLINK), 1);
+}
+
 }  // namespace
 }  // namespace stackbond
