@@ -20,6 +20,5 @@ wait.
 
 **Cost:** 550 ms after a removal. Up to 1 s after a pause of an only gateway, if the ledger is down.
 
-**Not fixed:** A removed gateway that is cut off from the ledger, with its voters or as the only voter, keeps writing. It
-cannot tell that from a ledger outage, in which traffic must continue. Two processes of one identifier take their shards from
-each other in turn.
+**Not fixed:** Two processes of one identifier take their shards from each other in turn. `removed_gateway_without_ledger.md`
+covers a removed gateway that is cut off.

@@ -2,8 +2,8 @@
  * voter stands for a quorum, and a tick is the duration of a lease.
  *
  * - The successor aborts a handover whose commit is still in flight, and the holder resumes its tenure.
- * - The holder is the only voter, and an operator removes it while it is paused. A holder that runs is assumed to read
- *   its record within a tick.
+ * - The holder is the only voter, and an operator removes it while it is paused or lacks the ledger. A holder that runs
+ *   is assumed to read its record within a tick, or without the ledger a server's vote.
  *
  * Invariant: the holder writes nothing after another gateway has begun to serve. */
 
@@ -18,7 +18,14 @@ bool is_lease_listed;
 mtype holder = Serving;
 bool has_lease;
 bool is_paused;
+bool lacks_ledger;
 bool has_missed_tick;
+
+#ifdef WITHOUT_SERVER_REPORT
+#define is_informed (is_replaced && !lacks_ledger)
+#else
+#define is_informed is_replaced
+#endif
 
 mtype successor = Standby;
 bool is_voter_following;
@@ -26,11 +33,12 @@ bool is_other_serving;
 
 init {
   if :: is_only_voter = true :: skip fi;
+  if :: is_only_voter -> lacks_ledger = true :: skip fi;
 end:
   do
   :: atomic { has_lease = false; has_missed_tick = has_missed_tick || is_paused;
               is_voter_following = is_voter_following || (is_only_voter && is_replaced);
-              if :: is_only_voter && is_replaced && !has_missed_tick -> holder = Idle :: else fi }
+              if :: is_only_voter && is_informed && !has_missed_tick -> holder = Idle :: else fi }
   :: is_paused = !is_paused
 
      /* The holder. */
@@ -40,7 +48,7 @@ end:
 #else
   :: atomic { !is_paused && is_only_voter && holder == Serving && !has_missed_tick -> has_lease = true }
 #endif
-  :: atomic { !is_paused -> has_missed_tick = false; if :: is_replaced -> holder = Idle :: else fi }
+  :: atomic { !is_paused -> has_missed_tick = false; if :: is_informed -> holder = Idle :: else fi }
   :: atomic { holder == Serving && has_lease -> assert(!is_other_serving) }
   :: atomic { !is_only_voter && holder == Serving && successor == Standby -> holder = Forwarding }
 #ifdef WITHOUT_ABORT_RECORD

@@ -47,7 +47,7 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<Ho
 }
 
 TimePoint HolderRole::get_lease_deadline() const {
-  if (shard_.record.get_tenure() != tenure_ || context_.is_stopping) return distant_past;
+  if (shard_.record.get_tenure() != tenure_ || context_.is_stopping || is_superseded_) return distant_past;
   return (lease_start_ == no_deadline ? own_grant_time_ : lease_start_) + standby::lease_duration;
 }
 
@@ -65,6 +65,8 @@ void HolderRole::update_lease() {
   if (std::exchange(lease_inputs_, inputs) == inputs) return;
   lease_start_ = find_lease_start(record.get_record());
   if (const auto& proposal = record.get_proposal()) lease_start_ = std::min(lease_start_, find_lease_start(*proposal));
+  // Without the ledger, an only voter learns from the servers that an operator has removed it.
+  if (lease_start_ == no_deadline && context_.witnesses.is_superseded(shard_.id, tenure_)) is_superseded_ = true;
 }
 
 // An operator may have removed a paused holder that is the only voter, so that reads its record before it writes again.

@@ -85,6 +85,8 @@ class HolderRole {
   TimePoint lease_start_ = distant_past;
   // The lease of an only voter starts here.
   TimePoint own_grant_time_ = start_time_;
+  // A server reports that an only voter has been replaced.
+  bool is_superseded_ = false;
   TimePoint poll_time_ = start_time_;
   std::optional<ScopedWatch> record_read_;
   TimePoint record_read_deadline_ = distant_past;

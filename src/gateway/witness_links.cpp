@@ -51,6 +51,16 @@ WitnessLinks::Vote WitnessLinks::get_vote(ServerId server_id, ShardId shard_id, 
   return vote != link->second.votes.end() && vote->second.tenure == tenure ? vote->second : Vote();
 }
 
+bool WitnessLinks::is_superseded(ShardId shard_id, Incarnation tenure) const {
+  return std::ranges::any_of(links_, [&](const auto& entry) {
+    const Link& link = entry.second;
+    const auto granted = link.granted_tenures.find(shard_id);
+    const auto vote = link.votes.find(shard_id);
+    return granted != link.granted_tenures.end() && granted->second == tenure && vote != link.votes.end() &&
+           vote->second.tenure != tenure;
+  });
+}
+
 void WitnessLinks::update_responsive_ids() {
   ++vote_version_;
   responsive_ids_.clear();
@@ -120,6 +130,9 @@ void WitnessLinks::handle_answer(Link& link, const witness::Answer& answer) {
     link.votes[vote.shard_id] = {vote.tenure, link.answered_time - Duration(vote.grant_age),
                                  context_.now - Duration(vote.earlier_grant_age), is_silent ? report_time : no_deadline,
                                  vote.accounted_unix_ms};
+    const auto held = held_shards_.find(vote.shard_id);
+    if (held != held_shards_.end() && held->second.first.tenure == vote.tenure)
+      link.granted_tenures[vote.shard_id] = vote.tenure;
   }
 }
 

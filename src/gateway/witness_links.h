@@ -37,10 +37,12 @@ class WitnessLinks {
 
   // Returns a default Vote if the server has sent none for `tenure`.
   [[nodiscard]] Vote get_vote(ServerId server_id, ShardId shard_id, Incarnation tenure) const;
+  // Returns whether a witness that has voted for `tenure` of a held shard has since read another in the ledger.
+  [[nodiscard]] bool is_superseded(ShardId shard_id, Incarnation tenure) const;
   [[nodiscard]] const std::vector<ServerId>& get_responsive_ids() const { return responsive_ids_; }
   // Returns false if no vote had a silence_report_time at the latest heartbeat.
   [[nodiscard]] bool has_silence_report() const { return has_silence_report_; }
-  // Rises when the results of those three functions may have changed.
+  // Rises when the results of those four functions may have changed.
   [[nodiscard]] uint64_t get_vote_version() const { return vote_version_; }
 
   // A few witnesses, the *count keepers*, receive the thread's witness::Counts.
@@ -59,6 +61,8 @@ class WitnessLinks {
     int unanswered_count = 0;
     bool is_count_keeper = false;
     std::map<ShardId, Vote> votes;
+    // For each shard, the latest tenure of this thread for which the server has voted.
+    std::map<ShardId, Incarnation> granted_tenures;
   };
 
   void maintain_connection(Link& link, const SocketAddress& address);

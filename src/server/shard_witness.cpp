@@ -57,16 +57,21 @@ void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, co
 }
 
 witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, TimePoint now) {
+  std::vector<ShardId> refused_ids;
   for (const witness::HeldShard& held : heartbeat.shards) {
     Shard& shard = shards_[held.shard_id];
-    if (held.tenure != shard.tenure) continue;
+    if (held.tenure != shard.tenure) {
+      if (shard.tenure != Incarnation{}) refused_ids.push_back(held.shard_id);
+      continue;
+    }
     shard.accounted_unix_ms = std::max(shard.accounted_unix_ms, held.accounted_unix_ms);
     shard.grant_time = now;
   }
   witness::Answer answer{heartbeat.send_time};
   const auto get_age = [now](TimePoint time) { return static_cast<uint64_t>((now - time).count()); };
   for (const auto& [shard_id, shard] : shards_) {
-    if (shard.grant_time != now && shard.grant_time > now - timing::silence_timeout) continue;
+    const bool is_silent = shard.grant_time <= now - timing::silence_timeout;
+    if (shard.grant_time != now && !is_silent && std::ranges::count(refused_ids, shard_id) == 0) continue;
     answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time),
                             shard.accounted_unix_ms});
   }

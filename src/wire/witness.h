@@ -48,7 +48,8 @@ struct Vote {
 struct Answer {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
-  // For the shards of that Heartbeat, and for those whose holder has been silent for timing::silence_timeout.
+  // For the shards of that Heartbeat whose record the witness has read, and for those whose holder has been silent for
+  // timing::silence_timeout.
   std::vector<Vote> votes;
   STACKBOND_FIELDS(send_time, votes);
 };

@@ -368,6 +368,26 @@ TEST(ShardGroupTest, OnlyGatewayWaitsBrieflyForItsRecordAfterAPause) {
   EXPECT_THAT(holder.routes.preferred, testing::Not(IsEmpty()));
 }
 
+TEST(ShardGroupTest, OnlyGatewayWithoutTheLedgerStopsBeforeItsSuccessorServes) {
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/16", 1);
+  group.start_witness(1);
+  GatewayGroup::Node& holder = group.start_gateway(1);
+  group.run_for(2s);
+  holder.has_ledger_link = false;
+  group.store.apply_transaction({.writes = {{make_gateway_key(GatewayId{1}), std::nullopt}}});
+  group.run_for(2s);
+  EXPECT_THAT(holder.routes.preferred, testing::Not(IsEmpty()));
+
+  const GatewayGroup::Node& successor = group.start_gateway(2);
+  for (int count = 0; count < 1000 && successor.gateway->get_role_name(ShardId{1}) != "holder"; ++count)
+    group.run_for(GatewayGroup::step_duration);
+  ASSERT_EQ(successor.gateway->get_role_name(ShardId{1}), "holder");
+  EXPECT_THAT(holder.routes.preferred, IsEmpty());
+  group.run_for(2s);
+  EXPECT_THAT(holder.routes.preferred, IsEmpty());
+}
+
 TEST(ShardGroupTest, GatewayWaitsForTheLeaseOfItsIdentifierAtAnotherAddress) {
   GatewayGroup group;
   group.add_pool("100.64.0.0/16", 1);

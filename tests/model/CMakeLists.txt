@@ -9,7 +9,7 @@ foreach(macro "" WITHOUT_DEADLINE_FILTER WITHOUT_PROPOSED_VOTERS WITHOUT_RESTART
   add_test(NAME Model.ShardLease/${macro} COMMAND ${PROJECT_SOURCE_DIR}/model/check.sh ${macro})
   set_tests_properties(Model.ShardLease/${macro} PROPERTIES LABELS model ENVIRONMENT MODEL=shard_lease)
 endforeach()
-foreach(macro "" WITHOUT_ABORT_RECORD WITHOUT_LISTED_LEASE WITHOUT_READ_AFTER_PAUSE)
+foreach(macro "" WITHOUT_ABORT_RECORD WITHOUT_LISTED_LEASE WITHOUT_READ_AFTER_PAUSE WITHOUT_SERVER_REPORT)
   add_test(NAME Model.ShardHandover/${macro} COMMAND ${PROJECT_SOURCE_DIR}/model/check.sh ${macro})
   set_tests_properties(Model.ShardHandover/${macro} PROPERTIES LABELS model ENVIRONMENT MODEL=shard_handover)
 endforeach()
