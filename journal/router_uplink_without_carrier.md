@@ -12,4 +12,4 @@
 
 **Cost:** New files for the routers, and the scans' CPU time.
 
-**Not fixed:** The router drops what arrives until the scan, and that counts as delivered.
+`router_drops_packets_until_its_scan.md` covers the packets that arrive before the scan.

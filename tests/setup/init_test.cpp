@@ -105,6 +105,14 @@ TEST_F(InitTest, UsesAHostsOwnLinksAtBothEnds) {
               HasSubstr("local 10.0.0.133 as 64601;\n  neighbor 10.0.0.132 as 64600;"));
 }
 
+TEST_F(InitTest, RoutersInstallEachOthersDefaultRouteInAdvance) {
+  run_init();
+  // BGP's preference is 100.
+  EXPECT_THAT(read_whole_file(directory_ / "routers/10.0.0.254/bird.conf"),
+              testing::AllOf(HasSubstr("metric 2000000000;"), HasSubstr("table forwarding4; preference 50;"),
+                             HasSubstr("table forwarding6; preference 50;")));
+}
+
 TEST_F(InitTest, NamesTheCauseOfAWrongPlan) {
   const std::vector<std::array<std::string, 3>> cases{
       {"id = 2", "id = 1", "same id, name or address as core-1"},

@@ -137,13 +137,23 @@ std::string format_router_bird_config(const GroupPlan& plan, const BgpPlan& bgp,
                             family.default_prefix);
     const std::vector<std::string> prefixes = select_prefixes(plan.subscriber_prefixes, family);
     protocols += fmt::format(R"(
+# The kernel also gets the other routers' default route, and uses it as soon as its own has lost the carrier.
+ipv{0} table forwarding{0};
 protocol kernel {{
   merge paths on limit 255;
-  # Learns the router's own default route, which the hosts get, and prefers it to another router's.
+  # Above the metric of the router's own default route.
+  metric 2000000000;
+  # Learns that route, which the hosts and the other routers get.
   learn;
-  # Only a scan shows that the link of that route has lost its carrier.
+  # Only a scan shows that its link has lost the carrier.
   scan time 1;
-  ipv{} {{ preference 200; import where net = {}; export all; }};
+  ipv{0} {{ table forwarding{0}; preference 50; import where net = {1}; export all; }};
+}}
+protocol pipe {{
+  table forwarding{0};
+  peer table master{0};
+  import all;
+  export filter {{ preference = 200; accept; }};
 }}
 )",
                              family.bird_suffix, family.default_prefix);
