@@ -11,6 +11,7 @@ just after its commit and the only other gateway was draining, the shard stalled
 Only then does the previous holder resume, under its usual lease. The aborted commit usually applies when the ledger returns.
 A handover's record therefore lists the previous lease, and the successor follows it with an ordinary takeover from its replica.
 `model/shard_handover.pml` checks this. A draining gateway now replaces a silent holder, 1 s later than any other.
+That alone left seed 96004104 failing, because the previous holder had begun to stop. Its shutdown now waits for that takeover.
 
 **Failed attempts.** With an abort after 1 s, a ledger election lost packets that the handover would have delivered (seed
 5000077). When the resumed holder counted the forwarded packets, they were counted twice (seed 5002397); the successor now
@@ -24,5 +25,6 @@ terms. The takeover stalls the shard for another 0.6 s. A drained gateway can ho
 off and the successor serves, which it does 30 ms after its commit.
 
 **Tests.** `ShardRoleTest.HolderResumes*`, `ShardRoleTest.DrainedGatewayReplacesAFailedSuccessor`,
+`ShardRoleTest.ShutdownWaitsForTheReplacementOfAFailedSuccessor`,
 `tests/faults/ledger_failure_stalls_handover.py`. Two simulator tests required the stall, and now require the resumption after
 the same faults: `DelayedHandoverTest` and `ShardTest.CountsWhatTheKernelDropsAtAPausedGatewayThatForwards`.

@@ -401,7 +401,12 @@ bool Shard::is_released() const {
 
 bool Shard::is_drained() const {
   const auto* holder = std::get_if<HolderRole>(&role_);
-  return holder != nullptr ? !holder->expects_handover() : is_released();
+  if (holder != nullptr) return !holder->expects_handover();
+  // A stopping gateway could no longer replace a successor that has failed before it had a standby.
+  const bool awaits_takeover = state_.holder_silence_time != no_deadline && context_.store.has_quorum() &&
+                               state_.record.get_record().source() == ledger::ShardRecord::HANDOVER &&
+                               state_.record.get_standby_id() == GatewayId{};
+  return !awaits_takeover && is_released();
 }
 
 bool Shard::is_blocked_by_ledger() const {

@@ -141,6 +141,18 @@ TEST_F(ShardRoleTest, DrainedGatewayReplacesAFailedSuccessor) {
   EXPECT_LT(measure_until_serving(first), 2500ms);
 }
 
+TEST_F(ShardRoleTest, ShutdownWaitsForTheReplacementOfAFailedSuccessor) {
+  for (uint16_t id = 1; id <= 3; ++id) group.start_witness(id);
+  group.run_for(1s);
+  first.gateway->start_shutdown(group.now, 10s);
+  for (int count = 0; count < 1000 && group.read_shard().holder_id() == 1; ++count) group.run_for(5ms);
+  ASSERT_EQ(group.read_shard().holder_id(), 2);
+  second.is_paused = true;
+  group.run_for(2500ms);
+  EXPECT_EQ(group.read_shard().holder_id(), 1);
+  EXPECT_THAT(group.take_transcript(), Contains("1 holder"));
+}
+
 TEST_F(ShardRoleTest, DrainedHolderKeepsTheShardFromAStandbyWithoutACorePath) {
   second.has_core_link = false;
   group.run_for(200ms);
