@@ -72,8 +72,7 @@ TimePoint Agent::Impl::probe_channels(TimePoint now) {
 TimePoint Agent::Impl::poll_link(TimePoint now) {
   AgentLink& link = session_->link;
   TimePoint deadline = link.poll(now);
-  for (int count = session_->stall_reporter.take_probe_count(); count > 0; count -= static_cast<int>(channels_.size()))
-    deadline = probe_channels(now);
+  if (session_->stall_reporter.take_due_probes(channels_.size(), now)) deadline = probe_channels(now);
   if (const auto round = session_->stall_reporter.poll(link.get_stall_start_time(), now)) {
     // The probes go first, so that their answers precede the replies to the reports.
     deadline = probe_channels(now);

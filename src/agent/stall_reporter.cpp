@@ -19,6 +19,11 @@ constexpr Duration first_round_delay = timing::min_reported_stall - timing::stal
 constexpr Duration slow_round_interval = timing::stall_timeout;
 // Without a reply for this long, the channels have failed too.
 constexpr Duration reply_timeout = timing::stall_timeout;
+// At 70% loss in each direction, 19 of 20 bursts get an answer.
+constexpr int burst_probe_count = 32;
+// An owner sends one answer for all probes of a channel that it reads together, so this exceeds the batching of a worker
+// and a tunnel.
+constexpr Duration burst_probe_interval = 6ms;
 // The datagram number of a header has 24 bits.
 constexpr uint32_t round_number_mask = 0xffffff;
 
@@ -59,7 +64,15 @@ bool StallReporter::handle_reply(uint32_t round_number, const StallReply& reply,
   stall_->reply_time = now;
   stall_->next_round_time = std::min(stall_->next_round_time, now + timing::stall_report_interval);
   if (++stall_->answered_round_count == stall_->required_round_count) stall_->next_round_time = now;
-  stall_->needs_probe_burst = !is_proven();
+  stall_->remaining_probe_count = burst_probe_count;
+  stall_->next_probe_time = is_proven() ? no_deadline : now;
+  return true;
+}
+
+bool StallReporter::take_due_probes(size_t channel_count, TimePoint now) {
+  if (!stall_ || now < stall_->next_probe_time) return false;
+  stall_->remaining_probe_count -= static_cast<int>(channel_count);
+  stall_->next_probe_time = stall_->remaining_probe_count > 0 ? now + burst_probe_interval : no_deadline;
   return true;
 }
 

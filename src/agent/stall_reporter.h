@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "wire/handshake.h"
@@ -18,17 +19,16 @@ class StallReporter {
 
   // `stall_start_time` is that of the link. Returns the round that is due, if any.
   std::optional<Round> poll(TimePoint stall_start_time, TimePoint now);
-  [[nodiscard]] TimePoint get_deadline() const { return stall_ ? stall_->next_round_time : no_deadline; }
+  [[nodiscard]] TimePoint get_deadline() const {
+    return stall_ ? std::min(stall_->next_round_time, stall_->next_probe_time) : no_deadline;
+  }
   // Returns false if `round_number` is not one of the current stall.
   bool handle_reply(uint32_t round_number, const StallReply& reply, TimePoint now);
-  // Returns how many probes to send now, over all channels.
-  int take_probe_count() { return stall_ && std::exchange(stall_->needs_probe_burst, false) ? burst_probe_count : 0; }
+  // Returns true if a probe of the burst is due on each of `channel_count` channels.
+  bool take_due_probes(size_t channel_count, TimePoint now);
   void start_term() { stall_.reset(); }
 
  private:
-  // At 70% loss in each direction, 19 of 20 bursts get an answer.
-  static constexpr int burst_probe_count = 32;
-
   struct Stall {
     TimePoint start_time;
     TimePoint next_round_time;
@@ -39,7 +39,9 @@ class StallReporter {
     TimePoint reply_time = distant_past;
     uint64_t challenge = 0;
     int required_round_count = 0;
-    bool needs_probe_burst = false;
+    // Of the running burst, over all channels.
+    int remaining_probe_count = 0;
+    TimePoint next_probe_time = no_deadline;
   };
 
   [[nodiscard]] bool is_proven() const { return stall_->answered_round_count >= stall_->required_round_count; }

@@ -164,7 +164,13 @@ TEST(LossyStallTest, ProbeBurstsAndAThirdRoundPrecedeTheProof) {
     const auto round = reporter.poll(stall_start_time, now += 250ms).value();
     EXPECT_EQ(round.report.duration_ms > 0, index == 3);
     ASSERT_TRUE(reporter.handle_reply(round.number, {.challenge = 1}, now));
-    EXPECT_EQ(reporter.take_probe_count(), index < 2 ? 32 : 0);
+    // An owner answers simultaneous probes only once, so each pair has its own time.
+    int probe_pair_count = 0;
+    for (TimePoint time = now; reporter.take_due_probes(/*channel_count=*/2, time); time += 6ms) {
+      ++probe_pair_count;
+      ASSERT_FALSE(reporter.take_due_probes(/*channel_count=*/2, time + 5ms));
+    }
+    EXPECT_EQ(probe_pair_count, index < 2 ? 16 : 0);
   }
 }
 
