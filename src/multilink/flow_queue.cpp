@@ -188,6 +188,15 @@ QueuedPacket* FlowQueue::preload_packet(size_t lead_bytes) {
   return &packet;
 }
 
+void FlowQueue::reset_preloads() {
+  for (Flow& flow : flows_) {
+    for (size_t index = 0; index < flow.packets.size(); ++index) flow.packets[index].is_preloaded = false;
+    flow.direct_bytes = flow.bytes;
+    flow.preload_index = flow.direct_bytes_before_preload_index = 0;
+  }
+  direct_bytes_ = bytes_;
+}
+
 void FlowQueue::release_held_flows(TimePoint now) {
   if (now < release_time_) return;
   release_time_ = no_deadline;

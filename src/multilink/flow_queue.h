@@ -48,6 +48,8 @@ class FlowQueue {
   void distribute_batch();
   // Marks and returns a packet that stays queued behind at least `lead_bytes` of packets that are not preloaded.
   QueuedPacket* preload_packet(size_t lead_bytes);
+  // Clears the mark of every preloaded packet, because the peer that had the payloads is gone.
+  void reset_preloads();
   // Sets the lead of the slowest channel.
   void set_max_lead(size_t lead_bytes) { max_lead_bytes_ = lead_bytes; }
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }

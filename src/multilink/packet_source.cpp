@@ -67,6 +67,11 @@ void write_fragment(Transmission& transmission, ByteView packet, size_t size, By
   transmission.offset += static_cast<uint16_t>(size);
 }
 
+// The pending packets of `buffer` leave before the queue, so they are part of `lead_bytes`.
+size_t get_queue_lead(const SendBuffer& buffer, size_t lead_bytes) {
+  return lead_bytes - std::min(lead_bytes, buffer.get_pending_bytes());
+}
+
 }  // namespace
 
 void PacketSource::set_options(const LinkOptions& options) {
@@ -83,6 +88,7 @@ PreloadBudget PacketSource::get_final_preload_budget() const {
 
 void PacketSource::restart() {
   buffer_.restart();
+  queue_.reset_preloads();
   head_partial_.reset();
   duplicates_.clear();
   window_ = initial_window;
@@ -126,7 +132,7 @@ bool PacketSource::has_deep_data(size_t lead_bytes) {
     return has_excess_loss(lead_bytes) ||
            (!payloads_.is_full(window_) &&
             (buffer_.has_pending_behind(lead_bytes) ||
-             (preload_budget_.check_queue(queue_.get_bytes(), poll_time_) && queue_.can_preload(lead_bytes))));
+             (preload_budget_.check_queue(queue_.get_bytes(), poll_time_) && queue_.can_preload(get_queue_lead(buffer_, lead_bytes)))));
   }
   return can_number_packet() && get_backlog_bytes() > lead_bytes + max_packet_size;
 }
@@ -182,7 +188,7 @@ std::optional<Transmission> PacketSource::start_deep_transmission(const Context&
       return buffer_.preload_pending_behind(lead_bytes);
     }
     if (has_excess_loss(lead_bytes)) return payloads_.restart_lost_payload();
-    return payloads_.add_packet(*queue_.preload_packet(lead_bytes));
+    return payloads_.add_packet(*queue_.preload_packet(get_queue_lead(buffer_, lead_bytes)));
   }
   // The packets that are numbered ahead stay pending for the faster channels.
   while (true) {

@@ -209,6 +209,21 @@ TEST_P(LinkTest, KeepsUpstreamPacketsThroughALongOwnerFailure) {
   expect_complete(flow);
 }
 
+// The new owner lacks the payloads of the slow channel. The fast channel alone would need over 1 s to resend them.
+TEST_P(LinkTest, PreloadsTheUpstreamQueueAgainInANewTerm) {
+  loses_owner = true;
+  start({make_channel(3, 1, 25ms), make_channel(25, 5, 310ms)});
+  UdpFlow& flow = add_udp_flow(Side::agent, 3, {1200});
+  pair->run_for(15s);
+  flow.reset_statistics();
+  pair->run_for(5s);
+  const Duration steady_delay = flow.get_delay(100);
+  pair->crash_owner();
+  pair->start_owner();
+  pair->run_for(5s);
+  EXPECT_LT(flow.get_delay(100) - steady_delay, 550ms);
+}
+
 TEST_P(LinkTest, DeliversNothingTwiceWhenTheGatewayLosesItsPosition) {
   loses_owner = true;
   start(make_two_channels());
