@@ -82,6 +82,7 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
   Tunnel& tunnel = tunnels[get_worker_index(bundle_id, static_cast<uint16_t>(tunnels.size()))];
 
   const size_t record_size = get_encoded_size(TunnelRecord{kind, path}) + datagram_size;
+  if (tunnel.size_monitor.is_limited() && tunnel.size + record_size > TunnelSizeMonitor::safe_size) flush_tunnel(tunnel);
   if (tunnel.size > 0 && tunnel.size + record_size > max_payload_size_) {
     // Datagrams of equal size leave as one GSO batch.
     tunnel.buffer.resize(tunnel.size);
@@ -99,7 +100,33 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
 TimePoint SiteTransport::flush(TimePoint now) {
   return queued_tunnels_.write_due(
       now, [this](const Tunnel* tunnel) { return tunnel->size > max_payload_size_ / 2; },
-      [this](Tunnel* tunnel) { flush_queued_tunnel(*tunnel); });
+      [&](Tunnel* tunnel) {
+        flush_queued_tunnel(*tunnel);
+        if (tunnel->size_monitor.is_query_due(now)) send_size_query(*tunnel, now);
+      });
+}
+
+std::variant<PeerEnvelope::Message, DropReason> SiteTransport::open_tunnel_datagram(ByteView datagram) {
+  auto opened = envelope_.open(datagram);
+  const auto* message = std::get_if<PeerEnvelope::Message>(&opened);
+  const auto entry = message == nullptr ? peers_.end() : peers_.find(message->sender);
+  if (entry == peers_.end() || message->sender_worker_index >= entry->second.tunnels.size()) return opened;
+  Tunnel& tunnel = entry->second.tunnels[message->sender_worker_index];
+  tunnel.size_monitor.record_received_size(message->payload.size());
+  if (message->payload.size() == TunnelSizeReport::encoded_size) handle_size_report(tunnel, message->payload);
+  return opened;
+}
+
+void SiteTransport::handle_size_report(Tunnel& tunnel, ByteView payload) {
+  const auto report = decode_from_bytes<TunnelSizeReport>(payload);
+  if (!report || report->marker != tunnel_padding_byte) return;
+  if (report->is_answer) return tunnel.size_monitor.handle_answer(*report);
+  send_payload(tunnel, encode_to_bytes(tunnel.size_monitor.answer_query(*report)));
+}
+
+void SiteTransport::send_size_query(Tunnel& tunnel, TimePoint now) {
+  if (tunnel.size_monitor.is_limited()) send_payload(tunnel, Bytes(max_payload_size_, tunnel_padding_byte));
+  send_payload(tunnel, encode_to_bytes(tunnel.size_monitor.start_query(now)));
 }
 
 void SiteTransport::flush_queued_tunnel(Tunnel& tunnel) {
@@ -109,7 +136,11 @@ void SiteTransport::flush_queued_tunnel(Tunnel& tunnel) {
 
 void SiteTransport::flush_tunnel(Tunnel& tunnel) {
   if (tunnel.size == 0) return;
-  const ByteView payload = ByteView(tunnel.buffer).first(std::exchange(tunnel.size, 0));
+  send_payload(tunnel, ByteView(tunnel.buffer).first(std::exchange(tunnel.size, 0)));
+}
+
+void SiteTransport::send_payload(Tunnel& tunnel, ByteView payload) {
+  tunnel.size_monitor.record_sent_size(payload.size());
   envelope_.seal(tunnel.destination, payload,
                  tunnel_sender_.append_datagram({options_.tunnel_address, tunnel.address},
                                                 payload.size() + peer_envelope_overhead));

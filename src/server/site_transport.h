@@ -7,6 +7,7 @@
 
 #include "base/write_coalescer.h"
 #include "server/server_options.h"
+#include "server/tunnel_size_monitor.h"
 #include "server/worker_messages.h"
 #include "wire/peer_envelope.h"
 #include "wire/tunnel.h"
@@ -43,9 +44,8 @@ class SiteTransport {
   // Sends a datagram for which this server is the ingress.
   void send_from_ingress(const DatagramPath& path, ByteView datagram);
   void send_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record);
-  std::variant<PeerEnvelope::Message, DropReason> open_tunnel_datagram(ByteView datagram) {
-    return envelope_.open(datagram);
-  }
+  // Handles a TunnelSizeReport itself. The caller skips it as padding.
+  std::variant<PeerEnvelope::Message, DropReason> open_tunnel_datagram(ByteView datagram);
   // Seals and sends the partly filled tunnel datagrams that are due. Returns when the next one is.
   TimePoint flush(TimePoint now);
 
@@ -56,6 +56,7 @@ class SiteTransport {
     Bytes buffer;
     size_t size = 0;
     bool is_queued = false;
+    TunnelSizeMonitor size_monitor;
   };
 
   struct Peer {
@@ -66,6 +67,9 @@ class SiteTransport {
 
   MutableByteView append_record(ServerId destination, BundleId bundle_id, TunnelRecordKind kind,
                                 const DatagramPath& path, size_t datagram_size);
+  void handle_size_report(Tunnel& tunnel, ByteView payload);
+  void send_size_query(Tunnel& tunnel, TimePoint now);
+  void send_payload(Tunnel& tunnel, ByteView payload);
   void flush_tunnel(Tunnel& tunnel);
   void flush_queued_tunnel(Tunnel& tunnel);
 

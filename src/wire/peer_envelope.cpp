@@ -122,7 +122,8 @@ std::variant<PeerEnvelope::Message, DropReason> PeerEnvelope::open(ByteView data
   if (!sender.replay_window.is_new(nonce.counter)) return DropReason::replayed;
   sender.replay_window.insert(nonce.counter);
   sender.last_use = ++state.accepted_count;
-  return Message{ByteReader(identity).read<ServerId>(), payload};
+  ByteReader identity_reader(identity);
+  return Message{identity_reader.read<ServerId>(), payload, identity_reader.read<uint16_t>()};
 }
 
 }  // namespace stackbond

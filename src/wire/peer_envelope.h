@@ -32,6 +32,7 @@ class PeerEnvelope {
     ServerId sender{};
     // Valid until the next call of open().
     ByteView payload;
+    uint16_t sender_worker_index = 0;
   };
 
   // `random` must outlive the envelope, which draws a new salt after each `max_usage_bytes`.

@@ -26,6 +26,18 @@ struct TunnelRecord {
   STACKBOND_FIELDS(kind, path, datagram);
 };
 
+// The whole payload of a tunnel datagram. An older server takes it for padding.
+struct TunnelSizeReport {
+  static constexpr size_t encoded_size = 6;
+
+  uint8_t marker = tunnel_padding_byte;
+  bool is_answer = false;
+  // The largest payload that the querying worker has sent since its previous query, and the largest that has arrived.
+  uint16_t sent_size = 0;
+  uint16_t received_size = 0;
+  STACKBOND_FIELDS(marker, is_answer, sent_size, received_size);
+};
+
 // Encodes a TunnelRecord up to its datagram, and returns the `datagram_size` bytes that the caller must fill.
 inline MutableByteView reserve_tunnel_record(ByteWriter& writer, TunnelRecordKind kind, const DatagramPath& path,
                                              size_t datagram_size) {

@@ -68,6 +68,16 @@ INSTANTIATE_TEST_SUITE_P(
                     PartialFailure{"loss_30", FaultKind::fabric_loss, {.loss_percent = 30}},
                     PartialFailure{"loss_50", FaultKind::fabric_loss, {.loss_percent = 50}}));
 
+// The faulty server owns no bundle, so nothing moves and its route stays.
+TEST(ProgressTest, IngressServerThatDropsLargePacketsLimitsNoChannel) {
+  SimulationPlan plan = make_test_plan(2, 8, 12s);
+  prefer_first_server(plan);
+  plan.scenario.traffic.rate_mbps = {1, 19};
+  plan.scenario.traffic.burst_off = {};
+  add_filter(plan, FaultKind::fabric_mtu_mismatch, {.mtu_bytes = 1400}, {1});
+  EXPECT_EQ(run_and_expect_pass(plan)["delivery_ratio"]["up"], 1.0);
+}
+
 TEST(ProgressTest, ServerThatLosesItsBundlesWinsNoneAndWithdrawsItsRouteForAWhile) {
   SimulationPlan plan = make_progress_plan(10s);
   add_filter(plan, FaultKind::port_block, {.ports = {site_port, tunnel_port}}).duration = 2s;
