@@ -59,7 +59,7 @@ TimePoint Agent::Impl::poll(TimePoint now) {
   if (session_)
     deadline = std::min({poll_confirmation_ports(now), poll_rejoin(now), poll_confirmation(now), poll_lease(now)});
   for (ChannelIndex index = 0; index < channels_.size(); ++index) {
-    deadline = std::min(deadline, poll_channel(index, now));
+    deadline = std::min({deadline, poll_channel(index, now), poll_late_join(index, now)});
   }
   return session_ ? std::min(deadline, poll_link(now)) : deadline;
 }
@@ -171,6 +171,7 @@ void Agent::Impl::start_term(const Announcement& announcement, TimePoint now) {
 
 void Agent::Impl::open_channel(ChannelIndex index, TimePoint now) {
   if (!get_term()) return;
+  channels_[index].next_probe_time = now + first_receipt_timeout;
   session_->link.open_channel(index, options_.channel_policies[index], now);
   session_->link.set_channel_transport(index, channels_[index].transport, now);
 }

@@ -41,8 +41,9 @@ constexpr Duration urgent_request_delay = 150ms;
 // A request until this time is answered within the join limit on a geostationary channel.
 constexpr Duration last_timely_request_time = 340ms;
 
-// By then a fast channel has brought the receipt of a geostationary channel's first probe.
-constexpr Duration first_receipt_timeout = timing::join_limit / 2;
+// A burst of losses can last for a number of datagrams instead of a time, so a late join sends up to 40 further probes.
+constexpr Duration late_probe_interval = 10ms;
+constexpr Duration last_late_probe_time = first_receipt_timeout + 40 * late_probe_interval;
 
 // The later requests take 5.5 kbit/s, so that they do not fill the queue of a slow channel. Without a term that channel
 // may be the only one, so the first second has fewer requests too.
@@ -167,6 +168,17 @@ TimePoint Agent::Impl::poll_channel(ChannelIndex index, TimePoint now) {
   const Duration silence = has_term ? now - session_->link.get_last_receive_time() : 0s;
   const bool is_searching = silence > min_search_silence && silence < max_search_silence;
   return channel.next_send_time = now + (is_searching ? std::min(interval, search_request_interval) : interval);
+}
+
+// In a stall the owner is the likely cause, and may be overloaded.
+TimePoint Agent::Impl::poll_late_join(ChannelIndex index, TimePoint now) {
+  Channel& channel = channels_[index];
+  if (channel.state != JoinState::joining || !get_term()) return no_deadline;
+  if (now - channel.join_start_time >= last_late_probe_time || session_->link.get_stall_start_time() != no_deadline)
+    return no_deadline;
+  if (now < channel.next_probe_time) return channel.next_probe_time;
+  session_->link.request_probe(index);
+  return channel.next_probe_time = now + late_probe_interval;
 }
 
 TimePoint Agent::Impl::poll_confirmation_ports(TimePoint now) {

@@ -5,6 +5,7 @@
 
 #include "agent/agent.h"
 #include "agent/stall_reporter.h"
+#include "base/timing.h"
 #include "multilink/agent_link.h"
 #include "wire/handshake.h"
 
@@ -12,6 +13,8 @@ namespace stackbond {
 
 // Confirmations try another port after this long without a term.
 inline constexpr Duration confirmation_port_timeout = 250ms;
+// By then a fast channel has brought the receipt of a geostationary channel's first probe.
+inline constexpr Duration first_receipt_timeout = timing::join_limit / 2;
 
 class Agent::Impl {
  public:
@@ -47,6 +50,8 @@ class Agent::Impl {
     // Waiting: when the next join starts. Otherwise: when the next request or confirmation is due.
     TimePoint next_send_time = distant_past;
     TimePoint join_start_time;
+    // For a join whose first probe of this term has no receipt in time.
+    TimePoint next_probe_time = no_deadline;
     // When a channel without an acceptance moves to a new source port, and thereby to another server.
     TimePoint port_deadline = no_deadline;
     // Refusals for `timeout` since the latest acceptance.
@@ -124,6 +129,7 @@ class Agent::Impl {
   void renew_ignored_request(const Channel& channel, RefusalReason reason, TimePoint now);
   Duration draw_retry_delay(const Refusal& refusal);
   TimePoint poll_channel(ChannelIndex index, TimePoint now);
+  TimePoint poll_late_join(ChannelIndex index, TimePoint now);
   TimePoint poll_confirmation_ports(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
   // Returns the time from which the session counts as without an owner.

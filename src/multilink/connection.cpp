@@ -252,6 +252,12 @@ void Connection::run_maintenance(TimePoint now) {
 }
 
 void Connection::send_channel_control(Channel& channel, TimePoint now) {
+  // The probe would take a pending receipt to a channel that may be slow or dead.
+  if (channel.needs_probe && !channel.sender.has_delay() && receiver_.get_receipt_deadline() != no_deadline &&
+      channels_.has_working_channel()) {
+    receiver_.request_receipt(now);
+    send_link_control(now);
+  }
   OutgoingDatagram datagram(MtuProber::min_size);
   datagram.flags.is_answer = std::exchange(channel.needs_answer, false);
   datagram.flags.is_probe = std::exchange(channel.needs_probe, false);
