@@ -17,4 +17,10 @@ absent after a stall move. Without it, a subscriber with no plan or a very high 
 6 s, or of 3 s after a stall move. An honest site that has exceeded the second limit uses only its fast channels until they have carried 32 times
 the excess. [The first version cost more](preload_budget_starves_honest_sites.md).
 
+**Still open.** A scripted site without a plan that never advances its window read 13.4 MB and was billed 2.7 MB. The owner cannot tell it
+from an honest site, whose receipts can be the same. Any rule therefore bills honest sites for packets that they never get, or leaves the dropped
+payloads unbilled. Without the 8 MiB, one window would remain, and honest sites would lose their slow channels at their first drop. Encrypting
+each payload with a key that only its binding carries would work, but a modified agent can claim to be an older one.
+`tests/faults/payloads_escape_bill_without_rate_plan.py` is expected to fail.
+
 **Tests.** `PreloadBudgetTest`, `PreloadCancellationTest`, `tests/faults/payloads_escape_bill_and_rate_plan.py`.

@@ -21,8 +21,8 @@ constexpr Duration slow_round_interval = timing::stall_timeout;
 constexpr Duration reply_timeout = timing::stall_timeout;
 // At 70% loss in each direction, 19 of 20 bursts get an answer.
 constexpr int burst_probe_count = 32;
-// An owner sends one answer for all probes of a channel that it reads together, so this exceeds the batching of a worker
-// and a tunnel.
+// An owner sends one answer for all probes of a channel that it reads together, so this exceeds the batching of a
+// worker and a tunnel.
 constexpr Duration burst_probe_interval = 6ms;
 // The datagram number of a header has 24 bits.
 constexpr uint32_t round_number_mask = 0xffffff;

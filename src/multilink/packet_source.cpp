@@ -131,8 +131,8 @@ bool PacketSource::has_deep_data(size_t lead_bytes) {
   if (scheduling_ == Scheduling::late_binding) {
     return has_excess_loss(lead_bytes) ||
            (!payloads_.is_full(window_) &&
-            (buffer_.has_pending_behind(lead_bytes) ||
-             (preload_budget_.check_queue(queue_.get_bytes(), poll_time_) && queue_.can_preload(get_queue_lead(buffer_, lead_bytes)))));
+            (buffer_.has_pending_behind(lead_bytes) || (preload_budget_.check_queue(queue_.get_bytes(), poll_time_) &&
+                                                        queue_.can_preload(get_queue_lead(buffer_, lead_bytes)))));
   }
   return can_number_packet() && get_backlog_bytes() > lead_bytes + max_packet_size;
 }

@@ -82,7 +82,8 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
   Tunnel& tunnel = tunnels[get_worker_index(bundle_id, static_cast<uint16_t>(tunnels.size()))];
 
   const size_t record_size = get_encoded_size(TunnelRecord{kind, path}) + datagram_size;
-  if (tunnel.size_monitor.is_limited() && tunnel.size + record_size > TunnelSizeMonitor::safe_size) flush_tunnel(tunnel);
+  if (tunnel.size_monitor.is_limited() && tunnel.size + record_size > TunnelSizeMonitor::safe_size)
+    flush_tunnel(tunnel);
   if (tunnel.size > 0 && tunnel.size + record_size > max_payload_size_) {
     // Datagrams of equal size leave as one GSO batch.
     tunnel.buffer.resize(tunnel.size);

@@ -8,7 +8,7 @@ packets, so that a trickle does not hide it. --control applies no fault.
 import time
 
 from fixture.recorded_group import Lab, record_trigger
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 SITES = [["dsl", "dsl"], ["dsl", "cellular"]] * 4
 
@@ -30,4 +30,4 @@ def check_promise():
     return (longest_delay_s <= 2, f"expected no upstream delay over 2 s; got {longest_delay_s} s")
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

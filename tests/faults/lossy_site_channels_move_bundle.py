@@ -7,7 +7,7 @@ Both channels of ten sites lose 70% of their packets for 60 s. Every server is h
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.server_group import Group, Stream, finish_streams
 
 
@@ -36,4 +36,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

@@ -72,7 +72,7 @@ INSTANTIATE_TEST_SUITE_P(
 TEST(ProgressTest, IngressServerThatDropsLargePacketsLimitsNoChannel) {
   SimulationPlan plan = make_test_plan(2, 8, 12s);
   prefer_first_server(plan);
-  plan.scenario.traffic.rate_mbps = {1, 19};
+  plan.scenario.traffic.rate_mbps = {1, 48};
   plan.scenario.traffic.burst_off = {};
   add_filter(plan, FaultKind::fabric_mtu_mismatch, {.mtu_bytes = 1400}, {1});
   EXPECT_EQ(run_and_expect_pass(plan)["delivery_ratio"]["up"], 1.0);

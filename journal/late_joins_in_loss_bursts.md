@@ -1,0 +1,19 @@
+# A burst of losses made a join late
+
+**Found** in simulations by a model that wrote none of the code. Up to 2 of 32,000 first joins took over 1 s, and 9 of about 4,000 that waited for the
+end of an outage.
+
+**Cause.** The modelled bursts last for a number of datagrams, 8 on average. A join sends 20 requests in its first second and then 4 per second.
+
+**Fix.** A join whose first probe has no receipt after 500 ms sends up to 40 more, unless the link is stalled. The longest join of three seeds, which all
+failed before, is then 0.85 s. A burst can have any length, so this makes a late join about 100 times rarer and not impossible.
+
+Those probes made a geostationary join late in a dial storm: they took the receipt that the owner's fast channel was waiting for. A pending receipt
+now leaves on a working channel before the probe of a channel with an unknown delay.
+
+**Still open: the join after a long outage.** The agent cannot know when the outage ends, so it would need such a rate throughout. Twice the rate of
+requests left 11 to 14 late joins, and five times the rate, 28 kbit/s on a dead and possibly metered uplink, left 1 to 4. Neither was kept.
+
+**Cost.** Up to 40 small datagrams for each late join.
+
+**Tests.** `tests/faults/late_join_on_bursty_channel.py`. `late_join_after_long_outage.py` is expected to fail.
