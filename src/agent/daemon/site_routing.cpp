@@ -4,12 +4,38 @@
 #include <spdlog/spdlog.h>
 
 namespace stackbond {
+namespace {
+
+IpPrefix make_lan_address(uint64_t ipv6_prefix) {
+  IpPrefix address{SubscriberAddresses{.ipv6_prefix = ipv6_prefix}.get_ipv6_address(), 64};
+  ++address.address.bytes.back();
+  return address;
+}
+
+void remove_address_from_all_interfaces(const IpPrefix& address) {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> interfaces(if_nameindex(), if_freenameindex);
+  if (!interfaces) throw_system_error("cannot list the interfaces");
+  Netlink netlink;
+  for (const auto* entry = interfaces.get(); entry->if_index != 0; ++entry) {
+    try {
+      netlink.remove_address(entry->if_index, address);
+    } catch (const std::system_error& error) {
+      // An interface without IPv6 gives ENXIO.
+      if (error.code() != std::errc::no_such_device_or_address) throw;
+    }
+  }
+}
+
+}  // namespace
 
 SiteRouting::SiteRouting(const AgentConfig& config, SiteInterface& site_interface, TimePoint now)
     : config_(config),
       site_interface_(site_interface),
       record_file_(config.state_path, config.options.bundle_id),
       timer_(record_file_.get_record(), now) {
+  // `enrol` writes no lan_interface, so the interface that has the previous subscriber's prefix may be unknown.
+  if (const uint64_t previous_prefix = load_lan_prefix(config.state_path); previous_prefix != lan_prefix_)
+    failure_log_.run_step([&] { remove_address_from_all_interfaces(make_lan_address(previous_prefix)); });
   restore_configuration();
 }
 
@@ -46,9 +72,7 @@ void SiteRouting::change_lan_address(void (Netlink::*operation)(unsigned, const 
   if (lan_prefix_ == 0 || config_.lan_interface.empty()) return;
   const unsigned interface_index = if_nametoindex(config_.lan_interface.c_str());
   if (interface_index == 0) return;
-  IpPrefix address{SubscriberAddresses{.ipv6_prefix = lan_prefix_}.get_ipv6_address(), 64};
-  ++address.address.bytes.back();
-  failure_log_.run_step([&] { (Netlink().*operation)(interface_index, address); });
+  failure_log_.run_step([&] { (Netlink().*operation)(interface_index, make_lan_address(lan_prefix_)); });
 }
 
 TimePoint SiteRouting::poll(const OwnerContact& contact, TimePoint now) {

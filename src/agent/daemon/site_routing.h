@@ -44,7 +44,7 @@ class SiteRouting {
   OutageRecordFile record_file_;
   OutageTimer timer_;
   // The IPv6 prefix on the LAN interface, or 0. At first it is what the previous agent may have left there.
-  uint64_t lan_prefix_ = load_lan_prefix(config_.state_path);
+  uint64_t lan_prefix_ = timer_.get_record().ipv6_prefix;
   bool has_addresses_ = false;
   LanRoute lan_route_ = LanRoute::blocked;
 };
