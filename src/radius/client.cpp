@@ -4,6 +4,13 @@
 #include <system_error>
 
 namespace stackbond::radius {
+namespace {
+
+bool has_status_type(const Packet& request, const char* type) { return request.find_value("Acct-Status-Type") == type; }
+
+std::string get_session_id(const Packet& request) { return request.find_value("Acct-Session-Id").value_or(""); }
+
+}  // namespace
 
 Packet make_request(Code code, const GroupOptions& options) {
   return {code,
@@ -62,6 +69,7 @@ void Client::send_requests(TimePoint now) {
     server.window.expire_entries(now);
     if (options_.may_copy_requests && last_answered_request_ && server.is_silent && server.probe_time <= now)
       start_attempt(server, {.packet = *last_answered_request_}, true, now);
+    repeat_stops(server, now);
   }
   for (Request& request : std::exchange(unsent_requests_, {})) {
     Server* const server = select_server(request, now);
@@ -78,6 +86,29 @@ void Client::send_requests(TimePoint now) {
       unsent_requests_.push_back(std::move(request));
     }
   }
+}
+
+void Client::repeat_stops(Server& server, TimePoint now) {
+  auto& sessions = server.delayed_sessions;
+  if (server.settled_time == no_deadline && server.probe_time <= now) {
+    const auto stopped = std::ranges::find_if(sessions, [](const auto& entry) { return entry.second.has_value(); });
+    if (stopped != sessions.end()) start_attempt(server, {.packet = *stopped->second}, true, now);
+  }
+  while (server.settled_time <= now && !sessions.empty() && server.window.is_open(now)) {
+    if (std::optional<Packet> stop = std::move(sessions.extract(sessions.begin()).mapped()))
+      start_attempt(server, {.packet = std::move(*stop)}, false, now);
+  }
+}
+
+void Client::record_delayed_session(Server& server, const Request& request) {
+  // A server that never returns must not use up the memory.
+  constexpr size_t max_session_count = 100'000;
+  const bool is_repeated_stop = !request.key && has_status_type(request.packet, "Stop");
+  if (!is_repeated_stop && !has_status_type(request.packet, "Interim-Update")) return;
+  server.settled_time = no_deadline;
+  if (server.delayed_sessions.size() >= max_session_count) return;
+  std::optional<Packet>& stop = server.delayed_sessions[get_session_id(request.packet)];
+  if (is_repeated_stop) stop = request.packet;
 }
 
 void Client::start_attempt(Server& server, Request request, bool is_probe, TimePoint now) {
@@ -122,6 +153,7 @@ void Client::poll_port(Port& port) {
         attempt.deadline = now + options_.retransmission_timeout;
         if (options_.may_send()) port.socket.send_datagram(port.server->address, attempt.datagram);
       } else {
+        record_delayed_session(*port.server, attempt.request);
         fail_attempt(*port.server, attempt);
         entry = port.attempts.erase(entry);
       }
@@ -149,6 +181,14 @@ void Client::handle_datagram(Port& port, const std::string& datagram) {
   Server& server = *port.server;
   server.last_response_time = read_monotonic_clock();
   server.window.add_response(attempt.sequence_number, server.last_response_time);
+  // Its threads may finish the requests of its socket buffer in any order.
+  server.settled_time = std::min(server.settled_time, server.last_response_time + options_.retransmission_timeout);
+  if (attempt.request.key && has_status_type(attempt.request.packet, "Stop")) {
+    for (Server& other : servers_) {
+      const auto session = other.delayed_sessions.find(get_session_id(attempt.request.packet));
+      if (session != other.delayed_sessions.end()) session->second = attempt.request.packet;
+    }
+  }
   clear_silence(server);
   // The later servers get no probe, so nothing would ever end their problems.
   if (!options_.may_copy_requests) {
@@ -162,7 +202,8 @@ void Client::fail_attempt(Server& server, Attempt& attempt) {
   status_.count_event(Event::unanswered);
   server.window.remove_request(attempt.sequence_number);
   if (attempt.request.key) unsent_requests_.push_back(std::move(attempt.request));
-  if (server.last_response_time >= attempt.start_time) return;
+  // The repeat of a Stop also goes to a server that is not in use, which has no problem to report.
+  if (server.last_response_time >= attempt.start_time || (!attempt.request.key && !options_.may_copy_requests)) return;
   server.is_silent = true;
   server.probe_time = read_monotonic_clock() + options_.probe_interval;
   const std::string name = server.address.to_string();

@@ -33,7 +33,8 @@ class AsyncExchange {
   [[nodiscard]] virtual size_t get_free_capacity() const = 0;
 };
 
-// Sends each request to the first of a list of servers that answers it. Silent servers come last.
+// Sends each request to the first of a list of servers that answers it. Silent servers come last. A server that was
+// paused may apply an Interim-Update after the session's Stop, so it gets that Stop again.
 class Client final : public AsyncExchange {
  public:
   struct Options {
@@ -62,6 +63,10 @@ class Client final : public AsyncExchange {
     // It has answered nothing between the first transmission of a request and its failure, and nothing since.
     bool is_silent = false;
     TimePoint probe_time = distant_past;
+    // By Acct-Session-Id, the sessions with an unanswered Interim-Update, each with its Stop once that is acknowledged.
+    std::map<std::string, std::optional<Packet>> delayed_sessions;
+    // From this time on, it has handled those updates. It is no_deadline from a failure until the next response.
+    TimePoint settled_time = no_deadline;
   };
 
   struct Request {
@@ -92,6 +97,9 @@ class Client final : public AsyncExchange {
   // Returns null if `request` has tried every server.
   Server* select_server(const Request& request, TimePoint now);
   void send_requests(TimePoint now);
+  void repeat_stops(Server& server, TimePoint now);
+  // Call it for an attempt that has had no response in time.
+  static void record_delayed_session(Server& server, const Request& request);
   void start_attempt(Server& server, Request request, bool is_probe, TimePoint now);
   // Handles the datagrams and timeouts of `port`.
   void poll_port(Port& port);

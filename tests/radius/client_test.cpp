@@ -187,5 +187,30 @@ TEST(LeaderLease, IsNeverValidAtTwoInstances) {
   EXPECT_TRUE(first.poll(now + 1s));
 }
 
+TEST(RadiusClient, RepeatsAStopToAServerThatMayHaveQueuedAnInterimUpdate) {
+  const BlockingSocket paused_server(any_loopback_port);
+  const BlockingSocket server(any_loopback_port);
+  const Codec codec("secret");
+  Status status;
+  Client client({.servers = {paused_server.get_local_address(), server.get_local_address()},
+                 .retransmission_timeout = 100ms,
+                 .probe_interval = 2s},
+                codec, status);
+  const auto answer_record = [&](const BlockingSocket& socket) {
+    const BlockingSocket::Datagram request = wait_for_request(client, socket);
+    socket.send_datagram(request.source, codec.encode_response({Code::accounting_response}, request.bytes));
+    return codec.decode_request(request.bytes).find_value("Acct-Status-Type");
+  };
+  for (const char* type : {"Interim-Update", "Stop"}) {
+    client.start_request(1, {Code::accounting_request, {{"Acct-Session-Id", "1-a"}, {"Acct-Status-Type", type}}});
+    answer_record(server);
+    ASSERT_TRUE(client.collect_results(10s).at(1));
+  }
+  while (paused_server.receive_datagram({})) {
+  }
+  // The probe, and the repeat that follows the server's queue.
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(answer_record(paused_server), "2");
+}
+
 }  // namespace
 }  // namespace stackbond::radius
