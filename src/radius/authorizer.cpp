@@ -33,7 +33,7 @@ bool is_session_limit(const Packet& response) {
 void Authorizer::start_requests(const BundleRecords& records, TimePoint now) {
   for (const auto& [id, record] : records) {
     if (record.is_removed()) {
-      failed_ids_.erase(id);
+      failed_answers_.erase(id);
       rejection_counts_.erase(id);
       limits_.record_answer(id, false);
       schedule_.mark_processed(id, now);
@@ -41,6 +41,7 @@ void Authorizer::start_requests(const BundleRecords& records, TimePoint now) {
     }
     pending_requests_[id] = {{id, record}, now};
     schedule_.mark_pending(id);
+    limits_.set_request_pending(id, true);
     exchange_.start_request(to_underlying(id), make_access_request(options_, record.name()));
   }
 }
@@ -51,29 +52,39 @@ void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now
   writer_.fence_earlier_writers();
   start_requests(records, now);
   std::vector<Answer> answers;
+  std::set<BundleId> retried_ids;
   for (const auto& [key, response] : exchange_.collect_results(response_wait_time)) {
     const auto [subscriber, start_time] = std::move(pending_requests_.extract(BundleId{key}).mapped());
     if (!response) {
+      limits_.set_request_pending(subscriber.id, false);
       schedule_.mark_unanswered(subscriber.id, now);
     } else if (const std::optional<Duration> delay = defer_rejection(subscriber, *response)) {
       limits_.record_answer(subscriber.id, is_session_limit(*response));
       schedule_.mark_processed(subscriber.id, start_time, *delay);
+      // No new answer comes during the session.
+      if (is_session_limit(*response) && failed_answers_.contains(subscriber.id)) {
+        answers.push_back(failed_answers_.at(subscriber.id));
+        retried_ids.insert(subscriber.id);
+      }
     } else {
       answers.push_back({subscriber.id, *response, subscriber.record.radius_state().latest_request().arrival_time()});
     }
   }
   schedule_.set_batch_size(exchange_.get_free_capacity());
-  for (const Answer& answer : answers) failed_ids_.erase(answer.id);
-  failed_ids_.merge(writer_.apply_answers(answers));
+  const std::set<BundleId> failed_ids = writer_.apply_answers(answers);
   for (const Answer& answer : answers) {
+    failed_answers_.erase(answer.id);
+    if (failed_ids.contains(answer.id)) failed_answers_[answer.id] = answer;
+    if (retried_ids.contains(answer.id)) continue;
+    const bool is_refused = answer.response.code != Code::access_accept || failed_ids.contains(answer.id);
     limits_.record_answer(answer.id, is_session_limit(answer.response));
-    const bool is_refused = answer.response.code != Code::access_accept || failed_ids_.contains(answer.id);
     schedule_.mark_processed(answer.id, now, is_refused ? refused_subscriber_interval : Duration::max());
   }
   stopped_ids_.merge(limits_.take_stopped_ids());
   std::erase_if(stopped_ids_, [&](BundleId id) { return schedule_.mark_urgent(id, now); });
-  status_.set_problem(
-      "answers", failed_ids_.empty() ? "" : "some RADIUS answers cannot be applied; see `stackbondctl radius errors`");
+  status_.set_problem("answers", failed_answers_.empty()
+                                     ? ""
+                                     : "some RADIUS answers cannot be applied; see `stackbondctl radius errors`");
 }
 
 // A server also rejects a valid account if a query of its database fails.
@@ -85,7 +96,7 @@ std::optional<Duration> Authorizer::defer_rejection(const Subscriber& subscriber
   const bool is_online = get_online_session_id(record) != 0;
   if (is_at_limit && (is_online || record.is_suspended() || has_unacknowledged_stop(id))) {
     rejection_counts_.erase(id);
-    return is_online ? Duration::max() : refused_subscriber_interval;
+    return is_online && !failed_answers_.contains(id) ? Duration::max() : refused_subscriber_interval;
   }
   // An operator's suspension needs the confirmation too, because an acceptance after a stored rejection ends it.
   if (response.code != Code::access_accept && !record.radius_state().answer().is_suspended()) {

@@ -51,8 +51,8 @@ class Authorizer {
   std::set<BundleId> stopped_ids_;
   // The consecutive rejections that have not suspended their subscriber yet.
   std::map<BundleId, int> rejection_counts_;
-  // Their latest answer could not be applied.
-  std::set<BundleId> failed_ids_;
+  // Each subscriber's latest answer, if it could not be applied.
+  std::map<BundleId, Answer> failed_answers_;
 };
 
 }  // namespace stackbond::radius

@@ -14,9 +14,20 @@ namespace stackbond::radius {
 // the Authorizer ask in that interval. Thread-safe.
 class SessionLimits {
  public:
+  // Call it when an Access-Request starts, and when it ends without an answer.
+  void set_request_pending(BundleId id, bool is_pending) {
+    const std::lock_guard lock(mutex_);
+    if (is_pending) {
+      pending_ids_.insert(id);
+    } else {
+      pending_ids_.erase(id);
+    }
+  }
+
   // `is_at_limit` tells whether the latest answer was a rejection because of the limit.
   void record_answer(BundleId id, bool is_at_limit) {
     const std::lock_guard lock(mutex_);
+    pending_ids_.erase(id);
     if (is_at_limit) {
       start_times_.try_emplace(id, distant_past);
     } else {
@@ -28,7 +39,8 @@ class SessionLimits {
   bool record_stop(BundleId id, TimePoint now) {
     constexpr Duration answer_timeout = 5s;
     const std::lock_guard lock(mutex_);
-    if (!start_times_.contains(id)) return false;
+    // A server delays a rejection by up to 5 s.
+    if (!start_times_.contains(id) && !pending_ids_.contains(id)) return false;
     start_times_[id] = now + answer_timeout;
     stopped_ids_.insert(id);
     return true;
@@ -49,6 +61,7 @@ class SessionLimits {
   mutable std::mutex mutex_;
   // For each subscriber at its limit, the earliest time of the next Start.
   std::map<BundleId, TimePoint> start_times_;
+  std::set<BundleId> pending_ids_;
   std::set<BundleId> stopped_ids_;
 };
 

@@ -156,6 +156,32 @@ TEST_F(AuthorizationTest, WaitsForTheStopOfASessionAtItsLimitAndThenAsksAgain) {
   EXPECT_TRUE(limits.may_send_start(BundleId{1}, now));
 }
 
+TEST_F(AuthorizationTest, AsksAgainIfTheStopPrecedesTheRejectionOfASessionAtItsLimit) {
+  accept_farm({});
+  delayed_name_ = "farm";
+  run_batch(authorizer_, options.authorization_interval);
+  limits.record_stop(BundleId{1}, now);
+  EXPECT_FALSE(limits.may_send_start(BundleId{1}, now));
+  delayed_name_.clear();
+  answers_["farm"] = session_limit_rejection;
+  run_batch(authorizer_, 250ms);
+  answers_["farm"] = Packet{Code::access_accept, {{"Mikrotik-Rate-Limit", "3M"}}};
+  run_batch(authorizer_, 250ms);
+  EXPECT_EQ(read_record().down_rate_kbps(), 3000);
+}
+
+TEST_F(AuthorizationTest, RetriesAnUnusableAnswerDuringASessionAtItsLimit) {
+  accept_farm({{"Framed-IP-Address", "10.9.0.9"}});
+  set_session(7);
+  answers_["farm"] = session_limit_rejection;
+  for (int index = 0; index < 3; ++index) run_batch(authorizer_, 60s);
+  ASSERT_NE(read_error(), "");
+  add_pool(ledger, {.ipv4_prefix = parse_prefix("10.9.0.0/24"), .gateway_id = GatewayId{1}});
+  run_batch(authorizer_, 60s);
+  EXPECT_EQ(read_error(), "");
+  EXPECT_EQ(read_record().ipv4_address(), parse_ipv4_address("10.9.0.9"));
+}
+
 TEST_F(AuthorizationTest, ANewRateKeepsTheOperatorsOtherSettings) {
   accept_farm({});
   apply_changes(ledger, {{.name = "farm", .up_rate_kbps = 700, .is_suspended = true}});
