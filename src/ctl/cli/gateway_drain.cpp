@@ -20,12 +20,8 @@ using Gateways = std::map<GatewayId, ledger::GatewayRecord>;
 std::optional<management::GatewayStatus> query_gateway(const Context& context, const Gateways::value_type& gateway,
                                                        std::vector<std::string>& warnings) {
   const auto& [id, record] = gateway;
-  const auto response = query_targets(context, {{record.name(), record.trunk_address()}}, {}, warnings).front();
-  if (!response) return std::nullopt;
-  const uint32_t responder_id = response->gateway().gateway_id();
-  if (responder_id == 0 || responder_id == to_underlying(id)) return response->gateway();
-  warnings.push_back(fmt::format("the gateway with id {} has the address of {}", responder_id, record.name()));
-  return std::nullopt;
+  const auto response = query_targets(context, {{record.name(), record.trunk_address(), id}}, {}, warnings).front();
+  return response ? std::optional(response->gateway()) : std::nullopt;
 }
 
 // A gateway that has got a new id leaves a record with its name. Among several, this selects by `is_running`.

@@ -75,13 +75,20 @@ GroupSample take_group_sample(const Context& context, const GroupView& group) {
   });
   sample.time = read_monotonic_clock();
   std::mutex mutex;
-  const auto add_page = [&](const management::BundleScan& page) {
-    const std::lock_guard lock(mutex);
-    add_scan_totals(page, sample.totals);
-    add_rows(page.rows(), sample);
-  };
+  std::set<uint32_t> scanned_ids;
   const auto scan = [&](ManagementConnection& connection) {
-    return scan_gateway(connection, /*includes_rows=*/true, add_page);
+    std::vector<management::BundleScan> pages;
+    management::Response response = scan_gateway(connection, /*includes_rows=*/true,
+                                                 [&](const management::BundleScan& page) { pages.push_back(page); });
+    const std::lock_guard lock(mutex);
+    // The record of a replaced gateway may have the same address. Release 0.2.0 sends the id 0.
+    const uint32_t id = response.gateway().gateway_id();
+    if (id != 0 && !scanned_ids.insert(id).second) return response;
+    for (const management::BundleScan& page : pages) {
+      add_scan_totals(page, sample.totals);
+      add_rows(page.rows(), sample);
+    }
+    return response;
   };
   const auto responses = run_exchanges(context, group.list_gateway_targets(), scan, sample.warnings);
   sample.gateways = describe_gateways(group, responses, sample.warnings);

@@ -31,7 +31,12 @@ std::vector<OptionalResponse> query_concurrently(
   std::vector<OptionalResponse> responses(targets.size());
   for (size_t index = 0; index < targets.size(); ++index) {
     try {
-      responses[index] = futures[index].get();
+      management::Response response = futures[index].get();
+      const GatewayId expected_id = targets[index].gateway_id;
+      const uint32_t responder_id = response.gateway().gateway_id();
+      if (expected_id != GatewayId{} && responder_id != 0 && responder_id != to_underlying(expected_id))
+        throw std::runtime_error(fmt::format("the gateway with id {} has its address", responder_id));
+      responses[index] = std::move(response);
     } catch (const std::runtime_error& error) {
       warnings.push_back(fmt::format("{} is unreachable: {}", targets[index].name, error.what()));
     }
@@ -85,7 +90,7 @@ std::vector<QueryTarget> GroupView::list_server_targets() const {
 
 std::vector<QueryTarget> GroupView::list_gateway_targets() const {
   std::vector<QueryTarget> targets;
-  for (const auto& [id, gateway] : gateways) targets.push_back({gateway.name(), gateway.trunk_address()});
+  for (const auto& [id, gateway] : gateways) targets.push_back({gateway.name(), gateway.trunk_address(), id});
   return targets;
 }
 

@@ -16,6 +16,8 @@ namespace stackbond::ctl {
 struct QueryTarget {
   std::string name;
   std::string address;
+  // Unless it is 0, the response of a gateway with another id counts as none.
+  GatewayId gateway_id{};
 };
 
 // The members and gateways of the ledger at one time.
