@@ -18,8 +18,7 @@ latest checkpoint: a commit for each would write about 1.3 MB/s with 40,000 site
 **Cost.** A read of changed counters takes a ledger commit. `subscriber usage` fails while a gateway cannot commit, and `show
 bundle` then warns. Each change of holder reads the shard's checkpoint in the background.
 
-**What remains.** A crashed owner's last 500 ms of downstream bytes are not billed. Only the site has another copy, and it is not
-trusted.
+**What remains.** See [owner_crash_drops_billed_bytes.md](owner_crash_drops_billed_bytes.md).
 
 **Tests.** `GatewayCounters.Bills*`, `GatewayCounters.SavesTheUsageOnRequest`, and in `tests/faults/`:
 `session_end_loses_down_bytes.py`, `down_bytes_omit_end_of_each_session.py`, `gateway_route_loss_drops_billed_bytes.py`,

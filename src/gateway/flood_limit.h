@@ -18,6 +18,9 @@ class FloodLimit {
 
   void start_term(uint64_t handed_count, TimePoint now) { *this = FloodLimit(handed_count, 0, now); }
 
+  // A shorter interval would measure single bursts. It is below the interval of an owner's periodic checkpoints.
+  [[nodiscard]] bool is_update_due(TimePoint now) const { return now >= time_ + 400ms; }
+
   // `handed_count` is the account's total, and `dropped_count` that of the owner's queue in this term. Returns packets
   // per second.
   uint32_t update_limit(uint64_t handed_count, uint64_t dropped_count, TimePoint now) {

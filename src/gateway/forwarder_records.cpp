@@ -241,6 +241,7 @@ void Forwarder::handle_record(FencedBundle& bundle, const trunk::Skip& skip) {
 void Forwarder::handle_record(FencedBundle& bundle, const trunk::Checkpoint& checkpoint) {
   bundle.account.apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.sent_bytes, checkpoint.report);
   bundle.checkpoint_time = now_;
+  if (!bundle.flood_limit.is_update_due(now_)) return;
   set_packet_rate_limit(bundle, bundle.flood_limit.update_limit(bundle.account.get_state().handed_count,
                                                                 checkpoint.queue_dropped_count, now_));
 }

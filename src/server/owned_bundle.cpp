@@ -211,7 +211,10 @@ bool OwnedBundle::has_unreported_counts() const {
 
 TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
   if (!has_unreported_counts()) return no_deadline;
-  if (now < next_checkpoint_time_) return next_checkpoint_time_;
+  if (now < next_checkpoint_time_) {
+    if (sent_bytes_ != account_->get_state().sent_bytes_in_term) send_byte_count();
+    return next_checkpoint_time_;
+  }
   next_checkpoint_time_ = now + trunk::checkpoint_interval;
   rate_meter_->sample_counters(*link_, now);
   send_checkpoint();
@@ -222,6 +225,14 @@ void OwnedBundle::send_checkpoint() {
   last_checkpoint_ = {get_id(), get_epoch(), link_->get_queue_dropped_count(), link_->get_site_report(), sent_bytes_};
   account_->apply_checkpoint(last_checkpoint_.queue_dropped_count, sent_bytes_, last_checkpoint_.report);
   trunk_.send_record(last_checkpoint_);
+}
+
+// A worker writes to its trunks before it sends its datagrams, so the gateway can bill them after a crash.
+void OwnedBundle::send_byte_count() {
+  const trunk::Checkpoint checkpoint{get_id(), get_epoch(), link_->get_queue_dropped_count(), std::nullopt,
+                                     sent_bytes_};
+  account_->apply_checkpoint(checkpoint.queue_dropped_count, sent_bytes_, std::nullopt);
+  trunk_.send_record(checkpoint);
 }
 
 // A holder without its lease keeps its trunks, and the site's channels work, so nothing else shows that stall.

@@ -127,6 +127,7 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] bool has_unreported_counts() const;
   void inherit_account(const OwnedBundle& predecessor);
   void send_checkpoint();
+  void send_byte_count();
 
   // owned_bundle_handover.cpp
   void start_handover(TimePoint now);

@@ -84,7 +84,7 @@ struct Skip {
   STACKBOND_FIELDS(bundle_id, epoch, range, reason);
 };
 
-// An owner sends a Checkpoint this often while its values change.
+// An owner sends a Checkpoint this often while its values change, and one without a report when sent_bytes changes.
 inline constexpr Duration checkpoint_interval = 500ms;
 
 struct Checkpoint {

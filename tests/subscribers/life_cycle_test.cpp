@@ -107,6 +107,26 @@ TEST_F(SubscriberLifeCycle, SuspensionStopsTrafficThatTheGatewayDoesNotFence) {
   EXPECT_EQ(count_deliveries("100.64.0.2"), 2);
 }
 
+TEST_F(SubscriberLifeCycle, GatewayHasBilledEachPacketBeforeTheSiteReceivesIt) {
+  // No trunk has this identifier.
+  const StreamId query_id{1'000'000};
+  StreamClient client(group_key, StreamPurpose::management, [&](ByteView data) {
+    gateway_.handle_stream_data(query_id, data, now_);
+    return gateway_streams_.take_output(query_id);
+  });
+  const auto read_billed_bytes = [&] {
+    return client.query_bundle(bundle_id).bundle_counters(0).down().delivered_bytes();
+  };
+  const Bytes packet = make_ip_packet(make_address("100.64.0.2"), make_address("100.64.0.2"), 1000);
+  const uint64_t initial_bytes = read_billed_bytes();
+  const size_t initial_count = downstream_count;
+  for (size_t count = 1; count <= 20; ++count) {
+    gateway_.handle_core_packet(packet);
+    for (int step = 0; step < 100 && downstream_count < initial_count + count; ++step) run_for(1ms);
+    ASSERT_EQ(read_billed_bytes(), initial_bytes + count * packet.size());
+  }
+}
+
 TEST_F(SubscriberLifeCycle, ReplayedRefusalOfASuspensionEndsNoLaterSession) {
   change_site({.is_suspended = true});
   run_for(4s);
