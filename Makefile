@@ -25,6 +25,8 @@ SANITIZER_FLAGS = -O1 -g1 -fsanitize=address,undefined -fno-sanitize-recover=all
 REAL_TIME_LABELS = etcd|end_to_end
 # The labels that the sanitizer build leaves out.
 UNSANITIZED_LABELS = end_to_end|faults|model|packaging
+# The tests that read ../shared. Only `make test-shared-files` runs them.
+SHARED_FILE_TESTS = Noise.MatchesPublishedVector|Scenario.LoadsTheSharedFiles
 # The test programs of `make test-threads`.
 THREADED_TESTS = net core_port daemons deployment etcd monitoring end_to_end
 STATIC_ARCHITECTURES = amd64 arm64 armhf
@@ -35,7 +37,7 @@ create_packages = cpack --config $(1)/CPackConfig.cmake -B $(1)/packages && mkdi
 
 .PHONY: build install package agent agent-arm64 agent-static demo bench test lint format test-release test-sanitized test-threads \
   test-arm64 fuzz check-release check-sanitized check-release-real-time check-sanitized-real-time configure-release \
-  configure-arm64 test-virtual-machines clean
+  configure-arm64 test-shared-files test-virtual-machines clean
 
 build: configure-release
 	cmake --build build/release --parallel $(JOBS) --target $(PROGRAMS)
@@ -117,7 +119,8 @@ test-sanitized: check-sanitized
 check-release: configure-release
 	tools/install_packages.sh demo package test
 	cmake --build build/release --parallel $(JOBS)
-	$(CTEST) --test-dir build/release --label-exclude '$(REAL_TIME_LABELS)|faults' --parallel $(JOBS)
+	$(CTEST) --test-dir build/release --label-exclude '$(REAL_TIME_LABELS)|faults' --parallel $(JOBS) \
+	  --exclude-regex '$(SHARED_FILE_TESTS)'
 
 # check-release has built the packages that the installation tests use.
 check-release-real-time:
@@ -130,10 +133,15 @@ check-sanitized:
 	$(CONFIGURE) -B build/sanitized -DCMAKE_CXX_FLAGS='$(SANITIZER_FLAGS)' -DSTACKBOND_USE_IPSEC_MB=OFF \
 	  -DSTACKBOND_UNITY_BUILD=all -DSTACKBOND_EXCLUDED_TESTS='end_to_end|installation'
 	cmake --build build/sanitized --parallel $(JOBS)
-	$(CTEST) --test-dir build/sanitized --label-exclude '$(REAL_TIME_LABELS)|$(UNSANITIZED_LABELS)' --parallel $(JOBS)
+	$(CTEST) --test-dir build/sanitized --label-exclude '$(REAL_TIME_LABELS)|$(UNSANITIZED_LABELS)' --parallel $(JOBS) \
+	  --exclude-regex '$(SHARED_FILE_TESTS)'
 
 check-sanitized-real-time:
 	$(CTEST) --test-dir build/sanitized --label-regex '$(REAL_TIME_LABELS)' --label-exclude '$(UNSANITIZED_LABELS)' --parallel $(REAL_TIME_JOBS)
+
+# Uses the builds of `make test`.
+test-shared-files:
+	for name in release sanitized; do $(CTEST) --test-dir build/$$name --tests-regex '$(SHARED_FILE_TESTS)' || exit; done
 
 test-threads:
 	tools/install_packages.sh agent build demo test
