@@ -42,11 +42,13 @@ CoreNetworkTest::CoreNetworkTest() {
   enable_forwarding(gateway_);
   enable_forwarding(router_);
   gateway_.run_ip_commands({"link add eth0 type veth peer name core0 netns " + router_.get_path().string(),
-                            "address add 10.1.0.2/24 dev eth0", "address add fd01::2/64 dev eth0", "link set eth0 up"});
-  router_.run_ip_commands({"address add 10.1.0.1/24 dev core0", "address add fd01::1/64 dev core0", "link set core0 up",
-                           "address add 198.18.0.1/32 dev lo", "address add 2001:db8:ffff::1/128 dev lo",
-                           "address add 10.0.0.9/32 dev lo", "route add 100.64.0.0/16 via 10.1.0.2",
-                           "route add 203.0.113.0/24 via 10.1.0.2", "route add 2001:db8::/48 via fd01::2"});
+                            "address add 10.1.0.2/24 dev eth0", "address add fd01::2/64 dev eth0 nodad",
+                            "link set eth0 up"});
+  router_.run_ip_commands({"address add 10.1.0.1/24 dev core0", "address add fd01::1/64 dev core0 nodad",
+                           "link set core0 up", "address add 198.18.0.1/32 dev lo",
+                           "address add 2001:db8:ffff::1/128 dev lo nodad", "address add 10.0.0.9/32 dev lo",
+                           "route add 100.64.0.0/16 via 10.1.0.2", "route add 203.0.113.0/24 via 10.1.0.2",
+                           "route add 2001:db8::/48 via fd01::2"});
   // An exchange shows that the link is ready, and leaves the router with both neighbours.
   for (const char* address : {"10.1.0.2", "fd01::2"})
     lab::run_checked_command({"ping", "-c1", "-w10", address}, &router_);

@@ -146,7 +146,7 @@ TEST_P(GeneveLinkTest, PropagatesTheOuterEcnField) {
 }
 
 TEST_P(GeneveLinkTest, ReadsOnlyWellFormedDatagramsFromTheRemoteAddress) {
-  router_.run_ip_commands({"address add 10.1.0.3/24 dev core0", "address add fd01::3/64 dev core0"});
+  router_.run_ip_commands({"address add 10.1.0.3/24 dev core0", "address add fd01::3/64 dev core0 nodad"});
   const UdpSocket other = open_socket(router_, GetParam() == LinkKind::geneve ? "10.1.0.3:6081" : "[fd01::3]:6081");
   const auto send_datagram = [&](const UdpSocket& socket, Bytes datagram, uint8_t value) {
     std::ranges::copy(make_downstream_packet(100, value), std::back_inserter(datagram));

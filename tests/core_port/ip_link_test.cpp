@@ -80,7 +80,7 @@ TEST_F(IpLinkTest, LeavesTheHostItsAddressesInsideAPoolOrARoutedPrefix) {
   open_ports(make_config(LinkKind::ip));
   ports_->get_port(0).add_destination(parse_prefix("10.0.0.0/8"), BundleId{1});
   ports_->add_pool(parse_prefix("fd01::/48"));
-  gateway_.run_ip_commands({"address add 100.64.0.3/32 dev lo", "address add 2001:db8:0:2::9/128 dev lo"});
+  gateway_.run_ip_commands({"address add 100.64.0.3/32 dev lo", "address add 2001:db8:0:2::9/128 dev lo nodad"});
   for (const char* address : {"10.1.0.2", "fd01::2", "100.64.0.3", "2001:db8:0:2::9"})
     lab::run_checked_command({"ping", "-c1", "-i0.1", "-w10", address}, &router_);
   EXPECT_EQ(write_packet(make_udp_packet("10.1.0.2:7", "198.18.0.1:9", 100)), WriteResult::private_destination);

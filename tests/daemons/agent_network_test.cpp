@@ -107,7 +107,7 @@ TEST_F(UplinkTest, DialsEveryRecordOfItsAddressFamily) {
 TEST_F(UplinkTest, AlternatesBetweenItsRoutableFamiliesAndUsesItsOwnDeprecatedAddress) {
   TunDevice modem("wan0");
   modem.bring_up(10);
-  lab::run_checked_command({"sh", "-ec", R"(ip address add 10.0.0.2 dev wan0; ip address add 2001:db8:1::2 dev lo
+  lab::run_checked_command({"sh", "-ec", R"(ip address add 10.0.0.2 dev wan0; ip address add 2001:db8:1::2 dev lo nodad
                                             ip address add 2001:db8::2 dev wan0 nodad preferred_lft 0)"});
   server_addresses_ = {parse_address("[2001:db8:9::1]:4700"), parse_address("[2001:db8:9::2]:4700"),
                        parse_address("192.0.2.1:4700"), parse_address("192.0.2.2:4700")};
