@@ -40,3 +40,17 @@ The other changes add expectations, tighten a tolerance, move a helper, or follo
 In `tests/faults`, `restart_acknowledges_lost_packets` sets the reverse path check that the routers' files no longer have, and
 `quick_start_collides_with_debian_etcd` runs the guide's own plan. `collapsed_channel_loses_backlog` was added and removed in this
 release, because it showed no loss.
+
+## The changes after 03694c8
+
+Another model that wrote none of them read these.
+
+| Test or check | Loss | Repair |
+|---|---|---|
+| `DelayedHandoverTest.HolderResumes*` | The old stall passed it too. | It checks the forwarding, its end and the delivery ratio. |
+| `DelayedHandoverTest.ForwardingLasts*` | An outage of 1.2 s, and one packet interval | 1.7 s, just below the abort, and both intervals |
+| `ShardTest.CountsWhatTheKernelDrops*` | Nothing showed that the paused gateway forwards. | It asserts that. |
+| The limit of a gateway's fault | Another fault within 2 s, a missing standby or a sparse flow raised it. | Only a fault within 1 s, or the group's start; at most 1.5 s. |
+| Upstream loss | A dead link from the core excused it. | It does not. |
+
+Six scripts moved to `long_scripts.txt`, to keep CI within its time. Unit or simulator tests in `make test` cover their fixes.

@@ -106,8 +106,10 @@ class SiteChecks {
                                                 downstream_.get_matcher().get_offered_bytes(),
                                                 downstream_.get_matcher().get_delivered_bytes()});
     check_counters(counters_.down, down, allowance, context);
-    check_counters(counters_.up, upstream_.compute_loss_bounds(context.time, allowance.is_settled, excuses), allowance,
-                   context);
+    // A dead link from the core excuses no upstream packet.
+    const LossBounds up =
+        upstream_.compute_loss_bounds(context.time, allowance.is_settled, intersect_intervals(intervals, excuses));
+    check_counters(counters_.up, up, allowance, context);
     upstream_.finish(allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count,
                      list_gateway_failures(history, intervals), context);
   }

@@ -193,14 +193,17 @@ Duration ContinuityCheck::find_stall_limit(Interval stall, const DeploymentHisto
   if (stall.get_length() <= takeover_limit || get_lowest_delay(context.get_site()) > max_fast_channel_delay)
     return scenario.stall_limit;
   const Interval early_part{stall.begin, std::min(stall.end, stall.begin + partial_failure_limit)};
-  const Fault* const gateway_fault = find_single_gateway_fault(history, shard_, early_part, scenario);
-  const Fault* const fault =
-      gateway_fault != nullptr ? gateway_fault : find_single_partial_fault(early_part, history, scenario);
-  if (fault == nullptr) return scenario.stall_limit;
-  const Duration limit = fault == gateway_fault && !fault->is_filter_fault() ? takeover_limit : partial_failure_limit;
   // Service that resumes just after an offer shows only at the next one.
-  return std::min(scenario.stall_limit,
-                  std::max(fault->start - stall.begin, Duration{}) + limit + scenario.traffic.interactive_interval);
+  Duration limit = takeover_limit + std::min<Duration>(scenario.traffic.interactive_interval, 500ms);
+  const Fault* fault =
+      find_single_gateway_fault(history, shard_, {stall.begin, stall.begin + takeover_limit}, scenario);
+  if (fault == nullptr || fault->is_filter_fault()) {
+    limit = partial_failure_limit + scenario.traffic.interactive_interval;
+    fault = find_single_gateway_fault(history, shard_, early_part, scenario);
+  }
+  if (fault == nullptr) fault = find_single_partial_fault(early_part, history, scenario);
+  if (fault == nullptr) return scenario.stall_limit;
+  return std::min(scenario.stall_limit, std::max(fault->start - stall.begin, Duration{}) + limit);
 }
 
 // Returns the violations that it has reported.

@@ -173,7 +173,9 @@ const Fault* find_single_gateway_fault(const DeploymentHistory& history, ShardId
   const auto is_cause = [&](const Fault& fault) {
     if (!fault.is_gateway_fault() || !is_near(get_fault_interval(scenario, fault))) return false;
     const ShardObserved record = find_shard_record(history, shard, fault.start);
-    return record.holder == static_cast<GatewayId>(fault.gateway_index + 1) && record.standby != GatewayId{} &&
+    const bool is_standby_expected = scenario.servers.gateway_count > 1 && fault.start > recovery_duration;
+    return record.holder == static_cast<GatewayId>(fault.gateway_index + 1) &&
+           (record.standby != GatewayId{} || is_standby_expected) &&
            !has_other_fault(history, fault.start, window, scenario);
   };
   const auto fault = std::ranges::find_if(scenario.faults, is_cause);

@@ -17,7 +17,7 @@ std::vector<Interval> find_holder_impairments(const DeploymentHistory& history, 
 // for long enough.
 bool is_shard_readable(const DeploymentHistory& history, ShardId shard, Duration time);
 
-// Returns the fault of the shard's holder if it is the only fault near `stall` and the shard had a standby, or null.
+// Returns the fault of the shard's holder if it is the only fault near `stall` and a standby is expected, or null.
 const Fault* find_single_gateway_fault(const DeploymentHistory& history, ShardId shard, Interval stall,
                                        const Scenario& scenario);
 

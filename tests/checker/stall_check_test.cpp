@@ -238,6 +238,12 @@ TEST_F(StallCheck, HoldsAGatewayFaultToOneSecondUnlessAnotherFaultIsNear) {
   EXPECT_EQ(count_violations(), 0);
 }
 
+TEST_F(StallCheck, HoldsAGatewayFaultToOneSecondIfAnotherFaultFollowsLater) {
+  run_gateway_crash(12900ms);
+  add_fault("server_crash", 11.7, 99, "servers = [1]");
+  EXPECT_EQ(count_violations(), 1);
+}
+
 TEST_F(StallCheck, HoldsAGatewaysPacketLossToTwoSeconds) {
   stall_flow(10s, 12040ms);
   add_fault("fabric_loss", 10, 4, "loss_percent = 30\ngateway = 0");

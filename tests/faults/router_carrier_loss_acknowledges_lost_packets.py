@@ -35,7 +35,10 @@ def check_promise():
     counters = deployment.query_ctl("show bundle site-0")["up"]
     print(counters)
     excess_count = counters["delivered_packets"] - earlier_count - len(upstream.arrivals)
-    return excess_count <= 0, f"expected no lost packet to count as delivered; got {excess_count}"
+    arrival_ratio = len(upstream.arrivals) / len(upstream.send_times)
+    return excess_count <= 0 and arrival_ratio > 0.9, (
+        f"expected no lost packet to count as delivered, and over 90% to arrive; got {excess_count}, {arrival_ratio:.0%}"
+    )
 
 
 run_test(check_promise)

@@ -16,6 +16,12 @@ class ShardTest : public testing::Test {
     return read_first_holder(simulation).bundle_counters().at(0);
   }
 
+  // Gateway 0 has handed its shard over, and the successor has not committed.
+  static bool is_forwarding(Simulation& simulation) {
+    const auto response = simulation.query_process(get_gateway_host(0)).value_or(management::Response());
+    return response.has_gateway() && response.gateway().shards().empty();
+  }
+
   static uint64_t count_dropped_packets(Simulation& simulation) {
     const management::Response response = read_first_holder(simulation);
     uint64_t count = 0;
@@ -124,6 +130,8 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGatewayThatForwards) {
   add_fault(plan, FaultKind::gateway_pause, 3s, 2s);
   plan.scenario.duration = 15s;
   Simulation simulation(plan);
+  simulation.run_until(2900ms);
+  ASSERT_TRUE(is_forwarding(simulation));
   const Report down = finish_and_expect_pass(simulation)["traffic"]["down"];
   EXPECT_GT(count_dropped_packets(simulation), 100);
   EXPECT_GE(count_dropped_packets(simulation),
@@ -230,8 +238,8 @@ TEST_F(ShardTest, CrashOfASuccessorBeforeItsCommitIsDeclaredAsAFailover) {
 class DelayedHandoverTest : public ShardTest, public testing::WithParamInterface<Duration> {
  protected:
   // The ledger stops just before gateway 0 hands over its shard.
-  void stop_ledger_before_handover(Duration outage_duration, Duration packet_interval) {
-    plan.scenario.traffic.interactive_interval = packet_interval;
+  void stop_ledger_before_handover(Duration outage_duration) {
+    plan.scenario.traffic.interactive_interval = GetParam();
     plan.scenario.groups[0].count = 1;
     plan.scenario.duration = 30s;
     add_fault(plan, FaultKind::gateway_partition, 2s, 600ms).peers = PartitionPeers::servers;
@@ -239,8 +247,8 @@ class DelayedHandoverTest : public ShardTest, public testing::WithParamInterface
   }
 };
 
-TEST_F(DelayedHandoverTest, ForwardingLastsUntilTheSuccessorHasCommitted) {
-  stop_ledger_before_handover(1200ms, 100ms);
+TEST_P(DelayedHandoverTest, ForwardingLastsUntilTheSuccessorHasCommitted) {
+  stop_ledger_before_handover(1700ms);
   Simulation simulation(plan);
   simulation.run_until(5s);
   ASSERT_EQ(read_first_shard(simulation).source(), ledger::ShardRecord::HANDOVER);
@@ -249,10 +257,15 @@ TEST_F(DelayedHandoverTest, ForwardingLastsUntilTheSuccessorHasCommitted) {
 }
 
 TEST_P(DelayedHandoverTest, HolderResumesDuringALongOutageOfTheLedger) {
-  stop_ledger_before_handover(20s, GetParam());
+  stop_ledger_before_handover(20s);
   Simulation simulation(plan);
+  simulation.run_until(3s);
+  EXPECT_TRUE(is_forwarding(simulation));
+  simulation.run_until(10s);
+  EXPECT_FALSE(is_forwarding(simulation));
   const Report report = finish_and_expect_pass(simulation);
-  EXPECT_LT(report["longest_stall_ms"], (GetParam() + 3s) / 1ms);
+  // A stall until the ledger returns would lose two thirds.
+  EXPECT_GT(report["delivery_ratio"]["down"], 0.8);
   EXPECT_LE(read_first_site(simulation).gateway_failovers(), 1);
 }
 
