@@ -67,6 +67,13 @@ bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, B
   GatewayTrunk& trunk = trunks_.try_emplace(stream_id, stream_id, stream, now).first->second;
   if (message.empty()) {
     trunk.heartbeat_time = trunk.answer_time = now;
+    for (const Shard& shard : shards_) {
+      if (now < shard.lease_deadline) continue;
+      const auto attachment = shard.attachments.find(stream_id);
+      if (attachment == shard.attachments.end()) continue;
+      stream.send_message(
+          trunk::encode_signal({trunk::SignalKind::progress, shard.fence.get_shard_id(), attachment->second.token}));
+    }
     trunk.answer_heartbeat(now);
   } else if (now >= trunk.answer_time + max_answer_interval) {
     trunk.answer_time = now;

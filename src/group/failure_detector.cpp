@@ -98,6 +98,11 @@ TimePoint FailureDetector::poll() {
   return next_heartbeat_time_ = now + heartbeat_interval;
 }
 
+bool FailureDetector::has_silent_majority() const {
+  const auto count = std::ranges::count_if(targets_, [this](const auto& entry) { return is_silent(entry.second); });
+  return 2 * count > std::ssize(targets_);
+}
+
 void FailureDetector::observe_delay(Duration delay) {
   context_.overload_extension = std::clamp(congestion_factor * (delay - tolerated_round_trip_time),
                                            context_.overload_extension, timing::max_overload_extension);

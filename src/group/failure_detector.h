@@ -26,6 +26,8 @@ class FailureDetector {
   void handle_heartbeat_response(ServerId sender, const control::HeartbeatResponse& response);
   void handle_liveness_report(ServerId sender, const control::LivenessReport& report);
   TimePoint poll();
+  // Returns whether more than half of the monitored members are silent.
+  [[nodiscard]] bool has_silent_majority() const;
 
  private:
   struct Target {

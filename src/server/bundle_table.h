@@ -38,6 +38,7 @@ class BundleTable {
 
   [[nodiscard]] std::vector<ShardId> get_reachable_shards() const;
   [[nodiscard]] std::vector<ShardId> get_late_shards() const { return trunks_.list_late_shards(); }
+  [[nodiscard]] std::vector<ShardId> get_unleased_shards() const { return trunks_.list_unleased_shards(); }
 
  private:
   using SlotIndex = uint32_t;

@@ -134,8 +134,10 @@ class ControlPlane::Impl {
 
   [[nodiscard]] RouteState get_route_state() const {
     if (!health_.is_healthy(context_.now) || drain_.is_draining()) return RouteState::withdrawn;
-    // Either loss alone can affect every server, and established bundles must then keep their routes.
-    const bool is_isolated = !context_.has_quorum() && health_.get_reachable_shards().empty();
+    // Either loss alone can affect every server, and established bundles must then keep their routes. A gateway on
+    // an isolated host stays reachable without its lease. Silent peers show the isolation 1 s before the ledger does.
+    const bool is_isolated =
+        (!context_.has_quorum() || failure_detector_.has_silent_majority()) && !health_.has_leased_shard();
     return membership_.is_member() && !is_isolated && !demotion_.must_yield_channels() ? RouteState::preferred
                                                                                        : RouteState::backup;
   }

@@ -33,6 +33,14 @@ std::set<ShardId> HealthMonitor::list_working_shards() const {
   return shard_ids;
 }
 
+bool HealthMonitor::has_leased_shard() const {
+  return std::ranges::any_of(reachable_shards_, [this](ShardId shard_id) {
+    return std::ranges::any_of(workers_, [&](const WorkerState& worker) {
+      return std::ranges::count(worker.status.unleased_shards, shard_id) == 0;
+    });
+  });
+}
+
 bool HealthMonitor::is_overloaded(TimePoint now) const { return now - last_overload_time_ < timing::stall_timeout; }
 
 bool HealthMonitor::is_healthy(TimePoint now) const {

@@ -47,6 +47,14 @@ std::vector<ShardId> TrunkSet::list_late_shards() const {
   return shard_ids;
 }
 
+std::vector<ShardId> TrunkSet::list_unleased_shards() const {
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, client] : clients_) {
+    if (client.connection_ != nullptr && client.connection_->is_unleased(shard_id)) shard_ids.push_back(shard_id);
+  }
+  return shard_ids;
+}
+
 void TrunkSet::handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
   TrunkConnection* const connection = find_connection(stream_id);
   if (connection == nullptr) return;

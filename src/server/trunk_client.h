@@ -90,6 +90,7 @@ class TrunkSet {
   TrunkClient& get_client(ShardId shard_id) { return clients_.at(shard_id); }
   [[nodiscard]] std::vector<ShardId> list_reachable_shards() const;
   [[nodiscard]] std::vector<ShardId> list_late_shards() const;
+  [[nodiscard]] std::vector<ShardId> list_unleased_shards() const;
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now);
   void handle_stream_closed(StreamId stream_id);

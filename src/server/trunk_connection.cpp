@@ -32,6 +32,7 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
     if (signal && signal->kind == trunk::SignalKind::progress) {
       if (is_established_) silent_tick_count_ = 0;
+      if (signal->token != trunk::Token{}) next_unleased_shard_ids_.insert(signal->shard_id);
       return true;
     }
     const bool is_padding = signal && signal->kind == trunk::SignalKind::padding;
@@ -43,6 +44,7 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
     if (message.empty() || is_padding || is_starved) {
       is_established_ = is_established_ || is_padding;
       is_starved_ = is_starved;
+      if (!is_padding) unleased_shard_ids_ = std::exchange(next_unleased_shard_ids_, {});
       unanswered_tick_count_ = 0;
       if (is_established_) silent_tick_count_ = 0;
       return true;

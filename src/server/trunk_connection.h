@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "wire/trunk.h"
@@ -45,6 +46,8 @@ class TrunkConnection {
   [[nodiscard]] bool is_reachable() const { return silent_tick_count_ <= unreachable_tick_count; }
   // Returns whether a heartbeat or the bundles at the gateway wait for too long, although records may still trickle.
   [[nodiscard]] bool is_late() const { return is_starved_ || unanswered_tick_count_ > unreachable_tick_count; }
+  // As of the latest answer to a heartbeat.
+  [[nodiscard]] bool is_unleased(ShardId shard_id) const { return unleased_shard_ids_.contains(shard_id); }
   // As of the latest take_flush_request().
   [[nodiscard]] size_t get_backlog_size() const { return backlog_size_; }
 
@@ -71,6 +74,9 @@ class TrunkConnection {
   TimePoint last_receive_time_;
   // The first flush_records() since then.
   TimePoint unanswered_flush_time_ = no_deadline;
+  // The shards that the gateway reported without a lease before its latest answer to a heartbeat, and since then.
+  std::set<ShardId> unleased_shard_ids_;
+  std::set<ShardId> next_unleased_shard_ids_;
 };
 
 }  // namespace stackbond

@@ -286,6 +286,7 @@ class Worker::Impl {
     ingress_.expire_slots(now);
     status_.reachable_shards = bundles_.get_reachable_shards();
     status_.late_shards = bundles_.get_late_shards();
+    status_.unleased_shards = bundles_.get_unleased_shards();
     status_.buffer_bytes = pool_.get_used_bytes();
     status_.peak_buffer_bytes = pool_.get_peak_bytes();
     status_.channel_count = ingress_.size();

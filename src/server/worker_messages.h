@@ -103,6 +103,8 @@ struct WorkerStatus {
   std::vector<ShardId> reachable_shards;
   // Their trunks delay packets by over timing::progress_timeout.
   std::vector<ShardId> late_shards;
+  // Their holders report an expired lease.
+  std::vector<ShardId> unleased_shards;
   double cpu_utilization = 0;
   size_t buffer_bytes = 0;
   size_t peak_buffer_bytes = 0;

@@ -29,7 +29,8 @@ enum class Token : uint64_t {};
 // close    From either side: the attachment and its terms have ended.
 // padding  The first message of the owner, which the gateway repeats. It fills a jumbo frame, so that no shard opens
 //          over a path that drops large packets. With a token from the gateway, it asks the owner to send it again.
-// progress From the gateway: the owner's records arrive, while its heartbeat waits behind them.
+// progress From the gateway: the owner's records arrive, while its heartbeat waits behind them. With a shard and
+//          the token of its attachment, it precedes the answer to a heartbeat while that shard's lease has expired.
 // starved  Answers a heartbeat while the trunk is too slow to give each bundle's queue a turn.
 STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding, progress, starved);
 

@@ -8,7 +8,7 @@ loses the private network for 6 s. --control cuts the host's link to the router 
 import time
 
 from fixture.recorded_group import Deployment, record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import run_command, wait_until
 
 
@@ -66,4 +66,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -37,6 +37,17 @@ TEST_F(SharedTrunkTest, ExpiredLeaseDefersOnlyItsShard) {
   EXPECT_THAT(core_.received[1], ElementsAre(0, 1));
 }
 
+TEST_F(SharedTrunkTest, OwnerLearnsOfAnExpiredLeaseWithinOneHeartbeat) {
+  forwarder_.set_lease_deadline(first_shard, now_);
+  run_for(trunk::heartbeat_interval + 5ms);
+  EXPECT_THAT(trunks_.list_unleased_shards(), ElementsAre(first_shard));
+  EXPECT_THAT(trunks_.list_reachable_shards(), ElementsAre(first_shard, second_shard));
+  forwarder_.set_lease_deadline(first_shard, now_ + 1s);
+  run_for(trunk::heartbeat_interval + 5ms);
+  EXPECT_THAT(trunks_.list_unleased_shards(), IsEmpty());
+  EXPECT_THAT(disconnected_ids_, IsEmpty());
+}
+
 TEST_F(SharedTrunkTest, LongLossOfTheLeaseEndsTheTermsOfItsShard) {
   forwarder_.set_lease_deadline(first_shard, now_);
   run_for(3900ms);

@@ -95,6 +95,38 @@ TEST(ProgressTest, ServerThatLosesItsBundlesWinsNoneAndWithdrawsItsRouteForAWhil
   EXPECT_EQ(report["eviction_count"], 0);
 }
 
+// The isolated servers still reach the core, the sites and the holder, which has lost its lease.
+TEST(ProgressTest, ServerThatIsIsolatedWithAHolderLowersItsRouteWhenTheLeaseEnds) {
+  for (const size_t first_isolated_index : {5, 4}) {
+    SimulationPlan plan = make_progress_plan(10s);
+    plan.scenario.servers.gateway_count = 3;
+    Simulation simulation(plan);
+    simulation.run_until(2s);
+    VirtualGroup& group = simulation.get_group();
+    const FabricHost holder = get_gateway_host(read_first_shard(simulation).holder_id() - 1);
+    std::vector<FabricHost> isolated_hosts{holder};
+    std::vector<FabricHost> other_hosts;
+    for (const VirtualServer& server : group.servers) {
+      (server.get_host().index >= first_isolated_index ? isolated_hosts : other_hosts).push_back(server.get_host());
+    }
+    for (const VirtualGateway& gateway : group.gateways) {
+      if (gateway.get_host() != holder) other_hosts.push_back(gateway.get_host());
+    }
+    HostPairs pairs;
+    for (const FabricHost isolated : isolated_hosts) {
+      for (const FabricHost other : other_hosts) pairs.insert({{isolated, other}, {other, isolated}});
+    }
+    group.infrastructure.fabric.set_blocked_pairs(pairs);
+
+    simulation.run_until(2700ms);
+    for (const VirtualServer& server : group.servers) {
+      const size_t index = server.get_host().index;
+      EXPECT_EQ(server.get_route_state(), index >= first_isolated_index ? RouteState::backup : RouteState::preferred)
+          << "server " << index << ", first_isolated_index " << first_isolated_index;
+    }
+  }
+}
+
 // The sites reach only server 4, which is cut off from their owner. No monitor majority evicts either.
 SimulationPlan make_partition_plan() {
   SimulationPlan plan = make_progress_plan(8s);
