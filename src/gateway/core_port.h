@@ -70,6 +70,8 @@ class CorePort {
     write_packets({&packet, 1}, options);
     return packet.result;
   }
+  // The kernel drops the earlier writes with a deadline that still wait in front of the deadline filter.
+  virtual void cancel_waiting_writes() {}
   // A secret that identifies the probes of this port.
   [[nodiscard]] virtual uint64_t get_probe_token() const { return 0; }
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }

@@ -69,7 +69,8 @@ bool PathMonitor::handle_packet(ByteView packet) {
   return true;
 }
 
-uint64_t PathMonitor::request_probe() {
+uint64_t PathMonitor::request_probe(TimePoint deadline) {
+  probe_deadline_ = std::min(probe_deadline_, deadline);
   is_probe_requested_ = true;
   return get_next_number();
 }
@@ -88,7 +89,7 @@ TimePoint PathMonitor::poll(TimePoint now) {
   const bool is_interval_due = now >= next_interval_time_;
   if (is_interval_due) link_probes_.start_round(now);
   if (std::exchange(is_probe_requested_, false) || is_interval_due) {
-    write_probe(get_next_number(), path_index_);
+    write_probe(get_next_number(), path_index_, std::exchange(probe_deadline_, no_deadline));
     probes_.push_back({now, link_probes_.get_number(path_index_)});
   }
   if (is_interval_due) handle_interval(now);
@@ -185,10 +186,10 @@ PathMonitor::Verdict PathMonitor::get_verdict(uint64_t number) const {
   return previous == Verdict::confirmed ? probes_[number - first_number_].verdict : previous;
 }
 
-void PathMonitor::write_probe(uint64_t number, uint32_t path_index) {
+void PathMonitor::write_probe(uint64_t number, uint32_t path_index, TimePoint deadline) {
   const auto write_to_target = [&](PathProbe probe) {
     probe.number = number;
-    core_port_.write_probe(probe, {.path_index = path_index});
+    core_port_.write_probe(probe, {deadline, path_index});
   };
   write_to_target(*target_);
   if (proven_target_ && proven_target_ != target_) write_to_target(*proven_target_);

@@ -37,8 +37,9 @@ class PathMonitor {
   FallbackProbes& get_fallback_probes() { return fallback_probes_; }
   // Returns false if `packet` is no probe of this port.
   bool handle_packet(ByteView packet);
-  // Call it for each write of subscribers' packets. Returns the number of the probe that will follow them.
-  uint64_t request_probe();
+  // Call it for each write of subscribers' packets. Returns the number of the probe that will follow them. That probe
+  // gets their earliest `deadline`, so that it cannot confirm a packet that has waited in the kernel and was dropped.
+  uint64_t request_probe(TimePoint deadline);
   TimePoint poll(TimePoint now);
 
   // Judges the packets that were written just before the probe `number`. That probe and the previous one must return.
@@ -93,7 +94,7 @@ class PathMonitor {
   void handle_interval(TimePoint now);
   void write_source_probes(TimePoint now);
   void declare_losses(TimePoint sent_before);
-  void write_probe(uint64_t number, uint32_t path_index);
+  void write_probe(uint64_t number, uint32_t path_index, TimePoint deadline = no_deadline);
 
   CorePort& core_port_;
   // The address and the shard of the next probes, and of the last ones that returned.
@@ -112,6 +113,7 @@ class PathMonitor {
   std::deque<Probe> probes_;
   uint64_t first_number_ = first_link_number_ + 3 * number_range_size;
   bool is_probe_requested_ = false;
+  TimePoint probe_deadline_ = no_deadline;
   TimePoint next_interval_time_ = distant_past;
   // Counted in intervals and not in time, so that a stall of this thread is not held against the path.
   int silent_interval_count_ = suspicion_interval_count;

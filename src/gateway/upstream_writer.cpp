@@ -66,7 +66,7 @@ void UpstreamWriter::add_packet(FencedBundle& bundle, const trunk::UpstreamPacke
   copy.packet = ByteView(buffer_).last(packet.size());
   batch_deadline_ = std::min(batch_deadline_, deadline);
   Entry& entry = add_entry(bundle, sequence, sequence + 1);
-  entry.probe_number = path_.request_probe();
+  entry.probe_number = path_.request_probe(deadline);
   entry.size = static_cast<uint16_t>(packet.size());
 }
 
@@ -106,6 +106,9 @@ void UpstreamWriter::settle_entries() {
 
 void UpstreamWriter::settle_shard(ShardId shard_id) {
   write_batch();
+  // A handover does not wait for a broken path or for the end of the lease. The probes of the other shards' packets
+  // have deadlines too, so they confirm no cancelled packet.
+  if (!path_.is_usable()) core_port_.cancel_waiting_writes();
   const auto first = std::stable_partition(entries_.begin(), entries_.end(),
                                            [&](const Entry& entry) { return entry.bundle->shard_id != shard_id; });
   settle_entries({first, entries_.end()});

@@ -168,6 +168,7 @@ msghdr UdpSender::build_udp_message(Batch& batch) {
     append_control_value(header, is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6, is_ipv4 ? IP_TOS : IPV6_TCLASS,
                          int{first.traffic_class});
   }
+  if (transmit_time_ns_ != 0) append_control_value(header, SOL_SOCKET, SCM_TXTIME, transmit_time_ns_);
   if (batch.datagram_count > 1) {
     append_control_value(header, IPPROTO_UDP, UDP_SEGMENT, static_cast<uint16_t>(first.size));
   }

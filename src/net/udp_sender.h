@@ -51,6 +51,9 @@ class UdpSender final : public DatagramSender {
   MutableByteView append_datagram(const DatagramPath& path, size_t size) override;
   // Sets the DSCP and the ECN field of the datagrams that are appended from now on. A frame socket ignores it.
   void set_traffic_class(uint8_t traffic_class) { traffic_class_ = traffic_class; }
+  // Sets SCM_TXTIME of the datagrams that the next flush() sends, or none for 0. It requires SO_TXTIME on the socket. A
+  // frame socket ignores it.
+  void set_transmit_time(uint64_t time_ns) { transmit_time_ns_ = time_ns; }
   // Returns false if append_datagram() could call flush().
   [[nodiscard]] bool has_capacity(size_t size) const;
 
@@ -63,6 +66,8 @@ class UdpSender final : public DatagramSender {
 
  private:
   static constexpr uint32_t no_index = UINT32_MAX;
+  static constexpr size_t max_control_size =
+      CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(uint64_t));
 
   struct Datagram {
     DatagramPath path;
@@ -81,7 +86,7 @@ class UdpSender final : public DatagramSender {
     bool is_frame = false;
     FrameHeader frame_header;
     NativeAddress destination;
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(int))> control;
+    alignas(cmsghdr) std::array<uint8_t, max_control_size> control;
   };
 
   void allocate_queue();
@@ -104,6 +109,7 @@ class UdpSender final : public DatagramSender {
   Bytes buffer_;
   size_t buffer_used_size_ = 0;
   uint8_t traffic_class_ = 0;
+  uint64_t transmit_time_ns_ = 0;
   std::vector<Datagram> datagrams_;
   std::vector<Batch> batches_;
   // An open-addressing hash table from a path to the index of its latest batch.

@@ -1,4 +1,5 @@
 #include <set>
+#include <thread>
 
 #include "base/random.h"
 #include "lab/deployment/process.h"
@@ -100,6 +101,32 @@ TEST_P(GeneveLinkTest, DropsOnlyTheThreadsDatagramsAfterTheDeadline) {
     for (const GenevePosition& position : receive_positions(3)) sequences.push_back(position.sequence);
     EXPECT_THAT(sequences, testing::UnorderedElementsAre(0, 2, 3));
   }
+}
+
+// The datagrams wait until the gateway's host has the router's Ethernet address. 1,500 bytes are fragmented.
+TEST_P(GeneveLinkTest, DropsADatagramThatWaitsForTheNeighbourAndExpiresOrIsCancelled) {
+  const std::string neighbour = link_.remote_address.address.to_string() + " dev eth0";
+  const std::string ethernet_address = "02:00:00:00:00:01";
+  router_.run_ip_commands({"link set core0 arp off address " + ethernet_address});
+  lab::run_checked_command({"tc", "qdisc", "add", "dev", "core0", "root", "pfifo", "limit", "0"}, &router_);
+  gateway_.run_ip_commands({"neighbour flush dev eth0 nud all", "ntable change name arp_cache dev eth0 retrans 60000",
+                            "ntable change name ndisc_cache dev eth0 retrans 60000"});
+  write_packet(upstream_packet_, {read_monotonic_clock() + 60s});
+  ports_->get_port(0).cancel_waiting_writes();
+  const TimePoint early_deadline = read_monotonic_clock() + 50ms;
+  SequenceNumber sequence = 0;
+  for (const TimePoint deadline : {early_deadline, early_deadline + 60s, no_deadline}) {
+    for (const size_t size : {100, 1500}) {
+      const Bytes payload = make_udp_packet("100.64.0.2:7", "198.18.0.1:9", size);
+      CorePacket packet{BundleId{1}, Epoch{1}, sequence++, payload};
+      ports_->get_port(0).write_packets({&packet, 1}, {deadline});
+    }
+  }
+  while (read_monotonic_clock() <= early_deadline) std::this_thread::sleep_for(10ms);
+  gateway_.run_ip_commands({"neighbour replace " + neighbour + " lladdr " + ethernet_address});
+  std::vector<SequenceNumber> sequences;
+  for (const GenevePosition& position : receive_positions(4)) sequences.push_back(position.sequence);
+  EXPECT_THAT(sequences, testing::ElementsAre(2, 3, 4, 5));
 }
 
 TEST_P(GeneveLinkTest, GivesEachThreadAndPathItsOwnSourcePort) {

@@ -9,7 +9,7 @@ import time
 
 from fixture.geneve_group import GeneveDeployment, list_order_violations
 from fixture.recorded_group import record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import run_command
 
 
@@ -44,4 +44,4 @@ def check_promise():
     return True, "epochs and sequence numbers only rose"
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

@@ -42,6 +42,26 @@ TEST_F(ConfirmationTest, SlowCoreDelaysTheConfirmationAndLeavesNoDoubt) {
   EXPECT_EQ(count_unconfirmed(), 0);
 }
 
+TEST_F(ConfirmationTest, PacketThatWaitsInTheKernelBeyondItsDeadlineIsNotConfirmed) {
+  forwarder_.set_lease_deadline(first_shard, now_ + 500ms);
+  core_.filter_time = now_ + 600ms;
+  send_upstream(1);
+  run_for(300ms);
+  EXPECT_TRUE(core_.received[1].empty());
+  expect_conservation();
+  EXPECT_EQ(count_unconfirmed(), 1);
+}
+
+TEST_F(ConfirmationTest, HandoverOnABrokenPathCancelsTheWaitingWrites) {
+  core_.is_connected = false;
+  send_every_millisecond(300ms);
+  forwarder_.suspend_shard(first_shard, now_, 0s);
+  ASSERT_TRUE(forwarder_.is_suspended(first_shard));
+  EXPECT_EQ(core_.cancellation_count, 0);
+  forwarder_.finish_suspension(first_shard);
+  EXPECT_EQ(core_.cancellation_count, 1);
+}
+
 TEST_F(ConfirmationTest, PacketsWaitUntilThePathAcceptsTheirSource) {
   core_.rejected_source = get_address(1);
   forwarder_.get_path_monitor().probe_sources(first_shard, std::array{IpPrefix{get_address(0), 24}});

@@ -22,17 +22,22 @@ class ForwarderTest : public testing::Test {
       for (CorePacket& packet : packets) {
         packet.result = WriteResult::written;
         if (!is_connected || failed_router == options.path_index % 2) continue;
+        if (options.deadline <= filter_time) continue;
         if (rejected_source && read_ip_source(packet.packet) == rejected_source) continue;
         if (packet.bundle_id == BundleId{}) probes.emplace_back(packet.packet.begin(), packet.packet.end());
         if (packet.bundle_id != BundleId{}) received[to_underlying(packet.bundle_id)].push_back(packet.sequence);
       }
     }
+    void cancel_waiting_writes() override { ++cancellation_count; }
     void set_packet_rate_limit(BundleId /*bundle_id*/, uint32_t packet_rate) override { rate_limit = packet_rate; }
 
     bool is_connected = true;
     bool is_returning_probes = true;
+    // When the writes reach the deadline filter, which drops them without a report.
+    TimePoint filter_time = distant_past;
     std::optional<uint32_t> failed_router;
     std::optional<IpAddress> rejected_source;
+    int cancellation_count = 0;
     std::vector<Bytes> probes;
     std::map<uint32_t, std::vector<SequenceNumber>> received;
     uint32_t rate_limit = max_bundle_packet_rate;

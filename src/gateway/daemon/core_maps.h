@@ -43,6 +43,10 @@ static inline __attribute__((always_inline)) __u32 get_address_slot_index(__u32 
   return (address + ((address >> 10) * 0x9e3779b1U >> 13)) % core_slot_count;
 }
 
+// A Geneve datagram's transmit time is its deadline divided by this. It is thus in the past, and no qdisc waits for it.
+// The lowest bits are replaced by those of core_thread::write_generation, which shortens the deadline by up to 0.2 ms.
+enum { transmit_time_divisor = 2, write_generation_mask = 0xffff };
+
 struct core_thread {
   // CLOCK_MONOTONIC.
   __u64 deadline_ns;
@@ -52,7 +56,9 @@ struct core_thread {
   __u64 congestion_size;
   // The packets that the deadline filter has judged by `deadline_ns`. Concurrent increments may be lost.
   __u64 filtered_count;
-  __u64 padding[4];
+  // The filter drops the Geneve datagrams with a deadline that were written with another value.
+  __u64 write_generation;
+  __u64 padding[3];
   // Geneve datagrams that are malformed or come from another address. Only thread 0 has any.
   __u64 rejected_count;
   __u64 has_drops;

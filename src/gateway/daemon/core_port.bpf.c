@@ -431,7 +431,16 @@ SEC("tc")
 int sb_deadline(struct __sk_buff* packet) {
   const __u64 cookie = bpf_get_socket_cookie(packet);
   const __u32* thread_index = bpf_map_lookup_elem(&writers, &cookie);
-  return thread_index ? check_deadline(*thread_index) : TC_ACT_UNSPEC;
+  if (!thread_index) return TC_ACT_UNSPEC;
+  const int verdict = check_deadline(*thread_index);
+  // A Geneve datagram can wait for the neighbour's address, while later writes raise the thread's deadline.
+  const __u64 transmit_time = packet->tstamp;
+  if (transmit_time == 0) return verdict;
+  packet->tstamp = 0;
+  const struct core_thread* thread = find_element(&threads, *thread_index);
+  if (!thread || ((transmit_time ^ thread->write_generation) & write_generation_mask) != 0) return TC_ACT_SHOT;
+  const __u64 deadline_ns = (transmit_time & ~(__u64)write_generation_mask) * transmit_time_divisor;
+  return bpf_ktime_get_ns() < deadline_ns ? verdict : TC_ACT_SHOT;
 }
 
 // At the ingress of a TUN device, whose writers take turns with the deadline of thread 0.

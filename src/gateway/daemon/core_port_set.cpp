@@ -152,6 +152,9 @@ class CorePortSet::Port final : public CoreInterface {
     for (CorePacket* packet : output_) packet->result = WriteResult::unconfirmed;
   }
 
+  void cancel_waiting_writes() override {
+    ++std::atomic_ref(state_.programs.get_thread(thread_index_).write_generation);
+  }
   [[nodiscard]] uint64_t get_probe_token() const override { return state_.programs.get_probe_token(thread_index_); }
   [[nodiscard]] uint32_t get_router_count() const override { return state_.link->get_router_count(); }
   void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {

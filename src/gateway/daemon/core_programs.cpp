@@ -32,6 +32,12 @@ std::chrono::nanoseconds read_clock_offset() {
   return std::chrono::seconds(seconds) + std::chrono::nanoseconds(nanoseconds);
 }
 
+uint64_t to_kernel_time(TimePoint time, std::chrono::nanoseconds clock_offset) {
+  if (time == no_deadline) return UINT64_MAX;
+  if (time <= TimePoint() || time.time_since_epoch() <= clock_offset) return 0;
+  return static_cast<uint64_t>((time.time_since_epoch() - clock_offset).count());
+}
+
 }  // namespace
 
 CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer)
@@ -83,10 +89,14 @@ void CorePrograms::add_writer(int socket_descriptor, size_t thread_index) const 
 }
 
 void CorePrograms::set_deadline(size_t thread_index, TimePoint deadline) const {
-  uint64_t time_ns = deadline == no_deadline ? UINT64_MAX : 0;
-  if (deadline != no_deadline && deadline > TimePoint() && deadline.time_since_epoch() > clock_offset_)
-    time_ns = static_cast<uint64_t>((deadline.time_since_epoch() - clock_offset_).count());
-  std::atomic_ref(get_thread(thread_index).deadline_ns).store(time_ns);
+  std::atomic_ref(get_thread(thread_index).deadline_ns).store(to_kernel_time(deadline, clock_offset_));
+}
+
+uint64_t CorePrograms::encode_transmit_time(size_t thread_index, TimePoint deadline) const {
+  if (deadline == no_deadline) return 0;
+  constexpr uint64_t mask = write_generation_mask;
+  const uint64_t time_ns = std::max(to_kernel_time(deadline, clock_offset_) / transmit_time_divisor, mask + 1);
+  return (time_ns & ~mask) | (std::atomic_ref(get_thread(thread_index).write_generation).load() & mask);
 }
 
 bool CorePrograms::set_slot_index(const IpPrefix& prefix, uint32_t slot_index) const {

@@ -44,6 +44,8 @@ class CorePrograms {
   // Subjects what the socket sends to the thread's deadline, which starts in the past. Throws std::system_error.
   void add_writer(int socket_descriptor, size_t thread_index) const;
   void set_deadline(size_t thread_index, TimePoint deadline) const;
+  // Returns the SCM_TXTIME that gives a datagram its own `deadline` in addition, or 0 for no_deadline.
+  [[nodiscard]] uint64_t encode_transmit_time(size_t thread_index, TimePoint deadline) const;
 
   // `prefix` has at most 64 bits. Returns false if the table is full.
   [[nodiscard]] bool set_slot_index(const IpPrefix& prefix, uint32_t slot_index) const;

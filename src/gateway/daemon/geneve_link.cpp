@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <linux/net_tstamp.h>
 #include <net/if.h>
 
 #include "gateway/daemon/core_link.h"
@@ -49,14 +50,19 @@ class GeneveWriter {
       const bool is_ipv4 = config.local_address.address.is_ipv4();
       set_socket_option(endpoint.get_socket().get_descriptor(), is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
                         is_ipv4 ? IP_RECVERR : IPV6_RECVERR, 1, "IP_RECVERR");
+      const sock_txtime transmit_clock{.clockid = CLOCK_MONOTONIC};
+      check_system_call(setsockopt(endpoint.get_socket().get_descriptor(), SOL_SOCKET, SO_TXTIME, &transmit_clock,
+                                   sizeof transmit_clock),
+                        "cannot set SO_TXTIME");
       programs.add_writer(endpoint.get_socket().get_descriptor(), thread_index);
     }
   }
 
-  void write_packets(std::span<CorePacket* const> packets, uint32_t path_index) {
+  void write_packets(std::span<CorePacket* const> packets, uint32_t path_index, uint64_t transmit_time_ns) {
     sort_into_runs(packets);
     UdpEndpoint& endpoint = endpoints_[path_index % endpoints_.size()];
     UdpSender& sender = endpoint.get_sender();
+    sender.set_transmit_time(transmit_time_ns);
     for (CorePacket* const sorted_packet : sorted_packets_) {
       CorePacket& packet = *sorted_packet;
       GeneveDatagram datagram{.packet = packet.packet};
@@ -136,7 +142,8 @@ class GeneveLink final : public CoreLink {
 
   void write_packets(size_t thread_index, std::span<CorePacket* const> packets, const WriteOptions& options) override {
     programs_.set_deadline(thread_index, options.deadline);
-    writers_[thread_index].write_packets(packets, options.path_index);
+    writers_[thread_index].write_packets(packets, options.path_index,
+                                         programs_.encode_transmit_time(thread_index, options.deadline));
   }
 
   [[nodiscard]] std::vector<IpAddress> list_addresses() const override {
