@@ -15,9 +15,9 @@ constexpr Duration active_interval = 4ms;
 constexpr Duration reread_duration = 100ms;
 // Several hundred milliseconds of traffic, so that a thread that is late loses nothing.
 constexpr int geneve_buffer_size = 256 << 20;
-// The second byte after Geneve's base header is odd in the position option, and 0 in a probe, which has no option.
+// The second byte after Geneve's base header is odd in the position option, and even in a probe's padding option.
 constexpr size_t probe_selector_offset = geneve_base_header_size - 2;
-static_assert((geneve_position_option >> 8) % 2 == 1);
+static_assert((geneve_position_option >> 8) % 2 == 1 && (geneve_padding_option >> 8) % 2 == 0);
 
 // A router has processors of its own. Without CAP_SYS_NICE this has no effect.
 void raise_thread_priority() { setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), -15); }

@@ -17,6 +17,8 @@ inline constexpr uint16_t geneve_protocol_ipv4 = 0x0800;
 inline constexpr uint16_t geneve_protocol_ipv6 = 0x86dd;
 // Class 0xff53, from the experimental range, and type 1.
 inline constexpr uint32_t geneve_position_option = 0xff5301;
+// Class 0xff52 and type 1. It has the size of the position option, and its value is 0.
+inline constexpr uint32_t geneve_padding_option = 0xff5201;
 
 // The option that every upstream packet carries.
 struct GenevePosition {
@@ -30,6 +32,8 @@ struct GenevePosition {
 struct GeneveDatagram {
   std::optional<GenevePosition> position;
   ByteView packet;
+  // Without `position`, selects the padding option. parse_geneve_datagram() leaves it false.
+  bool is_padded = false;
 };
 
 inline uint16_t get_geneve_protocol(ByteView packet) {
@@ -37,14 +41,15 @@ inline uint16_t get_geneve_protocol(ByteView packet) {
 }
 
 inline size_t get_geneve_size(const GeneveDatagram& datagram) {
-  return (datagram.position ? geneve_position_header_size : geneve_base_header_size) + datagram.packet.size();
+  const bool has_option = datagram.position || datagram.is_padded;
+  return (has_option ? geneve_position_header_size : geneve_base_header_size) + datagram.packet.size();
 }
 
 // `output` has get_geneve_size(datagram) bytes.
 inline void write_geneve_datagram(const GeneveDatagram& datagram, MutableByteView output) {
   constexpr uint8_t position_word_count = 4;
   ByteWriter writer(output);
-  writer.write<uint8_t>(datagram.position ? 1 + position_word_count : 0);
+  writer.write<uint8_t>(datagram.position || datagram.is_padded ? 1 + position_word_count : 0);
   writer.write<uint8_t>(0);
   writer.write(get_geneve_protocol(datagram.packet));
   writer.write<uint32_t>(0);
@@ -53,6 +58,9 @@ inline void write_geneve_datagram(const GeneveDatagram& datagram, MutableByteVie
     writer.write(datagram.position->bundle_id);
     writer.write(datagram.position->epoch);
     writer.write(datagram.position->sequence);
+  } else if (datagram.is_padded) {
+    writer.write(geneve_padding_option << 8 | position_word_count);
+    for (uint8_t index = 0; index < position_word_count; ++index) writer.write<uint32_t>(0);
   }
   writer.write_bytes(datagram.packet);
 }

@@ -73,6 +73,16 @@ TEST_P(GeneveLinkTest, KeepsTheOrderOfEachBundle) {
   EXPECT_EQ(received, expected);
 }
 
+TEST_P(GeneveLinkTest, PadsAProbeToTheSizeOfTheLargestPacket) {
+  ports_->get_port(0).write_probe({.address = parse_address("100.64.0.1:7").address}, {});
+  const std::vector<StoredDatagram> datagrams = receive_datagrams(core_, 1);
+  ASSERT_EQ(datagrams.size(), 1);
+  EXPECT_EQ(datagrams[0].payload.size(), geneve_position_header_size + max_packet_size);
+  const GeneveDatagram datagram = parse_geneve_datagram(datagrams[0].payload).value_or(GeneveDatagram{});
+  EXPECT_FALSE(datagram.position.has_value());
+  EXPECT_TRUE(parse_path_probe(datagram.packet).has_value());
+}
+
 TEST_P(GeneveLinkTest, ReportsRejectedPacketsAsFailed) {
   gateway_.run_ip_commands({"link set eth0 down"});
   std::vector packets(3000, CorePacket{.packet = upstream_packet_, .result = WriteResult::written});

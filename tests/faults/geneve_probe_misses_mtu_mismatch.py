@@ -7,7 +7,7 @@ The hosts have the documented MTU of 1,556, and that of the router falls to 1,55
 
 from fixture.geneve_group import GeneveDeployment
 from fixture.recorded_group import record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import run_command
 
 
@@ -23,4 +23,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -65,7 +65,8 @@ class GeneveWriter {
     sender.set_transmit_time(transmit_time_ns);
     for (CorePacket* const sorted_packet : sorted_packets_) {
       CorePacket& packet = *sorted_packet;
-      GeneveDatagram datagram{.packet = packet.packet};
+      // A probe must be as large as the largest packet that it confirms.
+      GeneveDatagram datagram{.packet = packet.packet, .is_padded = true};
       if (packet.bundle_id != BundleId{}) datagram.position = {packet.bundle_id, packet.epoch, packet.sequence};
       const size_t size = get_geneve_size(datagram);
       if (!sender.has_capacity(size)) flush_queued_packets(endpoint);
