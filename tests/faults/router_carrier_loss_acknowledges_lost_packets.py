@@ -37,7 +37,7 @@ def check_promise():
     excess_count = counters["delivered_packets"] - earlier_count - len(upstream.arrivals)
     arrival_ratio = len(upstream.arrivals) / len(upstream.send_times)
     return excess_count <= 0 and arrival_ratio > 0.9, (
-        f"expected no lost packet to count as delivered, and over 90% to arrive; got {excess_count}, {arrival_ratio:.0%}"
+        f"expected 0 lost packets among the delivered, and over 90% to arrive; got {excess_count}, {arrival_ratio:.0%}"
     )
 
 
