@@ -189,6 +189,7 @@ bool AcquiringRole::load_accounts() {
   if (!account_chunks_->empty()) {
     shard_.accounts.load_chunk(account_chunks_->back(), previous_first_tenure_, shard_.replicator);
     account_chunks_->pop_back();
+    has_stored_accounts_ = true;
   }
   if (!account_chunks_->empty()) return false;
   shard_.replicator.start_recovery(previous_tenure_, previous_first_tenure_);

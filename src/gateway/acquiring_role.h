@@ -28,7 +28,8 @@ class AcquiringRole {
   [[nodiscard]] GatewayId get_previous_holder_id() const { return previous_holder_id_; }
   // Returns whether the core may have sent packets to that gateway in vain.
   [[nodiscard]] bool has_outage() const {
-    return predecessor_ ? predecessor_->has_unlisted_outage() : previous_holder_id_ != GatewayId{};
+    return predecessor_ ? predecessor_->has_unlisted_outage()
+                        : previous_holder_id_ != GatewayId{} || has_stored_accounts_;
   }
 
  private:
@@ -57,6 +58,8 @@ class AcquiringRole {
   Incarnation tenure_;
   ledger::ShardRecord::Source source_;
   Phase phase_ = Phase::committing;
+  // They show an earlier holder even if a restore has removed the shard's record.
+  bool has_stored_accounts_ = false;
   TimePoint start_time_;
   TimePoint commit_time_;
   std::map<GatewayId, TimePoint> first_offer_times_;

@@ -65,7 +65,7 @@ OutageRecorder::OutageRecorder(ShardState& shard, GatewayId previous_holder_id, 
       has_takeover_outage_(has_takeover_outage),
       probe_return_time_(start_time_),
       collected_time_(start_time_) {
-  (previous_holder_id == GatewayId{} ? shard.accounted_time : takeover_time_) = start_time_;
+  (previous_holder_id == GatewayId{} && !has_takeover_outage ? shard.accounted_time : takeover_time_) = start_time_;
   if (shard.record.get_record().source() == ledger::ShardRecord::REPLICA)
     shard.accounted_time = limit_to_witness_times(shard, shard.accounted_time);
 }

@@ -28,6 +28,17 @@ management::Response answer_tracker_query(uint64_t& sent_bytes) {
   return response;
 }
 
+TEST(AccountTracker, DoesNotWaitForAGatewayWithoutShards) {
+  const auto send_request = [](const management::Request& /*request*/) {
+    management::Response response;
+    response.mutable_gateway()->set_gateway_id(1);
+    return response;
+  };
+  const SurveyOptions options{.extra_addresses = {*SocketAddress::parse("127.0.0.1:4703")},
+                              .connect = [&](const SocketAddress& /*address*/) { return send_request; }};
+  EXPECT_THAT(AccountTracker(options, {}, {}, 10s).wait_for_gateways(), testing::IsEmpty());
+}
+
 TEST(AccountTracker, StoresTheHoldersLastAccountsUnlessItHasWrittenOthers) {
   const LocalCluster cluster(1);
   EtcdStore store(cluster.get_options());

@@ -435,6 +435,20 @@ std::map<uint32_t, int> count_shards_by_holder(const GatewayGroup& group, uint16
   return counts;
 }
 
+TEST(ShardGroupTest, ShardWithAccountsAndWithoutARecordListsAnOutage) {
+  GatewayGroup group;
+  group.add_pool("100.64.0.0/12", 1);
+  ledger::AccountChunk chunk;
+  chunk.add_accounts()->set_bundle_id(1);
+  group.store.write_key(make_account_prefix(ShardId{1}) + "0", chunk.SerializeAsString());
+  const int64_t start_ms = group.now.time_since_epoch() / 1ms;
+  group.start_gateway(1);
+  group.run_for(5s);
+  ASSERT_EQ(group.read_shard().outages_size(), 1);
+  EXPECT_EQ(group.read_shard().outages(0).start_unix_ms(), 0);
+  EXPECT_GT(group.read_shard().outages(0).end_unix_ms(), start_ms);
+}
+
 TEST(ShardGroupTest, NewGroupNeedsNoHandover) {
   GatewayGroup group;
   group.add_pool("100.64.0.0/16", 0, 16);

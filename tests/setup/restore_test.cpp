@@ -226,6 +226,7 @@ TEST_F(RestoreTest, WarnsOfAPoolThatTheBackupLacks) {
 TEST_F(RestoreTest, LeavesEachShardWithTheGatewayThatServesIt) {
   ledger::ShardRecord shard;
   shard.set_holder_id(9);
+  shard.add_outages()->set_gateway_id(9);
   backup_[make_shard_key(ShardId{4})] = backup_[make_shard_key(ShardId{5})] = shard.SerializeAsString();
   SurveyOptions options{.extra_addresses = {*SocketAddress::parse("10.0.0.2:4703")}};
   options.connect = [](const SocketAddress& /*address*/) {
@@ -241,6 +242,7 @@ TEST_F(RestoreTest, LeavesEachShardWithTheGatewayThatServesIt) {
   ASSERT_TRUE(shard.ParseFromString(result_.contents.at(make_shard_key(ShardId{4}))));
   EXPECT_EQ(shard.holder_id(), 2);
   EXPECT_EQ(shard.trunk_address(), "10.0.0.2:4703");
+  EXPECT_EQ(shard.outages_size(), 1);
   EXPECT_FALSE(result_.contents.contains(make_shard_key(ShardId{5})));
 }
 

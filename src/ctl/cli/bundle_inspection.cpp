@@ -153,9 +153,9 @@ Json list_gateway_outages(const GroupView& group, const ledger::BundleRecord& re
   for (const ledger::ShardOutage& outage : shard->outages()) {
     const bool has_start = outage.start_unix_ms() != 0;
     const auto gateway = group.gateways.find(static_cast<GatewayId>(outage.gateway_id()));
+    const std::string fallback_name = outage.gateway_id() == 0 ? "unknown" : std::to_string(outage.gateway_id());
     rows.insert(rows.begin(),
-                Json{{"gateway",
-                      gateway != group.gateways.end() ? gateway->second.name() : std::to_string(outage.gateway_id())},
+                Json{{"gateway", gateway != group.gateways.end() ? gateway->second.name() : fallback_name},
                      {"start", has_start ? Json(format_time(outage.start_unix_ms())) : Json()},
                      {"end", format_time(outage.end_unix_ms())},
                      {"duration_ms", has_start ? Json(outage.end_unix_ms() - outage.start_unix_ms()) : Json()}});

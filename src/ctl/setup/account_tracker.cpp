@@ -44,12 +44,14 @@ GroupKnowledge AccountTracker::poll_until_exit(SurveyOptions options, const Sock
   options.extra_addresses = {address};
   options.stopped_hosts.clear();
   GroupKnowledge knowledge;
-  while (read_monotonic_clock() < deadline_.load()) {
+  for (bool is_first_poll = true; read_monotonic_clock() < deadline_.load(); is_first_poll = false) {
     try {
       knowledge = survey_group({}, options);
     } catch (const std::runtime_error&) {
       return knowledge;
     }
+    // A gateway that started without the ledger has counted nothing, and does not exit.
+    if (is_first_poll && knowledge.shards.empty()) return knowledge;
     std::this_thread::sleep_for(poll_interval);
   }
   throw std::runtime_error("it has not noticed the restored ledger");

@@ -284,8 +284,10 @@ void evict_members(LedgerContents& contents) {
 // A shard stays with the gateway that serves it, so no other one starts to while that process still runs. Any other
 // shard is placed anew.
 void restore_shards(const GroupKnowledge& knowledge, WallTime now, LedgerContents& contents) {
-  extract_prefix(contents, shard_prefix);
+  const LedgerContents backup_shards = extract_prefix(contents, shard_prefix);
   for (auto [shard_id, shard] : knowledge.shards) {
+    if (const auto entry = backup_shards.find(make_shard_key(shard_id)); entry != backup_shards.end())
+      *shard.mutable_outages() = parse_ledger_record<ledger::ShardRecord>({entry->first, entry->second}).outages();
     // No standby has a replica of this tenure, so the next holder reads the counters from the ledger.
     shard.set_tenure(to_stored_time(now));
     contents[make_shard_key(shard_id)] = shard.SerializeAsString();
