@@ -161,6 +161,8 @@ class LedgerMemberTest(DeploymentTest):
         third.run_script("systemctl kill stackbond-ledger")
         first.run_script("""sed 's/, "10.0.0.3:2379"//' /etc/stackbond/ctl.toml > /etc/stackbond/two.toml
                             stackbondctl --config /etc/stackbond/two.toml ledger remove-member 10.0.0.3:2379""")
+        # The command also accepts a host that has already left etcd, as a failed learner may have.
+        first.run_script("stackbondctl --config /etc/stackbond/two.toml ledger remove-member 10.0.0.3:2379")
         third.run_script("systemctl start stackbond-ledger")
         wait_until("the member stays out", lambda: self.list_ledger_states()[2] == "removed")
         first.run_script("stackbondctl ledger add-member 10.0.0.3:2379")

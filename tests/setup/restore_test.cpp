@@ -120,6 +120,7 @@ TEST_F(RestoreTest, OrphansEachBundleAboveEveryKnownEpoch) {
   EXPECT_EQ(get_record(1).name(), "farm");
   EXPECT_EQ(get_record(1).owner_id(), 0);
   EXPECT_TRUE(get_record(1).is_resigned());
+  EXPECT_NE(get_record(1).fenced_owner_id(), 0);
 }
 
 TEST_F(RestoreTest, RaisesEpochsThatNoProcessRemembersAtEachRestore) {

@@ -174,7 +174,9 @@ Report run_ledger_remove_member(const GroupAccess& access, const std::string& en
     throw std::invalid_argument(fmt::format("{} is still in ledger.endpoints of the configuration", endpoint));
   }
   supervisor::MemberClient client(access.config.ledger);
-  if (!client.has_member(endpoint)) throw std::runtime_error(fmt::format("the ledger has no member at {}", endpoint));
+  // A learner that has failed may have left etcd, and could still join again.
+  if (!client.has_member(endpoint) && client.read_admission(endpoint).empty())
+    throw std::runtime_error(fmt::format("the ledger has no member at {}", endpoint));
   client.write_admission(endpoint, supervisor::removed_value);
   client.remove_member(endpoint);
   return {{{"removed", endpoint}}, fmt::format("removed {}\n", endpoint)};

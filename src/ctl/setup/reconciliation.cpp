@@ -134,6 +134,8 @@ void release_bundle(MergedRecord& merged, uint32_t min_epoch) {
   ledger::BundleRecord& record = merged.record;
   record.set_epoch(std::max(merged.highest_epoch + epoch_margin, min_epoch));
   record.set_is_resigned(record.is_resigned() || record.owner_id() != 0);
+  // The owner runs until it notices the restored ledger, so a suspension needs a confirmation.
+  if (record.owner_id() != 0) record.set_fenced_owner_id(record.owner_id());
   record.clear_owner_id();
   record.clear_owner_incarnation();
 }
