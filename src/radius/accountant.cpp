@@ -176,7 +176,11 @@ void Accountant::start_request(BundleId id, TimePoint now) {
   Entry& entry = entries_[id];
   if (entry.account.sessions().empty() || entry.account.sessions(0).is_class_pending()) {
     entry.is_queued = false;
-  } else if (!entry.account.sessions(0).is_start_acknowledged() && !limits_.may_send_start(id, now)) {
+    return;
+  }
+  const bool is_start = !entry.account.sessions(0).is_start_acknowledged();
+  if (is_start) limits_.delay_start_during_outage(id, now);
+  if (is_start && !limits_.may_send_start(id, now)) {
     queue_.push_back(id);
   } else {
     sent_sessions_[id] = entry.account.sessions(0);
@@ -188,6 +192,7 @@ void Accountant::start_request(BundleId id, TimePoint now) {
 void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint now) {
   if (results.contains(0)) {
     origin_send_time_ = now + record_retry_delay;
+    limits_.record_accounting_result(BundleId{}, results.at(0).has_value(), now);
     if (!results.at(0)) return;
     auto origin = parse_ledger_record<AccountingOrigin>(origin_entry_);
     origin.set_is_acknowledged(true);
@@ -199,6 +204,7 @@ void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint
   for (const auto& [key, response] : results) {
     const BundleId id{key};
     const AccountingSession session = std::move(sent_sessions_.extract(id).mapped());
+    limits_.record_accounting_result(id, response.has_value(), now);
     if (!response) {
       retry_queue_.emplace_back(now + record_retry_delay, id);
       continue;

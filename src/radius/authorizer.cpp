@@ -41,7 +41,7 @@ void Authorizer::start_requests(const BundleRecords& records, TimePoint now) {
     }
     pending_requests_[id] = {{id, record}, now};
     schedule_.mark_pending(id);
-    limits_.set_request_pending(id, true);
+    limits_.record_request(id);
     exchange_.start_request(to_underlying(id), make_access_request(options_, record.name()));
   }
 }
@@ -50,13 +50,15 @@ void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now
   // A later call handles the responses that take longer.
   constexpr Duration response_wait_time = 150ms;
   writer_.fence_earlier_writers();
+  // During an outage, a batch does not have room for all of them.
+  for (const BundleId id : schedule_.get_changed_ids()) limits_.record_request(id);
   start_requests(records, now);
   std::vector<Answer> answers;
   std::set<BundleId> retried_ids;
   for (const auto& [key, response] : exchange_.collect_results(response_wait_time)) {
     const auto [subscriber, start_time] = std::move(pending_requests_.extract(BundleId{key}).mapped());
     if (!response) {
-      limits_.set_request_pending(subscriber.id, false);
+      limits_.record_unanswered_request(subscriber.id, now);
       schedule_.mark_unanswered(subscriber.id, now);
     } else if (const std::optional<Duration> delay = defer_rejection(subscriber, *response)) {
       limits_.record_answer(subscriber.id, is_session_limit(*response));

@@ -27,12 +27,15 @@ uint64_t get_online_session_id(const ledger::BundleRecord& record) {
 
 BundleRecords Schedule::take_due_subscribers(const BundleRecords& records, TimePoint now) {
   const bool is_first_call = entries_.empty();
+  changed_ids_.clear();
   Candidates candidates;
   Candidates unanswered_candidates;
   for (const auto& [id, record] : records) {
     const uint64_t session_id = get_online_session_id(record);
-    Entry& entry = entries_.try_emplace(id, Entry{session_id, now, is_first_call}).first->second;
+    const auto [iterator, is_new] = entries_.try_emplace(id, Entry{session_id, now, is_first_call});
+    Entry& entry = iterator->second;
     if (entry.is_pending) continue;
+    if (!is_first_call && session_id != 0 && (is_new || entry.session_id != session_id)) changed_ids_.push_back(id);
     if (entry.session_id != session_id) entry = {session_id, entry.is_periodic ? now + change_delay_ : entry.due_time};
     if (entry.due_time <= now)
       (entry.is_unanswered ? unanswered_candidates : candidates).emplace_back(entry.is_periodic, entry.due_time, id);

@@ -19,6 +19,9 @@ class Schedule {
   // Returns a batch of due subscribers. Those that are new or have a changed session come first, and unanswered ones
   // get the rest, or a quarter of the batch. Each is due again after a short retry delay, unless it is marked.
   BundleRecords take_due_subscribers(const BundleRecords& records, TimePoint now);
+  // Returns the subscribers with a session that the latest take_due_subscribers() saw for the first time, unless that
+  // was its first call.
+  [[nodiscard]] const std::vector<BundleId>& get_changed_ids() const { return changed_ids_; }
   // Makes the subscriber due after the interval, or after `max_delay` if that is shorter.
   void mark_processed(BundleId id, TimePoint now, Duration max_delay = Duration::max());
   // The subscriber is not due until it is marked again. A change of its session takes effect then.
@@ -42,6 +45,7 @@ class Schedule {
   Duration change_delay_;
   size_t batch_size_ = SIZE_MAX;
   absl::flat_hash_map<BundleId, Entry> entries_;
+  std::vector<BundleId> changed_ids_;
 };
 
 }  // namespace stackbond::radius

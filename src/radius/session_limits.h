@@ -14,20 +14,25 @@ namespace stackbond::radius {
 // the Authorizer ask in that interval. Thread-safe.
 class SessionLimits {
  public:
-  // Call it when an Access-Request starts, and when it ends without an answer.
-  void set_request_pending(BundleId id, bool is_pending) {
+  // Call it when an Access-Request becomes due. It is pending until record_answer().
+  void record_request(BundleId id) {
     const std::lock_guard lock(mutex_);
-    if (is_pending) {
-      pending_ids_.insert(id);
-    } else {
-      pending_ids_.erase(id);
-    }
+    pending_ids_.insert(id);
+  }
+
+  // Call it when an Access-Request ends without an answer. It may release the subscriber's Start as a probe of the
+  // accounting servers, because a server that has just failed is least likely to count that session.
+  void record_unanswered_request(BundleId id, TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    if (now >= probe_time_ && blocked_ids_.erase(id) > 0) probe_time_ = now + probe_interval;
   }
 
   // `is_at_limit` tells whether the latest answer was a rejection because of the limit.
   void record_answer(BundleId id, bool is_at_limit) {
     const std::lock_guard lock(mutex_);
     pending_ids_.erase(id);
+    delayed_ids_.erase(id);
+    blocked_ids_.erase(id);
     if (is_at_limit) {
       start_times_.try_emplace(id, distant_past);
     } else {
@@ -37,16 +42,39 @@ class SessionLimits {
 
   // Call it when a server has acknowledged a Stop. Returns whether the next Start waits for an answer.
   bool record_stop(BundleId id, TimePoint now) {
-    constexpr Duration answer_timeout = 5s;
     const std::lock_guard lock(mutex_);
-    // A server delays a rejection by up to 5 s.
     if (!start_times_.contains(id) && !pending_ids_.contains(id)) return false;
-    start_times_[id] = now + answer_timeout;
-    stopped_ids_.insert(id);
+    if (pending_ids_.contains(id)) delayed_ids_.insert(id);
+    delay_start(id, now);
     return true;
   }
 
-  // Returns the subscribers that need an Access-Request because of record_stop().
+  // Call it when an Accounting-Request about the subscriber has ended.
+  void record_accounting_result(BundleId id, bool is_answered, TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    if (!is_answered) {
+      delayed_ids_.erase(id);
+      if (!std::exchange(is_accounting_silent_, true)) probe_time_ = now + probe_interval;
+    } else if (std::exchange(is_accounting_silent_, false)) {
+      recovery_end_time_ = now + answer_timeout;
+      for (const BundleId blocked_id : std::exchange(blocked_ids_, {})) delay_start(blocked_id, now);
+    }
+  }
+
+  // Call it before may_send_start() when a Start is due. A server that returns from an outage must get a pending
+  // Access-Request first.
+  void delay_start_during_outage(BundleId id, TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    if (!is_accounting_silent_ && now >= recovery_end_time_) return;
+    if (!pending_ids_.contains(id) || !delayed_ids_.insert(id).second) return;
+    if (is_accounting_silent_) {
+      blocked_ids_.insert(id);
+    } else {
+      delay_start(id, now);
+    }
+  }
+
+  // Returns the subscribers that need an Access-Request because their Start waits.
   std::set<BundleId> take_stopped_ids() {
     const std::lock_guard lock(mutex_);
     return std::exchange(stopped_ids_, {});
@@ -54,15 +82,32 @@ class SessionLimits {
 
   [[nodiscard]] bool may_send_start(BundleId id, TimePoint now) const {
     const std::lock_guard lock(mutex_);
-    return !start_times_.contains(id) || start_times_.at(id) <= now;
+    return !blocked_ids_.contains(id) && (!start_times_.contains(id) || start_times_.at(id) <= now);
   }
 
  private:
+  // A server delays a rejection by up to 5 s.
+  static constexpr Duration answer_timeout = 5s;
+  static constexpr Duration probe_interval = 30s;
+
+  void delay_start(BundleId id, TimePoint now) {
+    start_times_[id] = now + answer_timeout;
+    stopped_ids_.insert(id);
+  }
+
   mutable std::mutex mutex_;
-  // For each subscriber at its limit, the earliest time of the next Start.
+  // For each subscriber that is or may be at its limit, the earliest time of the next Start.
   std::map<BundleId, TimePoint> start_times_;
   std::set<BundleId> pending_ids_;
   std::set<BundleId> stopped_ids_;
+  // The pending subscribers whose Start has been delayed since their latest unanswered Accounting-Request.
+  std::set<BundleId> delayed_ids_;
+  // Those whose Start waits until a server answers their Access-Request or any Accounting-Request.
+  std::set<BundleId> blocked_ids_;
+  // The latest Accounting-Request to end had no answer.
+  bool is_accounting_silent_ = false;
+  TimePoint probe_time_ = distant_past;
+  TimePoint recovery_end_time_ = distant_past;
 };
 
 }  // namespace stackbond::radius

@@ -181,6 +181,34 @@ TEST_F(AccountingTest, AStartWaitsForAnAnswerAfterTheStopOfASessionAtItsLimit) {
   EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start", "stop", "start"));
 }
 
+TEST_F(AccountingTest, AStartFollowsThePendingAnswerAfterAnOutage) {
+  run_seconds(1);
+  is_server_up_ = false;
+  limits.record_request(BundleId{1});
+  set_session(7);
+  run_seconds(10);
+  limits.record_unanswered_request(BundleId{1}, now);
+  is_server_up_ = true;
+  run_seconds(3);
+  EXPECT_THAT(types_, ElementsAre("on"));
+  limits.record_answer(BundleId{1}, false);
+  run_seconds(1);
+  EXPECT_THAT(types_, ElementsAre("on", "start"));
+}
+
+TEST_F(AccountingTest, AStartIsSentIfOnlyAccountingReturnsFromAnOutage) {
+  run_seconds(1);
+  is_server_up_ = false;
+  limits.record_request(BundleId{1});
+  set_session(7);
+  for (int second = 0; second < 80; ++second) {
+    is_server_up_ = second >= 45;
+    limits.record_unanswered_request(BundleId{1}, now);
+    run_seconds(1);
+  }
+  EXPECT_THAT(types_, ElementsAre("on", "start"));
+}
+
 TEST_F(AccountingTest, TakesTheClassOfTheAnswerForWhichTheStartHasWaited) {
   set_session(7);
   run_seconds(5);

@@ -170,6 +170,21 @@ TEST_F(AuthorizationTest, AsksAgainIfTheStopPrecedesTheRejectionOfASessionAtItsL
   EXPECT_EQ(read_record().down_rate_kbps(), 3000);
 }
 
+TEST_F(AuthorizationTest, AStopDelaysTheStartBetweenUnansweredRequests) {
+  accept_farm({});
+  answers_["farm"] = std::nullopt;
+  run_batch(authorizer_, options.authorization_interval);
+  EXPECT_TRUE(limits.record_stop(BundleId{1}, now));
+}
+
+TEST_F(AuthorizationTest, AStopDelaysTheStartIfTheBatchHadNoRoomForTheRequest) {
+  free_capacity_ = 0;
+  accept_farm({});
+  set_session(7);
+  run_batch(authorizer_, 250ms);
+  EXPECT_TRUE(limits.record_stop(BundleId{1}, now));
+}
+
 TEST_F(AuthorizationTest, RetriesAnUnusableAnswerDuringASessionAtItsLimit) {
   accept_farm({{"Framed-IP-Address", "10.9.0.9"}});
   set_session(7);
