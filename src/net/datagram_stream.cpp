@@ -25,6 +25,14 @@ void select_congestion_control(const FileDescriptor& descriptor, std::string_vie
   setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size());
 }
 
+// Returns zeros for a closed socket.
+tcp_info read_tcp_info(const FileDescriptor& descriptor) {
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  getsockopt(descriptor.get(), IPPROTO_TCP, TCP_INFO, &information, &size);
+  return information;
+}
+
 // Accepted sockets inherit the options.
 FileDescriptor open_channel_socket(const IpAddress& address) {
   FileDescriptor descriptor = open_socket(address, SOCK_STREAM);
@@ -88,6 +96,8 @@ void DatagramStream::flush() {
   if (is_open() && !is_blocked_ && !output_.empty()) write_output();
 }
 
+int DatagramStream::get_timeout_count() const { return read_tcp_info(descriptor_).tcpi_retransmits; }
+
 // A failed socket is also readable, so read_input() reports it.
 void DatagramStream::write_output() {
   const ssize_t size = std::max<ssize_t>(send(descriptor_.get(), output_.data(), output_.size(), MSG_NOSIGNAL), 0);
@@ -101,10 +111,7 @@ void DatagramStream::write_output() {
 // The link keeps queues short, so a loss is random. CUBIC then starves the channel. BBR does not, but it halts the
 // stream for 200 ms every 10 s, which a call notices (journal/tcp_fallback.md).
 void DatagramStream::check_loss_rate() const {
-  tcp_info information{};
-  socklen_t size = sizeof information;
-  getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &information, &size);
-  if (information.tcpi_total_retrans * min_bytes_per_retransmission > written_size_)
+  if (read_tcp_info(descriptor_).tcpi_total_retrans * min_bytes_per_retransmission > written_size_)
     select_congestion_control(descriptor_, "bbr");
 }
 

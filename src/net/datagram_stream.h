@@ -41,6 +41,8 @@ class DatagramStream {
   void send_datagram(ByteView datagram) { copy_bytes(datagram, append_datagram(datagram.size())); }
   // Writes what was appended. The loop writes whatever the kernel does not accept now.
   void flush();
+  // Returns the number of retransmission timeouts since the peer last acknowledged new data.
+  [[nodiscard]] int get_timeout_count() const;
 
  private:
   void read_input();

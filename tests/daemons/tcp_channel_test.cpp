@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "agent/daemon/tcp_dialer.h"
 #include "net/native_address.h"
 #include "server/daemon/tcp_channel_listener.h"
 #include "tests/net/private_network.h"
@@ -72,7 +73,11 @@ class TcpChannelTest : public PrivateNetworkTest {
   const ServerOptions options_{.published_addresses = {parse_address("127.0.0.1:4700")}, .max_tcp_channels = 32};
   EventLoop loop_;
   std::optional<DatagramPath> received_path_;
-  TcpChannelTable table_{loop_, limits, [this](const DatagramPath& path, ByteView) { received_path_ = path; }};
+  size_t received_count_ = 0;
+  TcpChannelTable table_{loop_, limits, [this](const DatagramPath& path, ByteView) {
+                           received_path_ = path;
+                           ++received_count_;
+                         }};
   std::optional<TcpChannelListener> listener_;
   std::list<Client> clients_;
 };
@@ -137,6 +142,31 @@ TEST_F(TcpChannelTest, ResetsAnotherProtocolAndTheOldestSilentConnection) {
   connect_client(1);
   EXPECT_FALSE(is_reset(silent_sockets.back()));
   EXPECT_TRUE(wait_until([&] { return is_reset(silent_sockets.back()); })) << "after pending_lifetime";
+}
+
+TEST_F(TcpChannelTest, DialerUsesMinSegmentsOnlyIfItsProbeIsUnanswered) {
+  const PingDatagram ping = make_ping(BundleId{1}, 7);
+  for (const bool is_probe_answered : {true, false}) {
+    bool has_min_segments = false;
+    const auto connect_to_server = [&](bool uses_min_segments) {
+      has_min_segments = uses_min_segments;
+      return connect_socket();
+    };
+    TcpDialer dialer(loop_, ping, {connect_to_server, [](ByteView, TimePoint) {}});
+    received_count_ = 0;
+    ASSERT_TRUE(dialer.poll(read_monotonic_clock()));
+    size_t pong_count = 0;
+    ASSERT_TRUE(wait_until([&] {
+      dialer.get_stream()->flush();
+      for (; pong_count < received_count_ && (is_probe_answered || pong_count == 0); ++pong_count)
+        table_.send_datagram(*received_path_, make_pong(ping).value());
+      table_.flush(read_monotonic_clock());
+      return received_count_ > 1 && (!is_probe_answered || dialer.get_deadline(TimePoint()) == no_deadline);
+    }));
+    // The dialer takes the time of a pong from the clock, and waits for at most 4 s.
+    EXPECT_EQ(dialer.poll(read_monotonic_clock() + 5s), !is_probe_answered);
+    EXPECT_EQ(has_min_segments, !is_probe_answered);
+  }
 }
 
 TEST_F(TcpChannelTest, LimitsTheConnectionsOfOneSourceOnly) {

@@ -12,6 +12,10 @@ constexpr Duration answer_time_margin = 300ms;
 constexpr Duration connection_budget_poll_interval = 250ms;
 // An older connection that stalls has more likely lost its server than its large segments.
 constexpr Duration max_stalled_connection_age = 10s;
+// These pings, and their pongs, fill two segments. A server answers no larger datagram without a session.
+constexpr size_t probe_ping_count = 2560 / (stream_length_size + sizeof(PingDatagram));
+// One retransmission timeout can be a random loss.
+constexpr int min_blocked_timeout_count = 2;
 
 }  // namespace
 
@@ -24,7 +28,9 @@ bool TcpDialer::poll(TimePoint now) {
     answer_timeout_ = std::min(answer_timeout_ * 3 / 2, max_answer_timeout);
   if (stream_ && stream_->is_open() && has_carried_channel_ && now < connect_time_ + max_stalled_connection_age)
     uses_min_segments_ = true;
+  if (stream_ && stream_->is_open() && missing_pong_count_ > 0) uses_min_segments_ = true;
   stream_.reset();
+  missing_pong_count_ = 0;
   has_pong_ = has_carried_channel_ = false;
   connect_time_ = now;
   try {
@@ -39,7 +45,8 @@ bool TcpDialer::poll(TimePoint now) {
 
 TimePoint TcpDialer::get_replacement_time() const {
   if (!stream_ || !stream_->is_open()) return distant_past;
-  return answered_until_ == no_deadline ? no_deadline : connect_time_ + answer_timeout_;
+  if (answered_until_ != no_deadline) return connect_time_ + answer_timeout_;
+  return missing_pong_count_ > 0 ? probe_deadline_ : no_deadline;
 }
 
 TimePoint TcpDialer::get_deadline(TimePoint now) const {
@@ -49,12 +56,18 @@ TimePoint TcpDialer::get_deadline(TimePoint now) const {
 void TcpDialer::stop_dialing() {
   stream_.reset();
   answer_timeout_ = initial_answer_timeout;
-  uses_min_segments_ = false;
+  uses_min_segments_ = has_passed_probe_ = false;
   answered_until_ = distant_past;
 }
 
 void TcpDialer::request_new_connection(TimePoint now) {
-  if (now >= std::max(connect_time_, last_data_time_) + answer_timeout_) mark_unanswered(now);
+  if (now >= std::max(connect_time_, last_data_time_) + answer_timeout_) return mark_unanswered(now);
+  // The server's segments arrive and the agent's do not, as after a fall of the path MTU during an upload.
+  if (!uses_min_segments_ && stream_ && now < last_data_time_ + answer_timeout_ / 2 &&
+      stream_->get_timeout_count() >= min_blocked_timeout_count) {
+    uses_min_segments_ = true;
+    mark_unanswered(now);
+  }
 }
 
 void TcpDialer::mark_unanswered(TimePoint now) {
@@ -70,10 +83,21 @@ void TcpDialer::handle_datagram(ByteView datagram) {
     has_carried_channel_ = true;
     return callbacks_.handle_datagram(datagram, now);
   }
-  has_pong_ = true;
+  handle_pong(now);
+}
+
+void TcpDialer::handle_pong(TimePoint now) {
+  if (std::exchange(has_pong_, true)) {
+    if (missing_pong_count_ > 0 && --missing_pong_count_ == 0) has_passed_probe_ = true;
+    return;
+  }
   answered_until_ = no_deadline;
   // The pong took two round trips, and a join with its confirmation takes two more.
   answer_timeout_ = std::min(2 * (now - connect_time_) + answer_time_margin, max_answer_timeout);
+  if (uses_min_segments_ || has_passed_probe_) return;
+  missing_pong_count_ = probe_ping_count;
+  probe_deadline_ = now + answer_timeout_;
+  for (size_t index = 0; index < probe_ping_count; ++index) stream_->send_datagram(ping_);
 }
 
 }  // namespace stackbond

@@ -9,7 +9,8 @@
 namespace stackbond {
 
 // Keeps one TCP connection of a channel to some server that answers. Each connection starts with a ping, which names
-// the bundle to the server and shows that the server runs.
+// the bundle to the server and shows that the server runs. The first one also probes whether the path carries full
+// segments.
 class TcpDialer {
  public:
   struct Callbacks {
@@ -29,7 +30,7 @@ class TcpDialer {
   // Closes the connection, until the next poll().
   void stop_dialing();
   // The channel gets no service through this server. A connection stays if it is new or has recently carried an owner's
-  // data, because the next one would begin in slow start.
+  // data, because the next one would begin in slow start, unless its own segments are not acknowledged.
   void request_new_connection(TimePoint now);
 
   // Returns true from the first answer until connections have got none for a few seconds.
@@ -43,6 +44,7 @@ class TcpDialer {
   static constexpr int max_connection_burst_count = 10;
 
   void handle_datagram(ByteView datagram);
+  void handle_pong(TimePoint now);
   void mark_unanswered(TimePoint now);
   [[nodiscard]] TimePoint get_replacement_time() const;
 
@@ -57,8 +59,12 @@ class TcpDialer {
   bool has_pong_ = false;
   // The current connection has delivered a datagram other than its pong.
   bool has_carried_channel_ = false;
-  // A connection carried the channel and then stalled at once, as it does on a path that drops full segments.
+  // A connection has stalled as it does on a path that drops full segments.
   bool uses_min_segments_ = false;
+  bool has_passed_probe_ = false;
+  // The pongs that the current connection's probe still lacks. They are due at `probe_deadline_`.
+  size_t missing_pong_count_ = 0;
+  TimePoint probe_deadline_;
   // It is no_deadline while the current connection has its pong and nobody has asked for another.
   TimePoint answered_until_ = distant_past;
   TokenBucket connection_budget_{1s, max_connection_burst_count};
