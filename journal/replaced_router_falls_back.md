@@ -5,6 +5,6 @@
 **Cause.** The agent took `no_gateway` as proof that it may join, but an owner gave that reason before it checked the key.
 
 **Fix.** An owner checks the key first. Servers of 15c68c6 do not, so `no_gateway` now ends only a suspension, and no other refusal.
-The reason is not stored: an agent that restarts keeps its LAN blocked until it hears an owner.
+[A later fix](restarted_resumed_site_never_falls_back.md) stores the reason.
 
 **Tests.** `OutageTimerTest.GatewayOutageDoesNotUnblockAnUnknownOrRemovedSubscriber`, `tests/faults/replaced_router_falls_back.py`.

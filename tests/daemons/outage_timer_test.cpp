@@ -60,6 +60,21 @@ TEST(OutageTimerTest, ForgetsThePolicyOnlyAfterALongContactWithoutOne) {
   EXPECT_EQ(timer.get_fallback_time(), no_deadline);
 }
 
+TEST(OutageRecordTest, GatewayOutageEndsOnlyAStoredSuspension) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "stackbond0.state";
+  for (const auto reason : {RefusalReason::suspended_subscriber, RefusalReason::unknown_subscriber}) {
+    OutageTimer timer(fallback_record, TimePoint(0s));
+    timer.handle_refusal(reason, TimePoint(1s));
+    save_outage_record(path, BundleId{1}, timer.get_record());
+    OutageTimer restarted_timer(load_outage_record(path, BundleId{1}), TimePoint(5s));
+    EXPECT_EQ(restarted_timer.get_fallback_time(), no_deadline);
+    restarted_timer.handle_refusal(RefusalReason::no_gateway, TimePoint(6s));
+    EXPECT_EQ(restarted_timer.get_fallback_time(),
+              reason == RefusalReason::suspended_subscriber ? TimePoint(35s) : no_deadline);
+  }
+}
+
 TEST(OutageRecordTest, DamagedOrOutdatedFileAllowsNoFallback) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "stackbond0.state";

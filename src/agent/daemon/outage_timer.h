@@ -14,6 +14,8 @@ struct OutageRecord {
   bool is_refused = false;
   // That of the latest session, with which the LAN keeps its addresses during a fallback. See SubscriberAddresses.
   uint64_t ipv6_prefix = 0;
+  // `is_refused` is set, and its reason was suspended_subscriber.
+  bool is_suspended = false;
 
   friend bool operator==(const OutageRecord&, const OutageRecord&) = default;
 };
@@ -43,8 +45,6 @@ class OutageTimer {
 
  private:
   OutageRecord record_;
-  // The reason of the latest refusal that set `is_refused` was suspended_subscriber.
-  bool is_suspended_ = false;
   // Of an owner, or of a refusal that set `is_refused`.
   TimePoint last_answer_time_;
   // For how long owners have been heard without a policy.
