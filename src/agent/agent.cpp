@@ -42,7 +42,8 @@ void Agent::Impl::set_channel_transport(ChannelIndex index, ChannelTransport tra
 
 OwnerContact Agent::Impl::get_owner_contact() const {
   if (!get_term()) return {};
-  return {session_->link.get_last_receive_time(), session_->link.get_outage_policy()};
+  return {session_->link.get_last_receive_time(), session_->link.get_outage_policy(),
+          session_->link.get_stall_start_time() == no_deadline && !session_->has_unproven_keys};
 }
 
 void Agent::Impl::change_keys(const KeyPair& keys) {

@@ -58,6 +58,8 @@ class AgentListener : public LinkListener {
 struct OwnerContact {
   TimePoint last_receive_time = distant_past;
   std::optional<OutagePolicy> outage_policy;
+  // The link has no stall, and no changed key waits for the group's answer.
+  bool is_working = false;
 };
 
 // The protocol logic of a site: it joins, follows the bundle from owner to owner, and carries packets through a link.

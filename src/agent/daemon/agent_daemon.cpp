@@ -140,13 +140,12 @@ class AgentDaemon final : private AgentListener {
     }
   }
 
-  // An owner repeats no_gateway while the stall lasts. Its term may then continue, so no other event clears the
-  // refusal.
-  void clear_ended_gateway_refusal() {
-    if (session_status_.refusal != RefusalReason::no_gateway ||
-        agent_.get_owner_contact().last_receive_time < last_refusal_time_ + timing::stall_timeout) {
-      return;
-    }
+  // A term may continue after a stall, so no other event clears the stall's refusal. An owner repeats no_gateway while
+  // its stall lasts.
+  void clear_ended_refusal() {
+    const OwnerContact contact = agent_.get_owner_contact();
+    if (!session_status_.refusal || contact.last_receive_time < last_refusal_time_ + timing::stall_timeout) return;
+    if (session_status_.refusal != RefusalReason::no_gateway && !(is_resumption_refusal_ && contact.is_working)) return;
     session_status_.refusal.reset();
     logged_refusal_.reset();
   }
@@ -156,7 +155,7 @@ class AgentDaemon final : private AgentListener {
     const TimePoint now = read_monotonic_clock();
     // The keepalives wake the loop often enough for this.
     if (now >= next_report_time_) report_channels(now);
-    clear_ended_gateway_refusal();
+    clear_ended_refusal();
     TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
     deadline = std::min({deadline, pacer_.poll(now), site_routing_.poll(agent_.get_owner_contact(), now)});
     coalescer_.flush();
@@ -219,6 +218,7 @@ class AgentDaemon final : private AgentListener {
 
   void handle_join_refused(ChannelIndex channel, RefusalReason reason, Duration retry_delay) override {
     session_status_.refusal = session_status_.channel_refusals.at(channel) = reason;
+    is_resumption_refusal_ = false;
     last_refusal_time_ = read_monotonic_clock();
     site_routing_.handle_refusal(reason, last_refusal_time_);
     const bool is_repeated = std::exchange(logged_refusal_, reason) == reason;
@@ -235,6 +235,7 @@ class AgentDaemon final : private AgentListener {
 
   void handle_resumption_refused(RefusalReason reason) override {
     session_status_.refusal = reason;
+    is_resumption_refusal_ = true;
     last_refusal_time_ = read_monotonic_clock();
     site_routing_.handle_refusal(reason, last_refusal_time_);
     if (std::exchange(logged_refusal_, reason) != reason)
@@ -257,6 +258,8 @@ class AgentDaemon final : private AgentListener {
   TimePoint next_report_time_ = distant_past;
   std::optional<RefusalReason> logged_refusal_;
   TimePoint last_refusal_time_;
+  // The latest refusal concerned the bundle, and not only one channel's join.
+  bool is_resumption_refusal_ = false;
   PacketPool pool_;
   DeliveryPacer pacer_{pool_, std::bind_front(&TcpCoalescer::add_packet, &coalescer_)};
   Agent agent_;
