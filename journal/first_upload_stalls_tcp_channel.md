@@ -14,7 +14,7 @@ delays packets by 1.5 s instead of 5.5 s at 50 ms. Small segments on every conne
 
 **Cost.** 2.5 kB in each direction per move to TCP. On a path with a small MTU, that move takes up to six round trips and 300 ms more.
 
-**Still open.** If the MTU falls later on a geostationary channel, it stalls for about 13 s.
+**Still open.** If the MTU falls later on a geostationary channel, it stalls twice, for 12 to 14 s in all. The owner's data ends before the second timeout there.
 
 **Tests.** `TcpChannelTest.DialerUsesMinSegmentsOnlyIfItsProbeIsUnanswered`, and in `tests/faults/` `first_upload_stalls_tcp_channel.py` and
 `mtu_fall_stalls_tcp_channel.py`. `mtu_fall_stalls_geostationary_tcp_channel.py` shows the open case.
