@@ -97,6 +97,26 @@ TEST_P(GeneveLinkTest, ReportsWhatTheQdiscDropsAsFailed) {
   EXPECT_EQ(write_packet(upstream_packet_), WriteResult::failed);
 }
 
+// Linux maps these traffic classes to the bands 2, 1 and 0 of pfifo_fast. 1,500 bytes are fragmented.
+TEST_P(GeneveLinkTest, KeepsTheOrderOfTrafficClassesInAQdiscWithBands) {
+  write_packet(upstream_packet_);
+  receive_positions(1);
+  lab::run_checked_command({"sh", "-c",
+                            "tc qdisc add dev eth0 root handle 1: tbf rate 2mbit burst 1600 limit 100000 && "
+                            "tc qdisc add dev eth0 parent 1:1 pfifo_fast"},
+                           &gateway_);
+  std::vector<GenevePosition> expected;
+  for (const size_t size : {1000, 1500, 1000}) {
+    for (const uint8_t traffic_class : {0x48, 0, 0x10}) {
+      const Bytes payload = make_udp_packet("100.64.0.2:7", "198.18.0.1:9", size, 0, traffic_class);
+      CorePacket packet{BundleId{1}, Epoch{1}, expected.size(), payload};
+      ports_->get_port(0).write_packets({&packet, 1}, {});
+      expected.push_back({packet.bundle_id, packet.epoch, packet.sequence});
+    }
+  }
+  EXPECT_EQ(receive_positions(expected.size()), expected);
+}
+
 // 1,500 bytes are fragmented.
 TEST_P(GeneveLinkTest, DropsOnlyTheThreadsDatagramsAfterTheDeadline) {
   for (const size_t size : {100, 1500}) {

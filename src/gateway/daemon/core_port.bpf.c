@@ -432,6 +432,8 @@ int sb_deadline(struct __sk_buff* packet) {
   const __u64 cookie = bpf_get_socket_cookie(packet);
   const __u32* thread_index = bpf_map_lookup_elem(&writers, &cookie);
   if (!thread_index) return TC_ACT_UNSPEC;
+  // Linux derives the priority from IP_TOS. A qdisc with bands would then reorder a bundle's packets and the probes.
+  packet->priority = 0;
   const int verdict = check_deadline(*thread_index);
   // A Geneve datagram can wait for the neighbour's address, while later writes raise the thread's deadline.
   const __u64 transmit_time = packet->tstamp;
