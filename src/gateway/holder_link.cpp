@@ -6,6 +6,7 @@ namespace {
 constexpr Duration holder_silence_timeout = standby::takeover_delay + standby::heartbeat_interval;
 // Three keepalives of a forwarding holder.
 constexpr Duration forwarding_silence_timeout = 3s;
+constexpr size_t max_clock_offset_count = 16;
 
 }  // namespace
 
@@ -14,7 +15,8 @@ HolderLink::HolderLink(ShardState& shard, const SocketAddress& address)
       tenure_(shard.record.get_tenure()),
       stream_(shard.context, address, StreamPurpose::standby,
               standby::StandbyRecords::encode_message(standby::Offer{shard.id, shard.get_self_id(), tenure_}),
-              [this](ByteView message) { return handle_message(message); }) {}
+              [this](ByteView message) { return handle_message(message); }),
+      heartbeat_time_(shard.context.now) {}
 
 bool HolderLink::handle_message(ByteView message) {
   if (message.empty()) stream_.send_message({});
@@ -24,9 +26,10 @@ bool HolderLink::handle_message(ByteView message) {
 
 void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   const ShardContext& context = shard_.context;
+  update_heartbeat_time(heartbeat);
   // A heartbeat that has waited during a stall of this thread has an unknown age.
   if (context.now >= context.health.get_stale_packet_time())
-    shard_.accounted_time = standby::decode_age(heartbeat.accounted_age, context.now);
+    shard_.accounted_time = standby::decode_age(heartbeat.accounted_age, heartbeat_time_);
   shard_.last_grant_time = context.now;
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
@@ -45,14 +48,28 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
                      .is_held_down = context.health.is_held_down()}));
 }
 
+// TCP may have retransmitted the heartbeat. The recent one with the least delay gives the offset between the clocks.
+void HolderLink::update_heartbeat_time(const standby::Heartbeat& heartbeat) {
+  const Duration send_time(heartbeat.send_time);
+  if (clock_offsets_.size() == max_clock_offset_count) clock_offsets_.erase(clock_offsets_.begin());
+  clock_offsets_.push_back(shard_.context.now.time_since_epoch() - send_time);
+  heartbeat_time_ = TimePoint(send_time + std::ranges::min(clock_offsets_));
+}
+
 void HolderLink::handle_record(const standby::Handover& handover) {
   set_phase(Phase::handed_over);
   handover_time_ = phase_time_;
   // The holder may have delivered later packets than those that arrived here while it still received some.
   shard_.core_packets.drop_packets_before(handover_time_ - Duration(handover.core_silence_duration));
+  // The record has no send time. It was sent after the last heartbeat, so this bound holds for any delay.
+  const TimePoint min_accounted_time =
+      std::max(shard_.accounted_time, standby::decode_age(handover.accounted_age, heartbeat_time_));
   if (phase_time_ >= shard_.context.health.get_stale_packet_time())
     shard_.accounted_time = standby::decode_age(handover.accounted_age, phase_time_);
   has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
+  // For a prompt handover without an outage, the bound would only make the route change look slow.
+  if (has_unlisted_outage_ || phase_time_ > heartbeat_time_ + standby::heartbeat_interval)
+    shard_.accounted_time = std::min(shard_.accounted_time, min_accounted_time);
   shard_.replicated_tenure = tenure_;
   shard_.reporter.start_forwarding(tenure_);
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);

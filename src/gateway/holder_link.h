@@ -45,12 +45,17 @@ class HolderLink {
   void handle_record(const standby::Handover& handover);
   void handle_record(const standby::ForwardedPacket& record);
   void handle_record(const standby::ForwardingFinished& record);
+  void update_heartbeat_time(const standby::Heartbeat& heartbeat);
   void set_phase(Phase phase);
   [[nodiscard]] TimePoint get_silence_deadline() const;
 
   ShardState& shard_;
   Incarnation tenure_;
   OutgoingStream stream_;
+  // The send time of the last heartbeat, on this host's clock.
+  TimePoint heartbeat_time_;
+  // The arrival time minus Heartbeat::send_time, for the most recent heartbeats.
+  std::vector<Duration> clock_offsets_;
   Phase phase_ = Phase::replicating;
   TimePoint phase_time_;
   TimePoint handover_time_;

@@ -239,6 +239,19 @@ TEST(OutageStartTest, PrecedesTheCrashAlthoughTheStandbyReadItsHeartbeatLate) {
   }
 }
 
+// The holder loses its core link and hands the shard over. The second partition delays that record.
+TEST(OutageStartTest, PrecedesTheFailureAlthoughTheHandoverArrivesLate) {
+  for (Duration start = 2000ms; start <= 2300ms; start += 25ms) {
+    SCOPED_TRACE(start / 1ms);
+    SimulationPlan plan = make_single_site_plan();
+    plan.scenario.duration = 7s;
+    add_fault(plan, FaultKind::gateway_partition, 2s, 2s).peers = PartitionPeers::core;
+    plan.disturbances.push_back(
+        {DisturbanceKind::one_way_partition, start, 150ms, get_gateway_host(0), get_gateway_host(1)});
+    run_and_expect_pass(plan);
+  }
+}
+
 // The witnesses hear the holder until its crash.
 TEST(OutageStartTest, CoversThePacketsInAStalledTrunk) {
   SimulationPlan plan = make_single_site_plan();
