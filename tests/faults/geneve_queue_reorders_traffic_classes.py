@@ -14,6 +14,7 @@ import struct
 import threading
 import time
 
+from fixture.geneve_group import POSITION_OPTION
 from fixture.routed_group import INTERNET_ADDRESS, PLAN, Deployment
 from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import open_tun
@@ -35,7 +36,7 @@ def run_tunnels(udp_socket, descriptors, numbers):
             with contextlib.suppress(OSError):
                 if source is udp_socket:
                     datagram, (address, _) = udp_socket.recvfrom(2048)
-                    if datagram[0]:
+                    if datagram[0] and datagram[8:11] == POSITION_OPTION:
                         numbers.append(struct.unpack_from("!Q", datagram, 20)[0])
                     os.write(descriptors[address], datagram[8 + 4 * datagram[0]:])
                 else:
