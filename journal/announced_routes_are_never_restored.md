@@ -1,13 +1,17 @@
-# Announced routes are not restored after an outside change
+# Announced routes were not restored after an outside change
 
 **Found by.** A model that wrote none of the code.
 
-**Symptom.** After `announce_device` is set down and up, or table 147 is flushed, a server does not announce the published address
-again, and `status` reports it as ready. A gateway hands its shards over and stays `not_ready`.
+**Symptom.** After `announce_device` is set down and up, or table 147 is flushed, a server did not announce the published address
+again, and `status` reported it as ready. A gateway handed its shards over and stayed `not_ready`.
 
-**Cause.** `RouteAnnouncer::update()` compares only with its own list of prefixes, which only the watchdog's report clears.
+**Cause.** `RouteAnnouncer::update()` compared only with its own list of prefixes, which only the watchdog's report cleared.
 
-**Not fixed.** No fix has been tried yet. It must watch link and route events, and tell them from those of its own changes and of its
-watchdog. Adding a route periodically would make the thread that feeds the watchdog wait for the kernel's routing lock.
+**Fix.** The announcer reads the kernel's link and route notifications every 100 ms, and after each change of its own. If its device went
+down, it lost a route that it did not remove, or notifications overflowed, it sets the device up and adds every route again.
 
-**Test.** `tests/faults/announced_routes_are_never_restored.py`, expected to fail.
+**Option that lost.** Adding a route periodically would make the thread that feeds the watchdog wait for the kernel's routing lock.
+
+**Cost.** Two more system calls per changed route. An operator can no longer withdraw the routes by setting the device down.
+
+**Tests.** `RouteAnnouncerTest.RestoresTheRoutesAfterAnOutsideChange`; `tests/faults/announced_routes_are_never_restored.py`.

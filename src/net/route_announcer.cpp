@@ -12,6 +12,8 @@
 #include <array>
 #include <set>
 
+#include "net/netlink_request.h"
+
 namespace stackbond {
 namespace {
 
@@ -50,8 +52,10 @@ std::vector<IpPrefix> subtract_prefixes(std::vector<IpPrefix> prefixes, const st
 
 }  // namespace
 
-RouteAnnouncer::RouteAnnouncer(std::string device_name) : device_name_(std::move(device_name)), device_(device_name_) {
+RouteAnnouncer::RouteAnnouncer(std::string device_name)
+    : device_name_(std::move(device_name)), device_(device_name_), notification_socket_(nullptr, mnl_socket_close) {
   device_.bring_up(/*queue_length=*/1);
+  notification_socket_ = open_netlink_socket(SOCK_NONBLOCK, RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE);
   start_watchdog();
 }
 
@@ -73,19 +77,24 @@ void RouteAnnouncer::start_watchdog() {
 
 TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoint now,
                                  const std::vector<IpPrefix>& backup_prefixes) {
+  bool is_restoring = false;
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = now + heartbeat_interval;
     send_heartbeat();
+    read_notifications(0);
+    is_restoring = std::exchange(may_lack_routes_, false);
+    if (is_restoring) device_.bring_up(/*queue_length=*/1);
   }
-  if (prefixes == table_.prefixes && backup_prefixes == backup_table_.prefixes) return next_heartbeat_time_;
+  if (!is_restoring && prefixes == table_.prefixes && backup_prefixes == backup_table_.prefixes)
+    return next_heartbeat_time_;
   try {
     // A prefix that changes its table stays announced.
-    add_routes(table_, prefixes);
-    add_routes(backup_table_, backup_prefixes);
+    add_routes(table_, prefixes, is_restoring);
+    add_routes(backup_table_, backup_prefixes, is_restoring);
     remove_other_routes(table_, prefixes);
     remove_other_routes(backup_table_, backup_prefixes);
   } catch (const std::system_error& error) {
-    // The watchdog has just expired. The next heartbeat reads its report.
+    // The device has just gone down. The next heartbeat reads that notification.
     if (error.code() != std::errc::network_down) throw;
   }
   return next_heartbeat_time_;
@@ -104,15 +113,40 @@ void RouteAnnouncer::send_heartbeat() {
   char byte = 0;
   if (recv(watchdog_socket_.get(), &byte, 1, MSG_DONTWAIT) <= 0) return;
   spdlog::warn("the watchdog withdrew the routes after a stall of this process: device={}", device_name_);
-  table_.prefixes.clear();
-  backup_table_.prefixes.clear();
-  device_.bring_up(/*queue_length=*/1);
+  may_lack_routes_ = true;
 }
 
-void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefixes) {
-  for (const IpPrefix& prefix : subtract_prefixes(prefixes, table.prefixes)) {
+void RouteAnnouncer::read_notifications(int own_removal_count) {
+  constexpr int max_read_count = 1024;
+  const unsigned interface_index = device_.get_interface_index();
+  // A truncated link notification still has its header.
+  alignas(nlmsghdr) std::array<uint8_t, 1024> buffer{};
+  const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data());
+  for (int count = 0; count < max_read_count; ++count) {
+    if (recv(mnl_socket_get_fd(notification_socket_.get()), buffer.data(), buffer.size(), 0) < 0) {
+      if (errno != ENOBUFS) return;
+      may_lack_routes_ = true;
+    } else if (message->nlmsg_type == RTM_NEWLINK) {
+      const auto& link = get_header<ifinfomsg>(message);
+      if (link.ifi_index == static_cast<int>(interface_index) && (link.ifi_flags & IFF_UP) == 0)
+        may_lack_routes_ = true;
+    } else if (message->nlmsg_type == RTM_DELROUTE && message->nlmsg_len <= buffer.size()) {
+      const uint8_t table_id = get_header<rtmsg>(message).rtm_table;
+      // A route of several processes lists its devices in another attribute.
+      uint32_t route_interface_index = interface_index;
+      read_attribute(find_attribute<rtmsg>(message, RTA_OIF), route_interface_index);
+      if ((table_id != routing_table_id && table_id != backup_table_id) || route_interface_index != interface_index)
+        continue;
+      if (--own_removal_count < 0) may_lack_routes_ = true;
+    }
+  }
+}
+
+void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring) {
+  for (const IpPrefix& prefix : is_restoring ? prefixes : subtract_prefixes(prefixes, table.prefixes)) {
     extend_watchdog();
     table.netlink.add_route(device_.get_interface_index(), prefix);
+    read_notifications(0);
     spdlog::info("announced a route: prefix={} table={}", prefix.to_string(), table.id);
   }
 }
@@ -121,6 +155,7 @@ void RouteAnnouncer::remove_other_routes(Table& table, const std::vector<IpPrefi
   for (const IpPrefix& prefix : subtract_prefixes(table.prefixes, prefixes)) {
     extend_watchdog();
     table.netlink.remove_route(device_.get_interface_index(), prefix);
+    read_notifications(1);
     spdlog::info("withdrew a route: prefix={} table={}", prefix.to_string(), table.id);
   }
   table.prefixes = prefixes;

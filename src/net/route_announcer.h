@@ -12,7 +12,8 @@ namespace stackbond {
 
 // Tells a routing daemon which prefixes this process serves, as routes in a kernel table that forwards no packet
 // (docs/routing.md). The routes belong to a TUN device, so the kernel removes them when the process ends. A watchdog
-// process removes them when update() has not been called for watchdog_timeout.
+// process removes them when update() has not been called for watchdog_timeout. update() restores those that
+// anything else has removed.
 class RouteAnnouncer {
  public:
   static constexpr uint8_t routing_table_id = 147;
@@ -45,11 +46,15 @@ class RouteAnnouncer {
   void start_watchdog();
   void extend_watchdog();
   void send_heartbeat();
-  void add_routes(Table& table, const std::vector<IpPrefix>& prefixes);
+  // Sets `may_lack_routes_` if the device went down, or lost more routes than `own_removal_count`.
+  void read_notifications(int own_removal_count);
+  void add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring);
   void remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes);
 
   std::string device_name_;
   TunDevice device_;
+  NetlinkSocket notification_socket_;
+  bool may_lack_routes_ = false;
   Table table_{routing_table_id};
   Table backup_table_{backup_table_id};
   // The watchdog has the other end. It reads heartbeats, and writes a byte each time it has removed the routes.

@@ -7,7 +7,7 @@ Each server's `announce_device` is set down and up again, which removes its rout
 import time
 
 from fixture.routed_group import Deployment
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import run_command
 
 RECOVERY_TIME_S = 15
@@ -31,4 +31,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -26,6 +26,20 @@ TEST_F(RouteAnnouncerTest, RoutesFollowTheUpdatesAndVanishWithoutThem) {
   EXPECT_EQ(count_routes(), 0);
 }
 
+TEST_F(RouteAnnouncerTest, RestoresTheRoutesAfterAnOutsideChange) {
+  const std::vector prefixes{parse_prefix("192.0.2.1/32"), parse_prefix("2001:db8::/48")};
+  RouteAnnouncer announcer("announce0");
+  TimePoint now = read_monotonic_clock();
+  announcer.update(prefixes, now);
+  for (const char* command : {"ip link set announce0 down", "ip link set announce0 down && ip link set announce0 up",
+                              "ip -4 route flush table 147", "ip -6 route flush table 147"}) {
+    ASSERT_EQ(std::system(command), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe): the commands are constant.
+    ASSERT_LT(count_routes(), prefixes.size()) << command;
+    announcer.update(prefixes, now += 1s);
+    EXPECT_EQ(count_routes(), prefixes.size()) << command;
+  }
+}
+
 // Only then does BIRD ignore a route whose device is down, in a scan that precedes the route's removal.
 TEST_F(RouteAnnouncerTest, Ipv4RoutesHaveANextHop) {
   RouteAnnouncer announcer("announce0");
