@@ -21,6 +21,6 @@ which would stop the downstream whenever a gateway is silent. That was not built
 **Tests.** `SubscriberLifeCycle.GatewayHasBilledEachPacketBeforeTheSiteReceivesIt`, `tests/faults/owner_crash_drops_billed_bytes.py`.
 `tests/faults/owner_and_holder_crash_drops_billed_bytes.py` is expected to fail.
 
-**Cost.** One small trunk record for each bundle and iteration with downstream packets; no format changes. Three runs of 16 s with 340 sites on a busy
-machine gave 0.65, 0.74 and 0.57 Gbit per CPU-second, against 0.65, 0.67 and 0.73 before: too noisy to show a cost. A full load was not measured.
+**Cost.** One small trunk record for each bundle and iteration with downstream packets; no format changes. On an idle 32-vCPU EPYC,
+`stackbond-lab run efficiency.toml` gave 1.40 Gbit per CPU-second at ca14368 (1.36 to 1.48) and at 15c68c6 (1.33 to 1.55), in three alternating runs.
 Until it is upgraded, an earlier gateway derives its flood limit from single iterations.
