@@ -10,8 +10,10 @@ records lost the backup's outages. `AccountTracker` waited for every gateway to 
 
 **Fix.** A holder that finds accounts and no record lists an outage without a start. The other records keep the backup's outages. The
 tracker leaves out a gateway without shards. A record without a holder was rejected, because gateways and servers of 15c68c6 cannot read it.
+Another such model showed that a shard without any stored account still had no outage, so the restore stores an empty chunk for it.
 
 **Limit.** A served shard's outages between the backup and the loss of the ledger are not restored.
 
 **Tests.** `ShardGroupTest.ShardWithAccountsAndWithoutARecordListsAnOutage`, `RestoreTest.LeavesEachShardWithTheGatewayThatServesIt`,
-`AccountTracker.DoesNotWaitForAGatewayWithoutShards`, `tests/faults/restore_omits_gateway_outage.py`.
+`AccountTracker.DoesNotWaitForAGatewayWithoutShards`, `RestoreTest.StoresAnAccountChunkForAShardThatNobodyServes`,
+`tests/faults/restore_omits_gateway_outage.py`, `tests/faults/restore_omits_outage_of_new_subscriber.py`.

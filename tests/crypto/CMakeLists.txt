@@ -5,6 +5,8 @@ if(STACKBOND_USE_IPSEC_MB AND NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   foreach(cpu Nehalem qemu64)
     add_test(NAME Aead.WorksOnCpu.${cpu} COMMAND qemu-x86_64 -cpu ${cpu} $<TARGET_FILE:crypto_tests>
       --gtest_filter=-Noise.MatchesPublishedVector)
-    set_tests_properties(Aead.WorksOnCpu.${cpu} PROPERTIES LABELS crypto)
+    add_test(NAME Noise.MatchesPublishedVector.${cpu} COMMAND qemu-x86_64 -cpu ${cpu} $<TARGET_FILE:crypto_tests>
+      --gtest_filter=Noise.MatchesPublishedVector)
+    set_tests_properties(Aead.WorksOnCpu.${cpu} Noise.MatchesPublishedVector.${cpu} PROPERTIES LABELS crypto)
   endforeach()
 endif()

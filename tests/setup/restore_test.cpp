@@ -123,6 +123,31 @@ TEST_F(RestoreTest, OrphansEachBundleAboveEveryKnownEpoch) {
   EXPECT_NE(get_record(1).fenced_owner_id(), 0);
 }
 
+TEST_F(RestoreTest, FencesOnlyAnOwnerThatMayRun) {
+  const SocketAddress address = *SocketAddress::parse("10.0.0.1:4701");
+  ledger::MemberRecord member;
+  member.set_control_address(address.to_string());
+  member.set_has_left(true);
+  const std::string key = std::string(member_prefix) + "1";
+  backup_[key] = member.SerializeAsString();
+  knowledge_.server_addresses = {address};
+  reconcile();
+  EXPECT_FALSE(parse_ledger_record<ledger::MemberRecord>({key, result_.contents.at(key)}).has_left());
+  EXPECT_EQ(get_record(1).fenced_owner_id(), 1);
+
+  knowledge_ = {.stopped_addresses = {address}};
+  reconcile();
+  EXPECT_EQ(get_record(1).fenced_owner_id(), 0);
+}
+
+TEST_F(RestoreTest, StoresAnAccountChunkForAShardThatNobodyServes) {
+  ledger::BundleRecord record = make_record("barn", first_address + 1, 1);
+  record.set_gateway_id(4);
+  add_knowledge(2, record, 1);
+  reconcile();
+  EXPECT_TRUE(result_.accounts.contains(make_account_prefix(ShardId{4}) + "0"));
+}
+
 TEST_F(RestoreTest, RaisesEpochsThatNoProcessRemembersAtEachRestore) {
   const std::chrono::sys_days day = std::chrono::year(2030) / 1 / 1;
   knowledge_.is_complete = false;

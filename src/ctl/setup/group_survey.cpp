@@ -80,7 +80,7 @@ class Survey {
       has_empty_server_ |= response.has_server() && page.peer_addresses().empty();
       if (response.has_gateway()) knowledge_.gateway_addresses.insert(address);
       record_shards(address, response.gateway());
-      has_server_ |= response.has_server();
+      if (response.has_server()) knowledge_.server_addresses.insert(address);
       if (page.has_settings() && page.next_bundle_id() == 0) knowledge_.settings.push_back(page.settings());
       const auto first_record =
           knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
@@ -115,11 +115,14 @@ class Survey {
 
   void check_silent_processes() {
     std::vector<std::string> errors;
-    knowledge_.is_complete = !knowledge_.records.empty() && has_server_ && !has_empty_server_;
+    knowledge_.is_complete = !knowledge_.records.empty() && !knowledge_.server_addresses.empty() && !has_empty_server_;
     for (const auto& [address, process] : processes_) {
-      if (process.error.empty() || !process.is_required || thread_addresses_.contains(address.to_string())) continue;
+      if (process.error.empty()) continue;
+      const bool is_stopped = options_.stopped_hosts.contains(address.address);
+      if (is_stopped) knowledge_.stopped_addresses.insert(address);
+      if (!process.is_required || thread_addresses_.contains(address.to_string())) continue;
       knowledge_.is_complete = false;
-      if (!options_.stopped_hosts.contains(address.address)) errors.push_back(process.error);
+      if (!is_stopped) errors.push_back(process.error);
     }
     if (errors.empty()) return;
     throw std::runtime_error(
@@ -135,7 +138,6 @@ class Survey {
   // The further threads of the gateways that have answered. Servers name them as peers, but they take no query.
   std::set<std::string> thread_addresses_;
   GroupKnowledge knowledge_;
-  bool has_server_ = false;
   bool has_empty_server_ = false;
 };
 

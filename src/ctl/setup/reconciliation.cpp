@@ -265,6 +265,9 @@ void check_counter_sources(const std::vector<MergedRecord>& records, const Group
   }
   shard_ids.erase(0);
   for (const auto& [shard_id, shard] : knowledge.shards) shard_ids.erase(to_underlying(shard_id));
+  // Any chunk makes the next holder list an outage.
+  for (const uint32_t shard_id : shard_ids)
+    result.accounts.try_emplace(make_account_prefix(static_cast<ShardId>(shard_id)) + "0");
   for (const management::CachedRecord& cached : knowledge.records) {
     if (is_from_gateway(cached)) shard_ids.erase(cached.shard_id());
   }
@@ -275,12 +278,19 @@ void check_counter_sources(const std::vector<MergedRecord>& records, const Group
       fmt::join(shard_ids, ", ")));
 }
 
-void evict_members(LedgerContents& contents) {
+// Returns the identifiers of the members that the operator has declared stopped.
+std::set<uint32_t> evict_members(const GroupKnowledge& knowledge, LedgerContents& contents) {
+  std::set<uint32_t> stopped_ids;
   for (const auto& [key, value] : extract_prefix(contents, member_prefix)) {
     auto member = parse_ledger_record<ledger::MemberRecord>({key, value});
     member.set_is_evicted(true);
+    const SocketAddress address = SocketAddress::parse(member.control_address()).value_or(SocketAddress());
+    // It has returned since the backup, so it must confirm suspensions.
+    if (knowledge.server_addresses.contains(address)) member.clear_has_left();
+    if (knowledge.stopped_addresses.contains(address)) stopped_ids.insert(parse_key_id(key).value_or(0));
     contents[key] = member.SerializeAsString();
   }
+  return stopped_ids;
 }
 
 // A shard stays with the gateway that serves it, so no other one starts to while that process still runs. Any other
@@ -363,7 +373,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     contents.erase(std::string(key));
   extract_prefix(contents, std::string(ledger_prefix) + "notices/");
   extract_prefix(contents, radius::accounting_prefix);
-  evict_members(contents);
+  const std::set<uint32_t> stopped_server_ids = evict_members(knowledge, contents);
   restore_shards(knowledge, stamp.time, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
   result.accounts = extract_prefix(result.contents, std::string(ledger_prefix) + "accounts/");
@@ -385,6 +395,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     }
     restore_token(merged, result);
     release_bundle(merged, min_epoch);
+    if (stopped_server_ids.contains(merged.record.fenced_owner_id())) merged.record.clear_fenced_owner_id();
     restore_bindings(merged, result);
   }
   for (MergedRecord& merged : records) restore_quarantine(merged, result.contents);

@@ -22,6 +22,10 @@ struct GroupKnowledge {
   // The shards that a gateway serves now.
   std::map<ShardId, ledger::ShardRecord> shards;
   std::set<SocketAddress> gateway_addresses;
+  // The servers that have answered.
+  std::set<SocketAddress> server_addresses;
+  // The silent processes on hosts that the operator has declared stopped.
+  std::set<SocketAddress> stopped_addresses;
   // Every server and gateway has answered, and no server has restarted since the ledger was lost.
   bool is_complete = false;
 };
