@@ -8,7 +8,10 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <arpa/inet.h>
+#include <linux/filter.h>
 #include <algorithm>
+
 #include <array>
 #include <set>
 
@@ -50,12 +53,41 @@ std::vector<IpPrefix> subtract_prefixes(std::vector<IpPrefix> prefixes, const st
   return prefixes;
 }
 
+// Passes only the device's link changes and the removals of its announced routes, so that other routes cannot overflow
+// the socket. A route of several processes has no RTA_OIF, and passes too. The filter's loads are big-endian.
+void filter_notifications(int descriptor, unsigned interface_index) {
+  std::array<sock_filter, 17> instructions{{
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(nlmsghdr, nlmsg_type)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htons(RTM_NEWLINK), 11, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htons(RTM_DELROUTE), 0, 13),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, sizeof(nlmsghdr) + offsetof(rtmsg, rtm_table)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, RouteAnnouncer::routing_table_id, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, RouteAnnouncer::backup_table_id, 0, 10),
+      // Loads the offset of the attribute RTA_OIF, or 0.
+      BPF_STMT(BPF_LD | BPF_IMM, sizeof(nlmsghdr) + sizeof(rtmsg)),
+      BPF_STMT(BPF_LDX | BPF_IMM, RTA_OIF),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_NLATTR)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 5, 0),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_IND, sizeof(rtattr)),
+      BPF_STMT(BPF_JMP | BPF_JA, 1),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(nlmsghdr) + offsetof(ifinfomsg, ifi_index)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htonl(interface_index), 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  check_system_call(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program),
+                    "cannot filter the route notifications");
+}
+
 }  // namespace
 
 RouteAnnouncer::RouteAnnouncer(std::string device_name)
     : device_name_(std::move(device_name)), device_(device_name_), notification_socket_(nullptr, mnl_socket_close) {
   device_.bring_up(/*queue_length=*/1);
   notification_socket_ = open_netlink_socket(SOCK_NONBLOCK, RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE);
+  filter_notifications(mnl_socket_get_fd(notification_socket_.get()), device_.get_interface_index());
   start_watchdog();
 }
 
@@ -82,7 +114,8 @@ TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoin
     next_heartbeat_time_ = now + heartbeat_interval;
     send_heartbeat();
     read_notifications(0);
-    is_restoring = std::exchange(may_lack_routes_, false);
+    is_restoring = std::exchange(may_lack_routes_, false) || now >= retry_time_;
+    if (is_restoring) retry_time_ = no_deadline;
     if (is_restoring) device_.bring_up(/*queue_length=*/1);
   }
   if (!is_restoring && prefixes == table_.prefixes && backup_prefixes == backup_table_.prefixes)
@@ -118,7 +151,6 @@ void RouteAnnouncer::send_heartbeat() {
 
 void RouteAnnouncer::read_notifications(int own_removal_count) {
   constexpr int max_read_count = 1024;
-  const unsigned interface_index = device_.get_interface_index();
   // A truncated link notification still has its header.
   alignas(nlmsghdr) std::array<uint8_t, 1024> buffer{};
   const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data());
@@ -127,17 +159,9 @@ void RouteAnnouncer::read_notifications(int own_removal_count) {
       if (errno != ENOBUFS) return;
       may_lack_routes_ = true;
     } else if (message->nlmsg_type == RTM_NEWLINK) {
-      const auto& link = get_header<ifinfomsg>(message);
-      if (link.ifi_index == static_cast<int>(interface_index) && (link.ifi_flags & IFF_UP) == 0)
-        may_lack_routes_ = true;
-    } else if (message->nlmsg_type == RTM_DELROUTE && message->nlmsg_len <= buffer.size()) {
-      const uint8_t table_id = get_header<rtmsg>(message).rtm_table;
-      // A route of several processes lists its devices in another attribute.
-      uint32_t route_interface_index = interface_index;
-      read_attribute(find_attribute<rtmsg>(message, RTA_OIF), route_interface_index);
-      if ((table_id != routing_table_id && table_id != backup_table_id) || route_interface_index != interface_index)
-        continue;
-      if (--own_removal_count < 0) may_lack_routes_ = true;
+      if ((get_header<ifinfomsg>(message).ifi_flags & IFF_UP) == 0) may_lack_routes_ = true;
+    } else if (--own_removal_count < 0) {
+      may_lack_routes_ = true;
     }
   }
 }
@@ -145,7 +169,16 @@ void RouteAnnouncer::read_notifications(int own_removal_count) {
 void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring) {
   for (const IpPrefix& prefix : is_restoring ? prefixes : subtract_prefixes(prefixes, table.prefixes)) {
     extend_watchdog();
-    table.netlink.add_route(device_.get_interface_index(), prefix);
+    try {
+      table.netlink.add_route(device_.get_interface_index(), prefix);
+    } catch (const std::system_error& error) {
+      // IPv6 has been disabled on the device. The process still serves IPv4.
+      if (!is_restoring || error.code() != std::errc::permission_denied) throw;
+      constexpr Duration retry_interval = 5s;
+      retry_time_ = next_heartbeat_time_ + retry_interval;
+      spdlog::warn("{}", error.what());
+      continue;
+    }
     read_notifications(0);
     spdlog::info("announced a route: prefix={} table={}", prefix.to_string(), table.id);
   }

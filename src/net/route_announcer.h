@@ -55,6 +55,8 @@ class RouteAnnouncer {
   TunDevice device_;
   NetlinkSocket notification_socket_;
   bool may_lack_routes_ = false;
+  // When to restore a route that the kernel has refused.
+  TimePoint retry_time_ = no_deadline;
   Table table_{routing_table_id};
   Table backup_table_{backup_table_id};
   // The watchdog has the other end. It reads heartbeats, and writes a byte each time it has removed the routes.

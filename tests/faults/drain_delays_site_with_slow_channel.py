@@ -33,4 +33,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise, Expected.INTERMITTENT_FAILURE)

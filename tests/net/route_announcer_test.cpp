@@ -5,6 +5,10 @@ namespace {
 
 using RouteAnnouncerTest = PrivateNetworkTest;
 
+int run_shell_command(const char* command) {
+  return std::system(command);  // NOLINT(cert-env33-c,concurrency-mt-unsafe): the commands are constant.
+}
+
 TEST_F(RouteAnnouncerTest, RoutesFollowTheUpdatesAndVanishWithoutThem) {
   const std::vector prefixes{parse_prefix("192.0.2.1/32"), parse_prefix("2001:db8::/48")};
   EventLoop loop;
@@ -33,11 +37,46 @@ TEST_F(RouteAnnouncerTest, RestoresTheRoutesAfterAnOutsideChange) {
   announcer.update(prefixes, now);
   for (const char* command : {"ip link set announce0 down", "ip link set announce0 down && ip link set announce0 up",
                               "ip -4 route flush table 147", "ip -6 route flush table 147"}) {
-    ASSERT_EQ(std::system(command), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe): the commands are constant.
+    ASSERT_EQ(run_shell_command(command), 0);
     ASSERT_LT(count_routes(), prefixes.size()) << command;
     announcer.update(prefixes, now += 1s);
     EXPECT_EQ(count_routes(), prefixes.size()) << command;
   }
+}
+
+// A restore resets the queue length. On a busy machine, the watchdog can cause one in single attempts.
+TEST_F(RouteAnnouncerTest, IgnoresTheRoutesOfOtherDevices) {
+  const std::vector prefixes{parse_prefix("192.0.2.1/32")};
+  RouteAnnouncer announcer("announce0");
+  TimePoint now = read_monotonic_clock();
+  bool has_restored = true;
+  for (int attempt = 0; attempt < 20 && has_restored; ++attempt) {
+    announcer.update(prefixes, now += 1s);
+    ASSERT_EQ(run_shell_command("ip link set lo up && ip link set announce0 txqueuelen 7 && for verb in add delete; do "
+                                "seq -f \"route $verb 2001:db8:%g::/48 dev lo table 147\" 1000; done | ip -batch -"),
+              0);
+    announcer.update(prefixes, now += 1s);
+    has_restored = run_shell_command("ip link show announce0 | grep -q 'qlen 7'") != 0;
+  }
+  EXPECT_FALSE(has_restored);
+}
+
+TEST_F(RouteAnnouncerTest, KeepsItsIpv4RouteWhileIpv6IsDisabled) {
+  const std::vector prefixes{parse_prefix("192.0.2.1/32"), parse_prefix("2001:db8::/48")};
+  RouteAnnouncer announcer("announce0");
+  TimePoint now = read_monotonic_clock();
+  announcer.update(prefixes, now);
+  const auto wait_for_routes = [&](size_t expected_count) {
+    EventLoop loop;
+    return run_until(loop, [&] {
+      announcer.update(prefixes, now += 1s);
+      return count_routes() == expected_count;
+    });
+  };
+  ASSERT_EQ(run_shell_command("echo 1 > /proc/sys/net/ipv6/conf/announce0/disable_ipv6"), 0);
+  EXPECT_TRUE(wait_for_routes(1));
+  ASSERT_EQ(run_shell_command("echo 0 > /proc/sys/net/ipv6/conf/announce0/disable_ipv6"), 0);
+  EXPECT_TRUE(wait_for_routes(2));
 }
 
 // Only then does BIRD ignore a route whose device is down, in a scan that precedes the route's removal.
