@@ -21,7 +21,7 @@ limit on the wait.* A thread that is preempted during a write would lose packets
 holder has renewed its lease. So are the waiting packets of the thread's other shards at such a handover.
 
 **Not covered:** A gateway that exits removes its filter, and one that starts replaces it. Datagrams of the old process that still wait
-then pass. That needs the process to stop or restart within the 3 s of one unanswered resolution, and has not been reproduced.
+then passed. [A later fix](geneve_restart_releases_old_packets.md) drops them.
 
 **Tests:** `geneve_link_flap_reorders_upstream`, `GeneveLinkTest.DropsADatagramThatWaitsForTheNeighbourAndExpiresOrIsCancelled`,
 `ConfirmationTest.HandoverOnABrokenPathCancelsTheWaitingWrites` and

@@ -1,5 +1,6 @@
 #include "net/netlink.h"
 
+#include <linux/neighbour.h>
 #include <linux/pkt_sched.h>
 #include <net/if.h>
 
@@ -29,6 +30,7 @@ bool is_already_applied(uint16_t request_type, int error_number) {
   // A kernel without IPv6 has no link-local address to disable.
   if (request_type == RTM_NEWLINK) return error_number == EAFNOSUPPORT;
   return error_number == EEXIST || (request_type == RTM_DELROUTE && error_number == ESRCH) ||
+         (request_type == RTM_DELNEIGH && error_number == ENOENT) ||
          (request_type == RTM_DELADDR && error_number == EADDRNOTAVAIL);
 }
 
@@ -104,6 +106,36 @@ void Netlink::replace_qdisc(unsigned interface_index, const Qdisc& qdisc) {
       tcmsg{.tcm_ifindex = static_cast<int>(interface_index), .tcm_handle = qdisc.handle, .tcm_parent = qdisc.parent});
   mnl_attr_put_strz(request.get_message(), TCA_KIND, qdisc.kind.c_str());
   send_request(request.get_message(), "cannot set the qdisc " + qdisc.kind);
+}
+
+void Netlink::remove_unresolved_neighbours(unsigned interface_index) {
+  constexpr const char* action = "cannot list the neighbours";
+  const auto index = static_cast<int>(interface_index);
+  const NetlinkRequest dump_request(RTM_GETNEIGH, NLM_F_DUMP, ndmsg{});
+  mnl_attr_put_u32(dump_request.get_message(), NDA_IFINDEX, interface_index);
+  check_system_call(mnl_socket_sendto(socket_.get(), dump_request.get_message(), dump_request.get_message()->nlmsg_len),
+                    action);
+  std::vector<IpAddress> addresses;
+  alignas(nlmsghdr) std::array<uint8_t, 32768> reply{};
+  for (bool is_done = false; !is_done;) {
+    auto size =
+        static_cast<int>(check_system_call(mnl_socket_recvfrom(socket_.get(), reply.data(), reply.size()), action));
+    for (const auto* message = reinterpret_cast<const nlmsghdr*>(reply.data()); mnl_nlmsg_ok(message, size);
+         message = mnl_nlmsg_next(message, &size)) {
+      is_done = message->nlmsg_type != RTM_NEWNEIGH;
+      if (is_done) break;
+      const auto& header = get_header<ndmsg>(message);
+      if (header.ndm_ifindex == index && header.ndm_state == NUD_INCOMPLETE)
+        addresses.push_back(IpAddress::from_bytes(find_attribute<ndmsg>(message, NDA_DST)));
+    }
+  }
+  for (const IpAddress& address : addresses) {
+    NetlinkRequest request(
+        RTM_DELNEIGH, NLM_F_ACK,
+        ndmsg{.ndm_family = static_cast<uint8_t>(get_address_family(address)), .ndm_ifindex = index});
+    request.add_address(NDA_DST, address);
+    send_request(request.get_message(), "cannot remove the neighbour " + address.to_string());
+  }
 }
 
 void Netlink::add_address(unsigned interface_index, const IpPrefix& address) {

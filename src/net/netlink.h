@@ -35,6 +35,9 @@ class Netlink {
   // the sender sees. A shaper above it stays. Returns the kind of one that it has replaced, or an empty string.
   std::string enforce_tail_drop(unsigned interface_index);
 
+  // Removes the interface's neighbours that are being resolved, which drops the packets that wait for them.
+  void remove_unresolved_neighbours(unsigned interface_index);
+
   void add_address(unsigned interface_index, const IpPrefix& address);
   void remove_address(unsigned interface_index, const IpPrefix& address);
 

@@ -159,6 +159,36 @@ TEST_P(GeneveLinkTest, DropsADatagramThatWaitsForTheNeighbourAndExpiresOrIsCance
   EXPECT_THAT(sequences, testing::ElementsAre(2, 3, 4, 5));
 }
 
+TEST_P(GeneveLinkTest, DropsTheDatagramsThatWaitForTheNeighbourAtAStopAndAtAStart) {
+  const std::string neighbour = link_.remote_address.address.to_string() + " dev eth0";
+  const std::string ethernet_address = "02:00:00:00:00:01";
+  router_.run_ip_commands({"link set core0 arp off address " + ethernet_address});
+  lab::run_checked_command({"tc", "qdisc", "add", "dev", "core0", "root", "pfifo", "limit", "0"}, &router_);
+  gateway_.run_ip_commands(
+      {"ntable change name arp_cache dev eth0 retrans 60000", "ntable change name ndisc_cache dev eth0 retrans 60000"});
+  const auto resolve_neighbour = [&] {
+    gateway_.run_ip_commands({"neighbour replace " + neighbour + " lladdr " + ethernet_address});
+  };
+  gateway_.run_ip_commands({"neighbour flush dev eth0 nud all"});
+  write_packet(upstream_packet_, {read_monotonic_clock() + 60s});
+  ports_.reset();
+  resolve_neighbour();
+
+  // No filter knows this socket, like that of a crashed process.
+  gateway_.run_ip_commands({"neighbour flush dev eth0 nud all"});
+  const UdpSocket old_socket = open_socket(gateway_, SocketAddress{link_.local_address.address, 0}.to_string());
+  UdpSender sender(old_socket);
+  const GeneveDatagram datagram{.packet = upstream_packet_};
+  write_geneve_datagram(datagram, sender.append_datagram({.remote = link_.remote_address}, get_geneve_size(datagram)));
+  EXPECT_THAT(sender.flush(), testing::IsEmpty());
+  open_ports(config_);
+  resolve_neighbour();
+
+  CorePacket packet{BundleId{1}, Epoch{1}, 77, upstream_packet_};
+  ports_->get_port(0).write_packets({&packet, 1}, {});
+  EXPECT_THAT(receive_positions(1), testing::ElementsAre(testing::Field(&GenevePosition::sequence, 77)));
+}
+
 TEST_P(GeneveLinkTest, GivesEachThreadAndPathItsOwnSourcePort) {
   for (size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
     for (const uint32_t path_index : {0, 1, 2, 0})

@@ -37,8 +37,9 @@ class CoreLink {
  protected:
   // Call it before receive_frame or receive_tun is attached.
   void open_segmentation_device(const CorePrograms& programs) { segmentation_device_.emplace(programs); }
-  void attach_filter(const std::string& device_name, TcFilter::Hook hook, uint32_t handle, int program_descriptor) {
-    filters_.emplace_back(device_name, hook, handle, program_descriptor);
+  void attach_filter(const std::string& device_name, TcFilter::Hook hook, uint32_t handle, int program_descriptor,
+                     TcFilter::NeighbourQueues neighbour_queues = TcFilter::NeighbourQueues::keep) {
+    filters_.emplace_back(device_name, hook, handle, program_descriptor, neighbour_queues);
   }
   void guard_qdiscs(const std::string& device_name) { qdisc_guards_.emplace_back(device_name); }
 

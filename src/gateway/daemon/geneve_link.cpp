@@ -134,7 +134,8 @@ class GeneveLink final : public CoreLink {
     // Several gateways may share the device.
     const auto handle =
         static_cast<uint32_t>(config.local_address.address.get_word(1) << 16 | config.local_address.port);
-    attach_filter(device, TcFilter::Hook::egress, handle, programs.get_program_descriptor(CoreProgram::deadline));
+    attach_filter(device, TcFilter::Hook::egress, handle, programs.get_program_descriptor(CoreProgram::deadline),
+                  TcFilter::NeighbourQueues::discard);
     guard_qdiscs(device);
     // Bound to the device, a socket cannot evade the filter when the route changes.
     const unsigned interface_index = device == loopback_name ? 0 : if_nametoindex(device.c_str());

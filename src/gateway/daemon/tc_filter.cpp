@@ -3,6 +3,7 @@
 #include <bpf/libbpf.h>
 #include <fmt/core.h>
 #include <net/if.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -41,13 +42,15 @@ FileDescriptor lock_filter(const std::string& device_name, TcFilter::Hook hook, 
 
 }  // namespace
 
-TcFilter::TcFilter(std::string device_name, Hook hook, uint32_t handle, int program_descriptor)
+TcFilter::TcFilter(std::string device_name, Hook hook, uint32_t handle, int program_descriptor,
+                   NeighbourQueues neighbour_queues)
     : device_name_(std::move(device_name)),
       interface_index_(static_cast<int>(if_nametoindex(device_name_.c_str()))),
       hook_(hook),
       handle_(handle) {
   if (interface_index_ == 0) throw_system_error("cannot find the device " + device_name_);
   lock_ = lock_filter(device_name_, hook, handle);
+  if (neighbour_queues == NeighbourQueues::discard) netlink_.emplace().remove_unresolved_neighbours(interface_index_);
   bpf_tc_hook native_hook = make_hook(interface_index_, hook);
   const int result = bpf_tc_hook_create(&native_hook);
   check_bpf_call(result == -EEXIST ? 0 : result, "cannot add a clsact qdisc to " + device_name_);
@@ -61,6 +64,15 @@ TcFilter::TcFilter(std::string device_name, Hook hook, uint32_t handle, int prog
     detach_program();
     throw std::runtime_error(device_name_ +
                              " has an ingress qdisc, which cannot filter output: replace it with clsact");
+  }
+}
+
+TcFilter::~TcFilter() {
+  try {
+    if (netlink_) netlink_->remove_unresolved_neighbours(interface_index_);
+    detach_program();
+  } catch (const std::exception& error) {
+    spdlog::warn("the tc filter stays on {}: {}", device_name_, error.what());
   }
 }
 
