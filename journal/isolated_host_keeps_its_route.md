@@ -11,7 +11,8 @@ without that owner's position cannot tell which of them the core has, and skips 
 
 **Fix:** A gateway names its shards without a lease before each answer to a heartbeat. A server lowers its route if it reaches no
 shard with a lease, and lacks either the ledger or most of the servers that it monitors. Silent servers show after 250 ms, and the
-ledger's loss only after about 1.3 s. The rule also covers several hosts that are cut off together. The fault test now shows a stall
+ledger's loss only after about 1.3 s. That rule missed hosts that are cut off together, and
+[has changed](isolated_host_pair_loses_upstream.md). The fault test now shows a stall
 of 0.11 s and 10 missing packets. Its control, in which the host loses every link, has 11.
 
 **Options that lost:** *Ending the terms with the lease.* A short pause of all servers would then end every term. *Silent servers

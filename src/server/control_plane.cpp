@@ -134,15 +134,23 @@ class ControlPlane::Impl {
 
   [[nodiscard]] RouteState get_route_state() const {
     if (!health_.is_healthy(context_.now) || drain_.is_draining()) return RouteState::withdrawn;
-    // Either loss alone can affect every server, and established bundles must then keep their routes. A gateway on
-    // an isolated host stays reachable without its lease. Silent peers show the isolation 1 s before the ledger does.
-    const bool is_isolated =
-        (!context_.has_quorum() || failure_detector_.has_silent_majority()) && !health_.has_leased_shard();
-    return membership_.is_member() && !is_isolated && !demotion_.must_yield_channels() ? RouteState::preferred
-                                                                                       : RouteState::backup;
+    return membership_.is_member() && !is_cut_off() && !demotion_.must_yield_channels() ? RouteState::preferred
+                                                                                        : RouteState::backup;
   }
 
  private:
+  // The loss of only the ledger or only the shards can affect every server, and established bundles must then keep
+  // their routes. Hosts that are cut off together keep the leases of the shards whose holder and standby are among
+  // them.
+  [[nodiscard]] bool is_cut_off() const {
+    const size_t leased_count = health_.count_leased_shards();
+    if (leased_count > 0 && 2 * leased_count >= directory_.get_shard_addresses().size()) return false;
+    // Silent peers show the isolation 1 s before the ledger does.
+    if (failure_detector_.has_silent_majority()) return true;
+    // A reachable holder without a lease tells a partition from failed gateways.
+    return !context_.has_quorum() && (leased_count == 0 || leased_count < health_.get_reachable_shards().size());
+  }
+
   void handle_directory_change() {
     auto table = std::make_shared<RoutingTable>();
     table->shard_addresses = directory_.get_shard_addresses();

@@ -33,8 +33,8 @@ std::set<ShardId> HealthMonitor::list_working_shards() const {
   return shard_ids;
 }
 
-bool HealthMonitor::has_leased_shard() const {
-  return std::ranges::any_of(reachable_shards_, [this](ShardId shard_id) {
+size_t HealthMonitor::count_leased_shards() const {
+  return std::ranges::count_if(reachable_shards_, [this](ShardId shard_id) {
     return std::ranges::any_of(workers_, [&](const WorkerState& worker) {
       return std::ranges::count(worker.status.unleased_shards, shard_id) == 0;
     });

@@ -22,8 +22,8 @@ class HealthMonitor {
   [[nodiscard]] const std::set<ShardId>& get_reachable_shards() const { return reachable_shards_; }
   // Returns those of them to which no trunk is late.
   [[nodiscard]] std::set<ShardId> list_working_shards() const;
-  // Returns whether the holder of any reachable shard has its lease.
-  [[nodiscard]] bool has_leased_shard() const;
+  // Returns the number of reachable shards whose holders have their leases.
+  [[nodiscard]] size_t count_leased_shards() const;
   // Returns the highest CPU or buffer utilization of any worker, from 0 to 1.
   [[nodiscard]] double get_utilization() const;
   // Returns whether a worker has recently been short of CPU time.

@@ -127,6 +127,36 @@ TEST(ProgressTest, ServerThatIsIsolatedWithAHolderLowersItsRouteWhenTheLeaseEnds
   }
 }
 
+// The shards whose holder and standby are both isolated keep their leases.
+TEST(ProgressTest, ServersThatAreIsolatedWithAMinorityOfTheLeasesLowerTheirRoutes) {
+  SimulationPlan plan = make_progress_plan(20s);
+  plan.scenario.servers.gateway_count = 5;
+  plan.scenario.servers.shard_count = 32;
+  Simulation simulation(plan);
+  simulation.run_until(10s);
+  VirtualGroup& group = simulation.get_group();
+  const ledger::ShardRecord shard = read_first_shard(simulation);
+  const std::set isolated_hosts{get_gateway_host(shard.holder_id() - 1), get_gateway_host(shard.standby_id() - 1),
+                                get_server_host(4), get_server_host(5)};
+  HostPairs pairs;
+  const auto block_host = [&](FabricHost other) {
+    if (isolated_hosts.contains(other)) return;
+    for (const FabricHost isolated : isolated_hosts) pairs.insert({{isolated, other}, {other, isolated}});
+  };
+  for (const VirtualServer& server : group.servers) block_host(server.get_host());
+  for (const VirtualGateway& gateway : group.gateways) block_host(gateway.get_host());
+  group.infrastructure.fabric.set_blocked_pairs(pairs);
+
+  for (const Duration time : {10700ms, 13000ms}) {
+    simulation.run_until(time);
+    for (const VirtualServer& server : group.servers) {
+      EXPECT_EQ(server.get_route_state(),
+                isolated_hosts.contains(server.get_host()) ? RouteState::backup : RouteState::preferred)
+          << "server " << server.get_host().index << ", time_ms " << time / 1ms;
+    }
+  }
+}
+
 // The sites reach only server 4, which is cut off from their owner. No monitor majority evicts either.
 SimulationPlan make_partition_plan() {
   SimulationPlan plan = make_progress_plan(8s);
