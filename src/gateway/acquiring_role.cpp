@@ -121,7 +121,10 @@ TimePoint AcquiringRole::poll() {
   const TimePoint settling_time = find_settling_time();
   if (now < settling_time) return std::min(link_deadline, settling_time);
   // The core may have returned to the previous holder during the commit.
-  if (!predecessor_) shard_.core_packets.drop_packets_before(settling_time - standby::takeover_delay);
+  if (!predecessor_) {
+    for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases())
+      shard_.core_packets.drop_packets_before(find_last_grant_time(lease));
+  }
   phase_ = Phase::ready;
   return now;
 }
@@ -153,11 +156,19 @@ TimePoint AcquiringRole::find_last_grant_time(const ledger::ShardLease& lease) c
 
 TimePoint AcquiringRole::find_settling_time() const {
   if (predecessor_) return commit_time_ + standby::core_port_delay;
-  TimePoint grant_time = distant_past;
+  const bool is_after_abort = previous_tenure_ == shard_.aborted_handover.proposed_tenure;
+  TimePoint settling_time = distant_past;
   for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
-    grant_time = std::max(grant_time, find_last_grant_time(lease));
+    const TimePoint grant_time = find_last_grant_time(lease);
+    if (grant_time == no_deadline) return no_deadline;
+    TimePoint end_time = grant_time + standby::takeover_delay;
+    // A holder that has sent an offer writes no more, even if it has renewed its lease just before the commit.
+    const auto offer = first_offer_times_.find(static_cast<GatewayId>(lease.holder_id()));
+    if (offer != first_offer_times_.end() && !is_after_abort)
+      end_time = std::min(end_time, offer->second + standby::core_port_delay);
+    settling_time = std::max(settling_time, end_time);
   }
-  return grant_time == no_deadline ? no_deadline : grant_time + standby::takeover_delay;
+  return settling_time;
 }
 
 void AcquiringRole::start_loading() {

@@ -40,6 +40,10 @@ class Forwarder {
   void open_shard(ShardId shard_id, TimePoint now);
   // Ends every term of the shard and settles its counters. The fence keeps its bundles.
   void close_shard(ShardId shard_id);
+  // Returns whether the shard has unconfirmed writes that close_shard() would not cancel.
+  [[nodiscard]] bool may_have_waiting_writes(ShardId shard_id) const {
+    return path_.is_usable() && upstream_.has_unsettled_entry(shard_id);
+  }
   // Closes the shard and removes its bundles.
   void reset_shard(ShardId shard_id);
   // From `deadline` on, nothing of the shard reaches the core, and its records wait for a later deadline.

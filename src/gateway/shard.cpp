@@ -80,6 +80,9 @@ void Shard::end_served_tenure() {
       Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure() && !is_serving();
   state_.reporter.settle_held_counts(is_handover);
   if (is_named_holder() || is_handover) return;
+  // An offer tells the successor that no packet can follow, but one may wait in the kernel until its deadline.
+  if (context_.forwarder.may_have_waiting_writes(state_.id))
+    state_.min_offer_time = context_.now + standby::lease_duration;
   context_.forwarder.close_shard(state_.id);
   // Only this gateway knows of the packets that the core sent until its route changed.
   state_.replicator.collect_all_totals();

@@ -18,8 +18,9 @@ struct ShardState {
   }
   // Returns when this gateway should offer to be the standby.
   [[nodiscard]] TimePoint get_offer_time() const {
-    if (holder_silence_time == no_deadline || context.is_stopping) return get_planned_offer_time();
-    return std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time());
+    if (holder_silence_time == no_deadline || context.is_stopping)
+      return std::max(min_offer_time, get_planned_offer_time());
+    return std::max(min_offer_time, std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time()));
   }
   // An unfit gateway only fills a vacancy that no other has.
   [[nodiscard]] TimePoint get_planned_offer_time() const {
@@ -61,6 +62,8 @@ struct ShardState {
   // From when the placement and the record let this gateway offer to be the standby, and acquire the shard without
   // the end of a lease. Either may be no_deadline.
   TimePoint offer_time = no_deadline;
+  // The latest deadline of the unconfirmed writes of a lost tenure.
+  TimePoint min_offer_time = distant_past;
   TimePoint acquisition_time = no_deadline;
   // The tenure of whose state the fence has a complete copy, or 0.
   Incarnation replicated_tenure{};

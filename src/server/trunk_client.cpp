@@ -18,6 +18,7 @@ bool TrunkClient::is_congested() const {
 }
 
 void TrunkClient::release_records() {
+  is_awaiting_lease_ = false;
   ++release_count_;
   held_writer_.flush(held_messages_);
   for (const Bytes& message : std::exchange(held_messages_, {}).messages) connection_->send_message(message);
@@ -60,15 +61,28 @@ void TrunkSet::handle_stream_data(StreamId stream_id, ByteView data, TimePoint n
   if (connection == nullptr) return;
   if (connection->is_suspected()) {
     for (auto& [shard_id, client] : clients_) {
-      if (client.connection_ == connection && client.state_ == State::open) client.release_records();
+      if (client.connection_ == connection && client.state_ == State::open) client.is_awaiting_lease_ = true;
     }
+    has_client_awaiting_lease_ = true;
   }
   const auto handle_message = [&](ByteView message) {
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
     return signal ? handle_signal(*connection, *signal) : callbacks_.handle_message(message);
   };
   if (!connection->handle_data(data, now, std::ref(handle_message), callbacks_.allocate_buffer))
-    close_connection(*connection);
+    return close_connection(*connection);
+  if (has_client_awaiting_lease_) release_leased_clients(*connection);
+}
+
+// A holder that resumes without its lease may lose the shard, and every record that it was sent would be in doubt.
+void TrunkSet::release_leased_clients(const TrunkConnection& connection) {
+  if (connection.is_lease_report_stale()) return;
+  has_client_awaiting_lease_ = false;
+  for (auto& [shard_id, client] : clients_) {
+    if (client.is_awaiting_lease_ && client.connection_ == &connection && !connection.is_unleased(shard_id))
+      client.release_records();
+    if (client.is_awaiting_lease_) has_client_awaiting_lease_ = true;
+  }
 }
 
 void TrunkSet::handle_stream_closed(StreamId stream_id) {
@@ -95,6 +109,7 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
       return true;
     case trunk::SignalKind::suspend:
       if (client.state_ != State::open) return false;
+      if (client.is_awaiting_lease_) client.release_records();
       connection.send_message(trunk::encode_signal(signal));
       client.state_ = State::suspended;
       return true;
@@ -192,6 +207,7 @@ void TrunkSet::end_terms(ShardId shard_id, TrunkClient& client) {
   }
   const bool was_connected = client.is_connected();
   client.state_ = State::closed;
+  client.is_awaiting_lease_ = false;
   client.held_writer_ = {};
   client.held_messages_ = {};
   if (was_connected) callbacks_.handle_disconnected(shard_id);

@@ -21,8 +21,11 @@ class TrunkClient {
     held_writer_.append_record(record, held_messages_);
   }
 
-  // Records wait during a handover and while the gateway is suspected. No gateway sees them if the terms end meanwhile.
-  [[nodiscard]] bool is_holding() const { return state_ != State::open || connection_->is_suspected(); }
+  // Records wait during a handover, while the gateway is suspected, and then until it has the shard's lease. No gateway
+  // sees them if the terms end meanwhile.
+  [[nodiscard]] bool is_holding() const {
+    return state_ != State::open || is_awaiting_lease_ || connection_->is_suspected();
+  }
   // Rises whenever the held records are sent.
   [[nodiscard]] uint32_t get_release_count() const { return release_count_; }
   [[nodiscard]] bool is_connected() const { return state_ != State::closed && state_ != State::opening; }
@@ -54,6 +57,8 @@ class TrunkClient {
   void release_records();
 
   State state_ = State::closed;
+  // Only while `open`: a suspected gateway has answered, and the held records are not yet released.
+  bool is_awaiting_lease_ = false;
   uint32_t release_count_ = 0;
   // Null while `closed` or `detached`.
   TrunkConnection* connection_ = nullptr;
@@ -102,6 +107,7 @@ class TrunkSet {
 
   TrunkConnection* find_connection(StreamId stream_id);
   bool handle_signal(TrunkConnection& connection, const trunk::Signal& signal);
+  void release_leased_clients(const TrunkConnection& connection);
   void handle_tick(TimePoint now);
   void attach_clients(TimePoint now);
   void close_connection(TrunkConnection& connection);
@@ -120,6 +126,7 @@ class TrunkSet {
   TimePoint next_tick_time_ = distant_past;
   // A client can attach before the next tick.
   bool has_attachable_client_ = false;
+  bool has_client_awaiting_lease_ = false;
 };
 
 }  // namespace stackbond

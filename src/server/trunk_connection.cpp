@@ -27,6 +27,7 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
   last_receive_time_ = now;
   unanswered_flush_time_ = no_deadline;
   is_suspected_ = false;
+  if (is_established_ && !is_reachable()) is_lease_report_stale_ = true;
   is_handling_data_ = true;
   const auto filter_message = [&](ByteView message) {
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
@@ -45,6 +46,7 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
       is_established_ = is_established_ || is_padding;
       is_starved_ = is_starved;
       if (!is_padding) unleased_shard_ids_ = std::exchange(next_unleased_shard_ids_, {});
+      is_lease_report_stale_ = false;
       unanswered_tick_count_ = 0;
       if (is_established_) silent_tick_count_ = 0;
       return true;

@@ -48,6 +48,8 @@ class TrunkConnection {
   [[nodiscard]] bool is_late() const { return is_starved_ || unanswered_tick_count_ > unreachable_tick_count; }
   // As of the latest answer to a heartbeat.
   [[nodiscard]] bool is_unleased(ShardId shard_id) const { return unleased_shard_ids_.contains(shard_id); }
+  // Returns whether the gateway has been unreachable since that answer.
+  [[nodiscard]] bool is_lease_report_stale() const { return is_lease_report_stale_; }
   // As of the latest take_flush_request().
   [[nodiscard]] size_t get_backlog_size() const { return backlog_size_; }
 
@@ -56,6 +58,7 @@ class TrunkConnection {
   bool is_established_ = false;
   bool is_starved_ = false;
   bool is_suspected_ = false;
+  bool is_lease_report_stale_ = false;
   bool has_requested_flush_ = false;
   // Since the latest answer to a heartbeat.
   int unanswered_tick_count_ = 0;

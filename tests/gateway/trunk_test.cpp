@@ -37,6 +37,24 @@ TEST_F(SharedTrunkTest, ExpiredLeaseDefersOnlyItsShard) {
   EXPECT_THAT(core_.received[1], ElementsAre(0, 1));
 }
 
+TEST_F(SharedTrunkTest, OwnerHoldsRecordsUntilASilentGatewayReportsItsLease) {
+  const size_t read_size = std::exchange(read_bytes_per_millisecond_, 0);
+  send_on_both_shards();
+  forwarder_.set_lease_deadline(first_shard, now_);
+  run_for(450ms, [&](int) { send_upstream(1); });
+  // The confirmations arrive before the answer to the heartbeat.
+  read_bytes_per_millisecond_ = 1;
+  run_for(5ms);
+  EXPECT_TRUE(trunks_.get_client(first_shard).is_holding());
+  read_bytes_per_millisecond_ = read_size;
+  run_for(2 * trunk::heartbeat_interval);
+  EXPECT_TRUE(trunks_.get_client(first_shard).is_holding());
+  EXPECT_FALSE(trunks_.get_client(second_shard).is_holding());
+  forwarder_.set_lease_deadline(first_shard, now_ + 1s);
+  run_for(2 * trunk::heartbeat_interval);
+  EXPECT_EQ(core_.received[1].size(), 451);
+}
+
 TEST_F(SharedTrunkTest, OwnerLearnsOfAnExpiredLeaseWithinOneHeartbeat) {
   forwarder_.set_lease_deadline(first_shard, now_);
   run_for(trunk::heartbeat_interval + 5ms);

@@ -331,6 +331,19 @@ TEST_F(ShardTest, LeaseNeedsNoLedger) {
   expect_no_loss(run_and_expect_pass(plan));
 }
 
+// The holder resumes around the standby's commit, and may renew its lease before the servers read that.
+TEST_F(ShardTest, PauseThatEndsDuringTheTakeoverStallsForUnderOneSecondAndKeepsTheHeldPackets) {
+  plan.scenario.duration = 5s;
+  Fault& fault = add_fault(plan, FaultKind::gateway_pause, 2s, 0s);
+  for (Duration duration = 440ms; duration <= 520ms; duration += 1ms) {
+    SCOPED_TRACE(testing::Message() << "pause_ms " << duration / 1ms);
+    fault.duration = duration;
+    const Report report = run_and_expect_pass(plan);
+    EXPECT_LT(report["stall_ms"]["gateway_faulted"]["max"], 800);
+    EXPECT_LT(report["traffic"]["up"]["lost_packets"], 10);
+  }
+}
+
 TEST_F(ShardTest, ShortPauseMovesNothingAndLosesNothing) {
   add_fault(plan, FaultKind::gateway_pause, 2s, 300ms);
   expect_no_loss(run_and_expect_pass(plan));
