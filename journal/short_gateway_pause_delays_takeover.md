@@ -14,8 +14,8 @@ offer, as after a handover. The wait after an aborted handover is unchanged. A h
 offer by one lease, because a Geneve datagram may still wait for ARP. An owner keeps its held records while the gateway reports the shard
 without a lease. After a silence of 250 ms, it first waits for a new report.
 
-**Options that lost:** *The latest report alone.* A resumed gateway can send other records before it answers the heartbeat, and 2 of
-about 25 pauses still lost their packets. *Cancelling the waiting writes on a usable path.* A later probe could confirm them.
+**Options that lost:** *The latest report alone.* A resumed gateway can send other records before it answers the heartbeat, and 3 of
+40 pauses still lost their packets. *Cancelling the waiting writes on a usable path.* A later probe could confirm them.
 
 **Cost:** If the holder keeps its shard, the held records leave up to one trunk heartbeat later. No format changes. An old gateway
 reports no lease, so its owners release the records at its first answer.

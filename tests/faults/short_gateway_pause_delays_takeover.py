@@ -1,8 +1,8 @@
 #!/usr/bin/python3 -B
 """GATEWAY-2: a paused gateway must stall its bundles for at most 1 s.
 
-The gateways take turns to pause for 0.45 to 0.49 s, which ends just as their standbys start a takeover. The script stops
-at the first violation. --control makes each pause 0.2 s longer.
+The gateways take turns to pause for 0.45 to 0.49 s, which ends just as their standbys start a takeover. The script
+stops at the first violation. --control makes each pause 0.2 s longer.
 """
 
 import signal
