@@ -58,7 +58,7 @@ void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now
   for (const auto& [key, response] : exchange_.collect_results(response_wait_time)) {
     const auto [subscriber, start_time] = std::move(pending_requests_.extract(BundleId{key}).mapped());
     if (!response) {
-      limits_.record_unanswered_request(subscriber.id, now);
+      limits_.record_unanswered_request(now);
       schedule_.mark_unanswered(subscriber.id, now);
     } else if (const std::optional<Duration> delay = defer_rejection(subscriber, *response)) {
       limits_.record_answer(subscriber.id, is_session_limit(*response));

@@ -91,10 +91,14 @@ class Leader {
   }
 
   void run_batches(auto& processor, const char* name, const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
+    for (bool is_first_batch = true; !stop_token.stop_requested(); is_first_batch = false) {
       const TimePoint now = read_monotonic_clock();
-      const BundleRecords due_records = mirror_.read_records(
-          [&](const BundleRecords& records) { return processor.get_schedule().take_due_subscribers(records, now); });
+      const BundleRecords due_records = mirror_.read_records([&](const BundleRecords& records) {
+        if (is_first_batch && !options_.authorization_servers.empty()) {
+          for (const auto& [id, record] : records) session_limits_.record_restart(id);
+        }
+        return processor.get_schedule().take_due_subscribers(records, now);
+      });
       if (lease_.is_valid(now)) processor.process_subscribers(due_records, now);
       environment_.status.set_problem(name, "");
       std::this_thread::sleep_until(now + batch_interval);

@@ -20,17 +20,31 @@ class SessionLimits {
     pending_ids_.insert(id);
   }
 
-  // Call it when an Access-Request ends without an answer. It may release the subscriber's Start as a probe of the
-  // accounting servers, because a server that has just failed is least likely to count that session.
-  void record_unanswered_request(BundleId id, TimePoint now) {
+  // Call it for each subscriber when an Authorizer or an Accountant starts. Their first batches cannot tell which
+  // sessions have had an answer, so the next Start waits for one.
+  void record_restart(BundleId id) {
     const std::lock_guard lock(mutex_);
-    if (now >= probe_time_ && blocked_ids_.erase(id) > 0) probe_time_ = now + probe_interval;
+    pending_ids_.insert(id);
+    unverified_ids_.insert(id);
+  }
+
+  // Call it when an Access-Request ends without an answer. It may release a blocked Start as a probe of the
+  // accounting servers, because a server that has just failed is least likely to count that session. The subscribers
+  // take turns, because a server may ignore some of them.
+  void record_unanswered_request(TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    if (now < probe_time_ || blocked_ids_.empty()) return;
+    const auto next_id = blocked_ids_.upper_bound(probe_id_);
+    probe_id_ = next_id != blocked_ids_.end() ? *next_id : *blocked_ids_.begin();
+    blocked_ids_.erase(probe_id_);
+    probe_time_ = now + probe_interval;
   }
 
   // `is_at_limit` tells whether the latest answer was a rejection because of the limit.
   void record_answer(BundleId id, bool is_at_limit) {
     const std::lock_guard lock(mutex_);
     pending_ids_.erase(id);
+    unverified_ids_.erase(id);
     delayed_ids_.erase(id);
     blocked_ids_.erase(id);
     if (is_at_limit) {
@@ -62,13 +76,15 @@ class SessionLimits {
   }
 
   // Call it before may_send_start() when a Start is due. A server that returns from an outage must get a pending
-  // Access-Request first.
+  // Access-Request first, and so must any server after record_restart().
   void delay_start_during_outage(BundleId id, TimePoint now) {
     const std::lock_guard lock(mutex_);
-    if (!is_accounting_silent_ && now >= recovery_end_time_) return;
+    const bool is_unverified = unverified_ids_.contains(id);
+    if (!is_unverified && !is_accounting_silent_ && now >= recovery_end_time_) return;
     if (!pending_ids_.contains(id) || !delayed_ids_.insert(id).second) return;
     if (is_accounting_silent_) {
       blocked_ids_.insert(id);
+      if (is_unverified) stopped_ids_.insert(id);
     } else {
       delay_start(id, now);
     }
@@ -99,6 +115,8 @@ class SessionLimits {
   // For each subscriber that is or may be at its limit, the earliest time of the next Start.
   std::map<BundleId, TimePoint> start_times_;
   std::set<BundleId> pending_ids_;
+  // The pending subscribers that have had no answer since record_restart(). Their request may not be due yet.
+  std::set<BundleId> unverified_ids_;
   std::set<BundleId> stopped_ids_;
   // The pending subscribers whose Start has been delayed since their latest unanswered Accounting-Request.
   std::set<BundleId> delayed_ids_;
@@ -107,6 +125,8 @@ class SessionLimits {
   // The latest Accounting-Request to end had no answer.
   bool is_accounting_silent_ = false;
   TimePoint probe_time_ = distant_past;
+  // The subscriber of the latest probe.
+  BundleId probe_id_{};
   TimePoint recovery_end_time_ = distant_past;
 };
 

@@ -187,7 +187,7 @@ TEST_F(AccountingTest, AStartFollowsThePendingAnswerAfterAnOutage) {
   limits.record_request(BundleId{1});
   set_session(7);
   run_seconds(10);
-  limits.record_unanswered_request(BundleId{1}, now);
+  limits.record_unanswered_request(now);
   is_server_up_ = true;
   run_seconds(3);
   EXPECT_THAT(types_, ElementsAre("on"));
@@ -203,10 +203,41 @@ TEST_F(AccountingTest, AStartIsSentIfOnlyAccountingReturnsFromAnOutage) {
   set_session(7);
   for (int second = 0; second < 80; ++second) {
     is_server_up_ = second >= 45;
-    limits.record_unanswered_request(BundleId{1}, now);
+    limits.record_unanswered_request(now);
     run_seconds(1);
   }
   EXPECT_THAT(types_, ElementsAre("on", "start"));
+}
+
+TEST_F(AccountingTest, AStartFollowsTheFirstAnswerOfANewLeader) {
+  run_seconds(1);
+  set_session(7);
+  limits.record_restart(BundleId{1});
+  accountant_ = start_accountant();
+  run_seconds(3);
+  EXPECT_THAT(types_, ElementsAre("on"));
+  EXPECT_THAT(limits.take_stopped_ids(), ElementsAre(BundleId{1}));
+  limits.record_answer(BundleId{1}, false);
+  run_seconds(2);
+  EXPECT_THAT(types_, ElementsAre("on", "start"));
+}
+
+TEST_F(AccountingTest, ANewLeaderSendsAStartWithoutAnAnswerAfterATimeout) {
+  set_session(7);
+  limits.record_restart(BundleId{1});
+  run_seconds(9);
+  EXPECT_THAT(types_, ElementsAre("on", "start"));
+}
+
+TEST_F(AccountingTest, ANewLeaderAsksBetweenAStopAndTheNextStart) {
+  set_session(7);
+  run_seconds(5);
+  set_session(8);
+  limits.record_restart(BundleId{1});
+  accountant_ = start_accountant();
+  run_seconds(3);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "stop"));
+  EXPECT_THAT(limits.take_stopped_ids(), ElementsAre(BundleId{1}));
 }
 
 TEST_F(AccountingTest, TakesTheClassOfTheAnswerForWhichTheStartHasWaited) {

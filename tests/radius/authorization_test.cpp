@@ -185,6 +185,20 @@ TEST_F(AuthorizationTest, AStopDelaysTheStartIfTheBatchHadNoRoomForTheRequest) {
   EXPECT_TRUE(limits.record_stop(BundleId{1}, now));
 }
 
+TEST_F(AuthorizationTest, AnyUnansweredRequestReleasesTheBlockedStartsInRotation) {
+  limits.record_accounting_result(BundleId{}, false, now);
+  for (const BundleId id : {BundleId{8}, BundleId{9}, BundleId{8}}) {
+    for (const BundleId blocked_id : {BundleId{8}, BundleId{9}}) {
+      limits.record_request(blocked_id);
+      limits.delay_start_during_outage(blocked_id, now);
+    }
+    run_batch(authorizer_, 30s);
+    EXPECT_EQ(limits.may_send_start(BundleId{8}, now), id == BundleId{8});
+    EXPECT_EQ(limits.may_send_start(BundleId{9}, now), id == BundleId{9});
+    limits.record_accounting_result(id, false, now);
+  }
+}
+
 TEST_F(AuthorizationTest, RetriesAnUnusableAnswerDuringASessionAtItsLimit) {
   accept_farm({{"Framed-IP-Address", "10.9.0.9"}});
   set_session(7);
