@@ -9,7 +9,7 @@ waited only after a Stop, and a request did not count as pending between its att
 
 **Fix.** A request is pending from the change of the session until its answer. While accounting is unanswered, the Start of such a
 subscriber waits for that answer. When accounting returns, it waits up to 5 s more. One waiting Start goes every 30 s as a probe, right
-after its Access-Request has failed, so that accounting resumes without authorization.
+after an Access-Request has failed, so that accounting resumes without authorization.
 
 **Cost.** If only accounting returns from an outage, these Starts are up to about 45 s later.
 

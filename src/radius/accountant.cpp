@@ -125,6 +125,23 @@ void Accountant::copy_classes(std::map<BundleId, Account>& accounts, TimePoint n
   }
 }
 
+void Accountant::refresh_classes(const std::vector<BundleId>& ids) {
+  if (ids.empty()) return;
+  std::vector<std::string> keys;
+  std::ranges::transform(ids, std::back_inserter(keys), make_authorization_key);
+  std::map<BundleId, Account> accounts;
+  auto id = ids.begin();
+  for (const KeyValue& key_value : ledger_.read_keys(keys)) {
+    Entry& entry = entries_[*id];
+    entry.is_class_outdated = false;
+    Account& account = accounts[*id++] = entry.account;
+    const auto authorization = parse_ledger_record<Authorization>(key_value);
+    // A rejection has no Class, and must not remove that of the session's Access-Accept.
+    if (!authorization.classes().empty()) *account.mutable_sessions(0)->mutable_classes() = authorization.classes();
+  }
+  store_accounts(accounts);
+}
+
 std::vector<BundleId> Accountant::store_accounts(const std::map<BundleId, Account>& accounts) {
   std::vector<BundleId> stored_ids;
   std::vector<BundleId> changed_ids;
@@ -141,6 +158,11 @@ std::vector<BundleId> Accountant::store_accounts(const std::map<BundleId, Accoun
   auto id = changed_ids.begin();
   for (const TransactionResult& result : ledger_.commit_transactions(transactions)) {
     Entry& entry = entries_[*id];
+    if (!result.is_applied) {
+      entry.unsent_start_time.reset();
+    } else if (accounts.at(*id).sessions_size() > entry.account.sessions_size()) {
+      entry.unsent_start_time = accounts.at(*id).sessions().rbegin()->start_time();
+    }
     entry.account = result.is_applied ? accounts.at(*id) : parse_ledger_record<Account>(result.current.front());
     entry.revision = result.is_applied ? result.revision : result.current.front().revision;
     if (result.is_applied) stored_ids.push_back(*id);
@@ -169,24 +191,36 @@ void Accountant::start_requests(TimePoint now) {
        retry_queue_.pop_front())
     ids.push_back(retry_queue_.front().second);
   for (; ids.size() < capacity && !queue_.empty(); queue_.pop_front()) ids.push_back(queue_.front());
-  for (const BundleId id : ids) start_request(id, now);
+  std::vector<BundleId> outdated_ids;
+  for (const BundleId id : ids) {
+    if (!start_request(id, now)) outdated_ids.push_back(id);
+  }
+  refresh_classes(outdated_ids);
+  for (const BundleId id : outdated_ids) start_request(id, now);
 }
 
-void Accountant::start_request(BundleId id, TimePoint now) {
+bool Accountant::start_request(BundleId id, TimePoint now) {
   Entry& entry = entries_[id];
   if (entry.account.sessions().empty() || entry.account.sessions(0).is_class_pending()) {
     entry.is_queued = false;
-    return;
+    return true;
   }
   const bool is_start = !entry.account.sessions(0).is_start_acknowledged();
   if (is_start) limits_.delay_start_during_outage(id, now);
   if (is_start && !limits_.may_send_start(id, now)) {
+    entry.is_class_outdated = true;
     queue_.push_back(id);
-  } else {
-    sent_sessions_[id] = entry.account.sessions(0);
-    exchange_.start_request(to_underlying(id), make_accounting_request(options_, id, entry.name, entry.account,
-                                                                       ledger_.create_stamp().time));
+    return true;
   }
+  if (is_start && entry.unsent_start_time == entry.account.sessions(0).start_time()) {
+    if (entry.is_class_outdated) return false;
+    entry.unsent_start_time.reset();
+  }
+  entry.is_class_outdated = false;
+  sent_sessions_[id] = entry.account.sessions(0);
+  exchange_.start_request(
+      to_underlying(id), make_accounting_request(options_, id, entry.name, entry.account, ledger_.create_stamp().time));
+  return true;
 }
 
 void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint now) {

@@ -9,7 +9,7 @@ import time
 
 from fixture.radius_group import NO_ANSWER, Group, RadiusServer
 from fixture.radius_sql import import_subscribers
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, format_result, run_test
 from fixture.system import measure_time_until
 
 MAX_DELAY_S = 60
@@ -35,4 +35,4 @@ def check_start_delay():
     )
 
 
-run_test(check_start_delay, Expected.FAILURE)
+run_test(check_start_delay)

@@ -9,7 +9,7 @@ import time
 
 from fixture.radius_group import Group
 from fixture.radius_sql import SqlFreeRadius, import_subscribers
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import poll_until, wait_until
 
 NAMES = [f"farm{index}" for index in range(18)]
@@ -44,4 +44,4 @@ def check_rates():
     return compare_values([], list_unchanged_names())
 
 
-run_test(check_rates, Expected.INTERMITTENT_FAILURE)
+run_test(check_rates)

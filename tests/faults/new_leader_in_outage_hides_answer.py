@@ -10,7 +10,7 @@ import time
 
 from fixture.radius_group import Group
 from fixture.radius_sql import SqlFreeRadius, import_subscribers
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, poll_until, run_command, wait_until
 
 NAMES = [f"farm{index}" for index in range(6)]
@@ -54,4 +54,4 @@ def check_rates():
     return compare_values([100] * len(NAMES), list_rates())
 
 
-run_test(check_rates, Expected.INTERMITTENT_FAILURE)
+run_test(check_rates)

@@ -253,6 +253,28 @@ TEST_F(AccountingTest, TakesTheClassOfTheAnswerForWhichTheStartHasWaited) {
   EXPECT_EQ(last_request_.find_value("Class"), "0xbb");
 }
 
+TEST_F(AccountingTest, TakesTheClassOfTheAnswerAfterAnOutageOnlyIfTheStartIsUnsent) {
+  run_seconds(1);
+  limits.record_accounting_result(BundleId{}, false, now);
+  limits.record_request(BundleId{1});
+  set_session(7);
+  run_seconds(10);
+  set_class("0xbb");
+  limits.record_answer(BundleId{1}, false);
+  loses_responses_ = true;
+  run_seconds(1);
+  EXPECT_EQ(last_request_.find_value("Class"), "0xbb");
+  for (const bool is_new_leader : {false, true}) {
+    if (is_new_leader) accountant_ = start_accountant();
+    limits.record_request(BundleId{1});
+    run_seconds(5);
+    set_class("0xcc");
+    limits.record_answer(BundleId{1}, false);
+    run_seconds(2);
+  }
+  EXPECT_THAT(sessions_, ElementsAre(testing::Key(testing::EndsWith("0xbb"))));
+}
+
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {
   run_seconds(5);
   const Revision revision = store.get_revision();
