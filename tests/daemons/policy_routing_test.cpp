@@ -138,9 +138,43 @@ TEST_F(PolicyRoutingTest, AcceptsAnAlternativeNameAndALabelledAddress) {
   EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.5.2"), HasSubstr("via 192.168.0.1 dev wan0"));
 }
 
+TEST_F(PolicyRoutingTest, ChannelsOnOneInterfaceUseTheirOwnGateways) {
+  run_ip("address add 192.168.5.2/24 dev wan0");
+  for (const size_t wildcard_index : {0, 1, 2}) {
+    SCOPED_TRACE(wildcard_index);
+    config_.uplinks = {{"wan0", IpAddress::parse("192.168.0.2"), IpAddress::parse("192.168.0.9")},
+                       {"wan0", IpAddress::parse("192.168.5.2"), IpAddress::parse("192.168.5.9")}};
+    if (wildcard_index < config_.uplinks.size()) config_.uplinks[wildcard_index].source_address.reset();
+    const PolicyRouting routing(config_, if_nametoindex("bond"));
+    for (const UplinkConfig& uplink : config_.uplinks) {
+      const std::string source = uplink.source_address ? " from " + uplink.source_address->to_string() : "";
+      EXPECT_THAT(run_ip("route get 192.0.2.1 oif wan0" + source), HasSubstr("via " + uplink.gateway->to_string()));
+    }
+    EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2"), HasSubstr("via 192.168.0.9"));
+    EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.5.2"), HasSubstr("via 192.168.5.9"));
+  }
+}
+
+TEST_F(PolicyRoutingTest, FallbackUsesAConfiguredGatewayAfterTheMainTable) {
+  run_ip("route delete 128.0.0.0/1 dev bond\nroute delete default dev bond");
+  config_.uplinks[0].gateway = IpAddress::parse("192.168.0.9");
+  config_.options.channel_policies = {ChannelPolicy::metered, ChannelPolicy::normal};
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  routing.set_fallback_enabled(true);
+  EXPECT_THAT(run_ip("route get 192.0.2.1"), HasSubstr("via 192.168.0.1 dev wan0"));
+  run_ip("route delete default via 192.168.0.1");
+  EXPECT_THAT(run_ip("route get 192.0.2.1"), HasSubstr("via 10.64.64.64 dev wan1"));
+  run_ip("link set wan1 down");
+  routing.refresh_tables();
+  EXPECT_THAT(run_ip("route get 192.0.2.1"), HasSubstr("via 192.168.0.9 dev wan0"));
+  routing.set_fallback_enabled(false);
+  EXPECT_THROW(run_ip("route get 192.0.2.1"), std::runtime_error);
+}
+
 TEST_F(PolicyRoutingTest, RemovesItsEntriesAndThoseOfAKilledAgent) {
   const std::string original_entries = list_entries();
   run_ip(R"(rule add from 192.168.9.2 table 4701 priority 4701
+            rule add table 4701 priority 32768
             route add default via 192.168.0.77 table 4700
             route add throw 2001:db8:9::/48 table 4700
             route add throw 192.168.9.0/24 table 4707)");

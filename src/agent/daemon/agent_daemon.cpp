@@ -158,6 +158,7 @@ class AgentDaemon final : private AgentListener {
     clear_ended_refusal();
     TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
     deadline = std::min({deadline, pacer_.poll(now), site_routing_.poll(agent_.get_owner_contact(), now)});
+    if (policy_routing_) policy_routing_->set_fallback_enabled(site_routing_.get_lan_route() == LanRoute::uplink);
     coalescer_.flush();
     for (Uplink& uplink : uplinks_) deadline = std::min(deadline, uplink.flush(now));
     return deadline;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <span>
 
 #include "agent/daemon/uplink_state.h"
 
@@ -75,6 +76,30 @@ void plan_source_rules(const IpAddress& address, const std::vector<UplinkTable*>
   }
 }
 
+bool is_source_of_other_channel(const IpAddress& address, const UplinkConfig& uplink,
+                                const std::vector<UplinkConfig>& uplinks) {
+  return !uplink.source_address && std::ranges::any_of(uplinks, [&](const UplinkConfig& other) {
+    return other.interface == uplink.interface && other.source_address == address;
+  });
+}
+
+// Selects a table for sockets that are bound to the interface of `uplinks.front()`. The other elements are the later
+// channels. If one of them has that interface too, `rule` is restricted to the source `addresses`.
+void plan_interface_rules(KernelRule rule, std::span<const UplinkConfig> uplinks, std::vector<IpAddress> addresses,
+                          std::set<KernelRule>& rules) {
+  rule.output_interface = uplinks.front().interface;
+  if (std::ranges::count(uplinks.subspan(1), rule.output_interface, &UplinkConfig::interface) == 0) {
+    rules.insert(rule);
+    return;
+  }
+  // An IPv4 socket without `source_address` is bound to the wildcard.
+  if (rule.is_ipv4 && !uplinks.front().source_address) addresses.push_back(IpAddress::from_ipv4(0));
+  for (const IpAddress& address : addresses) {
+    rule.source_address = address;
+    rules.insert(rule);
+  }
+}
+
 }  // namespace
 
 PolicyRouting::PolicyRouting(const AgentConfig& config, unsigned device_index)
@@ -98,6 +123,7 @@ void PolicyRouting::remove_leftovers() {
     for (const bool is_ipv4 : {true, false}) {
       while (tables_.remove_entry(KernelRule{get_table_id(index), is_ipv4})) {
       }
+      tables_.remove_entry(KernelRule{.table_id = get_table_id(index), .is_ipv4 = is_ipv4, .is_fallback = true});
     }
   }
 }
@@ -113,6 +139,18 @@ void PolicyRouting::refresh_tables() {
   });
 }
 
+void PolicyRouting::set_fallback_enabled(bool is_enabled) {
+  if (std::exchange(is_fallback_enabled_, is_enabled) != is_enabled) refresh_tables();
+}
+
+void PolicyRouting::plan_fallback_rule(const std::vector<size_t>& channel_indexes, bool is_ipv4,
+                                       Entries& entries) const {
+  if (!is_fallback_enabled_ || channel_indexes.empty()) return;
+  const size_t best_index =
+      std::ranges::min(channel_indexes, {}, [this](size_t index) { return config_.options.channel_policies[index]; });
+  entries.rules.insert({.table_id = get_table_id(best_index), .is_ipv4 = is_ipv4, .is_fallback = true});
+}
+
 void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const {
   std::set<unsigned> excluded_indexes{device_index_};
   for (const UplinkConfig& uplink : config_.uplinks) {
@@ -120,10 +158,13 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
   }
   std::deque<UplinkTable> tables;
   std::map<IpAddress, std::vector<UplinkTable*>> tables_by_address;
+  std::vector<size_t> fallback_indexes;
   for (size_t index = 0; index < config_.uplinks.size(); ++index) {
     const UplinkConfig& uplink = config_.uplinks[index];
     UplinkState state = read_uplink_state(uplink);
-    std::erase_if(state.addresses, [&](const IpAddress& address) { return address.is_ipv4() != is_ipv4; });
+    std::erase_if(state.addresses, [&](const IpAddress& address) {
+      return address.is_ipv4() != is_ipv4 || is_source_of_other_channel(address, uplink, config_.uplinks);
+    });
     if (state.interface_index == 0 || state.addresses.empty()) continue;
     const auto default_route = find_default_route(uplink, state.interface_index, main_routes, is_ipv4);
     if (!default_route) continue;
@@ -137,7 +178,9 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
       const bool is_own = route.interface_index == state.interface_index;
       if (is_own || !excluded_indexes.contains(route.interface_index)) table.add_route(route, !is_own || !is_ipv4);
     }
-    entries.rules.insert({.table_id = table.id, .is_ipv4 = is_ipv4, .output_interface = uplink.interface});
+    plan_interface_rules({table.id, is_ipv4}, std::span(config_.uplinks).subspan(index), state.addresses,
+                         entries.rules);
+    if (uplink.gateway && uplink.gateway->is_ipv4() == is_ipv4) fallback_indexes.push_back(index);
     for (const IpAddress& address : state.addresses) {
       std::vector<UplinkTable*>& sharing_tables = tables_by_address[address];
       if (std::ranges::count(sharing_tables, table.interface_index, &UplinkTable::interface_index) == 0)
@@ -146,6 +189,7 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
   }
   for (const auto& [address, sharing_tables] : tables_by_address)
     plan_source_rules(address, sharing_tables, config_.server.port, entries.rules);
+  plan_fallback_rule(fallback_indexes, is_ipv4, entries);
   for (const UplinkTable& table : tables) {
     for (const auto& [destination, route] : table.routes) entries.routes.insert(route);
   }

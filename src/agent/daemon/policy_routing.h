@@ -24,6 +24,8 @@ class PolicyRouting {
   [[nodiscard]] int get_descriptor() const { return monitor_.get_descriptor(); }
   // A step that fails is logged and skipped.
   void refresh_tables();
+  // While enabled, packets for which the main table has no route use one uplink that has the key `gateway`.
+  void set_fallback_enabled(bool is_enabled);
 
  private:
   struct Entries {
@@ -34,6 +36,7 @@ class PolicyRouting {
   [[nodiscard]] uint32_t get_table_id(size_t channel_index) const;
   void remove_leftovers();
   void plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const;
+  void plan_fallback_rule(const std::vector<size_t>& channel_indexes, bool is_ipv4, Entries& entries) const;
   void install_entries(Entries entries);
 
   const AgentConfig& config_;
@@ -41,6 +44,7 @@ class PolicyRouting {
   InterfaceMonitor monitor_{InterfaceMonitor::Scope::with_routes};
   RoutingTables tables_;
   Entries installed_;
+  bool is_fallback_enabled_ = false;
   FailureLog failure_log_;
 };
 
