@@ -66,7 +66,28 @@ void AddressAllocator::load_overlapping_routes(const std::vector<IpPrefix>& pref
   }
 }
 
-std::optional<AddressBinding> AddressAllocator::allocate_address() {
+std::optional<AddressBinding> AddressAllocator::allocate_for_shard(ShardId shard_id) {
+  std::optional<AddressBinding> best_binding;
+  // The release time, and whether the address needs a host route.
+  std::pair best_rank(INT64_MAX, true);
+  for (const Block& block : blocks_) {
+    const bool needs_host_route = block.layout.shard_id != shard_id;
+    const std::pair min_rank(int64_t{0}, needs_host_route);
+    for (uint32_t index = 0; index < block.capacity && min_rank < best_rank; ++index) {
+      const AddressBinding binding = make_binding(block, first_pool_offset + index);
+      if (needs_host_route && !binding.is_portable) break;
+      const std::pair rank(find_release_time(binding).value_or(INT64_MAX), needs_host_route);
+      if (rank.first == INT64_MAX || rank >= best_rank) continue;
+      best_rank = rank;
+      best_binding = binding;
+    }
+  }
+  if (best_binding) propose_address(best_binding->addresses.ipv4_address, {});
+  return best_binding;
+}
+
+std::optional<AddressBinding> AddressAllocator::allocate_address(ShardId shard_id) {
+  if (shard_id != ShardId{}) return allocate_for_shard(shard_id);
   for (; !is_full_; is_full_ = !rewind_cursors()) {
     if (const std::optional<AddressBinding> binding = allocate_after_cursors()) return binding;
   }

@@ -34,8 +34,9 @@ class AddressAllocator {
   void load_all_bindings();
   // Reads at once the routes that check_overlap() would read for each of `prefixes`.
   void load_overlapping_routes(const std::vector<IpPrefix>& prefixes);
-  // Returns a free address of the shard with the fewest bindings, or nothing if all pools are full.
-  std::optional<AddressBinding> allocate_address();
+  // Returns a free address of the shard with the fewest bindings, or nothing if all pools are full. Unless
+  // `shard_id` is 0, the address is portable or belongs to that shard.
+  std::optional<AddressBinding> allocate_address(ShardId shard_id);
   // Returns what comes with `ipv4_address`, whether it is free or not.
   [[nodiscard]] AddressBinding describe_address(uint32_t ipv4_address) const;
   // `holder` is a subscriber's name for error messages. A subscriber's routed prefixes may overlap its earlier ones.
@@ -69,6 +70,8 @@ class AddressAllocator {
   };
 
   std::optional<AddressBinding> allocate_after_cursors();
+  // Ignores the cursors. Only a subscriber that has lost its address in a restore has a shard and needs an address.
+  std::optional<AddressBinding> allocate_for_shard(ShardId shard_id);
   // Restarts the search among the half of the free addresses that were freed first. Returns false if none is free.
   bool rewind_cursors();
   // Returns the time of the address's latest event, 0 if it has none, and nothing unless the address is free.

@@ -87,7 +87,7 @@ void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
   const AddressBinding binding = allocator.describe_address(*change_.ipv4_address);
   const std::string text = format_address(*change_.ipv4_address);
   // The bundle's fence and counters stay in its shard.
-  if (record_.ipv4_address() != 0 && to_underlying(binding.shard_id) != record_.gateway_id() && !binding.is_portable) {
+  if (record_.gateway_id() != 0 && to_underlying(binding.shard_id) != record_.gateway_id() && !binding.is_portable) {
     throw std::runtime_error(fmt::format(
         "the address {} belongs to gateway {}, and subscriber {} to shard {}; remove it and add it again to move it",
         text, to_underlying(binding.shard_id), change_.name, record_.gateway_id()));
@@ -106,7 +106,8 @@ void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
 }
 
 void RecordEditor::apply_other_bindings(AddressAllocator& allocator) {
-  if (const auto binding = record_.ipv4_address() == 0 ? allocator.allocate_address() : std::nullopt) {
+  const auto shard_id = static_cast<ShardId>(record_.gateway_id());
+  if (const auto binding = record_.ipv4_address() == 0 ? allocator.allocate_address(shard_id) : std::nullopt) {
     new_bindings_.push_back(format_address(binding->addresses.ipv4_address));
     set_address(*binding);
   }
@@ -138,7 +139,7 @@ void RecordEditor::apply_routed_prefixes(AddressAllocator& allocator) {
 }
 
 void RecordEditor::set_address(const AddressBinding& binding) {
-  if (record_.ipv4_address() == 0) record_.set_gateway_id(to_underlying(binding.shard_id));
+  if (record_.gateway_id() == 0) record_.set_gateway_id(to_underlying(binding.shard_id));
   record_.set_ipv4_address(binding.addresses.ipv4_address);
   record_.set_ipv6_prefix(binding.addresses.ipv6_prefix);
 }

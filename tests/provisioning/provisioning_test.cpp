@@ -67,6 +67,25 @@ TEST_F(Provisioning, SubscriberKeepsItsShardWhenItMovesToAnotherBlock) {
   EXPECT_THAT(add_names({"a"}), ElementsAre("1 10.0.0.200 1"));
 }
 
+TEST_F(Provisioning, SubscriberKeepsItsShardAfterARestoreHasClearedItsAddress) {
+  const auto clear_address = [&] {
+    Subscriber subscriber = find_subscriber(client_, "a").value();
+    subscriber.record.clear_ipv4_address();
+    store_.apply_transaction({.writes = {{make_bundle_key(subscriber.id), subscriber.record.SerializeAsString()}}});
+  };
+  add_pool(client_, make_pool("10.0.0.0/30", 2));
+  add_names({"a"});
+  add_pool(client_, make_pool("10.1.0.0/24", 3));
+  clear_address();
+  EXPECT_THROW(apply_changes(client_, {{.name = "a", .ipv4_address = 0x0a010009}}), std::runtime_error);
+  EXPECT_THAT(add_names({"a"}), ElementsAre("1 0.0.0.0 2"));
+  add_pool(client_, {*IpPrefix::parse("10.2.0.0/24"), {}, {}, 2});
+  EXPECT_THAT(add_names({"a"}), ElementsAre("1 10.2.0.130 2"));
+  clear_address();
+  apply_changes(client_, {{.name = "a", .ipv4_address = 0x0a020009}});
+  EXPECT_THAT(add_names({"a"}), ElementsAre("1 10.2.0.9 2"));
+}
+
 TEST_F(Provisioning, StoresTheFirstKeyOfAnExistingSubscriber) {
   apply_changes(client_, {{.name = "a", .may_lack_key = true}});
   add_names({"a"});
