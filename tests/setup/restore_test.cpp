@@ -307,6 +307,18 @@ TEST_F(RestoreTest, SurveysEveryPageOfEveryProcessThatAServerKnows) {
   EXPECT_FALSE(knowledge.is_complete);
 }
 
+TEST_F(RestoreTest, QuarantinesTheBindingsOfASubscriberWhoseNameWasReused) {
+  ledger::BundleRecord record = make_record("farm", first_address, 5);
+  record.add_routed_prefixes("203.0.113.0/28");
+  backup_[make_bundle_key(BundleId{1})] = record.SerializeAsString();
+  add_knowledge(2, make_record("farm", first_address + 1, 1), 40);
+  reconcile();
+  EXPECT_TRUE(get_record(1).is_removed());
+  EXPECT_THAT(list_active_bindings(get_record(1)), testing::IsEmpty());
+  EXPECT_THAT(get_record(1).quarantined_bindings(), ElementsAre("100.64.0.2", "203.0.113.0/28"));
+  EXPECT_EQ(result_.contents.at(make_address_key(first_address)), "1");
+}
+
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory / "backup";

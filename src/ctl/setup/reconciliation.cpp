@@ -9,6 +9,7 @@
 #include "ctl/prefix_range.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/radius_records.h"
+#include "ctl/record_editor.h"
 #include "ledger/keys.h"
 #include "ledger/settings_copy.h"
 #include "ledger/shard_layout.h"
@@ -210,10 +211,14 @@ void restore_bindings(MergedRecord& merged, Reconciliation& result) {
 
 // A name is reused only after a removal, and always with a higher identifier.
 void restore_names(std::vector<MergedRecord>& records, LedgerContents& contents) {
-  std::ranges::sort(records, std::greater(), &MergedRecord::id);
+  std::map<std::string, BundleId> highest_ids;
+  for (const MergedRecord& merged : records) {
+    BundleId& highest_id = highest_ids[merged.record.name()];
+    highest_id = std::max(highest_id, merged.id);
+  }
+  for (const auto& [name, id] : highest_ids) contents[make_name_key(name)] = std::to_string(to_underlying(id));
   for (MergedRecord& merged : records) {
-    const std::string id_text = std::to_string(to_underlying(merged.id));
-    if (!contents.try_emplace(make_name_key(merged.record.name()), id_text).second) merged.record.set_is_removed(true);
+    if (merged.id != highest_ids.at(merged.record.name())) mark_removed(merged.record);
   }
 }
 
@@ -393,6 +398,9 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     } else if (merged.backup_record.name().empty()) {
       ++result.recovered_count;
     }
+  }
+  restore_names(records, result.contents);
+  for (MergedRecord& merged : records) {
     restore_token(merged, result);
     release_bundle(merged, min_epoch);
     if (stopped_server_ids.contains(merged.record.fenced_owner_id())) merged.record.clear_fenced_owner_id();
@@ -400,7 +408,6 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   }
   for (MergedRecord& merged : records) restore_quarantine(merged, result.contents);
   match_pools(records, result);
-  restore_names(records, result.contents);
   restore_last_identifier(records, knowledge.is_complete, stamp, result.contents);
   for (const MergedRecord& merged : records) {
     result.contents[make_bundle_key(merged.id)] = merged.record.SerializeAsString();
