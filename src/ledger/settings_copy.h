@@ -13,7 +13,11 @@ inline bool is_drain_key(std::string_view key) {
   return key.starts_with(drained_server_prefix) || key.starts_with(drained_gateway_prefix);
 }
 
-// The drains, the outage policy and the pools that a process has read, for a restore of the ledger.
+inline bool is_process_key(std::string_view key) {
+  return key.starts_with(member_prefix) || key.starts_with(gateway_prefix);
+}
+
+// The servers, gateways, drains, outage policy and pools that a process has read, for a restore of the ledger.
 class SettingsCopy {
  public:
   // `update` is from a watch of `prefix`, which is group_prefix or pool_prefix.
@@ -23,7 +27,8 @@ class SettingsCopy {
     for (const KeyValue& entry : update.entries) {
       if (entry.revision == 0) {
         entries_.erase(entry.key);
-      } else if (is_drain_key(entry.key) || entry.key == outage_policy_key || prefix == pool_prefix) {
+      } else if (is_process_key(entry.key) || is_drain_key(entry.key) || entry.key == outage_policy_key ||
+                 prefix == pool_prefix) {
         entries_[entry.key] = entry;
       }
     }
@@ -33,6 +38,10 @@ class SettingsCopy {
     if (!has_group_ || page.has_settings()) return;
     management::CachedSettings& settings = *page.mutable_settings();
     for (const auto& [key, entry] : entries_) {
+      if (is_process_key(key)) {
+        (*settings.mutable_process_records())[key] = entry.value;
+        continue;
+      }
       management::CachedSettings::Entry& exported = (*settings.mutable_entries())[key];
       exported.set_value(entry.value);
       exported.set_revision(entry.revision);

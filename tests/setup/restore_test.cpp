@@ -5,6 +5,7 @@
 #include "ctl/setup/group_survey.h"
 #include "ledger/keys.h"
 #include "ledger/record_page.h"
+#include "ledger/settings_copy.h"
 #include "net/files.h"
 #include "tests/support/temporary_directory.h"
 
@@ -29,6 +30,28 @@ ledger::BundleRecord make_record(const std::string& name, uint32_t address, uint
 
 std::string make_address_key(uint32_t ipv4_address) {
   return make_binding_key(IpAddress::from_ipv4(ipv4_address).to_string());
+}
+
+KeyValue make_member_entry(uint16_t id, bool is_evicted) {
+  ledger::MemberRecord member;
+  member.set_control_address("10.0.0." + std::to_string(id) + ":4701");
+  member.set_is_evicted(is_evicted);
+  return {make_member_key(static_cast<ServerId>(id)), member.SerializeAsString(), 1};
+}
+
+// Only the gateway at 10.0.0.9 answers. It has read `group_entries`, unless they are empty.
+SurveyOptions make_gateway_survey(const std::vector<KeyValue>& group_entries) {
+  SettingsCopy settings;
+  if (!group_entries.empty()) settings.apply_update(group_prefix, {.entries = group_entries});
+  management::Response response;
+  response.mutable_gateway()->set_gateway_id(9);
+  settings.export_settings(*response.mutable_record_page());
+  SurveyOptions options{.extra_addresses = {*SocketAddress::parse("10.0.0.9:4703")}};
+  options.connect = [response](const SocketAddress& address) {
+    if (address.to_string() != "10.0.0.9:4703") throw std::runtime_error(address.to_string() + ": cannot connect");
+    return [response](const management::Request& /*request*/) { return response; };
+  };
+  return options;
 }
 
 class RestoreTest : public testing::Test {
@@ -317,6 +340,18 @@ TEST_F(RestoreTest, QuarantinesTheBindingsOfASubscriberWhoseNameWasReused) {
   EXPECT_THAT(list_active_bindings(get_record(1)), testing::IsEmpty());
   EXPECT_THAT(get_record(1).quarantined_bindings(), ElementsAre("100.64.0.2", "203.0.113.0/28"));
   EXPECT_EQ(result_.contents.at(make_address_key(first_address)), "1");
+}
+
+TEST_F(RestoreTest, RefusesForASilentServerThatMayHaveReturnedSinceTheBackup) {
+  const KeyValue evicted = make_member_entry(3, /*is_evicted=*/true);
+  backup_[evicted.key] = evicted.value;
+  EXPECT_NO_THROW(survey_group(backup_, make_gateway_survey({evicted})));
+  EXPECT_THROW(survey_group(backup_, make_gateway_survey({})), std::runtime_error);
+  SurveyOptions options = make_gateway_survey({make_member_entry(3, /*is_evicted=*/false)});
+  EXPECT_THROW(survey_group(backup_, options), std::runtime_error);
+  EXPECT_THROW(survey_group({}, options), std::runtime_error);
+  options.follows_peers = false;
+  EXPECT_NO_THROW(survey_group({}, options));
 }
 
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {

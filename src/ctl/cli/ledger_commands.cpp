@@ -151,6 +151,7 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   creation.store_contents(result.contents);
   // The gateways have gone on counting meanwhile, and they restart from these keys.
   survey_options.extra_addresses = knowledge.gateway_addresses;
+  survey_options.follows_peers = false;
   merge_accounts(result.accounts, survey_group({}, survey_options));
   creation.store_contents(result.accounts);
   AccountTracker tracker(survey_options, std::move(result.accounts), access.config.ledger, access.ledger_timeout);

@@ -43,6 +43,7 @@ GroupKnowledge AccountTracker::poll_until_exit(SurveyOptions options, const Sock
   };
   options.extra_addresses = {address};
   options.stopped_hosts.clear();
+  options.follows_peers = false;
   GroupKnowledge knowledge;
   for (bool is_first_poll = true; read_monotonic_clock() < deadline_.load(); is_first_poll = false) {
     try {

@@ -38,13 +38,23 @@ class Survey {
     for (const SocketAddress& address : options.extra_addresses) add_address(address.to_string(), true);
   }
 
-  // A process that is not `is_required` may have been decommissioned, so its silence is no error.
+  // A process that is not `is_required` may have been decommissioned, so its silence need not be an error.
   void add_address(const std::string& text, bool is_required) {
     const std::optional<SocketAddress> address = SocketAddress::parse(text);
     if (!address) return;
     const auto [entry, is_new] = processes_.try_emplace(*address);
     entry->second.is_required |= is_required;
     if (is_new) pending_addresses_.push_back(*address);
+  }
+
+  // Ignores a `key` of anything but a server or a gateway.
+  void add_process_record(const std::string& key, const std::string& value) {
+    if (key.starts_with(member_prefix)) {
+      const auto member = parse_ledger_record<ledger::MemberRecord>({key, value});
+      add_address(member.control_address(), !member.is_evicted());
+    } else if (key.starts_with(gateway_prefix)) {
+      add_address(parse_ledger_record<ledger::GatewayRecord>({key, value}).trunk_address(), true);
+    }
   }
 
   GroupKnowledge query_processes() {
@@ -85,9 +95,15 @@ class Survey {
       const auto first_record =
           knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
       if (response.has_server()) read_owner_accounts(send_request, {first_record, knowledge_.records.end()});
-      for (const std::string& peer_address : page.peer_addresses()) add_address(peer_address, true);
+      if (options_.follows_peers) add_peers(page);
       request.mutable_record_request()->set_first_bundle_id(page.next_bundle_id());
     } while (request.record_request().first_bundle_id() != 0);
+  }
+
+  void add_peers(const management::RecordPage& page) {
+    has_member_list_ |= !page.peer_addresses().empty() || !page.settings().process_records().empty();
+    for (const std::string& peer_address : page.peer_addresses()) add_address(peer_address, true);
+    for (const auto& [key, value] : page.settings().process_records()) add_process_record(key, value);
   }
 
   void record_shards(const SocketAddress& address, const management::GatewayStatus& gateway) {
@@ -120,7 +136,8 @@ class Survey {
       if (process.error.empty()) continue;
       const bool is_stopped = options_.stopped_hosts.contains(address.address);
       if (is_stopped) knowledge_.stopped_addresses.insert(address);
-      if (!process.is_required || thread_addresses_.contains(address.to_string())) continue;
+      // Without a newer list of the members, one that is evicted in the backup may have returned.
+      if ((!process.is_required && has_member_list_) || thread_addresses_.contains(address.to_string())) continue;
       knowledge_.is_complete = false;
       if (!is_stopped) errors.push_back(process.error);
     }
@@ -139,18 +156,12 @@ class Survey {
   std::set<std::string> thread_addresses_;
   GroupKnowledge knowledge_;
   bool has_empty_server_ = false;
+  bool has_member_list_ = false;
 };
 
 GroupKnowledge run_survey(const LedgerContents& backup, const SurveyOptions& options, uint32_t first_bundle_id) {
   Survey survey(options, first_bundle_id);
-  for (const auto& [key, value] : backup) {
-    if (key.starts_with(member_prefix)) {
-      const auto member = parse_ledger_record<ledger::MemberRecord>({key, value});
-      survey.add_address(member.control_address(), !member.is_evicted());
-    } else if (key.starts_with(gateway_prefix)) {
-      survey.add_address(parse_ledger_record<ledger::GatewayRecord>({key, value}).trunk_address(), true);
-    }
-  }
+  for (const auto& [key, value] : backup) survey.add_process_record(key, value);
   return survey.query_processes();
 }
 
