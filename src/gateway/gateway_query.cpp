@@ -26,6 +26,13 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
   (*status.mutable_counters())["streams_rejected"] += context.acceptor.get_rejected_count();
 }
 
+void extend_records(const Shard& shard, const management::RecordRequest& request, management::RecordPage& page) {
+  const int first_index = page.records_size();
+  export_fence_records(shard.get_fence(), request, page);
+  for (int index = first_index; index < page.records_size(); ++index)
+    shard.export_routed_prefixes(*page.mutable_records(index));
+}
+
 void extend_counters(Shard& shard, TimePoint now, GatewayQuery& query) {
   auto& rows = *query.response.mutable_bundle_counters();
   const int first_index = rows.size();
@@ -89,9 +96,8 @@ void extend_query_response(ShardContext& context, std::map<ShardId, Shard>& shar
   extend_status(context, shards, *query.response.mutable_gateway());
   for (auto& [shard_id, shard] : shards) {
     EpochFence& fence = shard.get_fence();
-    if (request.has_record_request() && shard.has_current_fence()) {
-      export_fence_records(fence, request.record_request(), *query.response.mutable_record_page());
-    }
+    if (request.has_record_request() && shard.has_current_fence())
+      extend_records(shard, request.record_request(), *query.response.mutable_record_page());
     if (!shard.is_serving()) continue;
     for (const management::Fence& entry : request.fences())
       fence.apply_fence(BundleId{entry.bundle_id()}, Epoch{entry.epoch()}, {entry.ipv4_address(), entry.ipv6_prefix()});

@@ -56,10 +56,12 @@ void NoticeReader::read_updates(size_t& budget) {
     entry_index_ = 0;
     is_loaded_ = true;
     passed_barrier_ = read_barrier_;
+    passed_revision_ = read_revision_;
   }
 }
 
 void NoticeReader::read_entry(KeyValue entry, bool is_snapshot) {
+  read_revision_ = std::max(read_revision_, entry.revision);
   const std::optional<uint32_t> id = parse_key_id(entry.key);
   if (!id) {
     read_barrier_ = std::move(entry.value);
@@ -117,6 +119,13 @@ bool NoticeReader::take_route_change(TimePoint now) {
   const size_t expired_count =
       std::erase_if(nested_prefixes_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
   return std::exchange(has_route_change_, false) || expired_count > 0;
+}
+
+void NoticeReader::export_routed_prefixes(management::CachedRecord& cached) const {
+  cached.set_notice_revision(passed_revision_);
+  const auto routes = routes_.find(BundleId{cached.bundle_id()});
+  if (routes == routes_.end()) return;
+  for (const IpPrefix& prefix : routes->second.routed_prefixes) cached.add_routed_prefixes(prefix.to_string());
 }
 
 void NoticeReader::append_subscriber_routes(bool is_preferred, std::vector<IpPrefix>& prefixes) const {

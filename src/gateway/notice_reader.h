@@ -11,6 +11,7 @@
 #include "base/timing.h"
 #include "ledger/scoped_watch.h"
 #include "ledger/shard_layout.h"
+#include "wire/management.pb.h"
 
 namespace stackbond {
 
@@ -51,6 +52,8 @@ class NoticeReader {
   // Returns whether those have changed since the previous call.
   bool take_route_change(TimePoint now);
   [[nodiscard]] size_t get_routed_prefix_count() const { return routed_prefix_count_; }
+  // Sets the routed_prefixes and the notice_revision of `cached`, for a restore of the ledger.
+  void export_routed_prefixes(management::CachedRecord& cached) const;
 
  private:
   struct StoredNotice {
@@ -89,6 +92,9 @@ class NoticeReader {
   // The latest barrier, and the latest one whose update has been read to its end.
   std::string read_barrier_;
   std::string passed_barrier_;
+  // The same for the highest revision.
+  Revision read_revision_ = 0;
+  Revision passed_revision_ = 0;
   absl::btree_map<BundleId, StoredNotice> stored_notices_;
   Handler handle_notice_;
   std::map<BundleId, SubscriberRoutes> routes_;

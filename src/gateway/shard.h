@@ -72,6 +72,9 @@ class Shard {
   [[nodiscard]] const EpochFence& get_fence() const { return state_.replicator.get_fence(); }
   EpochFence& get_fence() { return state_.replicator.get_fence(); }
   AccountStore& get_accounts() { return state_.accounts; }
+  void export_routed_prefixes(management::CachedRecord& cached) const {
+    if (state_.notices) state_.notices->export_routed_prefixes(cached);
+  }
 
   [[nodiscard]] Announcement get_announcement() const;
   // Returns whether the shard's prefixes have changed since the previous call.

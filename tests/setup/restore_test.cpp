@@ -3,10 +3,13 @@
 #include "ctl/ledger_client.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/setup/group_survey.h"
+#include "gateway/notice_reader.h"
 #include "ledger/keys.h"
 #include "ledger/record_page.h"
 #include "ledger/settings_copy.h"
+#include "ledger/shard_notice.h"
 #include "net/files.h"
+#include "tests/support/memory_store.h"
 #include "tests/support/temporary_directory.h"
 
 namespace stackbond {
@@ -352,6 +355,36 @@ TEST_F(RestoreTest, RefusesForASilentServerThatMayHaveReturnedSinceTheBackup) {
   EXPECT_THROW(survey_group({}, options), std::runtime_error);
   options.follows_peers = false;
   EXPECT_NO_THROW(survey_group({}, options));
+}
+
+TEST_F(RestoreTest, TakesRoutedPrefixesFromAGatewayUnlessItsNoticesAreOlder) {
+  ledger::BundleRecord record = make_record("farm", first_address, 5);
+  record.set_gateway_id(4);
+  record.add_routed_prefixes("203.0.113.0/28");
+  record.add_quarantined_bindings("2001:db8::/48");
+  backup_[make_bundle_key(BundleId{1})] = record.SerializeAsString();
+  record.set_routed_prefixes(0, "2001:db8::/48");
+  MemoryStore store;
+  store.apply_transaction({.writes = {make_notice(BundleId{1}, record)}});
+  const std::vector<PoolBlock> blocks;
+  NoticeReader reader(store, ShardId{4}, blocks);
+  const auto restore_prefixes = [&] {
+    add_knowledge(1, make_record("", first_address, 6), 0);
+    reader.export_routed_prefixes(knowledge_.records.back());
+    reconcile();
+    return get_record(1).routed_prefixes();
+  };
+  // The reader has not read its snapshot yet.
+  EXPECT_THAT(restore_prefixes(), ElementsAre("203.0.113.0/28"));
+  store.run_callbacks();
+  EXPECT_THAT(restore_prefixes(), ElementsAre("2001:db8::/48"));
+  EXPECT_THAT(get_record(1).quarantined_bindings(), ElementsAre("203.0.113.0/28"));
+  backup_revision_ = store.get_revision();
+  EXPECT_THAT(restore_prefixes(), ElementsAre("203.0.113.0/28"));
+  record.clear_routed_prefixes();
+  store.apply_transaction({.writes = {make_notice(BundleId{1}, record)}});
+  store.run_callbacks();
+  EXPECT_THAT(restore_prefixes(), testing::IsEmpty());
 }
 
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {

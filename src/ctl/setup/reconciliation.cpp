@@ -79,11 +79,48 @@ void merge_gateway_record(MergedRecord& merged, const ledger::BundleRecord& fenc
   quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), address), quarantined.end());
   if (record.ipv4_address() != 0 && record.ipv4_address() != fenced.ipv4_address())
     record.add_quarantined_bindings(IpAddress::from_ipv4(record.ipv4_address()).to_string());
-  if (!fenced.routed_prefixes().empty()) record.clear_routed_prefixes();
   record.MergeFrom(fenced);
   // MergeFrom() skips a value of 0.
   record.set_ipv6_prefix(fenced.ipv6_prefix());
   merged.source = std::max(merged.source, Source::gateway);
+}
+
+// A change of the routed prefixes raises no epoch, so the revisions order the copies of one cluster.
+struct PrefixVersion {
+  uint32_t epoch = 0;
+  Revision revision = 0;
+
+  [[nodiscard]] bool is_newer_than(const PrefixVersion& other) const {
+    const bool may_span_restore = std::max(epoch, other.epoch) - std::min(epoch, other.epoch) >= epoch_margin;
+    return may_span_restore ? epoch > other.epoch : revision > other.revision;
+  }
+};
+
+void replace_routed_prefixes(ledger::BundleRecord& record, const management::CachedRecord& cached) {
+  const auto is_held = [&](const std::string& prefix) {
+    return std::ranges::count(cached.routed_prefixes(), prefix) > 0 ||
+           std::ranges::count(record.radius_state().coa().base().routed_prefixes(), prefix) > 0;
+  };
+  auto& quarantined = *record.mutable_quarantined_bindings();
+  quarantined.MergeFrom(record.routed_prefixes());
+  quarantined.erase(std::remove_if(quarantined.begin(), quarantined.end(), is_held), quarantined.end());
+  *record.mutable_routed_prefixes() = cached.routed_prefixes();
+}
+
+// Call this after every merge_server_record(), and before merge_gateway_record() changes the epochs.
+void merge_gateway_prefixes(std::map<uint32_t, MergedRecord>& records, const GroupKnowledge& knowledge) {
+  std::map<uint32_t, PrefixVersion> versions;
+  for (const management::CachedRecord& cached : knowledge.records) {
+    if (cached.notice_revision() == 0) continue;
+    MergedRecord& merged = records.at(cached.bundle_id());
+    const auto fenced = parse_ledger_record<ledger::BundleRecord>({"", cached.record()});
+    const PrefixVersion version{fenced.epoch(), cached.notice_revision()};
+    PrefixVersion& merged_version =
+        versions.try_emplace(cached.bundle_id(), PrefixVersion{merged.record.epoch(), merged.revision}).first->second;
+    if (fenced.ipv4_address() == 0 || merged.record.is_removed() || !version.is_newer_than(merged_version)) continue;
+    merged_version = version;
+    replace_routed_prefixes(merged.record, cached);
+  }
 }
 
 // Returns the most trusted records first.
@@ -111,6 +148,7 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
       merge_server_record(merged, record, cached.revision());
     }
   }
+  merge_gateway_prefixes(records, knowledge);
   for (const auto& [id, record] : gateway_records) merge_gateway_record(records[id], record);
   std::vector<MergedRecord> result;
   for (auto& [id, merged] : records) result.emplace_back(std::move(merged)).id = BundleId{id};
