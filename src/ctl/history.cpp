@@ -220,7 +220,10 @@ size_t prune_history(LedgerClient& client, std::optional<uint32_t> day_count, co
       if (interval.end && interval.end->latest < horizon) delete_keys(interval.keys);
     }
   }
+  // A binding of any age may span the gap that a restore's record describes.
+  const std::string restore_prefix = fmt::format("{}{}/", audit_prefix, restore_subject);
   for (const KeyValue& entry : client.read_prefix(std::string(audit_prefix))) {
+    if (entry.key.starts_with(restore_prefix)) continue;
     if (to_wall_time(parse_ledger_record<provisioning::AuditRecord>(entry).time()) < horizon)
       delete_keys({{entry.key, entry.revision}});
   }

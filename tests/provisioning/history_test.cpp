@@ -185,6 +185,13 @@ TEST_F(HistoryTest, PrunesOnlyWhatHasEndedBeforeTheRetention) {
   EXPECT_EQ(to_wall_time(read_history_retention(client_).pruned_time()), WallTime(days(1005)));
 }
 
+TEST_F(HistoryTest, NeverPrunesTheRecordOfARestore) {
+  store_.apply_transaction({.writes = {make_audit_write(restore_subject, "restore", {}, client_.create_stamp())}});
+  day_ += 40;
+  EXPECT_GT(prune_history(client_, 30), 0);
+  EXPECT_EQ(read_audit_log(client_, restore_subject).size(), 1);
+}
+
 TEST_F(HistoryTest, PrunesNothingByOneClockThatIsAhead) {
   bind_subscriber("old", "10.0.0.4");
   remove_and_free("old");
