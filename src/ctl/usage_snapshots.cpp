@@ -3,7 +3,9 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
+#include "ctl/address_pools.h"
 #include "ctl/subscriber_change.h"
+#include "ledger/keys.h"
 
 namespace stackbond {
 namespace {
@@ -84,6 +86,25 @@ UsageTotals subtract_usage(const UsageTotals& total, const UsageTotals& base) {
 
 UsageTotals add_usage(const UsageTotals& first, const UsageTotals& second) {
   return combine_usage(first, second, std::plus());
+}
+
+std::optional<UsageMap> read_lost_shard_usage(LedgerClient& client, ShardId shard_id) {
+  if (client.read_keys({make_shard_key(shard_id)}).front().revision != 0) return std::nullopt;
+  for (const Pool& pool : read_pools(client)) {
+    if (std::ranges::count(list_blocks(pool), shard_id, &PoolBlock::shard_id) > 0) return std::nullopt;
+  }
+  UsageMap totals;
+  for (const KeyValue& entry : client.read_prefix(make_account_prefix(shard_id))) {
+    const auto chunk = parse_ledger_record<ledger::AccountChunk>(entry);
+    for (const ledger::Account& account : chunk.accounts()) {
+      UsageTotals& usage = totals[BundleId{account.bundle_id()}];
+      usage.set_down_bytes(account.closed_down().delivered_bytes() + account.sent_bytes());
+      usage.set_up_bytes(account.closed_up().delivered_bytes());
+      usage.set_down_packets(account.closed_down().delivered() + account.site_delivered_count());
+      usage.set_up_packets(account.closed_up().delivered());
+    }
+  }
+  return totals;
 }
 
 absl::CivilDay parse_date(const std::string& text) {

@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "ctl/group_clock.h"
 #include "ctl/ledger_client.h"
@@ -17,6 +18,10 @@ using UsageMap = std::map<BundleId, provisioning::UsageTotals>;
 // Returns `total` - `base` for each field, or 0 where `base` is higher.
 provisioning::UsageTotals subtract_usage(const provisioning::UsageTotals& total, const provisioning::UsageTotals& base);
 provisioning::UsageTotals add_usage(const provisioning::UsageTotals& first, const provisioning::UsageTotals& second);
+
+// Returns the ledger's totals of a shard whose pool a restore has lost, so that no gateway serves it. Returns nothing
+// for any other shard.
+std::optional<UsageMap> read_lost_shard_usage(LedgerClient& client, ShardId shard_id);
 
 // Parses YYYY-MM-DD. Throws std::invalid_argument.
 absl::CivilDay parse_date(const std::string& text);

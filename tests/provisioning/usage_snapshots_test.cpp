@@ -3,7 +3,9 @@
 #include <absl/time/time.h>
 #include <gmock/gmock.h>
 
+#include "ctl/address_pools.h"
 #include "ctl/history.h"
+#include "ledger/keys.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {
@@ -108,6 +110,20 @@ TEST_F(UsageSnapshotTest, KeepsTheDailySnapshotsUnderAShortRetention) {
   }
   EXPECT_THAT(read_snapshot("2026-01-07"), testing::EndsWith("previous: none, next: 2026-01-08"));
   EXPECT_EQ(read_snapshot("2026-01-08"), "7");
+}
+
+TEST_F(UsageSnapshotTest, ReadsTheStoredAccountsOnlyOfAShardWithoutAPoolOrAHolder) {
+  ledger::AccountChunk chunk;
+  ledger::Account& account = *chunk.add_accounts();
+  account.set_bundle_id(7);
+  account.set_sent_bytes(30);
+  account.mutable_closed_down()->set_delivered_bytes(500);
+  store_.apply_transaction({.writes = {{make_account_prefix(ShardId{2}) + "0", chunk.SerializeAsString()},
+                                       {make_shard_key(ShardId{3}), ""}}});
+  EXPECT_EQ(read_lost_shard_usage(client_, ShardId{2}).value().at(BundleId{7}).down_bytes(), 530);
+  EXPECT_FALSE(read_lost_shard_usage(client_, ShardId{3}).has_value());
+  add_pool(client_, {*IpPrefix::parse("10.0.0.0/24"), {}, {}, 2});
+  EXPECT_FALSE(read_lost_shard_usage(client_, ShardId{2}).has_value());
 }
 
 }  // namespace

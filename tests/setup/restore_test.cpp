@@ -387,6 +387,17 @@ TEST_F(RestoreTest, TakesRoutedPrefixesFromAGatewayUnlessItsNoticesAreOlder) {
   EXPECT_THAT(restore_prefixes(), testing::IsEmpty());
 }
 
+TEST_F(RestoreTest, ReportsTheLostPoolAndCountersOfARemovedSubscriber) {
+  ledger::BundleRecord record = make_record("mill", 0, 3);
+  record.set_is_removed(true);
+  record.set_gateway_id(26);
+  add_knowledge(2, record, 9);
+  reconcile();
+  EXPECT_FALSE(result_.has_all_counters);
+  EXPECT_FALSE(result_.has_all_pools);
+  EXPECT_THAT(result_.warnings, testing::Contains(HasSubstr("the shards 26 have subscribers and no pool")));
+}
+
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory / "backup";

@@ -163,7 +163,7 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   return {
       {{"subscriber_count", result.subscriber_count},
        {"recovered_count", result.recovered_count},
-       {"is_complete", knowledge.is_complete && result.has_all_counters}},
+       {"is_complete", knowledge.is_complete && result.has_all_counters && result.has_all_pools}},
       fmt::format("restored {} subscribers: the backup of {:%F %T} UTC, and {} newer ones from the running servers\n",
                   result.subscriber_count, fmt::gmtime(std::chrono::system_clock::to_time_t(backup.creation_time)),
                   result.recovered_count),

@@ -41,13 +41,30 @@ void run_usage_query(const Context& context, const UsageQuery& query, UsageMap& 
                                  unsaved_count));
 }
 
+void read_unserved_usage(LedgerClient& client, const GroupView& group,
+                         const std::map<ShardId, std::vector<BundleId>>& unserved_ids, UsageMap& totals,
+                         std::vector<std::string>& errors) {
+  try {
+    for (const auto& [shard_id, bundle_ids] : unserved_ids) {
+      auto stored_totals = group.shards.contains(shard_id) ? std::nullopt : read_lost_shard_usage(client, shard_id);
+      if (!stored_totals) {
+        errors.push_back(fmt::format("no gateway serves shard {}", to_underlying(shard_id)));
+        continue;
+      }
+      for (const BundleId id : bundle_ids) totals[id] = (*stored_totals)[id];
+    }
+  } catch (const std::runtime_error& error) {
+    errors.emplace_back(error.what());
+  }
+}
+
 }  // namespace
 
-UsageMap query_usage(const Context& context, const GroupView& group, const BundleRecords& records,
+UsageMap query_usage(Context& context, const GroupView& group, const BundleRecords& records,
                      std::vector<std::string>& errors, const std::set<BundleId>& periodic_ids) {
   UsageMap totals;
   std::map<std::pair<std::string, bool>, UsageQuery> queries;
-  std::set<uint32_t> unserved_shard_ids;
+  std::map<ShardId, std::vector<BundleId>> unserved_ids;
   for (const auto& [id, record] : records) {
     if (record.gateway_id() == 0 || record.epoch() == 0) {
       // The bundle has never carried a packet.
@@ -56,10 +73,11 @@ UsageMap query_usage(const Context& context, const GroupView& group, const Bundl
       const bool is_periodic = periodic_ids.contains(id);
       queries.try_emplace({gateway->address, is_periodic}, UsageQuery{*gateway, is_periodic})
           .first->second.bundle_ids.push_back(id);
-    } else if (unserved_shard_ids.insert(record.gateway_id()).second) {
-      errors.push_back(fmt::format("no gateway serves shard {}", record.gateway_id()));
+    } else {
+      unserved_ids[static_cast<ShardId>(record.gateway_id())].push_back(id);
     }
   }
+  read_unserved_usage(context.ledger, group, unserved_ids, totals, errors);
   for (const auto& [key, query] : queries) run_usage_query(context, query, totals, errors);
   return totals;
 }

@@ -303,9 +303,7 @@ void restore_settings(const GroupKnowledge& knowledge, Revision min_revision, Re
 void check_counter_sources(const std::vector<MergedRecord>& records, const GroupKnowledge& knowledge,
                            Reconciliation& result) {
   std::set<uint32_t> shard_ids;
-  for (const MergedRecord& merged : records) {
-    if (merged.record.ipv4_address() != 0) shard_ids.insert(merged.record.gateway_id());
-  }
+  for (const MergedRecord& merged : records) shard_ids.insert(merged.record.gateway_id());
   shard_ids.erase(0);
   for (const auto& [shard_id, shard] : knowledge.shards) shard_ids.erase(to_underlying(shard_id));
   // Any chunk makes the next holder list an outage.
@@ -371,9 +369,25 @@ void match_pools(std::vector<MergedRecord>& records, Reconciliation& result) {
   }
   result.contents.merge(pools);
   if (unmatched_count > 0) {
+    result.has_all_pools = false;
     result.warnings.push_back(
         fmt::format("{} addresses are in no pool of the backup: add the missing pools again", unmatched_count));
   }
+}
+
+// A subscriber keeps its shard when it is removed, or moves to another pool.
+void check_shard_pools(const std::vector<MergedRecord>& records, Reconciliation& result) {
+  std::set<uint32_t> shard_ids;
+  for (const MergedRecord& merged : records) shard_ids.insert(merged.record.gateway_id());
+  shard_ids.erase(0);
+  for (const auto& [key, value] : select_entries(result.contents, std::string(pool_prefix))) {
+    for (const PoolBlock& block : list_pool_blocks(parse_ledger_record<ledger::PoolRecord>({key, value})))
+      shard_ids.erase(to_underlying(block.shard_id));
+  }
+  if (shard_ids.empty()) return;
+  result.has_all_pools = false;
+  result.warnings.push_back(fmt::format("the shards {} have subscribers and no pool: add the missing pools again",
+                                        fmt::join(shard_ids, ", ")));
 }
 
 }  // namespace
@@ -446,6 +460,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   }
   for (MergedRecord& merged : records) restore_quarantine(merged, result.contents);
   match_pools(records, result);
+  check_shard_pools(records, result);
   restore_last_identifier(records, knowledge.is_complete, stamp, result.contents);
   for (const MergedRecord& merged : records) {
     result.contents[make_bundle_key(merged.id)] = merged.record.SerializeAsString();

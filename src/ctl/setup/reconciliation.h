@@ -37,8 +37,10 @@ struct Reconciliation {
   size_t subscriber_count = 0;
   // Subscribers that are not in the backup, and whose whole record a server had.
   size_t recovered_count = 0;
-  // A gateway has reported on the shard of every subscriber that has an address.
+  // A gateway has reported on the shard of every subscriber that has one.
   bool has_all_counters = true;
+  // No subscriber's address or shard shows that a pool is missing.
+  bool has_all_pools = true;
   // What the operator must repair.
   std::vector<std::string> warnings;
 };
