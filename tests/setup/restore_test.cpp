@@ -398,6 +398,19 @@ TEST_F(RestoreTest, ReportsTheLostPoolAndCountersOfARemovedSubscriber) {
   EXPECT_THAT(result_.warnings, testing::Contains(HasSubstr("the shards 26 have subscribers and no pool")));
 }
 
+TEST_F(RestoreTest, FencesNoRemovedOwnerIfAllServersAreStopped) {
+  const KeyValue member = make_member_entry(2, /*is_evicted=*/true);
+  backup_[member.key] = member.value;
+  SurveyOptions options = make_gateway_survey({member});
+  knowledge_ = survey_group(backup_, options);
+  reconcile();
+  EXPECT_EQ(get_record(1).fenced_owner_id(), 1);
+  options.stopped_hosts = {IpAddress::from_ipv4(0x0a000002)};
+  knowledge_ = survey_group(backup_, options);
+  reconcile();
+  EXPECT_EQ(get_record(1).fenced_owner_id(), 0);
+}
+
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory / "backup";

@@ -132,10 +132,12 @@ class Survey {
   void check_silent_processes() {
     std::vector<std::string> errors;
     knowledge_.is_complete = !knowledge_.records.empty() && !knowledge_.server_addresses.empty() && !has_empty_server_;
+    knowledge_.are_all_servers_stopped = knowledge_.server_addresses.empty();
     for (const auto& [address, process] : processes_) {
       if (process.error.empty()) continue;
       const bool is_stopped = options_.stopped_hosts.contains(address.address);
       if (is_stopped) knowledge_.stopped_addresses.insert(address);
+      knowledge_.are_all_servers_stopped &= is_stopped;
       // Without a newer list of the members, one that is evicted in the backup may have returned.
       if ((!process.is_required && has_member_list_) || thread_addresses_.contains(address.to_string())) continue;
       knowledge_.is_complete = false;

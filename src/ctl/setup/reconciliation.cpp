@@ -455,7 +455,8 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   for (MergedRecord& merged : records) {
     restore_token(merged, result);
     release_bundle(merged, min_epoch);
-    if (stopped_server_ids.contains(merged.record.fenced_owner_id())) merged.record.clear_fenced_owner_id();
+    if (knowledge.are_all_servers_stopped || stopped_server_ids.contains(merged.record.fenced_owner_id()))
+      merged.record.clear_fenced_owner_id();
     restore_bindings(merged, result);
   }
   for (MergedRecord& merged : records) restore_quarantine(merged, result.contents);

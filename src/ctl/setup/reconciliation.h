@@ -28,6 +28,8 @@ struct GroupKnowledge {
   std::set<SocketAddress> stopped_addresses;
   // Every server and gateway has answered, and no server has restarted since the ledger was lost.
   bool is_complete = false;
+  // No server has answered, and the operator has declared every silent process stopped.
+  bool are_all_servers_stopped = false;
 };
 
 struct Reconciliation {
