@@ -411,6 +411,27 @@ TEST_F(RestoreTest, FencesNoRemovedOwnerIfAllServersAreStopped) {
   EXPECT_EQ(get_record(1).fenced_owner_id(), 0);
 }
 
+TEST_F(RestoreTest, KeepsTheRemovalOfAServerOrAGateway) {
+  const KeyValue kept = make_member_entry(1, /*is_evicted=*/true);
+  const KeyValue removed = make_member_entry(3, /*is_evicted=*/false);
+  for (const KeyValue& member : {kept, removed}) backup_[member.key] = member.value;
+  for (const GatewayId id : {GatewayId{3}, GatewayId{9}}) {
+    ledger::GatewayRecord gateway;
+    gateway.set_trunk_address("10.0.0." + std::to_string(to_underlying(id)) + ":4703");
+    backup_[make_gateway_key(id)] = gateway.SerializeAsString();
+  }
+  reconcile();
+  EXPECT_TRUE(result_.contents.contains(removed.key));
+  SurveyOptions options = make_gateway_survey({kept});
+  options.stopped_hosts = {IpAddress::from_ipv4(0x0a000003)};
+  knowledge_ = survey_group(backup_, options);
+  reconcile();
+  EXPECT_TRUE(result_.contents.contains(kept.key));
+  EXPECT_TRUE(result_.contents.contains(make_gateway_key(GatewayId{9})));
+  EXPECT_FALSE(result_.contents.contains(removed.key));
+  EXPECT_FALSE(result_.contents.contains(make_gateway_key(GatewayId{3})));
+}
+
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory / "backup";

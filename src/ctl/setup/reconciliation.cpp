@@ -334,6 +334,32 @@ std::set<uint32_t> evict_members(const GroupKnowledge& knowledge, LedgerContents
   return stopped_ids;
 }
 
+SocketAddress parse_process_address(const std::string& key, const std::string& value) {
+  const std::string text = key.starts_with(member_prefix)
+                               ? parse_ledger_record<ledger::MemberRecord>({key, value}).control_address()
+                               : parse_ledger_record<ledger::GatewayRecord>({key, value}).trunk_address();
+  return SocketAddress::parse(text).value_or(SocketAddress());
+}
+
+// A deletion has no revision, so a server or a gateway counts as removed only if no process has its record.
+void erase_removed_processes(const GroupKnowledge& knowledge, LedgerContents& contents) {
+  std::set<std::string> known_keys;
+  // The processes that have answered, and that the copies lack because they are stale.
+  std::set<SocketAddress> unlisted_addresses = knowledge.server_addresses;
+  unlisted_addresses.insert(knowledge.gateway_addresses.begin(), knowledge.gateway_addresses.end());
+  for (const management::CachedSettings& settings : knowledge.settings) {
+    for (const auto& [key, value] : settings.process_records()) {
+      known_keys.insert(key);
+      unlisted_addresses.erase(parse_process_address(key, value));
+    }
+  }
+  if (known_keys.empty()) return;
+  std::erase_if(contents, [&](const auto& entry) {
+    return is_process_key(entry.first) && !known_keys.contains(entry.first) &&
+           !unlisted_addresses.contains(parse_process_address(entry.first, entry.second));
+  });
+}
+
 // A shard stays with the gateway that serves it, so no other one starts to while that process still runs. Any other
 // shard is placed anew.
 void restore_shards(const GroupKnowledge& knowledge, WallTime now, LedgerContents& contents) {
@@ -431,6 +457,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   extract_prefix(contents, std::string(ledger_prefix) + "notices/");
   extract_prefix(contents, radius::accounting_prefix);
   const std::set<uint32_t> stopped_server_ids = evict_members(knowledge, contents);
+  erase_removed_processes(knowledge, contents);
   restore_shards(knowledge, stamp.time, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
   result.accounts = extract_prefix(result.contents, std::string(ledger_prefix) + "accounts/");
