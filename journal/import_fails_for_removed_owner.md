@@ -1,0 +1,14 @@
+# An import failed after a restore because of a removed server
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** A suspended subscriber's last owner was removed. After the restore of the stopped group, an unchanged import failed
+with "the traffic of farm may continue".
+
+**Cause.** The restore cleared `fenced_owner_id` only for stopped members of the backup.
+
+**Fix.** It clears every one if no server has answered and every silent process is named with `--stopped`.
+
+**Cost.** None.
+
+**Tests.** `RestoreTest.FencesNoRemovedOwnerIfAllServersAreStopped`, `tests/faults/import_fails_for_removed_owner.py`.
