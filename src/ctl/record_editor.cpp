@@ -15,15 +15,6 @@ constexpr int max_quarantined_count = 64;
 
 std::string format_address(uint32_t ipv4_address) { return IpAddress::from_ipv4(ipv4_address).to_string(); }
 
-// Returns the routed prefixes, and those that return after a CoA. Each has a binding key.
-std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record) {
-  std::vector<std::string> prefixes(record.routed_prefixes().begin(), record.routed_prefixes().end());
-  for (const std::string& prefix : record.radius_state().coa().base().routed_prefixes()) {
-    if (std::ranges::count(prefixes, prefix) == 0) prefixes.push_back(prefix);
-  }
-  return prefixes;
-}
-
 }  // namespace
 
 RecordEditor::RecordEditor(SubscriberChange change, BundleId id, const ledger::BundleRecord& stored_record,
@@ -160,6 +151,14 @@ void RecordEditor::add_to_quarantine(const std::string& binding) {
 }
 
 void RecordEditor::notify_owner() { record_.set_has_unapplied_change(record_.owner_id() != 0); }
+
+std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record) {
+  std::vector<std::string> prefixes(record.routed_prefixes().begin(), record.routed_prefixes().end());
+  for (const std::string& prefix : record.radius_state().coa().base().routed_prefixes()) {
+    if (std::ranges::count(prefixes, prefix) == 0) prefixes.push_back(prefix);
+  }
+  return prefixes;
+}
 
 // A record that an earlier release has marked as removed still has its address.
 bool mark_removed(ledger::BundleRecord& record) {

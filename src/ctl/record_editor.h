@@ -38,6 +38,9 @@ class RecordEditor {
   std::vector<std::string>& new_bindings_;
 };
 
+// Returns the routed prefixes, and those that return after a CoA. Each has a binding key.
+std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record);
+
 // Fences the bundle with a final epoch and moves its bindings into quarantine. Returns false if that has been done.
 bool mark_removed(ledger::BundleRecord& record);
 

@@ -91,6 +91,9 @@ bool NoticeReader::needs_host_route(uint32_t ipv4_address) const {
 }
 
 void NoticeReader::update_routes(BundleId bundle_id, const ledger::BundleRecord& record) {
+  prefix_overrides_.erase(bundle_id);
+  if (const auto& coa = record.radius_state().coa(); !coa.settings().routed_prefixes().empty())
+    prefix_overrides_[bundle_id] = coa.SerializeAsString();
   const bool has_routes = !record.routed_prefixes().empty() || needs_host_route(record.ipv4_address());
   if (!has_routes && !routes_.contains(bundle_id)) return;
   SubscriberRoutes routes{get_addresses(record)};
@@ -126,6 +129,7 @@ void NoticeReader::export_routed_prefixes(management::CachedRecord& cached) cons
   const auto routes = routes_.find(BundleId{cached.bundle_id()});
   if (routes == routes_.end()) return;
   for (const IpPrefix& prefix : routes->second.routed_prefixes) cached.add_routed_prefixes(prefix.to_string());
+  if (prefix_overrides_.contains(routes->first)) cached.set_prefix_override(prefix_overrides_.at(routes->first));
 }
 
 void NoticeReader::append_subscriber_routes(bool is_preferred, std::vector<IpPrefix>& prefixes) const {

@@ -52,7 +52,7 @@ class NoticeReader {
   // Returns whether those have changed since the previous call.
   bool take_route_change(TimePoint now);
   [[nodiscard]] size_t get_routed_prefix_count() const { return routed_prefix_count_; }
-  // Sets the routed_prefixes and the notice_revision of `cached`, for a restore of the ledger.
+  // Sets the routed_prefixes, prefix_override and notice_revision of `cached`, for a restore of the ledger.
   void export_routed_prefixes(management::CachedRecord& cached) const;
 
  private:
@@ -98,6 +98,8 @@ class NoticeReader {
   absl::btree_map<BundleId, StoredNotice> stored_notices_;
   Handler handle_notice_;
   std::map<BundleId, SubscriberRoutes> routes_;
+  // The serialized radius.CoaOverride of each bundle whose routed prefixes a CoA has set.
+  std::map<BundleId, std::string> prefix_overrides_;
   std::multimap<BundleId, NestedPrefix> nested_prefixes_;
   size_t routed_prefix_count_ = 0;
   bool has_route_change_ = false;

@@ -23,6 +23,9 @@ inline Transaction::Write make_notice(BundleId bundle_id, const ledger::BundleRe
   notice.set_ipv4_address(record.ipv4_address());
   notice.set_ipv6_prefix(record.ipv6_prefix());
   *notice.mutable_routed_prefixes() = record.routed_prefixes();
+  // A restore must know that the prefixes are temporary.
+  if (const auto& coa = record.radius_state().coa(); !coa.settings().routed_prefixes().empty())
+    *notice.mutable_radius_state()->mutable_coa() = coa;
   notice.set_gateway_id(record.gateway_id());
   notice.set_epoch(record.epoch());
   notice.set_owner_id(record.owner_id());

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "ctl/coa_override.h"
 #include "ctl/ledger_client.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/setup/group_survey.h"
@@ -385,6 +386,18 @@ TEST_F(RestoreTest, TakesRoutedPrefixesFromAGatewayUnlessItsNoticesAreOlder) {
   store.apply_transaction({.writes = {make_notice(BundleId{1}, record)}});
   store.run_callbacks();
   EXPECT_THAT(restore_prefixes(), testing::IsEmpty());
+
+  // The prefix of a CoA stays temporary, and the one that it has replaced stays reserved.
+  record.add_routed_prefixes("198.51.100.0/28");
+  radius::CoaOverride& coa = *record.mutable_radius_state()->mutable_coa();
+  coa.mutable_settings()->add_routed_prefixes("198.51.100.0/28");
+  coa.mutable_base()->add_routed_prefixes("203.0.113.0/28");
+  store.apply_transaction({.writes = {make_notice(BundleId{1}, record)}});
+  store.run_callbacks();
+  EXPECT_THAT(restore_prefixes(), ElementsAre("198.51.100.0/28"));
+  const ledger::BundleRecord reverted = revert_coa_settings(get_record(1));
+  EXPECT_THAT(reverted.routed_prefixes(), ElementsAre("203.0.113.0/28"));
+  EXPECT_THAT(reverted.quarantined_bindings(), ElementsAre("2001:db8::/48"));
 }
 
 TEST_F(RestoreTest, ReportsTheLostPoolAndCountersOfARemovedSubscriber) {

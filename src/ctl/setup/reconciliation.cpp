@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "ctl/coa_override.h"
 #include "ctl/ledger_client.h"
 #include "ctl/prefix_range.h"
 #include "ctl/provisioning_keys.h"
@@ -97,14 +98,24 @@ struct PrefixVersion {
 };
 
 void replace_routed_prefixes(ledger::BundleRecord& record, const management::CachedRecord& cached) {
-  const auto is_held = [&](const std::string& prefix) {
-    return std::ranges::count(cached.routed_prefixes(), prefix) > 0 ||
-           std::ranges::count(record.radius_state().coa().base().routed_prefixes(), prefix) > 0;
-  };
+  // The notices of earlier versions omit the CoA.
+  if (cached.prefix_override().empty() && std::ranges::equal(record.routed_prefixes(), cached.routed_prefixes()))
+    return;
   auto& quarantined = *record.mutable_quarantined_bindings();
-  quarantined.MergeFrom(record.routed_prefixes());
-  quarantined.erase(std::remove_if(quarantined.begin(), quarantined.end(), is_held), quarantined.end());
+  for (const std::string& prefix : list_held_prefixes(record)) record.add_quarantined_bindings(prefix);
   *record.mutable_routed_prefixes() = cached.routed_prefixes();
+  if (record.radius_state().has_coa())
+    end_overrides({.routed_prefixes = std::vector<IpPrefix>()}, *record.mutable_radius_state());
+  if (!cached.prefix_override().empty()) {
+    const auto cached_coa = parse_ledger_record<radius::CoaOverride>({"", cached.prefix_override()});
+    radius::CoaOverride& coa = *record.mutable_radius_state()->mutable_coa();
+    if (!coa.has_settings()) coa.set_session_id(cached_coa.session_id());
+    coa.set_is_expired(coa.is_expired() || cached_coa.is_expired());
+    *coa.mutable_settings()->mutable_routed_prefixes() = cached_coa.settings().routed_prefixes();
+    *coa.mutable_base()->mutable_routed_prefixes() = cached_coa.base().routed_prefixes();
+  }
+  for (const std::string& prefix : list_held_prefixes(record))
+    quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), prefix), quarantined.end());
 }
 
 // Call this after every merge_server_record(), and before merge_gateway_record() changes the epochs.
