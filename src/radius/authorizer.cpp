@@ -96,7 +96,7 @@ std::optional<Duration> Authorizer::defer_rejection(const Subscriber& subscriber
   const auto& [id, record] = subscriber;
   const bool is_at_limit = is_session_limit(response);
   const bool is_online = get_online_session_id(record) != 0;
-  if (is_at_limit && (is_online || record.is_suspended() || has_unacknowledged_stop(id))) {
+  if (is_at_limit && (is_online || record.is_suspended() || has_unacknowledged_stop(subscriber))) {
     rejection_counts_.erase(id);
     return is_online && !failed_answers_.contains(id) ? Duration::max() : refused_subscriber_interval;
   }
@@ -111,9 +111,14 @@ std::optional<Duration> Authorizer::defer_rejection(const Subscriber& subscriber
   return std::nullopt;
 }
 
-bool Authorizer::has_unacknowledged_stop(BundleId id) {
-  return !options_.accounting_servers.empty() &&
-         !parse_ledger_record<Account>(ledger_.read_keys({make_account_key(id)}).front()).sessions().empty();
+bool Authorizer::has_unacknowledged_stop(const Subscriber& subscriber) {
+  if (options_.accounting_servers.empty()) return false;
+  std::vector<std::string> keys{std::string(accounting_origin_key), make_account_key(subscriber.id)};
+  for (const BundleId id : schedule_.list_removed_ids(subscriber.record.name())) keys.push_back(make_account_key(id));
+  const std::vector<KeyValue> entries = ledger_.read_keys(keys);
+  return !parse_ledger_record<AccountingOrigin>(entries.front()).is_acknowledged() ||
+         std::any_of(std::next(entries.begin()), entries.end(),
+                     [](const KeyValue& entry) { return !parse_ledger_record<Account>(entry).sessions().empty(); });
 }
 
 }  // namespace stackbond::radius

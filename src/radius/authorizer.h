@@ -36,8 +36,9 @@ class Authorizer {
   void start_requests(const BundleRecords& records, TimePoint now);
   // Returns when to ask again if `response` is a rejection that does not count yet.
   std::optional<Duration> defer_rejection(const Subscriber& subscriber, const Packet& response);
-  // Returns whether a server may count a session of this group for the subscriber.
-  bool has_unacknowledged_stop(BundleId id);
+  // Returns whether a server may count a session of this group for the subscriber's User-Name. An Accounting-On
+  // is the Stop of all sessions that the ledger does not have.
+  bool has_unacknowledged_stop(const Subscriber& subscriber);
 
   GroupOptions options_;
   LedgerClient& ledger_;

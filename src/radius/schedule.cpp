@@ -31,6 +31,7 @@ BundleRecords Schedule::take_due_subscribers(const BundleRecords& records, TimeP
   Candidates candidates;
   Candidates unanswered_candidates;
   for (const auto& [id, record] : records) {
+    if (record.is_removed()) removed_ids_by_name_[record.name()].insert(id);
     const uint64_t session_id = get_online_session_id(record);
     const auto [iterator, is_new] = entries_.try_emplace(id, Entry{session_id, now, is_first_call});
     Entry& entry = iterator->second;
@@ -50,6 +51,11 @@ BundleRecords Schedule::take_due_subscribers(const BundleRecords& records, TimeP
     due_records[id] = records.at(id);
   }
   return due_records;
+}
+
+std::set<BundleId> Schedule::list_removed_ids(const std::string& name) const {
+  const auto entry = removed_ids_by_name_.find(name);
+  return entry != removed_ids_by_name_.end() ? entry->second : std::set<BundleId>();
 }
 
 void Schedule::mark_processed(BundleId id, TimePoint now, Duration max_delay) {

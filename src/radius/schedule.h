@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "ctl/cli/subscriber_usage.h"
 
 namespace stackbond::radius {
@@ -22,6 +24,8 @@ class Schedule {
   // Returns the subscribers with a session that the latest take_due_subscribers() saw for the first time, unless that
   // was its first call.
   [[nodiscard]] const std::vector<BundleId>& get_changed_ids() const { return changed_ids_; }
+  // Returns the removed subscribers with `name` that take_due_subscribers() has seen.
+  [[nodiscard]] std::set<BundleId> list_removed_ids(const std::string& name) const;
   // Makes the subscriber due after the interval, or after `max_delay` if that is shorter.
   void mark_processed(BundleId id, TimePoint now, Duration max_delay = Duration::max());
   // The subscriber is not due until it is marked again. A change of its session takes effect then.
@@ -46,6 +50,7 @@ class Schedule {
   size_t batch_size_ = SIZE_MAX;
   absl::flat_hash_map<BundleId, Entry> entries_;
   std::vector<BundleId> changed_ids_;
+  absl::flat_hash_map<std::string, std::set<BundleId>> removed_ids_by_name_;
 };
 
 }  // namespace stackbond::radius

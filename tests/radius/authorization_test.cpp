@@ -35,6 +35,12 @@ class AuthorizationTest : public testing::Test, protected RadiusGroup, protected
     run_batch(authorizer_, options.authorization_interval);
   }
 
+  void acknowledge_accounting_on() {
+    AccountingOrigin origin;
+    origin.set_is_acknowledged(true);
+    store.write_key(std::string(accounting_origin_key), origin.SerializeAsString());
+  }
+
   std::string read_error() {
     return parse_ledger_record<Authorization>(store.read_key(make_authorization_key(BundleId{1}))).error();
   }
@@ -143,6 +149,7 @@ TEST_F(AuthorizationTest, NeitherOneRejectionNorTheSessionLimitEndsAnOperatorsSu
 TEST_F(AuthorizationTest, WaitsForTheStopOfASessionAtItsLimitAndThenAsksAgain) {
   options.accounting_servers = options.authorization_servers;
   Authorizer authorizer(options, ledger, *this, limits, status);
+  acknowledge_accounting_on();
   Account account;
   account.add_sessions()->set_terminate_cause(2);
   store.write_key(make_account_key(BundleId{1}), account.SerializeAsString());
@@ -168,6 +175,33 @@ TEST_F(AuthorizationTest, AsksAgainIfTheStopPrecedesTheRejectionOfASessionAtItsL
   answers_["farm"] = Packet{Code::access_accept, {{"Mikrotik-Rate-Limit", "3M"}}};
   run_batch(authorizer_, 250ms);
   EXPECT_EQ(read_record().down_rate_kbps(), 3000);
+}
+
+TEST_F(AuthorizationTest, IgnoresTheSessionLimitUntilAccountingOnIsAcknowledged) {
+  options.accounting_servers = options.authorization_servers;
+  Authorizer authorizer(options, ledger, *this, limits, status);
+  answers_["farm"] = session_limit_rejection;
+  for (int index = 0; index < 9; ++index) run_batch(authorizer, 60s);
+  EXPECT_FALSE(read_record().is_suspended());
+  acknowledge_accounting_on();
+  for (int index = 0; index < 4; ++index) run_batch(authorizer, 60s);
+  EXPECT_TRUE(read_record().is_suspended());
+}
+
+TEST_F(AuthorizationTest, IgnoresTheSessionLimitUntilTheStopOfARemovedSubscriberWithTheSameName) {
+  options.accounting_servers = options.authorization_servers;
+  Authorizer authorizer(options, ledger, *this, limits, status);
+  acknowledge_accounting_on();
+  Account account;
+  account.add_sessions()->set_terminate_cause(6);
+  store.write_key(make_account_key(BundleId{1}), account.SerializeAsString());
+  recreate_subscriber();
+  answers_["farm"] = session_limit_rejection;
+  for (int index = 0; index < 9; ++index) run_batch(authorizer, 60s);
+  EXPECT_FALSE(read_record().is_suspended());
+  store.write_key(make_account_key(BundleId{1}), "");
+  for (int index = 0; index < 4; ++index) run_batch(authorizer, 60s);
+  EXPECT_TRUE(read_record().is_suspended());
 }
 
 TEST_F(AuthorizationTest, AStopDelaysTheStartBetweenUnansweredRequests) {

@@ -27,7 +27,13 @@ struct RadiusGroup {
     ledger::BundleRecord record = read_record();
     record.set_owner_id(session_id != 0 ? 1 : 0);
     if (session_id != 0) record.mutable_session()->set_id(session_id);
-    store.write_key(make_bundle_key(BundleId{1}), record.SerializeAsString());
+    store.write_key(make_bundle_key(find_subscriber(ledger, "farm")->id), record.SerializeAsString());
+  }
+
+  // Removes "farm", and adds it with a new identifier.
+  void recreate_subscriber() {
+    remove_subscriber(ledger, "farm");
+    apply_changes(ledger, {{.name = "farm", .public_key = Key{3}}});
   }
 
   // Lets an Authorizer or an Accountant process what is due after `delay`.
