@@ -59,14 +59,22 @@ void update_account(Account& account, const ledger::BundleRecord& record, const 
   const provisioning::UsageTotals new_usage = subtract_usage(totals, account.assigned_usage());
   if (find_open_session(account) != nullptr) advance_session(*account.mutable_sessions()->rbegin(), now, elapsed_time);
   // The usage of an offline site is from a session that no update saw, or was counted late. It gets its own session.
-  if (find_open_session(account) == nullptr && (session_id != 0 || new_usage.ByteSizeLong() > 0))
-    start_session(account, record, now);
+  if (find_open_session(account) == nullptr && (session_id != 0 || new_usage.ByteSizeLong() > 0)) {
+    if (account.sessions_size() < max_unacknowledged_session_count) {
+      start_session(account, record, now);
+    } else {
+      // No record of it has been sent, because only the first session is reported.
+      AccountingSession& last_session = *account.mutable_sessions()->rbegin();
+      last_session.clear_terminate_cause();
+      if (session_id != 0) advance_session(last_session, now, std::nullopt);
+    }
+  }
   if (find_open_session(account) == nullptr) return;
   AccountingSession& session = *account.mutable_sessions()->rbegin();
   *session.mutable_usage() = add_usage(session.usage(), new_usage);
   *account.mutable_assigned_usage() = add_usage(account.assigned_usage(), new_usage);
   if (session_id != 0 && session_id == session.bundle_session_id()) return;
-  if (account.sessions_size() >= max_unacknowledged_session_count) return;
+  if (session_id != 0 && account.sessions_size() >= max_unacknowledged_session_count) return;
   session.set_terminate_cause(static_cast<uint32_t>(get_terminate_cause(record)));
   if (session_id != 0) start_session(account, record, now);
 }

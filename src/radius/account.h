@@ -9,7 +9,7 @@
 
 namespace stackbond::radius {
 
-// Bounds an account during a RADIUS outage. The last of so many sessions stays open, and takes all further usage.
+// Bounds an account during a RADIUS outage. Further sessions are merged into the last of so many.
 inline constexpr int max_unacknowledged_session_count = 16;
 
 // Assigns new usage to the open session, and stops and starts sessions to match `record`. Totals that are lower than

@@ -248,8 +248,11 @@ void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint
     // Its Start has not been sent, because that follows this record's acknowledgement.
     const bool is_open_session_next = account.sessions_size() == 2 && find_open_session(account) != nullptr &&
                                       account.sessions(0).start_time() == session.start_time();
+    const bool was_full = account.sessions_size() >= max_unacknowledged_session_count;
     if (acknowledge_request(account, session)) enqueue_subscriber(id);
     if (!session.is_start_acknowledged() || session.terminate_cause() == 0) continue;
+    // The site's current session may have been merged into the last one.
+    if (was_full) schedule_.mark_urgent(id, now);
     if (!limits_.record_stop(id, now) || !is_open_session_next) continue;
     account.mutable_sessions(0)->set_is_class_pending(true);
     schedule_.mark_urgent(id, now);

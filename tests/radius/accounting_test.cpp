@@ -366,6 +366,26 @@ TEST_F(AccountingTest, MergesSessionsDuringALongOutage) {
   is_server_up_ = true;
   run_seconds(40);
   EXPECT_EQ(sum_sessions(), 4000);
+  EXPECT_EQ(std::ranges::count(types_, "stop"), max_unacknowledged_session_count);
+}
+
+TEST_F(AccountingTest, AMergedSessionEndsWhenItsSiteDisconnects) {
+  run_seconds(1);
+  is_server_up_ = false;
+  for (int session_id = 1; session_id <= max_unacknowledged_session_count + 1; ++session_id) {
+    set_session(session_id);
+    down_bytes_ += 100;
+    run_seconds(10);
+    set_session(0);
+    run_seconds(10);
+  }
+  down_bytes_ += 5;
+  run_seconds(700);
+  is_server_up_ = true;
+  run_seconds(40);
+  EXPECT_EQ(sum_sessions(), down_bytes_);
+  EXPECT_EQ(std::ranges::count(types_, "stop"), max_unacknowledged_session_count);
+  EXPECT_EQ(last_request_.find_value("Acct-Session-Time"), "30");
 }
 
 TEST_F(AccountingTest, SessionsAddUpToTheUsageThroughRandomFailures) {
