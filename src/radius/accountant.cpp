@@ -125,19 +125,20 @@ void Accountant::copy_classes(std::map<BundleId, Account>& accounts, TimePoint n
   }
 }
 
-void Accountant::refresh_classes(const std::vector<BundleId>& ids) {
-  if (ids.empty()) return;
+void Accountant::refresh_classes(std::vector<BundleId> ids) {
+  std::erase_if(ids, [&](BundleId id) { return !entries_[id].is_start_unsent; });
+  if (ids.empty() || options_.authorization_servers.empty()) return;
   std::vector<std::string> keys;
   std::ranges::transform(ids, std::back_inserter(keys), make_authorization_key);
   std::map<BundleId, Account> accounts;
   auto id = ids.begin();
   for (const KeyValue& key_value : ledger_.read_keys(keys)) {
-    Entry& entry = entries_[*id];
-    entry.is_class_outdated = false;
+    const Entry& entry = entries_[*id];
     Account& account = accounts[*id++] = entry.account;
     const auto authorization = parse_ledger_record<Authorization>(key_value);
     // A rejection has no Class, and must not remove that of the session's Access-Accept.
-    if (!authorization.classes().empty()) *account.mutable_sessions(0)->mutable_classes() = authorization.classes();
+    if (!authorization.classes().empty() || !authorization.answer().is_suspended())
+      *account.mutable_sessions(0)->mutable_classes() = authorization.classes();
   }
   store_accounts(accounts);
 }
@@ -158,10 +159,11 @@ std::vector<BundleId> Accountant::store_accounts(const std::map<BundleId, Accoun
   auto id = changed_ids.begin();
   for (const TransactionResult& result : ledger_.commit_transactions(transactions)) {
     Entry& entry = entries_[*id];
-    if (!result.is_applied) {
-      entry.unsent_start_time.reset();
-    } else if (accounts.at(*id).sessions_size() > entry.account.sessions_size()) {
-      entry.unsent_start_time = accounts.at(*id).sessions().rbegin()->start_time();
+    const auto& sessions = accounts.at(*id).sessions();
+    if (!result.is_applied || sessions.empty()) {
+      entry.is_start_unsent = false;
+    } else if (entry.account.sessions().empty() || entry.account.sessions(0).start_time() != sessions[0].start_time()) {
+      entry.is_start_unsent = true;
     }
     entry.account = result.is_applied ? accounts.at(*id) : parse_ledger_record<Account>(result.current.front());
     entry.revision = result.is_applied ? result.revision : result.current.front().revision;
@@ -187,40 +189,44 @@ void Accountant::start_requests(TimePoint now) {
   std::vector<BundleId> ids;
   // Retries get a quarter of the capacity, and what the other records leave.
   const size_t retry_capacity = capacity - std::min(queue_.size(), capacity - capacity / 4);
+  // A Start that waits uses no capacity.
+  std::vector<BundleId> deferred_ids;
+  const auto select_subscriber = [&](BundleId id) { (defer_start(id, now) ? deferred_ids : ids).push_back(id); };
   for (; ids.size() < retry_capacity && !retry_queue_.empty() && retry_queue_.front().first <= now;
        retry_queue_.pop_front())
-    ids.push_back(retry_queue_.front().second);
-  for (; ids.size() < capacity && !queue_.empty(); queue_.pop_front()) ids.push_back(queue_.front());
-  std::vector<BundleId> outdated_ids;
-  for (const BundleId id : ids) {
-    if (!start_request(id, now)) outdated_ids.push_back(id);
-  }
-  refresh_classes(outdated_ids);
-  for (const BundleId id : outdated_ids) start_request(id, now);
+    select_subscriber(retry_queue_.front().second);
+  for (; ids.size() < capacity && !queue_.empty(); queue_.pop_front()) select_subscriber(queue_.front());
+  queue_.insert(queue_.end(), deferred_ids.begin(), deferred_ids.end());
+  // This follows defer_start(), because the Authorizer stores an answer before it permits the Start.
+  refresh_classes(ids);
+  for (const BundleId id : ids) start_request(id);
 }
 
-bool Accountant::start_request(BundleId id, TimePoint now) {
+bool Accountant::defer_start(BundleId id, TimePoint now) {
+  Entry& entry = entries_[id];
+  if (entry.account.sessions().empty()) return false;
+  const AccountingSession& session = entry.account.sessions(0);
+  if (session.is_start_acknowledged() || session.is_class_pending()) return false;
+  // A server counts sessions by User-Name, so the records of a removed subscriber with that name go first.
+  for (const BundleId removed_id : schedule_.list_removed_ids(entry.name)) {
+    if (removed_id < id && entries_.contains(removed_id) && entries_.at(removed_id).is_queued) return true;
+  }
+  if (std::exchange(entry.delayed_start_time, session.start_time()) != session.start_time())
+    limits_.delay_start_until_answer(id, now);
+  limits_.delay_start_during_outage(id, now);
+  return !limits_.may_send_start(id, now);
+}
+
+void Accountant::start_request(BundleId id) {
   Entry& entry = entries_[id];
   if (entry.account.sessions().empty() || entry.account.sessions(0).is_class_pending()) {
     entry.is_queued = false;
-    return true;
+    return;
   }
-  const bool is_start = !entry.account.sessions(0).is_start_acknowledged();
-  if (is_start) limits_.delay_start_during_outage(id, now);
-  if (is_start && !limits_.may_send_start(id, now)) {
-    entry.is_class_outdated = true;
-    queue_.push_back(id);
-    return true;
-  }
-  if (is_start && entry.unsent_start_time == entry.account.sessions(0).start_time()) {
-    if (entry.is_class_outdated) return false;
-    entry.unsent_start_time.reset();
-  }
-  entry.is_class_outdated = false;
+  entry.is_start_unsent = false;
   sent_sessions_[id] = entry.account.sessions(0);
   exchange_.start_request(
       to_underlying(id), make_accounting_request(options_, id, entry.name, entry.account, ledger_.create_stamp().time));
-  return true;
 }
 
 void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint now) {

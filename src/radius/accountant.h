@@ -33,24 +33,25 @@ class Accountant {
     bool is_queued = false;
     // When this object last updated `account`, unless another one may have done so since.
     std::optional<TimePoint> update_time;
-    // The start_time of the newest session, if this object has created it and has not sent its Start.
-    std::optional<int64_t> unsent_start_time;
-    // The next Start has waited for an answer, which may have another Class.
-    bool is_class_outdated = false;
+    // No instance has sent the Start of the first session: it became the first by a write of this object.
+    bool is_start_unsent = false;
+    // The start_time of the latest session for which SessionLimits::delay_start_until_answer() was called.
+    std::optional<int64_t> delayed_start_time;
   };
 
   // Returns false if that is not possible yet.
   bool exclude_earlier_usage();
   void copy_classes(std::map<BundleId, Account>& accounts, TimePoint now);
-  // Stores the latest answer's Class in the first session of each subscriber.
-  void refresh_classes(const std::vector<BundleId>& ids);
+  // Stores the latest answer's Class in the first session of each subscriber, if its Start is unsent.
+  void refresh_classes(std::vector<BundleId> ids);
   // Returns the subscribers whose account is now as given. The others' entries are refreshed.
   std::vector<BundleId> store_accounts(const std::map<BundleId, Account>& accounts);
   void enqueue_subscriber(BundleId id);
   [[nodiscard]] bool is_origin_acknowledged() const;
   void start_requests(TimePoint now);
-  // Returns false, and sends nothing, if the subscriber needs refresh_classes() first.
-  bool start_request(BundleId id, TimePoint now);
+  // Returns whether the subscriber's next request is a Start that must wait, and begins that wait.
+  bool defer_start(BundleId id, TimePoint now);
+  void start_request(BundleId id);
   void handle_results(const AsyncExchange::Results& results, TimePoint now);
 
   GroupOptions options_;

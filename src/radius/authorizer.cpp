@@ -57,6 +57,7 @@ void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now
   std::set<BundleId> retried_ids;
   for (const auto& [key, response] : exchange_.collect_results(response_wait_time)) {
     const auto [subscriber, start_time] = std::move(pending_requests_.extract(BundleId{key}).mapped());
+    if (!response || is_session_limit(*response)) limits_.record_failed_request(subscriber.id, start_time, now);
     if (!response) {
       limits_.record_unanswered_request(now);
       schedule_.mark_unanswered(subscriber.id, now);

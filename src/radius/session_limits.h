@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <set>
@@ -40,6 +41,16 @@ class SessionLimits {
     probe_time_ = now + probe_interval;
   }
 
+  // Call it when an Access-Request from `request_time` has had no answer from any server, or a rejection because of the
+  // limit. A Start that has waited for it then waits only for the rest of answer_timeout.
+  void record_failed_request(BundleId id, TimePoint request_time, TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = start_delays_.find(id);
+    if (entry == start_delays_.end() || request_time < entry->second.begin_time) return;
+    auto& [begin_time, end_time] = entry->second;
+    end_time = std::min(end_time, std::max(now, begin_time + answer_timeout));
+  }
+
   // `is_at_limit` tells whether the latest answer was a rejection because of the limit.
   void record_answer(BundleId id, bool is_at_limit) {
     const std::lock_guard lock(mutex_);
@@ -48,16 +59,16 @@ class SessionLimits {
     delayed_ids_.erase(id);
     blocked_ids_.erase(id);
     if (is_at_limit) {
-      start_times_.try_emplace(id, distant_past);
+      start_delays_.try_emplace(id);
     } else {
-      start_times_.erase(id);
+      start_delays_.erase(id);
     }
   }
 
   // Call it when a server has acknowledged a Stop. Returns whether the next Start waits for an answer.
   bool record_stop(BundleId id, TimePoint now) {
     const std::lock_guard lock(mutex_);
-    if (!start_times_.contains(id) && !pending_ids_.contains(id)) return false;
+    if (!start_delays_.contains(id) && !pending_ids_.contains(id)) return false;
     if (pending_ids_.contains(id)) delayed_ids_.insert(id);
     delay_start(id, now);
     return true;
@@ -72,6 +83,18 @@ class SessionLimits {
     } else if (std::exchange(is_accounting_silent_, false)) {
       recovery_end_time_ = now + answer_timeout;
       for (const BundleId blocked_id : std::exchange(blocked_ids_, {})) delay_start(blocked_id, now);
+    }
+  }
+
+  // Call it once for each Start, when it becomes due. It waits for the pending Access-Request, or for a new one if the
+  // subscriber may have been at its limit.
+  void delay_start_until_answer(BundleId id, TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    if (start_delays_.contains(id)) {
+      const bool has_just_waited = now < start_delays_.at(id).end_time + answer_timeout;
+      if (!has_just_waited) delay_start(id, now);
+    } else if (pending_ids_.contains(id)) {
+      start_delays_[id].end_time = now + max_start_delay;
     }
   }
 
@@ -98,22 +121,30 @@ class SessionLimits {
 
   [[nodiscard]] bool may_send_start(BundleId id, TimePoint now) const {
     const std::lock_guard lock(mutex_);
-    return !blocked_ids_.contains(id) && (!start_times_.contains(id) || start_times_.at(id) <= now);
+    return !blocked_ids_.contains(id) && (!start_delays_.contains(id) || start_delays_.at(id).end_time <= now);
   }
 
  private:
+  struct StartDelay {
+    // The failure of an Access-Request from before this time does not shorten the delay.
+    TimePoint begin_time = distant_past;
+    TimePoint end_time = distant_past;
+  };
+
   // A server delays a rejection by up to 5 s.
   static constexpr Duration answer_timeout = 5s;
+  // It covers three silent servers.
+  static constexpr Duration max_start_delay = 20s;
   static constexpr Duration probe_interval = 30s;
 
   void delay_start(BundleId id, TimePoint now) {
-    start_times_[id] = now + answer_timeout;
+    start_delays_[id] = {now, now + max_start_delay};
     stopped_ids_.insert(id);
   }
 
   mutable std::mutex mutex_;
-  // For each subscriber that is or may be at its limit, the earliest time of the next Start.
-  std::map<BundleId, TimePoint> start_times_;
+  // For each subscriber that is or may be at its limit, the latest delay of a Start.
+  std::map<BundleId, StartDelay> start_delays_;
   std::set<BundleId> pending_ids_;
   // The pending subscribers that have had no answer since record_restart(). Their request may not be due yet.
   std::set<BundleId> unverified_ids_;

@@ -177,7 +177,7 @@ TEST_F(AccountingTest, AStartWaitsForAnAnswerAfterTheStopOfASessionAtItsLimit) {
   EXPECT_EQ(types_.back(), "start");
   limits.record_answer(BundleId{1}, true);
   set_session(9);
-  run_seconds(9);
+  run_seconds(24);
   EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start", "stop", "start"));
 }
 
@@ -225,7 +225,7 @@ TEST_F(AccountingTest, AStartFollowsTheFirstAnswerOfANewLeader) {
 TEST_F(AccountingTest, ANewLeaderSendsAStartWithoutAnAnswerAfterATimeout) {
   set_session(7);
   limits.record_restart(BundleId{1});
-  run_seconds(9);
+  run_seconds(24);
   EXPECT_THAT(types_, ElementsAre("on", "start"));
 }
 
@@ -273,6 +273,64 @@ TEST_F(AccountingTest, TakesTheClassOfTheAnswerAfterAnOutageOnlyIfTheStartIsUnse
     run_seconds(2);
   }
   EXPECT_THAT(sessions_, ElementsAre(testing::Key(testing::EndsWith("0xbb"))));
+}
+
+TEST_F(AccountingTest, AStartWaitsForAPendingAccessRequestDuringAFailover) {
+  run_seconds(1);
+  limits.record_request(BundleId{1});
+  set_session(7);
+  run_seconds(18);
+  set_class("0xbb");
+  limits.record_answer(BundleId{1}, false);
+  run_seconds(1);
+  EXPECT_THAT(sessions_, ElementsAre(testing::Key(testing::EndsWith("0xbb"))));
+}
+
+TEST_F(AccountingTest, EveryUnsentStartTakesTheLatestClass) {
+  set_session(7);
+  run_seconds(5);
+  is_server_up_ = false;
+  for (const uint64_t session_id : {8, 9}) {
+    set_session(session_id);
+    run_seconds(5);
+  }
+  set_class("0xbb");
+  is_server_up_ = true;
+  run_seconds(5);
+  const auto has_new_class = testing::Key(testing::EndsWith("0xbb"));
+  EXPECT_THAT(sessions_, ElementsAre(testing::Key(testing::EndsWith("0x01")), has_new_class, has_new_class));
+}
+
+TEST_F(AccountingTest, AnAcceptanceWithoutClassRemovesTheClassOfAnUnsentStart) {
+  is_exchange_blocked_ = true;
+  set_session(7);
+  run_seconds(1);
+  store.write_key(make_authorization_key(BundleId{1}), "");
+  is_exchange_blocked_ = false;
+  run_seconds(1);
+  EXPECT_THAT(types_, ElementsAre("on", "start"));
+  EXPECT_EQ(last_request_.find_value("Class"), std::nullopt);
+}
+
+TEST_F(AccountingTest, AsksAboutASubscriberAtItsLimitBetweenAccountingOnAndTheStart) {
+  set_session(7);
+  limits.record_answer(BundleId{1}, true);
+  run_seconds(3);
+  EXPECT_THAT(types_, ElementsAre("on"));
+  EXPECT_THAT(limits.take_stopped_ids(), ElementsAre(BundleId{1}));
+}
+
+TEST_F(AccountingTest, AStartFollowsTheStopOfARemovedSubscriberWithTheSameName) {
+  set_session(7);
+  run_seconds(5);
+  is_exchange_blocked_ = true;
+  recreate_subscriber();
+  set_session(8);
+  run_seconds(30);
+  EXPECT_THAT(pending_requests_, ElementsAre(testing::Key(1)));
+  is_exchange_blocked_ = false;
+  run_seconds(1);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start"));
 }
 
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {

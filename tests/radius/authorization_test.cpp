@@ -204,6 +204,28 @@ TEST_F(AuthorizationTest, IgnoresTheSessionLimitUntilTheStopOfARemovedSubscriber
   EXPECT_TRUE(read_record().is_suspended());
 }
 
+TEST_F(AuthorizationTest, AStartWaitsUntilItsAccessRequestHasFailedOnAllServers) {
+  delayed_name_ = "farm";
+  run_batch(authorizer_, 1s);
+  limits.delay_start_until_answer(BundleId{1}, now);
+  run_batch(authorizer_, 12s);
+  EXPECT_FALSE(limits.may_send_start(BundleId{1}, now));
+  delayed_name_.clear();
+  run_batch(authorizer_, 1s);
+  EXPECT_TRUE(limits.may_send_start(BundleId{1}, now));
+}
+
+TEST_F(AuthorizationTest, AStartWaitsForAnAccessRequestThatFollowsTheStop) {
+  delayed_name_ = "farm";
+  run_batch(authorizer_, 1s);
+  limits.record_stop(BundleId{1}, now + 1s);
+  delayed_name_.clear();
+  run_batch(authorizer_, 7s);
+  EXPECT_FALSE(limits.may_send_start(BundleId{1}, now));
+  run_batch(authorizer_, 1s);
+  EXPECT_TRUE(limits.may_send_start(BundleId{1}, now));
+}
+
 TEST_F(AuthorizationTest, AStopDelaysTheStartBetweenUnansweredRequests) {
   accept_farm({});
   answers_["farm"] = std::nullopt;
