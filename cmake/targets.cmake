@@ -1,3 +1,7 @@
+# With type-based alias analysis, g++ 12 can read an element of a std::array before the copy that fills the array, with or without
+# link-time optimization (journal/compiler_drops_array_copy_dependency.md).
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-strict-aliasing>)
+
 add_library(stackbond_options INTERFACE)
 target_include_directories(stackbond_options INTERFACE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
 target_include_directories(stackbond_options SYSTEM INTERFACE ${PROJECT_BINARY_DIR}/generated)
@@ -24,8 +28,6 @@ target_compile_options(stackbond_options INTERFACE
 # about a tenth of the time in user space. It is off by default, because each link then takes 20 s. The Makefile turns it on.
 option(STACKBOND_OPTIMIZE_AT_LINK_TIME "Optimize the server and the gateway as whole programs" OFF)
 set(uses_link_time_optimization $<AND:$<CONFIG:Release>,$<CXX_COMPILER_ID:GNU>,$<BOOL:${STACKBOND_OPTIMIZE_AT_LINK_TIME}>>)
-# With type-based alias analysis at link time, g++ 12 moves a read of a std::optional ahead of the copy that fills it.
-target_compile_options(stackbond_options INTERFACE $<${uses_link_time_optimization}:-fno-strict-aliasing>)
 function(stackbond_optimize_at_link_time target)
   target_link_options(${target} PRIVATE "$<${uses_link_time_optimization}:-flto=auto;-fuse-ld=bfd>")
 endfunction()

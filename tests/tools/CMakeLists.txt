@@ -5,6 +5,13 @@ set_tests_properties(SkipCheck.NoTestIsSkippedOrDisabled PROPERTIES LABELS tools
 add_test(NAME LinkCheck.EveryLinkOfTheDocumentationResolves COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/check_links.py)
 set_tests_properties(LinkCheck.EveryLinkOfTheDocumentationResolves PROPERTIES LABELS tools)
 
+# It does not link stackbond_options, so it tests the flags that every target has.
+add_executable(array_copy_test array_copy_test.cpp)
+set_target_properties(array_copy_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+target_compile_options(array_copy_test PRIVATE -O2)
+add_test(NAME CompilerCheck.ArrayAssignmentChangesItsElements COMMAND array_copy_test)
+set_tests_properties(CompilerCheck.ArrayAssignmentChangesItsElements PROPERTIES LABELS tools)
+
 if(CMAKE_BUILD_TYPE STREQUAL Release)
   set(programs stackbond-agent stackbond-gateway stackbond-lab stackbond-ledger stackbond-radius stackbond-server stackbondctl)
   list(TRANSFORM programs PREPEND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/)
