@@ -27,8 +27,8 @@ The reduced case assigns one such array to another and reads an element. It has 
 | As a constant expression, which rejects undefined behaviour, in both compilers | Right |
 
 **Fix.** Every target of every g++ build now has `-fno-strict-aliasing`. `make build` and `make package` had it, except in the generated
-Protocol Buffers code. `make agent`, the arm64 and static agents, and plain CMake builds did not. No wrong result is known in those, but
-the agent has such arrays too. Changing only the one type was rejected, because the plugin found the flag missing on dozens of others.
+Protocol Buffers code. `make agent`, the arm64 and static agents, and plain CMake builds did not. No wrong result is known in those.
+Changing only the one type was rejected, because `TYPE_TYPELESS_STORAGE` is also missing on dozens of types in the agent's build.
 
 **Cost.** The speed of those agents was not measured. The cross builds were not run again.
 
