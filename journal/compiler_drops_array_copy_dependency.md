@@ -4,7 +4,8 @@
 `-fno-strict-aliasing`, for builds with link-time optimization only, and did not show whether the compiler or our code was wrong.
 
 **Symptom.** The server aborted in planned moves. In a release build of that commit's parent, `export_handover()` tests the flag of
-`channels[0]` before the `rep movsq` that copies the array. The encoded size therefore depends on stale stack contents.
+`channels[0]` before the `rep movsq` that copies the array. The encoded size therefore depends on stale stack contents. With that build and 60 sites,
+a drain passed, and a rolling restart aborted two of three servers with `check failed: size <= get_remaining_size()`.
 
 **Cause.** A bug of g++ 12.2.0. A compiler plugin printed the following during that link:
 
@@ -33,3 +34,4 @@ Changing only the one type was rejected, because `TYPE_TYPELESS_STORAGE` is also
 **Cost.** The speed of those agents was not measured. The cross builds were not run again.
 
 **Test.** `CompilerCheck.ArrayAssignmentChangesItsElements` is the reduced case. It fails in a release build without this change.
+The rolling restart passes with the current release build.
