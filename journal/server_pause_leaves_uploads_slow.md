@@ -29,4 +29,4 @@ that are starved of CPU. Whether that CPU could carry this load after slower dia
 Gateway faults at 15 Gbit/s were not run again.
 
 **Test.** `tests/faults/server_pause_leaves_uploads_slow.py` is the second row, and is expected to fail. Its control passes. With
-three CPUs or fewer, the lab falls behind after the pause, and the script reports that too.
+three CPUs or fewer, the lab falls behind after the pause, and the script reports a failed set-up.

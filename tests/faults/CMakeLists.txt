@@ -13,6 +13,8 @@ foreach(script ${scripts})
   set(processor_count 2)
   if(busy_imports)
     set(processor_count 3)
+  elseif(name STREQUAL "server_pause_leaves_uploads_slow")
+    set(processor_count 5)
   endif()
   set_tests_properties(Faults.${name} PROPERTIES LABELS ${label} ENVIRONMENT BIN=${PROJECT_BINARY_DIR}/bin
     PROCESSORS ${processor_count} PROCESSOR_AFFINITY ON)

@@ -2,7 +2,7 @@
 """Service is normal again 5 s after all servers of 2,000 busy sites have paused for 2 s.
 
 A site is stalled while it offers packets and none arrives for 200 ms more than its delay. The lab's checker also judges
-the counters, the skips and the joins of 50 later sites. A run in which the lab itself was overloaded does not pass.
+the counters, the skips and the joins of 50 later sites. It needs five CPUs.
 """
 
 import json
@@ -40,6 +40,8 @@ def run_scenario():
 
 def check_promise():
     report = run_scenario()
+    if report["invalid_reasons"]:
+        raise SetupError(f"the run is invalid: {report['invalid_reasons']}")
     timeline = report["timeline"]
     start_s = PAUSE_START_S + PAUSE_DURATION_S + RECOVERY_TIME_S
     start_index, end_index = (round(time_s / timeline["interval_s"]) for time_s in (start_s, start_s + 5))
@@ -48,7 +50,7 @@ def check_promise():
         for direction in ("up", "down")
     }
     errors = [f"{count} {kind}" for kind, count in report["violations"].items() if count]
-    errors += report["failures"] + [f"invalid run: {reason}" for reason in report["invalid_reasons"]]
+    errors += report["failures"]
     return max(stalled_counts.values()) <= MAX_STALLED_SITE_COUNT and not errors, (
         f"expected a mean of at most {MAX_STALLED_SITE_COUNT} stalled sites and no error; "
         f"got {stalled_counts} and {errors}"
