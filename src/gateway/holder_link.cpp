@@ -45,7 +45,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
                      .has_stable_path = context.health.has_stable_path(),
                      .working_trunk_count = context.health.get_working_trunk_count(),
                      .steady_trunk_count = context.health.get_steady_trunk_count(),
-                     .is_held_down = context.health.is_held_down()}));
+                     .is_held_down = context.health.is_held_down() || context.lacks_ipv6}));
 }
 
 // TCP may have retransmitted the heartbeat. The recent one with the least delay gives the offset between the clocks.

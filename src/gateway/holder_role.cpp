@@ -166,7 +166,8 @@ TimePoint HolderRole::poll() {
     if (const char* reason = detect_failure()) {
       start_handover(reason, 0s);
     } else if (prepare_planned_handover()) {
-      start_handover(context_.is_draining ? "drain" : "placement", planned_suspension_timeout);
+      const char* const planned_reason = context_.is_draining ? "drain" : "placement";
+      start_handover(context_.lacks_ipv6 ? "IPv6 disabled" : planned_reason, planned_suspension_timeout);
     }
   }
   update_lease();
@@ -351,7 +352,9 @@ bool HolderRole::prepare_planned_handover() {
       !standby.is_held_down &&
       context_.now - std::max(link_->get_responsive_time(), poor_standby_trunks_time_) >= return_delay &&
       directory.get_rank(shard_.id, link_->get_standby_id()) < directory.get_rank(shard_.id, shard_.get_self_id());
-  if ((!context_.is_draining && !is_return_due) || context_.now < schedule_handover()) return false;
+  // The core already sends the shard's IPv6 packets to the standby, so this handover does not wait for other shards.
+  const bool restores_ipv6 = context_.lacks_ipv6 && !standby.is_unfit;
+  if (!restores_ipv6 && ((!context_.is_draining && !is_return_due) || context_.now < schedule_handover())) return false;
   if (context_.now - test_commit_time_ < max_test_commit_age) {
     return standby.record_revision >= static_cast<uint64_t>(shard_.record.get_revision());
   }

@@ -12,7 +12,9 @@ namespace stackbond {
 struct ShardState {
   [[nodiscard]] GatewayId get_self_id() const { return context.options.gateway_id; }
   [[nodiscard]] bool is_named_standby() const { return record.get_standby_id() == get_self_id(); }
-  [[nodiscard]] bool is_unfit_standby() const { return context.health.has_lost_path() && id != context.trial_shard_id; }
+  [[nodiscard]] bool is_unfit_standby() const {
+    return context.lacks_ipv6 || (context.health.has_lost_path() && id != context.trial_shard_id);
+  }
   [[nodiscard]] size_t get_named_standby_rank() const {
     return record.get_record().is_standby_unfit() ? SIZE_MAX : get_standby_rank(record.get_standby_id());
   }

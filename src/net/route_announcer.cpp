@@ -21,6 +21,7 @@ namespace stackbond {
 namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
+constexpr Duration ipv6_test_interval = 5s;
 
 // Runs in the child of a process that may have threads, so it makes only system calls.
 [[noreturn]] void run_watchdog(int socket_descriptor, ifreq device_down_request) {
@@ -81,6 +82,17 @@ void filter_notifications(int descriptor, unsigned interface_index) {
                     "cannot filter the route notifications");
 }
 
+// Returns false if `prefix` is IPv6 and the device has IPv6 disabled.
+bool try_add_route(Netlink& netlink, unsigned interface_index, const IpPrefix& prefix) {
+  try {
+    netlink.add_route(interface_index, prefix);
+  } catch (const std::system_error& error) {
+    if (prefix.address.is_ipv4() || error.code() != std::errc::permission_denied) throw;
+    return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 RouteAnnouncer::RouteAnnouncer(std::string device_name)
@@ -114,13 +126,13 @@ TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoin
     next_heartbeat_time_ = now + heartbeat_interval;
     send_heartbeat();
     read_notifications(0);
-    is_restoring = std::exchange(may_lack_routes_, false) || now >= retry_time_;
-    if (is_restoring) retry_time_ = no_deadline;
+    is_restoring = std::exchange(may_lack_routes_, false);
     if (is_restoring) device_.bring_up(/*queue_length=*/1);
   }
-  if (!is_restoring && prefixes == table_.prefixes && backup_prefixes == backup_table_.prefixes)
+  if (!is_restoring && now < retry_time_ && prefixes == table_.prefixes && backup_prefixes == backup_table_.prefixes)
     return next_heartbeat_time_;
   try {
+    if (now >= retry_time_ && retry_ipv6(now)) is_restoring = true;
     // A prefix that changes its table stays announced.
     add_routes(table_, prefixes, is_restoring);
     add_routes(backup_table_, backup_prefixes, is_restoring);
@@ -166,17 +178,24 @@ void RouteAnnouncer::read_notifications(int own_removal_count) {
   }
 }
 
+// The process may have no IPv6 prefix left to try. A link-local route in the main table is never announced.
+bool RouteAnnouncer::retry_ipv6(TimePoint now) {
+  retry_time_ = now + ipv6_test_interval;
+  const IpPrefix prefix = IpPrefix::parse("fe80::1/128").value();
+  Netlink netlink;
+  if (!try_add_route(netlink, device_.get_interface_index(), prefix)) return false;
+  netlink.remove_route(device_.get_interface_index(), prefix);
+  retry_time_ = no_deadline;
+  return true;
+}
+
 void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring) {
   for (const IpPrefix& prefix : is_restoring ? prefixes : subtract_prefixes(prefixes, table.prefixes)) {
     extend_watchdog();
-    try {
-      table.netlink.add_route(device_.get_interface_index(), prefix);
-    } catch (const std::system_error& error) {
-      // IPv6 has been disabled on the device. The process still serves IPv4.
-      if (!is_restoring || error.code() != std::errc::permission_denied) throw;
-      constexpr Duration retry_interval = 5s;
-      retry_time_ = next_heartbeat_time_ + retry_interval;
-      spdlog::warn("{}", error.what());
+    if (!try_add_route(table.netlink, device_.get_interface_index(), prefix)) {
+      if (lacks_ipv6()) continue;
+      retry_time_ = next_heartbeat_time_ + ipv6_test_interval;
+      spdlog::warn("cannot announce IPv6 routes, because IPv6 is disabled: device={}", device_name_);
       continue;
     }
     read_notifications(0);

@@ -31,6 +31,9 @@ class RouteAnnouncer {
   // Throws std::system_error, also if the watchdog has ended.
   TimePoint update(const std::vector<IpPrefix>& prefixes, TimePoint now,
                    const std::vector<IpPrefix>& backup_prefixes = {});
+  // Returns whether the kernel has refused a route because IPv6 is disabled, and has not been seen to accept one since.
+  // That does not depend on the current prefixes.
+  [[nodiscard]] bool lacks_ipv6() const { return retry_time_ != no_deadline; }
 
  private:
   // The dummy address of RFC 7600. Linux reports that a device is down before it removes its IPv4 routes, and does not
@@ -48,6 +51,8 @@ class RouteAnnouncer {
   void send_heartbeat();
   // Sets `may_lack_routes_` if the device went down, or lost more routes than `own_removal_count`.
   void read_notifications(int own_removal_count);
+  // Returns whether the device accepts IPv6 routes again.
+  bool retry_ipv6(TimePoint now);
   void add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring);
   void remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes);
 
@@ -55,7 +60,7 @@ class RouteAnnouncer {
   TunDevice device_;
   NetlinkSocket notification_socket_;
   bool may_lack_routes_ = false;
-  // When to restore a route that the kernel has refused.
+  // When to test whether IPv6 is enabled again.
   TimePoint retry_time_ = no_deadline;
   Table table_{routing_table_id};
   Table backup_table_{backup_table_id};

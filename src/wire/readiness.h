@@ -26,6 +26,7 @@ inline std::optional<std::string_view> find_unreadiness_cause(const management::
   if (!status.is_ready()) return "does not serve its shards yet";
   if (status.is_core_path_down()) return "has got none of its latest path probes back from the core";
   if (status.lacks_quorum()) return "does not reach the ledger, or the ledger has no quorum";
+  if (status.lacks_ipv6()) return "cannot announce IPv6 routes, because IPv6 is disabled on its announce_device";
   return std::nullopt;
 }
 

@@ -79,6 +79,24 @@ TEST_F(RouteAnnouncerTest, KeepsItsIpv4RouteWhileIpv6IsDisabled) {
   EXPECT_TRUE(wait_for_routes(2));
 }
 
+TEST_F(RouteAnnouncerTest, ChangesRoutesAndReportsTheFaultWhileIpv6IsDisabled) {
+  RouteAnnouncer announcer("announce0");
+  TimePoint now = read_monotonic_clock();
+  const auto announce_prefixes = [&](const std::vector<IpPrefix>& prefixes, size_t expected_count, bool lacks_ipv6) {
+    EventLoop loop;
+    return run_until(loop, [&] {
+      announcer.update(prefixes, now += 10s);
+      return count_routes() == expected_count && announcer.lacks_ipv6() == lacks_ipv6;
+    });
+  };
+  ASSERT_EQ(run_shell_command("echo 1 > /proc/sys/net/ipv6/conf/announce0/disable_ipv6"), 0);
+  EXPECT_TRUE(announce_prefixes({parse_prefix("192.0.2.1/32")}, 1, /*lacks_ipv6=*/false));
+  EXPECT_TRUE(announce_prefixes({parse_prefix("2001:db8::/48"), parse_prefix("192.0.2.2/32")}, 1, /*lacks_ipv6=*/true));
+  EXPECT_TRUE(announce_prefixes({}, 0, /*lacks_ipv6=*/true));
+  ASSERT_EQ(run_shell_command("echo 0 > /proc/sys/net/ipv6/conf/announce0/disable_ipv6"), 0);
+  EXPECT_TRUE(announce_prefixes({}, 0, /*lacks_ipv6=*/false));
+}
+
 // Only then does BIRD ignore a route whose device is down, in a scan that precedes the route's removal.
 TEST_F(RouteAnnouncerTest, Ipv4RoutesHaveANextHop) {
   RouteAnnouncer announcer("announce0");

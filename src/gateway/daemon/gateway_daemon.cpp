@@ -87,8 +87,10 @@ class GatewayDaemon {
       STACKBOND_CHECK(slot.stalled_check_count < termination_check_count);
     }
     if (has_change) merge_routes();
-    return announcer_ ? std::min(next_check_time_, announcer_->update(routes_.preferred, now, routes_.backup))
-                      : next_check_time_;
+    if (!announcer_) return next_check_time_;
+    const TimePoint deadline = announcer_->update(routes_.preferred, now, routes_.backup);
+    for (const ThreadSlot& slot : threads_) slot.thread->set_lacks_ipv6(announcer_->lacks_ipv6());
+    return std::min(next_check_time_, deadline);
   }
 
   void merge_routes() {

@@ -109,6 +109,7 @@ TimePoint GatewayThread::poll_and_flush() {
     next_drop_count_time_ = now + drop_count_interval;
     connections_.core_port.take_drops([this](const CoreDrops& drops) { gateway_.count_core_drops(drops); });
   }
+  gateway_.set_lacks_ipv6(lacks_ipv6_);
   const TimePoint deadline = gateway_.poll(now);
   streams_.flush();
   has_progress_.store(true, std::memory_order_relaxed);
