@@ -24,6 +24,8 @@ constexpr Duration min_witness_change_interval = timing::stall_timeout;
 // A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this
 // time.
 constexpr Duration minority_timeout = 3 * standby::lease_duration;
+// A packet from the core that waits longer for the lease is dropped and counted.
+constexpr Duration max_unleased_packet_age = timing::resume_limit;
 // A queue shrinks by this many packets per poll. More would overflow a full trunk's queues or the core port, and none
 // would make every bundle wait for the slowest owner.
 constexpr size_t max_release_count = 2048;
@@ -210,6 +212,11 @@ TimePoint HolderRole::release_queued_packets() {
   shard_.forwarded_packets.release_packets(release_count);
   if (!shard_.forwarded_packets.empty()) return context_.now + 1us;
   if (predecessor_ && !predecessor_->is_forwarding_finished()) return deadline;
+  // A successor may have older packets of the same flows, and an owner may not have read its takeover.
+  if (may_be_replaced() && !context_.is_stopping) {
+    shard_.core_packets.drop_packets_before(context_.now - max_unleased_packet_age);
+    return deadline;
+  }
   shard_.core_packets.release_packets(release_count);
   return shard_.core_packets.empty() ? no_deadline : context_.now + 1us;
 }

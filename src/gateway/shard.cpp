@@ -254,7 +254,7 @@ std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
 
 void Shard::update_diversion() {
   const auto* holder = std::get_if<HolderRole>(&role_);
-  const bool should_divert = holder == nullptr || holder->has_queued_packets() || context_.is_stopping;
+  const bool should_divert = holder == nullptr || holder->has_queued_packets() || holder->may_be_replaced();
   if (std::exchange(is_diverting_, should_divert) == should_divert) return;
   const auto divert = [this](BundleId bundle_id, ByteView packet) { divert_packet(bundle_id, packet); };
   context_.forwarder.divert_packets(state_.id, should_divert ? Forwarder::PacketHandler(divert) : nullptr);

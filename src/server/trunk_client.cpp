@@ -28,6 +28,8 @@ void TrunkSet::set_address(ShardId shard_id, const SocketAddress& address) {
   TrunkClient& client = clients_[shard_id];
   if (std::exchange(client.address_, address) == address) return;
   has_attachable_client_ = true;
+  // A search has already found that holder.
+  if (client.connection_ != nullptr && client.connection_->get_address() == address) return;
   // A suspended client still has records to read from its gateway.
   if (client.state_ != State::suspended && client.state_ != State::detached) end_terms(shard_id, client);
 }
@@ -93,6 +95,12 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
   const auto entry = clients_.find(signal.shard_id);
   if (entry == clients_.end()) return true;
   TrunkClient& client = entry->second;
+  if (signal.kind == trunk::SignalKind::open && signal.token == client.search_token_) {
+    end_holder_search(signal.shard_id, client, &connection);
+    end_terms(signal.shard_id, client);
+    client.connection_ = &connection;
+    client.token_ = signal.token;
+  }
   if (client.connection_ != &connection || client.token_ != signal.token) return true;
   switch (signal.kind) {
     case trunk::SignalKind::open:
@@ -109,6 +117,7 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
       return true;
     case trunk::SignalKind::suspend:
       if (client.state_ != State::open) return false;
+      end_holder_search(signal.shard_id, client);
       if (client.is_awaiting_lease_) client.release_records();
       connection.send_message(trunk::encode_signal(signal));
       client.state_ = State::suspended;
@@ -156,6 +165,8 @@ void TrunkSet::handle_tick(TimePoint now) {
     if (is_detached && ++client.detached_tick_count_ > TrunkConnection::disconnect_tick_count) {
       end_terms(shard_id, client);
     }
+    const bool is_unleased = client.state_ == State::open && client.connection_->is_unleased(shard_id);
+    is_unleased ? start_holder_search(shard_id, client) : end_holder_search(shard_id, client);
   }
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     TrunkConnection& connection = (entry++)->second;
@@ -166,6 +177,26 @@ void TrunkSet::handle_tick(TimePoint now) {
   }
   for (const SocketAddress& address : thread_addresses_) {
     connections_.try_emplace(address, address, group_key_, transport_, random_, now);
+  }
+}
+
+// Without the ledger, this server cannot read a takeover. Only a holder with a lease answers `open`.
+void TrunkSet::start_holder_search(ShardId shard_id, TrunkClient& client) {
+  if (client.search_token_) return;
+  const trunk::Token token = client.search_token_.emplace(trunk::Token{random_.generate_uint64() | 1});
+  for (auto& [address, connection] : connections_) {
+    if (&connection != client.connection_)
+      connection.send_message(trunk::encode_signal({trunk::SignalKind::open, shard_id, token}));
+  }
+}
+
+// A gateway ignores the token of `close`, so this must precede the client's next attachment.
+void TrunkSet::end_holder_search(ShardId shard_id, TrunkClient& client, const TrunkConnection* holder_connection) {
+  const std::optional<trunk::Token> token = std::exchange(client.search_token_, std::nullopt);
+  if (!token) return;
+  for (auto& [address, connection] : connections_) {
+    if (&connection != client.connection_ && &connection != holder_connection)
+      connection.send_message(trunk::encode_signal({trunk::SignalKind::close, shard_id, *token}));
   }
 }
 
@@ -202,6 +233,7 @@ void TrunkSet::close_connection(TrunkConnection& connection) {
 }
 
 void TrunkSet::end_terms(ShardId shard_id, TrunkClient& client) {
+  end_holder_search(shard_id, client);
   if (TrunkConnection* const connection = std::exchange(client.connection_, nullptr)) {
     connection->send_message(trunk::encode_signal({trunk::SignalKind::close, shard_id, client.token_}));
   }

@@ -63,6 +63,8 @@ class TrunkClient {
   // Null while `closed` or `detached`.
   TrunkConnection* connection_ = nullptr;
   trunk::Token token_{};
+  // Only while `open` at a holder without a lease: the token of the `open` signals to all other gateway threads.
+  std::optional<trunk::Token> search_token_;
   // Of the shard's holder, and of the one that has detached this client.
   SocketAddress address_;
   SocketAddress previous_address_;
@@ -109,6 +111,8 @@ class TrunkSet {
   bool handle_signal(TrunkConnection& connection, const trunk::Signal& signal);
   void release_leased_clients(const TrunkConnection& connection);
   void handle_tick(TimePoint now);
+  void start_holder_search(ShardId shard_id, TrunkClient& client);
+  void end_holder_search(ShardId shard_id, TrunkClient& client, const TrunkConnection* holder_connection = nullptr);
   void attach_clients(TimePoint now);
   void close_connection(TrunkConnection& connection);
   // Tells the gateway, unless `client` has no connection.

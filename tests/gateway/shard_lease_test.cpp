@@ -68,6 +68,31 @@ TEST_F(ShardLeaseTest, HolderWithoutStandbyAndLedgerNeedsAMajority) {
   EXPECT_FALSE(has_lease());
 }
 
+// The bundle has no owner, so a forwarded packet counts as lost at once.
+TEST_F(ShardLeaseTest, HolderForwardsNoDownstreamPacketWithoutALease) {
+  const IpAddress address = *IpAddress::parse("100.64.0.2");
+  ledger::BundleRecord record;
+  record.set_ipv4_address(address.to_ipv4());
+  record.set_gateway_id(1);
+  group.write_subscriber(BundleId{1}, record);
+  group.run_for(1s);
+  group.has_quorum = false;
+  standby->is_paused = true;
+  pause_servers(3);
+  group.run_for(1s);
+  holder.gateway->handle_core_packet(make_ip_packet(address, address));
+  group.run_for(4s);
+  for (int index = 0; index < 5; ++index) holder.gateway->handle_core_packet(make_ip_packet(address, address));
+  management::Request request;
+  request.add_bundle_ids(1);
+  EXPECT_EQ(group.query_gateway(holder, request).bundle_counters().at(0).down().lost_packets(), 0);
+  pause_servers(0);
+  group.run_for(1s);
+  const management::DirectionCounters down = group.query_gateway(holder, request).bundle_counters().at(0).down();
+  EXPECT_EQ(down.lost_packets(), 5);
+  EXPECT_EQ(down.queue_dropped_packets(), 1);
+}
+
 TEST_F(ShardLeaseTest, HolderWithItsStandbyNeedsOneServer) {
   group.has_quorum = false;
   pause_servers(4);

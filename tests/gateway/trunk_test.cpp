@@ -102,5 +102,78 @@ TEST_F(SharedTrunkTest, TrunkThatCarriesDataOnlyDownstreamIsUnreachable) {
   EXPECT_THAT(trunks_.list_reachable_shards(), IsEmpty());
 }
 
+// The owner has a trunk to each of two gateways, and has read in the ledger that the first holds the shard.
+class HolderSearchTest : public ForwarderTest {
+ protected:
+  HolderSearchTest() {
+    holder_.open_shard(first_shard, now_);
+    owner_.set_thread_addresses({holder_address_, successor_address_});
+    owner_.set_address(first_shard, holder_address_);
+    exchange_messages(200ms);
+    holder_.set_lease_deadline(first_shard, now_);
+    exchange_messages(200ms);
+  }
+
+  void exchange_messages(Duration duration) {
+    run_for(duration, [this](int /*index*/) {
+      owner_.poll(now_);
+      for (const StreamId id : {StreamId{1}, StreamId{2}}) {
+        if (const Bytes data = client_streams_.take_output(id); !data.empty())
+          shared_acceptor_.handle_stream_data(id, data, now_);
+        get_forwarder(id).poll(now_);
+        if (const Bytes data = accepted_streams_.take_output(id); !data.empty())
+          owner_.handle_stream_data(id, data, now_);
+      }
+    });
+  }
+
+  Forwarder& get_forwarder(StreamId id) { return id == StreamId{1} ? holder_ : successor_; }
+
+  bool is_claim_received(Forwarder& forwarder, uint32_t id) {
+    owner_.get_client(first_shard)
+        .send_record(trunk::Claim{
+            BundleId{id}, {Epoch{1}}, Incarnation{1}, SessionId{1}, {get_address(id).to_ipv4()}, {}, first_shard});
+    exchange_messages(10ms);
+    return forwarder.get_fence(first_shard).find_bundle(BundleId{id}) != nullptr;
+  }
+
+  SocketAddress holder_address_ = *SocketAddress::parse("10.0.0.1:4703");
+  SocketAddress successor_address_ = *SocketAddress::parse("10.0.0.2:4703");
+  BufferedStreams accepted_streams_;
+  BufferedStreams client_streams_;
+  int attachment_count_ = 0;
+  Forwarder holder_{core_, counters_, capture_, random_};
+  Forwarder successor_{core_, counters_, capture_, random_};
+  StreamAcceptor shared_acceptor_{group_key_, accepted_streams_, random_,
+                                  [this](StreamId id, SecureStream& stream, ByteView message) {
+                                    return get_forwarder(id).handle_trunk_message(id, stream, message, now_);
+                                  },
+                                  [this](StreamId id) { get_forwarder(id).remove_trunk(id); }};
+  TrunkSet owner_{group_key_,
+                  client_streams_,
+                  random_,
+                  {[this](ShardId) { ++attachment_count_; }, [](ShardId) {}, [](ByteView) { return true; }}};
+};
+
+TEST_F(HolderSearchTest, OwnerFindsTheSuccessorWithoutTheLedger) {
+  successor_.open_shard(first_shard, now_);
+  exchange_messages(5ms);
+  EXPECT_TRUE(is_claim_received(successor_, 1));
+  owner_.set_address(first_shard, holder_address_);
+  owner_.set_address(first_shard, successor_address_);
+  exchange_messages(200ms);
+  EXPECT_TRUE(is_claim_received(successor_, 2));
+  EXPECT_EQ(attachment_count_, 2);
+}
+
+TEST_F(HolderSearchTest, EndsWhenTheLeaseReturns) {
+  holder_.set_lease_deadline(first_shard, no_deadline);
+  exchange_messages(200ms);
+  successor_.open_shard(first_shard, now_);
+  exchange_messages(200ms);
+  EXPECT_TRUE(is_claim_received(holder_, 1));
+  EXPECT_EQ(attachment_count_, 1);
+}
+
 }  // namespace
 }  // namespace stackbond

@@ -21,6 +21,8 @@ constexpr size_t query_queue_capacity = 256;
 constexpr Duration progress_check_interval = 2 * timing::heartbeat_interval;
 constexpr int64_t withdrawal_check_count = RouteAnnouncer::watchdog_timeout / progress_check_interval;
 constexpr int64_t termination_check_count = Gateway::shutdown_timeout / progress_check_interval;
+// The announcer's latest heartbeat can be one check older than the start of a stall.
+constexpr Duration min_withdrawal_stall = RouteAnnouncer::watchdog_timeout - progress_check_interval;
 
 static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
 
@@ -75,7 +77,10 @@ class GatewayDaemon {
     if (is_check_due) next_check_time_ = now + progress_check_interval;
     const std::shared_ptr<const AddressPolicy> previous_policy = std::exchange(policy_, ports_.get_address_policy());
     bool has_change = policy_ != previous_policy;
+    if (std::exchange(poll_time_, now) <= now - min_withdrawal_stall) stall_end_time_ = now;
+    bool has_stale_routes = false;
     for (ThreadSlot& slot : threads_) {
+      if (!slot.is_stalled() && slot.thread->get_route_time() < stall_end_time_) has_stale_routes = true;
       if (std::optional<GatewayRoutes> routes = slot.thread->take_route_change()) {
         slot.routes = std::move(*routes);
         has_change = true;
@@ -88,6 +93,8 @@ class GatewayDaemon {
     }
     if (has_change) merge_routes();
     if (!announcer_) return next_check_time_;
+    // The leases may have ended during the stall, and restored routes would compete with those of the successors.
+    if (has_stale_routes) return now + 1ms;
     const TimePoint deadline = announcer_->update(routes_.preferred, now, routes_.backup);
     for (const ThreadSlot& slot : threads_) slot.thread->set_lacks_ipv6(announcer_->lacks_ipv6());
     return std::min(next_check_time_, deadline);
@@ -120,6 +127,8 @@ class GatewayDaemon {
   std::set<std::string> rejected_prefixes_;
   bool has_termination_signal_ = false;
   TimePoint next_check_time_ = distant_past;
+  TimePoint poll_time_ = no_deadline;
+  TimePoint stall_end_time_ = distant_past;
   EventLoop loop_;
   Notifier notifier_;
   CorePortSet ports_;

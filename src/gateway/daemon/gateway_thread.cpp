@@ -118,6 +118,7 @@ TimePoint GatewayThread::poll_and_flush() {
     changed_routes_ = std::move(routes);
     connections_.main_notifier.notify();
   }
+  route_time_ = now;
   if (gateway_.is_finished() != is_finished_) {
     is_finished_ = !is_finished_;
     connections_.main_notifier.notify();

@@ -40,6 +40,8 @@ class GatewayThread {
   bool take_progress() { return has_progress_.exchange(false); }
   // Returns the routes if they have changed since the previous call. Rethrows an exception that has ended the thread.
   std::optional<GatewayRoutes> take_route_change();
+  // Returns the time of the latest poll whose routes take_route_change() has.
+  [[nodiscard]] TimePoint get_route_time() const { return route_time_; }
   // See Gateway::set_lacks_ipv6(). It applies at the next poll.
   void set_lacks_ipv6(bool lacks_ipv6) { lacks_ipv6_ = lacks_ipv6; }
 
@@ -67,6 +69,7 @@ class GatewayThread {
   std::atomic<bool> is_finished_ = false;
   std::atomic<bool> has_progress_ = false;
   std::atomic<bool> lacks_ipv6_ = false;
+  std::atomic<TimePoint> route_time_ = distant_past;
   // Guards the next three members.
   std::mutex mutex_;
   std::optional<Duration> shutdown_timeout_;
