@@ -4,6 +4,8 @@ namespace stackbond {
 namespace {
 
 constexpr size_t max_backlog_size = size_t{8} << 20;
+// The ledger normally names the successor of a handover within this many ticks.
+constexpr int search_tick_count = 2;
 
 }  // namespace
 
@@ -95,9 +97,14 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
   const auto entry = clients_.find(signal.shard_id);
   if (entry == clients_.end()) return true;
   TrunkClient& client = entry->second;
-  if (signal.kind == trunk::SignalKind::open && signal.token == client.search_token_) {
+  const bool is_resumed = signal.kind == trunk::SignalKind::resume && client.state_ == State::detached;
+  if ((is_resumed || signal.kind == trunk::SignalKind::open) && signal.token == client.search_token_) {
     end_holder_search(signal.shard_id, client, &connection);
-    end_terms(signal.shard_id, client);
+    if (is_resumed) {
+      client.state_ = State::resuming;
+    } else {
+      end_terms(signal.shard_id, client);
+    }
     client.connection_ = &connection;
     client.token_ = signal.token;
   }
@@ -166,7 +173,8 @@ void TrunkSet::handle_tick(TimePoint now) {
       end_terms(shard_id, client);
     }
     const bool is_unleased = client.state_ == State::open && client.connection_->is_unleased(shard_id);
-    is_unleased ? start_holder_search(shard_id, client) : end_holder_search(shard_id, client);
+    const bool awaits_successor = client.state_ == State::detached && client.detached_tick_count_ >= search_tick_count;
+    is_unleased || awaits_successor ? start_holder_search(shard_id, client) : end_holder_search(shard_id, client);
   }
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     TrunkConnection& connection = (entry++)->second;
@@ -180,13 +188,17 @@ void TrunkSet::handle_tick(TimePoint now) {
   }
 }
 
-// Without the ledger, this server cannot read a takeover. Only a holder with a lease answers `open`.
+// Without the ledger, this server cannot read a takeover or a handover. Only a holder with a lease answers.
 void TrunkSet::start_holder_search(ShardId shard_id, TrunkClient& client) {
   if (client.search_token_) return;
-  const trunk::Token token = client.search_token_.emplace(trunk::Token{random_.generate_uint64() | 1});
+  const bool is_resuming = client.state_ == State::detached;
+  const trunk::Signal signal{is_resuming ? trunk::SignalKind::resume : trunk::SignalKind::open, shard_id,
+                             is_resuming ? client.token_ : trunk::Token{random_.generate_uint64() | 1}};
+  client.search_token_ = signal.token;
   for (auto& [address, connection] : connections_) {
-    if (&connection != client.connection_)
-      connection.send_message(trunk::encode_signal({trunk::SignalKind::open, shard_id, token}));
+    if (&connection == client.connection_ || (is_resuming && address == client.previous_address_)) continue;
+    connection.send_message(trunk::encode_signal(signal));
+    client.searched_stream_ids_.insert(connection.get_stream_id());
   }
 }
 
@@ -194,8 +206,9 @@ void TrunkSet::start_holder_search(ShardId shard_id, TrunkClient& client) {
 void TrunkSet::end_holder_search(ShardId shard_id, TrunkClient& client, const TrunkConnection* holder_connection) {
   const std::optional<trunk::Token> token = std::exchange(client.search_token_, std::nullopt);
   if (!token) return;
+  const std::set<StreamId> stream_ids = std::exchange(client.searched_stream_ids_, {});
   for (auto& [address, connection] : connections_) {
-    if (&connection != client.connection_ && &connection != holder_connection)
+    if (stream_ids.contains(connection.get_stream_id()) && &connection != holder_connection)
       connection.send_message(trunk::encode_signal({trunk::SignalKind::close, shard_id, *token}));
   }
 }
@@ -208,6 +221,9 @@ void TrunkSet::attach_clients(TimePoint now) {
     client.connection_ =
         &connections_.try_emplace(client.address_, client.address_, group_key_, transport_, random_, now).first->second;
     client.state_ = is_resuming ? State::resuming : State::opening;
+    const bool has_sent_signal = client.searched_stream_ids_.contains(client.connection_->get_stream_id());
+    end_holder_search(shard_id, client, client.connection_);
+    if (has_sent_signal) continue;
     if (!is_resuming) client.token_ = trunk::Token{random_.generate_uint64() | 1};
     client.connection_->send_message(trunk::encode_signal(
         {is_resuming ? trunk::SignalKind::resume : trunk::SignalKind::open, shard_id, client.token_}));

@@ -63,8 +63,9 @@ class TrunkClient {
   // Null while `closed` or `detached`.
   TrunkConnection* connection_ = nullptr;
   trunk::Token token_{};
-  // Only while `open` at a holder without a lease: the token of the `open` signals to all other gateway threads.
+  // While `detached`, or `open` at a holder without a lease, a search asks all other gateway threads for the shard.
   std::optional<trunk::Token> search_token_;
+  std::set<StreamId> searched_stream_ids_;
   // Of the shard's holder, and of the one that has detached this client.
   SocketAddress address_;
   SocketAddress previous_address_;

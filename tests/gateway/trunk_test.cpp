@@ -166,6 +166,18 @@ TEST_F(HolderSearchTest, OwnerFindsTheSuccessorWithoutTheLedger) {
   EXPECT_EQ(attachment_count_, 2);
 }
 
+TEST_F(HolderSearchTest, OwnerFollowsAHandoverWithoutTheLedger) {
+  holder_.set_lease_deadline(first_shard, no_deadline);
+  holder_.suspend_shard(first_shard, now_, 1s);
+  exchange_messages(10ms);
+  successor_.import_handover(first_shard, holder_.finish_suspension(first_shard), now_);
+  holder_.detach_shard(first_shard, [](BundleId, ByteView) {});
+  successor_.open_shard(first_shard, now_);
+  exchange_messages(200ms);
+  EXPECT_TRUE(is_claim_received(successor_, 1));
+  EXPECT_EQ(attachment_count_, 1);
+}
+
 TEST_F(HolderSearchTest, EndsWhenTheLeaseReturns) {
   holder_.set_lease_deadline(first_shard, no_deadline);
   exchange_messages(200ms);
