@@ -7,8 +7,8 @@ had no path.
 
 **Cause:** A fallback only removed the bundle's routes and the block, and relied on the main table.
 
-**Fix:** During a fallback, a rule with the priority 32768 selects the table of one such uplink that has a carrier and an address.
-It follows the main table, so a default route still wins.
+**Fix:** During a fallback, the main table gets a default route through one such uplink that has a carrier and an address.
+Its metric is 2^31 - 1 minus `first_routing_table`, so another default route still wins.
 
 **Tests:** `PolicyRoutingTest.FallbackUsesAConfiguredGatewayAfterTheMainTable`, and the fault test
 `uplink_with_gateway_key_never_falls_back`.

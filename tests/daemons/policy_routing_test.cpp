@@ -171,10 +171,31 @@ TEST_F(PolicyRoutingTest, FallbackUsesAConfiguredGatewayAfterTheMainTable) {
   EXPECT_THROW(run_ip("route get 192.0.2.1"), std::runtime_error);
 }
 
+TEST_F(PolicyRoutingTest, ChannelWithoutARouteUsesTheGatewayOfItsInterface) {
+  run_ip("address add 192.168.1.3/32 dev wan1");
+  config_.uplinks[1].source_address = IpAddress::parse("192.168.1.2");
+  config_.uplinks.push_back({"wan1", IpAddress::parse("192.168.1.3")});
+  const PolicyRouting routing(config_, if_nametoindex("bond"));
+  EXPECT_THAT(run_ip("route get 192.0.2.1 oif wan1 from 192.168.1.3"), HasSubstr("via 10.64.64.64"));
+}
+
+TEST_F(PolicyRoutingTest, FallbackUsesOneOfTwoModemsWithTheSameAddress) {
+  run_ip(R"(route delete 128.0.0.0/1 dev bond
+            route delete default dev bond
+            route delete default via 192.168.0.1
+            address add 192.168.0.2/24 dev wan1)");
+  for (UplinkConfig& uplink : config_.uplinks) uplink.gateway = IpAddress::parse("192.168.0.1");
+  config_.options.channel_policies = {ChannelPolicy::metered, ChannelPolicy::normal};
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  routing.set_fallback_enabled(true);
+  for (int host = 1; host < 20; ++host)
+    EXPECT_THAT(run_ip("route get 192.0.2." + std::to_string(host)), HasSubstr("dev wan1"));
+}
+
 TEST_F(PolicyRoutingTest, RemovesItsEntriesAndThoseOfAKilledAgent) {
   const std::string original_entries = list_entries();
   run_ip(R"(rule add from 192.168.9.2 table 4701 priority 4701
-            rule add table 4701 priority 32768
+            route add default via 192.168.0.77 metric 2147478947
             route add default via 192.168.0.77 table 4700
             route add throw 2001:db8:9::/48 table 4700
             route add throw 192.168.9.0/24 table 4707)");

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <deque>
 #include <map>
-#include <span>
 
 #include "agent/daemon/uplink_state.h"
 
@@ -32,6 +31,8 @@ std::optional<KernelRoute> find_default_route(const UplinkConfig& uplink, unsign
 struct UplinkTable {
   uint32_t id = 0;
   unsigned interface_index = 0;
+  const UplinkConfig* uplink = nullptr;
+  std::vector<IpAddress> addresses;
   // By destination and prefix length.
   std::map<std::pair<IpAddress, uint8_t>, KernelRoute> routes;
 
@@ -83,20 +84,18 @@ bool is_source_of_other_channel(const IpAddress& address, const UplinkConfig& up
   });
 }
 
-// Selects a table for sockets that are bound to the interface of `uplinks.front()`. The other elements are the later
-// channels. If one of them has that interface too, `rule` is restricted to the source `addresses`.
-void plan_interface_rules(KernelRule rule, std::span<const UplinkConfig> uplinks, std::vector<IpAddress> addresses,
-                          std::set<KernelRule>& rules) {
-  rule.output_interface = uplinks.front().interface;
-  if (std::ranges::count(uplinks.subspan(1), rule.output_interface, &UplinkConfig::interface) == 0) {
-    rules.insert(rule);
-    return;
-  }
-  // An IPv4 socket without `source_address` is bound to the wildcard.
-  if (rule.is_ipv4 && !uplinks.front().source_address) addresses.push_back(IpAddress::from_ipv4(0));
-  for (const IpAddress& address : addresses) {
-    rule.source_address = address;
-    rules.insert(rule);
+// Selects the tables for sockets that are bound to their interfaces. Only the last table of an interface takes every
+// source address.
+void plan_interface_rules(const std::deque<UplinkTable>& tables, bool is_ipv4, std::set<KernelRule>& rules) {
+  for (auto table = tables.begin(); table != tables.end(); ++table) {
+    const std::string& interface = table->uplink->interface;
+    if (std::ranges::count(table + 1, tables.end(), table->interface_index, &UplinkTable::interface_index) == 0) {
+      rules.insert({table->id, is_ipv4, std::nullopt, interface});
+      continue;
+    }
+    for (const IpAddress& address : table->addresses) rules.insert({table->id, is_ipv4, address, interface});
+    // An IPv4 socket without `source_address` is bound to the wildcard.
+    if (is_ipv4 && !table->uplink->source_address) rules.insert({table->id, true, IpAddress::from_ipv4(0), interface});
   }
 }
 
@@ -114,16 +113,19 @@ uint32_t PolicyRouting::get_table_id(size_t channel_index) const {
   return config_.first_routing_table + static_cast<uint32_t>(channel_index);
 }
 
+// It exceeds the metrics of DHCP clients, and differs between the agents of one router.
+uint32_t PolicyRouting::get_fallback_metric() const { return INT32_MAX - config_.first_routing_table; }
+
 void PolicyRouting::remove_leftovers() {
   for (const KernelRoute& route : tables_.list_routes()) {
-    if (route.table_id >= get_table_id(0) && route.table_id < get_table_id(max_channel_count))
+    const bool is_fallback = route.table_id == Netlink::main_table_id && route.metric == get_fallback_metric();
+    if (is_fallback || (route.table_id >= get_table_id(0) && route.table_id < get_table_id(max_channel_count)))
       tables_.remove_entry(route);
   }
   for (size_t index = 0; index < max_channel_count; ++index) {
     for (const bool is_ipv4 : {true, false}) {
       while (tables_.remove_entry(KernelRule{get_table_id(index), is_ipv4})) {
       }
-      tables_.remove_entry(KernelRule{.table_id = get_table_id(index), .is_ipv4 = is_ipv4, .is_fallback = true});
     }
   }
 }
@@ -132,7 +134,9 @@ void PolicyRouting::refresh_tables() {
   monitor_.discard_notifications();
   failure_log_.run_step([this] {
     std::vector<KernelRoute> main_routes = tables_.list_routes();
-    std::erase_if(main_routes, [](const KernelRoute& route) { return route.table_id != Netlink::main_table_id; });
+    std::erase_if(main_routes, [this](const KernelRoute& route) {
+      return route.table_id != Netlink::main_table_id || route.metric == get_fallback_metric();
+    });
     Entries entries;
     for (const bool is_ipv4 : {true, false}) plan_tables(main_routes, is_ipv4, entries);
     install_entries(std::move(entries));
@@ -143,14 +147,6 @@ void PolicyRouting::set_fallback_enabled(bool is_enabled) {
   if (std::exchange(is_fallback_enabled_, is_enabled) != is_enabled) refresh_tables();
 }
 
-void PolicyRouting::plan_fallback_rule(const std::vector<size_t>& channel_indexes, bool is_ipv4,
-                                       Entries& entries) const {
-  if (!is_fallback_enabled_ || channel_indexes.empty()) return;
-  const size_t best_index =
-      std::ranges::min(channel_indexes, {}, [this](size_t index) { return config_.options.channel_policies[index]; });
-  entries.rules.insert({.table_id = get_table_id(best_index), .is_ipv4 = is_ipv4, .is_fallback = true});
-}
-
 void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const {
   std::set<unsigned> excluded_indexes{device_index_};
   for (const UplinkConfig& uplink : config_.uplinks) {
@@ -158,7 +154,7 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
   }
   std::deque<UplinkTable> tables;
   std::map<IpAddress, std::vector<UplinkTable*>> tables_by_address;
-  std::vector<size_t> fallback_indexes;
+  std::map<ChannelPolicy, KernelRoute> fallback_routes;
   for (size_t index = 0; index < config_.uplinks.size(); ++index) {
     const UplinkConfig& uplink = config_.uplinks[index];
     UplinkState state = read_uplink_state(uplink);
@@ -169,7 +165,8 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
     const auto default_route = find_default_route(uplink, state.interface_index, main_routes, is_ipv4);
     if (!default_route) continue;
 
-    UplinkTable& table = tables.emplace_back(UplinkTable{get_table_id(index), state.interface_index});
+    UplinkTable& table =
+        tables.emplace_back(UplinkTable{get_table_id(index), state.interface_index, &uplink, state.addresses});
     table.add_route(*default_route, /*is_throw=*/false);
     // The table has the uplink's own IPv4 networks, which another modem may have too. The main table decides for the
     // LAN.
@@ -178,9 +175,11 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
       const bool is_own = route.interface_index == state.interface_index;
       if (is_own || !excluded_indexes.contains(route.interface_index)) table.add_route(route, !is_own || !is_ipv4);
     }
-    plan_interface_rules({table.id, is_ipv4}, std::span(config_.uplinks).subspan(index), state.addresses,
-                         entries.rules);
-    if (uplink.gateway && uplink.gateway->is_ipv4() == is_ipv4) fallback_indexes.push_back(index);
+    if (is_fallback_enabled_ && uplink.gateway && uplink.gateway->is_ipv4() == is_ipv4) {
+      fallback_routes.try_emplace(config_.options.channel_policies[index],
+                                  KernelRoute{Netlink::main_table_id, default_route->destination, 0,
+                                              state.interface_index, uplink.gateway, get_fallback_metric()});
+    }
     for (const IpAddress& address : state.addresses) {
       std::vector<UplinkTable*>& sharing_tables = tables_by_address[address];
       if (std::ranges::count(sharing_tables, table.interface_index, &UplinkTable::interface_index) == 0)
@@ -189,7 +188,8 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
   }
   for (const auto& [address, sharing_tables] : tables_by_address)
     plan_source_rules(address, sharing_tables, config_.server.port, entries.rules);
-  plan_fallback_rule(fallback_indexes, is_ipv4, entries);
+  plan_interface_rules(tables, is_ipv4, entries.rules);
+  if (!fallback_routes.empty()) entries.routes.insert(fallback_routes.begin()->second);
   for (const UplinkTable& table : tables) {
     for (const auto& [destination, route] : table.routes) entries.routes.insert(route);
   }

@@ -24,7 +24,7 @@ class PolicyRouting {
   [[nodiscard]] int get_descriptor() const { return monitor_.get_descriptor(); }
   // A step that fails is logged and skipped.
   void refresh_tables();
-  // While enabled, packets for which the main table has no route use one uplink that has the key `gateway`.
+  // While enabled, the main table has a last default route through one uplink that has the key `gateway`.
   void set_fallback_enabled(bool is_enabled);
 
  private:
@@ -34,9 +34,9 @@ class PolicyRouting {
   };
 
   [[nodiscard]] uint32_t get_table_id(size_t channel_index) const;
+  [[nodiscard]] uint32_t get_fallback_metric() const;
   void remove_leftovers();
   void plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const;
-  void plan_fallback_rule(const std::vector<size_t>& channel_indexes, bool is_ipv4, Entries& entries) const;
   void install_entries(Entries entries);
 
   const AgentConfig& config_;

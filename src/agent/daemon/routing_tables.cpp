@@ -11,7 +11,6 @@ namespace stackbond {
 namespace {
 
 constexpr size_t max_reply_size = 32768;
-constexpr uint32_t fallback_rule_priority = 32768;
 // systemd-networkd deletes the routes and rules of every other protocol when it configures a link.
 constexpr uint8_t entry_protocol = RTPROT_KERNEL;
 
@@ -121,6 +120,7 @@ bool RoutingTables::change_route(uint16_t type, const KernelRoute& route) {
   NetlinkRequest request(type, get_change_flags(type), header);
   request.add_address(RTA_DST, route.destination);
   mnl_attr_put_u32(request.get_message(), RTA_TABLE, route.table_id);
+  if (route.metric != 0) mnl_attr_put_u32(request.get_message(), RTA_PRIORITY, route.metric);
   if (hops.size() > 1) {
     add_next_hops(route.destination, hops, request);
   } else {
@@ -138,7 +138,7 @@ bool RoutingTables::change_rule(uint16_t type, const KernelRule& rule) {
                                       .action = FR_ACT_TO_TBL,
                                       .flags = rule.is_forwarded_only ? FIB_RULE_INVERT : 0U});
   mnl_attr_put_u32(request.get_message(), FRA_TABLE, rule.is_exception ? Netlink::main_table_id : rule.table_id);
-  mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.is_fallback ? fallback_rule_priority : rule.table_id);
+  mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.table_id);
   if (type == RTM_NEWRULE) mnl_attr_put_u8(request.get_message(), FRA_PROTOCOL, entry_protocol);
   if (rule.source_address) request.add_address(FRA_SRC, *rule.source_address);
   if (rule.is_exception) mnl_attr_put_u32(request.get_message(), FRA_SUPPRESS_PREFIXLEN, 0);

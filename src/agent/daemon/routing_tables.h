@@ -42,8 +42,6 @@ struct KernelRule {
   bool is_forwarded_only = false;
   // Selects the main table instead, without its default routes.
   bool is_exception = false;
-  // Its priority instead follows those of the kernel's tables `main` and `default`.
-  bool is_fallback = false;
 
   friend auto operator<=>(const KernelRule&, const KernelRule&) = default;
 };
