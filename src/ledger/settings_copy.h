@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 
@@ -23,8 +24,10 @@ class SettingsCopy {
   // `update` is from a watch of `prefix`, which is group_prefix or pool_prefix.
   void apply_update(std::string_view prefix, const WatchUpdate& update) {
     has_group_ |= prefix == group_prefix;
+    if (update.is_snapshot && prefix == group_prefix) group_revision_ = 0;
     if (update.is_snapshot) std::erase_if(entries_, [&](const auto& entry) { return entry.first.starts_with(prefix); });
     for (const KeyValue& entry : update.entries) {
+      if (prefix == group_prefix) group_revision_ = std::max(group_revision_, entry.revision);
       if (entry.revision == 0) {
         entries_.erase(entry.key);
       } else if (is_process_key(entry.key) || is_drain_key(entry.key) || entry.key == outage_policy_key ||
@@ -37,6 +40,7 @@ class SettingsCopy {
   void export_settings(management::RecordPage& page) const {
     if (!has_group_ || page.has_settings()) return;
     management::CachedSettings& settings = *page.mutable_settings();
+    settings.set_group_revision(group_revision_);
     for (const auto& [key, entry] : entries_) {
       if (is_process_key(key)) {
         (*settings.mutable_process_records())[key] = entry.value;
@@ -50,6 +54,7 @@ class SettingsCopy {
 
  private:
   std::map<std::string, KeyValue> entries_;
+  Revision group_revision_ = 0;
   bool has_group_ = false;
 };
 

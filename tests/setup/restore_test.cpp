@@ -82,7 +82,7 @@ class RestoreTest : public testing::Test {
   }
 
   void reconcile(std::chrono::sys_seconds now = unset_clock) {
-    result_ = reconcile_backup(backup_, knowledge_, {now}, backup_revision_);
+    result_ = reconcile_backup(backup_, knowledge_, {now}, backup_revision_, process_revisions_);
   }
 
   ledger::BundleRecord get_record(uint32_t id) const {
@@ -91,6 +91,7 @@ class RestoreTest : public testing::Test {
 
   LedgerContents backup_;
   Revision backup_revision_ = 0;
+  KeyRevisions process_revisions_;
   GroupKnowledge knowledge_{.is_complete = true};
   Reconciliation result_;
 };
@@ -425,6 +426,7 @@ TEST_F(RestoreTest, FencesNoRemovedOwnerIfAllServersAreStopped) {
 }
 
 TEST_F(RestoreTest, KeepsTheRemovalOfAServerOrAGateway) {
+  backup_revision_ = 1;
   const KeyValue kept = make_member_entry(1, /*is_evicted=*/true);
   const KeyValue removed = make_member_entry(3, /*is_evicted=*/false);
   for (const KeyValue& member : {kept, removed}) backup_[member.key] = member.value;
@@ -443,6 +445,71 @@ TEST_F(RestoreTest, KeepsTheRemovalOfAServerOrAGateway) {
   EXPECT_TRUE(result_.contents.contains(make_gateway_key(GatewayId{9})));
   EXPECT_FALSE(result_.contents.contains(removed.key));
   EXPECT_FALSE(result_.contents.contains(make_gateway_key(GatewayId{3})));
+}
+
+TEST_F(RestoreTest, ErasesAServerOnlyIfACopyHasReachedItsRevision) {
+  const KeyValue added = make_member_entry(3, /*is_evicted=*/true);
+  backup_[added.key] = added.value;
+  const auto is_server_kept = [&](Revision read_revision) {
+    KeyValue other = make_member_entry(1, /*is_evicted=*/true);
+    other.revision = read_revision;
+    knowledge_.settings = survey_group(backup_, make_gateway_survey({other})).settings;
+    reconcile();
+    return result_.contents.contains(added.key);
+  };
+  // The backups of earlier versions have no revision, or only the highest one.
+  EXPECT_TRUE(is_server_kept(30));
+  backup_revision_ = 30;
+  EXPECT_TRUE(is_server_kept(29));
+  EXPECT_FALSE(is_server_kept(30));
+  const TemporaryDirectory directory;
+  write_backup_file(directory / "backup", {.process_revisions = {{added.key, 20}}});
+  process_revisions_ = read_backup_file(directory / "backup").process_revisions;
+  EXPECT_TRUE(is_server_kept(19));
+  EXPECT_FALSE(is_server_kept(20));
+  EXPECT_THAT(result_.warnings, testing::Contains(HasSubstr("the server with id 3 was removed")));
+  // The gateway's copy predates a restore that the backup follows.
+  backup_[make_bundle_key(BundleId{1})] = make_record("farm", first_address, 1005).SerializeAsString();
+  add_knowledge(1, make_record("", first_address, 5), 0);
+  EXPECT_TRUE(is_server_kept(900));
+}
+
+TEST_F(RestoreTest, FencesAnOwnerRemovedAfterTheBackupOnlyIfItMayRun) {
+  const KeyValue owner = make_member_entry(1, /*is_evicted=*/true);
+  backup_[owner.key] = owner.value;
+  process_revisions_[owner.key] = owner.revision;
+  knowledge_ = survey_group(backup_, make_gateway_survey({make_member_entry(2, /*is_evicted=*/true)}));
+  reconcile();
+  EXPECT_EQ(get_record(1).fenced_owner_id(), 1);
+  auto member = parse_ledger_record<ledger::MemberRecord>(owner);
+  member.set_has_left(true);
+  backup_[owner.key] = member.SerializeAsString();
+  reconcile();
+  EXPECT_EQ(get_record(1).fenced_owner_id(), 0);
+  // The server may have returned and won this epoch.
+  add_knowledge(1, make_record("", first_address, 6), 0);
+  reconcile();
+  EXPECT_EQ(get_record(1).fenced_owner_id(), 1);
+}
+
+TEST_F(RestoreTest, RanksARecordLastIfAGatewayHasANewerOneWithoutAnAddress) {
+  ledger::BundleRecord mill = make_record("mill", first_address + 1, 3);
+  mill.add_routed_prefixes("203.0.113.0/28");
+  add_knowledge(2, mill, 40);
+  add_knowledge(1, make_record("", first_address + 1, 6), 0);
+  knowledge_.records.back().add_routed_prefixes("203.0.113.0/28");
+  knowledge_.records.back().set_notice_revision(30);
+  // The gateway's copy is the stale one.
+  add_knowledge(2, make_record("", 0, 2), 0);
+  reconcile();
+  EXPECT_THAT(list_active_bindings(get_record(2)), ElementsAre("203.0.113.0/28", "100.64.0.3"));
+  knowledge_.records[1].set_notice_revision(50);
+  add_knowledge(2, make_record("", 0, 4), 0);
+  reconcile();
+  EXPECT_THAT(list_active_bindings(get_record(1)), ElementsAre("203.0.113.0/28", "100.64.0.3"));
+  EXPECT_THAT(list_active_bindings(get_record(2)), testing::IsEmpty());
+  EXPECT_FALSE(get_record(2).is_removed());
+  EXPECT_THAT(result_.warnings, testing::Contains(HasSubstr("subscriber mill without an address")));
 }
 
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {

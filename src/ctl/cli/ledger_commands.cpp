@@ -8,6 +8,7 @@
 #include "ctl/setup/cluster_creation.h"
 #include "ctl/setup/group_survey.h"
 #include "ledger/keys.h"
+#include "ledger/settings_copy.h"
 #include "monitoring/management_client.h"
 #include "supervisor/member_client.h"
 
@@ -123,6 +124,7 @@ Report run_ledger_backup(Context& context, const std::filesystem::path& path) {
   for (KeyValue& entry : context.ledger.read_prefix(std::string(ledger_prefix))) {
     backup.contents[entry.key] = std::move(entry.value);
     backup.revision = std::max(backup.revision, entry.revision);
+    if (is_process_key(entry.key)) backup.process_revisions[entry.key] = entry.revision;
   }
   write_backup_file(path, backup);
   return {{{"path", path.string()}, {"key_count", backup.contents.size()}},
@@ -143,7 +145,8 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   ChangeStamp stamp = create_change_stamp();
   stamp.earliest_time = backup.creation_time;
   stamp.actor = "restore by " + stamp.actor;
-  Reconciliation result = reconcile_backup(std::move(backup.contents), knowledge, stamp, backup.revision);
+  Reconciliation result =
+      reconcile_backup(std::move(backup.contents), knowledge, stamp, backup.revision, backup.process_revisions);
   // A member may have been removed since its admission. Those of the new cluster need none.
   for (auto& [key, value] : result.contents) {
     if (key.starts_with(supervisor::make_admission_key(""))) value = supervisor::removed_value;

@@ -25,6 +25,7 @@ void write_backup_file(const std::filesystem::path& path, const Backup& backup) 
   backup::Contents message;
   message.set_creation_time(backup.creation_time.time_since_epoch().count());
   message.set_revision(backup.revision);
+  message.mutable_process_revisions()->insert(backup.process_revisions.begin(), backup.process_revisions.end());
   for (const auto& [key, value] : backup.contents) {
     backup::Contents::Entry& entry = *message.add_entries();
     entry.set_key(key);
@@ -47,7 +48,8 @@ Backup read_backup_file(const std::filesystem::path& path) {
     throw std::invalid_argument(fmt::format("{} is truncated or damaged: its checksum differs", path.string()));
   }
   Backup backup{.creation_time = std::chrono::sys_seconds(std::chrono::seconds(message.creation_time())),
-                .revision = message.revision()};
+                .revision = message.revision(),
+                .process_revisions = {message.process_revisions().begin(), message.process_revisions().end()}};
   for (const backup::Contents::Entry& entry : message.entries()) backup.contents[entry.key()] = entry.value();
   return backup;
 }

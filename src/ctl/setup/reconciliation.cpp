@@ -41,11 +41,21 @@ struct MergedRecord {
   Source source = Source::backup;
   Revision revision = 0;
   uint32_t highest_epoch = 0;
+  // Among the running processes' copies, apart from epoch 0.
+  uint32_t lowest_epoch = UINT32_MAX;
+  // The highest epoch at which a gateway's copy has no address.
+  uint32_t unbound_epoch = 0;
   // Empty for a newer subscriber.
   ledger::BundleRecord backup_record;
   // This shows that the running processes have used the backup's cluster.
   bool has_copy_of_backup_epoch = false;
   bool has_traffic = false;
+
+  // This does not prove a removal: an earlier restore may have cleared the address.
+  [[nodiscard]] bool has_stale_bindings() const { return unbound_epoch > record.epoch(); }
+  [[nodiscard]] bool may_have_copy_of_earlier_cluster() const {
+    return uint64_t{lowest_epoch} + epoch_margin <= highest_epoch;
+  }
 };
 
 LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix) {
@@ -150,10 +160,12 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
     if (cached.shard_id() != 0) record.set_gateway_id(cached.shard_id());
     MergedRecord& merged = records[cached.bundle_id()];
     merged.highest_epoch = std::max(merged.highest_epoch, record.epoch());
+    if (record.epoch() != 0) merged.lowest_epoch = std::min(merged.lowest_epoch, record.epoch());
     merged.has_copy_of_backup_epoch |=
         !merged.backup_record.name().empty() && record.epoch() == merged.backup_record.epoch();
     if (is_from_gateway(cached)) {
       merged.has_traffic |= sum_traffic_bytes(parse_ledger_record<ledger::Account>({"", cached.account()})) > 0;
+      if (record.ipv4_address() == 0) merged.unbound_epoch = std::max(merged.unbound_epoch, record.epoch());
       gateway_records.emplace_back(cached.bundle_id(), std::move(record));
     } else {
       merge_server_record(merged, record, cached.revision());
@@ -163,8 +175,9 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
   for (const auto& [id, record] : gateway_records) merge_gateway_record(records[id], record);
   std::vector<MergedRecord> result;
   for (auto& [id, merged] : records) result.emplace_back(std::move(merged)).id = BundleId{id};
-  std::ranges::sort(result, std::greater(),
-                    [](const MergedRecord& merged) { return std::tuple(merged.source, merged.revision, merged.id); });
+  std::ranges::sort(result, std::greater(), [](const MergedRecord& merged) {
+    return std::tuple(!merged.has_stale_bindings(), merged.source, merged.revision, merged.id);
+  });
   return result;
 }
 
@@ -352,23 +365,43 @@ SocketAddress parse_process_address(const std::string& key, const std::string& v
   return SocketAddress::parse(text).value_or(SocketAddress());
 }
 
-// A deletion has no revision, so a server or a gateway counts as removed only if no process has its record.
-void erase_removed_processes(const GroupKnowledge& knowledge, LedgerContents& contents) {
+// A deletion has no revision, so a server or a gateway counts as removed only if no process has its record, and one
+// has read the ledger up to that record's revision. Returns the erased records.
+LedgerContents erase_removed_processes(const GroupKnowledge& knowledge, Revision backup_revision,
+                                       const KeyRevisions& process_revisions, Reconciliation& result) {
+  Revision read_revision = 0;
   std::set<std::string> known_keys;
   // The processes that have answered, and that the copies lack because they are stale.
   std::set<SocketAddress> unlisted_addresses = knowledge.server_addresses;
   unlisted_addresses.insert(knowledge.gateway_addresses.begin(), knowledge.gateway_addresses.end());
   for (const management::CachedSettings& settings : knowledge.settings) {
+    read_revision = std::max(read_revision, settings.group_revision());
     for (const auto& [key, value] : settings.process_records()) {
       known_keys.insert(key);
       unlisted_addresses.erase(parse_process_address(key, value));
     }
   }
-  if (known_keys.empty()) return;
-  std::erase_if(contents, [&](const auto& entry) {
-    return is_process_key(entry.first) && !known_keys.contains(entry.first) &&
-           !unlisted_addresses.contains(parse_process_address(entry.first, entry.second));
-  });
+  if (known_keys.empty()) return {};
+  LedgerContents erased;
+  for (const auto& [key, value] : select_entries(result.contents, std::string(group_prefix))) {
+    if (!is_process_key(key) || known_keys.contains(key)) continue;
+    const Revision revision = process_revisions.contains(key) ? process_revisions.at(key) : backup_revision;
+    const SocketAddress address = parse_process_address(key, value);
+    if (revision == 0 || read_revision < revision || unlisted_addresses.contains(address)) continue;
+    erased.insert(result.contents.extract(key));
+    result.warnings.push_back(fmt::format("the {} with id {} was removed after the backup, and stays removed",
+                                          key.starts_with(member_prefix) ? "server" : "gateway",
+                                          parse_key_id(key).value_or(0)));
+  }
+  return erased;
+}
+
+// Returns whether the fenced owner is removed, and had shut down before the backup. If the bundle has a later epoch
+// than the backup's, that server may have returned, and it may still run.
+bool has_removed_owner_left(const MergedRecord& merged, const LedgerContents& removed_processes) {
+  const auto entry = removed_processes.find(make_member_key(static_cast<ServerId>(merged.record.fenced_owner_id())));
+  return entry != removed_processes.end() && merged.highest_epoch == merged.backup_record.epoch() &&
+         parse_ledger_record<ledger::MemberRecord>({entry->first, entry->second}).has_left();
 }
 
 // A shard stays with the gateway that serves it, so no other one starts to while that process still runs. Any other
@@ -458,7 +491,7 @@ void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge) {
 }
 
 Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp,
-                                Revision backup_revision) {
+                                Revision backup_revision, const KeyRevisions& process_revisions) {
   std::vector<MergedRecord> records =
       merge_records(extract_prefix(contents, bundle_prefix), backup_revision, knowledge);
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
@@ -468,9 +501,12 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   extract_prefix(contents, std::string(ledger_prefix) + "notices/");
   extract_prefix(contents, radius::accounting_prefix);
   const std::set<uint32_t> stopped_server_ids = evict_members(knowledge, contents);
-  erase_removed_processes(knowledge, contents);
   restore_shards(knowledge, stamp.time, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
+  LedgerContents removed_processes;
+  // The revisions of an earlier cluster can exceed those of newer records.
+  if (std::ranges::none_of(records, &MergedRecord::may_have_copy_of_earlier_cluster))
+    removed_processes = erase_removed_processes(knowledge, backup_revision, process_revisions, result);
   result.accounts = extract_prefix(result.contents, std::string(ledger_prefix) + "accounts/");
   merge_accounts(result.accounts, knowledge);
   check_counter_sources(records, knowledge, result);
@@ -491,9 +527,15 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   }
   restore_names(records, result.contents);
   for (MergedRecord& merged : records) {
+    if (merged.has_stale_bindings() && !merged.record.is_removed()) {
+      result.warnings.push_back(fmt::format(
+          "a gateway has a newer record of subscriber {} without an address: if it was removed, remove it again",
+          merged.record.name()));
+    }
     restore_token(merged, result);
     release_bundle(merged, min_epoch);
-    if (knowledge.are_all_servers_stopped || stopped_server_ids.contains(merged.record.fenced_owner_id()))
+    if (knowledge.are_all_servers_stopped || stopped_server_ids.contains(merged.record.fenced_owner_id()) ||
+        has_removed_owner_left(merged, removed_processes))
       merged.record.clear_fenced_owner_id();
     restore_bindings(merged, result);
   }

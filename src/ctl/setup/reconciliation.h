@@ -50,7 +50,7 @@ struct Reconciliation {
 // Returns a ledger in which no bundle has an owner, every epoch is above all earlier ones, and every address that a
 // process knew is bound. The earliest_time of `stamp` is that of the backup.
 Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& knowledge, const ChangeStamp& stamp,
-                                Revision backup_revision = 0);
+                                Revision backup_revision = 0, const KeyRevisions& process_revisions = {});
 
 // Replaces each bundle's counters in `accounts` with those of a gateway or else of an owner, unless they are lower.
 void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge);
