@@ -259,6 +259,9 @@ void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint
     if (!session.is_start_acknowledged() || session.terminate_cause() == 0) continue;
     // The site's current session may have been merged into the last one.
     if (was_full) schedule_.mark_urgent(id, now);
+    // A server counts sessions by User-Name, so this Stop may end the limit of a subscriber that was added again.
+    const BundleId latest_id = schedule_.find_latest_id(entries_[id].name).value_or(id);
+    if (latest_id != id) limits_.record_stop(latest_id, now);
     if (!limits_.record_stop(id, now) || !is_open_session_next) continue;
     account.mutable_sessions(0)->set_is_class_pending(true);
     schedule_.mark_urgent(id, now);

@@ -35,6 +35,7 @@ BundleRecords Schedule::take_due_subscribers(const BundleRecords& records, TimeP
     const uint64_t session_id = get_online_session_id(record);
     const auto [iterator, is_new] = entries_.try_emplace(id, Entry{session_id, now, is_first_call});
     Entry& entry = iterator->second;
+    if (is_new && !record.is_removed()) ids_by_name_[record.name()] = id;
     if (entry.is_pending) continue;
     if (!is_first_call && session_id != 0 && (is_new || entry.session_id != session_id)) changed_ids_.push_back(id);
     if (entry.session_id != session_id) entry = {session_id, entry.is_periodic ? now + change_delay_ : entry.due_time};
@@ -56,6 +57,11 @@ BundleRecords Schedule::take_due_subscribers(const BundleRecords& records, TimeP
 std::set<BundleId> Schedule::list_removed_ids(const std::string& name) const {
   const auto entry = removed_ids_by_name_.find(name);
   return entry != removed_ids_by_name_.end() ? entry->second : std::set<BundleId>();
+}
+
+std::optional<BundleId> Schedule::find_latest_id(const std::string& name) const {
+  const auto entry = ids_by_name_.find(name);
+  return entry != ids_by_name_.end() ? std::optional(entry->second) : std::nullopt;
 }
 
 void Schedule::mark_processed(BundleId id, TimePoint now, Duration max_delay) {

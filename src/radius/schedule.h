@@ -26,6 +26,8 @@ class Schedule {
   [[nodiscard]] const std::vector<BundleId>& get_changed_ids() const { return changed_ids_; }
   // Returns the removed subscribers with `name` that take_due_subscribers() has seen.
   [[nodiscard]] std::set<BundleId> list_removed_ids(const std::string& name) const;
+  // Returns the latest subscriber with `name` that take_due_subscribers() has seen while it was not removed.
+  [[nodiscard]] std::optional<BundleId> find_latest_id(const std::string& name) const;
   // Makes the subscriber due after the interval, or after `max_delay` if that is shorter.
   void mark_processed(BundleId id, TimePoint now, Duration max_delay = Duration::max());
   // The subscriber is not due until it is marked again. A change of its session takes effect then.
@@ -51,6 +53,7 @@ class Schedule {
   absl::flat_hash_map<BundleId, Entry> entries_;
   std::vector<BundleId> changed_ids_;
   absl::flat_hash_map<std::string, std::set<BundleId>> removed_ids_by_name_;
+  absl::flat_hash_map<std::string, BundleId> ids_by_name_;
 };
 
 }  // namespace stackbond::radius

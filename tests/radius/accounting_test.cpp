@@ -333,6 +333,15 @@ TEST_F(AccountingTest, AStartFollowsTheStopOfARemovedSubscriberWithTheSameName) 
   EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start"));
 }
 
+TEST_F(AccountingTest, AsksAboutAReaddedSubscriberAfterTheStopOfTheRemovedOne) {
+  set_session(7);
+  run_seconds(5);
+  recreate_subscriber();
+  limits.record_answer(BundleId{3}, true);
+  run_seconds(5);
+  EXPECT_THAT(limits.take_stopped_ids(), ElementsAre(BundleId{3}));
+}
+
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {
   run_seconds(5);
   const Revision revision = store.get_revision();
