@@ -17,6 +17,8 @@ constexpr Duration exchange_wait_time = 75ms;
 constexpr Duration record_retry_delay = 1s;
 // The maximum time for which a Start waits for the subscriber's first answer. It covers three silent servers.
 constexpr Duration class_timeout = 20s;
+// The maximum of Entry::predecessor_wait_time. A server may ignore a removed subscriber's records forever.
+constexpr Duration predecessor_timeout = 30s;
 
 KeyValue read_origin_entry(LedgerClient& ledger) {
   return ledger.read_keys({std::string(accounting_origin_key)}).front();
@@ -207,14 +209,21 @@ bool Accountant::defer_start(BundleId id, TimePoint now) {
   if (entry.account.sessions().empty()) return false;
   const AccountingSession& session = entry.account.sessions(0);
   if (session.is_start_acknowledged() || session.is_class_pending()) return false;
-  // A server counts sessions by User-Name, so the records of a removed subscriber with that name go first.
-  for (const BundleId removed_id : schedule_.list_removed_ids(entry.name)) {
-    if (removed_id < id && entries_.contains(removed_id) && entries_.at(removed_id).is_queued) return true;
-  }
   if (std::exchange(entry.delayed_start_time, session.start_time()) != session.start_time())
     limits_.delay_start_until_answer(id, now);
   limits_.delay_start_during_outage(id, now);
-  return !limits_.may_send_start(id, now);
+  const std::optional<TimePoint> previous_time = std::exchange(entry.predecessor_check_time, std::nullopt);
+  if (!limits_.may_send_start(id, now)) return true;
+  // A server counts sessions by User-Name, so the records of a removed subscriber with that name go first.
+  const bool is_predecessor_queued =
+      std::ranges::any_of(schedule_.list_removed_ids(entry.name), [&](BundleId removed_id) {
+        return removed_id < id && entries_.contains(removed_id) && entries_.at(removed_id).is_queued;
+      });
+  if (!is_predecessor_queued) return false;
+  entry.predecessor_wait_time += now - previous_time.value_or(now);
+  if (entry.predecessor_wait_time >= predecessor_timeout) return false;
+  entry.predecessor_check_time = now;
+  return true;
 }
 
 void Accountant::start_request(BundleId id) {
@@ -246,6 +255,8 @@ void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint
     const AccountingSession session = std::move(sent_sessions_.extract(id).mapped());
     limits_.record_accounting_result(id, response.has_value(), now);
     if (!response) {
+      // The Start was a probe during an outage, so it waits again.
+      if (!session.is_start_acknowledged()) entries_[id].predecessor_wait_time = {};
       retry_queue_.emplace_back(now + record_retry_delay, id);
       continue;
     }

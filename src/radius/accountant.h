@@ -37,6 +37,10 @@ class Accountant {
     bool is_start_unsent = false;
     // The start_time of the latest session for which SessionLimits::delay_start_until_answer() was called.
     std::optional<int64_t> delayed_start_time;
+    // How long its Starts have waited only for a removed subscriber with its name, since its latest unanswered Start.
+    Duration predecessor_wait_time{};
+    // When defer_start() last updated predecessor_wait_time, if that wait continues.
+    std::optional<TimePoint> predecessor_check_time;
   };
 
   // Returns false if that is not possible yet.

@@ -31,7 +31,7 @@ class AccountingTest : public testing::Test, protected RadiusGroup, protected As
   Results collect_results(Duration /*timeout*/) override {
     Results results;
     for (const auto& [key, request] : pending_requests_) {
-      if (is_exchange_blocked_ || request.find_value("User-Name") == ignored_name_) continue;
+      if (is_exchange_blocked_ || key == ignored_key_ || request.find_value("User-Name") == ignored_name_) continue;
       if (is_server_up_) record_request(codec_.decode_request(codec_.encode_request(request, 0)));
       results[key] =
           is_server_up_ && !loses_responses_ ? std::optional(Packet{Code::accounting_response}) : std::nullopt;
@@ -90,6 +90,7 @@ class AccountingTest : public testing::Test, protected RadiusGroup, protected As
   bool is_exchange_blocked_ = false;
   // This subscriber's request stays pending.
   std::string ignored_name_;
+  std::optional<uint32_t> ignored_key_;
   bool is_server_up_ = true;
   bool loses_responses_ = false;
   bool is_gateway_up_ = true;
@@ -340,6 +341,39 @@ TEST_F(AccountingTest, AsksAboutAReaddedSubscriberAfterTheStopOfTheRemovedOne) {
   limits.record_answer(BundleId{3}, true);
   run_seconds(5);
   EXPECT_THAT(limits.take_stopped_ids(), ElementsAre(BundleId{3}));
+}
+
+TEST_F(AccountingTest, AnUnansweredStopOfARemovedSubscriberDelaysOnlyOneStartUntilATimeout) {
+  set_session(7);
+  run_seconds(5);
+  ignored_key_ = 1;
+  recreate_subscriber();
+  set_session(8);
+  run_seconds(35);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "start"));
+  set_session(9);
+  run_seconds(5);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "start", "stop", "start"));
+}
+
+TEST_F(AccountingTest, AStartFollowsTheStopOfARemovedSubscriberAfterALongOutage) {
+  set_session(7);
+  run_seconds(5);
+  is_server_up_ = false;
+  recreate_subscriber();
+  limits.record_request(BundleId{3});
+  set_session(8);
+  run_seconds(100);
+  is_server_up_ = true;
+  ignored_key_ = 1;
+  limits.record_answer(BundleId{3}, true);
+  run_seconds(5);
+  ignored_key_.reset();
+  run_seconds(3);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "stop"));
+  limits.record_answer(BundleId{3}, false);
+  run_seconds(2);
+  EXPECT_EQ(types_.back(), "start");
 }
 
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {
