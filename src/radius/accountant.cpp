@@ -114,7 +114,7 @@ void Accountant::copy_classes(std::map<BundleId, Account>& accounts, TimePoint n
       keys.push_back(make_authorization_key(id));
       sessions.push_back(&session);
       // This precedes the read, because the Authorizer stores an answer before it permits the Start.
-      session.set_is_class_pending(!limits_.may_send_start(id, now));
+      session.set_is_class_pending(!limits_.may_send_start(id, now, session.terminate_cause() != 0));
     }
   }
   const int64_t wall_time = to_stored_time(ledger_.create_stamp().time);
@@ -213,7 +213,7 @@ bool Accountant::defer_start(BundleId id, TimePoint now) {
     limits_.delay_start_until_answer(id, now);
   limits_.delay_start_during_outage(id, now);
   const std::optional<TimePoint> previous_time = std::exchange(entry.predecessor_check_time, std::nullopt);
-  if (!limits_.may_send_start(id, now)) return true;
+  if (!limits_.may_send_start(id, now, session.terminate_cause() != 0)) return true;
   // A server counts sessions by User-Name, so the records of a removed subscriber with that name go first.
   const bool is_predecessor_queued =
       std::ranges::any_of(schedule_.list_removed_ids(entry.name), [&](BundleId removed_id) {
@@ -267,6 +267,7 @@ void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint
                                       account.sessions(0).start_time() == session.start_time();
     const bool was_full = account.sessions_size() >= max_unacknowledged_session_count;
     if (acknowledge_request(account, session)) enqueue_subscriber(id);
+    if (!session.is_start_acknowledged()) limits_.record_start(id);
     if (!session.is_start_acknowledged() || session.terminate_cause() == 0) continue;
     // The site's current session may have been merged into the last one.
     if (was_full) schedule_.mark_urgent(id, now);

@@ -56,6 +56,7 @@ class SessionLimits {
     const std::lock_guard lock(mutex_);
     pending_ids_.erase(id);
     unverified_ids_.erase(id);
+    timed_out_ids_.erase(id);
     delayed_ids_.erase(id);
     blocked_ids_.erase(id);
     if (is_at_limit) {
@@ -63,6 +64,12 @@ class SessionLimits {
     } else {
       start_delays_.erase(id);
     }
+  }
+
+  // Call it when a server has acknowledged a Start.
+  void record_start(BundleId id) {
+    const std::lock_guard lock(mutex_);
+    if (pending_ids_.contains(id)) timed_out_ids_.insert(id);
   }
 
   // Call it when a server has acknowledged a Stop. Returns whether the next Start waits for an answer.
@@ -119,8 +126,10 @@ class SessionLimits {
     return std::exchange(stopped_ids_, {});
   }
 
-  [[nodiscard]] bool may_send_start(BundleId id, TimePoint now) const {
+  // A session that has ended does not wait for an answer that an earlier Start has missed, or the delays would add up.
+  [[nodiscard]] bool may_send_start(BundleId id, TimePoint now, bool has_session_ended = false) const {
     const std::lock_guard lock(mutex_);
+    if (has_session_ended && timed_out_ids_.contains(id)) return true;
     return !blocked_ids_.contains(id) && (!start_delays_.contains(id) || start_delays_.at(id).end_time <= now);
   }
 
@@ -148,6 +157,8 @@ class SessionLimits {
   std::set<BundleId> pending_ids_;
   // The pending subscribers that have had no answer since record_restart(). Their request may not be due yet.
   std::set<BundleId> unverified_ids_;
+  // The pending subscribers with a Start that was acknowledged before the answer.
+  std::set<BundleId> timed_out_ids_;
   std::set<BundleId> stopped_ids_;
   // The pending subscribers whose Start has been delayed since their latest unanswered Accounting-Request.
   std::set<BundleId> delayed_ids_;

@@ -376,6 +376,17 @@ TEST_F(AccountingTest, AStartFollowsTheStopOfARemovedSubscriberAfterALongOutage)
   EXPECT_EQ(types_.back(), "start");
 }
 
+TEST_F(AccountingTest, StartDelaysDoNotAccumulateDuringAnAuthorizationOutage) {
+  set_session(1);
+  run_seconds(5);
+  limits.record_request(BundleId{1});
+  for (const uint64_t session_id : {2, 3, 4, 5, 6, 0}) {
+    set_session(session_id);
+    run_seconds(6);
+  }
+  EXPECT_EQ(std::ranges::count(types_, "stop"), 6);
+}
+
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {
   run_seconds(5);
   const Revision revision = store.get_revision();
