@@ -114,6 +114,7 @@ void Accountant::copy_classes(std::map<BundleId, Account>& accounts, TimePoint n
       keys.push_back(make_authorization_key(id));
       sessions.push_back(&session);
       // This precedes the read, because the Authorizer stores an answer before it permits the Start.
+      if (limits_.needs_answer(id)) unanswered_start_times_[id].insert(session.start_time());
       session.set_is_class_pending(!limits_.may_send_start(id, now, session.terminate_cause() != 0));
     }
   }
@@ -127,22 +128,44 @@ void Accountant::copy_classes(std::map<BundleId, Account>& accounts, TimePoint n
   }
 }
 
-void Accountant::refresh_classes(std::vector<BundleId> ids) {
-  std::erase_if(ids, [&](BundleId id) { return !entries_[id].is_start_unsent; });
-  if (ids.empty() || options_.authorization_servers.empty()) return;
+void Accountant::refresh_classes(const StartTimes& start_times) {
+  if (start_times.empty() || options_.authorization_servers.empty()) return;
   std::vector<std::string> keys;
-  std::ranges::transform(ids, std::back_inserter(keys), make_authorization_key);
+  for (const auto& [id, times] : start_times) keys.push_back(make_authorization_key(id));
   std::map<BundleId, Account> accounts;
-  auto id = ids.begin();
+  auto next_subscriber = start_times.begin();
   for (const KeyValue& key_value : ledger_.read_keys(keys)) {
-    const Entry& entry = entries_[*id];
-    Account& account = accounts[*id++] = entry.account;
+    const auto& [id, times] = *next_subscriber++;
     const auto authorization = parse_ledger_record<Authorization>(key_value);
     // A rejection has no Class, and must not remove that of the session's Access-Accept.
-    if (!authorization.classes().empty() || !authorization.answer().is_suspended())
-      *account.mutable_sessions(0)->mutable_classes() = authorization.classes();
+    if (authorization.classes().empty() && authorization.answer().is_suspended()) continue;
+    const Entry& entry = entries_[id];
+    Account& account = accounts[id] = entry.account;
+    for (int index = entry.is_start_unsent ? 0 : 1; index < account.sessions_size(); ++index) {
+      if (times.contains(account.sessions(index).start_time()))
+        *account.mutable_sessions(index)->mutable_classes() = authorization.classes();
+    }
   }
   store_accounts(accounts);
+}
+
+Accountant::StartTimes Accountant::take_outdated_sessions(const std::vector<BundleId>& sending_ids) {
+  StartTimes start_times;
+  for (const BundleId id : sending_ids) {
+    if (unanswered_start_times_.contains(id) && !limits_.needs_answer(id))
+      start_times.insert(unanswered_start_times_.extract(id));
+    const Entry& entry = entries_[id];
+    if (!entry.is_start_unsent) continue;
+    const AccountingSession& session = entry.account.sessions(0);
+    if (session.terminate_cause() == 0 && session.bundle_session_id() == schedule_.get_session_id(id))
+      start_times[id].insert(session.start_time());
+  }
+  std::erase_if(unanswered_start_times_, [&](const auto& subscriber) {
+    if (start_times.size() >= max_batch_size || limits_.needs_answer(subscriber.first)) return false;
+    start_times[subscriber.first].insert(subscriber.second.begin(), subscriber.second.end());
+    return true;
+  });
+  return start_times;
 }
 
 std::vector<BundleId> Accountant::store_accounts(const std::map<BundleId, Account>& accounts) {
@@ -200,7 +223,7 @@ void Accountant::start_requests(TimePoint now) {
   for (; ids.size() < capacity && !queue_.empty(); queue_.pop_front()) select_subscriber(queue_.front());
   queue_.insert(queue_.end(), deferred_ids.begin(), deferred_ids.end());
   // This follows defer_start(), because the Authorizer stores an answer before it permits the Start.
-  refresh_classes(ids);
+  refresh_classes(take_outdated_sessions(ids));
   for (const BundleId id : ids) start_request(id);
 }
 
@@ -233,6 +256,7 @@ void Accountant::start_request(BundleId id) {
     return;
   }
   entry.is_start_unsent = false;
+  if (unanswered_start_times_.contains(id)) unanswered_start_times_[id].erase(entry.account.sessions(0).start_time());
   sent_sessions_[id] = entry.account.sessions(0);
   exchange_.start_request(
       to_underlying(id), make_accounting_request(options_, id, entry.name, entry.account, ledger_.create_stamp().time));

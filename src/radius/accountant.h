@@ -25,6 +25,9 @@ class Accountant {
   void process_subscribers(const BundleRecords& records, TimePoint now);
 
  private:
+  // Identifies sessions by subscriber and start_time.
+  using StartTimes = std::map<BundleId, std::set<int64_t>>;
+
   struct Entry {
     Account account;
     Revision revision = 0;
@@ -46,8 +49,11 @@ class Accountant {
   // Returns false if that is not possible yet.
   bool exclude_earlier_usage();
   void copy_classes(std::map<BundleId, Account>& accounts, TimePoint now);
-  // Stores the latest answer's Class in the first session of each subscriber, if its Start is unsent.
-  void refresh_classes(std::vector<BundleId> ids);
+  // Stores the latest answer's Class in each session of `start_times` whose Start is unsent.
+  void refresh_classes(const StartTimes& start_times);
+  // Returns the sessions to which the latest answer belongs: those that have had no other, and the current session of
+  // each of `sending_ids`.
+  StartTimes take_outdated_sessions(const std::vector<BundleId>& sending_ids);
   // Returns the subscribers whose account is now as given. The others' entries are refreshed.
   std::vector<BundleId> store_accounts(const std::map<BundleId, Account>& accounts);
   void enqueue_subscriber(BundleId id);
@@ -66,6 +72,8 @@ class Accountant {
   Schedule schedule_;
   KeyValue origin_entry_;
   absl::flat_hash_map<BundleId, Entry> entries_;
+  // The unsent sessions whose Class was copied before their answer.
+  StartTimes unanswered_start_times_;
   // The subscribers that have a request to send.
   std::deque<BundleId> queue_;
   // Those whose request was not answered, each with the time of its retry.

@@ -28,6 +28,10 @@ class Schedule {
   [[nodiscard]] std::set<BundleId> list_removed_ids(const std::string& name) const;
   // Returns the latest subscriber with `name` that take_due_subscribers() has seen while it was not removed.
   [[nodiscard]] std::optional<BundleId> find_latest_id(const std::string& name) const;
+  // Returns get_online_session_id() of the record that take_due_subscribers() last applied.
+  [[nodiscard]] uint64_t get_session_id(BundleId id) const {
+    return entries_.contains(id) ? entries_.at(id).session_id : 0;
+  }
   // Makes the subscriber due after the interval, or after `max_delay` if that is shorter.
   void mark_processed(BundleId id, TimePoint now, Duration max_delay = Duration::max());
   // The subscriber is not due until it is marked again. A change of its session takes effect then.

@@ -126,6 +126,12 @@ class SessionLimits {
     return std::exchange(stopped_ids_, {});
   }
 
+  // Returns whether an Access-Request is pending, or the latest answer was a rejection because of the limit.
+  [[nodiscard]] bool needs_answer(BundleId id) const {
+    const std::lock_guard lock(mutex_);
+    return pending_ids_.contains(id) || start_delays_.contains(id);
+  }
+
   // A session that has ended does not wait for an answer that an earlier Start has missed, or the delays would add up.
   [[nodiscard]] bool may_send_start(BundleId id, TimePoint now, bool has_session_ended = false) const {
     const std::lock_guard lock(mutex_);

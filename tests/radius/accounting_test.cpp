@@ -291,11 +291,13 @@ TEST_F(AccountingTest, EveryUnsentStartTakesTheLatestClass) {
   set_session(7);
   run_seconds(5);
   is_server_up_ = false;
+  limits.record_request(BundleId{1});
   for (const uint64_t session_id : {8, 9}) {
     set_session(session_id);
     run_seconds(5);
   }
   set_class("0xbb");
+  limits.record_answer(BundleId{1}, false);
   is_server_up_ = true;
   run_seconds(5);
   const auto has_new_class = testing::Key(testing::EndsWith("0xbb"));
@@ -385,6 +387,25 @@ TEST_F(AccountingTest, StartDelaysDoNotAccumulateDuringAnAuthorizationOutage) {
     run_seconds(6);
   }
   EXPECT_EQ(std::ranges::count(types_, "stop"), 6);
+}
+
+TEST_F(AccountingTest, EachSessionKeepsTheClassOfItsOwnAnswerDuringAnAccountingOutage) {
+  set_session(1);
+  run_seconds(5);
+  is_server_up_ = false;
+  for (const uint64_t session_id : {2, 3, 4}) {
+    set_session(session_id);
+    limits.record_request(BundleId{1});
+    // This answer arrives after its session is recorded.
+    if (session_id == 3) run_seconds(5);
+    set_class("0x0" + std::to_string(session_id));
+    limits.record_answer(BundleId{1}, false);
+    run_seconds(5);
+  }
+  is_server_up_ = true;
+  run_seconds(10);
+  const auto has_class = [](const char* value) { return testing::Key(testing::EndsWith(value)); };
+  EXPECT_THAT(sessions_, ElementsAre(has_class("0x01"), has_class("0x02"), has_class("0x03"), has_class("0x04")));
 }
 
 TEST_F(AccountingTest, WritesNothingForAnOfflineSubscriber) {
