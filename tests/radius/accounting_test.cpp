@@ -350,6 +350,9 @@ TEST_F(AccountingTest, AnUnansweredStopOfARemovedSubscriberDelaysOnlyOneStartUnt
   run_seconds(5);
   ignored_key_ = 1;
   recreate_subscriber();
+  store.write_key(make_authorization_key(BundleId{3}), "");
+  // The Stop is queued after the usage has settled.
+  run_seconds(5);
   set_session(8);
   run_seconds(35);
   EXPECT_THAT(types_, ElementsAre("on", "start", "start"));
