@@ -8,6 +8,7 @@
 
 **Fix.** It also reads the accounts of the removed subscribers with that name. The new Start waits for their queued records,
 because it could otherwise precede the Stop and hide the answer.
+[A later fix](unanswered_stop_blocks_readded_subscriber.md) limits that wait.
 
 **Cost.** An index of the removed subscribers by name, in memory.
 

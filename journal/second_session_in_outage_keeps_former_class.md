@@ -9,6 +9,7 @@ newest session, and only if its own Start had waited.
 
 **Fix.** `Class` is copied again before the first transmission of every Start. An Access-Accept without `Class` now removes it. It
 stays after a rejection, and if an earlier leader may have sent the Start.
+[A later fix](accounting_outage_replaces_class_of_ended_sessions.md) excludes ended sessions that had their own answer.
 
 **Cost.** One ledger read per batch of Starts.
 

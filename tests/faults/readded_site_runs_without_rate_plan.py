@@ -1,0 +1,38 @@
+#!/usr/bin/python3 -B
+"""RADIUS-3 and RADIUS-4: with a session limit, an account's settings apply when its former session ends.
+
+A connected subscriber with Simultaneous-Use := 1 is removed and added again, and its site connects at once. FreeRADIUS
+answers every request. With --control the subscriber is added after the Stop.
+"""
+
+from fixture.radius_group import Group
+from fixture.radius_sql import SqlFreeRadius
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.system import poll_until, run_command, wait_until
+
+ANSWER_TIMEOUT_S = 10
+
+
+def check_rate_plan():
+    group = Group(WORK_DIRECTORY)
+    server = SqlFreeRadius(group, ["farm"], has_session_check=True)
+    server.run_query("INSERT INTO radcheck VALUES (NULL, 'farm', 'Simultaneous-Use', ':=', '1')")
+    server.run_query("INSERT INTO radreply VALUES (NULL, 'farm', 'Mikrotik-Rate-Limit', '=', '1M/5M')")
+    group.add_subscriber("farm")
+    group.start_connector()
+    group.wait_for_answer("farm")
+    group.start_site("farm")
+    wait_until("the session is in radacct", lambda: server.run_query("SELECT * FROM radacct"), 15)
+    group.stop_process("agent-farm")
+    run_command(f"ip netns delete farm; rm -r {WORK_DIRECTORY}/site-farm")
+    group.run_ctl("subscriber remove farm")
+    if IS_CONTROL:
+        wait_until("the session has stopped", lambda: server.list_records("farm", "Stop"), 15)
+    group.add_subscriber("farm")
+    group.start_site("farm")
+    wait_until("the session has stopped", lambda: server.list_records("farm", "Stop"), 15)
+    poll_until(lambda: group.get_subscriber("farm")["down_mbps"] == 5, ANSWER_TIMEOUT_S, 0.5)
+    return compare_values({"down_mbps": 5}, {"down_mbps": group.get_subscriber("farm")["down_mbps"]})
+
+
+run_test(check_rate_plan)
