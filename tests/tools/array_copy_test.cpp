@@ -14,7 +14,7 @@ struct Address {
 
 // The compiler bug needs std::optional<Address> to be instantiated first as the element of this array.
 using AddressArray = std::array<std::optional<Address>, 8>;
-static_assert(sizeof(AddressArray) > 0);
+static_assert(sizeof(AddressArray) > sizeof(Address));
 
 // `element` belongs to `destination`. The attribute hides that from the optimizer.
 [[gnu::noipa]] bool has_value_after_copy(AddressArray& destination, const AddressArray& source,
