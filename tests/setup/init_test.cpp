@@ -121,6 +121,13 @@ TEST_F(InitTest, UsesLinkLocalNextHopsWhereThePlanHasNoIpv6Prefix) {
   EXPECT_EQ(count_next_hops("routers/10.0.0.254"), 4);
 }
 
+TEST_F(InitTest, DisablesDuplicateAddressDetectionWhereBirdRuns) {
+  run_init();
+  for (const char* subdirectory : {"hosts/core-2", "routers/10.0.0.254"})
+    EXPECT_THAT(read_whole_file(directory_ / subdirectory / "sysctl.conf"),
+                HasSubstr("\nnet.ipv6.conf.*.accept_dad = 0\n"));
+}
+
 TEST_F(InitTest, RoutersInstallEachOthersDefaultRouteInAdvance) {
   run_init();
   // BGP's preference is 100.

@@ -188,7 +188,10 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
     add_config("ledger.toml", fmt::format("endpoint = \"{}\"\n", format_address(host, ledger_port)));
   if (host.is_server || host.is_gateway) {
     files["monitoring.token"] = read_whole_file(secrets / "monitoring.token");
-    if (plan.bgp) files["bird.conf"] = format_host_bird_config(plan, *plan.bgp, host);
+    if (plan.bgp) {
+      files["bird.conf"] = format_host_bird_config(plan, *plan.bgp, host);
+      files["sysctl.conf"] = bird_kernel_settings;
+    }
   }
   if (host.is_gateway) {
     add_config("gateway.toml", format_gateway_config(plan, host));

@@ -256,8 +256,7 @@ std::string format_geneve_devices(const GroupPlan& plan) {
   return text;
 }
 
-constexpr const char* router_kernel_settings = R"(# Written by `stackbondctl init`.
-net.ipv4.ip_forward = 1
+constexpr const char* router_kernel_settings = R"(net.ipv4.ip_forward = 1
 net.ipv6.conf.all.forwarding = 1
 # Spread the channels of one site over the servers by their ports.
 net.ipv4.fib_multipath_hash_policy = 1
@@ -308,7 +307,7 @@ std::map<std::string, Files> make_router_files(const GroupPlan& plan) {
     Files& files = files_by_router[plan.bgp->router_addresses[index].to_string()];
     files = {{"bird.conf", format_router_bird_config(plan, *plan.bgp, index)},
              {"filter.nft", format_router_filter(plan)},
-             {"sysctl.conf", router_kernel_settings}};
+             {"sysctl.conf", std::string(bird_kernel_settings) + '\n' + router_kernel_settings}};
     if (plan.geneve_device) files["geneve.ip"] = format_geneve_devices(plan);
   }
   return files_by_router;
