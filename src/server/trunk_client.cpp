@@ -29,6 +29,7 @@ void TrunkClient::release_records() {
 void TrunkSet::set_address(ShardId shard_id, const SocketAddress& address) {
   TrunkClient& client = clients_[shard_id];
   if (std::exchange(client.address_, address) == address) return;
+  client.is_address_stale_ = false;
   has_attachable_client_ = true;
   // A search has already found that holder.
   if (client.connection_ != nullptr && client.connection_->get_address() == address) return;
@@ -107,6 +108,7 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
     }
     client.connection_ = &connection;
     client.token_ = signal.token;
+    client.is_address_stale_ = connection.get_address() != client.address_;
   }
   if (client.connection_ != &connection || client.token_ != signal.token) return true;
   switch (signal.kind) {
@@ -216,11 +218,13 @@ void TrunkSet::end_holder_search(ShardId shard_id, TrunkClient& client, const Tr
 void TrunkSet::attach_clients(TimePoint now) {
   for (auto& [shard_id, client] : clients_) {
     // A detached client waits until the ledger names the next holder.
-    const bool is_resuming = client.state_ == State::detached && client.address_ != client.previous_address_;
+    const bool is_resuming =
+        client.state_ == State::detached && !client.is_address_stale_ && client.address_ != client.previous_address_;
     if (client.state_ != State::closed && !is_resuming) continue;
     client.connection_ =
         &connections_.try_emplace(client.address_, client.address_, group_key_, transport_, random_, now).first->second;
     client.state_ = is_resuming ? State::resuming : State::opening;
+    client.is_address_stale_ = false;
     const bool has_sent_signal = client.searched_stream_ids_.contains(client.connection_->get_stream_id());
     end_holder_search(shard_id, client, client.connection_);
     if (has_sent_signal) continue;

@@ -69,6 +69,8 @@ class TrunkClient {
   // Of the shard's holder, and of the one that has detached this client.
   SocketAddress address_;
   SocketAddress previous_address_;
+  // A search has found another holder since the ledger last changed `address_`.
+  bool is_address_stale_ = false;
   // Since the `detach` signal.
   int detached_tick_count_ = 0;
   trunk::MessageWriter<trunk::OwnerRecords> held_writer_;
