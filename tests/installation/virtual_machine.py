@@ -47,7 +47,7 @@ class VirtualMachine(Host):
     `system` is "debian" for the host's files with a real systemd, or "busybox" for a root that has only BusyBox.
     """
 
-    def __init__(self, host: Host, architecture: str, system: str, memory_mib: int) -> None:
+    def __init__(self, host: Host, architecture: str, system: str, memory_mib: int, cpu_count: int) -> None:
         self.name, self.home, self.process = host.name, host.home, host.process
         self.host = host
         self.shell = "chroot /host bash" if system == "debian" else "sh"
@@ -55,7 +55,7 @@ class VirtualMachine(Host):
         emulator, console = MACHINES[architecture]
         interface_options, network_script = move_interfaces_to_taps(host)
         command = host.make_command(f"""
-            exec {emulator} -m {memory_mib} -smp 2 -nodefaults -nographic -serial stdio -no-reboot \
+            exec {emulator} -m {memory_mib} -smp {cpu_count} -nodefaults -nographic -serial stdio -no-reboot \
               -pidfile emulator.pid -kernel kernel -initrd ramdisk.cpio \
               -append 'console={console} loglevel=1 panic=-1 system={system}' \
               -virtfs local,path=/run/guest,mount_tag=host,security_model=passthrough,multidevs=remap \
