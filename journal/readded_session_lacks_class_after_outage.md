@@ -1,0 +1,13 @@
+# A re-added subscriber's session had no Class after an outage
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** A subscriber was removed and added again while the server was silent for 90 s. The new session was reported without
+`Class`.
+
+**Cause.** After `predecessor_timeout`, `Accountant::defer_start()` releases the Start as a probe. `start_request()` clears
+`is_start_unsent`, so the session never takes the `Class` of the answer.
+
+**Fix.** None yet. Do not use that Start as a probe, because the removed subscriber's Stop already is one.
+
+**Tests.** `tests/faults/readded_session_lacks_class_after_outage.py`.
