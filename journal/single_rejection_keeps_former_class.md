@@ -1,0 +1,13 @@
+# One wrong rejection left a session with the former Class
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** In an accounting outage, a session's first request was rejected and its second accepted. The session ran with the
+new rate plan, ended, and was reported with the former `Class`.
+
+**Cause.** `Authorizer::process_subscribers()` calls `record_answer()` for a rejection that it defers. `needs_answer()` is then
+false, so `Accountant::copy_classes()` takes the stored `Class` as the session's own.
+
+**Fix.** None yet. Keep `needs_answer()` true while a rejection awaits its confirmation.
+
+**Tests.** `tests/faults/single_rejection_keeps_former_class.py`.
