@@ -63,7 +63,8 @@ class Forwarder {
   void detach_shard(ShardId shard_id, const PacketHandler& handle_packet);
   // At the successor.
   void import_handover(ShardId shard_id, const standby::Handover& handover, TimePoint now);
-  [[nodiscard]] bool has_unresumed_trunk(ShardId shard_id) { return !get_shard(shard_id).suspended_terms.empty(); }
+  // Ignores an owner without terms, which may have stopped since its suspension.
+  [[nodiscard]] bool has_unresumed_trunk(ShardId shard_id);
 
   // `stream` stays valid until remove_trunk(). Returns false if the trunk must be closed.
   bool handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now);

@@ -139,4 +139,9 @@ void Forwarder::import_handover(ShardId shard_id, const standby::Handover& hando
   }
 }
 
+bool Forwarder::has_unresumed_trunk(ShardId shard_id) {
+  return std::ranges::any_of(get_shard(shard_id).suspended_terms,
+                             [](const auto& entry) { return !entry.second.empty(); });
+}
+
 }  // namespace stackbond

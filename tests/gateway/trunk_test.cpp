@@ -178,6 +178,18 @@ TEST_F(HolderSearchTest, OwnerFollowsAHandoverWithoutTheLedger) {
   EXPECT_EQ(attachment_count_, 1);
 }
 
+TEST_F(HolderSearchTest, SuccessorWaitsOnlyForOwnersWithTerms) {
+  const trunk::Token idle_token{3};
+  successor_.import_handover(first_shard, {.trunk_tokens = {idle_token}}, now_);
+  EXPECT_FALSE(successor_.has_unresumed_trunk(first_shard));
+  successor_.open_shard(first_shard, now_);
+  exchange_messages(5ms);
+  ASSERT_TRUE(is_claim_received(successor_, 1));
+  const trunk::Token owner_token = successor_.get_fence(first_shard).find_bundle(BundleId{1})->trunk_token;
+  successor_.import_handover(first_shard, {.trunk_tokens = {idle_token, owner_token}}, now_);
+  EXPECT_TRUE(successor_.has_unresumed_trunk(first_shard));
+}
+
 TEST_F(HolderSearchTest, EndsWhenTheLeaseReturns) {
   holder_.set_lease_deadline(first_shard, no_deadline);
   exchange_messages(200ms);
