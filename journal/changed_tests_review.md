@@ -54,3 +54,14 @@ Another model that wrote none of them read these.
 | Upstream loss | A dead link from the core excused it. | It does not. |
 
 Six scripts moved to `long_scripts.txt`, to keep CI within its time. Unit or simulator tests in `make test` cover their fixes.
+
+## Later changes
+
+Models that wrote none of them also checked these.
+
+| Test | Verdict |
+|---|---|
+| `reboot_loses_ipv6_routes`, `link_restart_loses_ipv6_routes` | As strict as the tester's originals. Neither tests the routers' setting. |
+| `DebianKernelTest.test_plain_ip_port_under_systemd` | Weaker, as a known issue. `test_plain_ip_port_with_four_cpus` keeps every assertion. |
+| Two unit tests of a Start's timeout | They follow the timeout from 5 s to 20 s. No promise sets that limit. |
+| `EveryUnsentStartTakesTheLatestClass` | Narrower, because it asserted a bug. `single_rejection_keeps_former_class` has the case that it dropped. |
