@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "gateway/daemon/core_address_watcher.h"
 #include "ledger/keys.h"
 #include "tests/core_port/routed_port_suite.h"
