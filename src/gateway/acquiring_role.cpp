@@ -120,11 +120,7 @@ TimePoint AcquiringRole::poll() {
   if (phase_ != Phase::settling) return no_deadline;
   const TimePoint settling_time = find_settling_time();
   if (now < settling_time) return std::min(link_deadline, settling_time);
-  // The core may have returned to the previous holder during the commit.
-  if (!predecessor_) {
-    for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases())
-      shard_.core_packets.drop_packets_before(find_last_grant_time(lease));
-  }
+  shard_.core_packets.drop_packets_before(find_downstream_start_time());
   phase_ = Phase::ready;
   return now;
 }
@@ -133,10 +129,13 @@ void AcquiringRole::handle_offer(const standby::Offer& offer) {
   if (offer.tenure == tenure_) first_offer_times_.try_emplace(offer.gateway_id, shard_.context.now);
 }
 
+TimePoint AcquiringRole::find_offer_time(uint32_t gateway_id) const {
+  const auto offer = first_offer_times_.find(static_cast<GatewayId>(gateway_id));
+  return offer != first_offer_times_.end() ? offer->second : no_deadline;
+}
+
 TimePoint AcquiringRole::find_stop_time(uint32_t gateway_id) const {
-  const auto id = static_cast<GatewayId>(gateway_id);
-  if (id == shard_.get_self_id()) return shard_.last_grant_time;
-  return first_offer_times_.contains(id) ? first_offer_times_.at(id) : no_deadline;
+  return gateway_id == to_underlying(shard_.get_self_id()) ? shard_.last_grant_time : find_offer_time(gateway_id);
 }
 
 bool AcquiringRole::is_removed(uint32_t gateway_id) const {
@@ -154,6 +153,23 @@ TimePoint AcquiringRole::find_last_grant_time(const ledger::ShardLease& lease) c
   return std::min(quorum_time, find_stop_time(lease.holder_id()));
 }
 
+// A holder that has renewed its lease since its silence may have restored its routes, and forwards until that lease
+// ends.
+TimePoint AcquiringRole::find_downstream_start_time() const {
+  TimePoint start_time = distant_past;
+  if (predecessor_) return start_time;
+  for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
+    TimePoint end_time = find_last_grant_time(lease);
+    if (end_time == no_deadline) return no_deadline;
+    if (end_time > start_time_ - standby::lease_duration / 2) {
+      end_time += standby::takeover_delay - standby::core_port_delay;
+      end_time = std::min(end_time, find_offer_time(lease.holder_id()));
+    }
+    start_time = std::max(start_time, end_time);
+  }
+  return start_time;
+}
+
 TimePoint AcquiringRole::find_settling_time() const {
   if (predecessor_) return commit_time_ + standby::core_port_delay;
   const bool is_after_abort = previous_tenure_ == shard_.aborted_handover.proposed_tenure;
@@ -163,9 +179,9 @@ TimePoint AcquiringRole::find_settling_time() const {
     if (grant_time == no_deadline) return no_deadline;
     TimePoint end_time = grant_time + standby::takeover_delay;
     // A holder that has sent an offer writes no more, even if it has renewed its lease just before the commit.
-    const auto offer = first_offer_times_.find(static_cast<GatewayId>(lease.holder_id()));
-    if (offer != first_offer_times_.end() && !is_after_abort)
-      end_time = std::min(end_time, offer->second + standby::core_port_delay);
+    const TimePoint offer_time = find_offer_time(lease.holder_id());
+    if (offer_time != no_deadline && !is_after_abort)
+      end_time = std::min(end_time, offer_time + standby::core_port_delay);
     settling_time = std::max(settling_time, end_time);
   }
   return settling_time;

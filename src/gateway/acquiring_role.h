@@ -24,6 +24,10 @@ class AcquiringRole {
   // Returns whether the tenure is known not to be, or no longer to be, the current one.
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool is_ready() const { return phase_ == Phase::ready; }
+  // Returns whether no earlier holder forwards downstream packets any more.
+  [[nodiscard]] bool has_exclusive_downstream() const {
+    return is_committed() && shard_.context.now >= find_downstream_start_time();
+  }
   std::unique_ptr<HolderLink> take_predecessor() { return std::move(predecessor_); }
   [[nodiscard]] GatewayId get_previous_holder_id() const { return previous_holder_id_; }
   // Returns whether the core may have sent packets to that gateway in vain.
@@ -43,10 +47,14 @@ class AcquiringRole {
   // Returns whether the accounts are complete.
   bool load_accounts();
   void start_notice_delivery();
+  [[nodiscard]] TimePoint find_offer_time(uint32_t gateway_id) const;
   // Returns since when the gateway has neither used nor granted an earlier lease, or no_deadline if that is unknown.
   [[nodiscard]] TimePoint find_stop_time(uint32_t gateway_id) const;
   [[nodiscard]] bool is_removed(uint32_t gateway_id) const;
   [[nodiscard]] TimePoint find_last_grant_time(const ledger::ShardLease& lease) const;
+  // An earlier holder may have overtaken a packet that arrived here before the result, which is no_deadline while votes
+  // are missing.
+  [[nodiscard]] TimePoint find_downstream_start_time() const;
   // Returns when the last packet of an earlier holder has reached the core, or no_deadline while votes are missing.
   [[nodiscard]] TimePoint find_settling_time() const;
 

@@ -26,6 +26,8 @@ constexpr Duration min_witness_change_interval = timing::stall_timeout;
 constexpr Duration minority_timeout = 3 * standby::lease_duration;
 // A packet from the core that waits longer for the lease is dropped and counted.
 constexpr Duration max_unleased_packet_age = timing::resume_limit;
+// A stall that is long enough for the watchdog to withdraw the routes leaves at most this much of the lease.
+constexpr Duration max_lease_after_route_withdrawal = 2 * timing::heartbeat_interval;
 // A queue shrinks by this many packets per poll. More would overflow a full trunk's queues or the core port, and none
 // would make every bundle wait for the slowest owner.
 constexpr size_t max_release_count = 2048;
@@ -57,6 +59,14 @@ TimePoint HolderRole::get_lease_deadline() const {
 bool HolderRole::may_be_replaced() const {
   return context_.is_stopping ||
          (context_.now >= std::max(get_lease_deadline(), start_time_ + standby::lease_duration) && !has_standby_vote());
+}
+
+// The standby may have queued packets during a stall of this thread. Only a later grant makes it drop them.
+bool HolderRole::may_forward_downstream() const {
+  const TimePoint stall_end_time = context_.health.get_stall_end_time();
+  const bool is_lease_stale =
+      stall_end_time > start_time_ && get_lease_deadline() <= stall_end_time + max_lease_after_route_withdrawal;
+  return !may_be_replaced() && (!is_lease_stale || has_standby_vote());
 }
 
 // The voters of a proposed record count too, because that commit may have applied.
@@ -213,7 +223,7 @@ TimePoint HolderRole::release_queued_packets() {
   if (!shard_.forwarded_packets.empty()) return context_.now + 1us;
   if (predecessor_ && !predecessor_->is_forwarding_finished()) return deadline;
   // A successor may have older packets of the same flows, and an owner may not have read its takeover.
-  if (may_be_replaced() && !context_.is_stopping) {
+  if (!may_forward_downstream() && !context_.is_stopping) {
     shard_.core_packets.drop_packets_before(context_.now - max_unleased_packet_age);
     return deadline;
   }

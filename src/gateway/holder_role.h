@@ -25,6 +25,7 @@ class HolderRole {
   [[nodiscard]] TimePoint get_lease_deadline() const;
   [[nodiscard]] bool is_awaiting_route() const { return outages_.is_awaiting_route(); }
   [[nodiscard]] bool may_be_replaced() const;
+  [[nodiscard]] bool may_forward_downstream() const;
   [[nodiscard]] bool is_suspending() const { return is_suspending_; }
   // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
   [[nodiscard]] bool is_suspended() const;

@@ -254,7 +254,7 @@ std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
 
 void Shard::update_diversion() {
   const auto* holder = std::get_if<HolderRole>(&role_);
-  const bool should_divert = holder == nullptr || holder->has_queued_packets() || holder->may_be_replaced();
+  const bool should_divert = holder == nullptr || holder->has_queued_packets() || !holder->may_forward_downstream();
   if (std::exchange(is_diverting_, should_divert) == should_divert) return;
   const auto divert = [this](BundleId bundle_id, ByteView packet) { divert_packet(bundle_id, packet); };
   context_.forwarder.divert_packets(state_.id, should_divert ? Forwarder::PacketHandler(divert) : nullptr);
@@ -332,7 +332,7 @@ Shard::Announcement Shard::get_announcement() const {
   // Without the bundles' addresses, this gateway could not count the shard's packets.
   if (state_.replicated_tenure == Incarnation{}) return {none, has_role<AcquiringRole>() || state_.is_named_standby()};
   if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
-    return {acquiring->is_committed() ? preferred : backup, true};
+    return {acquiring->has_exclusive_downstream() ? preferred : backup, true};
   }
   if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
     if (forwarding->commit_time <= now - announcement_overlap) return {backup};

@@ -10,7 +10,7 @@ import time
 
 from fixture.ledger_filter import filter_ledger_port, select_owner_and_holder
 from fixture.recorded_group import Deployment, Recorder
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import wait_until
 
 PAUSES_S = (0.47, 0.48, 0.46, 0.49, 0.47, 0.50)
@@ -52,4 +52,4 @@ def check_promise():
     return True, "every flow kept its order"
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

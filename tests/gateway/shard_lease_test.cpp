@@ -25,6 +25,28 @@ class ShardLeaseTest : public testing::Test {
   static bool is_serving(const GatewayGroup::Node& node) { return node.gateway->get_role_name(ShardId{1}) == "holder"; }
   [[nodiscard]] bool has_lease() const { return !holder.routes.preferred.empty(); }
 
+  // The bundle has no owner, so a forwarded packet counts as lost at once.
+  void add_subscriber() {
+    ledger::BundleRecord record;
+    record.set_ipv4_address(address.to_ipv4());
+    record.set_gateway_id(1);
+    group.write_subscriber(BundleId{1}, record);
+    group.run_for(1s);
+  }
+
+  management::DirectionCounters read_downstream_counters(GatewayGroup::Node& node) {
+    management::Request request;
+    request.add_bundle_ids(1);
+    return group.query_gateway(node, request).bundle_counters().at(0).down();
+  }
+
+  void pause_holder_until_takeover_starts() {
+    holder.is_paused = true;
+    holder.has_ledger_link = false;
+    while (standby->gateway->get_role_name(ShardId{1}) == "standby") group.run_for(GatewayGroup::step_duration);
+  }
+
+  IpAddress address = *IpAddress::parse("100.64.0.2");
   GatewayGroup group;
   GatewayGroup::Node& holder = group.start_gateway(1);
   GatewayGroup::Node* standby = &group.start_gateway(2);
@@ -68,14 +90,8 @@ TEST_F(ShardLeaseTest, HolderWithoutStandbyAndLedgerNeedsAMajority) {
   EXPECT_FALSE(has_lease());
 }
 
-// The bundle has no owner, so a forwarded packet counts as lost at once.
 TEST_F(ShardLeaseTest, HolderForwardsNoDownstreamPacketWithoutALease) {
-  const IpAddress address = *IpAddress::parse("100.64.0.2");
-  ledger::BundleRecord record;
-  record.set_ipv4_address(address.to_ipv4());
-  record.set_gateway_id(1);
-  group.write_subscriber(BundleId{1}, record);
-  group.run_for(1s);
+  add_subscriber();
   group.has_quorum = false;
   standby->is_paused = true;
   pause_servers(3);
@@ -83,14 +99,42 @@ TEST_F(ShardLeaseTest, HolderForwardsNoDownstreamPacketWithoutALease) {
   holder.gateway->handle_core_packet(make_ip_packet(address, address));
   group.run_for(4s);
   for (int index = 0; index < 5; ++index) holder.gateway->handle_core_packet(make_ip_packet(address, address));
-  management::Request request;
-  request.add_bundle_ids(1);
-  EXPECT_EQ(group.query_gateway(holder, request).bundle_counters().at(0).down().lost_packets(), 0);
+  EXPECT_EQ(read_downstream_counters(holder).lost_packets(), 0);
   pause_servers(0);
   group.run_for(1s);
-  const management::DirectionCounters down = group.query_gateway(holder, request).bundle_counters().at(0).down();
+  const management::DirectionCounters down = read_downstream_counters(holder);
   EXPECT_EQ(down.lost_packets(), 5);
   EXPECT_EQ(down.queue_dropped_packets(), 1);
+}
+
+TEST_F(ShardLeaseTest, SuccessorLeavesTheDownstreamToAHolderThatRenewsItsLeaseDuringTheTakeover) {
+  add_subscriber();
+  pause_holder_until_takeover_starts();
+  group.has_quorum = holder.is_paused = false;
+  group.run_for(150ms);
+  ASSERT_TRUE(has_lease());
+  group.has_quorum = true;
+  group.run_for(50ms);
+  EXPECT_THAT(standby->routes.preferred, testing::IsEmpty());
+  standby->gateway->handle_core_packet(make_ip_packet(address, address));
+  group.run_for(standby::lease_duration);
+  ASSERT_TRUE(is_serving(*standby));
+  EXPECT_EQ(read_downstream_counters(*standby).queue_dropped_packets(), 1);
+}
+
+TEST_F(ShardLeaseTest, ResumedHolderForwardsNoDownstreamPacketBeforeItRenewsItsLease) {
+  add_subscriber();
+  standby->is_paused = holder.is_paused = true;
+  pause_servers(5);
+  group.run_for(400ms);
+  holder.is_paused = false;
+  group.run_for(GatewayGroup::step_duration);
+  ASSERT_TRUE(has_lease());
+  holder.gateway->handle_core_packet(make_ip_packet(address, address));
+  EXPECT_EQ(read_downstream_counters(holder).lost_packets(), 0);
+  pause_servers(0);
+  group.run_for(200ms);
+  EXPECT_EQ(read_downstream_counters(holder).lost_packets(), 1);
 }
 
 TEST_F(ShardLeaseTest, HolderWithItsStandbyNeedsOneServer) {
@@ -120,12 +164,7 @@ TEST_F(ShardLeaseTest, PauseOfAllServersMovesNoShard) {
 }
 
 TEST_F(ShardLeaseTest, PacketsOfAPausedFormerStandbyCountOnceAcrossAHandover) {
-  const IpAddress address = *IpAddress::parse("100.64.0.2");
-  ledger::BundleRecord record;
-  record.set_ipv4_address(address.to_ipv4());
-  record.set_gateway_id(1);
-  group.write_subscriber(BundleId{1}, record);
-  group.run_for(1s);
+  add_subscriber();
   group.store.write_key(make_drain_key(standby->options.gateway_id), "");
   group.run_for(1s);
   for (int index = 0; index < 5; ++index) standby->gateway->handle_core_packet(make_ip_packet(address, address));
@@ -137,9 +176,7 @@ TEST_F(ShardLeaseTest, PacketsOfAPausedFormerStandbyCountOnceAcrossAHandover) {
   ASSERT_TRUE(is_serving(*other));
   standby->is_paused = false;
   group.run_for(3s);
-  management::Request request;
-  request.add_bundle_ids(1);
-  const management::DirectionCounters down = group.query_gateway(*other, request).bundle_counters().at(0).down();
+  const management::DirectionCounters down = read_downstream_counters(*other);
   EXPECT_EQ(down.lost_packets(), 5);
   EXPECT_EQ(down.queue_dropped_packets(), 0);
 }
