@@ -1,13 +1,16 @@
-# An owner without the ledger does not search for the successor of a silent holder
+# An owner without the ledger did not search for the successor of a silent holder
 
-**Found by.** A model that wrote none of the code. It is still open.
+**Found by.** A model that wrote none of the code.
 
-**Symptom.** The owner's host cannot reach the ledger, and the holder on another host pauses for 2 s. The bundle stalls for 1.7 s.
-Its upstream packets of that time are lost as `unconfirmed`: about 165, against 4 to 7 with the ledger.
+**Symptom.** The owner's host could not reach the ledger, and the holder on another host paused for 2 s. The bundle stalled for 1.7 s.
+Its upstream packets of that time were lost as `unconfirmed`: about 165, against 4 to 7 with the ledger. A killed holder caused the same stall.
 
-**Cause.** Read, not traced. `TrunkSet::handle_tick()` searches only if the holder reports no lease or has detached the owner. The
-bundle moves instead. Its next owner lacks the position, and skips what the site has retained.
+**Cause.** The owner [searched](owner_without_ledger_keeps_replaced_holder.md) only if the holder reported no lease or had detached it. The
+bundle moved instead. Its next owner lacked the position, and skipped what the site had retained.
 
-**Fix.** None was tried. The [search](owner_without_ledger_keeps_replaced_holder.md) could also start when the holder is unreachable.
+**Fix.** The owner also searches while the holder is unreachable, and after 150 ms without an attachment. The search outlasts failed
+connections to the ledger's address, and includes trunks that connect later.
 
-**Test.** `tests/faults/holder_pause_drops_upstream_without_ledger.py`, expected to fail.
+**Cost.** Two signals to each gateway thread, for each worker and each shard of a failed gateway.
+
+**Tests.** `HolderSearchTest.OwnerFindsTheSuccessorOf*`; `tests/faults/holder_pause_drops_upstream_without_ledger.py`.

@@ -25,9 +25,11 @@ void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus sta
   }
 }
 
-std::set<ShardId> HealthMonitor::list_working_shards() const {
+std::set<ShardId> HealthMonitor::list_working_shards(bool includes_late_trunks) const {
   std::set<ShardId> shard_ids = reachable_shards_;
   for (const WorkerState& worker : workers_) {
+    for (const ShardId shard_id : worker.status.unleased_shards) shard_ids.erase(shard_id);
+    if (includes_late_trunks) continue;
     for (const ShardId shard_id : worker.status.late_shards) shard_ids.erase(shard_id);
   }
   return shard_ids;

@@ -20,8 +20,8 @@ class HealthMonitor {
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   // Returns the shards whose holders every worker reaches.
   [[nodiscard]] const std::set<ShardId>& get_reachable_shards() const { return reachable_shards_; }
-  // Returns those of them to which no trunk is late.
-  [[nodiscard]] std::set<ShardId> list_working_shards() const;
+  // Returns those of them for which no worker's holder lacks its lease.
+  [[nodiscard]] std::set<ShardId> list_working_shards(bool includes_late_trunks) const;
   // Returns the number of reachable shards whose holders have their leases.
   [[nodiscard]] size_t count_leased_shards() const;
   // Returns the highest CPU or buffer utilization of any worker, from 0 to 1.

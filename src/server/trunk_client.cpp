@@ -4,7 +4,7 @@ namespace stackbond {
 namespace {
 
 constexpr size_t max_backlog_size = size_t{8} << 20;
-// The ledger normally names the successor of a handover within this many ticks.
+// Within this many ticks, the ledger normally names the successor of a handover and a holder answers `open`.
 constexpr int search_tick_count = 2;
 
 }  // namespace
@@ -17,6 +17,11 @@ bool TrunkClient::is_reachable() const {
 
 bool TrunkClient::is_congested() const {
   return (state_ == State::open ? connection_->get_backlog_size() : 0) + held_messages_.byte_count > max_backlog_size;
+}
+
+bool TrunkClient::needs_holder_search() const {
+  if (state_ == State::detached) return detached_tick_count_ >= search_tick_count;
+  return unconnected_tick_count_ > search_tick_count || (state_ == State::open && !connection_->is_reachable());
 }
 
 void TrunkClient::release_records() {
@@ -114,9 +119,11 @@ bool TrunkSet::handle_signal(TrunkConnection& connection, const trunk::Signal& s
   switch (signal.kind) {
     case trunk::SignalKind::open:
       client.connection_ = nullptr;
+      end_holder_search(signal.shard_id, client);
       end_terms(signal.shard_id, client);
       client.connection_ = &connection;
       client.state_ = State::open;
+      client.unconnected_tick_count_ = 0;
       callbacks_.handle_connected(signal.shard_id);
       return true;
     case trunk::SignalKind::resume:
@@ -174,9 +181,10 @@ void TrunkSet::handle_tick(TimePoint now) {
     if (is_detached && ++client.detached_tick_count_ > TrunkConnection::disconnect_tick_count) {
       end_terms(shard_id, client);
     }
+    if (!client.is_connected() && !client.needs_holder_search()) ++client.unconnected_tick_count_;
     const bool is_unleased = client.state_ == State::open && client.connection_->is_unleased(shard_id);
-    const bool awaits_successor = client.state_ == State::detached && client.detached_tick_count_ >= search_tick_count;
-    is_unleased || awaits_successor ? start_holder_search(shard_id, client) : end_holder_search(shard_id, client);
+    is_unleased || client.needs_holder_search() ? start_holder_search(shard_id, client)
+                                                : end_holder_search(shard_id, client);
   }
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     TrunkConnection& connection = (entry++)->second;
@@ -192,15 +200,15 @@ void TrunkSet::handle_tick(TimePoint now) {
 
 // Without the ledger, this server cannot read a takeover or a handover. Only a holder with a lease answers.
 void TrunkSet::start_holder_search(ShardId shard_id, TrunkClient& client) {
-  if (client.search_token_) return;
   const bool is_resuming = client.state_ == State::detached;
+  if (!client.search_token_)
+    client.search_token_ = is_resuming ? client.token_ : trunk::Token{random_.generate_uint64() | 1};
   const trunk::Signal signal{is_resuming ? trunk::SignalKind::resume : trunk::SignalKind::open, shard_id,
-                             is_resuming ? client.token_ : trunk::Token{random_.generate_uint64() | 1}};
-  client.search_token_ = signal.token;
+                             *client.search_token_};
   for (auto& [address, connection] : connections_) {
     if (&connection == client.connection_ || (is_resuming && address == client.previous_address_)) continue;
-    connection.send_message(trunk::encode_signal(signal));
-    client.searched_stream_ids_.insert(connection.get_stream_id());
+    if (client.searched_stream_ids_.insert(connection.get_stream_id()).second)
+      connection.send_message(trunk::encode_signal(signal));
   }
 }
 
@@ -226,7 +234,8 @@ void TrunkSet::attach_clients(TimePoint now) {
     client.state_ = is_resuming ? State::resuming : State::opening;
     client.is_address_stale_ = false;
     const bool has_sent_signal = client.searched_stream_ids_.contains(client.connection_->get_stream_id());
-    end_holder_search(shard_id, client, client.connection_);
+    if (has_sent_signal) client.token_ = *client.search_token_;
+    if (has_sent_signal || is_resuming) end_holder_search(shard_id, client, client.connection_);
     if (has_sent_signal) continue;
     if (!is_resuming) client.token_ = trunk::Token{random_.generate_uint64() | 1};
     client.connection_->send_message(trunk::encode_signal(
@@ -244,6 +253,7 @@ TrunkConnection* TrunkSet::find_connection(StreamId stream_id) {
 // Its clients attach again at the next tick.
 void TrunkSet::close_connection(TrunkConnection& connection) {
   for (auto& [shard_id, client] : clients_) {
+    client.searched_stream_ids_.erase(connection.get_stream_id());
     if (client.connection_ != &connection) continue;
     client.connection_ = nullptr;
     end_terms(shard_id, client);
@@ -253,11 +263,12 @@ void TrunkSet::close_connection(TrunkConnection& connection) {
 }
 
 void TrunkSet::end_terms(ShardId shard_id, TrunkClient& client) {
-  end_holder_search(shard_id, client);
+  // A search outlasts the attempts to attach at the ledger's address.
+  const bool was_connected = client.is_connected();
+  if (was_connected) end_holder_search(shard_id, client);
   if (TrunkConnection* const connection = std::exchange(client.connection_, nullptr)) {
     connection->send_message(trunk::encode_signal({trunk::SignalKind::close, shard_id, client.token_}));
   }
-  const bool was_connected = client.is_connected();
   client.state_ = State::closed;
   client.is_awaiting_lease_ = false;
   client.held_writer_ = {};

@@ -54,6 +54,7 @@ class TrunkClient {
     void send_message(ByteView message) { byte_count += messages.emplace_back(message.begin(), message.end()).size(); }
   };
 
+  [[nodiscard]] bool needs_holder_search() const;
   void release_records();
 
   State state_ = State::closed;
@@ -63,7 +64,7 @@ class TrunkClient {
   // Null while `closed` or `detached`.
   TrunkConnection* connection_ = nullptr;
   trunk::Token token_{};
-  // While `detached`, or `open` at a holder without a lease, a search asks all other gateway threads for the shard.
+  // While no reachable holder with a lease serves this client, a search asks all other gateway threads for the shard.
   std::optional<trunk::Token> search_token_;
   std::set<StreamId> searched_stream_ids_;
   // Of the shard's holder, and of the one that has detached this client.
@@ -73,6 +74,8 @@ class TrunkClient {
   bool is_address_stale_ = false;
   // Since the `detach` signal.
   int detached_tick_count_ = 0;
+  // While `closed` or `opening`, until a search starts.
+  int unconnected_tick_count_ = 0;
   trunk::MessageWriter<trunk::OwnerRecords> held_writer_;
   HeldMessages held_messages_;
 };

@@ -25,8 +25,7 @@ void TrunkMonitor::handle_status(const HealthMonitor& health) {
   const TimePoint now = context_.now;
   // In an overloaded group the trunks are late by turns, and only one that is down counts.
   const bool is_peer_overloaded = now - peer_overload_time_ < peer_report_lifetime;
-  const std::set<ShardId> working_ids =
-      is_peer_overloaded ? health.get_reachable_shards() : health.list_working_shards();
+  const std::set<ShardId> working_ids = health.list_working_shards(/*includes_late_trunks=*/is_peer_overloaded);
   // A pause of this server does not count.
   const Duration elapsed = std::min(now - std::exchange(last_status_time_, now), 2 * timing::heartbeat_interval);
   const Duration limit = max_stalled_time + context_.overload_extension;

@@ -11,7 +11,7 @@ import time
 
 from fixture.ledger_filter import filter_ledger_port
 from fixture.recorded_group import Deployment, record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 
 def check_promise():
@@ -35,4 +35,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

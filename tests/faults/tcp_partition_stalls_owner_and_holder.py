@@ -8,7 +8,7 @@ import time
 
 from fixture.ledger_filter import select_owner_and_holder
 from fixture.recorded_group import Deployment, Recorder
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import run_command
 
 
@@ -26,4 +26,4 @@ def check_promise():
     return max(stalls_s) <= 3, format_result("stalls of at most 3 s", f"{stalls_s} s (up, down)")
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -118,6 +118,7 @@ class HolderSearchTest : public ForwarderTest {
     run_for(duration, [this](int /*index*/) {
       owner_.poll(now_);
       for (const StreamId id : {StreamId{1}, StreamId{2}}) {
+        if (id == StreamId{1} && is_holder_silent_) continue;
         if (const Bytes data = client_streams_.take_output(id); !data.empty())
           shared_acceptor_.handle_stream_data(id, data, now_);
         get_forwarder(id).poll(now_);
@@ -125,6 +126,12 @@ class HolderSearchTest : public ForwarderTest {
           owner_.handle_stream_data(id, data, now_);
       }
     });
+  }
+
+  void stop_holder_with_lease() {
+    holder_.set_lease_deadline(first_shard, no_deadline);
+    exchange_messages(200ms);
+    is_holder_silent_ = true;
   }
 
   Forwarder& get_forwarder(StreamId id) { return id == StreamId{1} ? holder_ : successor_; }
@@ -142,6 +149,7 @@ class HolderSearchTest : public ForwarderTest {
   BufferedStreams accepted_streams_;
   BufferedStreams client_streams_;
   int attachment_count_ = 0;
+  bool is_holder_silent_ = false;
   Forwarder holder_{core_, counters_, capture_, random_};
   Forwarder successor_{core_, counters_, capture_, random_};
   StreamAcceptor shared_acceptor_{group_key_, accepted_streams_, random_,
@@ -164,6 +172,27 @@ TEST_F(HolderSearchTest, OwnerFindsTheSuccessorWithoutTheLedger) {
   exchange_messages(200ms);
   EXPECT_TRUE(is_claim_received(successor_, 2));
   EXPECT_EQ(attachment_count_, 2);
+}
+
+TEST_F(HolderSearchTest, OwnerFindsTheSuccessorOfASilentHolder) {
+  stop_holder_with_lease();
+  exchange_messages(500ms);
+  successor_.open_shard(first_shard, now_);
+  exchange_messages(5ms);
+  EXPECT_TRUE(is_claim_received(successor_, 1));
+}
+
+TEST_F(HolderSearchTest, OwnerFindsTheSuccessorOfAHolderThatRefusesConnections) {
+  stop_holder_with_lease();
+  owner_.handle_stream_closed(StreamId{1});
+  for (int index = 0; index < 50; ++index) {
+    exchange_messages(10ms);
+    if (client_streams_.last_stream_id > 2) owner_.handle_stream_closed(StreamId{client_streams_.last_stream_id});
+  }
+  successor_.open_shard(first_shard, now_);
+  exchange_messages(5ms);
+  ASSERT_EQ(attachment_count_, 2);
+  EXPECT_TRUE(is_claim_received(successor_, 1));
 }
 
 TEST_F(HolderSearchTest, OwnerFollowsAHandoverWithoutTheLedger) {

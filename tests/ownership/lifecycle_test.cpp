@@ -238,6 +238,10 @@ TEST(StalledTrunk, LateTrunkIsStalled) {
   expect_owner_transcript({{"worker late"}, {"wait ms=500", "+450 stalled->2"}});
 }
 
+TEST(StalledTrunk, TrunkToAHolderWithoutALeaseIsStalled) {
+  expect_owner_transcript({{"worker unleased"}, {"wait ms=500", "+450 stalled->2"}});
+}
+
 TEST(StalledTrunk, BesideAnOverloadedPeerOnlyATrunkThatIsDownIsStalled) {
   expect_owner_transcript({{"peer id=3 is_overloaded=true"},
                            {"wait ms=50"},

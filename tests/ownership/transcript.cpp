@@ -186,7 +186,7 @@ class Transcript {
   // quorum [lost]
   void set_quorum(const Arguments& arguments) { store_.is_available = !arguments.has("lost"); }
 
-  // worker claimed|fenced|idle|flushed | worker [trunk=0|1] [late] [cpu=PERCENT]
+  // worker claimed|fenced|idle|flushed | worker [trunk=0|1] [late] [unleased] [cpu=PERCENT]
   void control_worker(const Arguments& arguments) {
     if (arguments.has("claimed")) {
       post_event(BundleClaimed{bundle_id_, installed_epoch_, seal_announcement({.bundle_id = bundle_id_}, {})});
@@ -196,6 +196,7 @@ class Transcript {
     if (arguments.has("idle")) post_event(BundleIdle{bundle_id_, installed_epoch_});
     if (arguments.has("flushed")) post_event(BundleFlushed{bundle_id_, installed_epoch_, {1}});
     if (arguments.has("trunk")) status_.reachable_shards.assign(arguments.get_number("trunk"), only_gateway_id);
+    if (arguments.has("unleased")) status_.unleased_shards = {only_gateway_id};
     if (arguments.has("late")) status_.late_shards = {only_gateway_id};
     if (arguments.has("cpu")) status_.cpu_utilization = arguments.get_number("cpu") / 100.0;
   }
