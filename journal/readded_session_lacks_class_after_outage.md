@@ -8,6 +8,7 @@
 **Cause.** After `predecessor_timeout`, `Accountant::defer_start()` releases the Start as a probe. `start_request()` clears
 `is_start_unsent`, so the session never takes the `Class` of the answer.
 
-**Fix.** None yet. Do not use that Start as a probe, because the removed subscriber's Stop already is one.
+**Fix and cost.** Those of [readded_start_precedes_stop_after_outage.md](readded_start_precedes_stop_after_outage.md).
 
-**Tests.** `tests/faults/readded_session_lacks_class_after_outage.py`.
+**Tests.** `AccountingTest.AReaddedSubscriberWithoutAnAnswerSendsNoStartDuringAnOutage` and
+`tests/faults/readded_session_lacks_class_after_outage.py`.

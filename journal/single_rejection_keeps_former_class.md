@@ -8,6 +8,9 @@ new rate plan, ended, and was reported with the former `Class`.
 **Cause.** `Authorizer::process_subscribers()` calls `record_answer()` for a rejection that it defers. `needs_answer()` is then
 false, so `Accountant::copy_classes()` takes the stored `Class` as the session's own.
 
-**Fix.** None yet. Keep `needs_answer()` true while a rejection awaits its confirmation.
+**Fix.** The request stays pending until the rejection is confirmed or an acceptance follows. So the Start also waits for that
+while accounting answers.
 
-**Tests.** `tests/faults/single_rejection_keeps_former_class.py`.
+**Cost.** The Start of a rejected subscriber is about 9 s later.
+
+**Tests.** `AuthorizationTest.AStartWaitsForTheConfirmationOfARejection` and `tests/faults/single_rejection_keeps_former_class.py`.

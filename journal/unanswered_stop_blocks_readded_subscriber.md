@@ -14,7 +14,7 @@ outage of both services.
 
 **Cost.** Up to 30 s, in addition to the waits for an answer. If accounting returns while the probe is pending, the Start can
 precede the Stop. With a session limit, that session then has no settings, as in the known issue
-`authorization_outage_hides_answer`.
+`authorization_outage_hides_answer`. [A later fix](readded_start_precedes_stop_after_outage.md) removes that probe.
 
 **Tests.** `AccountingTest.AnUnansweredStopOfARemovedSubscriberDelaysOnlyOneStartUntilATimeout`,
 `AccountingTest.AStartFollowsTheStopOfARemovedSubscriberAfterALongOutage` and

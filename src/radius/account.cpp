@@ -51,6 +51,21 @@ void add_usage_attributes(const std::string& direction, uint64_t byte_count, uin
        {"Acct-" + direction + "-Packets", std::to_string(std::min<uint64_t>(packet_count, UINT32_MAX))}});
 }
 
+// The encoder would drop the attributes beyond max_packet_size. A server may derive a session's identity from Class, so
+// each record gets the values that fit into the Stop. `request` must have all of its attributes that are text.
+void add_class_attributes(const AccountingSession& session, Packet& request) {
+  constexpr size_t attribute_header_size = 2;
+  // The packet's header, NAS-IPv6-Address, Framed-IPv6-Prefix and 12 attributes of 32 bits.
+  size_t stop_size = 20 + 18 + 20 + 12 * 6;
+  for (const char* name : {"NAS-Identifier", "User-Name", "Acct-Session-Id"})
+    stop_size += attribute_header_size + request.find_value(name).value_or("").size();
+  for (const std::string& value : session.classes()) {
+    stop_size += attribute_header_size + (value.size() - std::string_view("0x").size()) / 2;
+    if (stop_size > max_packet_size) return;
+    request.attributes.push_back({"Class", value});
+  }
+}
+
 }  // namespace
 
 void update_account(Account& account, const ledger::BundleRecord& record, const provisioning::UsageTotals& totals,
@@ -98,7 +113,7 @@ Packet make_accounting_request(const GroupOptions& options, BundleId id, const s
     const IpAddress address = SubscriberAddresses{.ipv6_prefix = session.ipv6_prefix()}.get_ipv6_address();
     add_attribute("Framed-IPv6-Prefix", truncate_prefix({address, 128}, 64).to_string());
   }
-  for (const std::string& value : session.classes()) add_attribute("Class", value);
+  add_class_attributes(session, request);
   if (is_start) {
     add_attribute("Acct-Status-Type", "Start");
     return request;

@@ -34,6 +34,12 @@ Packet make_accounting_on(const GroupOptions& options, const KeyValue& origin_en
   return request;
 }
 
+void assign_classes(const Authorization& authorization, AccountingSession& session) {
+  // A rejection has no Class, and must not remove that of the session's Access-Accept.
+  if (!authorization.classes().empty() || !authorization.answer().is_suspended())
+    *session.mutable_classes() = authorization.classes();
+}
+
 }  // namespace
 
 Accountant::Accountant(GroupOptions options, LedgerClient& ledger, AsyncExchange& exchange, UsageQuery query_usage,
@@ -45,7 +51,7 @@ Accountant::Accountant(GroupOptions options, LedgerClient& ledger, AsyncExchange
       limits_(limits),
       schedule_(options_.interim_interval, usage_settling_time) {
   for (const KeyValue& entry : ledger_.read_prefix(std::string(account_prefix)))
-    entries_[BundleId{parse_key_id(entry.key).value_or(0)}] = {parse_ledger_record<Account>(entry), entry.revision};
+    set_account(BundleId{parse_key_id(entry.key).value_or(0)}, parse_ledger_record<Account>(entry), entry.revision);
 }
 
 void Accountant::process_subscribers(const BundleRecords& records, TimePoint now) {
@@ -63,7 +69,7 @@ void Accountant::process_subscribers(const BundleRecords& records, TimePoint now
     update_account(accounts[id] = entry.account, records.at(id), totals, ledger_.create_stamp().time,
                    previous_time ? std::optional(now - *previous_time) : std::nullopt);
   }
-  if (!options_.authorization_servers.empty()) copy_classes(accounts, now);
+  copy_classes(accounts, now);
   for (const BundleId id : store_accounts(accounts)) {
     const bool is_class_pending =
         std::ranges::any_of(entries_[id].account.sessions(), &AccountingSession::is_class_pending);
@@ -109,12 +115,16 @@ void Accountant::copy_classes(std::map<BundleId, Account>& accounts, TimePoint n
     for (int index = 0; index < account.sessions_size(); ++index) {
       AccountingSession& session = *account.mutable_sessions(index);
       // A leader of an earlier release sends the Start regardless of is_class_pending.
-      if (session.is_start_acknowledged()) session.clear_is_class_pending();
+      if (session.is_start_acknowledged() || options_.authorization_servers.empty()) {
+        session.clear_is_class_pending();
+        session.clear_is_answer_pending();
+        continue;
+      }
       if (index < entries_[id].account.sessions_size() && !session.is_class_pending()) continue;
       keys.push_back(make_authorization_key(id));
       sessions.push_back(&session);
       // This precedes the read, because the Authorizer stores an answer before it permits the Start.
-      if (limits_.needs_answer(id)) unanswered_start_times_[id].insert(session.start_time());
+      session.set_is_answer_pending(limits_.needs_answer(id));
       session.set_is_class_pending(!limits_.may_send_start(id, now, session.terminate_cause() != 0));
     }
   }
@@ -122,50 +132,57 @@ void Accountant::copy_classes(std::map<BundleId, Account>& accounts, TimePoint n
   auto next_session = sessions.begin();
   for (const KeyValue& entry : ledger_.read_keys(keys)) {
     AccountingSession& session = **next_session++;
-    *session.mutable_classes() = parse_ledger_record<Authorization>(entry).classes();
+    assign_classes(parse_ledger_record<Authorization>(entry), session);
     if (entry.revision == 0 && std::chrono::abs(Duration(wall_time - session.start_time())) < class_timeout)
       session.set_is_class_pending(true);
   }
 }
 
-void Accountant::refresh_classes(const StartTimes& start_times) {
-  if (start_times.empty() || options_.authorization_servers.empty()) return;
-  std::vector<std::string> keys;
-  for (const auto& [id, times] : start_times) keys.push_back(make_authorization_key(id));
+void Accountant::refresh_classes(const std::vector<BundleId>& sending_ids) {
   std::map<BundleId, Account> accounts;
-  auto next_subscriber = start_times.begin();
-  for (const KeyValue& key_value : ledger_.read_keys(keys)) {
-    const auto& [id, times] = *next_subscriber++;
-    const auto authorization = parse_ledger_record<Authorization>(key_value);
-    // A rejection has no Class, and must not remove that of the session's Access-Accept.
-    if (authorization.classes().empty() && authorization.answer().is_suspended()) continue;
-    const Entry& entry = entries_[id];
-    Account& account = accounts[id] = entry.account;
-    for (int index = entry.is_start_unsent ? 0 : 1; index < account.sessions_size(); ++index) {
-      if (times.contains(account.sessions(index).start_time()))
-        *account.mutable_sessions(index)->mutable_classes() = authorization.classes();
+  std::vector<std::string> keys;
+  std::vector<AccountingSession*> sessions;
+  const auto select_session = [&](BundleId id, AccountingSession& session) {
+    if (session.is_start_acknowledged() || options_.authorization_servers.empty()) return;
+    keys.push_back(make_authorization_key(id));
+    sessions.push_back(&session);
+  };
+  const auto select_answered_sessions = [&](BundleId id) {
+    Account& account = accounts[id] = entries_[id].account;
+    if (limits_.needs_answer(id)) return;
+    for (AccountingSession& session : *account.mutable_sessions()) {
+      if (session.is_answer_pending()) select_session(id, session);
+      session.clear_is_answer_pending();
     }
+  };
+  for (const BundleId id : sending_ids) {
+    const bool is_start_unsent = entries_[id].is_start_unsent;
+    if (!is_start_unsent && !unanswered_ids_.contains(id)) continue;
+    select_answered_sessions(id);
+    AccountingSession& session = *accounts[id].mutable_sessions(0);
+    const bool is_current =
+        session.terminate_cause() == 0 && session.bundle_session_id() == schedule_.get_session_id(id);
+    if (is_current && (is_start_unsent || session.is_answer_pending())) select_session(id, session);
+    if (!session.is_class_pending()) session.clear_is_answer_pending();
   }
+  for (const BundleId id : unanswered_ids_) {
+    if (accounts.size() >= max_batch_size) break;
+    if (!accounts.contains(id) && !limits_.needs_answer(id)) select_answered_sessions(id);
+  }
+  auto next_session = sessions.begin();
+  for (const KeyValue& entry : ledger_.read_keys(keys))
+    assign_classes(parse_ledger_record<Authorization>(entry), **next_session++);
   store_accounts(accounts);
 }
 
-Accountant::StartTimes Accountant::take_outdated_sessions(const std::vector<BundleId>& sending_ids) {
-  StartTimes start_times;
-  for (const BundleId id : sending_ids) {
-    if (unanswered_start_times_.contains(id) && !limits_.needs_answer(id))
-      start_times.insert(unanswered_start_times_.extract(id));
-    const Entry& entry = entries_[id];
-    if (!entry.is_start_unsent) continue;
-    const AccountingSession& session = entry.account.sessions(0);
-    if (session.terminate_cause() == 0 && session.bundle_session_id() == schedule_.get_session_id(id))
-      start_times[id].insert(session.start_time());
+void Accountant::set_account(BundleId id, Account account, Revision revision) {
+  if (std::ranges::any_of(account.sessions(), &AccountingSession::is_answer_pending)) {
+    unanswered_ids_.insert(id);
+  } else {
+    unanswered_ids_.erase(id);
   }
-  std::erase_if(unanswered_start_times_, [&](const auto& subscriber) {
-    if (start_times.size() >= max_batch_size || limits_.needs_answer(subscriber.first)) return false;
-    start_times[subscriber.first].insert(subscriber.second.begin(), subscriber.second.end());
-    return true;
-  });
-  return start_times;
+  entries_[id].account = std::move(account);
+  entries_[id].revision = revision;
 }
 
 std::vector<BundleId> Accountant::store_accounts(const std::map<BundleId, Account>& accounts) {
@@ -190,9 +207,12 @@ std::vector<BundleId> Accountant::store_accounts(const std::map<BundleId, Accoun
     } else if (entry.account.sessions().empty() || entry.account.sessions(0).start_time() != sessions[0].start_time()) {
       entry.is_start_unsent = true;
     }
-    entry.account = result.is_applied ? accounts.at(*id) : parse_ledger_record<Account>(result.current.front());
-    entry.revision = result.is_applied ? result.revision : result.current.front().revision;
-    if (result.is_applied) stored_ids.push_back(*id);
+    if (result.is_applied) {
+      set_account(*id, accounts.at(*id), result.revision);
+      stored_ids.push_back(*id);
+    } else {
+      set_account(*id, parse_ledger_record<Account>(result.current.front()), result.current.front().revision);
+    }
     if (!result.is_applied && !is_equal(entry.account, accounts.at(*id))) entry.update_time.reset();
     ++id;
   }
@@ -223,7 +243,7 @@ void Accountant::start_requests(TimePoint now) {
   for (; ids.size() < capacity && !queue_.empty(); queue_.pop_front()) select_subscriber(queue_.front());
   queue_.insert(queue_.end(), deferred_ids.begin(), deferred_ids.end());
   // This follows defer_start(), because the Authorizer stores an answer before it permits the Start.
-  refresh_classes(take_outdated_sessions(ids));
+  refresh_classes(ids);
   for (const BundleId id : ids) start_request(id);
 }
 
@@ -237,16 +257,28 @@ bool Accountant::defer_start(BundleId id, TimePoint now) {
   limits_.delay_start_during_outage(id, now);
   const std::optional<TimePoint> previous_time = std::exchange(entry.predecessor_check_time, std::nullopt);
   if (!limits_.may_send_start(id, now, session.terminate_cause() != 0)) return true;
-  // A server counts sessions by User-Name, so the records of a removed subscriber with that name go first.
-  const bool is_predecessor_queued =
-      std::ranges::any_of(schedule_.list_removed_ids(entry.name), [&](BundleId removed_id) {
-        return removed_id < id && entries_.contains(removed_id) && entries_.at(removed_id).is_queued;
-      });
-  if (!is_predecessor_queued) return false;
-  entry.predecessor_wait_time += now - previous_time.value_or(now);
-  if (entry.predecessor_wait_time >= predecessor_timeout) return false;
+  if (!defer_start_for_predecessor(id, now - previous_time.value_or(now))) return false;
   entry.predecessor_check_time = now;
   return true;
+}
+
+// A server counts sessions by User-Name.
+bool Accountant::defer_start_for_predecessor(BundleId id, Duration elapsed_time) {
+  Entry& entry = entries_[id];
+  std::set<BundleId> removed_ids = schedule_.list_removed_ids(entry.name);
+  std::erase_if(removed_ids, [&](BundleId removed_id) {
+    return removed_id >= id || !entries_.contains(removed_id) || !entries_.at(removed_id).is_queued;
+  });
+  if (removed_ids.empty()) return false;
+  if (!entry.initial_response_count) entry.initial_response_count = response_count_;
+  // Only a response to another record distinguishes this from an outage, in which the predecessor's record is the
+  // probe.
+  const bool is_ignored =
+      entry.initial_response_count != response_count_ &&
+      std::ranges::any_of(removed_ids, [&](BundleId removed_id) { return sent_sessions_.contains(removed_id); });
+  // A Start that has its answer loses nothing if it arrives first.
+  if (is_ignored || !limits_.needs_answer(id)) entry.predecessor_wait_time += elapsed_time;
+  return entry.predecessor_wait_time < predecessor_timeout;
 }
 
 void Accountant::start_request(BundleId id) {
@@ -255,8 +287,9 @@ void Accountant::start_request(BundleId id) {
     entry.is_queued = false;
     return;
   }
+  // The write of refresh_classes() has failed, so another leader could still change the Class.
+  if (entry.account.sessions(0).is_answer_pending()) return queue_.push_back(id);
   entry.is_start_unsent = false;
-  if (unanswered_start_times_.contains(id)) unanswered_start_times_[id].erase(entry.account.sessions(0).start_time());
   sent_sessions_[id] = entry.account.sessions(0);
   exchange_.start_request(
       to_underlying(id), make_accounting_request(options_, id, entry.name, entry.account, ledger_.create_stamp().time));
@@ -279,11 +312,17 @@ void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint
     const AccountingSession session = std::move(sent_sessions_.extract(id).mapped());
     limits_.record_accounting_result(id, response.has_value(), now);
     if (!response) {
-      // The Start was a probe during an outage, so it waits again.
-      if (!session.is_start_acknowledged()) entries_[id].predecessor_wait_time = {};
+      if (session.is_start_acknowledged()) {
+        limits_.postpone_probe(now);
+      } else {
+        // The Start was a probe during an outage, so it waits again.
+        entries_[id].predecessor_wait_time = {};
+        entries_[id].initial_response_count.reset();
+      }
       retry_queue_.emplace_back(now + record_retry_delay, id);
       continue;
     }
+    ++response_count_;
     entries_[id].is_queued = false;
     Account& account = accounts[id] = entries_[id].account;
     // Its Start has not been sent, because that follows this record's acknowledgement.

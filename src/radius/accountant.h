@@ -25,9 +25,6 @@ class Accountant {
   void process_subscribers(const BundleRecords& records, TimePoint now);
 
  private:
-  // Identifies sessions by subscriber and start_time.
-  using StartTimes = std::map<BundleId, std::set<int64_t>>;
-
   struct Entry {
     Account account;
     Revision revision = 0;
@@ -44,16 +41,18 @@ class Accountant {
     Duration predecessor_wait_time{};
     // When defer_start() last updated predecessor_wait_time, if that wait continues.
     std::optional<TimePoint> predecessor_check_time;
+    // The value of response_count_ when that wait began.
+    std::optional<uint64_t> initial_response_count;
   };
 
   // Returns false if that is not possible yet.
   bool exclude_earlier_usage();
   void copy_classes(std::map<BundleId, Account>& accounts, TimePoint now);
-  // Stores the latest answer's Class in each session of `start_times` whose Start is unsent.
-  void refresh_classes(const StartTimes& start_times);
-  // Returns the sessions to which the latest answer belongs: those that have had no other, and the current session of
-  // each of `sending_ids`.
-  StartTimes take_outdated_sessions(const std::vector<BundleId>& sending_ids);
+  // Stores the latest answer's Class in the sessions to which it belongs: those that have had no other, and the current
+  // session of each of `sending_ids` if its Start is unsent.
+  void refresh_classes(const std::vector<BundleId>& sending_ids);
+  // Sets the account of the subscriber's entry to the ledger's value.
+  void set_account(BundleId id, Account account, Revision revision);
   // Returns the subscribers whose account is now as given. The others' entries are refreshed.
   std::vector<BundleId> store_accounts(const std::map<BundleId, Account>& accounts);
   void enqueue_subscriber(BundleId id);
@@ -61,6 +60,8 @@ class Accountant {
   void start_requests(TimePoint now);
   // Returns whether the subscriber's next request is a Start that must wait, and begins that wait.
   bool defer_start(BundleId id, TimePoint now);
+  // Returns whether the Start must wait for the records of a removed subscriber with the same name.
+  bool defer_start_for_predecessor(BundleId id, Duration elapsed_time);
   void start_request(BundleId id);
   void handle_results(const AsyncExchange::Results& results, TimePoint now);
 
@@ -72,8 +73,10 @@ class Accountant {
   Schedule schedule_;
   KeyValue origin_entry_;
   absl::flat_hash_map<BundleId, Entry> entries_;
-  // The unsent sessions whose Class was copied before their answer.
-  StartTimes unanswered_start_times_;
+  // The subscribers that have a session with is_answer_pending.
+  std::set<BundleId> unanswered_ids_;
+  // The number of records that a server has acknowledged.
+  uint64_t response_count_ = 0;
   // The subscribers that have a request to send.
   std::deque<BundleId> queue_;
   // Those whose request was not answered, each with the time of its retry.

@@ -55,17 +55,22 @@ void Authorizer::process_subscribers(const BundleRecords& records, TimePoint now
   start_requests(records, now);
   std::vector<Answer> answers;
   std::set<BundleId> retried_ids;
-  for (const auto& [key, response] : exchange_.collect_results(response_wait_time)) {
+  const AsyncExchange::Results results = exchange_.collect_results(response_wait_time);
+  if (std::ranges::any_of(results, [](const auto& result) { return result.second.has_value(); }))
+    limits_.extend_start_delays(schedule_.get_postponed_ids(), now);
+  for (const auto& [key, response] : results) {
     const auto [subscriber, start_time] = std::move(pending_requests_.extract(BundleId{key}).mapped());
     if (!response || is_session_limit(*response)) limits_.record_failed_request(subscriber.id, start_time, now);
     if (!response) {
       limits_.record_unanswered_request(now);
       schedule_.mark_unanswered(subscriber.id, now);
     } else if (const std::optional<Duration> delay = defer_rejection(subscriber, *response)) {
-      limits_.record_answer(subscriber.id, is_session_limit(*response));
       schedule_.mark_processed(subscriber.id, start_time, *delay);
+      // Any other rejection is no answer until it is confirmed.
+      if (!is_session_limit(*response)) continue;
+      limits_.record_answer(subscriber.id, true);
       // No new answer comes during the session.
-      if (is_session_limit(*response) && failed_answers_.contains(subscriber.id)) {
+      if (failed_answers_.contains(subscriber.id)) {
         answers.push_back(failed_answers_.at(subscriber.id));
         retried_ids.insert(subscriber.id);
       }

@@ -12,11 +12,13 @@ constexpr Duration retry_delay = 2s;
 // Each has is_periodic, due_time and the subscriber.
 using Candidates = std::vector<std::tuple<bool, TimePoint, BundleId>>;
 
-// Keeps the `max_count` most urgent elements.
-void truncate_candidates(Candidates& candidates, size_t max_count) {
-  if (candidates.size() <= max_count) return;
+// Keeps the `max_count` most urgent elements, and returns the subscribers of the others.
+std::vector<BundleId> truncate_candidates(Candidates& candidates, size_t max_count) {
+  if (candidates.size() <= max_count) return {};
   std::ranges::nth_element(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(max_count));
-  candidates.resize(max_count);
+  std::vector<BundleId> ids;
+  for (; candidates.size() > max_count; candidates.pop_back()) ids.push_back(std::get<BundleId>(candidates.back()));
+  return ids;
 }
 
 }  // namespace
@@ -43,7 +45,7 @@ BundleRecords Schedule::take_due_subscribers(const BundleRecords& records, TimeP
       (entry.is_unanswered ? unanswered_candidates : candidates).emplace_back(entry.is_periodic, entry.due_time, id);
   }
   const size_t batch_size = std::min(batch_size_, max_batch_size);
-  truncate_candidates(candidates, batch_size - std::min(batch_size / 4, unanswered_candidates.size()));
+  postponed_ids_ = truncate_candidates(candidates, batch_size - std::min(batch_size / 4, unanswered_candidates.size()));
   truncate_candidates(unanswered_candidates, batch_size - candidates.size());
   candidates.insert(candidates.end(), unanswered_candidates.begin(), unanswered_candidates.end());
   BundleRecords due_records;

@@ -24,6 +24,8 @@ class Schedule {
   // Returns the subscribers with a session that the latest take_due_subscribers() saw for the first time, unless that
   // was its first call.
   [[nodiscard]] const std::vector<BundleId>& get_changed_ids() const { return changed_ids_; }
+  // Returns the due subscribers for which the latest batch had no room, except the unanswered ones.
+  [[nodiscard]] const std::vector<BundleId>& get_postponed_ids() const { return postponed_ids_; }
   // Returns the removed subscribers with `name` that take_due_subscribers() has seen.
   [[nodiscard]] std::set<BundleId> list_removed_ids(const std::string& name) const;
   // Returns the latest subscriber with `name` that take_due_subscribers() has seen while it was not removed.
@@ -56,6 +58,7 @@ class Schedule {
   size_t batch_size_ = SIZE_MAX;
   absl::flat_hash_map<BundleId, Entry> entries_;
   std::vector<BundleId> changed_ids_;
+  std::vector<BundleId> postponed_ids_;
   absl::flat_hash_map<std::string, std::set<BundleId>> removed_ids_by_name_;
   absl::flat_hash_map<std::string, BundleId> ids_by_name_;
 };

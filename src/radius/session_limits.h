@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -51,6 +52,16 @@ class SessionLimits {
     end_time = std::min(end_time, std::max(now, begin_time + answer_timeout));
   }
 
+  // Call it when a server has answered, with the subscribers whose Access-Request is due and unsent. The timeouts of
+  // their waiting Starts begin again.
+  void extend_start_delays(const std::vector<BundleId>& ids, TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    for (const BundleId id : ids) {
+      const auto entry = start_delays_.find(id);
+      if (entry != start_delays_.end() && now < entry->second.end_time) entry->second.end_time = now + max_start_delay;
+    }
+  }
+
   // `is_at_limit` tells whether the latest answer was a rejection because of the limit.
   void record_answer(BundleId id, bool is_at_limit) {
     const std::lock_guard lock(mutex_);
@@ -91,6 +102,12 @@ class SessionLimits {
       recovery_end_time_ = now + answer_timeout;
       for (const BundleId blocked_id : std::exchange(blocked_ids_, {})) delay_start(blocked_id, now);
     }
+  }
+
+  // Call it when a Stop or an Interim-Update has had no response. Its retry is a probe that hides no answer.
+  void postpone_probe(TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    probe_time_ = now + probe_interval;
   }
 
   // Call it once for each Start, when it becomes due. It waits for the pending Access-Request, or for a new one if the

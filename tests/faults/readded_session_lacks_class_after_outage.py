@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.radius_group import Group, RadiusServer, encode_class
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, run_command, wait_until
 
 OUTAGE_TIME_S = 30 if IS_CONTROL else 90
@@ -41,4 +41,4 @@ def check_class():
     return compare_values({"Class": ["basic"]}, {"Class": starts[0]["classes"]})
 
 
-run_test(check_class, Expected.FAILURE)
+run_test(check_class)

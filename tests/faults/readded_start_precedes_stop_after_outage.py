@@ -9,7 +9,7 @@ subscriber is removed and added again, and its site connects. Accounting returns
 import signal
 
 from fixture.radius_group import Group, RadiusServer, encode_attribute, encode_rate_limit, encode_response
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import log_message, poll_until, run_command, wait_until
 
 MAX_OUTAGE_TIME_S = 30 if IS_CONTROL else 70
@@ -57,4 +57,4 @@ def check_rate_plan():
     return compare_values({"down_mbps": 5}, {"down_mbps": group.get_subscriber("farm")["down_mbps"]})
 
 
-run_test(check_rate_plan, Expected.FAILURE)
+run_test(check_rate_plan)

@@ -8,7 +8,7 @@ Class. The session ends, and accounting returns. With --control no request is re
 import time
 
 from fixture.radius_group import REJECT, Group, RadiusServer, encode_class, encode_rate_limit
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import wait_until
 
 # A session is recorded 2 s after its site connects. No command shows that while accounting is silent.
@@ -44,4 +44,4 @@ def check_classes():
     return compare_values(["basic", "premium", "premium"], list_classes())
 
 
-run_test(check_classes, Expected.FAILURE)
+run_test(check_classes)

@@ -32,6 +32,7 @@ class AccountingTest : public testing::Test, protected RadiusGroup, protected As
     Results results;
     for (const auto& [key, request] : pending_requests_) {
       if (is_exchange_blocked_ || key == ignored_key_ || request.find_value("User-Name") == ignored_name_) continue;
+      ++attempt_counts_[key];
       if (is_server_up_) record_request(codec_.decode_request(codec_.encode_request(request, 0)));
       results[key] =
           is_server_up_ && !loses_responses_ ? std::optional(Packet{Code::accounting_response}) : std::nullopt;
@@ -86,6 +87,8 @@ class AccountingTest : public testing::Test, protected RadiusGroup, protected As
 
   Codec codec_{"secret"};
   std::map<uint32_t, Packet> pending_requests_;
+  // By key, the requests that have ended, with or without a response.
+  std::map<uint32_t, int> attempt_counts_;
   // All requests stay pending.
   bool is_exchange_blocked_ = false;
   // This subscriber's request stays pending.
@@ -208,6 +211,24 @@ TEST_F(AccountingTest, AStartIsSentIfOnlyAccountingReturnsFromAnOutage) {
     run_seconds(1);
   }
   EXPECT_THAT(types_, ElementsAre("on", "start"));
+}
+
+TEST_F(AccountingTest, NoStartIsAProbeWhileAnotherRecordIsRetried) {
+  set_session(7, "mill");
+  run_seconds(25);
+  is_server_up_ = false;
+  set_session(0, "mill");
+  run_seconds(5);
+  limits.record_request(BundleId{1});
+  set_session(7);
+  for (int second = 0; second < 100; ++second) {
+    limits.record_unanswered_request(now);
+    run_seconds(1);
+  }
+  EXPECT_EQ(attempt_counts_[1], 0);
+  is_server_up_ = true;
+  run_seconds(25);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start"));
 }
 
 TEST_F(AccountingTest, AStartFollowsTheFirstAnswerOfANewLeader) {
@@ -379,6 +400,99 @@ TEST_F(AccountingTest, AStartFollowsTheStopOfARemovedSubscriberAfterALongOutage)
   limits.record_answer(BundleId{3}, false);
   run_seconds(2);
   EXPECT_EQ(types_.back(), "start");
+}
+
+TEST_F(AccountingTest, AReaddedSubscriberWithoutAnAnswerSendsNoStartDuringAnOutage) {
+  set_session(7);
+  run_seconds(5);
+  is_server_up_ = false;
+  recreate_subscriber();
+  limits.record_answer(BundleId{3}, true);
+  set_session(8);
+  run_seconds(1000);
+  EXPECT_EQ(attempt_counts_[3], 0);
+  is_server_up_ = true;
+  run_seconds(25);
+  EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start"));
+}
+
+TEST_F(AccountingTest, AResponseToAnotherRecordStartsTheTimeoutOfAReaddedSubscriberWithoutAnAnswer) {
+  set_session(7);
+  run_seconds(5);
+  ignored_key_ = 1;
+  recreate_subscriber();
+  limits.record_answer(BundleId{3}, true);
+  set_session(8);
+  run_seconds(100);
+  set_session(9, "mill");
+  run_seconds(25);
+  EXPECT_EQ(attempt_counts_[3], 0);
+  run_seconds(35);
+  EXPECT_EQ(attempt_counts_[3], 1);
+}
+
+TEST_F(AccountingTest, ANewLeaderGivesTheNextClassToTheSessionsWithoutAnAnswer) {
+  run_seconds(1);
+  limits.record_accounting_result(BundleId{}, false, now);
+  limits.record_request(BundleId{1});
+  for (const uint64_t session_id : {7, 8, 9}) {
+    set_session(session_id);
+    run_seconds(5);
+  }
+  limits.record_restart(BundleId{1});
+  accountant_ = start_accountant();
+  run_seconds(1);
+  set_class("0xbb");
+  limits.record_answer(BundleId{1}, false);
+  run_seconds(5);
+  EXPECT_EQ(sessions_.size(), 3);
+  EXPECT_THAT(sessions_, testing::Each(testing::Key(testing::EndsWith("0xbb"))));
+}
+
+TEST_F(AccountingTest, ANewLeaderKeepsTheClassOfAStartThatWasSentWithoutAnAnswer) {
+  run_seconds(1);
+  limits.record_request(BundleId{1});
+  loses_responses_ = true;
+  set_session(7);
+  run_seconds(30);
+  ASSERT_EQ(sessions_.size(), 1);
+  accountant_ = start_accountant();
+  set_class("0xbb");
+  limits.record_answer(BundleId{1}, false);
+  loses_responses_ = false;
+  run_seconds(5);
+  EXPECT_THAT(sessions_, ElementsAre(testing::Key(testing::EndsWith("0x01"))));
+}
+
+TEST_F(AccountingTest, SendsAWaitingStartAfterTheRemovalOfTheAuthorizationServers) {
+  set_session(7, "mill");
+  run_seconds(5);
+  ASSERT_THAT(types_, ElementsAre("on"));
+  options.authorization_servers.clear();
+  accountant_ = start_accountant();
+  run_seconds(1);
+  EXPECT_THAT(types_, ElementsAre("on", "start"));
+}
+
+TEST_F(AccountingTest, EveryRecordOfASessionHasTheClassesThatFitIntoItsStop) {
+  for (size_t last_size = 1; last_size <= 231; ++last_size) {
+    Account account;
+    AccountingSession& session = *account.add_sessions();
+    session.set_ipv4_address(1);
+    session.set_ipv6_prefix(UINT64_MAX);
+    session.set_terminate_cause(1);
+    for (int index = 0; index < 16; ++index)
+      session.add_classes("0x" + std::string(2 * (index < 15 ? 253 : last_size), 'a'));
+    options.nas_address = parse_prefix("2001:db8::1/128").address;
+    const Packet start = make_accounting_request(options, BundleId{1}, "farm", account, {});
+    session.set_is_start_acknowledged(true);
+    const Packet stop = make_accounting_request(options, BundleId{1}, "farm", account, {});
+    const std::string datagram = codec_.encode_request(stop, 0);
+    const Packet received = codec_.decode_request(datagram);
+    ASSERT_EQ(received.attributes.size(), stop.attributes.size()) << last_size;
+    ASSERT_TRUE(received.list_values("Class") == start.list_values("Class")) << last_size;
+    ASSERT_TRUE(start.list_values("Class").size() == 16 || datagram.size() + 2 + last_size > max_packet_size);
+  }
 }
 
 TEST_F(AccountingTest, StartDelaysDoNotAccumulateDuringAnAuthorizationOutage) {

@@ -215,6 +215,37 @@ TEST_F(AuthorizationTest, AStartWaitsUntilItsAccessRequestHasFailedOnAllServers)
   EXPECT_TRUE(limits.may_send_start(BundleId{1}, now));
 }
 
+TEST_F(AuthorizationTest, AStartWaitsForTheConfirmationOfARejection) {
+  accept_farm({});
+  answers_["farm"] = Packet{Code::access_reject};
+  set_session(7);
+  run_batch(authorizer_, 1s);
+  limits.delay_start_until_answer(BundleId{1}, now);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_TRUE(limits.needs_answer(BundleId{1}));
+    EXPECT_FALSE(limits.may_send_start(BundleId{1}, now));
+    run_batch(authorizer_, 3s);
+  }
+  EXPECT_FALSE(limits.needs_answer(BundleId{1}));
+  EXPECT_TRUE(limits.may_send_start(BundleId{1}, now));
+}
+
+TEST_F(AuthorizationTest, AStartWaitsForAPostponedAccessRequestWhileAServerAnswersOthers) {
+  answers_["mill"] = Packet{Code::access_accept};
+  delayed_name_ = "mill";
+  free_capacity_ = 0;
+  accept_farm({});
+  set_session(7);
+  run_batch(authorizer_, 1s);
+  limits.delay_start_until_answer(BundleId{1}, now);
+  delayed_name_.clear();
+  run_batch(authorizer_, 15s);
+  run_batch(authorizer_, 15s);
+  EXPECT_FALSE(limits.may_send_start(BundleId{1}, now));
+  run_batch(authorizer_, 5s);
+  EXPECT_TRUE(limits.may_send_start(BundleId{1}, now));
+}
+
 TEST_F(AuthorizationTest, AStartWaitsForAnAccessRequestThatFollowsTheStop) {
   delayed_name_ = "farm";
   run_batch(authorizer_, 1s);

@@ -23,11 +23,11 @@ struct RadiusGroup {
   ledger::BundleRecord read_record(const std::string& name = "farm") { return find_subscriber(ledger, name)->record; }
 
   // Writes what an owner does. A `session_id` of 0 releases the bundle.
-  void set_session(uint64_t session_id) {
-    ledger::BundleRecord record = read_record();
+  void set_session(uint64_t session_id, const std::string& name = "farm") {
+    ledger::BundleRecord record = read_record(name);
     record.set_owner_id(session_id != 0 ? 1 : 0);
     if (session_id != 0) record.mutable_session()->set_id(session_id);
-    store.write_key(make_bundle_key(find_subscriber(ledger, "farm")->id), record.SerializeAsString());
+    store.write_key(make_bundle_key(find_subscriber(ledger, name)->id), record.SerializeAsString());
   }
 
   // Removes "farm", and adds it with a new identifier.
