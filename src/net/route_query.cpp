@@ -1,7 +1,9 @@
 #include "net/route_query.h"
 
 #include <linux/neighbour.h>
+#include <net/if.h>
 #include <net/if_arp.h>
+#include <sys/ioctl.h>
 
 #include "net/native_address.h"
 #include "net/netlink_request.h"
@@ -59,15 +61,17 @@ std::optional<EthernetLink> RouteQuery::find_link(const NextHop& next_hop) {
     return std::nullopt;
   }
 
-  const NetlinkRequest link_request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = interface_index});
-  mnl_attr_put_u32(link_request.get_message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
-  reply = exchange_request(link_request.get_message());
-  uint32_t mtu = 0;
-  if (reply == nullptr || get_header<ifinfomsg>(reply).ifi_type != ARPHRD_ETHER ||
-      !read_attribute(find_attribute<ifinfomsg>(reply, IFLA_ADDRESS), link.source) ||
-      !read_attribute(find_attribute<ifinfomsg>(reply, IFLA_MTU), mtu)) {
+  // Unlike RTM_GETLINK, these do not wait for the RTNL lock, which any change of any interface holds.
+  const int descriptor = mnl_socket_get_fd(socket_.get());
+  ifreq request{};
+  request.ifr_ifindex = interface_index;
+  if (ioctl(descriptor, SIOCGIFNAME, &request) < 0 || ioctl(descriptor, SIOCGIFHWADDR, &request) < 0 ||
+      request.ifr_hwaddr.sa_family != ARPHRD_ETHER) {
     return std::nullopt;
   }
+  std::memcpy(link.source.data(), request.ifr_hwaddr.sa_data, link.source.size());
+  if (ioctl(descriptor, SIOCGIFMTU, &request) < 0) return std::nullopt;
+  const auto mtu = static_cast<uint32_t>(request.ifr_mtu);
   link.mtu = next_hop.route_mtu == 0 ? mtu : std::min(mtu, next_hop.route_mtu);
   return link;
 }
