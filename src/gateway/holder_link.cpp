@@ -6,6 +6,8 @@ namespace {
 constexpr Duration holder_silence_timeout = standby::takeover_delay + standby::heartbeat_interval;
 // Three keepalives of a forwarding holder.
 constexpr Duration forwarding_silence_timeout = 3s;
+// The longest time from the first router's route change to the last one's.
+constexpr Duration max_router_lag = 1500ms;
 constexpr size_t max_clock_offset_count = 16;
 
 }  // namespace
@@ -59,6 +61,8 @@ void HolderLink::update_heartbeat_time(const standby::Heartbeat& heartbeat) {
 void HolderLink::handle_record(const standby::Handover& handover) {
   set_phase(Phase::handed_over);
   handover_time_ = phase_time_;
+  // A holder without a core path has nothing to forward.
+  if (handover.core_silence_duration > 0) last_router_deadline_ = distant_past;
   // The holder may have delivered later packets than those that arrived here while it still received some.
   shard_.core_packets.drop_packets_before(handover_time_ - Duration(handover.core_silence_duration));
   // The record has no send time. It was sent after the last heartbeat, so this bound holds for any delay.
@@ -79,6 +83,7 @@ void HolderLink::handle_record(const standby::ForwardedPacket& record) {
   // The core's route has returned to the previous holder, so this packet is newer than those.
   if (shard_.context.now > handover_time_) shard_.core_packets.drop_packets_before(handover_time_);
   shard_.reporter.count_received_packet(record.bundle_id);
+  shard_.core_packets.record_forwarded_packet(record.packet);
   shard_.forwarded_packets.add_packet(record.bundle_id, record.packet);
 }
 
@@ -103,15 +108,24 @@ void HolderLink::set_phase(Phase phase) {
   phase_time_ = shard_.context.now;
 }
 
+// The previous holder must forward until the last router has followed, which the route probes show.
+bool HolderLink::detect_route_change(bool is_committed) {
+  const TimePoint now = shard_.context.now;
+  if (shard_.context.forwarder.get_path_monitor().find_route_change_time(shard_.id))
+    last_router_deadline_ = distant_past;
+  if (shard_.core_packets.get_last_arrival_time() < phase_time_) return false;
+  // During a slow commit the previous holder's lease ends, and with it its preference. An abort needs the connection.
+  if (!is_committed && now >= phase_time_ + timing::progress_timeout) return false;
+  last_router_deadline_ = std::min(last_router_deadline_, now + max_router_lag);
+  return now >= last_router_deadline_;
+}
+
 TimePoint HolderLink::poll() {
   if (is_closed()) return no_deadline;
   const bool is_committed = shard_.record.get_holder_id() == shard_.get_self_id();
   // Without a core path the route cannot change, and the previous holder is needed as a standby.
   const bool has_lost_path = is_committed && shard_.context.health.is_path_down();
-  // During a slow commit the previous holder's lease ends, and with it its preference. An abort needs the connection.
-  const bool has_route = shard_.core_packets.get_last_arrival_time() >= phase_time_ &&
-                         (is_committed || shard_.context.now < phase_time_ + timing::progress_timeout);
-  if (phase_ == Phase::handed_over && (has_route || has_lost_path)) {
+  if (phase_ == Phase::handed_over && (detect_route_change(is_committed) || has_lost_path)) {
     set_phase(Phase::route_changed);
     stream_.send_message(standby::StandbyRecords::encode_message(standby::RouteChanged{}));
   }

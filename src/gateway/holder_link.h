@@ -47,6 +47,7 @@ class HolderLink {
   void handle_record(const standby::ForwardingFinished& record);
   void update_heartbeat_time(const standby::Heartbeat& heartbeat);
   void set_phase(Phase phase);
+  bool detect_route_change(bool is_committed);
   [[nodiscard]] TimePoint get_silence_deadline() const;
 
   ShardState& shard_;
@@ -59,6 +60,8 @@ class HolderLink {
   Phase phase_ = Phase::replicating;
   TimePoint phase_time_;
   TimePoint handover_time_;
+  // From then on the first router that sends packets here is enough for a route change.
+  TimePoint last_router_deadline_ = no_deadline;
   bool has_unlisted_outage_ = false;
   bool is_refused_ = false;
   bool is_standby_required_ = false;

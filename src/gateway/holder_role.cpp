@@ -204,14 +204,15 @@ TimePoint HolderRole::collect_totals() {
 TimePoint HolderRole::release_queued_packets() {
   const TimePoint deadline = predecessor_ ? predecessor_->poll() : no_deadline;
   // The core may have returned to the previous holder during a stall of this thread.
-  if (predecessor_) shard_.core_packets.drop_packets_before(context_.health.get_stale_packet_time());
+  if (predecessor_) shard_.core_packets.drop_packets_before(context_.health.get_rerouted_packet_time());
   // Or because this gateway's path has failed. The packets that it then forwards are the newer ones.
   if (predecessor_ && context_.health.is_path_down()) shard_.core_packets.drop_packets_before(no_deadline);
   if (context_.forwarder.has_unresumed_trunk(shard_.id) && context_.now < start_time_ + resumption_timeout) {
     return std::min(deadline, start_time_ + resumption_timeout);
   }
   if (predecessor_) has_all_forwarded_packets_ = predecessor_->is_forwarding_finished();
-  if (predecessor_ && predecessor_->is_closed()) {
+  const bool awaits_probe = predecessor_ && !shard_.core_packets.empty() && !context_.health.has_path_after_stall();
+  if (predecessor_ && predecessor_->is_closed() && !awaits_probe) {
     // The previous holder has failed with an unknown number of packets.
     if (!predecessor_->is_forwarding_finished()) outages_.start_takeover_outage();
     predecessor_.reset();
@@ -221,7 +222,7 @@ TimePoint HolderRole::release_queued_packets() {
   const size_t release_count = is_behind ? min_release_count : max_release_count;
   shard_.forwarded_packets.release_packets(release_count);
   if (!shard_.forwarded_packets.empty()) return context_.now + 1us;
-  if (predecessor_ && !predecessor_->is_forwarding_finished()) return deadline;
+  if (awaits_probe || (predecessor_ && !predecessor_->is_forwarding_finished())) return deadline;
   // A successor may have older packets of the same flows, and an owner may not have read its takeover.
   if (!may_forward_downstream() && !context_.is_stopping) {
     shard_.core_packets.drop_packets_before(context_.now - max_unleased_packet_age);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "gateway/loss_reporter.h"
+#include "multilink/ip_packet.h"
 
 namespace stackbond {
 
@@ -29,6 +31,13 @@ class PacketQueue {
     entries_.push_back({bundle_id, context_.now, ByteView(chunks_.back()).last(packet.size())});
   }
 
+  // The previous holder has forwarded `packet`. If its flow has a much older packet here, the core has returned to that
+  // gateway, and the flow's packets until now are dropped at their release.
+  void record_forwarded_packet(ByteView packet) {
+    if (!empty() && entries_.front().arrival_time < context_.now - max_forwarding_delay)
+      forwarded_flows_[identify_flow(packet).hash].last_time = context_.now;
+  }
+
   // Leaves `count` packets fewer than the previous call did, so that the queue empties at any arrival rate.
   void release_packets(size_t count) {
     const size_t size = std::min(entries_.size(), unreleased_count_);
@@ -36,15 +45,19 @@ class PacketQueue {
     while (entries_.size() > unreleased_count_) {
       std::array<ByteView, release_batch_size> packets;
       const size_t packet_count = std::min(packets.size(), entries_.size() - unreleased_count_);
-      for (size_t index = 0; index < packet_count; ++index) {
-        packets[index] = entries_[index].packet;
-        prefetch_memory(packets[index].data(), packets[index].size());
+      size_t ordered_count = 0;
+      for (; ordered_count < packet_count && !detect_overtaking(entries_[ordered_count]); ++ordered_count) {
+        packets[ordered_count] = entries_[ordered_count].packet;
+        prefetch_memory(packets[ordered_count].data(), packets[ordered_count].size());
       }
-      context_.forwarder.forward_packets({packets.data(), packet_count});
-      for (size_t index = 0; index < packet_count; ++index) {
+      context_.forwarder.forward_packets({packets.data(), ordered_count});
+      for (size_t index = 0; index < ordered_count; ++index) {
         if (has_pending_packets_) reporter_.remove_pending_packets(entries_.front().bundle_id, 1);
         remove_first_packet();
       }
+      if (ordered_count == packet_count) continue;
+      reporter_.count_dropped_packets(entries_.front().bundle_id, 1);
+      remove_first_packet();
     }
     if (empty()) unreleased_count_ = SIZE_MAX;
   }
@@ -66,6 +79,8 @@ class PacketQueue {
  private:
   static constexpr size_t chunk_size = size_t{64} << 10;
   static constexpr size_t release_batch_size = 32;
+  // It exceeds the time for which a previous holder waits for the packets at its core port.
+  static constexpr Duration max_forwarding_delay = timing::progress_timeout;
 
   struct Entry {
     BundleId bundle_id{};
@@ -73,11 +88,26 @@ class PacketQueue {
     ByteView packet;
   };
 
+  struct ForwardedFlow {
+    TimePoint last_time;
+    bool is_overtaken = false;
+  };
+
+  bool detect_overtaking(const Entry& entry) {
+    if (forwarded_flows_.empty()) return false;
+    const auto position = forwarded_flows_.find(identify_flow(entry.packet).hash);
+    if (position == forwarded_flows_.end()) return false;
+    ForwardedFlow& flow = position->second;
+    if (entry.arrival_time < flow.last_time - max_forwarding_delay) flow.is_overtaken = true;
+    return flow.is_overtaken && entry.arrival_time < flow.last_time;
+  }
+
   void remove_first_packet() {
     const ByteView packet = entries_.front().packet;
     context_.queued_bytes -= packet.size();
     if (&packet.back() == &chunks_.front().back()) chunks_.pop_front();
     entries_.pop_front();
+    if (empty() && !forwarded_flows_.empty()) std::exchange(forwarded_flows_, {});
   }
 
   ShardContext& context_;
@@ -86,6 +116,8 @@ class PacketQueue {
   std::deque<Entry> entries_;
   // The entries' packets, none of which is empty. A chunk is never reallocated.
   std::deque<Bytes> chunks_;
+  // By their hash.
+  std::unordered_map<uint64_t, ForwardedFlow> forwarded_flows_;
   // The size after the latest release, if that left any packet.
   size_t unreleased_count_ = SIZE_MAX;
   TimePoint last_arrival_time_ = distant_past;

@@ -9,6 +9,8 @@ namespace {
 
 // Polls are at most one heartbeat apart, so a longer gap than this means that the thread was stalled.
 constexpr Duration min_stall_duration = 3 * timing::heartbeat_interval;
+// The route watchdog's timeout is one lease, and starts at its last heartbeat before the stall.
+constexpr Duration min_watchdog_stall_duration = standby::lease_duration - min_stall_duration;
 constexpr Duration max_probe_gap = 2 * timing::heartbeat_interval;
 constexpr Duration late_heartbeat_gap = standby::response_timeout;
 constexpr Duration lateness_window = timing::stall_timeout;
@@ -23,7 +25,9 @@ static_assert(max_probe_gap + 2 * standby::heartbeat_interval < timing::progress
 }  // namespace
 
 void ServiceHealth::set_time(TimePoint now) {
-  if (now - std::exchange(now_, now) > min_stall_duration) stall_end_time_ = now;
+  const Duration poll_gap = now - std::exchange(now_, now);
+  if (poll_gap > min_stall_duration) stall_end_time_ = now;
+  if (poll_gap > min_watchdog_stall_duration) rerouted_packet_time_ = get_stale_packet_time();
 }
 
 void ServiceHealth::update(TimePoint last_probe_return_time, bool has_quorum) {

@@ -34,6 +34,10 @@ class ServiceHealth {
   [[nodiscard]] Duration measure_silence(TimePoint last_time) const;
   // A packet that the thread has read before this time may have waited during that stall.
   [[nodiscard]] TimePoint get_stale_packet_time() const { return stall_end_time_ + timing::heartbeat_interval; }
+  // The same for the last stall that was long enough for the watchdog to withdraw the routes.
+  [[nodiscard]] TimePoint get_rerouted_packet_time() const { return rerouted_packet_time_; }
+  // A shorter stall can end the BGP sessions. They stay down for longer than is_path_down() needs.
+  [[nodiscard]] bool has_path_after_stall() const { return last_probe_return_time_ > get_stale_packet_time(); }
   [[nodiscard]] TimePoint get_last_no_quorum_time() const { return last_no_quorum_time_; }
 
   [[nodiscard]] bool is_path_down() const;
@@ -62,6 +66,7 @@ class ServiceHealth {
   const StreamTransport& streams_;
   TimePoint now_ = distant_past;
   TimePoint stall_end_time_ = distant_past;
+  TimePoint rerouted_packet_time_ = distant_past;
   TimePoint last_no_quorum_time_ = distant_past;
   TimePoint last_probe_return_time_ = distant_past;
   // Since when probes have returned without a gap, or no_deadline.

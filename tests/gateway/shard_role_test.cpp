@@ -38,9 +38,9 @@ class ShardRoleTest : public testing::Test {
     startup_transcript = group.take_transcript();
   }
 
-  static void send_core_packets(GatewayGroup::Node& node, size_t count) {
-    const IpAddress address = IpAddress::from_ipv4(first_pool_address);
-    for (size_t index = 0; index < count; ++index) node.gateway->handle_core_packet(make_ip_packet(address, address));
+  static void send_core_packets(GatewayGroup::Node& node, size_t count, uint32_t source = first_pool_address) {
+    const Bytes packet = make_ip_packet(IpAddress::from_ipv4(source), IpAddress::from_ipv4(first_pool_address));
+    for (size_t index = 0; index < count; ++index) node.gateway->handle_core_packet(packet);
   }
 
   uint64_t count_lost_packets(GatewayGroup::Node& node) { return read_down_counters(node).lost_packets(); }
@@ -55,6 +55,26 @@ class ShardRoleTest : public testing::Test {
     const TimePoint start_time = group.now;
     while (node.gateway->get_role_name(ShardId{1}) != "holder" && group.now < start_time + 10s) group.run_for(5ms);
     return group.now - start_time;
+  }
+
+  // One router sends a packet to the successor, and another still sends its route probes to the previous holder.
+  void start_handover_with_late_router() {
+    second.core_port.foreign_routes = {{0, first.routes.preferred.at(0).address}};
+    group.store.write_key(make_drain_key(GatewayId{1}), "");
+    measure_until_serving(second);
+    send_core_packets(second, 1);
+  }
+
+  uint64_t count_drops_after_successor_stall(Duration stall_duration, bool keeps_routes) {
+    group.store.write_key(make_drain_key(GatewayId{1}), "");
+    measure_until_serving(second);
+    second.is_paused = true;
+    group.run_for(stall_duration);
+    send_core_packets(second, 5);
+    second.is_paused = false;
+    second.has_core_link = keeps_routes;
+    group.run_for(1s);
+    return read_down_counters(second).queue_dropped_packets();
   }
 
   GatewayGroup group;
@@ -264,6 +284,52 @@ TEST_F(ShardRoleTest, NewHolderDropsItsQueueIfItsPathFailsDuringTheForwarding) {
   second.has_core_link = false;
   group.run_for(1s);
   EXPECT_EQ(read_down_counters(second).queue_dropped_packets(), 5);
+}
+
+TEST_F(ShardRoleTest, NewHolderKeepsItsQueueAfterAShortStall) {
+  EXPECT_EQ(count_drops_after_successor_stall(250ms, /*keeps_routes=*/true), 0);
+  // The subscriber has no owner.
+  EXPECT_EQ(count_lost_packets(second), 5);
+}
+
+TEST_F(ShardRoleTest, NewHolderDropsItsQueueAfterAStallThatEndedItsBgpSessions) {
+  EXPECT_EQ(count_drops_after_successor_stall(250ms, /*keeps_routes=*/false), 5);
+}
+
+TEST_F(ShardRoleTest, NewHolderDropsItsQueueAfterAStallThatTheWatchdogMayHaveSeen) {
+  EXPECT_EQ(count_drops_after_successor_stall(400ms, /*keeps_routes=*/true), 5);
+}
+
+TEST_F(ShardRoleTest, PreviousHolderForwardsUntilEveryRouterHasChangedItsRoute) {
+  start_handover_with_late_router();
+  group.run_for(1s);
+  send_core_packets(first, 5, /*source=*/1);
+  second.core_port.foreign_routes.clear();
+  group.run_for(150ms);
+  EXPECT_EQ(count_lost_packets(second), 6);
+}
+
+TEST_F(ShardRoleTest, NewHolderDropsThePacketsOfAFlowThatReturnedToThePreviousHolder) {
+  start_handover_with_late_router();
+  group.run_for(1s);
+  send_core_packets(second, 2);
+  group.run_for(20ms);
+  send_core_packets(first, 5);
+  group.run_for(20ms);
+  second.core_port.foreign_routes.clear();
+  send_core_packets(second, 4);
+  group.run_for(150ms);
+  EXPECT_EQ(read_down_counters(second).queue_dropped_packets(), 3);
+  EXPECT_EQ(count_lost_packets(second), 9);
+}
+
+TEST_F(ShardRoleTest, ForwardingEndsIfARouterNeverChangesItsRoute) {
+  start_handover_with_late_router();
+  for (int step = 0; step < 170; ++step) {
+    send_core_packets(first, 1);
+    group.run_for(10ms);
+  }
+  EXPECT_NE(first.gateway->get_role_name(ShardId{1}), "forwarding");
 }
 
 TEST_F(ShardRoleTest, NewHolderEmptiesItsQueueAtAnyArrivalRate) {

@@ -17,14 +17,10 @@ struct AddressFamily {
   const char* bird_suffix;
   const char* nftables_suffix;
   const char* default_prefix;
-  const char* bird_next_hop;
 };
 
-// BIRD selects the IPv6 next hop when a session starts, and announces no IPv6 route if the link has no global address
-// then. Any link-local value makes it use the link's own link-local address instead.
-constexpr std::array address_families{
-    AddressFamily{true, "4", "", "0.0.0.0/0", "next hop self;"},
-    AddressFamily{false, "6", "6", "::/0", "next hop self; next hop address fe80::1;"}};
+constexpr std::array address_families{AddressFamily{true, "4", "", "0.0.0.0/0"},
+                                      AddressFamily{false, "6", "6", "::/0"}};
 
 std::vector<std::string> select_prefixes(const std::vector<IpPrefix>& prefixes, const AddressFamily& family) {
   std::vector<std::string> texts;
@@ -64,6 +60,14 @@ template bgp session {{
                      router_id.to_string(), channels);
 }
 
+// BIRD takes the next hop of IPv6 routes from the link's global address, and announces none without one. Any link-local
+// value makes it use the link's own link-local address instead. The plan gives a separate link no IPv6 prefix.
+std::string format_ipv6_next_hop(const GroupPlan& plan, bool is_separate_link) {
+  const auto is_ipv6 = [](const IpPrefix& prefix) { return !prefix.address.is_ipv4(); };
+  if (!is_separate_link && std::ranges::any_of(plan.private_prefixes, is_ipv6)) return "";
+  return "next hop address fe80::1; ";
+}
+
 std::string format_host_tables(const AddressFamily& family) {
   return fmt::format(R"(
 # Kernel table 147 has the routes that this host serves, and table 148 those for which it is the standby.
@@ -93,28 +97,30 @@ protocol kernel {{ merge paths; ipv{0} {{ import none; export where source = RTS
 std::string get_geneve_device_name(const HostPlan& host) { return fmt::format("sbgeneve{}", host.id); }
 
 // The router accepts from a host only the addresses of its roles.
-std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, const AddressFamily& family) {
+std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, const RouterLink& link,
+                                 const AddressFamily& family) {
   std::string rules;
   for (const IpAddress& address : host.published_addresses) {
     if (address.is_ipv4() == family.is_ipv4)
       rules += fmt::format("if net = {} then accept; ", make_host_prefix(address).to_string());
   }
   if (host.is_gateway && !select_prefixes(plan.subscriber_prefixes, family).empty()) {
-    // The MED keeps BIRD from merging two gateways' routes. It replaces an IPv6 route atomically only if that has a
-    // next hop, whose value does not matter in a tunnel.
+    // BIRD replaces an IPv6 route atomically only if that has a next hop, whose value does not matter in a tunnel.
     const std::string tunnel_attributes =
-        plan.geneve_device ? fmt::format("ifname = \"{}\"; {}bgp_med = {}; ", get_geneve_device_name(host),
-                                         family.is_ipv4 ? "" : "gw = fe80::1; ", host.id)
-                           : "";
+        plan.geneve_device
+            ? fmt::format("ifname = \"{}\"; {}", get_geneve_device_name(host), family.is_ipv4 ? "" : "gw = fe80::1; ")
+            : "";
+    // The MED keeps BIRD from merging two gateways' routes, so one probe shows where the router sends a shard's flows.
     // With the MTU, the router fragments or reports a packet that is too large for a bundle.
-    rules += fmt::format("if net ~ subscribers{} then {{ {}krt_mtu = 1500; accept; }} ", family.bird_suffix,
-                         tunnel_attributes);
+    rules += fmt::format("if net ~ subscribers{} then {{ {}bgp_med = {}; krt_mtu = 1500; accept; }} ",
+                         family.bird_suffix, tunnel_attributes, host.id);
   }
-  return fmt::format("  ipv{} {{ import filter {{ {}reject; }}; }};\n", family.bird_suffix, rules);
+  return fmt::format("  ipv{} {{ import filter {{ {}reject; }}; {}}};\n", family.bird_suffix, rules,
+                     family.is_ipv4 ? "" : format_ipv6_next_hop(plan, link.host_address != host.address));
 }
 
 // A router that has lost only its link to a shard's holder would otherwise send the shard's packets to the standby.
-std::string format_sessions_between_routers(const BgpPlan& bgp, const IpAddress& own_address) {
+std::string format_sessions_between_routers(const GroupPlan& plan, const BgpPlan& bgp, const IpAddress& own_address) {
   std::string text;
   for (const IpAddress& address : bgp.router_addresses) {
     if (address == own_address) continue;
@@ -124,11 +130,13 @@ protocol bgp '{1}' from session {{
   local {0} as {2};
   neighbor {1} as {2};
   direct;
-  ipv4 {{ import all; export where source != RTS_STATIC; }};
-  ipv6 {{ import all; export where source != RTS_STATIC; }};
+  # The highest MED makes a router prefer its own sessions, so that two routers never send a packet to each other.
+  ipv4 {{ import filter {{ bgp_med = 4294967295; accept; }}; export where source != RTS_STATIC; }};
+  ipv6 {{ import filter {{ bgp_med = 4294967295; accept; }}; export where source != RTS_STATIC; {3}}};
 }}
 )",
-                        own_address.to_string(), address.to_string(), bgp.router_as);
+                        own_address.to_string(), address.to_string(), bgp.router_as,
+                        format_ipv6_next_hop(plan, /*is_separate_link=*/false));
   }
   return text;
 }
@@ -137,8 +145,8 @@ std::string format_router_bird_config(const GroupPlan& plan, const BgpPlan& bgp,
   std::string channels;
   std::string protocols;
   for (const AddressFamily& family : address_families) {
-    channels += fmt::format("  ipv{} {{ export where net = {}; {} }};\n", family.bird_suffix, family.default_prefix,
-                            family.bird_next_hop);
+    channels += fmt::format("  ipv{} {{ export where net = {}; next hop self; }};\n", family.bird_suffix,
+                            family.default_prefix);
     const std::vector<std::string> prefixes = select_prefixes(plan.subscriber_prefixes, family);
     protocols += fmt::format(R"(
 # The kernel also gets the other routers' default route, and uses it as soon as its own has lost the carrier.
@@ -174,11 +182,11 @@ protocol static {{ ipv{0} {{ preference 1; }}; route {2} blackhole; }}
     protocols +=
         fmt::format("\nprotocol bgp '{}' from session {{\n  local {} as {};\n  neighbor {} as {};\n", host.name,
                     link.router_address.to_string(), bgp.router_as, link.host_address.to_string(), bgp.host_as);
-    for (const AddressFamily& family : address_families) protocols += format_import_filter(plan, host, family);
+    for (const AddressFamily& family : address_families) protocols += format_import_filter(plan, host, link, family);
     protocols += "}\n";
   }
   const IpAddress& address = bgp.router_addresses[router_index];
-  return format_bird_preamble(address, channels) + protocols + format_sessions_between_routers(bgp, address);
+  return format_bird_preamble(address, channels) + protocols + format_sessions_between_routers(plan, bgp, address);
 }
 
 std::vector<IpPrefix> list_private_prefixes(const GroupPlan& plan) {
@@ -265,7 +273,7 @@ net.ipv6.conf.*.ignore_routes_with_linkdown = 1
 
 }  // namespace
 
-std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
+std::string format_host_bird_config(const GroupPlan& plan, const BgpPlan& bgp, const HostPlan& host) {
   std::string channels;
   std::string protocols;
   for (const AddressFamily& family : address_families) {
@@ -277,17 +285,18 @@ std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
       if preference = 10 then {{ bgp_path.prepend({2}); bgp_path.prepend({2}); bgp_path.prepend({2}); }}
       accept;
     }};
-    {3}
+    next hop self;
   }};
 )",
-                            family.bird_suffix, family.default_prefix, bgp.host_as, family.bird_next_hop);
+                            family.bird_suffix, family.default_prefix, bgp.host_as);
     protocols += format_host_tables(family);
   }
   protocols += '\n';
   for (const RouterLink& link : host.links) {
-    protocols +=
-        fmt::format("protocol bgp '{0}' from session {{ local {1} as {2}; neighbor {0} as {3}; }}\n",
-                    link.router_address.to_string(), link.host_address.to_string(), bgp.host_as, bgp.router_as);
+    const std::string next_hop = format_ipv6_next_hop(plan, link.host_address != host.address);
+    protocols += fmt::format("protocol bgp '{0}' from session {{ local {1} as {2}; neighbor {0} as {3}; {4}}}\n",
+                             link.router_address.to_string(), link.host_address.to_string(), bgp.host_as, bgp.router_as,
+                             next_hop.empty() ? "" : "ipv6 { " + next_hop + "}; ");
   }
   return format_bird_preamble(host.address, channels) + protocols;
 }
