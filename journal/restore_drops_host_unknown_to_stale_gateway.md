@@ -15,7 +15,7 @@ none if a copy of a bundle is 1,000 epochs behind, because that process may have
 **Cost.** One new field in the export, and one in the backup. Earlier versions ignore them.
 
 **Limit.** Without proof, a removed host returns and must be removed again. That happens if all running processes are of earlier
-versions. It can happen with a backup of an earlier version, or in a second restore of one backup.
+versions. It can happen with a backup of an earlier version.
 
 **Tests.** `RestoreTest.ErasesAServerOnlyIfACopyHasReachedItsRevision`,
 `tests/faults/restore_drops_host_unknown_to_stale_gateway.py`.

@@ -8,6 +8,13 @@ standby of the first shard crashed with the ledger. The restore took the prefix 
 **Cause.** [Without a gateway of that shard](restore_prefers_stale_server_to_gateway.md), the stale server's record ranks above
 the gateway's newer one.
 
-**Suggested fix.** Rank the claims to a binding by revision, with a gateway's `notice_revision`, before their source.
+**Fix.** A binding has one subscriber at each revision, so the restore ranks the claims by the latest revision at which a copy shows
+them: a server's record or a gateway's notices. The [cluster's generation](second_restore_revives_removed_host.md) goes first, because
+each restore starts the revisions again. The rule covers addresses too.
 
-**Test.** `tests/faults/restore_gives_prefix_to_removed_subscriber.py`, which is expected to fail.
+**Cost.** None.
+
+**Limit.** No running process knows of the removal, so the subscriber returns, without the prefix and with a warning. A gateway of
+15c68c6 exports no revision, and still ranks below a server.
+
+**Tests.** `RestoreTest.GivesABindingToTheSubscriberWithTheLatestCopy`, `tests/faults/restore_gives_prefix_to_removed_subscriber.py`.

@@ -13,8 +13,8 @@ removal is final. It names the subscriber in a warning.
 
 **Cost.** None.
 
-**Limit.** A removal that only gateways know is still lost. If no running gateway has the removed subscriber's shard, the stale
-server's record still ranks first.
+**Limit.** A removal that only gateways know is still lost. If no running gateway has the removed subscriber's shard, the
+[revisions decide](restore_gives_prefix_to_removed_subscriber.md).
 
 **Tests.** `RestoreTest.RanksARecordLastIfAGatewayHasANewerOneWithoutAnAddress`,
 `tests/faults/restore_prefers_stale_server_to_gateway.py`.

@@ -8,6 +8,9 @@ restore listed the server again, although every running process had seen its rem
 **Cause.** `SettingsCopy` resets its revision at each snapshot, to the highest one of the remaining keys. The removed record was
 the newest, so [the restore](restore_drops_host_unknown_to_stale_gateway.md) takes every copy as older than that record.
 
-**Suggested fix.** Export the revision of the snapshot itself.
+**Fix.** Each update of a watch states the revision that it has reached, and the copy exports that.
 
-**Test.** `tests/faults/restore_revives_host_after_ledger_restart.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `RestoreTest.KeepsARemovalAfterAWatchHasReadANewSnapshot`, `EtcdStore.ReportsTheRevisionOfASnapshotAndOfAChange`,
+`tests/faults/restore_revives_host_after_ledger_restart.py`.

@@ -25,13 +25,14 @@ class SettingsCopy {
   void apply_update(std::string_view prefix, const WatchUpdate& update) {
     has_group_ |= prefix == group_prefix;
     if (update.is_snapshot && prefix == group_prefix) group_revision_ = 0;
+    if (prefix == group_prefix) group_revision_ = std::max(group_revision_, update.revision);
     if (update.is_snapshot) std::erase_if(entries_, [&](const auto& entry) { return entry.first.starts_with(prefix); });
     for (const KeyValue& entry : update.entries) {
       if (prefix == group_prefix) group_revision_ = std::max(group_revision_, entry.revision);
       if (entry.revision == 0) {
         entries_.erase(entry.key);
       } else if (is_process_key(entry.key) || is_drain_key(entry.key) || entry.key == outage_policy_key ||
-                 prefix == pool_prefix) {
+                 entry.key == lineage_key || prefix == pool_prefix) {
         entries_[entry.key] = entry;
       }
     }
@@ -41,7 +42,12 @@ class SettingsCopy {
     if (!has_group_ || page.has_settings()) return;
     management::CachedSettings& settings = *page.mutable_settings();
     settings.set_group_revision(group_revision_);
+    settings.set_lineage("");
     for (const auto& [key, entry] : entries_) {
+      if (key == lineage_key) {
+        settings.set_lineage(entry.value);
+        continue;
+      }
       if (is_process_key(key)) {
         (*settings.mutable_process_records())[key] = entry.value;
         continue;

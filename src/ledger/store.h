@@ -51,6 +51,8 @@ struct WatchUpdate {
   // prefix from a linearizable read, and replaces all earlier updates. Otherwise a revision of 0 marks a deletion.
   bool is_snapshot = false;
   std::vector<KeyValue> entries;
+  // The watch has now reported every change up to this revision. 0 if the store does not state it.
+  Revision revision = 0;
 };
 
 // The replicated key-value store behind the ledger. One thread calls it, and callbacks run on that thread, never from

@@ -103,6 +103,24 @@ TEST(EtcdStore, KeepsBatchesWithinRequestLimits) {
               testing::Each(testing::Field(&TransactionResult::is_applied, true)));
 }
 
+TEST(EtcdStore, ReportsTheRevisionOfASnapshotAndOfAChange) {
+  const LocalCluster cluster(1);
+  EtcdStore store(cluster.get_options());
+  Revision written_revision = 0;
+  const auto write_key = [&](const std::string& key) {
+    written_revision = 0;
+    store.commit_transaction(make_write(key, 0, "x"),
+                             [&](const TransactionResult& result) { written_revision = result.revision; });
+    return store.run_until([&] { return written_revision != 0; }, timeout);
+  };
+  ASSERT_TRUE(write_key("/other"));
+  Revision reported_revision = 0;
+  store.start_watch("/watched/", [&](const WatchUpdate& update) { reported_revision = update.revision; });
+  EXPECT_TRUE(store.run_until([&] { return reported_revision == written_revision; }, timeout));
+  ASSERT_TRUE(write_key("/watched/1"));
+  EXPECT_TRUE(store.run_until([&] { return reported_revision == written_revision; }, timeout));
+}
+
 TEST(EtcdStore, MultiplexesWatchesAndPaginatesDuringWrites) {
   const LocalCluster cluster(1);
   EtcdStore store(cluster.get_options());

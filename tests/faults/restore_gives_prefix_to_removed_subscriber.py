@@ -11,7 +11,7 @@ import signal
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import run_command, wait_until
 
 PREFIX = "203.0.113.0/28"
@@ -82,4 +82,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(["farm"], [name for name, row in group.read_subscribers().items() if PREFIX in str(row)])
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

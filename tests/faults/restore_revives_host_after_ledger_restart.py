@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import wait_until
 
 # A watch that has reported nothing for 60 s reads a snapshot when it reconnects.
@@ -46,4 +46,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(expected_names, list_server_names(group))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

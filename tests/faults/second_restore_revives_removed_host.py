@@ -7,7 +7,7 @@ Server 1 and the gateway run throughout. With --control, the backup is restored 
 import signal
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import wait_until
 
 # Their writes raise the first cluster's revision above that of a restored one.
@@ -39,4 +39,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(["core-1"], sorted(row["name"] for row in group.run_ctl("show servers")["servers"]))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

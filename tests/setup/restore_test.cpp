@@ -4,6 +4,7 @@
 #include "ctl/ledger_client.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/setup/group_survey.h"
+#include "ctl/setup/lineage.h"
 #include "gateway/notice_reader.h"
 #include "ledger/keys.h"
 #include "ledger/record_page.h"
@@ -510,6 +511,64 @@ TEST_F(RestoreTest, RanksARecordLastIfAGatewayHasANewerOneWithoutAnAddress) {
   EXPECT_THAT(list_active_bindings(get_record(2)), testing::IsEmpty());
   EXPECT_FALSE(get_record(2).is_removed());
   EXPECT_THAT(result_.warnings, testing::Contains(HasSubstr("subscriber mill without an address")));
+}
+
+TEST_F(RestoreTest, GivesABindingToTheSubscriberWithTheLatestCopy) {
+  ledger::BundleRecord mill = make_record("mill", first_address + 1, 3);
+  mill.add_routed_prefixes("203.0.113.0/28");
+  add_knowledge(2, mill, 40);
+  add_knowledge(1, make_record("", first_address + 1, 6), 0);
+  management::CachedRecord& gateway_copy = knowledge_.records.back();
+  gateway_copy.add_routed_prefixes("203.0.113.0/28");
+  const auto find_holder_id = [&](Revision notice_revision) {
+    gateway_copy.set_notice_revision(notice_revision);
+    reconcile();
+    const std::string holder_id = result_.contents.at(make_binding_key("203.0.113.0/28"));
+    EXPECT_EQ(result_.contents.at(make_address_key(first_address + 1)), holder_id);
+    return std::stoi(holder_id);
+  };
+  EXPECT_EQ(find_holder_id(39), 2);
+  EXPECT_EQ(find_holder_id(41), 1);
+  // A server of an earlier version exports no generation.
+  gateway_copy.set_generation(7);
+  EXPECT_EQ(find_holder_id(39), 2);
+  knowledge_.records.front().set_generation(0);
+  EXPECT_EQ(find_holder_id(39), 1);
+  knowledge_.records.front().set_generation(8);
+  EXPECT_EQ(find_holder_id(41), 2);
+}
+
+TEST_F(RestoreTest, KeepsARemovalAfterAWatchHasReadANewSnapshot) {
+  const KeyValue removed = make_member_entry(3, /*is_evicted=*/true);
+  backup_[removed.key] = removed.value;
+  process_revisions_[removed.key] = 20;
+  SettingsCopy settings;
+  settings.apply_update(group_prefix,
+                        {.is_snapshot = true, .entries = {make_member_entry(1, /*is_evicted=*/true)}, .revision = 21});
+  management::RecordPage page;
+  settings.export_settings(page);
+  knowledge_.settings = {page.settings()};
+  reconcile();
+  EXPECT_FALSE(result_.contents.contains(removed.key));
+}
+
+TEST_F(RestoreTest, ErasesAServerInASecondRestoreOnlyIfTheFirstHadReachedItsRevision) {
+  const KeyValue server = make_member_entry(3, /*is_evicted=*/true);
+  backup_[server.key] = server.value;
+  process_revisions_[server.key] = 20;
+  const auto is_server_kept = [&](const ledger::LineageRecord& lineage, Revision read_revision) {
+    const KeyValue entry{std::string(lineage_key), lineage.SerializeAsString(), read_revision};
+    knowledge_ = survey_group(backup_, make_gateway_survey({make_member_entry(1, /*is_evicted=*/true), entry}));
+    reconcile();
+    return result_.contents.contains(server.key);
+  };
+  EXPECT_TRUE(is_server_kept(derive_lineage({.revision = 19}, {}, 7), 900));
+  EXPECT_FALSE(is_server_kept(derive_lineage({.revision = 20}, {}, 7), 2));
+  // The copy of generation 7 passes its source revision on to generation 8.
+  EXPECT_FALSE(is_server_kept(derive_lineage({.revision = 19}, knowledge_, 8), 2));
+  // The copy predates a restore that the backup follows.
+  backup_[std::string(lineage_key)] = derive_lineage({}, {}, 9).SerializeAsString();
+  EXPECT_TRUE(is_server_kept(derive_lineage({.revision = 20}, {}, 7), 900));
 }
 
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {

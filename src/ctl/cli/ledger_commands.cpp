@@ -7,6 +7,7 @@
 #include "ctl/setup/account_tracker.h"
 #include "ctl/setup/cluster_creation.h"
 #include "ctl/setup/group_survey.h"
+#include "ctl/setup/lineage.h"
 #include "ledger/keys.h"
 #include "ledger/settings_copy.h"
 #include "monitoring/management_client.h"
@@ -145,8 +146,10 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   ChangeStamp stamp = create_change_stamp();
   stamp.earliest_time = backup.creation_time;
   stamp.actor = "restore by " + stamp.actor;
+  const ledger::LineageRecord lineage = derive_lineage(backup, knowledge, creation.get_generation());
   Reconciliation result =
       reconcile_backup(std::move(backup.contents), knowledge, stamp, backup.revision, backup.process_revisions);
+  result.contents[std::string(lineage_key)] = lineage.SerializeAsString();
   // A member may have been removed since its admission. Those of the new cluster need none.
   for (auto& [key, value] : result.contents) {
     if (key.starts_with(supervisor::make_admission_key(""))) value = supervisor::removed_value;

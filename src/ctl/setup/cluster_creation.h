@@ -26,6 +26,8 @@ class ClusterCreation {
   // Stops the old cluster, and starts an empty one that servers and gateways cannot reach. It fails if another
   // command has opened a cluster since the construction of this object.
   void stage_cluster(supervisor::Phase phase);
+  // Returns the generation of the staged cluster.
+  [[nodiscard]] uint64_t get_generation() const { return request_.cluster().generation(); }
   // Adds keys to the staged cluster.
   void store_contents(const LedgerContents& contents);
   // Makes the cluster reachable.

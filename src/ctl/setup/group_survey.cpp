@@ -5,6 +5,7 @@
 #include <span>
 
 #include "ctl/ledger_client.h"
+#include "ctl/setup/lineage.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
@@ -29,6 +30,12 @@ void read_owner_accounts(const std::function<management::Response(const manageme
         parse_ledger_record<ledger::BundleRecord>({make_bundle_key(BundleId{cached.bundle_id()}), cached.record()})
             .gateway_id());
   }
+}
+
+void assign_generation(const management::CachedSettings& settings, std::span<management::CachedRecord> records) {
+  if (!settings.has_lineage()) return;
+  const uint64_t generation = parse_lineage(settings.lineage()).generation();
+  for (management::CachedRecord& cached : records) cached.set_generation(generation);
 }
 
 class Survey {
@@ -94,6 +101,7 @@ class Survey {
       if (page.has_settings() && page.next_bundle_id() == 0) knowledge_.settings.push_back(page.settings());
       const auto first_record =
           knowledge_.records.insert(knowledge_.records.end(), page.records().begin(), page.records().end());
+      assign_generation(page.settings(), {first_record, knowledge_.records.end()});
       if (response.has_server()) read_owner_accounts(send_request, {first_record, knowledge_.records.end()});
       if (options_.follows_peers) add_peers(page);
       request.mutable_record_request()->set_first_bundle_id(page.next_bundle_id());

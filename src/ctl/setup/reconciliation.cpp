@@ -11,6 +11,7 @@
 #include "ctl/provisioning_keys.h"
 #include "ctl/radius_records.h"
 #include "ctl/record_editor.h"
+#include "ctl/setup/lineage.h"
 #include "ledger/keys.h"
 #include "ledger/settings_copy.h"
 #include "ledger/shard_layout.h"
@@ -40,6 +41,8 @@ struct MergedRecord {
   ledger::BundleRecord record;
   Source source = Source::backup;
   Revision revision = 0;
+  // The latest copy with a revision that shows the bindings of `record`, or null if none is newer than the backup.
+  const management::CachedRecord* binding_copy = nullptr;
   uint32_t highest_epoch = 0;
   // Among the running processes' copies, apart from epoch 0.
   uint32_t lowest_epoch = UINT32_MAX;
@@ -72,11 +75,13 @@ uint64_t sum_traffic_bytes(const ledger::Account& account) {
 bool is_from_gateway(const management::CachedRecord& cached) { return cached.revision() == 0; }
 
 // Each restore raises every epoch, so the revisions of two copies with the same epoch are those of one cluster.
-void merge_server_record(MergedRecord& merged, const ledger::BundleRecord& record, Revision revision) {
-  if (std::pair(record.epoch(), revision) <= std::pair(merged.record.epoch(), merged.revision)) return;
+void merge_server_record(MergedRecord& merged, const ledger::BundleRecord& record,
+                         const management::CachedRecord& cached) {
+  if (std::pair(record.epoch(), cached.revision()) <= std::pair(merged.record.epoch(), merged.revision)) return;
   merged.record = record;
   merged.source = Source::server;
-  merged.revision = revision;
+  merged.revision = cached.revision();
+  merged.binding_copy = &cached;
 }
 
 void merge_gateway_record(MergedRecord& merged, const ledger::BundleRecord& fenced) {
@@ -140,11 +145,11 @@ void merge_gateway_prefixes(std::map<uint32_t, MergedRecord>& records, const Gro
         versions.try_emplace(cached.bundle_id(), PrefixVersion{merged.record.epoch(), merged.revision}).first->second;
     if (fenced.ipv4_address() == 0 || merged.record.is_removed() || !version.is_newer_than(merged_version)) continue;
     merged_version = version;
+    merged.binding_copy = &cached;
     replace_routed_prefixes(merged.record, cached);
   }
 }
 
-// Returns the most trusted records first.
 std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Revision backup_revision,
                                         const GroupKnowledge& knowledge) {
   std::map<uint32_t, MergedRecord> records;
@@ -168,17 +173,32 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
       if (record.ipv4_address() == 0) merged.unbound_epoch = std::max(merged.unbound_epoch, record.epoch());
       gateway_records.emplace_back(cached.bundle_id(), std::move(record));
     } else {
-      merge_server_record(merged, record, cached.revision());
+      merge_server_record(merged, record, cached);
     }
   }
   merge_gateway_prefixes(records, knowledge);
   for (const auto& [id, record] : gateway_records) merge_gateway_record(records[id], record);
   std::vector<MergedRecord> result;
   for (auto& [id, merged] : records) result.emplace_back(std::move(merged)).id = BundleId{id};
-  std::ranges::sort(result, std::greater(), [](const MergedRecord& merged) {
-    return std::tuple(!merged.has_stale_bindings(), merged.source, merged.revision, merged.id);
-  });
   return result;
+}
+
+// Puts the latest claims first. A binding has one subscriber at each revision, so of two copies that show it, the later
+// one is right, whether it is a server's or a gateway's.
+void sort_by_binding_version(std::vector<MergedRecord>& records, const GroupKnowledge& knowledge,
+                             uint64_t backup_generation) {
+  uint64_t latest_generation = backup_generation;
+  for (const management::CachedRecord& cached : knowledge.records)
+    latest_generation = std::max(latest_generation, cached.generation());
+  const auto get_version = [&](const management::CachedRecord* cached) {
+    if (cached == nullptr) return std::pair(backup_generation, Revision{0});
+    return std::pair(cached->has_generation() ? cached->generation() : latest_generation,
+                     std::max(cached->revision(), cached->notice_revision()));
+  };
+  std::ranges::sort(records, std::greater(), [&](const MergedRecord& merged) {
+    return std::tuple(!merged.has_stale_bindings(), get_version(merged.binding_copy), merged.source, merged.revision,
+                      merged.id);
+  });
 }
 
 // Only a site with a key has traffic, so a subscriber that has both traffic and no key has enrolled since the backup.
@@ -369,13 +389,12 @@ SocketAddress parse_process_address(const std::string& key, const std::string& v
 // has read the ledger up to that record's revision. Returns the erased records.
 LedgerContents erase_removed_processes(const GroupKnowledge& knowledge, Revision backup_revision,
                                        const KeyRevisions& process_revisions, Reconciliation& result) {
-  Revision read_revision = 0;
+  const Revision read_revision = find_read_revision(knowledge, read_lineage(result.contents).generation());
   std::set<std::string> known_keys;
   // The processes that have answered, and that the copies lack because they are stale.
   std::set<SocketAddress> unlisted_addresses = knowledge.server_addresses;
   unlisted_addresses.insert(knowledge.gateway_addresses.begin(), knowledge.gateway_addresses.end());
   for (const management::CachedSettings& settings : knowledge.settings) {
-    read_revision = std::max(read_revision, settings.group_revision());
     for (const auto& [key, value] : settings.process_records()) {
       known_keys.insert(key);
       unlisted_addresses.erase(parse_process_address(key, value));
@@ -494,6 +513,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
                                 Revision backup_revision, const KeyRevisions& process_revisions) {
   std::vector<MergedRecord> records =
       merge_records(extract_prefix(contents, bundle_prefix), backup_revision, knowledge);
+  sort_by_binding_version(records, knowledge, read_lineage(contents).generation());
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
   for (const std::string_view key : {rebalance_key, allocation_cursors_key, import_lock_key})
@@ -504,7 +524,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   restore_shards(knowledge, stamp.time, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
   LedgerContents removed_processes;
-  // The revisions of an earlier cluster can exceed those of newer records.
+  // The revisions of an earlier cluster can exceed those of newer records, and earlier versions wrote no lineage.
   if (std::ranges::none_of(records, &MergedRecord::may_have_copy_of_earlier_cluster))
     removed_processes = erase_removed_processes(knowledge, backup_revision, process_revisions, result);
   result.accounts = extract_prefix(result.contents, std::string(ledger_prefix) + "accounts/");

@@ -112,7 +112,8 @@ void WatchSet::handle_snapshot(SnapshotReader::Snapshot snapshot) {
   Watch& watch = watches_.at(subscription->second);
   watch.revision = snapshot.revision;
   watch.report_time = last_poll_time_;
-  handle_update_(subscription->second, {.is_snapshot = true, .entries = std::move(snapshot.entries)});
+  handle_update_(subscription->second,
+                 {.is_snapshot = true, .entries = std::move(snapshot.entries), .revision = snapshot.revision});
   report_events(subscription->second, watch);
 }
 
@@ -128,6 +129,7 @@ void WatchSet::report_events(WatchId watch_id, Watch& watch) {
     const Revision revision = event.type() == etcdserverpb::Event::DELETE ? 0 : entry.mod_revision();
     update.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), revision});
   }
+  update.revision = watch.revision;
   if (!update.entries.empty()) handle_update_(watch_id, std::move(update));
 }
 

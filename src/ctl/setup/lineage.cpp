@@ -1,0 +1,51 @@
+#include "ctl/setup/lineage.h"
+
+#include <algorithm>
+
+#include "ctl/ledger_client.h"
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+using GenerationRevisions = std::map<uint64_t, Revision>;
+
+// Raises `revisions` to the state of a ledger with `lineage` at its own `revision`.
+void merge_source_revisions(const ledger::LineageRecord& lineage, Revision revision, GenerationRevisions& revisions) {
+  revisions[lineage.generation()] = std::max(revisions[lineage.generation()], revision);
+  for (const auto& [generation, source_revision] : lineage.source_revisions())
+    revisions[generation] = std::max(revisions[generation], source_revision);
+}
+
+GenerationRevisions collect_read_revisions(const GroupKnowledge& knowledge) {
+  GenerationRevisions revisions;
+  for (const management::CachedSettings& settings : knowledge.settings)
+    merge_source_revisions(parse_lineage(settings.lineage()), settings.group_revision(), revisions);
+  return revisions;
+}
+
+}  // namespace
+
+ledger::LineageRecord parse_lineage(const std::string& value) {
+  return parse_ledger_record<ledger::LineageRecord>({std::string(lineage_key), value});
+}
+
+ledger::LineageRecord read_lineage(const LedgerContents& contents) {
+  const auto entry = contents.find(std::string(lineage_key));
+  return entry == contents.end() ? ledger::LineageRecord() : parse_lineage(entry->second);
+}
+
+Revision find_read_revision(const GroupKnowledge& knowledge, uint64_t generation) {
+  return collect_read_revisions(knowledge)[generation];
+}
+
+ledger::LineageRecord derive_lineage(const Backup& backup, const GroupKnowledge& knowledge, uint64_t generation) {
+  GenerationRevisions revisions = collect_read_revisions(knowledge);
+  merge_source_revisions(read_lineage(backup.contents), backup.revision, revisions);
+  ledger::LineageRecord lineage;
+  lineage.set_generation(generation);
+  lineage.mutable_source_revisions()->insert(revisions.begin(), revisions.end());
+  return lineage;
+}
+
+}  // namespace stackbond
