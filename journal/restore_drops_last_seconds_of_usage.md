@@ -4,11 +4,18 @@ Found by a model that wrote none of the code.
 
 **Cause.** The command read the accounts before it opened the cluster. The gateways counted on until they found it open, and then restarted from it.
 
-**Fix.** `AccountTracker` polls each gateway until it exits, and stores its last accounts during its restart. If the gateway has written
-first, the command warns. Stopping the gateways before the opening would be exact, but would add that time to the stall.
+**First fix.** `AccountTracker` polls each gateway until it exits, and stores its last accounts during its restart. That still lost the
+time of one poll, what an owner sent after the gateway's exit, and everything if the command was interrupted after the opening.
 
-**Tests.** `AccountTracker.StoresTheHoldersLastAccountsUnlessItHasWrittenOthers`. `tests/faults/restore_drops_last_seconds_of_usage.py` is
-marked as intermittent. In four runs the bill lacked at most 0.2% of the upstream bytes, and 0.1 to 2.5% of the downstream bytes. Its limit is 2%.
+**Fix.** A gateway that finds the new cluster runs for 300 ms more, so that the owners exit first. It then stops its threads, merges
+its accounts into the shards that the restored ledger assigns to it, and exits. The tracker remains for gateways of earlier versions.
 
-**Still open.** The owners restart too, and lose up to 500 ms of downstream bytes as in a crash. The time of one poll is lost as well, which grows with
-the number of bundles. A gateway that reads its accounts just before the write loses it without a warning.
+**Cost.** A gateway restarts 300 ms later, plus the time of two transactions, which is at most 2 s. In one run each, the
+stall was 1.65 s before and 1.85 s after.
+
+**Limit.** An owner's exit counts as [a crash](owner_crash_drops_billed_bytes.md). One that cannot reach the restored ledger outlasts the
+gateway, and its queued packets may not be billed.
+
+**Tests.** `FinalAccountWriter.RaisesOnlyTheAccountsOfShardsThatNameTheGateway`,
+`AccountTracker.StoresTheHoldersLastAccountsUnlessItHasWrittenOthers`, and in `tests/faults`: `restore_drops_last_seconds_of_usage.py`, and
+`interrupted_restore_drops_usage.py`, which tolerates no missing byte.

@@ -48,6 +48,11 @@ void fill_direction_counters(const PacketCounts& counts, management::DirectionCo
 
 }  // namespace
 
+ledger::Account export_account(const FencedBundle& bundle) {
+  return make_account_record(
+      {.bundle_id = bundle.id, .sequence_error_count = bundle.sequence_error_count, .account = bundle.account});
+}
+
 void export_fence_records(const EpochFence& fence, const management::RecordRequest& request,
                           management::RecordPage& page) {
   RecordPageWriter writer(request, page);
@@ -59,10 +64,7 @@ void export_fence_records(const EpochFence& fence, const management::RecordReque
     record.set_ipv6_prefix(bundle.addresses.ipv6_prefix);
     management::CachedRecord& entry = writer.add_record(bundle.id, record, 0);
     entry.set_shard_id(to_underlying(fence.get_shard_id()));
-    if (bundle.account.is_empty()) continue;
-    const standby::BundleState state{
-        .bundle_id = bundle.id, .sequence_error_count = bundle.sequence_error_count, .account = bundle.account};
-    entry.set_account(make_account_record(state).SerializeAsString());
+    if (!bundle.account.is_empty()) entry.set_account(export_account(bundle).SerializeAsString());
   }
 }
 

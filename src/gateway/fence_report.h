@@ -3,10 +3,12 @@
 // The answers to management queries about the bundles of one shard.
 
 #include "gateway/epoch_fence.h"
+#include "ledger/records.pb.h"
 #include "wire/management.pb.h"
 
 namespace stackbond {
 
+ledger::Account export_account(const FencedBundle& bundle);
 void export_fence_records(const EpochFence& fence, const management::RecordRequest& request,
                           management::RecordPage& page);
 // Adds nothing for an unknown bundle.

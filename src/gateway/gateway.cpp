@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "gateway/fence_report.h"
 #include "gateway/gateway_query.h"
 
 namespace stackbond {
@@ -105,6 +106,18 @@ class Gateway::Impl {
     GatewayRoutes routes;
     for (const auto& [shard_id, shard] : shards_) shard.append_routes(routes);
     return routes;
+  }
+
+  [[nodiscard]] FinalAccounts export_accounts() const {
+    FinalAccounts accounts;
+    for (const auto& [shard_id, shard] : shards_) {
+      if (!shard.has_current_fence()) continue;
+      for (const FencedBundle& bundle : shard.get_fence().get_bundles()) {
+        if (bundle.account.is_empty()) continue;
+        *accounts[{shard_id, to_underlying(bundle.id) / account_chunk_size}].add_accounts() = export_account(bundle);
+      }
+    }
+    return accounts;
   }
 
   [[nodiscard]] std::string_view get_role_name(ShardId shard_id) const {
@@ -280,6 +293,8 @@ void Gateway::start_shutdown(TimePoint now, Duration timeout) { impl_->start_shu
 bool Gateway::is_finished() const { return impl_->is_finished(); }
 
 std::optional<GatewayRoutes> Gateway::take_route_change() { return impl_->take_route_change(); }
+
+FinalAccounts Gateway::export_accounts() const { return impl_->export_accounts(); }
 
 std::string_view Gateway::get_role_name(ShardId shard_id) const { return impl_->get_role_name(shard_id); }
 

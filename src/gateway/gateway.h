@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "crypto/group_keyring.h"
 #include "gateway/core_port.h"
+#include "gateway/final_accounts.h"
 #include "ledger/shard_layout.h"
 #include "ledger/store.h"
 #include "wire/management.pb.h"
@@ -88,6 +89,8 @@ class Gateway {
   [[nodiscard]] bool is_finished() const;
   // Returns this thread's routes if they have changed since the previous call.
   std::optional<GatewayRoutes> take_route_change();
+  // Returns the accounts of the shards of which this thread has the state or a replica.
+  [[nodiscard]] FinalAccounts export_accounts() const;
   // Returns this gateway's role in the shard, such as "holder".
   [[nodiscard]] std::string_view get_role_name(ShardId shard_id) const;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "ledger/records.pb.h"
 #include "wire/trunk_account.h"
 
@@ -32,6 +34,25 @@ inline void write_account(const BundleAccount::State& state, ledger::Account& re
   record.set_site_passed_count(state.report.passed_count);
   record.set_site_gap_timeout_count(state.report.gap_timeout_count);
   record.set_site_queue_dropped_count(state.report.queue_dropped_count);
+}
+
+inline uint64_t sum_traffic_bytes(const ledger::Account& account) {
+  return account.closed_up().delivered_bytes() + account.closed_down().delivered_bytes() + account.sent_bytes();
+}
+
+// Stores `account` in `chunk`, unless `chunk` has a later copy of it.
+inline void merge_account(const ledger::Account& account, ledger::AccountChunk& chunk) {
+  // Every counter of a bundle only rises, so one sum orders two copies.
+  const auto get_progress = [](const ledger::Account& copy) {
+    return std::pair(sum_traffic_bytes(copy), copy.handed_count());
+  };
+  auto& stored_accounts = *chunk.mutable_accounts();
+  const auto stored = std::ranges::find(stored_accounts, account.bundle_id(), &ledger::Account::bundle_id);
+  if (stored == stored_accounts.end()) {
+    *stored_accounts.Add() = account;
+  } else if (get_progress(account) >= get_progress(*stored)) {
+    *stored = account;
+  }
 }
 
 }  // namespace stackbond

@@ -10,7 +10,7 @@ import signal
 import time
 
 from fixture.recorded_group import Deployment, record_trigger
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, format_result, run_test
 
 
 def restore_ledger(group: Deployment) -> None:
@@ -43,4 +43,4 @@ def check_promise() -> tuple[bool, str]:
     return holds, format_result(f"{received} bytes up and down", billed)
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

@@ -9,7 +9,8 @@
 namespace stackbond {
 
 // A gateway counts until it finds the restored ledger open, and then restarts from that ledger's accounts. This class
-// polls each gateway until it exits, and stores its last accounts before it has restarted.
+// polls each gateway until it exits, and stores its last accounts before it has restarted. That covers a gateway that
+// does not store its final accounts itself, as one of an earlier version.
 class AccountTracker {
  public:
   // Polls the gateways at `survey_options.extra_addresses`. `accounts` are those that the restored ledger has.

@@ -12,6 +12,7 @@
 #include "ctl/radius_records.h"
 #include "ctl/record_editor.h"
 #include "ctl/setup/lineage.h"
+#include "ledger/account_record.h"
 #include "ledger/keys.h"
 #include "ledger/settings_copy.h"
 #include "ledger/shard_layout.h"
@@ -66,10 +67,6 @@ LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix)
   auto entry = contents.lower_bound(std::string(prefix));
   while (entry != contents.end() && entry->first.starts_with(prefix)) extracted.insert(contents.extract(entry++));
   return extracted;
-}
-
-uint64_t sum_traffic_bytes(const ledger::Account& account) {
-  return account.closed_up().delivered_bytes() + account.closed_down().delivered_bytes() + account.sent_bytes();
 }
 
 bool is_from_gateway(const management::CachedRecord& cached) { return cached.revision() == 0; }
@@ -482,10 +479,6 @@ void check_shard_pools(const std::vector<MergedRecord>& records, Reconciliation&
 }  // namespace
 
 void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge) {
-  // Every counter of a bundle only rises, so one sum orders two copies.
-  const auto get_progress = [](const ledger::Account& account) {
-    return std::pair(sum_traffic_bytes(account), account.handed_count());
-  };
   std::map<std::string, ledger::AccountChunk> chunks;
   std::set<uint32_t> gateway_account_ids;
   for (const management::CachedRecord& cached : knowledge.records) {
@@ -497,14 +490,7 @@ void merge_accounts(LedgerContents& accounts, const GroupKnowledge& knowledge) {
     const std::string key = make_account_prefix(static_cast<ShardId>(cached.shard_id())) +
                             std::to_string(cached.bundle_id() / account_chunk_size);
     if (!chunks.contains(key)) chunks[key] = parse_ledger_record<ledger::AccountChunk>({key, accounts[key]});
-    auto& stored_accounts = *chunks[key].mutable_accounts();
-    const auto account = parse_ledger_record<ledger::Account>({key, cached.account()});
-    const auto stored = std::ranges::find(stored_accounts, account.bundle_id(), &ledger::Account::bundle_id);
-    if (stored == stored_accounts.end()) {
-      *stored_accounts.Add() = account;
-    } else if (get_progress(account) >= get_progress(*stored)) {
-      *stored = account;
-    }
+    merge_account(parse_ledger_record<ledger::Account>({key, cached.account()}), chunks[key]);
   }
   for (const auto& [key, chunk] : chunks) accounts[key] = chunk.SerializeAsString();
 }

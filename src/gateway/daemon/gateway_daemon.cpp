@@ -23,6 +23,9 @@ constexpr int64_t withdrawal_check_count = RouteAnnouncer::watchdog_timeout / pr
 constexpr int64_t termination_check_count = Gateway::shutdown_timeout / progress_check_interval;
 // The announcer's latest heartbeat can be one check older than the start of a stall.
 constexpr Duration min_withdrawal_stall = RouteAnnouncer::watchdog_timeout - progress_check_interval;
+// Every process finds a restored ledger within 250 ms. The gateway outlasts the owners, to count their last bytes.
+constexpr Duration restart_delay = 300ms;
+constexpr Duration final_write_timeout = 2s;
 
 static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
 
@@ -41,17 +44,27 @@ class GatewayDaemon {
                                                    query_queues_[(index + 1) % thread_count], notifier_};
       threads_.push_back({std::make_unique<GatewayThread>(config, index, connections)});
     }
-    loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
+    loop_.add_descriptor(store_.get_event_descriptor(), [this] { run_store_callbacks(store_, is_cluster_replaced_); });
     loop_.add_descriptor(notifier_.get_descriptor(), [this] { notifier_.reset(); });
   }
 
-  void run(int termination_descriptor) {
+  // Returns the final accounts if the ledger has been replaced, and nothing after a shutdown.
+  std::optional<FinalAccounts> run(int termination_descriptor) {
     for (const ThreadSlot& slot : threads_) slot.thread->start();
     const ServiceNotifier service_notifier(loop_);
     loop_.add_descriptor(termination_descriptor, [&] { handle_termination_signal(termination_descriptor); });
-    while (!std::ranges::all_of(threads_, [](const ThreadSlot& slot) { return slot.thread->is_finished(); })) {
-      loop_.run_once(poll_threads());
+    TimePoint restart_time = no_deadline;
+    while (read_monotonic_clock() < restart_time &&
+           !std::ranges::all_of(threads_, &GatewayThread::is_finished, &ThreadSlot::thread)) {
+      loop_.run_once(std::min(poll_threads(), restart_time));
+      if (is_cluster_replaced_ ||
+          std::ranges::any_of(threads_, &GatewayThread::is_cluster_replaced, &ThreadSlot::thread))
+        restart_time = std::min(restart_time, read_monotonic_clock() + restart_delay);
     }
+    if (restart_time == no_deadline) return std::nullopt;
+    FinalAccounts accounts;
+    for (const ThreadSlot& slot : threads_) accounts.merge(slot.thread->stop_and_export_accounts());
+    return accounts;
   }
 
  private:
@@ -126,6 +139,7 @@ class GatewayDaemon {
   // Each is logged once.
   std::set<std::string> rejected_prefixes_;
   bool has_termination_signal_ = false;
+  std::atomic<bool> is_cluster_replaced_ = false;
   TimePoint next_check_time_ = distant_past;
   TimePoint poll_time_ = no_deadline;
   TimePoint stall_end_time_ = distant_past;
@@ -137,6 +151,13 @@ class GatewayDaemon {
   std::deque<GatewayQueryQueue> query_queues_;
   std::vector<ThreadSlot> threads_;
 };
+
+void store_final_accounts(const GatewayConfig& config, FinalAccounts accounts) {
+  EtcdStore store(config.ledger);
+  FinalAccountWriter writer(store, config.options.gateway_id, std::move(accounts));
+  if (!store.run_until(std::bind_front(&FinalAccountWriter::is_finished, &writer), final_write_timeout))
+    spdlog::error("cannot store the final accounts in the restored ledger: error={}", store.get_last_error());
+}
 
 }  // namespace
 
@@ -150,7 +171,10 @@ void run_gateway(const GatewayConfig& config, int termination_descriptor) {
   spdlog::info("{} (id {}) accepts trunks on {} with threads = {}", config.options.name,
                to_underlying(config.options.gateway_id), config.options.trunk_address.to_string(),
                config.options.thread_count);
-  daemon.run(termination_descriptor);
+  if (std::optional<FinalAccounts> accounts = daemon.run(termination_descriptor)) {
+    store_final_accounts(config, std::move(*accounts));
+    throw ClusterReplacedError();
+  }
 }
 
 }  // namespace stackbond

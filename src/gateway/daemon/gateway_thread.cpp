@@ -26,6 +26,14 @@ GatewayOptions make_thread_options(GatewayOptions options, uint32_t thread_index
 
 }  // namespace
 
+void run_store_callbacks(EtcdStore& store, std::atomic<bool>& is_cluster_replaced) {
+  try {
+    store.run_callbacks();
+  } catch (const ClusterReplacedError&) {
+    is_cluster_replaced = true;
+  }
+}
+
 GatewayThread::GatewayThread(const GatewayConfig& config, uint32_t thread_index, Connections connections)
     : connections_(connections),
       thread_index_(thread_index),
@@ -38,7 +46,7 @@ GatewayThread::GatewayThread(const GatewayConfig& config, uint32_t thread_index,
                [this](GatewayQuery query) { connections_.outgoing_queries.push(std::move(query)); }) {
   streams_.start_listening(make_thread_options(config.options, thread_index).get_own_address(), max_connection_count,
                            config.options.thread_count);
-  loop_.add_descriptor(store_.get_event_descriptor(), [this] { store_.run_callbacks(); });
+  loop_.add_descriptor(store_.get_event_descriptor(), [this] { run_store_callbacks(store_, is_cluster_replaced_); });
   loop_.add_descriptor(notifier_.get_descriptor(), [this] { read_shutdown_request(); });
   loop_.add_reader(connections.core_port.get_descriptor(), [this] { return read_core_packets(); });
   loop_.add_reader(connections.incoming_queries.get_descriptor(), [this] {
@@ -54,6 +62,13 @@ GatewayThread::~GatewayThread() {
 
 void GatewayThread::start() {
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
+}
+
+FinalAccounts GatewayThread::stop_and_export_accounts() {
+  thread_.request_stop();
+  notifier_.notify();
+  thread_.join();
+  return gateway_.export_accounts();
 }
 
 void GatewayThread::start_shutdown(Duration timeout) {

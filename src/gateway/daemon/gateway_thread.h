@@ -14,6 +14,9 @@ namespace stackbond {
 
 using GatewayQueryQueue = MessageQueue<GatewayQuery>;
 
+// Runs the callbacks of `store`. Sets `is_cluster_replaced` instead of throwing ClusterReplacedError.
+void run_store_callbacks(EtcdStore& store, std::atomic<bool>& is_cluster_replaced);
+
 // Runs one Gateway with its own sockets and ledger client. The public functions are for the main thread.
 class GatewayThread {
  public:
@@ -36,6 +39,10 @@ class GatewayThread {
   // See Gateway::start_shutdown(). A finished thread keeps passing queries until its destruction.
   void start_shutdown(Duration timeout);
   [[nodiscard]] bool is_finished() const { return is_finished_; }
+  // The thread keeps running without a ledger after it has found another etcd cluster.
+  [[nodiscard]] bool is_cluster_replaced() const { return is_cluster_replaced_; }
+  // Ends the thread, and returns Gateway::export_accounts().
+  FinalAccounts stop_and_export_accounts();
   // Returns whether the thread has polled since the previous call.
   bool take_progress() { return has_progress_.exchange(false); }
   // Returns the routes if they have changed since the previous call. Rethrows an exception that has ended the thread.
@@ -67,6 +74,7 @@ class GatewayThread {
   TimePoint next_drop_count_time_ = distant_past;
   Notifier notifier_;
   std::atomic<bool> is_finished_ = false;
+  std::atomic<bool> is_cluster_replaced_ = false;
   std::atomic<bool> has_progress_ = false;
   std::atomic<bool> lacks_ipv6_ = false;
   std::atomic<TimePoint> route_time_ = distant_past;

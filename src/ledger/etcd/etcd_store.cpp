@@ -90,9 +90,7 @@ struct EtcdStore::State {
 
   void publish_replacement() {
     if (std::exchange(is_replacement_published, true)) return;
-    callbacks.push_callback([] {
-      throw std::runtime_error("the ledger is now another etcd cluster, as after a restore; this process must restart");
-    });
+    callbacks.push_callback([] { throw ClusterReplacedError(); });
   }
 
   void record_error(std::string error) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <stdexcept>
 #include <string>
 
 #include "base/time.h"
@@ -10,6 +11,12 @@
 #include "ledger/store.h"
 
 namespace stackbond {
+
+class ClusterReplacedError : public std::runtime_error {
+ public:
+  ClusterReplacedError()
+      : std::runtime_error("the ledger is now another etcd cluster, as after a restore; this process must restart") {}
+};
 
 // A Store on an etcd cluster. All network I/O runs on a thread of its own, which inherits the network namespace and
 // the signal mask of the constructing thread. gRPC's shared threads open the connections, so every instance in one
@@ -30,8 +37,8 @@ class EtcdStore final : public Store {
 
   // Returns an eventfd that is readable while callbacks are pending, and after has_quorum() has changed.
   [[nodiscard]] int get_event_descriptor() const;
-  // Runs the pending callbacks and resets the eventfd. Never blocks. Throws std::runtime_error once the endpoints lead
-  // to another etcd cluster than at first, because all state that derives from the old one is then invalid.
+  // Runs the pending callbacks and resets the eventfd. Never blocks. Throws ClusterReplacedError once the endpoints
+  // lead to another etcd cluster than at first, because all state that derives from the old one is then invalid.
   void run_callbacks();
   // For a thread without an event loop: runs callbacks until `is_done` returns true. Returns false after `timeout`.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);

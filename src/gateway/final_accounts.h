@@ -1,0 +1,35 @@
+#pragma once
+
+// A gateway counts until it finds the ledger restored, and then restarts from that ledger. It stores its final accounts
+// there first.
+
+#include <map>
+
+#include "base/ids.h"
+#include "ledger/records.pb.h"
+#include "ledger/store.h"
+
+namespace stackbond {
+
+// By shard and chunk index.
+using FinalAccounts = std::map<std::pair<ShardId, uint32_t>, ledger::AccountChunk>;
+
+// Merges the accounts into those shards of `store` whose record names `gateway_id` as the holder. The store must run no
+// callback after the destruction of this object.
+class FinalAccountWriter {
+ public:
+  FinalAccountWriter(Store& store, GatewayId gateway_id, FinalAccounts accounts);
+  FinalAccountWriter(const FinalAccountWriter&) = delete;
+  FinalAccountWriter& operator=(const FinalAccountWriter&) = delete;
+
+  [[nodiscard]] bool is_finished() const { return pending_chunks_.empty(); }
+
+ private:
+  void write_chunk(FinalAccounts::iterator chunk, const KeyValue& stored_chunk, const KeyValue& stored_shard);
+
+  Store& store_;
+  GatewayId gateway_id_;
+  FinalAccounts pending_chunks_;
+};
+
+}  // namespace stackbond
