@@ -7,23 +7,33 @@ namespace {
 
 // A worker describes this many bundles in less time than it takes for one batch of packets.
 constexpr int page_bundle_count = 50;
+// The counters of a channel outlast its absence for this time, as during a restart of its agent.
+constexpr Duration counter_retention = 600s;
 
 }  // namespace
 
-void add_channel_metrics(const management::OwnedBundle& bundle, MetricList& metrics) {
+uint64_t ChannelMetrics::Counter::add_sample(uint64_t value) {
+  total += value < previous_value ? value : value - previous_value;
+  previous_value = value;
+  return total;
+}
+
+void ChannelMetrics::add_series(const management::OwnedBundle& bundle, MetricList& metrics, TimePoint now) {
   for (const management::Channel& channel : bundle.channels()) {
     const MetricList::Labels labels{{"subscriber_id", std::to_string(bundle.bundle_id())},
                                     {"channel", std::to_string(channel.index())}};
+    ChannelCounters& counters = counters_[{bundle.bundle_id(), channel.index()}];
+    counters.scrape_time = now;
     const bool is_up = channel.state() == "up";
     metrics.add_gauge("stackbond_channel_up", "1 if the channel works.", is_up, labels);
     metrics.add_counter("stackbond_channel_down_bytes_total", "Bytes of datagrams to the site.",
-                        channel.term_sent_bytes(), labels);
+                        counters.down_bytes.add_sample(channel.term_sent_bytes()), labels);
     metrics.add_counter("stackbond_channel_up_bytes_total", "Bytes of datagrams from the site.",
-                        channel.term_received_bytes(), labels);
-    metrics.add_counter("stackbond_channel_down_datagrams_total", "Datagrams to the site.", channel.sent_datagrams(),
-                        labels);
+                        counters.up_bytes.add_sample(channel.term_received_bytes()), labels);
+    metrics.add_counter("stackbond_channel_down_datagrams_total", "Datagrams to the site.",
+                        counters.down_datagrams.add_sample(channel.sent_datagrams()), labels);
     metrics.add_counter("stackbond_channel_lost_datagrams_total", "Datagrams to the site that got no receipt.",
-                        channel.lost_datagrams(), labels);
+                        counters.lost_datagrams.add_sample(channel.lost_datagrams()), labels);
     if (!is_up) continue;
     if (channel.transport() == "tcp")
       metrics.add_gauge("stackbond_channel_over_tcp", "1 for a working channel that has fallen back to TCP.", 1,
@@ -37,7 +47,7 @@ void add_channel_metrics(const management::OwnedBundle& bundle, MetricList& metr
   }
 }
 
-std::string scrape_channel_metrics(ManagementConnection& connection) {
+std::string ChannelMetrics::scrape_server(ManagementConnection& connection, TimePoint now) {
   management::Request listing;
   listing.set_includes_owned_bundle_ids(true);
   const auto bundle_ids = connection.send_request(listing).owned_bundle_ids();
@@ -47,8 +57,9 @@ std::string scrape_channel_metrics(ManagementConnection& connection) {
     request.mutable_bundle_ids()->Add(bundle_ids.begin() + start,
                                       bundle_ids.begin() + std::min(start + page_bundle_count, bundle_ids.size()));
     const management::Response response = connection.send_request(request);
-    for (const management::OwnedBundle& bundle : response.owned_bundles()) add_channel_metrics(bundle, metrics);
+    for (const management::OwnedBundle& bundle : response.owned_bundles()) add_series(bundle, metrics, now);
   }
+  std::erase_if(counters_, [&](const auto& entry) { return now - entry.second.scrape_time > counter_retention; });
   return metrics.format_text();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "monitoring/management_client.h"
@@ -10,10 +11,33 @@ namespace stackbond {
 // The scrape interval of the job stackbond-channels in packaging/monitoring/prometheus.yml.
 inline constexpr Duration channel_scrape_interval = 60s;
 
-// Returns the Prometheus text format of every channel of the bundles that the server at `connection` owns.
-std::string scrape_channel_metrics(ManagementConnection& connection);
+// Exports the channels of one server's bundles. Their counters restart with each term, and the exported ones continue.
+class ChannelMetrics {
+ public:
+  // Returns the Prometheus text format of every channel of the bundles that the server at `connection` owns.
+  std::string scrape_server(ManagementConnection& connection, TimePoint now);
+  // Adds the series of `bundle`'s channels.
+  void add_series(const management::OwnedBundle& bundle, MetricList& metrics, TimePoint now);
 
-// Adds the series of `bundle`'s channels. The counters restart with each term.
-void add_channel_metrics(const management::OwnedBundle& bundle, MetricList& metrics);
+ private:
+  struct Counter {
+    // Returns the new total. A `value` below the previous one has restarted at 0.
+    uint64_t add_sample(uint64_t value);
+
+    uint64_t previous_value = 0;
+    uint64_t total = 0;
+  };
+
+  struct ChannelCounters {
+    Counter down_bytes;
+    Counter up_bytes;
+    Counter down_datagrams;
+    Counter lost_datagrams;
+    TimePoint scrape_time;
+  };
+
+  // By bundle and channel index.
+  std::map<std::pair<uint32_t, uint32_t>, ChannelCounters> counters_;
+};
 
 }  // namespace stackbond

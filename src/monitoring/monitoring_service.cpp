@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "monitoring/channel_metrics.h"
 #include "monitoring/management_client.h"
 #include "monitoring/metrics.h"
 #include "net/logging.h"
@@ -110,7 +109,8 @@ HttpResponse MonitoringService::serve_metrics() {
 HttpResponse MonitoringService::serve_channel_metrics() {
   const std::lock_guard lock(scrape_mutex_);
   ManagementConnection connection(process_.management_address, process_.group_key, query_timeout);
-  return {.content_type = metrics_content_type, .body = scrape_channel_metrics(connection)};
+  return {.content_type = metrics_content_type,
+          .body = channel_metrics_.scrape_server(connection, read_monotonic_clock())};
 }
 
 HttpResponse MonitoringService::serve_health() const {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "crypto/group_keyring.h"
+#include "monitoring/channel_metrics.h"
 #include "monitoring/http_server.h"
 #include "monitoring/metric_list.h"
 #include "net/config_reloader.h"
@@ -63,6 +64,7 @@ class MonitoringService {
   // Concurrent scrapes take turns, so that the process answers one at a time.
   std::mutex scrape_mutex_;
   CounterMaxima counter_maxima_;
+  ChannelMetrics channel_metrics_;
   std::unique_ptr<HttpServer> http_server_;
   HttpOptions http_options_;
 };

@@ -43,7 +43,7 @@ TEST(ChannelHistory, ExportsNoMeasurementOfAChannelThatIsDown) {
   const auto scrape_channel = [&](const char* state) {
     channel.set_state(state);
     MetricList metrics;
-    add_channel_metrics(bundle, metrics);
+    ChannelMetrics().add_series(bundle, metrics, {});
     return metrics.format_text();
   };
   EXPECT_THAT(scrape_channel("up"),
@@ -51,6 +51,24 @@ TEST(ChannelHistory, ExportsNoMeasurementOfAChannelThatIsDown) {
   EXPECT_THAT(scrape_channel("down"),
               testing::AllOf(testing::HasSubstr(R"(stackbond_channel_up{subscriber_id="7",channel="0"} 0)"),
                              testing::Not(testing::HasSubstr("rtt_seconds"))));
+}
+
+TEST(ChannelHistory, ContinuesTheCountersInANewTerm) {
+  management::OwnedBundle bundle;
+  management::Channel& channel = *bundle.add_channels();
+  ChannelMetrics channel_metrics;
+  for (const auto& [value, total] : {std::pair(100, 100), {150, 150}, {20, 170}, {20, 170}, {30, 180}}) {
+    channel.set_term_sent_bytes(value);
+    channel.set_term_received_bytes(value);
+    channel.set_sent_datagrams(value);
+    channel.set_lost_datagrams(value);
+    MetricList metrics;
+    channel_metrics.add_series(bundle, metrics, {});
+    const std::string suffix = R"(_total{subscriber_id="0",channel="0"} )" + std::to_string(total) + "\n";
+    const std::string text = metrics.format_text();
+    for (const char* name : {"down_bytes", "up_bytes", "down_datagrams", "lost_datagrams"})
+      EXPECT_THAT(text, testing::HasSubstr(name + suffix));
+  }
 }
 
 TEST(PrometheusClient, AcceptsOnlyHttpUrls) {
