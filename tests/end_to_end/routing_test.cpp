@@ -32,7 +32,7 @@ class RoutingTest : public LabTest {
                             .links = {{host.get_address(), router_address}},
                             .is_server = true});
       start_bird(host, topology.at("servers").at(index).at("namespace"),
-                 format_host_bird_config(plan, bgp, plan.hosts.back()));
+                 format_host_bird_config(bgp, plan.hosts.back()));
     }
     start_bird(sites_host, router_namespace_, make_router_files(plan).at(router_address.to_string()).at("bird.conf"));
     ASSERT_TRUE(wait_until([&] { return list_next_hops().size() == server_count; }));

@@ -9,7 +9,7 @@ host. --control adds the address before the services start.
 import time
 
 from fixture.recorded_group import Deployment, Recorder
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import run_command, wait_until
 
 
@@ -38,4 +38,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -105,20 +105,14 @@ TEST_F(InitTest, UsesAHostsOwnLinksAtBothEnds) {
               HasSubstr("local 10.0.0.133 as 64601;\n  neighbor 10.0.0.132 as 64600;"));
 }
 
-TEST_F(InitTest, UsesLinkLocalNextHopsWhereThePlanHasNoIpv6Prefix) {
-  const auto count_next_hops = [this](const std::string& subdirectory) {
-    std::string text = read_whole_file(directory_ / subdirectory / "bird.conf");
-    return absl::StrReplaceAll({{"next hop address fe80::1;", ""}}, &text);
-  };
-  run_init(R"("10.0.0.2", )", R"("10.0.0.2", links = [{ address = "10.0.0.130", router_address = "10.0.0.131" },)"
-                              R"({ address = "10.0.0.132", router_address = "10.0.0.133" }], )");
-  EXPECT_EQ(count_next_hops("hosts/core-1"), 0);
-  EXPECT_EQ(count_next_hops("hosts/core-2"), 2);
-  EXPECT_EQ(count_next_hops("routers/10.0.0.254"), 1);
-
-  run_init(R"(, "fd00::/64")", "");
-  EXPECT_EQ(count_next_hops("hosts/core-1"), 2);
-  EXPECT_EQ(count_next_hops("routers/10.0.0.254"), 4);
+TEST_F(InitTest, UsesLinkLocalNextHopsInEverySession) {
+  run_init();
+  for (const char* subdirectory : {"hosts/core-2", "routers/10.0.0.254"}) {
+    const std::string text = read_whole_file(directory_ / subdirectory / "bird.conf");
+    const size_t template_offset = text.find("template bgp session");
+    EXPECT_THAT(text.substr(template_offset, text.find("\n}\n", template_offset) - template_offset),
+                HasSubstr("next hop self; next hop address fe80::1;"));
+  }
 }
 
 TEST_F(InitTest, DisablesDuplicateAddressDetectionWhereBirdRuns) {

@@ -189,7 +189,7 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
   if (host.is_server || host.is_gateway) {
     files["monitoring.token"] = read_whole_file(secrets / "monitoring.token");
     if (plan.bgp) {
-      files["bird.conf"] = format_host_bird_config(plan, *plan.bgp, host);
+      files["bird.conf"] = format_host_bird_config(*plan.bgp, host);
       files["sysctl.conf"] = bird_kernel_settings;
     }
   }

@@ -17,10 +17,14 @@ struct AddressFamily {
   const char* bird_suffix;
   const char* nftables_suffix;
   const char* default_prefix;
+  const char* bird_next_hop;
 };
 
-constexpr std::array address_families{AddressFamily{true, "4", "", "0.0.0.0/0"},
-                                      AddressFamily{false, "6", "6", "::/0"}};
+// BIRD selects the IPv6 next hop when a session starts, and announces no IPv6 route if the link has no global address
+// then. Any link-local value makes it use the link's own link-local address instead.
+constexpr std::array address_families{
+    AddressFamily{true, "4", "", "0.0.0.0/0", "next hop self;"},
+    AddressFamily{false, "6", "6", "::/0", "next hop self; next hop address fe80::1;"}};
 
 std::vector<std::string> select_prefixes(const std::vector<IpPrefix>& prefixes, const AddressFamily& family) {
   std::vector<std::string> texts;
@@ -60,14 +64,6 @@ template bgp session {{
                      router_id.to_string(), channels);
 }
 
-// BIRD takes the next hop of IPv6 routes from the link's global address, and announces none without one. Any link-local
-// value makes it use the link's own link-local address instead. The plan gives a separate link no IPv6 prefix.
-std::string format_ipv6_next_hop(const GroupPlan& plan, bool is_separate_link) {
-  const auto is_ipv6 = [](const IpPrefix& prefix) { return !prefix.address.is_ipv4(); };
-  if (!is_separate_link && std::ranges::any_of(plan.private_prefixes, is_ipv6)) return "";
-  return "next hop address fe80::1; ";
-}
-
 std::string format_host_tables(const AddressFamily& family) {
   return fmt::format(R"(
 # Kernel table 147 has the routes that this host serves, and table 148 those for which it is the standby.
@@ -97,8 +93,7 @@ protocol kernel {{ merge paths; ipv{0} {{ import none; export where source = RTS
 std::string get_geneve_device_name(const HostPlan& host) { return fmt::format("sbgeneve{}", host.id); }
 
 // The router accepts from a host only the addresses of its roles.
-std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, const RouterLink& link,
-                                 const AddressFamily& family) {
+std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, const AddressFamily& family) {
   std::string rules;
   for (const IpAddress& address : host.published_addresses) {
     if (address.is_ipv4() == family.is_ipv4)
@@ -115,12 +110,11 @@ std::string format_import_filter(const GroupPlan& plan, const HostPlan& host, co
     rules += fmt::format("if net ~ subscribers{} then {{ {}bgp_med = {}; krt_mtu = 1500; accept; }} ",
                          family.bird_suffix, tunnel_attributes, host.id);
   }
-  return fmt::format("  ipv{} {{ import filter {{ {}reject; }}; {}}};\n", family.bird_suffix, rules,
-                     family.is_ipv4 ? "" : format_ipv6_next_hop(plan, link.host_address != host.address));
+  return fmt::format("  ipv{} {{ import filter {{ {}reject; }}; }};\n", family.bird_suffix, rules);
 }
 
 // A router that has lost only its link to a shard's holder would otherwise send the shard's packets to the standby.
-std::string format_sessions_between_routers(const GroupPlan& plan, const BgpPlan& bgp, const IpAddress& own_address) {
+std::string format_sessions_between_routers(const BgpPlan& bgp, const IpAddress& own_address) {
   std::string text;
   for (const IpAddress& address : bgp.router_addresses) {
     if (address == own_address) continue;
@@ -132,11 +126,10 @@ protocol bgp '{1}' from session {{
   direct;
   # The highest MED makes a router prefer its own sessions, so that two routers never send a packet to each other.
   ipv4 {{ import filter {{ bgp_med = 4294967295; accept; }}; export where source != RTS_STATIC; }};
-  ipv6 {{ import filter {{ bgp_med = 4294967295; accept; }}; export where source != RTS_STATIC; {3}}};
+  ipv6 {{ import filter {{ bgp_med = 4294967295; accept; }}; export where source != RTS_STATIC; }};
 }}
 )",
-                        own_address.to_string(), address.to_string(), bgp.router_as,
-                        format_ipv6_next_hop(plan, /*is_separate_link=*/false));
+                        own_address.to_string(), address.to_string(), bgp.router_as);
   }
   return text;
 }
@@ -145,8 +138,8 @@ std::string format_router_bird_config(const GroupPlan& plan, const BgpPlan& bgp,
   std::string channels;
   std::string protocols;
   for (const AddressFamily& family : address_families) {
-    channels += fmt::format("  ipv{} {{ export where net = {}; next hop self; }};\n", family.bird_suffix,
-                            family.default_prefix);
+    channels += fmt::format("  ipv{} {{ export where net = {}; {} }};\n", family.bird_suffix, family.default_prefix,
+                            family.bird_next_hop);
     const std::vector<std::string> prefixes = select_prefixes(plan.subscriber_prefixes, family);
     protocols += fmt::format(R"(
 # The kernel also gets the other routers' default route, and uses it as soon as its own has lost the carrier.
@@ -182,11 +175,11 @@ protocol static {{ ipv{0} {{ preference 1; }}; route {2} blackhole; }}
     protocols +=
         fmt::format("\nprotocol bgp '{}' from session {{\n  local {} as {};\n  neighbor {} as {};\n", host.name,
                     link.router_address.to_string(), bgp.router_as, link.host_address.to_string(), bgp.host_as);
-    for (const AddressFamily& family : address_families) protocols += format_import_filter(plan, host, link, family);
+    for (const AddressFamily& family : address_families) protocols += format_import_filter(plan, host, family);
     protocols += "}\n";
   }
   const IpAddress& address = bgp.router_addresses[router_index];
-  return format_bird_preamble(address, channels) + protocols + format_sessions_between_routers(plan, bgp, address);
+  return format_bird_preamble(address, channels) + protocols + format_sessions_between_routers(bgp, address);
 }
 
 std::vector<IpPrefix> list_private_prefixes(const GroupPlan& plan) {
@@ -273,7 +266,7 @@ net.ipv6.conf.*.ignore_routes_with_linkdown = 1
 
 }  // namespace
 
-std::string format_host_bird_config(const GroupPlan& plan, const BgpPlan& bgp, const HostPlan& host) {
+std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
   std::string channels;
   std::string protocols;
   for (const AddressFamily& family : address_families) {
@@ -285,18 +278,17 @@ std::string format_host_bird_config(const GroupPlan& plan, const BgpPlan& bgp, c
       if preference = 10 then {{ bgp_path.prepend({2}); bgp_path.prepend({2}); bgp_path.prepend({2}); }}
       accept;
     }};
-    next hop self;
+    {3}
   }};
 )",
-                            family.bird_suffix, family.default_prefix, bgp.host_as);
+                            family.bird_suffix, family.default_prefix, bgp.host_as, family.bird_next_hop);
     protocols += format_host_tables(family);
   }
   protocols += '\n';
   for (const RouterLink& link : host.links) {
-    const std::string next_hop = format_ipv6_next_hop(plan, link.host_address != host.address);
-    protocols += fmt::format("protocol bgp '{0}' from session {{ local {1} as {2}; neighbor {0} as {3}; {4}}}\n",
-                             link.router_address.to_string(), link.host_address.to_string(), bgp.host_as, bgp.router_as,
-                             next_hop.empty() ? "" : "ipv6 { " + next_hop + "}; ");
+    protocols +=
+        fmt::format("protocol bgp '{0}' from session {{ local {1} as {2}; neighbor {0} as {3}; }}\n",
+                    link.router_address.to_string(), link.host_address.to_string(), bgp.host_as, bgp.router_as);
   }
   return format_bird_preamble(host.address, channels) + protocols;
 }

@@ -19,7 +19,7 @@ net.ipv6.conf.*.accept_dad = 0
 )";
 
 // Returns the configuration with which BIRD 2 announces the routes of the server and the gateway on `host`.
-std::string format_host_bird_config(const GroupPlan& plan, const BgpPlan& bgp, const HostPlan& host);
+std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host);
 
 // Returns the files of a Linux router with BIRD 2 and nftables, by router address. Empty if `plan` has no BGP.
 std::map<std::string, Files> make_router_files(const GroupPlan& plan);
