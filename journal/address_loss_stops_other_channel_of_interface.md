@@ -8,6 +8,10 @@ deleted, the site lost its service.
 **Cause.** The second channel [uses the first one's table](second_channel_loses_gateway_of_interface.md), which exists only while
 the first has an address.
 
-**Suggested fix.** Give a channel its own table, with the `gateway` of another channel of its interface.
+**Fix.** A channel without `gateway` and without a default route gets its own table, with the `gateway` of another channel of its
+interface. The fallback's route vanished with the address too, and now uses the same gateway.
 
-**Test.** `tests/faults/address_loss_stops_other_channel_of_interface.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `PolicyRoutingTest.GatewayOfAnInterfaceOutlastsTheAddressOfItsChannel`;
+`tests/faults/address_loss_stops_other_channel_of_interface.py`.

@@ -179,6 +179,49 @@ TEST_F(PolicyRoutingTest, ChannelWithoutARouteUsesTheGatewayOfItsInterface) {
   EXPECT_THAT(run_ip("route get 192.0.2.1 oif wan1 from 192.168.1.3"), HasSubstr("via 10.64.64.64"));
 }
 
+TEST_F(PolicyRoutingTest, GatewayOfAnInterfaceOutlastsTheAddressOfItsChannel) {
+  run_ip(R"(route delete 128.0.0.0/1 dev bond
+            route flush exact 0.0.0.0/0
+            address add 192.168.1.3/32 dev wan1)");
+  config_.uplinks[1].source_address = IpAddress::parse("192.168.1.2");
+  config_.uplinks[0] = {"wan1", IpAddress::parse("192.168.1.3")};
+  config_.options.channel_policies = {ChannelPolicy::normal, ChannelPolicy::normal};
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  run_ip("address delete 192.168.1.2/32 dev wan1");
+  routing.refresh_tables();
+  EXPECT_THAT(run_ip("route get 192.0.2.1 oif wan1 from 192.168.1.3"), HasSubstr("via 10.64.64.64"));
+  routing.set_fallback_enabled(true);
+  EXPECT_THAT(run_ip("route get 192.0.2.1"), HasSubstr("via 10.64.64.64"));
+}
+
+TEST_F(PolicyRoutingTest, OwnConnectionsFromASharedAddressFollowTheFallback) {
+  lab::write_text_file("/proc/sys/net/ipv4/conf/all/rp_filter", "1");
+  lab::write_text_file("/proc/sys/net/ipv4/ip_local_port_range", "20000 65535");
+  run_ip(R"(route flush dev bond
+            address flush dev wan1
+            address add 192.168.0.2/24 dev wan1
+            route add default via 192.168.0.1 dev wan1 metric 50)");
+  config_.uplinks[1].gateway.reset();
+  config_.server.port = 4700;
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  routing.set_fallback_enabled(true);
+  for (int host = 1; host < 20; ++host) {
+    const std::string lookup = "route get 192.0.2." + std::to_string(host) + " from 192.168.0.2 ipproto ";
+    EXPECT_THAT(run_ip(lookup + "tcp sport 20000 dport 443"), HasSubstr("dev wan1"));
+    EXPECT_THAT(run_ip(lookup + "udp sport 65534 dport 5060"), HasSubstr("dev wan1"));
+    EXPECT_THAT(run_ip(lookup + "tcp sport 2222 dport 40000"), HasSubstr("dev wan0")) << "a reply of a local service";
+  }
+  for (const std::string interface : {"wan0", "wan1"}) {
+    EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2 ipproto udp sport 40000 dport 4700 oif " + interface),
+                HasSubstr("via 192.168.0.1 dev " + interface));
+    EXPECT_THAT(run_ip("route get 192.168.0.2 from 192.0.2.1 ipproto udp sport 4700 dport 40000 iif " + interface),
+                HasSubstr("local"));
+  }
+  routing.set_fallback_enabled(false);
+  run_ip("route add default dev bond");
+  EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2 ipproto tcp sport 20000 dport 443"), HasSubstr("dev wan0"));
+}
+
 TEST_F(PolicyRoutingTest, FallbackUsesOneOfTwoModemsWithTheSameAddress) {
   run_ip(R"(route delete 128.0.0.0/1 dev bond
             route delete default dev bond
@@ -195,6 +238,7 @@ TEST_F(PolicyRoutingTest, FallbackUsesOneOfTwoModemsWithTheSameAddress) {
 TEST_F(PolicyRoutingTest, RemovesItsEntriesAndThoseOfAKilledAgent) {
   const std::string original_entries = list_entries();
   run_ip(R"(rule add from 192.168.9.2 table 4701 priority 4701
+            rule add from 192.168.0.2 sport 32768-60999 table main priority 4700
             route add default via 192.168.0.77 metric 2147478947
             route add default via 192.168.0.77 table 4700
             route add throw 2001:db8:9::/48 table 4700

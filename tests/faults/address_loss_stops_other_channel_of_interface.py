@@ -7,7 +7,7 @@ and its address is deleted. With --control both name the gateway.
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.site_router import Fixture, get_lan_path
 from fixture.system import log_message, poll_until, run_command, wait_until
 
@@ -43,4 +43,4 @@ def check_channels():
     return compare_values({"path of the LAN": "bundle"}, {"path of the LAN": get_lan_path()})
 
 
-run_test(check_channels, Expected.FAILURE)
+run_test(check_channels)

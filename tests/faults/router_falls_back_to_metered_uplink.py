@@ -9,7 +9,7 @@ import json
 import signal
 import socket
 
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.site_router import Fixture
 from fixture.system import open_socket, run_command, wait_until
 
@@ -71,4 +71,4 @@ def check_fallback():
     return compare_values({"wan0": 0, "wan1": PACKET_COUNT}, read_packet_counts())
 
 
-run_test(check_fallback, Expected.FAILURE)
+run_test(check_fallback)

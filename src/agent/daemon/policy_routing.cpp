@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <fstream>
 #include <map>
 
 #include "agent/daemon/uplink_state.h"
@@ -11,18 +12,33 @@
 namespace stackbond {
 namespace {
 
+constexpr uint16_t max_rule_port = UINT16_MAX - 1;
+constexpr PortRange default_ephemeral_ports{32768, 60999};
+
+bool has_gateway(const UplinkConfig& uplink, bool is_ipv4) {
+  return uplink.gateway && uplink.gateway->is_ipv4() == is_ipv4;
+}
+
+// Prefers the channel's `gateway`, then the main table, and then the `gateway` of another channel of the interface.
 std::optional<KernelRoute> find_default_route(const UplinkConfig& uplink, unsigned interface_index,
+                                              const std::vector<UplinkConfig>& uplinks,
                                               const std::vector<KernelRoute>& main_routes, bool is_ipv4) {
-  if (uplink.gateway && uplink.gateway->is_ipv4() == is_ipv4) {
+  const auto make_route = [&](const UplinkConfig& source) {
     return KernelRoute{.destination = is_ipv4 ? IpAddress::from_ipv4(0) : IpAddress{},
                        .interface_index = interface_index,
-                       .gateway = uplink.gateway};
-  }
+                       .gateway = source.gateway};
+  };
+  if (has_gateway(uplink, is_ipv4)) return make_route(uplink);
   std::optional<KernelRoute> best;
   for (const KernelRoute& route : main_routes) {
     if (route.prefix_length != 0 || route.destination.is_ipv4() != is_ipv4 || route.interface_index != interface_index)
       continue;
     if (!best || route.metric < best->metric) best = route;
+  }
+  if (best) return best;
+  for (const UplinkConfig& other : uplinks) {
+    if (has_gateway(other, is_ipv4) && if_nametoindex(other.interface.c_str()) == interface_index)
+      best = make_route(other);
   }
   return best;
 }
@@ -54,22 +70,76 @@ struct UplinkTable {
   }
 };
 
+// Lists only the first table of each interface for an address.
+std::map<IpAddress, std::vector<UplinkTable*>> group_tables_by_address(std::deque<UplinkTable>& tables) {
+  std::map<IpAddress, std::vector<UplinkTable*>> tables_by_address;
+  for (UplinkTable& table : tables) {
+    for (const IpAddress& address : table.addresses) {
+      std::vector<UplinkTable*>& sharing_tables = tables_by_address[address];
+      if (std::ranges::count(sharing_tables, table.interface_index, &UplinkTable::interface_index) == 0)
+        sharing_tables.push_back(&table);
+    }
+  }
+  return tables_by_address;
+}
+
+std::vector<PortRange> list_other_ports(const PortRange& ports) {
+  std::vector<PortRange> ranges;
+  if (ports.first > 1) ranges.emplace_back(1, ports.first - 1);
+  if (ports.second < max_rule_port) ranges.emplace_back(ports.second + 1, max_rule_port);
+  return ranges;
+}
+
+PortRange read_ephemeral_ports() {
+  std::ifstream file("/proc/sys/net/ipv4/ip_local_port_range");
+  PortRange ports;
+  if (!(file >> ports.first >> ports.second)) return default_ephemeral_ports;
+  return {ports.first, std::min(ports.second, max_rule_port)};
+}
+
+// Returns the interface of the working uplink whose IPv4 default route has the lowest metric, or 0.
+unsigned find_default_interface(const std::vector<KernelRoute>& main_routes, const std::deque<UplinkTable>& tables) {
+  const auto route = std::ranges::find_if(main_routes, [&](const KernelRoute& candidate) {
+    return candidate.prefix_length == 0 && candidate.destination.is_ipv4() &&
+           std::ranges::count(tables, candidate.interface_index, &UplinkTable::interface_index) > 0;
+  });
+  return route == main_routes.end() ? 0 : route->interface_index;
+}
+
 // Selects the table for packets from `address`, which the uplinks `tables` have.
 //
 // Modems often lease the same address, and the kernel's reverse-path lookup does not know the interface of arrival. It
 // accepts any hop of a multipath route, however, so the second table gets the hops of all and takes the address. A
 // bound socket still uses only its own interface's hop. TCP stays on the first table, or its peer would change by the
 // connection. The exception is `server_port`, for the channels that fall back to TCP.
+//
+// connect() repeats its lookup with the source address. If the site has fallen back to `fallback_interface_index`, and
+// that is one of these uplinks, the main table therefore decides for ephemeral source ports.
 void plan_source_rules(const IpAddress& address, const std::vector<UplinkTable*>& tables, uint16_t server_port,
-                       std::set<KernelRule>& rules) {
+                       unsigned fallback_interface_index, std::set<KernelRule>& rules) {
   if (!address.is_ipv4() || tables.size() == 1) {
     rules.insert({tables[0]->id, address.is_ipv4(), address});
     return;
   }
-  // A rule cannot name the port 65535.
-  for (const auto& ports : {std::pair(1, server_port - 1), std::pair(server_port + 1, UINT16_MAX - 1)}) {
-    if (ports.first <= ports.second)
-      rules.insert({.table_id = tables[0]->id, .source_address = address, .tcp_ports = ports});
+  const bool is_fallback = std::ranges::count(tables, fallback_interface_index, &UplinkTable::interface_index) > 0;
+  for (const PortRange& ports : list_other_ports({server_port, server_port})) {
+    KernelRule tcp_rule{
+        .table_id = tables[0]->id, .source_address = address, .is_tcp_only = true, .destination_ports = ports};
+    if (!is_fallback) {
+      rules.insert(tcp_rule);
+      continue;
+    }
+    // These rules have one priority, so their ports must not overlap.
+    const PortRange ephemeral_ports = read_ephemeral_ports();
+    rules.insert({.table_id = tables[0]->id,
+                  .source_address = address,
+                  .source_ports = ephemeral_ports,
+                  .destination_ports = ports,
+                  .selects_main_table = true});
+    for (const PortRange& service_ports : list_other_ports(ephemeral_ports)) {
+      tcp_rule.source_ports = service_ports;
+      rules.insert(tcp_rule);
+    }
   }
   rules.insert({tables[1]->id, true, address});
   for (const UplinkTable* other : tables) {
@@ -127,6 +197,8 @@ void PolicyRouting::remove_leftovers() {
       while (tables_.remove_entry(KernelRule{get_table_id(index), is_ipv4})) {
       }
     }
+    while (tables_.remove_entry(KernelRule{.table_id = get_table_id(index), .selects_main_table = true})) {
+    }
   }
 }
 
@@ -153,8 +225,8 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
     if (!uplink.interface.empty()) excluded_indexes.insert(if_nametoindex(uplink.interface.c_str()));
   }
   std::deque<UplinkTable> tables;
-  std::map<IpAddress, std::vector<UplinkTable*>> tables_by_address;
-  std::map<ChannelPolicy, KernelRoute> fallback_routes;
+  // By policy, and by whether the gateway is another channel's.
+  std::map<std::pair<ChannelPolicy, bool>, KernelRoute> fallback_routes;
   for (size_t index = 0; index < config_.uplinks.size(); ++index) {
     const UplinkConfig& uplink = config_.uplinks[index];
     UplinkState state = read_uplink_state(uplink);
@@ -162,7 +234,7 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
       return address.is_ipv4() != is_ipv4 || is_source_of_other_channel(address, uplink, config_.uplinks);
     });
     if (state.interface_index == 0 || state.addresses.empty()) continue;
-    const auto default_route = find_default_route(uplink, state.interface_index, main_routes, is_ipv4);
+    const auto default_route = find_default_route(uplink, state.interface_index, config_.uplinks, main_routes, is_ipv4);
     if (!default_route) continue;
 
     UplinkTable& table =
@@ -175,21 +247,21 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
       const bool is_own = route.interface_index == state.interface_index;
       if (is_own || !excluded_indexes.contains(route.interface_index)) table.add_route(route, !is_own || !is_ipv4);
     }
-    if (is_fallback_enabled_ && uplink.gateway && uplink.gateway->is_ipv4() == is_ipv4) {
-      fallback_routes.try_emplace(config_.options.channel_policies[index],
+    if (is_fallback_enabled_ && default_route->table_id != Netlink::main_table_id) {
+      fallback_routes.try_emplace({config_.options.channel_policies[index], !has_gateway(uplink, is_ipv4)},
                                   KernelRoute{Netlink::main_table_id, default_route->destination, 0,
-                                              state.interface_index, uplink.gateway, get_fallback_metric()});
-    }
-    for (const IpAddress& address : state.addresses) {
-      std::vector<UplinkTable*>& sharing_tables = tables_by_address[address];
-      if (std::ranges::count(sharing_tables, table.interface_index, &UplinkTable::interface_index) == 0)
-        sharing_tables.push_back(&table);
+                                              state.interface_index, default_route->gateway, get_fallback_metric()});
     }
   }
-  for (const auto& [address, sharing_tables] : tables_by_address)
-    plan_source_rules(address, sharing_tables, config_.server.port, entries.rules);
+  unsigned fallback_interface_index = is_fallback_enabled_ ? find_default_interface(main_routes, tables) : 0;
+  if (!fallback_routes.empty()) {
+    const KernelRoute& route = fallback_routes.begin()->second;
+    entries.routes.insert(route);
+    if (fallback_interface_index == 0) fallback_interface_index = route.interface_index;
+  }
+  for (const auto& [address, sharing_tables] : group_tables_by_address(tables))
+    plan_source_rules(address, sharing_tables, config_.server.port, fallback_interface_index, entries.rules);
   plan_interface_rules(tables, is_ipv4, entries.rules);
-  if (!fallback_routes.empty()) entries.routes.insert(fallback_routes.begin()->second);
   for (const UplinkTable& table : tables) {
     for (const auto& [destination, route] : table.routes) entries.routes.insert(route);
   }

@@ -88,6 +88,11 @@ void add_next_hops(const IpAddress& destination, const std::vector<KernelHop>& h
   mnl_attr_nest_end(message, attribute);
 }
 
+void add_port_range(uint16_t attribute_type, const PortRange& ports, NetlinkRequest& request) {
+  const fib_rule_port_range range{ports.first, ports.second};
+  mnl_attr_put(request.get_message(), attribute_type, sizeof range, &range);
+}
+
 }  // namespace
 
 RoutingTables::RoutingTables() : socket_(open_netlink_socket(0, 0)) {}
@@ -137,18 +142,17 @@ bool RoutingTables::change_rule(uint16_t type, const KernelRule& rule) {
                                       .src_len = static_cast<uint8_t>(source_length),
                                       .action = FR_ACT_TO_TBL,
                                       .flags = rule.is_forwarded_only ? FIB_RULE_INVERT : 0U});
-  mnl_attr_put_u32(request.get_message(), FRA_TABLE, rule.is_exception ? Netlink::main_table_id : rule.table_id);
+  mnl_attr_put_u32(request.get_message(), FRA_TABLE,
+                   rule.selects_main_table || rule.is_exception ? Netlink::main_table_id : rule.table_id);
   mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.table_id);
   if (type == RTM_NEWRULE) mnl_attr_put_u8(request.get_message(), FRA_PROTOCOL, entry_protocol);
   if (rule.source_address) request.add_address(FRA_SRC, *rule.source_address);
   if (rule.is_exception) mnl_attr_put_u32(request.get_message(), FRA_SUPPRESS_PREFIXLEN, 0);
   // The host's own packets count as arriving on the loopback interface.
   if (rule.is_forwarded_only) mnl_attr_put_strz(request.get_message(), FRA_IIFNAME, "lo");
-  if (rule.tcp_ports) {
-    const fib_rule_port_range range{rule.tcp_ports->first, rule.tcp_ports->second};
-    mnl_attr_put_u8(request.get_message(), FRA_IP_PROTO, IPPROTO_TCP);
-    mnl_attr_put(request.get_message(), FRA_DPORT_RANGE, sizeof range, &range);
-  }
+  if (rule.is_tcp_only) mnl_attr_put_u8(request.get_message(), FRA_IP_PROTO, IPPROTO_TCP);
+  if (rule.source_ports) add_port_range(FRA_SPORT_RANGE, *rule.source_ports, request);
+  if (rule.destination_ports) add_port_range(FRA_DPORT_RANGE, *rule.destination_ports, request);
   if (!rule.output_interface.empty())
     mnl_attr_put_strz(request.get_message(), FRA_OIFNAME, rule.output_interface.c_str());
   return exchange_request(request.get_message(), "cannot change a rule for table " + std::to_string(rule.table_id));

@@ -30,6 +30,9 @@ struct KernelRoute {
   friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
 };
 
+// Includes both ends. A rule can name only the ports 1 to 65534.
+using PortRange = std::pair<uint16_t, uint16_t>;
+
 // Selects the table `table_id`, which is also the rule's priority.
 struct KernelRule {
   uint32_t table_id = 0;
@@ -37,9 +40,12 @@ struct KernelRule {
   // Removing a rule that has none of the following removes any one rule for the table.
   std::optional<IpAddress> source_address;
   std::string output_interface;
-  // Only TCP to this range of ports, which includes both ends.
-  std::optional<std::pair<uint16_t, uint16_t>> tcp_ports;
+  bool is_tcp_only = false;
+  std::optional<PortRange> source_ports;
+  std::optional<PortRange> destination_ports;
   bool is_forwarded_only = false;
+  // Selects the main table instead.
+  bool selects_main_table = false;
   // Selects the main table instead, without its default routes.
   bool is_exception = false;
 
