@@ -106,6 +106,17 @@ TEST_F(SiteRoutingTest, RemovedSubscriberGivesUpItsPrefix) {
   EXPECT_EQ(list_lan_addresses(), "");
 }
 
+TEST_F(SiteRoutingTest, PrefixMovesToAChangedLanInterface) {
+  const auto list_prefix_interfaces = [] { return run_script("ip -6 route show 2001:db8:100:7::/64 | cut -d' ' -f3"); };
+  routing_->set_addresses(dual_stack_addresses, TimePoint());
+  config_.lan_interface = "lan-peer";
+  restart_routing();
+  EXPECT_EQ(list_prefix_interfaces(), "lan-peer\n");
+  config_.lan_interface.clear();
+  restart_routing();
+  EXPECT_EQ(list_prefix_interfaces(), "lan-peer\n") << "without lan_interface, the administrator assigns the prefix";
+}
+
 TEST_F(SiteRoutingTest, RepeatsAFailedWriteOfTheStateFile) {
   const std::filesystem::path temporary_path = config_.state_path.string() + ".partial";
   create_directory(temporary_path);

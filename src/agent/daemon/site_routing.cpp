@@ -12,11 +12,12 @@ IpPrefix make_lan_address(uint64_t ipv6_prefix) {
   return address;
 }
 
-void remove_address_from_all_interfaces(const IpPrefix& address) {
+void remove_address_from_other_interfaces(const IpPrefix& address, unsigned excluded_index) {
   const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> interfaces(if_nameindex(), if_freenameindex);
   if (!interfaces) throw_system_error("cannot list the interfaces");
   Netlink netlink;
   for (const auto* entry = interfaces.get(); entry->if_index != 0; ++entry) {
+    if (entry->if_index == excluded_index) continue;
     try {
       netlink.remove_address(entry->if_index, address);
     } catch (const std::system_error& error) {
@@ -33,9 +34,15 @@ SiteRouting::SiteRouting(const AgentConfig& config, SiteInterface& site_interfac
       site_interface_(site_interface),
       record_file_(config.state_path, config.options.bundle_id),
       timer_(record_file_.get_record(), now) {
-  // `enrol` writes no lan_interface, so the interface that has the previous subscriber's prefix may be unknown.
-  if (const uint64_t previous_prefix = load_lan_prefix(config.state_path); previous_prefix != lan_prefix_)
-    failure_log_.run_step([&] { remove_address_from_all_interfaces(make_lan_address(previous_prefix)); });
+  // The interface that has the previous prefix is unknown: lan_interface may have changed, and `enrol` writes none.
+  // Without lan_interface, the subscriber's own prefix stays, because the administrator may have assigned it.
+  const uint64_t previous_prefix = load_lan_prefix(config.state_path);
+  const bool is_own_prefix = previous_prefix == lan_prefix_;
+  if (previous_prefix != 0 && (!is_own_prefix || !config.lan_interface.empty())) {
+    const unsigned excluded_index = is_own_prefix ? if_nametoindex(config.lan_interface.c_str()) : 0;
+    failure_log_.run_step(
+        [&] { remove_address_from_other_interfaces(make_lan_address(previous_prefix), excluded_index); });
+  }
   restore_configuration();
 }
 
