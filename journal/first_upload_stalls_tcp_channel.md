@@ -14,9 +14,7 @@ delays packets by 1.5 s instead of 5.5 s at 50 ms. Small segments on every conne
 
 **Cost.** 2.5 kB in each direction per move to TCP. On a path with a small MTU, that move takes up to six round trips and 300 ms more.
 
-**Still open.** If the MTU falls later on a geostationary channel, it stalls twice, for 12 to 14 s in all. The owner's data ends before the second timeout there.
-Another model that wrote none of the code found stalls of 4 to 6 s without loss at a one-way delay of 120 ms. By the code, a blocked download
-gives the agent no timeouts, and the next connection sends no probe, so it stalls too. No fix has been tried for that.
+**Long delays** had [a second stall](mtu_fall_stalls_tcp_download.md) after a fall of the MTU.
 
 **Tests.** `TcpChannelTest.DialerUsesMinSegmentsOnlyIfItsProbeIsUnanswered`, and in `tests/faults/` `first_upload_stalls_tcp_channel.py` and
-`mtu_fall_stalls_tcp_channel.py`. `mtu_fall_stalls_geostationary_tcp_channel.py` and `mtu_fall_stalls_tcp_download.py` show the open cases.
+`mtu_fall_stalls_tcp_channel.py`.

@@ -70,6 +70,20 @@ class TcpChannelTest : public PrivateNetworkTest {
     return client;
   }
 
+  // Connects `dialer`, and answers its first ping in any case.
+  void exchange_probe(TcpDialer& dialer, const PingDatagram& ping, bool is_probe_answered) {
+    received_count_ = 0;
+    ASSERT_TRUE(dialer.poll(read_monotonic_clock()));
+    size_t pong_count = 0;
+    ASSERT_TRUE(wait_until([&] {
+      dialer.get_stream()->flush();
+      for (; pong_count < received_count_ && (is_probe_answered || pong_count == 0); ++pong_count)
+        table_.send_datagram(*received_path_, make_pong(ping).value());
+      table_.flush(read_monotonic_clock());
+      return received_count_ > 1 && (!is_probe_answered || dialer.get_deadline(TimePoint()) == no_deadline);
+    }));
+  }
+
   const ServerOptions options_{.published_addresses = {parse_address("127.0.0.1:4700")}, .max_tcp_channels = 32};
   EventLoop loop_;
   std::optional<DatagramPath> received_path_;
@@ -153,19 +167,32 @@ TEST_F(TcpChannelTest, DialerUsesMinSegmentsOnlyIfItsProbeIsUnanswered) {
       return connect_socket();
     };
     TcpDialer dialer(loop_, ping, {connect_to_server, [](ByteView, TimePoint) {}});
-    received_count_ = 0;
-    ASSERT_TRUE(dialer.poll(read_monotonic_clock()));
-    size_t pong_count = 0;
-    ASSERT_TRUE(wait_until([&] {
-      dialer.get_stream()->flush();
-      for (; pong_count < received_count_ && (is_probe_answered || pong_count == 0); ++pong_count)
-        table_.send_datagram(*received_path_, make_pong(ping).value());
-      table_.flush(read_monotonic_clock());
-      return received_count_ > 1 && (!is_probe_answered || dialer.get_deadline(TimePoint()) == no_deadline);
-    }));
+    exchange_probe(dialer, ping, is_probe_answered);
     // The dialer takes the time of a pong from the clock, and waits for at most 4 s.
     EXPECT_EQ(dialer.poll(read_monotonic_clock() + 5s), !is_probe_answered);
     EXPECT_EQ(has_min_segments, !is_probe_answered);
+  }
+}
+
+TEST_F(TcpChannelTest, DialerUsesMinSegmentsAfterAnOldConnectionStallsButNotAfterAReset) {
+  const PingDatagram ping = make_ping(BundleId{1}, 7);
+  for (const bool is_stalled : {true, false}) {
+    bool has_min_segments = false;
+    bool has_data = false;
+    const auto connect_to_server = [&](bool uses_min_segments) {
+      has_min_segments = uses_min_segments;
+      return connect_socket();
+    };
+    TcpDialer dialer(loop_, ping, {connect_to_server, [&](ByteView, TimePoint) { has_data = true; }});
+    exchange_probe(dialer, ping, /*is_probe_answered=*/true);
+    table_.send_datagram(received_path_.value(), make_data(1));
+    ASSERT_TRUE(wait_until([&] { return has_data; }));
+    const TimePoint stall_time = read_monotonic_clock() + TcpChannelTable::verified_idle_timeout + 60s;
+    if (!is_stalled) table_.flush(stall_time);
+    ASSERT_TRUE(wait_until([&] { return dialer.get_stream()->is_open() == is_stalled; }));
+    dialer.request_new_connection(stall_time);
+    EXPECT_TRUE(dialer.poll(stall_time));
+    EXPECT_EQ(has_min_segments, is_stalled);
   }
 }
 

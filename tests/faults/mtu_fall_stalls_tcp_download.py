@@ -7,7 +7,7 @@ bytes. It then downloads large packets while it sends small ones. With --control
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import Group, Stream, finish_streams
 from fixture.system import run_command, wait_until
 
@@ -35,4 +35,4 @@ def check_delay():
     )
 
 
-run_test(check_delay, Expected.FAILURE)
+run_test(check_delay)

@@ -10,8 +10,6 @@ namespace {
 // Added to the measured round trips: the group's time for an answer, or one retransmission.
 constexpr Duration answer_time_margin = 300ms;
 constexpr Duration connection_budget_poll_interval = 250ms;
-// An older connection that stalls has more likely lost its server than its large segments.
-constexpr Duration max_stalled_connection_age = 10s;
 // These pings, and their pongs, fill two segments. A server answers no larger datagram without a session.
 constexpr size_t probe_ping_count = 2560 / (stream_length_size + sizeof(PingDatagram));
 // One retransmission timeout can be a random loss.
@@ -26,9 +24,8 @@ bool TcpDialer::poll(TimePoint now) {
   // The round trip may have grown.
   if (stream_ && stream_->is_open() && !has_pong_)
     answer_timeout_ = std::min(answer_timeout_ * 3 / 2, max_answer_timeout);
-  if (stream_ && stream_->is_open() && has_carried_channel_ && now < connect_time_ + max_stalled_connection_age)
-    uses_min_segments_ = true;
-  if (stream_ && stream_->is_open() && missing_pong_count_ > 0) uses_min_segments_ = true;
+  // A fall of the path MTU looks like any other stall, and a connection with full segments would stall again.
+  if (stream_ && stream_->is_open() && (has_carried_channel_ || missing_pong_count_ > 0)) uses_min_segments_ = true;
   stream_.reset();
   missing_pong_count_ = 0;
   has_pong_ = has_carried_channel_ = false;
@@ -63,9 +60,8 @@ void TcpDialer::stop_dialing() {
 void TcpDialer::request_new_connection(TimePoint now) {
   if (now >= std::max(connect_time_, last_data_time_) + answer_timeout_) return mark_unanswered(now);
   // The server's segments arrive and the agent's do not, as after a fall of the path MTU during an upload.
-  if (!uses_min_segments_ && stream_ && now < last_data_time_ + answer_timeout_ / 2 &&
+  if (stream_ && now < last_data_time_ + answer_timeout_ / 2 &&
       stream_->get_timeout_count() >= min_blocked_timeout_count) {
-    uses_min_segments_ = true;
     mark_unanswered(now);
   }
 }
