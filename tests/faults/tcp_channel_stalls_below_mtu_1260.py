@@ -7,14 +7,13 @@ The site's uplinks block UDP, and their paths drop packets above 1,200 bytes. --
 import time
 
 from fixture.runner import IS_CONTROL, compare_values, run_test
-from fixture.server_group import Group, Stream, finish_streams
-from fixture.system import run_command, wait_until
+from fixture.server_group import Stream, finish_streams
+from fixture.system import wait_until
+from fixture.tcp_channel import create_group_without_udp
 
 
 def check_promise():
-    group = Group()
-    group.add_servers(2)
-    run_command("nft add rule ip core ingress ip daddr 192.0.2.1 udp dport 4700 drop")
+    group = create_group_without_udp()
     site = group.create_site((10, 20))
     for channel in site.channels:
         channel.state[2] = 1280 if IS_CONTROL else 1200
