@@ -22,4 +22,4 @@ silence, which is 2.7 s, and the next one needs a handshake. Replacing a connect
 [starves such a channel](tcp_fallback.md#long-round-trips).
 
 **Tests.** `TcpChannelTest.DialerUsesMinSegmentsAfterAnOldConnectionStallsButNotAfterAReset`; `tests/faults/mtu_fall_stalls_tcp_download.py`.
-`mtu_fall_stalls_geostationary_tcp_channel.py` is expected to fail.
+`mtu_fall_stalls_geostationary_tcp_channel.py` failed in 2 of 3 runs, and is marked as an intermittent failure.

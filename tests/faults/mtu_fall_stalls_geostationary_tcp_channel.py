@@ -8,4 +8,4 @@ bytes. It then uploads large packets while it receives small ones. With --contro
 from fixture.runner import Expected, run_test
 from fixture.tcp_channel import check_mtu_fall
 
-run_test(lambda: check_mtu_fall(one_way_delay_ms=300, large_direction="up"), Expected.FAILURE)
+run_test(lambda: check_mtu_fall(one_way_delay_ms=300, large_direction="up"), Expected.INTERMITTENT_FAILURE)
