@@ -1,6 +1,6 @@
-# A short link failure during a handover is in no outage
+# A short link failure during a handover was in no outage
 
-This bug is open.
+This bug is fixed for a loss of the carrier, and open for other link failures.
 
 **Found by:** a tester, a model that wrote none of the code, on real processes.
 
@@ -8,13 +8,20 @@ This bug is open.
 packets that were in no counter, and listed no outage.
 
 **Cause:** No probe tests the link of a gateway that only forwards. The successor infers a failure only from a route change that takes over
-175 ms, and a link that returns sooner goes unnoticed.
+175 ms, and a router that loses the carrier changes its route sooner.
 
-**Attempt:** A limit of 50 ms fails `ShardRoleTest.DrainedHolderHandsOverAndBecomesIdle`. The time counts from the previous holder's
-last returned probe, so a handover without loss can exceed it. The delay of the route also says nothing about the link while a router
-uses both gateways.
+**Fix:** The core port follows the kernel's notifications of its interfaces. If one has lacked its carrier since the last returned probe,
+the previous holder ends its forwarding with `Refusal` in place of `ForwardingFinished`. The successor then lists an outage, as after a
+failure of that holder. No format changes.
 
-**Left to try:** The previous holder keeps probing its links while it forwards, and reports their gaps to the successor before it
-finishes. That needs a probe address that is still routed to it, and a new record that older gateways must not receive.
+**Cost:** One `recv` per thread every 20 ms. The outage is listed even if the route had already changed.
 
-**Test:** `link_failure_in_handover_lists_no_outage`, which is expected to fail in some runs.
+**Still open:** A failure behind a switch keeps the carrier. The kernel can also report a carrier's loss up to 1 s late.
+
+- A limit of 50 ms fails `ShardRoleTest.DrainedHolderHandsOverAndBecomesIdle`. The time counts from the previous holder's
+  last returned probe, so a handover without loss can exceed it. It also says nothing about the link while a router uses both gateways.
+- Probes of the previous holder need an address that is still routed to it. A block reserves two, and the successor needs both at that time.
+  Any third one can belong to a subscriber.
+
+**Tests:** `OutageTest.CarrierLoss*`, `IpLinkTest.ReportsWhenTheCarrierWasLastAbsent` and `link_failure_in_handover_lists_no_outage`.
+`silent_link_failure_in_handover_lists_no_outage` is expected to fail in some runs.

@@ -75,6 +75,8 @@ class CorePort {
   // A secret that identifies the probes of this port.
   [[nodiscard]] virtual uint64_t get_probe_token() const { return 0; }
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
+  // Returns when an interface of this port last lacked its carrier, or distant_past.
+  virtual TimePoint read_carrier_loss_time() { return distant_past; }
 
   // Makes the downstream packets for `prefix` arrive at this port. The kernel drops those for any other address of the
   // pools. An addition replaces another bundle's or another port's entry for `prefix`, and a removal leaves it.

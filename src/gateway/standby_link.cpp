@@ -102,7 +102,8 @@ void StandbyLink::send_bundles(size_t max_count) {
 void StandbyLink::hand_over() {
   standby::Handover handover = context_.forwarder.finish_suspension(shard_.id);
   const TimePoint probe_time = context_.forwarder.get_last_probe_return_time();
-  if (context_.health.is_path_down() && probe_time != distant_past) {
+  was_path_down_ = context_.health.is_path_down();
+  if (was_path_down_ && probe_time != distant_past) {
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
   handover.accounted_age = standby::encode_age(shard_.accounted_time, context_.now);
@@ -145,7 +146,12 @@ TimePoint StandbyLink::poll_forwarding() {
                 shard_.estimate_rerouting_time();
   const TimePoint end_time = deadline + std::min(context_.core_lag, max_forwarding_lag);
   if (context_.now < end_time && !is_aborted_) return std::min(end_time, next_heartbeat_time_);
-  writer_.append_record(standby::ForwardingFinished{}, *stream_);
+  // No probe tests the link of a gateway that only forwards.
+  if (!is_aborted_ && !was_path_down_ && context_.core_port.read_carrier_loss_time() > shard_.accounted_time) {
+    writer_.append_record(standby::Refusal{}, *stream_);
+  } else {
+    writer_.append_record(standby::ForwardingFinished{}, *stream_);
+  }
   phase_ = Phase::finishing;
   return no_deadline;
 }

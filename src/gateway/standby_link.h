@@ -71,6 +71,8 @@ class StandbyLink {
   bool has_forwarded_packet_ = false;
   bool has_sent_sources_ = false;
   bool is_aborted_ = false;
+  // At hand_over(). The successor then lists an outage by itself.
+  bool was_path_down_ = false;
   TimePoint last_activity_time_;
   TimePoint route_change_time_ = no_deadline;
 };

@@ -82,6 +82,7 @@ struct LossReport {
   STACKBOND_FIELDS(shard_id, source, number, exact_tenure, dropped_counts);
 };
 
+// The receiver closes the connection. In place of ForwardingFinished, it makes the successor list an outage.
 struct Refusal {
   STACKBOND_FIELDS();
 };

@@ -53,6 +53,19 @@ TEST_F(IpLinkTest, FollowsANewEthernetAddressOfTheRouter) {
   expect_arrival(open_socket(router_, "198.18.0.1:9"), 0);
 }
 
+TEST_F(IpLinkTest, ReportsWhenTheCarrierWasLastAbsent) {
+  open_ports(make_config(LinkKind::ip));
+  EventLoop loop;
+  const auto has_carrier = [this] {
+    const TimePoint start_time = read_monotonic_clock();
+    return ports_->get_port(0).read_carrier_loss_time() < start_time;
+  };
+  router_.run_ip_commands({"link set core0 down"});
+  EXPECT_TRUE(run_until(loop, std::not_fn(has_carrier)));
+  router_.run_ip_commands({"link set core0 up"});
+  EXPECT_TRUE(run_until(loop, has_carrier));
+}
+
 TEST_F(IpLinkTest, ReportsWritesToAnUnresolvedRouterAsFailed) {
   open_ports({.link = IpLinkConfig{{parse_address("10.1.0.99:1").address}}, .ring_size = 1 << 20});
   EXPECT_EQ(write_packet(make_udp_packet("100.64.0.2:7", "198.18.0.1:9", 100)), WriteResult::failed);

@@ -43,6 +43,7 @@ struct BufferedDatagrams final : DatagramSender {
 
 struct BufferedCorePort final : CorePort {
   [[nodiscard]] uint32_t get_router_count() const override { return router_count; }
+  TimePoint read_carrier_loss_time() override { return carrier_loss_time; }
 
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override {
     const uint32_t router_index = options.path_index % router_count;
@@ -68,6 +69,7 @@ struct BufferedCorePort final : CorePort {
   }
 
   uint32_t router_count = 1;
+  TimePoint carrier_loss_time = distant_past;
   // These routers return no probe.
   std::set<uint32_t> failed_router_indexes;
   // Each is a router's index and an address that it sends to another gateway.

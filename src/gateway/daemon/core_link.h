@@ -1,7 +1,10 @@
 #pragma once
 
+#include <net/if.h>
+
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "gateway/core_port.h"
 #include "gateway/daemon/core_port_config.h"
@@ -26,6 +29,7 @@ class CoreLink {
   [[nodiscard]] virtual size_t get_deadline_index(size_t thread_index) const { return thread_index; }
   // Returns the addresses of both ends.
   [[nodiscard]] virtual std::vector<IpAddress> list_addresses() const { return {}; }
+  [[nodiscard]] const std::set<unsigned>& get_interface_indexes() const { return interface_indexes_; }
   // Called periodically on a thread that may wait for the kernel. Throws std::runtime_error if the link is unusable for
   // good.
   virtual void refresh_state() {
@@ -40,12 +44,14 @@ class CoreLink {
   void attach_filter(const std::string& device_name, TcFilter::Hook hook, uint32_t handle, int program_descriptor,
                      TcFilter::NeighbourQueues neighbour_queues = TcFilter::NeighbourQueues::keep) {
     filters_.emplace_back(device_name, hook, handle, program_descriptor, neighbour_queues);
+    interface_indexes_.insert(if_nametoindex(device_name.c_str()));
   }
   void guard_qdiscs(const std::string& device_name) { qdisc_guards_.emplace_back(device_name); }
 
  private:
   std::optional<SegmentationDevice> segmentation_device_;
   std::deque<TcFilter> filters_;
+  std::set<unsigned> interface_indexes_;
   std::deque<QdiscGuard> qdisc_guards_;
 };
 

@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "gateway/daemon/carrier_monitor.h"
 #include "gateway/daemon/core_link.h"
 #include "gateway/daemon/destination_table.h"
 #include "net/bpf/ring_reader.h"
@@ -120,7 +121,8 @@ class CorePortSet::Port final : public CoreInterface {
         ring_size_(ring_size),
         ring_(state.programs.get_ring_descriptor(thread_index), ring_size),
         probe_ring_(state.programs.get_probe_ring_descriptor(thread_index), CorePrograms::probe_ring_size),
-        epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll descriptor")) {
+        epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll descriptor")),
+        carrier_(state.link->get_interface_indexes()) {
     for (const int descriptor :
          {state.programs.get_ring_descriptor(thread_index), state.programs.get_probe_ring_descriptor(thread_index)}) {
       epoll_event event{.events = EPOLLIN};
@@ -157,6 +159,7 @@ class CorePortSet::Port final : public CoreInterface {
   }
   [[nodiscard]] uint64_t get_probe_token() const override { return state_.programs.get_probe_token(thread_index_); }
   [[nodiscard]] uint32_t get_router_count() const override { return state_.link->get_router_count(); }
+  TimePoint read_carrier_loss_time() override { return carrier_.read_last_loss_time(read_monotonic_clock()); }
   void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
     state_.destinations.add_destination(thread_index_, prefix, bundle_id);
   }
@@ -204,6 +207,8 @@ class CorePortSet::Port final : public CoreInterface {
 
   void take_drops(const std::function<void(const CoreDrops&)>& handle_drops) override {
     if (state_.has_link_error) std::rethrow_exception(state_.link_error);
+    // The notifications have no timestamps, so they must be read periodically.
+    read_carrier_loss_time();
     // Logging whenever the total has doubled keeps a flood out of the log.
     const uint64_t rejected_count = std::atomic_ref(state_.programs.get_thread(thread_index_).rejected_count).load();
     if (rejected_count > 2 * logged_rejected_count_) {
@@ -274,6 +279,7 @@ class CorePortSet::Port final : public CoreInterface {
   RingReader ring_;
   RingReader probe_ring_;
   FileDescriptor epoll_;
+  CarrierMonitor carrier_;
   std::vector<ByteView> input_;
   // The packets of input_ that differ from their records, which are read-only. It holds the largest record.
   Bytes buffer_ = Bytes(UINT16_MAX);
