@@ -1,0 +1,37 @@
+#!/usr/bin/python3 -B
+"""MAINT-6: SIGTERM must end a gateway within 10 s while the ledger has a quorum.
+
+The standby's host cannot reach the ledger's client port. 8 s later, the holder gets SIGTERM. It and the third gateway
+reach the ledger, which keeps all three members. --control leaves the port reachable.
+"""
+
+import signal
+import time
+
+from fixture.geneve_group import GeneveDeployment
+from fixture.ledger_filter import filter_ledger_port
+from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.system import measure_time_until
+
+# The packaged unit's TimeoutStopSec, after which systemd sends SIGKILL.
+STOP_TIMEOUT_S = 45
+
+
+def check_promise():
+    group = GeneveDeployment(1, shard_count=1)
+    rows = group.run_ctl("show", "gateways")["gateways"]
+    standby_host = next(row["name"] for row in rows if row["standby_for"]).removesuffix("-gateway")
+    holder_host = group.get_holder_host(0)
+    with filter_ledger_port(standby_host, "accept" if IS_CONTROL else "drop"):
+        time.sleep(8)
+        group.signal_service(holder_host, "gateway", signal.SIGTERM)
+        process = group.processes[holder_host, "gateway"]
+        duration_s = measure_time_until(lambda: process.poll() is not None, STOP_TIMEOUT_S)
+        # This commit fails without a quorum.
+        group.run_ctl("subscriber", "set", "site-0", "--down-mbps", 10)
+    return duration_s is not None and duration_s <= 10, format_result(
+        "an exit within 10 s", f"none within {STOP_TIMEOUT_S} s" if duration_s is None else f"{duration_s:.1f} s"
+    )
+
+
+run_test(check_promise, Expected.FAILURE)
