@@ -8,9 +8,9 @@ reach the ledger, which keeps all three members. --control leaves the port reach
 import signal
 import time
 
-from fixture.geneve_group import GeneveDeployment
 from fixture.ledger_filter import filter_ledger_port
 from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.single_shard import SingleShardGroup
 from fixture.system import measure_time_until
 
 # The packaged unit's TimeoutStopSec, after which systemd sends SIGKILL.
@@ -18,14 +18,11 @@ STOP_TIMEOUT_S = 45
 
 
 def check_promise():
-    group = GeneveDeployment(1, shard_count=1)
-    rows = group.run_ctl("show", "gateways")["gateways"]
-    standby_host = next(row["name"] for row in rows if row["standby_for"]).removesuffix("-gateway")
-    holder_host = group.get_holder_host(0)
-    with filter_ledger_port(standby_host, "accept" if IS_CONTROL else "drop"):
+    group = SingleShardGroup()
+    with filter_ledger_port(group.standby_host, "accept" if IS_CONTROL else "drop"):
         time.sleep(8)
-        group.signal_service(holder_host, "gateway", signal.SIGTERM)
-        process = group.processes[holder_host, "gateway"]
+        group.signal_service(group.holder_host, "gateway", signal.SIGTERM)
+        process = group.processes[group.holder_host, "gateway"]
         duration_s = measure_time_until(lambda: process.poll() is not None, STOP_TIMEOUT_S)
         # This commit fails without a quorum.
         group.run_ctl("subscriber", "set", "site-0", "--down-mbps", 10)
