@@ -47,11 +47,6 @@ class AddressTable {
     if (addresses.ipv6_prefix != 0) insert_entry(by_ipv6_prefix_, {ipv6_mask, addresses.ipv6_prefix}, bundle);
   }
 
-  [[nodiscard]] bool contains(const SubscriberAddresses& addresses, const Bundle& bundle) const {
-    return (addresses.ipv4_address == 0 || by_ipv4_address_.find(addresses.ipv4_address) == &bundle) &&
-           (addresses.ipv6_prefix == 0 || by_ipv6_prefix_.find(addresses.ipv6_prefix) == &bundle);
-  }
-
   void erase(const SubscriberAddresses& addresses, const Bundle& bundle) {
     erase_entry(by_ipv4_address_, {ipv4_mask, addresses.ipv4_address}, bundle);
     erase_entry(by_ipv6_prefix_, {ipv6_mask, addresses.ipv6_prefix}, bundle);

@@ -56,8 +56,8 @@ FencedBundle& EpochFence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, 
     addresses_.erase(bundle.addresses, bundle);
     bundle.addresses = addresses;
     addresses_.insert(addresses, bundle);
-  } else if (epoch > bundle.epoch && !addresses_.contains(addresses, bundle)) {
-    // Another bundle had the addresses while this gateway did not follow the shard.
+  } else if (epoch > bundle.epoch) {
+    // A bundle of any thread may have had the addresses while this gateway did not follow the shard.
     addresses_.insert(addresses, bundle);
   }
   return bundle;

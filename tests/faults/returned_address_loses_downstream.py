@@ -12,7 +12,7 @@ import time
 
 from fixture.geneve_group import GeneveDeployment
 from fixture.recorded_group import record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import wait_until
 
 SHARD_COUNT = 4
@@ -74,4 +74,4 @@ def check_promise():
     return not any(missing_counts), format_result("no missing packet before and after the drains", missing_counts)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

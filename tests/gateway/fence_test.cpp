@@ -1,3 +1,4 @@
+#include "gateway/epoch_fence.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace stackbond {
@@ -109,6 +110,27 @@ TEST_F(GatewayTest, ClosesStreamsWithWrongKeyMalformedRecordOrNoTraffic) {
   const TrunkPeer idle = connect_trunk(first_owner);
   gateway_->poll(now_ + 60s);
   EXPECT_TRUE(streams_.closed_ids.contains(idle.stream_id));
+}
+
+// The destinations that all threads of a gateway share.
+struct SharedDestinations final : CorePort {
+  void write_packets(std::span<CorePacket> /*packets*/, const WriteOptions& /*options*/) override {}
+  void add_destination(const IpPrefix& prefix, BundleId id) override { bundle_ids[prefix.address.to_ipv4()] = id; }
+
+  std::map<uint32_t, BundleId> bundle_ids;
+};
+
+TEST(EpochFenceTest, RestoresAnAddressThatABundleOfAnotherThreadHadMeanwhile) {
+  SharedDestinations destinations;
+  AddressTable<FencedBundle> table(destinations);
+  AddressTable<FencedBundle> other_table(destinations);
+  EpochFence fence(ShardId{1}, table, {});
+  EpochFence other_fence(ShardId{2}, other_table, {});
+  const SubscriberAddresses addresses{.ipv4_address = 7};
+  fence.get_or_create_bundle(BundleId{1}, Epoch{1}, addresses).epoch = Epoch{1};
+  other_fence.get_or_create_bundle(BundleId{2}, Epoch{1}, addresses);
+  fence.get_or_create_bundle(BundleId{1}, Epoch{3}, addresses);
+  EXPECT_THAT(destinations.bundle_ids, ElementsAre(Pair(7, BundleId{1})));
 }
 
 }  // namespace
