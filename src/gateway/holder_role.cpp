@@ -19,6 +19,8 @@ constexpr Duration return_delay = timing::resume_limit;
 constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
 // A standby that was removed for its silence ranks last for this long.
 constexpr Duration standby_penalty_duration = 2 * return_delay;
+// A working standby reports a stable core path and a ledger quorum within this time.
+constexpr Duration standby_trial_duration = timing::stall_timeout;
 // Bounds the commits that servers cause by coming and going, while the lease does not depend on them.
 constexpr Duration min_witness_change_interval = timing::stall_timeout;
 // A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this
@@ -108,6 +110,7 @@ TimePoint HolderRole::find_lease_start(const ledger::ShardRecord& record) const 
 // Silent servers stop being voters, so that further failures still leave a quorum.
 void HolderRole::update_witnesses() {
   const TimePoint now = context_.now;
+  if (context_.witnesses.get_responsive_ids().empty()) no_witness_time_ = now;
   if (now < next_witness_check_time_ || shard_.record.is_committing() || !context_.store.has_quorum()) return;
   next_witness_check_time_ = now + standby::heartbeat_interval;
   if (context_.health.measure_silence(start_time_) < timing::silence_timeout) return;
@@ -256,7 +259,8 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
 }
 
 size_t HolderRole::get_standby_rank(GatewayId gateway_id) const {
-  if (link_ && link_->get_standby_id() == gateway_id && link_->get_grant().is_unfit) return SIZE_MAX;
+  if (link_ && link_->get_standby_id() == gateway_id && (link_->get_grant().is_unfit || needs_other_standby()))
+    return SIZE_MAX;
   const bool is_suspected =
       gateway_id == removed_standby_id_ && context_.now < removal_time_ + standby_penalty_duration;
   return is_suspected ? context_.directory.get_gateway_count() : shard_.get_standby_rank(gateway_id);
@@ -276,16 +280,37 @@ bool HolderRole::has_responsive_standby() const {
 
 bool HolderRole::has_working_standby() const { return has_responsive_standby() && !link_->get_grant().is_draining; }
 
+bool HolderRole::needs_other_standby() const {
+  return (context_.is_draining || context_.health.is_path_down()) &&
+         context_.health.measure_silence(capable_standby_time_) >= standby_trial_duration;
+}
+
+// Only as the standby does a drained gateway have a probe address, which shows whether it has a core path.
+bool HolderRole::accepts_draining_standby() const {
+  return context_.health.has_lost_path() && !context_.is_draining && context_.now >= next_trial_time_ &&
+         context_.directory.get_gateway_count() > 1;
+}
+
+bool HolderRole::is_unreachable() const {
+  const ServiceHealth& health = context_.health;
+  if (link_ || shard_.record.may_have_standby()) return false;
+  return health.measure_silence(context_.forwarder.get_last_trunk_message_time()) > timing::stall_timeout &&
+         health.measure_silence(std::max(start_time_, standby_grant_time_)) > standby::lease_duration &&
+         context_.store.has_quorum() && context_.directory.get_gateway_count() > 1 &&
+         health.measure_silence(no_witness_time_) > timing::stall_timeout;
+}
+
 void HolderRole::update_standby() {
+  if (!link_ || link_->get_standby_id() != shard_.record.get_standby_id() || !context_.store.has_quorum() ||
+      (link_->get_grant().has_stable_path && link_->get_grant().has_quorum)) {
+    capable_standby_time_ = context_.now;
+  }
   if (granting_standby_id_ != shard_.record.get_standby_id() && is_isolated()) close_link();
   if (shard_.record.is_committing()) return;
   const bool has_standby = shard_.record.may_have_standby();
-  if (!has_standby && link_ && link_->get_grant().is_draining) return close_link();
+  if (!has_standby && link_ && link_->get_grant().is_draining && !accepts_draining_standby()) return close_link();
   if (!(has_standby ? should_remove_standby() : should_add_standby())) return record_standby_fitness();
-  if (has_standby && !has_responsive_standby() && context_.directory.get_gateway_count() > 2) {
-    removed_standby_id_ = shard_.record.get_standby_id();
-    removal_time_ = context_.now;
-  }
+  if (has_standby) record_standby_removal();
   ledger::ShardRecord record = shard_.record.get_record();
   record.set_standby_id(has_standby ? 0 : to_underlying(link_->get_standby_id()));
   record.clear_is_standby_unfit();
@@ -293,10 +318,22 @@ void HolderRole::update_standby() {
   commit_voters(std::move(record));
 }
 
-// A failure of the router affects every candidate, so it changes no standby.
+void HolderRole::record_standby_removal() {
+  if (needs_other_standby()) {
+    next_trial_time_ = context_.now + standby_trial_duration;
+  } else if (has_responsive_standby() || context_.directory.get_gateway_count() <= 2) {
+    return;
+  }
+  removed_standby_id_ = shard_.record.get_standby_id();
+  removal_time_ = context_.now;
+}
+
 void HolderRole::record_standby_fitness() {
-  if (!has_responsive_standby() || !shard_.record.may_have_standby() || !context_.store.has_quorum()) return;
-  const bool is_unfit = link_->get_grant().is_unfit && context_.health.has_stable_path();
+  const bool is_vacant = !shard_.record.may_have_standby();
+  if (!(is_vacant || has_responsive_standby()) || !context_.store.has_quorum()) return;
+  const bool is_unfit =
+      is_vacant ? accepts_draining_standby()
+                : needs_other_standby() || (link_->get_grant().is_unfit && context_.health.has_stable_path());
   if (is_unfit == shard_.record.get_record().is_standby_unfit()) return;
   ledger::ShardRecord record = shard_.record.get_record();
   record.set_is_standby_unfit(is_unfit);
@@ -304,7 +341,8 @@ void HolderRole::record_standby_fitness() {
 }
 
 bool HolderRole::should_remove_standby() const {
-  if (outranked_revision_ == shard_.record.get_revision() || (link_ && link_->get_grant().is_draining)) return true;
+  if (outranked_revision_ == shard_.record.get_revision()) return true;
+  if (link_ && link_->get_grant().is_draining && (!accepts_draining_standby() || needs_other_standby())) return true;
   // A broken connection alone is no reason: the standby connects again within response_timeout.
   const Duration silence = context_.now - standby_grant_time_;
   if (silence < standby::response_timeout) return false;
@@ -320,7 +358,9 @@ bool HolderRole::should_remove_standby() const {
 
 bool HolderRole::should_add_standby() const {
   // Without a quorum the commit would wait, and the shard would depend on the lease meanwhile.
-  if (!has_working_standby() || !link_->get_grant().has_complete_replica || !context_.store.has_quorum()) return false;
+  if (!has_responsive_standby() || !link_->get_grant().has_complete_replica || !context_.store.has_quorum())
+    return false;
+  if (link_->get_standby_id() == removed_standby_id_ && context_.now < next_trial_time_) return false;
   // A standby that has just been removed leaves a better one time for its offer.
   return link_->get_start_time() >= shard_.change_time ||
          context_.now - shard_.change_time >= standby::response_timeout ||

@@ -26,6 +26,8 @@ class HolderRole {
   [[nodiscard]] bool is_awaiting_route() const { return outages_.is_awaiting_route(); }
   [[nodiscard]] bool may_be_replaced() const;
   [[nodiscard]] bool may_forward_downstream() const;
+  // Returns whether no trunk and no standby reaches this holder, although it reaches servers and the ledger.
+  [[nodiscard]] bool is_unreachable() const;
   [[nodiscard]] bool is_suspending() const { return is_suspending_; }
   // Returns whether the owners have suspended their trunks for a handover, or have had the time to.
   [[nodiscard]] bool is_suspended() const;
@@ -49,7 +51,11 @@ class HolderRole {
   void commit_voters(ledger::ShardRecord record);
   void compare_trunks();
   void update_standby();
+  void record_standby_removal();
   void record_standby_fitness();
+  // Returns whether this holder needs a successor, and its standby cannot be one.
+  [[nodiscard]] bool needs_other_standby() const;
+  [[nodiscard]] bool accepts_draining_standby() const;
   [[nodiscard]] bool should_remove_standby() const;
   [[nodiscard]] bool should_add_standby() const;
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const;
@@ -102,6 +108,12 @@ class HolderRole {
   Revision outranked_revision_ = 0;
   GatewayId removed_standby_id_{};
   TimePoint removal_time_ = distant_past;
+  // When this holder last had no standby that lacked the core path, or that alone lacked the ledger.
+  TimePoint capable_standby_time_ = start_time_;
+  // A standby that was removed for that lack can return from this time on.
+  TimePoint next_trial_time_ = distant_past;
+  // When no server last answered this thread.
+  TimePoint no_witness_time_ = distant_past;
   // The latest commit that only tested the ledger.
   TimePoint test_commit_time_ = distant_past;
   TimePoint handover_time_ = distant_past;

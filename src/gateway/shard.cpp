@@ -101,7 +101,9 @@ void Shard::report_counts() {
 void Shard::request_lease() {
   const auto* acquiring = std::get_if<AcquiringRole>(&role_);
   witness::HeldShard held{state_.id};
-  if (is_serving()) held = {state_.id, served_tenure_, state_.replicator.get_first_tenure()};
+  // Without its requests, the witnesses report an unreachable holder as silent and another gateway replaces it.
+  if (const auto* holder = std::get_if<HolderRole>(&role_); holder != nullptr && !holder->is_unreachable())
+    held = {state_.id, served_tenure_, state_.replicator.get_first_tenure()};
   if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
   context_.witnesses.set_held_shard(held, is_serving() ? state_.accounted_time : distant_past);
 }
@@ -338,7 +340,9 @@ Shard::Announcement Shard::get_announcement() const {
     if (forwarding->commit_time <= now - announcement_overlap) return {backup};
     return {now < forwarding->lease_deadline ? preferred : backup};
   }
-  return has_role<StandbyRole>() && state_.is_named_standby() ? Announcement{backup, true} : Announcement{};
+  if (!has_role<StandbyRole>() || !state_.is_named_standby()) return {};
+  // Without the ledger, only a refusal shows that another standby needs the probe address.
+  return {backup, context_.store.has_quorum() || state_.last_refusal_time <= state_.last_grant_time};
 }
 
 void Shard::append_routes(GatewayRoutes& routes) const {

@@ -30,6 +30,8 @@ struct ShardState {
     const auto is_own_lease = [this](const auto& lease) { return lease.holder_id() == to_underlying(get_self_id()); };
     const bool is_lease_awaited = record.get_record().source() != ledger::ShardRecord::HANDOVER;
     if (is_lease_awaited && std::ranges::any_of(record.get_record().earlier_leases(), is_own_lease)) return offer_time;
+    const bool is_any_offer_needed = record.get_standby_id() == GatewayId{} && record.get_record().is_standby_unfit();
+    if (is_any_offer_needed && !context.is_stopping) return offer_time;
     if (context.is_draining || offer_time == no_deadline) return no_deadline;
     if (!is_unfit_standby()) return offer_time;
     return record.get_standby_id() == GatewayId{} ? offer_time + timing::stall_timeout : no_deadline;

@@ -8,7 +8,7 @@ drained one takes over.
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.single_shard import SingleShardGroup
 
 
@@ -24,4 +24,4 @@ def check_promise():
     return group.check_resumption(lambda: group.signal_service(group.holder_host, service, signal.SIGKILL))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

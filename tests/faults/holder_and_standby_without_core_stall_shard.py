@@ -7,7 +7,7 @@ run. --control kills those two gateways instead.
 
 import signal
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.single_shard import SingleShardGroup
 
 
@@ -21,4 +21,4 @@ def check_promise():
     return group.check_resumption(stop_services)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -10,7 +10,7 @@ import time
 
 from fixture.geneve_group import GeneveDeployment
 from fixture.recorded_group import record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 SHARD_COUNT = 8
 
@@ -39,4 +39,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.ledger_filter import filter_ledger_port
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.single_shard import SingleShardGroup
 from fixture.system import measure_time_until
 
@@ -31,4 +31,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -8,7 +8,7 @@ restarts. The third gateway is healthy. --control leaves the port open.
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.single_shard import SingleShardGroup
 from fixture.system import run_command
 
@@ -23,4 +23,4 @@ def check_promise():
     return group.check_resumption(lambda: group.restart_service(group.holder_host, "gateway", signal.SIGKILL, 1))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

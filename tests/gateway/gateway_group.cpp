@@ -49,7 +49,7 @@ StreamId GatewayGroup::Node::connect_stream(const SocketAddress& remote) {
   const StreamId stream_id{++group_.last_stream_id_};
   Node* const peer = group_.find_node(remote);
   streams_[stream_id].first = peer;
-  peer->streams_[stream_id].first = this;
+  if (peer->accepts_connections) peer->streams_[stream_id].first = this;
   return stream_id;
 }
 

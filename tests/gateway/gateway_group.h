@@ -33,6 +33,8 @@ class GatewayGroup {
     bool has_core_link = true;
     // Without it, commits and watch updates are lost.
     bool has_ledger_link = true;
+    bool reports_quorum = true;
+    bool accepts_connections = true;
 
    private:
     friend class GatewayGroup;
@@ -40,7 +42,7 @@ class GatewayGroup {
     void commit_transaction(Transaction transaction, std::function<void(TransactionResult)> handle_result) override;
     WatchId start_watch(std::string prefix, std::function<void(WatchUpdate)> handle_update) override;
     void cancel_watch(WatchId watch_id) override;
-    [[nodiscard]] bool has_quorum() const override { return group_.has_quorum; }
+    [[nodiscard]] bool has_quorum() const override { return group_.has_quorum && reports_quorum; }
     StreamId connect_stream(const SocketAddress& remote) override;
     MutableByteView append_stream_data(StreamId stream_id, size_t size) override;
     [[nodiscard]] size_t get_backlog_size(StreamId /*stream_id*/) const override { return 0; }

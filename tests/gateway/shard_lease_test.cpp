@@ -153,6 +153,54 @@ TEST_F(ShardLeaseTest, SilentServersAreNoVotersUntilTheyReturn) {
   EXPECT_THAT(group.read_shard().witness_ids(), testing::ElementsAre(1, 2, 3, 4, 5));
 }
 
+TEST_F(ShardLeaseTest, DrainingHolderReplacesAStandbyWithoutACorePath) {
+  standby->has_core_link = false;
+  group.run_for(3s);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(2s);
+  EXPECT_TRUE(is_serving(*other));
+}
+
+TEST_F(ShardLeaseTest, DrainingHolderReplacesAStandbyWithoutTheLedger) {
+  standby->has_ledger_link = standby->reports_quorum = false;
+  group.run_for(3s);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(2s);
+  EXPECT_TRUE(is_serving(*other));
+  EXPECT_THAT(standby->routes.backup, testing::Not(testing::Contains(*IpPrefix::parse("100.64.255.255/32"))));
+}
+
+TEST_F(ShardLeaseTest, ThirdGatewayReplacesAHolderAndAStandbyWithoutACorePath) {
+  holder.has_core_link = standby->has_core_link = false;
+  group.run_for(2500ms);
+  EXPECT_TRUE(is_serving(*other));
+}
+
+TEST_F(ShardLeaseTest, FailureOfTheRouterMovesNoShard) {
+  const uint64_t tenure = group.read_shard().tenure();
+  holder.has_core_link = standby->has_core_link = other->has_core_link = false;
+  group.run_for(10s);
+  holder.has_core_link = standby->has_core_link = other->has_core_link = true;
+  group.run_for(3s);
+  EXPECT_EQ(group.read_shard().tenure(), tenure);
+  EXPECT_FALSE(group.read_shard().is_standby_unfit());
+}
+
+TEST_F(ShardLeaseTest, DrainedGatewayReplacesAHolderWithoutACorePath) {
+  for (const uint16_t id : {2, 3}) group.store.write_key(make_drain_key(GatewayId{id}), "");
+  group.run_for(3s);
+  holder.has_core_link = false;
+  group.run_for(2500ms);
+  EXPECT_TRUE(is_serving(*standby) || is_serving(*other));
+}
+
+TEST_F(ShardLeaseTest, HolderThatAcceptsNoConnectionIsReplaced) {
+  standby->accepts_connections = false;
+  holder.is_paused = true;
+  group.run_for(2800ms);
+  EXPECT_TRUE(is_serving(*other));
+}
+
 TEST_F(ShardLeaseTest, PauseOfAllServersMovesNoShard) {
   pause_servers(5);
   group.run_for(3s);
