@@ -14,8 +14,7 @@ its highest bit set, which earlier releases keep and ignore.
 
 **Cost.** One more entry per bundle whenever that number rises, and 8 bytes per bundle.
 
-**What remains.** Three takeovers while the first holder is cut off (500938), and a successor that fails before it has confirmed a
-handover's forwarded packets (70001937, 502056). [stricter_checker.md](stricter_checker.md) has the whole list.
+**What remained**, and the read count that has replaced that number, are in [totals_lost_at_next_holder.md](totals_lost_at_next_holder.md).
 
 **Tests.** `GatewayCountersTest.SecondHoldersPacketsDoNotHideThoseOfTheFirst`,
 `GatewayCountersTest.SecondHoldersTotalsDoNotRepeatThoseOfTheFirst`.

@@ -48,8 +48,10 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
       tenure_(Incarnation{shard.context.random.generate_uint64() | 1}),
       source_(select_source(shard, predecessor_ != nullptr)),
       start_time_(shard.context.now) {
+  // No other gateway serves without a commit, which would make that of this gateway fail.
+  const bool is_own_state = previous_holder_id_ == shard.get_self_id() && shard.replicated_tenure == previous_tenure_;
   if (source_ == ledger::ShardRecord::REPLICA)
-    shard.replicator.start_recovery(previous_tenure_, previous_first_tenure_);
+    shard.replicator.start_recovery(previous_tenure_, previous_first_tenure_, /*is_exact=*/is_own_state);
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
   shard.core_packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));

@@ -76,8 +76,6 @@ struct alignas(cache_line_size) FencedBundle {
   std::optional<Incarnation> recovered_tenure;
   // After a takeover: the downstream packets of the account that the failed holders had not read themselves, if known.
   std::optional<uint64_t> inherited_count;
-  // The same for this gateway's first tenure, as the witnesses have it.
-  uint64_t collected_inherited_count = 0;
   std::optional<EndedTerm> ended_term;
   // What the ledger's checkpoint has.
   AccountUsage saved_usage;

@@ -75,6 +75,8 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   if (has_unlisted_outage_ || phase_time_ > heartbeat_time_ + standby::heartbeat_interval)
     shard_.accounted_time = std::min(shard_.accounted_time, min_accounted_time);
   shard_.replicated_tenure = tenure_;
+  // The next call can collect totals, which no longer belong to this gateway's earlier tenure.
+  shard_.replicator.set_first_tenure(Incarnation{shard_.record.get_record().first_tenure()});
   shard_.reporter.start_forwarding(tenure_);
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }

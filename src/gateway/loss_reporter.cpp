@@ -8,6 +8,8 @@ constexpr Duration report_interval = standby::lease_duration;
 constexpr size_t max_source_count = 64;
 // A source enlarges every checkpoint for this long after its latest counts.
 constexpr Duration checkpoint_retention_time = std::chrono::minutes(5);
+// A witness can fail before it has returned a replaced holder's totals.
+constexpr Duration final_totals_retention_time = 30s;
 
 // That of a forwarding source whose packets are all in the accounts. Its counts have version 0.
 constexpr uint64_t retired_version = 1;
@@ -111,6 +113,12 @@ void LossReporter::clear_pending_counts() {
   ++version_;
   // After a crash, the witnesses would return these packets although an owner's copy has them.
   next_send_time_ = distant_past;
+}
+
+void LossReporter::handle_replacement() {
+  needs_empty_report_ = true;
+  final_totals_ = replicator_.get_totals();
+  final_totals_expiry_time_ = context_.now + final_totals_retention_time;
 }
 
 void LossReporter::send_report(const ShardRecordCopy& record) {
@@ -271,14 +279,20 @@ LossReporter::Source& LossReporter::get_source(Incarnation source) {
 void LossReporter::update_witnesses() {
   WitnessLinks& witnesses = context_.witnesses;
   if (replicator_.has_totals() && witnesses.has_responsive_keeper()) {
-    for (const auto& [source, totals] : replicator_.take_totals()) {
-      witness::send_counts({shard_id_, witness::CountKind::total, source}, totals, witnesses);
-    }
+    send_totals(replicator_.take_totals());
     // The totals may include packets that were pending.
     next_send_time_ = distant_past;
   }
+  if (context_.now >= final_totals_expiry_time_) final_totals_.clear();
+  if (std::exchange(final_totals_keeper_version_, witnesses.get_keeper_version()) != witnesses.get_keeper_version())
+    send_totals(final_totals_);
   if (version_ == 0 || sent_versions_ == std::pair(version_, witnesses.get_keeper_version())) return;
   if (context_.now >= next_send_time_ || context_.is_stopping) send_unreported_counts();
+}
+
+void LossReporter::send_totals(const Replicator::Totals& totals) {
+  for (const auto& [source, counts] : totals)
+    witness::send_counts({shard_id_, witness::CountKind::total, source}, counts, context_.witnesses);
 }
 
 void LossReporter::send_unreported_counts() {

@@ -39,7 +39,7 @@ class LossReporter {
 
   // After a takeover has replaced this gateway. Its totals include pending packets that the witnesses may have returned
   // to the new holder, so an empty report follows that of its drops.
-  void handle_replacement() { needs_empty_report_ = true; }
+  void handle_replacement();
   // At the holder, after an abort. The tenure's next handover then counts under another source.
   void reserve_forwarding_source() { get_source(forwarding_source_); }
 
@@ -78,6 +78,7 @@ class LossReporter {
   void raise_source_counts(Incarnation source_id, std::span<const witness::BundleCount> counts);
   void prepare_report(Incarnation tenure);
   Source& get_source(Incarnation source);
+  void send_totals(const Replicator::Totals& totals);
   void send_unreported_counts();
 
   ShardContext& context_;
@@ -106,6 +107,10 @@ class LossReporter {
   std::pair<uint64_t, uint64_t> sent_versions_;
   TimePoint next_send_time_ = distant_past;
   std::map<Incarnation, Source> sources_;
+  // The totals at the latest replacement, which each new connection to a count keeper gets until the expiry.
+  Replicator::Totals final_totals_;
+  TimePoint final_totals_expiry_time_ = distant_past;
+  uint64_t final_totals_keeper_version_ = 0;
 };
 
 }  // namespace stackbond

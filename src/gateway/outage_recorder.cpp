@@ -118,6 +118,8 @@ void OutageRecorder::finish_takeover_outage() {
   if (has_takeover_outage_) takeover_outage_ = pending_outages_.back();
   if (has_takeover_outage_ && shard_.record.get_record().source() == ledger::ShardRecord::LEDGER)
     pending_outages_.push_back(extend_outage(pending_outages_.back(), max_copy_age));
+  // The route may have changed before this gateway began to serve.
+  if (end_time < start_time_) start_time_ = collected_time_ = end_time;
   takeover_time_ = no_deadline;
   probe_return_time_ = context.now;
 }

@@ -37,6 +37,7 @@ class OutageRecorder {
 
   ShardState& shard_;
   GatewayId previous_holder_id_;
+  // Earlier gaps of this gateway's links have cost the shard no packet.
   TimePoint start_time_;
   // It is no_deadline once the route has changed.
   TimePoint takeover_time_ = no_deadline;

@@ -16,6 +16,12 @@ uint64_t count_downstream_packets(const FencedBundle& bundle) {
          count_queued_packets(bundle);
 }
 
+std::optional<uint64_t> compute_inherited_count(const FencedBundle& bundle) {
+  if (bundle.account.is_incomplete()) return std::nullopt;
+  const uint64_t known_count = count_downstream_packets(bundle);
+  return known_count - std::min(known_count, bundle.read_count);
+}
+
 // At least `packet_count` packets have reached the holders of earlier first tenures.
 void raise_earlier_count(FencedBundle& bundle, uint64_t packet_count) {
   const uint64_t read_count = packet_count + bundle.read_count;
@@ -23,6 +29,12 @@ void raise_earlier_count(FencedBundle& bundle, uint64_t packet_count) {
   if (read_count <= known_count) return;
   bundle.account.record_earlier_packets(read_count - known_count);
   bundle.mark_urgent();
+}
+
+void append_counts(std::vector<witness::BundleCount>& totals, BundleId bundle_id, uint64_t packet_count,
+                   uint64_t read_count) {
+  totals.push_back({bundle_id, packet_count});
+  totals.push_back({make_total_key(bundle_id, witness::TotalKind::read), read_count});
 }
 
 standby::BundleState describe_bundle(const FencedBundle& bundle) {
@@ -45,7 +57,7 @@ standby::BundleState describe_bundle(const FencedBundle& bundle) {
 void Replicator::export_changes(size_t max_count, const StateHandler& handle_state) {
   // The totals accumulate while no witness answers.
   const auto totals = totals_.find(first_tenure_);
-  if (totals != totals_.end() && totals->second.size() > 4 * fence_->get_bundle_count()) collect_all_totals();
+  if (totals != totals_.end() && totals->second.size() > 8 * fence_->get_bundle_count()) collect_all_totals();
   fence_->get_changes().take_replica_changes(max_count, [&](FencedBundle& bundle) {
     collect_total(bundle);
     if (handle_state) handle_state(describe_bundle(bundle));
@@ -77,27 +89,22 @@ void Replicator::import_bundle(const standby::BundleState& state, bool is_curren
   bundle.read_count = state.read_count - std::min(state.read_count, state.held_count);
   bundle.recovered_tenure.reset();
   bundle.ended_term.reset();
-  bundle.inherited_count.reset();
-  bundle.collected_inherited_count = 0;
-  if (is_current && !bundle.account.is_incomplete()) {
-    const uint64_t known_count = count_downstream_packets(bundle);
-    bundle.inherited_count = known_count - std::min(known_count, bundle.read_count);
-  }
+  bundle.inherited_count = is_current ? compute_inherited_count(bundle) : std::nullopt;
   bundle.expected_sequence = bundle.account.get_position();
   fence_->set_routed_prefixes(bundle, to_byte_string(state.routed_prefixes));
   if (!bundle.account.is_empty()) fence_->get_changes().mark_for_ledger(bundle);
 }
 
-void Replicator::start_recovery(Incarnation tenure, Incarnation first_tenure) {
+void Replicator::start_recovery(Incarnation tenure, Incarnation first_tenure, bool is_exact) {
   recovered_first_tenure_ = first_tenure;
-  earlier_totals_.clear();
   for (FencedBundle& bundle : fence_->get_bundles()) {
     if (bundle.account.is_empty() || bundle.recovered_tenure == tenure) continue;
     if (std::exchange(bundle.recovered_tenure, tenure)) bundle.inherited_count.reset();
+    if (is_exact) bundle.inherited_count = compute_inherited_count(bundle);
     bundle.trunk_token = {};
     bundle.read_count = 0;
-    bundle.collected_inherited_count = 0;
-    bundle.account.start_recovery(std::exchange(bundle.replica_held_count, 0));
+    const uint64_t held_count = std::exchange(bundle.replica_held_count, 0);
+    is_exact ? bundle.account.record_event(GatewayEvent::failover) : bundle.account.start_recovery(held_count);
   }
 }
 
@@ -105,8 +112,10 @@ void Replicator::start_recovery(Incarnation tenure, Incarnation first_tenure) {
 void Replicator::collect_all_totals() {
   totals_.erase(first_tenure_);
   for (FencedBundle& bundle : fence_->get_bundles()) {
-    bundle.collected_inherited_count = 0;
     if (bundle.read_count > 0 || bundle.recovered_tenure) append_total(bundle);
+    if (bundle.account.is_empty()) continue;
+    totals_[first_tenure_].push_back(
+        {make_total_key(bundle.id, witness::TotalKind::upstream), bundle.account.encode_upstream_total()});
   }
 }
 
@@ -115,13 +124,7 @@ void Replicator::collect_total(FencedBundle& bundle) {
 }
 
 void Replicator::append_total(FencedBundle& bundle) {
-  std::vector<witness::BundleCount>& totals = totals_[first_tenure_];
-  const uint64_t known_count = count_downstream_packets(bundle);
-  totals.push_back({bundle.id, known_count});
-  const uint64_t inherited_count = known_count - std::min(known_count, bundle.read_count);
-  if (inherited_count <= bundle.collected_inherited_count) return;
-  bundle.collected_inherited_count = inherited_count;
-  totals.push_back({BundleId{to_underlying(bundle.id) | witness::inherited_count_flag}, inherited_count});
+  append_counts(totals_[first_tenure_], bundle.id, count_downstream_packets(bundle), bundle.read_count);
 }
 
 void Replicator::count_foreign_packets(BundleId bundle_id, GatewayEvent event, uint64_t packet_count) {
@@ -142,41 +145,65 @@ void Replicator::merge_with_earlier_total(BundleId bundle_id, uint64_t packet_co
 }
 
 void Replicator::apply_earlier_totals(Incarnation first_tenure, std::span<const witness::BundleCount> totals) {
-  for (const auto& [key, packet_count] : totals) {
-    const bool is_inherited_count = (to_underlying(key) & witness::inherited_count_flag) != 0;
-    FencedBundle* const bundle = fence_->find_bundle(BundleId{to_underlying(key) & ~witness::inherited_count_flag});
+  std::vector<FencedBundle*> bundles;
+  for (const auto& [key, value] : totals) {
+    const auto [bundle_id, kind] = witness::parse_total_key(key);
+    FencedBundle* const bundle = fence_->find_bundle(bundle_id);
     if (bundle == nullptr) continue;
-    if (!bundle->recovered_tenure) {
-      raise_earlier_count(*bundle, packet_count);
-      continue;
+    if (kind == witness::TotalKind::downstream) {
+      uint64_t& packet_count = get_earlier_total(bundle_id, first_tenure).packet_count;
+      packet_count = std::max(packet_count, value);
+    } else if (kind == witness::TotalKind::read) {
+      std::optional<uint64_t>& read_count = get_earlier_total(bundle_id, first_tenure).read_count;
+      read_count = std::max(read_count.value_or(0), value);
+    } else if (kind == witness::TotalKind::upstream && bundle->account.merge_upstream_total(value)) {
+      bundle->mark_urgent();
     }
-    const auto [entry, is_new] = earlier_totals_.try_emplace(bundle->id);
-    EarlierTotals& earlier = entry->second;
-    if (is_new) earlier.previous_inherited_count = bundle->inherited_count;
-    if (first_tenure != recovered_first_tenure_) {
-      earlier.older_total = std::max(earlier.older_total, packet_count);
-    } else if (is_inherited_count) {
-      earlier.previous_inherited_count = std::max(earlier.previous_inherited_count.value_or(0), packet_count);
-    } else {
-      earlier.previous_total = std::max(earlier.previous_total, packet_count);
-    }
-    merge_earlier_totals(*bundle, earlier);
+    if (bundles.empty() || bundles.back() != bundle) bundles.push_back(bundle);
+  }
+  for (FencedBundle* const bundle : bundles) {
+    merge_with_recovered_account(*bundle);
+    raise_earlier_count(*bundle, compute_lower_bound(earlier_totals_[bundle->id]));
   }
 }
 
-// After two takeovers, what the holder between them has read must neither hide the earlier one's packets nor repeat
-// them.
-void Replicator::merge_earlier_totals(FencedBundle& bundle, const EarlierTotals& earlier) {
-  if (bundle.inherited_count) {
-    // The previous holder's total has brought what that holder had learned after its copy.
-    const uint64_t known_count = std::max(*bundle.inherited_count, earlier.previous_inherited_count.value_or(0));
-    if (earlier.older_total > known_count)
-      bundle.record_event(GatewayEvent::unconfirmed, earlier.older_total - known_count);
-    bundle.inherited_count = std::max(known_count, earlier.older_total);
+Replicator::EarlierTotal& Replicator::get_earlier_total(BundleId bundle_id, Incarnation first_tenure) {
+  std::vector<EarlierTotal>& totals = earlier_totals_[bundle_id];
+  const auto total = std::ranges::find(totals, first_tenure, &EarlierTotal::first_tenure);
+  return total != totals.end() ? *total : totals.emplace_back(EarlierTotal{first_tenure});
+}
+
+// No two first tenures have read the same packet. For any set of them, the sum of their read counts plus the lowest
+// inherited count is therefore a lower bound, whatever their order was.
+uint64_t Replicator::compute_lower_bound(std::vector<EarlierTotal> totals) {
+  std::ranges::sort(totals, std::greater(), &EarlierTotal::get_inherited_count);
+  uint64_t lower_bound = 0;
+  uint64_t later_read_count = 0;
+  for (const EarlierTotal& total : totals) {
+    lower_bound = std::max(lower_bound, total.packet_count + later_read_count);
+    later_read_count += total.packet_count - total.get_inherited_count();
   }
-  const uint64_t previous_read_count =
-      earlier.previous_total - std::min(earlier.previous_total, earlier.previous_inherited_count.value_or(UINT64_MAX));
-  raise_earlier_count(bundle, std::max(earlier.previous_total, earlier.older_total + previous_read_count));
+  return lower_bound;
+}
+
+// The account has only what the failed holder had inherited of the older totals. With an owner's copy it has more of
+// that holder's own packets than the witnesses, which get the higher count for later holders.
+void Replicator::merge_with_recovered_account(FencedBundle& bundle) {
+  if (!bundle.recovered_tenure || !bundle.inherited_count) return;
+  EarlierTotal& previous = get_earlier_total(bundle.id, recovered_first_tenure_);
+  std::vector<EarlierTotal> older_totals = earlier_totals_.at(bundle.id);
+  std::erase_if(older_totals, [&](const EarlierTotal& total) { return total.first_tenure == previous.first_tenure; });
+  const uint64_t known_count =
+      std::max(*bundle.inherited_count, previous.read_count ? previous.get_inherited_count() : 0);
+  const uint64_t inherited_count = std::max(known_count, compute_lower_bound(std::move(older_totals)));
+  if (inherited_count > known_count) bundle.record_event(GatewayEvent::unconfirmed, inherited_count - known_count);
+  bundle.inherited_count = inherited_count;
+
+  const uint64_t total_count = count_downstream_packets(bundle);
+  if (!previous.read_count || total_count <= inherited_count + *previous.read_count + bundle.read_count) return;
+  previous.packet_count = std::max(previous.packet_count, total_count - bundle.read_count);
+  previous.read_count = total_count - bundle.read_count - inherited_count;
+  append_counts(totals_[previous.first_tenure], bundle.id, previous.packet_count, *previous.read_count);
 }
 
 }  // namespace stackbond

@@ -36,17 +36,21 @@ class Replicator {
   // Requires a closed shard. `is_current` is false for a state from before the latest takeover.
   void import_bundle(const standby::BundleState& state, bool is_current = true);
   // Treats the imported state as a delayed copy of that of the failed `tenure`, which had `first_tenure`. A repeated
-  // call changes nothing.
-  void start_recovery(Incarnation tenure, Incarnation first_tenure);
+  // call changes nothing. The state `is_exact` if this process has served `tenure`, and then keeps its positions.
+  void start_recovery(Incarnation tenure, Incarnation first_tenure, bool is_exact = false);
 
   // To the witnesses. export_changes() also collects the totals of its bundles.
-  void set_first_tenure(Incarnation tenure) { first_tenure_ = tenure; }
+  void set_first_tenure(Incarnation tenure) {
+    first_tenure_ = tenure;
+    earlier_totals_.clear();
+  }
   [[nodiscard]] Incarnation get_first_tenure() const { return first_tenure_; }
   void collect_all_totals();
   [[nodiscard]] bool has_totals() const { return !totals_.empty(); }
   [[nodiscard]] bool has_totals_before(Incarnation first_tenure) const {
     return totals_.size() > totals_.count(first_tenure);
   }
+  [[nodiscard]] const Totals& get_totals() const { return totals_; }
   Totals take_totals() { return std::exchange(totals_, {}); }
 
   // These two count packets that only another process has seen.
@@ -57,16 +61,21 @@ class Replicator {
   void merge_with_earlier_total(BundleId bundle_id, uint64_t packet_count);
 
  private:
-  // What the witnesses have returned for one bundle since the latest recovery.
-  struct EarlierTotals {
-    // Of the holders with `recovered_first_tenure_`, and the part of it that they had not read themselves, if known.
-    uint64_t previous_total = 0;
-    std::optional<uint64_t> previous_inherited_count;
-    // Of any holder before them.
-    uint64_t older_total = 0;
+  // What the witnesses have returned for one bundle and one earlier first tenure.
+  struct EarlierTotal {
+    Incarnation first_tenure{};
+    uint64_t packet_count = 0;
+    // The part that the holders with `first_tenure` have read themselves.
+    std::optional<uint64_t> read_count;
+
+    [[nodiscard]] uint64_t get_inherited_count() const {
+      return packet_count - std::min(packet_count, read_count.value_or(0));
+    }
   };
 
-  static void merge_earlier_totals(FencedBundle& bundle, const EarlierTotals& earlier);
+  EarlierTotal& get_earlier_total(BundleId bundle_id, Incarnation first_tenure);
+  static uint64_t compute_lower_bound(std::vector<EarlierTotal> totals);
+  void merge_with_recovered_account(FencedBundle& bundle);
   void collect_total(FencedBundle& bundle);
   void append_total(FencedBundle& bundle);
 
@@ -74,7 +83,7 @@ class Replicator {
   Incarnation first_tenure_{};
   Incarnation recovered_first_tenure_{};
   Totals totals_;
-  absl::flat_hash_map<BundleId, EarlierTotals> earlier_totals_;
+  absl::flat_hash_map<BundleId, std::vector<EarlierTotal>> earlier_totals_;
 };
 
 }  // namespace stackbond

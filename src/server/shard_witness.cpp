@@ -9,6 +9,9 @@ namespace {
 constexpr int return_heartbeat_count = timing::resume_limit / 2 / witness::heartbeat_interval;
 // The holder has replicated the returned counts by then.
 constexpr int removal_heartbeat_count = return_heartbeat_count + timing::progress_timeout / witness::heartbeat_interval;
+// Each holder compares the totals of all its recent predecessors, so these stay longer.
+constexpr int total_removal_heartbeat_count = std::chrono::minutes(5) / witness::heartbeat_interval;
+constexpr size_t max_returned_source_count = 4;
 // Applies while a shard has no holder.
 constexpr Duration max_count_age = std::chrono::hours(1);
 
@@ -23,6 +26,7 @@ void ShardWitness::apply_shard_records(const WatchUpdate& update, TimePoint now)
     if (std::exchange(shard.tenure, Incarnation{record.tenure()}) == Incarnation{record.tenure()}) continue;
     // An earlier process of this server may have granted a lease just before the first record was read.
     shard.earlier_grant_time = std::min(std::exchange(shard.grant_time, now), now);
+    shard.holder_stream_id = {};
   }
 }
 
@@ -53,6 +57,7 @@ void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, co
     if (held.tenure != shard.tenure || held.first_tenure == Incarnation{}) continue;
     renew_counts(shard, held.first_tenure);
     return_counts(held.shard_id, shard, stream_id, stream);
+    remove_returned_counts(shard);
   }
 }
 
@@ -99,11 +104,24 @@ void ShardWitness::return_counts(ShardId shard_id, Shard& shard, StreamId stream
     // Empty counts go first, so that the holder ignores an older version from a witness that has missed them.
     if (kept.holder_heartbeat_count != (kept.counts.empty() ? return_heartbeat_count / 2 : return_heartbeat_count))
       continue;
-    const std::map<BundleId, uint64_t> sorted_counts(kept.counts.begin(), kept.counts.end());
+    // The entries of one bundle are adjacent, so that the holder reads them together.
+    std::vector<std::pair<BundleId, uint64_t>> sorted_counts(kept.counts.begin(), kept.counts.end());
+    std::ranges::sort(sorted_counts, {}, [](const auto& entry) { return witness::parse_total_key(entry.first); });
     witness::send_counts({shard_id, kept.kind, source, kept.version}, sorted_counts, stream);
   }
-  std::erase_if(shard.counts_by_source,
-                [](const auto& entry) { return entry.second.holder_heartbeat_count == removal_heartbeat_count; });
+}
+
+void ShardWitness::remove_returned_counts(Shard& shard) {
+  std::erase_if(shard.counts_by_source, [](const auto& entry) {
+    const bool is_total = entry.second.kind == witness::CountKind::total;
+    return entry.second.holder_heartbeat_count == (is_total ? total_removal_heartbeat_count : removal_heartbeat_count);
+  });
+  std::vector<std::pair<TimePoint, Incarnation>> returned_sources;
+  for (const auto& [source, kept] : shard.counts_by_source) {
+    if (kept.holder_heartbeat_count >= removal_heartbeat_count) returned_sources.emplace_back(kept.source_time, source);
+  }
+  if (returned_sources.size() > max_returned_source_count)
+    shard.counts_by_source.erase(std::ranges::min(returned_sources).second);
 }
 
 }  // namespace stackbond

@@ -41,6 +41,7 @@ class ShardWitness {
   witness::Answer grant_leases(const witness::Heartbeat& heartbeat, TimePoint now);
   void keep_counts(const witness::Counts& record, TimePoint now);
   static void return_counts(ShardId shard_id, Shard& shard, StreamId stream_id, SecureStream& stream);
+  static void remove_returned_counts(Shard& shard);
 
   std::map<ShardId, Shard> shards_;
 };

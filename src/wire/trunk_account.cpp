@@ -10,8 +10,11 @@ constexpr size_t max_retained_range_count = 64;
 constexpr uint64_t max_unreplicated_count = uint64_t{1} << 28;
 // Nothing else bounds the drops at a site. A larger increase of its total spreads over the following checkpoints.
 constexpr uint64_t max_site_drops_per_checkpoint = uint64_t{1} << 20;
+constexpr uint64_t session_tag_modulus = uint64_t{1} << 16;
 
 uint64_t compute_excess(uint64_t value, uint64_t limit) { return value - std::min(value, limit); }
+
+uint64_t count_settled_packets(const PacketCounts& counts) { return counts.delivered + counts.undelivered.get_total(); }
 
 }  // namespace
 
@@ -98,6 +101,25 @@ void BundleAccount::record_earlier_packets(uint64_t count) {
   if (!is_incomplete()) return record_event(GatewayEvent::unconfirmed, count);
   state_.handed_count += count;
   state_.handed_before_term += count;
+}
+
+uint64_t BundleAccount::encode_upstream_total() const {
+  return count_settled_packets(state_.closed_up) * session_tag_modulus +
+         to_underlying(state_.session_id) % session_tag_modulus;
+}
+
+bool BundleAccount::merge_upstream_total(uint64_t encoded_total) {
+  const bool is_same_session = (encoded_total - to_underlying(state_.session_id)) % session_tag_modulus == 0;
+  // The position includes every packet of its session that an earlier holder has settled.
+  if (is_same_session && state_.has_position) return false;
+  const uint64_t later_count = state_.has_position ? state_.position : 0;
+  const uint64_t missing_count =
+      compute_excess(encoded_total / session_tag_modulus + later_count, count_settled_packets(state_.closed_up));
+  // A site can skip more sequence numbers than it can send packets.
+  if (missing_count == 0 || missing_count > max_unreplicated_count) return false;
+  state_.closed_up.undelivered[LossReason::unconfirmed] += missing_count;
+  if (is_same_session) state_.position += missing_count;
+  return true;
 }
 
 uint64_t BundleAccount::count_handed_packets() const {

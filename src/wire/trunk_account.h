@@ -84,6 +84,9 @@ class BundleAccount {
   void record_event(GatewayEvent event, uint64_t count = 1) { state_.gateway_counts[event] += count; }
   // Counts downstream packets that an earlier holder had read. An owner's copy or the site may still explain them.
   void record_earlier_packets(uint64_t count);
+  // Counts as `unconfirmed` what this account lacks of an earlier holder's encode_upstream_total(). Returns whether it
+  // lacked any packet.
+  bool merge_upstream_total(uint64_t encoded_total);
   // Counts downstream bytes that the owner of an ended term had sent.
   void record_earlier_bytes(uint64_t byte_count) { state_.closed_down.delivered_bytes += byte_count; }
   // The counts are the owner's totals for the current term, and `report` is from the current term.
@@ -108,6 +111,8 @@ class BundleAccount {
   [[nodiscard]] const std::vector<SequenceRange>& get_undelivered_ranges() const { return state_.undelivered_ranges; }
   [[nodiscard]] PacketCounts get_upstream_counts() const;
   [[nodiscard]] PacketCounts get_downstream_counts() const;
+  // Returns the number of settled upstream packets in the high bits, and a part of the session's identifier below them.
+  [[nodiscard]] uint64_t encode_upstream_total() const;
   // Returns the number of downstream packets that an owner has and that are not yet delivered, lost or dropped.
   [[nodiscard]] uint64_t get_pending_count() const;
 

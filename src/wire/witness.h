@@ -60,13 +60,30 @@ struct BundleCount {
   STACKBOND_FIELDS(bundle_id, packet_count);
 };
 
-// total       All downstream packets in the bundle's account. The source is the holder's `first_tenure`.
+// total       One TotalKind of the bundle's account. The source is the holder's `first_tenure`.
 // unreported  The downstream packets that have reached a thread and no account. The source is that `sender`.
 STACKBOND_NAMED_ENUM(CountKind, total, unreported);
 
-// Among totals, an entry with this bit in its `bundle_id` has the part of that total which was read before the source's
-// first tenure. It is sent only when it rises. Earlier releases keep it, and ignore it as that of an unknown bundle.
-inline constexpr uint32_t inherited_count_flag = uint32_t{1} << 31;
+// The two highest bits of a total's `bundle_id`. Earlier releases keep an entry that has one of them, and ignore it as
+// that of an unknown bundle.
+enum class TotalKind : uint8_t {
+  // All downstream packets in the bundle's account.
+  downstream = 0,
+  // Those that the source's holders have read themselves.
+  read = 1,
+  // BundleAccount::encode_upstream_total().
+  upstream = 3,
+};
+inline constexpr int total_kind_shift = 30;
+
+constexpr BundleId make_total_key(BundleId bundle_id, TotalKind kind) {
+  return BundleId{to_underlying(bundle_id) | uint32_t{to_underlying(kind)} << total_kind_shift};
+}
+
+constexpr std::pair<BundleId, TotalKind> parse_total_key(BundleId key) {
+  return {BundleId{to_underlying(key) % (uint32_t{1} << total_kind_shift)},
+          static_cast<TotalKind>(to_underlying(key) >> total_kind_shift)};
+}
 
 // From a gateway: keep these counts. From a witness to the shard's holder: their source has fallen silent.
 struct Counts {

@@ -63,6 +63,33 @@ TEST(BundleAccountTest, CountsNoPacketTwiceAfterTheLossOfHolderAndOwner) {
   EXPECT_EQ(count_explained_packets(account), 105);
 }
 
+TEST(BundleAccountTest, CountsAnEarlierHoldersUpstreamPacketsOnce) {
+  BundleAccount holder;
+  holder.start_session(SessionId{1});
+  holder.record_undelivered({0, 50}, LossReason::ignored);
+  BundleAccount replica = holder;
+  replica.start_recovery(0);
+  holder.record_delivered(60, 0);
+  const auto merge_twice = [&](BundleAccount& successor) {
+    successor.merge_upstream_total(holder.encode_upstream_total());
+    EXPECT_FALSE(successor.merge_upstream_total(holder.encode_upstream_total()));
+    return successor.get_upstream_counts().undelivered[LossReason::unconfirmed];
+  };
+
+  BundleAccount same_session = replica;
+  EXPECT_EQ(merge_twice(same_session), 10);
+  same_session.record_undelivered({63, 63}, LossReason::unconfirmed);
+  EXPECT_EQ(merge_twice(same_session), 13);
+
+  BundleAccount next_session = replica;
+  next_session.start_term(SessionId{2}, std::nullopt);
+  next_session.record_delivered(100, 0);
+  EXPECT_EQ(merge_twice(next_session), 10);
+
+  holder.record_undelivered({60, uint64_t{1} << 40}, LossReason::ignored);
+  EXPECT_EQ(merge_twice(replica), 0);
+}
+
 TEST(BundleAccountTest, HeldPacketsOfAReplicaMayHaveReachedTheOwner) {
   BundleAccount account = make_account(100);
   account.start_recovery(/*held_count=*/5);

@@ -221,6 +221,84 @@ TEST(GatewayCountersTest, SecondHoldersTotalsDoNotRepeatThoseOfTheFirst) {
   run_and_expect_pass(plan);
 }
 
+// The shard returns to gateway 0 by a handover before the second holder reports its totals.
+TEST(GatewayCountersTest, TotalsOfTwoEarlierHoldersAddUpAfterAHandover) {
+  SimulationPlan plan = make_test_plan(3, 1, 20s);
+  plan.scenario.servers.gateway_count = 3;
+  add_fault(plan, FaultKind::gateway_partition, 2s, 5s);
+  add_fault(plan, FaultKind::gateway_partition, 5s, 10s).gateway_index = 2;
+  run_and_expect_pass(plan);
+}
+
+// The second holder receives the first one's totals, and crashes before its next checkpoint.
+TEST(GatewayCountersTest, WitnessesReturnTotalsToEachLaterHolder) {
+  SimulationPlan plan = make_single_site_plan();
+  add_fault(plan, FaultKind::gateway_partition, 2s, 4s);
+  add_fault(plan, FaultKind::gateway_crash, 3500ms, 50ms).gateway_index = 1;
+  Fault& link_fault = add_fault(plan, FaultKind::gateway_partition, 6600ms, 2s);
+  link_fault.gateway_index = 1;
+  link_fault.peers = PartitionPeers::core;
+  run_and_expect_pass(plan);
+}
+
+TEST(GatewayCountersTest, ReplacedHolderRepeatsItsTotalsToRestartedWitnesses) {
+  SimulationPlan plan = make_test_plan(3, 1, 14s);
+  add_fault(plan, FaultKind::gateway_partition, 2s, 700ms);
+  add_fault(plan, FaultKind::server_crash, 3800ms, 500ms, {0, 1, 2});
+  run_and_expect_pass(plan);
+}
+
+// The first handover never arrives. Its sender counts the forwarded packets when it receives the second.
+TEST(GatewayCountersTest, ReplacedHolderDoesNotReportItsSuccessorsTotalsAsItsOwn) {
+  for (Duration duration = 600ms; duration <= 1500ms; duration += 300ms) {
+    SCOPED_TRACE(duration / 1ms);
+    SimulationPlan plan = make_test_plan(3, 1, 10s);
+    Fault& fault = add_fault(plan, FaultKind::port_block, 3030ms, duration);
+    fault.filter_scope = FilterScope::fabric;
+    fault.direction = FaultDirection::inbound;
+    fault.drop_rule.ports = {get_trunk_address(0).port};
+    Simulation simulation(plan);
+    simulation.run_until(3030ms + duration);
+    simulation.get_group().gateways[1].start_shutdown();
+    finish_and_expect_pass(simulation);
+  }
+}
+
+// Neither the owner nor the site survives, so only the paused holder knows the session's last upstream packets.
+TEST(GatewayCountersTest, ReplacedHolderReportsTheUpstreamPacketsOfAnEndedSession) {
+  for (const Duration power_loss_duration : {100ms, 6000ms}) {
+    SCOPED_TRACE(power_loss_duration / 1ms);
+    SimulationPlan plan = make_test_plan(3, 1, 14s);
+    prefer_first_server(plan);
+    add_fault(plan, FaultKind::gateway_pause, 2300ms, 2s);
+    add_fault(plan, FaultKind::site_power_loss, 2310ms, power_loss_duration);
+    add_fault(plan, FaultKind::server_crash, 2320ms, 3s, {0});
+    run_and_expect_pass(plan);
+  }
+}
+
+// The holder hands the shard to a standby that has just crashed, and then acquires it again.
+TEST(OwnShardRecoveryTest, LosesNoUpstreamPacket) {
+  SimulationPlan plan = make_test_plan(3, 1, 14s);
+  prefer_first_server(plan);
+  add_partition(plan, 4s, 1600ms, {0, 1}, PartitionPeers::core, FaultDirection::outbound);
+  add_fault(plan, FaultKind::gateway_crash, 4200ms, 4s).gateway_index = 1;
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_EQ(report["traffic"]["up"]["delivered_packets"], report["traffic"]["up"]["offered_packets"]);
+}
+
+// The standby is cut off between its commit and the end of the previous lease, and a third gateway replaces it.
+TEST(CutOffSuccessorTest, LeavesTheRouteToItsOwnSuccessor) {
+  for (Duration start = 2448ms; start <= 2464ms; start += 4ms) {
+    SCOPED_TRACE(start / 1ms);
+    SimulationPlan plan = make_test_plan(3, 1, 10s);
+    plan.scenario.servers.gateway_count = 3;
+    add_fault(plan, FaultKind::gateway_crash, 2s, 6s);
+    add_fault(plan, FaultKind::gateway_partition, start, 5s).gateway_index = 2;
+    run_and_expect_pass(plan);
+  }
+}
+
 TEST(GatewayCountersTest, NewSessionKeepsTheOwnersCopyForTheGatewaysSuccessor) {
   SimulationPlan plan = make_single_site_plan();
   plan.scenario.traffic.rate_mbps[Direction::up] = 2;
@@ -237,6 +315,16 @@ TEST(OutageStartTest, PrecedesTheCrashAlthoughTheStandbyReadItsHeartbeatLate) {
     add_fault(plan, FaultKind::gateway_crash, crash_time, 3s);
     run_and_expect_pass(plan);
   }
+}
+
+// The core already sends the packets to the standby, which waits for the end of the previous lease.
+TEST(OutageStartTest, PrecedesALinkFailureDuringTheTakeover) {
+  SimulationPlan plan = make_single_site_plan();
+  add_fault(plan, FaultKind::gateway_crash, 2s, 3s);
+  Fault& fault = add_fault(plan, FaultKind::gateway_partition, 2460ms, 250ms);
+  fault.gateway_index = 1;
+  fault.peers = PartitionPeers::core;
+  run_and_expect_pass(plan);
 }
 
 // The holder loses its core link and hands the shard over. The second partition delays that record.
