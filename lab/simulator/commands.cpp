@@ -47,7 +47,8 @@ Seed parse_known_failure(const ConfigValue& table) {
   FailureBounds bounds{.late_recovery_count = get_bound("late_recoveries"),
                        .longest_miss_ms = get_bound("longest_miss_ms")};
   using enum ViolationKind;
-  for (const ViolationKind kind : {join_time, resume_time, silent_refusal, uncounted_loss, overcounted_loss})
+  for (const ViolationKind kind :
+       {join_time, resume_time, silent_refusal, uncounted_loss, overcounted_loss, early_skip})
     bounds.violations[kind] = get_bound(get_name(kind));
   return {table.get("seed").to_integer<uint64_t>(), bounds};
 }
