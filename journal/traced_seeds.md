@@ -25,15 +25,15 @@ None of the ten reduced plans has a rate plan. The checker is unchanged, and sti
 
 ## Time limits
 
-The first six rows have all 26 seeds with a miss over 4 s.
+26 seeds had a miss over 4 s. Commit 8099b31 fixed 130019132, 130024944 and 130035325, and the first six rows have the others.
 
 | Examples | Cause | Why it remains |
 |---|---|---|
 | 130013455 (also the silent refusal), 130006105, 130003655, 130010197, 130010864, 130012397, 130012968, 130013863, 130032773, 130036398, 130036623, 130048258 | The holder fails together with its standby or with servers. No gateway takes over until enough voters are back. | The unreachable voters could still grant a lease. |
 | 130044754, 130016694, 130031295 | The holder has lost its voters or its process, and the ledger has no quorum for most of the time. | It must not write, and no other gateway can commit. |
-| 130002587, 130018913, 130016696, 130019132, 130002982 | Holder and standby both run, and each lacks the servers or the core. The third gateway gets no role. | Not tried: a holder without a lease would have to give up its route although its standby votes for it. Two failed core paths look like a failed router. |
-| 130035325, 130006492 | The holder loses its core path while the other gateways drain, so it has no working standby. | Not tried: a draining gateway that offers to be the standby. |
-| 130024944, 130033449, 130038936 | A filter blocks a port or large packets, so no standby can connect, or the servers evict each other. | Not tried. |
+| 130002587, 130018913, 130016696, 130002982 | Holder and standby both run, and each lacks the servers or the core. The third gateway gets no role. | Not tried: a holder without a lease would have to give up its route although its standby votes for it. |
+| 130006492 | The holder loses its core path while the other gateways drain, so it has no working standby. | Not traced after 8099b31. |
+| 130033449, 130038936 | A filter blocks a port or large packets, so no standby can connect, or the servers evict each other. | Not tried. |
 | 130003552, 130020020 | The site's channels slow down to 15 to 40 kbit/s, and a call waits behind other packets. | Not tried. One packet of 1,500 bytes takes up to 0.8 s there. |
 | 130024561 | The holder is cut off in the first 2 s of the group. | See [late_seeds.md](late_seeds.md). Not tried. |
 | 130014569 | A geostationary site has no session when the ledger returns. | The same |
