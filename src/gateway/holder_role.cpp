@@ -281,7 +281,7 @@ bool HolderRole::has_responsive_standby() const {
 bool HolderRole::has_working_standby() const { return has_responsive_standby() && !link_->get_grant().is_draining; }
 
 bool HolderRole::needs_other_standby() const {
-  return (context_.is_draining || context_.health.is_path_down()) &&
+  return (context_.is_draining || context_.health.is_path_down() || (link_ && !link_->get_grant().has_quorum)) &&
          context_.health.measure_silence(capable_standby_time_) >= standby_trial_duration;
 }
 

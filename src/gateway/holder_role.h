@@ -53,7 +53,7 @@ class HolderRole {
   void update_standby();
   void record_standby_removal();
   void record_standby_fitness();
-  // Returns whether this holder needs a successor, and its standby cannot be one.
+  // Returns whether the standby alone lacks the ledger, or lacks its path while this holder needs a successor.
   [[nodiscard]] bool needs_other_standby() const;
   [[nodiscard]] bool accepts_draining_standby() const;
   [[nodiscard]] bool should_remove_standby() const;

@@ -341,8 +341,8 @@ Shard::Announcement Shard::get_announcement() const {
     return {now < forwarding->lease_deadline ? preferred : backup};
   }
   if (!has_role<StandbyRole>() || !state_.is_named_standby()) return {};
-  // Without the ledger, only a refusal shows that another standby needs the probe address.
-  return {backup, context_.store.has_quorum() || state_.last_refusal_time <= state_.last_grant_time};
+  // The next standby needs the probe address.
+  return {backup, !state_.is_refused_without_ledger()};
 }
 
 void Shard::append_routes(GatewayRoutes& routes) const {

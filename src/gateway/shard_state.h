@@ -15,6 +15,10 @@ struct ShardState {
   [[nodiscard]] bool is_unfit_standby() const {
     return context.lacks_ipv6 || (context.health.has_lost_path() && id != context.trial_shard_id);
   }
+  // Without the ledger, a standby learns of its removal only from a refusal.
+  [[nodiscard]] bool is_refused_without_ledger() const {
+    return !context.store.has_quorum() && last_refusal_time > last_grant_time;
+  }
   [[nodiscard]] size_t get_named_standby_rank() const {
     return record.get_record().is_standby_unfit() ? SIZE_MAX : get_standby_rank(record.get_standby_id());
   }

@@ -21,7 +21,7 @@ TimePoint StandbyRole::poll() {
     link_.reset();
     retry_time_ = now + offer_retry_delay;
   }
-  if (!link_ && now >= get_offer_time()) {
+  if (!link_ && now >= get_offer_time() && !shard_.is_refused_without_ledger()) {
     const std::optional<SocketAddress> address = SocketAddress::parse(shard_.record.get_record().trunk_address());
     if (address) link_ = std::make_unique<HolderLink>(shard_, *address);
     retry_time_ = now + offer_retry_delay;

@@ -9,7 +9,7 @@ import signal
 import time
 
 from fixture.ledger_filter import filter_ledger_port
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.single_shard import SingleShardGroup
 
 
@@ -20,4 +20,4 @@ def check_promise():
         return group.check_resumption(lambda: group.signal_service(group.holder_host, "gateway", signal.SIGKILL))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -170,6 +170,18 @@ TEST_F(ShardLeaseTest, DrainingHolderReplacesAStandbyWithoutTheLedger) {
   EXPECT_THAT(standby->routes.backup, testing::Not(testing::Contains(*IpPrefix::parse("100.64.255.255/32"))));
 }
 
+TEST_F(ShardLeaseTest, StandbyWithoutTheLedgerIsReplacedBeforeItBlocksATakeover) {
+  standby->has_ledger_link = standby->reports_quorum = servers[0]->has_ledger_link = false;
+  group.run_for(2s);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(group.read_shard().standby_id(), to_underlying(other->options.gateway_id));
+    group.run_for(100ms);
+  }
+  holder.is_paused = true;
+  group.run_for(1s);
+  EXPECT_TRUE(is_serving(*other));
+}
+
 TEST_F(ShardLeaseTest, ThirdGatewayReplacesAHolderAndAStandbyWithoutACorePath) {
   holder.has_core_link = standby->has_core_link = false;
   group.run_for(2500ms);
