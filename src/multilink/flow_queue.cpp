@@ -1,5 +1,7 @@
 #include "multilink/flow_queue.h"
 
+#include <algorithm>
+
 #include "multilink/ip_packet.h"
 
 namespace stackbond {
@@ -22,6 +24,14 @@ constexpr size_t dominance_ratio = 2;
 constexpr int32_t call_weight = 2;
 constexpr int32_t max_call_credit = 4 * quantum;
 
+// Empties `source`. Makes its enqueue times non-decreasing, so that a stable sort by them keeps its order.
+void append_sortable_packets(RingBuffer<QueuedPacket>& source, std::vector<QueuedPacket>& packets) {
+  for (TimePoint time = distant_past; !source.empty();) {
+    QueuedPacket& packet = packets.emplace_back(source.pop_front());
+    time = packet.enqueue_time = std::max(time, packet.enqueue_time);
+  }
+}
+
 }  // namespace
 
 FlowQueue::~FlowQueue() {
@@ -32,8 +42,39 @@ FlowQueue::~FlowQueue() {
 }
 
 void FlowQueue::set_options(const LinkOptions& options) {
-  discipline_ = options.queue_discipline;
+  requested_discipline_ = options.queue_discipline;
+  update_discipline();
   batch_timer_.set_max_delay(options.batch_delay);
+}
+
+// The packets of one flow must never wait in two queues. A single queue is not split, so that a peer which alternates
+// its settings cannot have the same packets moved again and again.
+void FlowQueue::update_discipline() {
+  if (requested_discipline_ == discipline_) return;
+  if (!empty()) {
+    if (requested_discipline_ == QueueDiscipline::fair) return;
+    merge_flows();
+  }
+  discipline_ = requested_discipline_;
+}
+
+void FlowQueue::merge_flows() {
+  const FlowIndex fifo_index = get_flow_index(get_flow_key(FlowIdentity()));
+  std::vector<QueuedPacket> packets;
+  append_sortable_packets(batch_, packets);
+  for (Flow& flow : flows_) {
+    append_sortable_packets(flow.packets, packets);
+    flow.bytes = flow.direct_bytes = 0;
+    flow.preload_index = flow.direct_bytes_before_preload_index = 0;
+  }
+  backlogged_flow_count_ = 0;
+  while (!held_flows_.empty()) old_flows_.push_back(held_flows_.pop_front());
+  std::ranges::stable_sort(packets, {}, &QueuedPacket::enqueue_time);
+  for (QueuedPacket& packet : packets) {
+    packet.flow_index = fifo_index;
+    append_to_flow(fifo_index, packet.size) = packet;
+    if (packet.is_preloaded) flows_[fifo_index].direct_bytes -= packet.size;
+  }
 }
 
 void FlowQueue::enqueue(ByteView packet, TimePoint now) {
@@ -41,9 +82,7 @@ void FlowQueue::enqueue(ByteView packet, TimePoint now) {
   const FlowIdentity identity = discipline_ == QueueDiscipline::fair
                                     ? classifier_.classify_packet(packet, /*may_guess=*/urgent_fragment_budget_ == 0)
                                     : FlowIdentity();
-  const FlowIndex index = get_flow_index(identity.is_unmatched_fragment
-                                             ? unmatched_fragment_key
-                                             : static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count));
+  const FlowIndex index = get_flow_index(get_flow_key(identity));
   Flow& flow = flows_[index];
   if (backlogged_flow_count_ > 0 && !flow.manager.try_admit_packet(flow.bytes))
     return listener_.handle_packet_dropped(packet);
@@ -234,6 +273,7 @@ void FlowQueue::extract_packets(const std::function<void(ByteView, TimePoint)>& 
 }
 
 void FlowQueue::run_maintenance(TimePoint now) {
+  update_discipline();
   update_delay_floors(now);
   urgent_fragment_budget_ = max_urgent_fragment_count;
   if (empty()) urgent_fragment_count_ = 0;
@@ -258,6 +298,11 @@ void FlowQueue::run_maintenance(TimePoint now) {
   free_flows_ = std::vector<FlowIndex>();
   flow_indexes_.rehash(0);
   batch_.trim();
+}
+
+uint16_t FlowQueue::get_flow_key(const FlowIdentity& identity) {
+  return identity.is_unmatched_fragment ? unmatched_fragment_key
+                                        : static_cast<uint16_t>(no_flow_key + 1 + identity.hash % flow_key_count);
 }
 
 FlowQueue::FlowIndex FlowQueue::get_flow_index(uint16_t key) {

@@ -131,6 +131,10 @@ class FlowQueue {
   [[nodiscard]] bool is_sparse(const Flow& flow) const {
     return flow.profile.is_sparse() && (backlogged_flow_count_ == 0 || flow.packets.empty());
   }
+  static uint16_t get_flow_key(const FlowIdentity& identity);
+  void update_discipline();
+  // Moves all packets to the only flow of QueueDiscipline::fifo, in the order of their arrival.
+  void merge_flows();
   FlowIndex get_flow_index(uint16_t key);
   FlowIndex add_flow(uint16_t key);
   void remove_flow(FlowIndex index);
@@ -187,6 +191,7 @@ class FlowQueue {
   size_t search_position_ = 0;
   // Calls go first while this is positive. They spend it, and the other flows' packets restore it.
   int32_t call_credit_ = 1;
+  QueueDiscipline requested_discipline_ = QueueDiscipline::fair;
   FlowClassifier classifier_{1};
   // This many fragments of unknown flows go first, and the second number of further ones until the next maintenance.
   uint32_t urgent_fragment_count_ = 0;

@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import Group, Stream, finish_streams
 from fixture.system import log_message
 
@@ -34,4 +34,4 @@ def check_flow_order():
     return result["misordered"] == 0, format_result("0 misordered packets", result)
 
 
-run_test(check_flow_order, Expected.FAILURE)
+run_test(check_flow_order)

@@ -102,6 +102,28 @@ TEST_F(FlowQueueTest, ATunnelWithACallStaysOffSlowChannels) {
   EXPECT_FALSE(run_tunnel(true));
 }
 
+TEST_F(FlowQueueTest, KeepsArrivalOrderWhenTheDisciplineChanges) {
+  size_t next_size = 1000;
+  for (const QueueDiscipline discipline : {QueueDiscipline::fair, QueueDiscipline::fifo, QueueDiscipline::fair}) {
+    queue.set_options({.queue_discipline = discipline});
+    for (int index = 0; index < 10; ++index) {
+      now += 1us;
+      enqueue_packets(1, make_packet(1 + index % 2, next_size++));
+    }
+    queue.run_maintenance(now);
+  }
+  for (size_t size = 1000; size < next_size; ++size) ASSERT_EQ(dequeue_packet().size, size);
+  EXPECT_TRUE(queue.empty());
+  EXPECT_EQ(queue.get_direct_bytes(), 0);
+  EXPECT_FALSE(queue.has_timed_packet());
+
+  queue.run_maintenance(now);
+  enqueue_packets(3, make_packet(3, max_packet_size));
+  enqueue_packets(1, make_packet(4));
+  queue.distribute_batch();
+  EXPECT_THAT((std::array{dequeue_port(), dequeue_port()}), testing::Contains(4)) << "an empty queue becomes fair";
+}
+
 TEST_F(FlowQueueTest, KeepsArrivalOrderWithTheFifoDiscipline) {
   queue.set_options({.queue_discipline = QueueDiscipline::fifo});
   enqueue_packets(10, make_packet(1));
