@@ -20,6 +20,10 @@ constexpr Duration max_use_gap = 10ms;
 // The interval between the delay samples of an unused channel doubles up to about a minute.
 constexpr Duration min_sample_interval = 1s;
 constexpr uint8_t max_sample_backoff_exponent = 7;
+// For this long after the rate limit has held a packet, a backlog does not show that the channels are full.
+constexpr Duration rate_limit_memory = 100ms;
+// The part of a channel's capacity that remains for packets, less a margin for errors of the estimate.
+constexpr double usable_capacity_fraction = 0.93;
 
 bool is_usable_or_in_grace(const Channel& channel, TimePoint now) {
   return channel.is_usable() ||
@@ -43,6 +47,18 @@ ChannelSnapshot make_snapshot(const Channel& channel, TimePoint now) {
           .base_feedback_delay = sender.get_base_feedback_delay(),
           .capacity = controller.get_capacity(),
           .mean_capacity = controller.get_mean_capacity()};
+}
+
+bool is_overflow_channel(const Assignment& assignment, const Schedule& schedule) {
+  return assignment.channel.policy > schedule.assignments.front().channel.policy;
+}
+
+// Returns the rate that the metered channels must add to the others for `max_rate` bytes per second.
+uint32_t get_overflow_kbps(const Schedule& schedule, double max_rate) {
+  double rate = max_rate / usable_capacity_fraction;
+  for (const Assignment& assignment : schedule.assignments)
+    rate -= is_overflow_channel(assignment, schedule) ? 0 : assignment.channel.capacity;
+  return static_cast<uint32_t>(std::clamp<double>(rate / 125, 0, UINT32_MAX));
 }
 
 }  // namespace
@@ -144,22 +160,42 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
   source_.get_queue().set_max_lead(schedule.assignments.back().threshold_bytes);
   const PacketSource::Context context =
       prepare_queue(get_channel(schedule.assignments.front()).sender, schedule.queue_limits, now);
+  const auto get_threshold = [&](const Assignment& assignment) {
+    return now < get_start_time(assignment, schedule) ? PacketSource::infinite_lead : assignment.threshold_bytes;
+  };
   for (const Assignment& assignment : schedule.assignments) {
     Channel& channel = get_channel(assignment);
-    if (!channel.sender.is_ready(now) || !has_data(channel, assignment.threshold_bytes)) continue;
-    send_burst(channel, assignment.threshold_bytes, context);
+    if (!channel.sender.is_ready(now) || !has_data(channel, get_threshold(assignment))) continue;
+    const uint64_t previous_sent_bytes = channel.sent_bytes;
+    send_burst(channel, get_threshold(assignment), context);
+    if (is_overflow_channel(assignment, schedule))
+      charge_overflow(schedule, channel.sent_bytes - previous_sent_bytes, now);
     if (source_.has_duplicates()) send_duplicates(schedule, channel, now);
   }
   source_.get_queue().distribute_batch();
   TimePoint deadline = source_.get_release_time();
   for (const Assignment& assignment : schedule.assignments) {
     Channel& channel = get_channel(assignment);
-    const bool is_waiting = has_data(channel, assignment.threshold_bytes);
+    const bool is_waiting = has_data(channel, get_threshold(assignment));
     if (is_waiting) channels_.wake_channel(channel.index);
     deadline = std::min(deadline, channel.sender.set_waiting(is_waiting, now));
+    if (const TimePoint time = get_start_time(assignment, schedule); time > now) deadline = std::min(deadline, time);
   }
   if (is_queue_drained()) set_light_route(schedule, has_steady_delay);
   return deadline;
+}
+
+TimePoint DataSender::get_start_time(const Assignment& assignment, const Schedule& schedule) const {
+  if (!is_overflow_channel(assignment, schedule)) return distant_past;
+  const TimePoint unlimited_time = source_.get_rate_limited_until() + rate_limit_memory;
+  if (get_overflow_kbps(schedule, source_.get_max_rate()) == 0) return unlimited_time;
+  return std::min(unlimited_time, overflow_limiter_.get_release_time());
+}
+
+void DataSender::charge_overflow(const Schedule& schedule, size_t size, TimePoint now) {
+  const bool is_limited = now < source_.get_rate_limited_until() + rate_limit_memory;
+  overflow_limiter_.set_rate(is_limited ? get_overflow_kbps(schedule, source_.get_max_rate()) : 0);
+  overflow_limiter_.charge_packet(size, now);
 }
 
 bool DataSender::send_on_light_route(TimePoint now) {

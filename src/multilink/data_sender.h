@@ -90,6 +90,9 @@ class DataSender {
   bool send_on_light_route(TimePoint now);
   void set_light_route(const Schedule& schedule, bool has_steady_delay);
   PacketSource::Context prepare_queue(const ChannelSender& fastest, const QueueLimits& limits, TimePoint now);
+  // Returns the time from which the channel may take further packets.
+  [[nodiscard]] TimePoint get_start_time(const Assignment& assignment, const Schedule& schedule) const;
+  void charge_overflow(const Schedule& schedule, size_t size, TimePoint now);
   bool has_data(const Channel& channel, size_t threshold_bytes);
   void send_burst(Channel& channel, size_t threshold_bytes, const PacketSource::Context& context);
   ReceiptMode select_receipt_mode(const ChannelBurst& burst, ReceiptMode longest_mode);
@@ -114,6 +117,8 @@ class DataSender {
   TimePoint recovery_end_time_ = distant_past;
   QueueLimits queue_limits_;
   TimePoint queue_limits_time_ = distant_past;
+  // Limits the metered channels to what the others lack for the rate plan, while that plan causes the backlog.
+  RateLimiter overflow_limiter_{20ms};
 };
 
 }  // namespace stackbond

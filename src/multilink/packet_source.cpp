@@ -128,6 +128,7 @@ void PacketSource::write_data(std::optional<Transmission>& partial, ByteWriter& 
 }
 
 bool PacketSource::has_deep_data(size_t lead_bytes) {
+  if (lead_bytes == infinite_lead) return false;
   if (scheduling_ == Scheduling::late_binding) {
     return has_excess_loss(lead_bytes) ||
            (!payloads_.is_full(window_) &&

@@ -28,6 +28,9 @@ class PacketSource final : private FlowQueueListener {
     TimePoint abandon_before;
   };
 
+  // No packet has this many bytes ahead of it.
+  static constexpr size_t infinite_lead = SIZE_MAX;
+
   PacketSource(PacketPool& pool, bool retains_packets, PacketSourceListener& listener)
       : account_(pool), listener_(listener), queue_(account_, *this), buffer_(account_, payloads_, retains_packets) {}
 
@@ -42,9 +45,15 @@ class PacketSource final : private FlowQueueListener {
   void release_held_packets(TimePoint now) {
     poll_time_ = now;
     queue_.release_held_flows(now);
-    if (now >= rate_release_time_) rate_release_time_ = no_deadline;
+    if (now < rate_release_time_) return;
+    rate_release_time_ = no_deadline;
+    last_rate_release_time_ = now;
   }
   [[nodiscard]] TimePoint get_release_time() const { return std::min(queue_.get_release_time(), rate_release_time_); }
+  // Returns the end of the latest wait for the rate limit, which may be in the future.
+  [[nodiscard]] TimePoint get_rate_limited_until() const {
+    return rate_release_time_ == no_deadline ? last_rate_release_time_ : rate_release_time_;
+  }
   // Makes every retained packet pending and forgets what the previous peer has received.
   void restart();
   void trim();
@@ -120,6 +129,7 @@ class PacketSource final : private FlowQueueListener {
   PayloadTable payloads_;
   SendBuffer buffer_;
   RateLimiter rate_limiter_{plain_burst_duration};
+  TimePoint last_rate_release_time_ = distant_past;
   size_t window_ = initial_window;
   Scheduling scheduling_ = Scheduling::late_binding;
   bool duplicates_sparse_flows_ = false;

@@ -8,7 +8,7 @@ offered 10 Mbit/s in each direction in turn, so the normal channel is never full
 import json
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import Group, Stream, finish_streams
 from fixture.system import log_message, run_command, wait_until
 
@@ -46,4 +46,4 @@ def check_metered_share():
     return max(percents.values()) < 5, format_result("under 5% of the bytes on the metered channel", percents)
 
 
-run_test(check_metered_share, Expected.FAILURE)
+run_test(check_metered_share)

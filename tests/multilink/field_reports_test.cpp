@@ -349,6 +349,28 @@ TEST_P(FieldReportTest, AMeteredChannelCarriesOnlyOverflow) {
   EXPECT_GT(measure_load(1, 2s), 6);
 }
 
+TEST_P(FieldReportTest, AMeteredChannelCarriesOnlyThePartOfARatePlanThatExceedsTheOthers) {
+  for (const Duration delay : {100ms, 300ms}) {
+    for (const uint32_t plan_mbps : {10, 20}) {
+      SCOPED_TRACE(testing::Message() << plan_mbps << " Mbit/s, " << delay / 1ms << " ms");
+      udp_flows.clear();
+      std::vector channels{make_channel(12, 12, 10ms), make_channel(20, 20, delay)};
+      channels[1].policy = ChannelPolicy::metered;
+      start(channels);
+      OwnerLink& owner = pair->get_owner_link();
+      owner.set_rate_limit(plan_mbps * 1000);
+      owner.announce_policies(plan_mbps * 1000, std::nullopt, pair->get_time());
+      pair->run_for(1s);
+      const UdpFlow& flow = add_udp_flow(sender, 1.25 * plan_mbps);
+      pair->run_for(8s);
+      const uint64_t previous_count = flow.get_delivered_count();
+      EXPECT_LT(measure_load(1, 6s), plan_mbps < 12 ? 0.01 : 11);
+      // 1 Mbit/s is 500 packets in 6 s.
+      EXPECT_GT(flow.get_delivered_count() - previous_count, 490 * plan_mbps);
+    }
+  }
+}
+
 TEST_P(FieldReportTest, UsageCountersSurviveAnOwnerCrash) {
   loses_owner = true;
   start({make_dsl_channel(), make_lte_channel()});
