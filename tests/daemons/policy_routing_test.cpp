@@ -75,6 +75,18 @@ TEST_F(PolicyRoutingTest, KeepsTheIpv6GatewayOfAnIpv4Route) {
   EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2"), HasSubstr("via inet6 fe80::1 dev wan0"));
 }
 
+TEST_F(PolicyRoutingTest, KeepsThePreferredSourceOfARouteIfItIsTheUplinksAddress) {
+  run_ip("address add 10.1.0.2/32 dev wan0\nroute replace default via 192.168.0.1 src 10.1.0.2 metric 100");
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  EXPECT_THAT(run_ip("route get 192.0.2.1 oif wan0"), HasSubstr("src 10.1.0.2"));
+  config_.uplinks[0].gateway = IpAddress::parse("192.168.0.1");
+  routing.refresh_tables();
+  EXPECT_THAT(run_ip("route get 192.0.2.1 oif wan0"), HasSubstr("src 10.1.0.2"));
+  run_ip("route replace default via 192.168.0.1 src 192.168.1.2 metric 100");
+  routing.refresh_tables();
+  EXPECT_THAT(run_ip("route get 192.0.2.1 oif wan0"), HasSubstr("src 192.168.0.2"));
+}
+
 TEST_F(PolicyRoutingTest, FindsEachUplinksGatewayInAMultipathRoute) {
   run_ip(R"(route delete default via 192.168.0.1
             address add 192.168.2.2/24 dev wan1

@@ -6,7 +6,7 @@ wan1 has a static address for its modem's management page, and a leased /32 whos
 address.
 """
 
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.site_router import INTERNET_ADDRESSES, Fixture
 from fixture.system import log_message, poll_until, run_command, try_command
 
@@ -37,4 +37,4 @@ def check_second_channel():
     )
 
 
-run_test(check_second_channel, Expected.FAILURE)
+run_test(check_second_channel)

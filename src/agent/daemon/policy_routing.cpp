@@ -24,9 +24,14 @@ std::optional<KernelRoute> find_default_route(const UplinkConfig& uplink, unsign
                                               const std::vector<UplinkConfig>& uplinks,
                                               const std::vector<KernelRoute>& main_routes, bool is_ipv4) {
   const auto make_route = [&](const UplinkConfig& source) {
-    return KernelRoute{.destination = is_ipv4 ? IpAddress::from_ipv4(0) : IpAddress{},
-                       .interface_index = interface_index,
-                       .gateway = source.gateway};
+    KernelRoute route{.destination = is_ipv4 ? IpAddress::from_ipv4(0) : IpAddress{},
+                      .interface_index = interface_index,
+                      .gateway = source.gateway};
+    const auto main_route = std::ranges::find_if(main_routes, [&](const KernelRoute& other) {
+      return other.prefix_length == 0 && other.interface_index == interface_index && other.gateway == source.gateway;
+    });
+    if (main_route != main_routes.end()) route.preferred_source = main_route->preferred_source;
+    return route;
   };
   if (has_gateway(uplink, is_ipv4)) return make_route(uplink);
   std::optional<KernelRoute> best;
@@ -54,9 +59,16 @@ struct UplinkTable {
 
   // The first route to a destination stays, as it does among the main table's, which are listed by metric.
   void add_route(const KernelRoute& route, bool is_throw) {
-    routes.try_emplace({route.destination, route.prefix_length},
-                       KernelRoute{id, route.destination, route.prefix_length, is_throw ? 0 : route.interface_index,
-                                   is_throw ? std::nullopt : route.gateway});
+    KernelRoute copy{id, route.destination, route.prefix_length};
+    if (!is_throw) {
+      copy.interface_index = route.interface_index;
+      copy.gateway = route.gateway;
+      // A multipath route names one source for all uplinks. An IPv6 channel binds its own source.
+      if (route.destination.is_ipv4() && route.preferred_source &&
+          std::ranges::count(addresses, *route.preferred_source) > 0)
+        copy.preferred_source = route.preferred_source;
+    }
+    routes.try_emplace({route.destination, route.prefix_length}, copy);
   }
 
   // Makes each of this uplink's routes that `other` has too a multipath route through both.

@@ -62,6 +62,8 @@ int append_route(const nlmsghdr* message, void* output) {
   if (header.rtm_type == RTN_UNICAST) read_attribute(find_attribute<rtmsg>(message, RTA_OIF), route.interface_index);
   route.is_unreachable = header.rtm_type == RTN_UNREACHABLE;
   route.gateway = read_gateway(find_attribute<rtmsg>(message, RTA_GATEWAY), find_attribute<rtmsg>(message, RTA_VIA));
+  if (const ByteView source = find_attribute<rtmsg>(message, RTA_PREFSRC); !source.empty())
+    route.preferred_source = IpAddress::from_bytes(source);
   if (const ByteView next_hops = find_attribute<rtmsg>(message, RTA_MULTIPATH); !next_hops.empty()) {
     append_next_hops(route, next_hops, routes);
   } else {
@@ -126,6 +128,7 @@ bool RoutingTables::change_route(uint16_t type, const KernelRoute& route) {
   request.add_address(RTA_DST, route.destination);
   mnl_attr_put_u32(request.get_message(), RTA_TABLE, route.table_id);
   if (route.metric != 0) mnl_attr_put_u32(request.get_message(), RTA_PRIORITY, route.metric);
+  if (type == RTM_NEWROUTE && route.preferred_source) request.add_address(RTA_PREFSRC, *route.preferred_source);
   if (hops.size() > 1) {
     add_next_hops(route.destination, hops, request);
   } else {

@@ -26,6 +26,8 @@ struct KernelRoute {
   std::vector<KernelHop> further_hops;
   // With no interface: an unreachable route instead of a throw route.
   bool is_unreachable = false;
+  // The source address of a socket that is bound to none.
+  std::optional<IpAddress> preferred_source;
 
   friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
 };
