@@ -5,44 +5,28 @@ A site has a plan of 8 Mbit/s, a normal channel of 12 Mbit/s with 10 ms of delay
 offered 10 Mbit/s in each direction in turn, so the normal channel is never full. --control sets no rate plan.
 """
 
-import json
 import time
 
 from fixture.runner import IS_CONTROL, format_result, run_test
-from fixture.server_group import Group, Stream, finish_streams
-from fixture.system import log_message, run_command, wait_until
-
-
-def read_byte_count(channel):
-    statistics = json.loads(run_command(f"ip -json -statistics link show {channel.peer}"))[0]["stats64"]
-    return statistics["rx"]["bytes"] + statistics["tx"]["bytes"]
-
-
-def measure_metered_percent(site, direction):
-    start_counts = [read_byte_count(channel) for channel in site.channels]
-    stream = Stream(site, direction, packets_per_second=1250)
-    time.sleep(8)
-    finish_streams([stream], settle_s=2)
-    normal_bytes, metered_bytes = (
-        read_byte_count(channel) - start_count for channel, start_count in zip(site.channels, start_counts)
-    )
-    log_message(f"{direction}: {normal_bytes=} {metered_bytes=}")
-    return round(100 * metered_bytes / (normal_bytes + metered_bytes), 1)
+from fixture.server_group import Group
+from fixture.system import run_command, wait_until
 
 
 def check_metered_share():
     group = Group()
     group.add_servers(1)
     site = group.create_site((10, 100), "" if IS_CONTROL else "--down-mbps 8 --up-mbps 8")
-    with open(group.directory / site.name / "agent.toml", "a") as config_file:
-        config_file.write('policy = "metered"\n')
+    site.set_last_channel_policy("metered")
     for channel in site.channels:
         for device, namespace in ((channel.peer, None), (channel.name, site.namespace)):
             run_command(f"tc qdisc add dev {device} root tbf rate 12mbit burst 16000 latency 60ms", namespace)
     site.start_process()
     wait_until("the site has service", site.has_service)
     time.sleep(2)
-    percents = {direction: measure_metered_percent(site, direction) for direction in ("down", "up")}
+    percents = {
+        direction: site.measure_last_channel_percent(direction, packets_per_second=1250, duration_s=8)
+        for direction in ("down", "up")
+    }
     return max(percents.values()) < 5, format_result("under 5% of the bytes on the metered channel", percents)
 
 
