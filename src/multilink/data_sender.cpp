@@ -25,9 +25,16 @@ constexpr Duration rate_limit_memory = 100ms;
 // The part of a channel's capacity that remains for packets, less a margin for errors of the estimate.
 constexpr double usable_capacity_fraction = 0.93;
 
-bool is_usable_or_in_grace(const Channel& channel, TimePoint now) {
-  return channel.is_usable() ||
-         (channel.is_active() && channel.path.is_probing() && channel.path.get_probing_duration(now) < grace_time);
+bool is_usable_or_in_grace(const Channel& channel, const ChannelSet& channels, TimePoint now) {
+  if (channel.is_usable()) return true;
+  if (!channel.is_active() || !channel.path.is_probing()) return false;
+  const Duration stall_duration = channel.path.get_probing_duration(now);
+  if (stall_duration < grace_time) return true;
+  // One lost receipt stalls a channel for the round trip of a probe. If datagrams still arrive on it, that is no reason
+  // to move to channels with a more expensive policy.
+  return now - channel.last_receive_time < grace_time && stall_duration < grace_time + channel.sender.get_rtt() &&
+         std::ranges::none_of(channels,
+                              [&](const auto& other) { return other->is_usable() && other->policy <= channel.policy; });
 }
 
 ChannelSnapshot make_snapshot(const Channel& channel, TimePoint now) {
@@ -112,7 +119,7 @@ void DataSender::sample_unused_channels(TimePoint now) {
 Schedule DataSender::update_schedule(TimePoint now, bool needs_steady_delay) {
   boost::container::static_vector<ChannelSnapshot, max_channel_count> snapshots;
   for (const auto& channel : channels_) {
-    if (is_usable_or_in_grace(*channel, now)) snapshots.push_back(make_snapshot(*channel, now));
+    if (is_usable_or_in_grace(*channel, channels_, now)) snapshots.push_back(make_snapshot(*channel, now));
   }
   const FlowQueue& queue = source_.get_queue();
   Schedule schedule =
@@ -239,6 +246,7 @@ PacketSource::Context DataSender::prepare_queue(const ChannelSender& fastest, co
   queue_limits_.follow(limits, now - std::exchange(queue_limits_time_, now));
   const TimePoint abandon_before = now - std::max(repair_deadline, 3 * fastest.get_feedback_delay(now));
   QueueLimits current_limits = now < recovery_end_time_ ? QueueLimits{.target = 1000s} : queue_limits_;
+  if (now - outage_end_time_ > max_queue_delay) current_limits.max_delay = max_queue_delay;
   // Otherwise a queue that the rate limit causes would count as short until PreloadBudget stops the preloading.
   if (current_limits.needs_tail_drop) {
     current_limits.target_bytes = static_cast<size_t>(std::min(

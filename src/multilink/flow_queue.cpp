@@ -253,11 +253,13 @@ void FlowQueue::drop_older_than(TimePoint time) {
   if (!batch_.empty() && batch_.front().enqueue_time < time) distribute_batch();
   if (backlogged_flow_count_ == 0) return;
   for (Flow& flow : flows_) {
-    while (!flow.packets.empty() && flow.packets.front().enqueue_time < time) {
-      flow.manager.handle_expired_packet();
-      drop_packet(pop_packet(flow));
-    }
+    while (!flow.packets.empty() && flow.packets.front().enqueue_time < time) drop_expired_packet(flow);
   }
+}
+
+void FlowQueue::drop_expired_packet(Flow& flow) {
+  flow.manager.handle_expired_packet();
+  drop_packet(pop_packet(flow));
 }
 
 void FlowQueue::extract_packets(const std::function<void(ByteView, TimePoint)>& handle_packet) {
@@ -435,6 +437,10 @@ QueuedPacket FlowQueue::pop_managed_packet(Flow& flow, const QueueLimits& limits
   if (has_call) target = min_queue_target;
   while (!flow.packets.empty()) {
     const Duration sojourn = now - flow.packets.front().enqueue_time;
+    if (sojourn > limits.max_delay) {
+      drop_expired_packet(flow);
+      continue;
+    }
     const QueueVerdict verdict = flow.manager.judge_packet(sojourn, flow.bytes, target, now);
     const QueuedPacket packet = pop_packet(flow);
     const bool is_marked = verdict == QueueVerdict::signal_congestion && mark_congestion(packet.get_bytes());

@@ -155,6 +155,7 @@ class FlowQueue {
   QueuedPacket pop_managed_packet(Flow& flow, const QueueLimits& limits, TimePoint now);
   QueuedPacket pop_packet(Flow& flow);
   QueuedPacket pop_packet(RingBuffer<QueuedPacket>& packets);
+  void drop_expired_packet(Flow& flow);
   void drop_packet(const QueuedPacket& packet);
 
   PoolAccount& account_;

@@ -21,6 +21,8 @@ struct QueueLimits {
   size_t target_bytes = 0;
   // A channel uses late binding. A drop at the head of a flow would then discard a packet that it has carried.
   bool needs_tail_drop = false;
+  // A packet that has waited for longer is dropped.
+  Duration max_delay = Duration::max();
 
   // Rises to `current` at once and falls to it over seconds, so that a short stall causes no signal.
   void follow(const QueueLimits& current, Duration elapsed);

@@ -7,7 +7,7 @@ A site with a plan of 0.25 Mbit/s and channels without delay carries 16 flows of
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import Group, Stream, finish_streams
 
 MAX_DELAY_MS = 3300
@@ -29,4 +29,4 @@ def check_queue_delay():
     return max(delays_ms.values()) <= MAX_DELAY_MS, format_result(f"delays of at most {MAX_DELAY_MS} ms", delays_ms)
 
 
-run_test(check_queue_delay, Expected.FAILURE)
+run_test(check_queue_delay)

@@ -9,7 +9,7 @@ no loss.
 import sys
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import Group
 from fixture.system import wait_until
 
@@ -30,4 +30,4 @@ def check_backup_share():
     return max(percents.values()) < 4, format_result("under 4% of the bytes on the second channel", percents)
 
 
-run_test(check_backup_share, Expected.INTERMITTENT_FAILURE)
+run_test(check_backup_share)

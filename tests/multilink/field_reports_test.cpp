@@ -371,6 +371,31 @@ TEST_P(FieldReportTest, AMeteredChannelCarriesOnlyThePartOfARatePlanThatExceedsT
   }
 }
 
+TEST_P(FieldReportTest, RandomLossOnAGeostationaryChannelDoesNotStartTheBackup) {
+  std::vector channels{make_channel(20, 20, 300ms), make_channel(20, 20, 30ms)};
+  channels[1].policy = ChannelPolicy::backup;
+  start(channels);
+  pair->run_for(3s);
+  set_loss(0, 1);
+  add_udp_flow(sender, 0.4, {1000});
+  EXPECT_LT(measure_load(1, 300s), 0.008);
+  pair->set_filter([&](Side side, ChannelIndex channel, ByteView) { return side == sender && channel == 0; });
+  pair->run_for(1500ms);
+  EXPECT_GT(measure_load(1, 2s), 0.38);
+  pair->set_filter({});
+  set_loss(0, 0);
+}
+
+TEST_P(FieldReportTest, NoPacketWaitsForOverThreeSecondsAtARateLimit) {
+  start({make_channel(20, 20, 5ms)});
+  pair->get_owner_link().set_rate_limit(250);
+  pair->get_owner_link().announce_policies(250, std::nullopt, pair->get_time());
+  pair->run_for(2s);
+  for (int index = 0; index < 32; ++index) add_udp_flow(sender, 0.1);
+  pair->run_for(15s);
+  for (const UdpFlow& flow : udp_flows) EXPECT_LT(flow.get_delay(100), 3050ms);
+}
+
 TEST_P(FieldReportTest, UsageCountersSurviveAnOwnerCrash) {
   loses_owner = true;
   start({make_dsl_channel(), make_lte_channel()});
