@@ -12,4 +12,7 @@ stale: in one run the servers sent 1,061 resets, and the sites accepted 49. `Tcp
 **Why no reaction suffices.** The reset takes one round trip and the new handshake another, and the limit is one round trip and 200 ms. A fix needs a
 second connection that is open before the withdrawal and survives it, and so a consistent hash, or an address for each server.
 
+A warning from the group could also meet the limit, if agents then opened a connection every 100 ms until one followed the new route. Every TCP
+channel of the group would have to do that at each change of the routes. It needs a new message, and was not built.
+
 **Test.** `tests/faults/sigterm_stalls_tcp_channels.py` is expected to fail.
