@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 #include <thread>
 
 #include "crypto/keys.h"
@@ -42,6 +43,28 @@ std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
   allocator.check_overlap(pool.ipv4_prefix);
   if (pool.ipv6_prefix) allocator.check_overlap(*pool.ipv6_prefix);
   return pools.size();
+}
+
+// Only a pool that a restore has lost has subscribers already. They keep their shards, and no gateway serves a shard
+// without a pool.
+void check_subscriber_shards(LedgerClient& client, const Pool& new_pool) {
+  std::vector<Pool> pools = read_pools(client);
+  pools.push_back(new_pool);
+  // 0 stands for no shard.
+  std::set<uint32_t> shard_ids{0};
+  for (const Pool& pool : pools) {
+    for (const PoolBlock& block : list_blocks(pool)) shard_ids.insert(to_underlying(block.shard_id));
+  }
+  const PoolBlock addresses{.ipv4_prefix = new_pool.ipv4_prefix};
+  uint32_t highest_missing_id = 0;
+  for (const auto& [id, record] : client.list_bundles()) {
+    if (addresses.contains(record.ipv4_address()) && !shard_ids.contains(record.gateway_id()))
+      highest_missing_id = std::max(highest_missing_id, record.gateway_id());
+  }
+  if (highest_missing_id == 0) return;
+  throw std::runtime_error(fmt::format(
+      "{} has subscribers in shard {}, which no pool would have: use the pool's former --shards or --gateway",
+      new_pool.ipv4_prefix.to_string(), highest_missing_id));
 }
 
 // Returns the lock's entry once its holder has released it, or has had it for the seconds that end its value.
@@ -104,6 +127,7 @@ void add_pool(LedgerClient& client, const Pool& pool) {
   std::vector<std::string> details{"ipv4_prefix=" + pool.ipv4_prefix.to_string()};
   if (pool.ipv6_prefix) details.push_back("ipv6_prefix=" + pool.ipv6_prefix->to_string());
   for (int attempt_count = 0; check_new_pool(client, pool); ++attempt_count) {
+    if (attempt_count == 0) check_subscriber_shards(client, pool);
     if (attempt_count > 0) ImportLock::wait_until_free(client);
     const Transaction::Condition lock = take_route_lock(client, attempt_count);
     const std::optional<size_t> pool_count = check_new_pool(client, pool);

@@ -4,6 +4,7 @@
 
 #include "gateway/fence_report.h"
 #include "gateway/gateway_query.h"
+#include "ledger/fenced_records.h"
 
 namespace stackbond {
 namespace {
@@ -231,6 +232,7 @@ class Gateway::Impl {
     std::optional<GatewayQuery> query = parse_gateway_query(stream_id, message);
     if (!query || options_.thread_index != 0) return false;
     if (query->request->has_capture()) capture_streams_.insert(stream_id);
+    fenced_records_.handle_request(*query->request, query->response);
     extend_query(std::move(*query));
     return true;
   }
@@ -255,6 +257,8 @@ class Gateway::Impl {
   // The accepted connections of standbys, and of clients that capture packets.
   absl::flat_hash_map<StreamId, Shard*> standby_streams_;
   std::set<StreamId> capture_streams_;
+  // Only the first thread has any.
+  FencedRecords fenced_records_;
   std::map<ShardId, Shard::Announcement> announcements_;
   bool has_route_change_ = false;
   Duration shutdown_timeout_{};

@@ -48,6 +48,7 @@ bool QueryService::handle_request(StreamId stream_id, const SecureStream& stream
   query.pending_worker_count = ids_by_worker.size();
   // A worker handles its commands in order, so its answer shows the result.
   for (const management::Fence& fence : request.fences()) apply_fence_(fence, query.response);
+  fenced_records_.handle_request(request, query.response);
   if (request.includes_census()) cache_.fill_census(*query.response.mutable_census());
   if (request.includes_owned_bundle_ids()) fill_owned_ids_(query.response);
   if (request.history_bundle_id() != 0) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "group/partition_cache.h"
+#include "ledger/fenced_records.h"
 #include "server/server_options.h"
 #include "server/shard_witness.h"
 #include "server/worker_messages.h"
@@ -48,6 +49,7 @@ class QueryService {
   RecordSource fill_record_page_;
   BundleSource fill_owned_ids_;
   FenceHandler apply_fence_;
+  FencedRecords fenced_records_;
   ShardWitness witness_;
   StreamAcceptor acceptor_;
   // A connection has one query at a time.

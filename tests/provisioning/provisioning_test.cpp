@@ -298,6 +298,18 @@ TEST(PrefixRange, TextPrefixesCoverEveryOverlappingPrefix) {
   EXPECT_GT(overlap_count, 2000);
 }
 
+TEST_F(Provisioning, RejectsALostPoolWithoutTheShardsOfItsSubscribers) {
+  Pool pool{*IpPrefix::parse("10.0.0.0/24"), {}, {}, 4};
+  add_pool(client_, pool);
+  add_names({"a", "b", "c"});
+  store_.apply_transaction({.writes = {{std::string(pool_prefix) + "0", std::nullopt}}});
+  pool.shard_count = 2;
+  EXPECT_THAT([&] { add_pool(client_, pool); }, ThrowsMessage<std::runtime_error>(HasSubstr("subscribers in shard 3")));
+  add_pool(client_, make_pool("10.1.0.0/24", 1));
+  pool.shard_count = 4;
+  EXPECT_NO_THROW(add_pool(client_, pool));
+}
+
 TEST_F(Provisioning, RejectsInvalidAndOverlappingPools) {
   for (const Pool& pool :
        {make_pool("10.0.0.1/24"), make_pool("10.0.0.0/31"), make_pool("0.0.0.0/0"), make_pool("2001:db8::/16"),

@@ -6,6 +6,7 @@
 #include "ctl/setup/group_survey.h"
 #include "ctl/setup/lineage.h"
 #include "gateway/notice_reader.h"
+#include "ledger/fenced_records.h"
 #include "ledger/keys.h"
 #include "ledger/record_page.h"
 #include "ledger/settings_copy.h"
@@ -569,6 +570,30 @@ TEST_F(RestoreTest, ErasesAServerInASecondRestoreOnlyIfTheFirstHadReachedItsRevi
   // The copy predates a restore that the backup follows.
   backup_[std::string(lineage_key)] = derive_lineage({}, {}, 9).SerializeAsString();
   EXPECT_TRUE(is_server_kept(derive_lineage({.revision = 20}, {}, 7), 900));
+}
+
+TEST_F(RestoreTest, KeepsAConfirmedSuspensionUnlessTheBundleHasALaterEpoch) {
+  ledger::BundleRecord record = make_record("farm", first_address, 6);
+  management::Request request;
+  for (const Revision revision : {41, 40}) {
+    record.set_is_suspended(revision == 41);
+    management::Fence& fence = *request.add_fences();
+    fence.set_bundle_id(1);
+    fence.set_epoch(record.epoch());
+    fence.set_record(record.SerializeAsString());
+    fence.set_revision(revision);
+  }
+  request.mutable_record_request();
+  management::Response response;
+  FencedRecords().handle_request(request, response);
+  knowledge_.records = {response.record_page().records().begin(), response.record_page().records().end()};
+  add_knowledge(1, make_record("farm", first_address, 5), 30);
+  add_knowledge(1, make_record("", first_address, 6), 0);
+  reconcile();
+  EXPECT_TRUE(get_record(1).is_suspended());
+  add_knowledge(1, make_record("", first_address, 7), 0);
+  reconcile();
+  EXPECT_FALSE(get_record(1).is_suspended());
 }
 
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {

@@ -5,24 +5,40 @@
 #include <thread>
 
 #include "ctl/cli/subscriber_usage.h"
+#include "ledger/keys.h"
+#include "wire/secure_stream.h"
 
 namespace stackbond::ctl {
 namespace {
 
 // A server's limit.
 constexpr int max_request_bundle_count = 500;
+constexpr size_t max_request_size = max_stream_message_size / 2;
 constexpr Duration retry_interval = 100ms;
 
-Exchange make_fence_exchange(const BundleRecords& records) {
+Exchange make_fence_exchange(LedgerClient& client, const BundleRecords& records) {
+  std::vector<std::string> keys;
+  for (const auto& [id, record] : records) keys.push_back(make_bundle_key(id));
+  const std::vector<KeyValue> entries = client.read_keys(keys);
+  auto entry = entries.begin();
   std::vector<management::Request> requests;
+  size_t request_size = 0;
   for (const auto& [id, record] : records) {
-    if (requests.empty() || requests.back().bundle_ids_size() == max_request_bundle_count) requests.emplace_back();
+    if (requests.empty() || requests.back().bundle_ids_size() == max_request_bundle_count ||
+        request_size > max_request_size) {
+      requests.emplace_back();
+      request_size = 0;
+    }
     requests.back().add_bundle_ids(to_underlying(id));
     management::Fence& fence = *requests.back().add_fences();
     fence.set_bundle_id(to_underlying(id));
     fence.set_epoch(record.epoch());
     fence.set_ipv4_address(record.ipv4_address());
     fence.set_ipv6_prefix(record.ipv6_prefix());
+    fence.set_record(entry->value);
+    fence.set_revision(entry->revision);
+    request_size += fence.ByteSizeLong();
+    ++entry;
   }
   return [requests = std::move(requests)](ManagementConnection& connection) {
     management::Response response;
@@ -32,7 +48,7 @@ Exchange make_fence_exchange(const BundleRecords& records) {
 }
 
 // Removes from `records` those whose holder has confirmed the fence.
-void confirm_at_gateways(const Context& context, const GroupView& group, BundleRecords& records,
+void confirm_at_gateways(Context& context, const GroupView& group, BundleRecords& records,
                          std::vector<std::string>& causes) {
   std::map<std::pair<std::string, std::string>, BundleRecords> records_by_gateway;
   for (const auto& [id, record] : records) {
@@ -40,8 +56,9 @@ void confirm_at_gateways(const Context& context, const GroupView& group, BundleR
       records_by_gateway[{gateway->name, gateway->address}][id] = record;
   }
   for (const auto& [gateway, held_records] : records_by_gateway) {
-    const OptionalResponse response =
-        run_exchanges(context, {{gateway.first, gateway.second}}, make_fence_exchange(held_records), causes).front();
+    const OptionalResponse response = run_exchanges(context, {{gateway.first, gateway.second}},
+                                                    make_fence_exchange(context.ledger, held_records), causes)
+                                          .front();
     if (!response) continue;
     for (const management::BundleCounters& counters : response->bundle_counters()) {
       const auto entry = held_records.find(BundleId{counters.bundle_id()});
@@ -54,13 +71,14 @@ void confirm_at_gateways(const Context& context, const GroupView& group, BundleR
 
 // Removes from `records` those of which no server can have an earlier epoch. Any server may, because the gateway's
 // fence is all that stops an owner that was replaced. An evicted server may still run.
-void confirm_at_servers(const Context& context, const GroupView& group, BundleRecords& records,
+void confirm_at_servers(Context& context, const GroupView& group, BundleRecords& records,
                         std::vector<std::string>& causes) {
   std::vector<QueryTarget> targets;
   for (const auto& [id, member] : group.members) {
     if (!member.has_left()) targets.push_back({member.name(), member.control_address()});
   }
-  const std::vector<OptionalResponse> responses = run_exchanges(context, targets, make_fence_exchange(records), causes);
+  const std::vector<OptionalResponse> responses =
+      run_exchanges(context, targets, make_fence_exchange(context.ledger, records), causes);
   std::set<BundleId> held_ids;
   for (size_t index = 0; index < targets.size(); ++index) {
     if (!responses[index]) return;

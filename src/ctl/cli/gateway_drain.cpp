@@ -55,6 +55,11 @@ void wait_until_drained(const Context& context, const Gateways::value_type& gate
   }
 }
 
+bool is_shard_holder(LedgerClient& client, GatewayId gateway_id) {
+  return std::ranges::any_of(GroupView(client).shards,
+                             [&](const auto& entry) { return entry.second.holder_id() == to_underlying(gateway_id); });
+}
+
 }  // namespace
 
 std::optional<Report> drain_gateway(Context& context, const std::string& name, DrainOptions options) {
@@ -63,9 +68,13 @@ std::optional<Report> drain_gateway(Context& context, const std::string& name, D
   if (gateway == gateways.end()) return std::nullopt;
   Report report;
   bool is_running = false;
+  bool is_unconfirmed = false;
   commit_drain(context.ledger, make_drain_key(gateway->first), [&] {
     report.warnings.clear();
     is_running = query_gateway(context, *gateway, report.warnings).has_value();
+    is_unconfirmed = !is_running && is_shard_holder(context.ledger, gateway->first);
+    if (is_unconfirmed && !options.is_forced)
+      throw std::runtime_error(fmt::format("{} holds shards and does not answer; --force drains it anyway", name));
     if (!is_running || options.is_forced) return;
     const std::set<std::string> drain_keys = list_drain_keys(context.ledger);
     const auto is_successor = [&](const auto& entry) {
@@ -78,7 +87,7 @@ std::optional<Report> drain_gateway(Context& context, const std::string& name, D
         fmt::format("no other gateway is ready to take the shards of {}; --force drains it once one is", name));
   });
   if (is_running && options.should_wait) wait_until_drained(context, *gateway);
-  const char* state = is_running && !options.should_wait ? "draining" : "drained";
+  const char* state = is_unconfirmed || (is_running && !options.should_wait) ? "draining" : "drained";
   report.json = {{"name", name}, {"state", state}};
   report.text = fmt::format("{} is {}\n", name, state);
   return report;

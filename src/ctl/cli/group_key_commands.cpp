@@ -20,10 +20,9 @@ std::string get_column_name(size_t key_index) { return fmt::format("key_{}", key
 // A process answers a request under any of its keys, and the answer is under its primary key.
 std::string probe_key(const Context& context, const QueryTarget& target, size_t key_index) {
   const auto is_answered = [&](const GroupKeyring& keyring) {
-    const std::optional<SocketAddress> address = SocketAddress::parse(target.address);
     try {
-      if (address) query_management(*address, keyring, {}, context.query_timeout);
-      return address.has_value();
+      check_responder(target, query_management(parse_target_address(target), keyring, {}, context.query_timeout));
+      return true;
     } catch (const std::runtime_error&) {
       return false;
     }
@@ -48,7 +47,7 @@ std::vector<QueryTarget> list_processes(LedgerClient& client) {
     if (!member.is_evicted()) targets.push_back({member.name(), member.control_address()});
   }
   for (const auto& [gateway_id, gateway] : client.list_gateways())
-    targets.push_back({gateway.name(), gateway.trunk_address()});
+    targets.push_back({gateway.name(), gateway.trunk_address(), gateway_id});
   return targets;
 }
 

@@ -19,6 +19,12 @@ void add_record(const KeyValue& entry, std::string_view prefix, std::map<Id, Rec
 
 }  // namespace
 
+void check_responder(const QueryTarget& target, const management::Response& response) {
+  const uint32_t responder_id = response.gateway().gateway_id();
+  if (target.gateway_id != GatewayId{} && responder_id != 0 && responder_id != to_underlying(target.gateway_id))
+    throw std::runtime_error(fmt::format("the gateway with id {} has its address", responder_id));
+}
+
 std::vector<OptionalResponse> query_concurrently(
     const std::vector<QueryTarget>& targets,
     const std::function<management::Response(const SocketAddress&)>& query_address,
@@ -32,10 +38,7 @@ std::vector<OptionalResponse> query_concurrently(
   for (size_t index = 0; index < targets.size(); ++index) {
     try {
       management::Response response = futures[index].get();
-      const GatewayId expected_id = targets[index].gateway_id;
-      const uint32_t responder_id = response.gateway().gateway_id();
-      if (expected_id != GatewayId{} && responder_id != 0 && responder_id != to_underlying(expected_id))
-        throw std::runtime_error(fmt::format("the gateway with id {} has its address", responder_id));
+      check_responder(targets[index], response);
       responses[index] = std::move(response);
     } catch (const std::runtime_error& error) {
       warnings.push_back(fmt::format("{} is unreachable: {}", targets[index].name, error.what()));

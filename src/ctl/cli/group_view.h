@@ -76,4 +76,7 @@ inline Json to_sorted_json(const google::protobuf::Map<std::string, uint64_t>& c
   return std::map<std::string, uint64_t>(counters.begin(), counters.end());
 }
 
+// Throws std::runtime_error if `response` is from another gateway than target.gateway_id.
+void check_responder(const QueryTarget& target, const management::Response& response);
+
 }  // namespace stackbond::ctl

@@ -8,6 +8,7 @@
 #include "ctl/setup/cluster_creation.h"
 #include "ctl/setup/group_survey.h"
 #include "ctl/setup/lineage.h"
+#include "ctl/setup/member_records.h"
 #include "ledger/keys.h"
 #include "ledger/settings_copy.h"
 #include "monitoring/management_client.h"
@@ -141,8 +142,11 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   }
   // A silent process is found before anything is changed, but the records are read only after the last commit.
   check_group_reachable(backup.contents, survey_options);
+  // Only two servers have each record, and a remaining member has all of them until stage_cluster() stops it.
+  auto member_records = read_member_records(access.config.ledger, access.query_timeout, access.ledger_timeout);
   creation.stage_cluster(supervisor::RESTORING);
-  const GroupKnowledge knowledge = survey_group(backup.contents, survey_options);
+  GroupKnowledge knowledge = survey_group(backup.contents, survey_options);
+  std::ranges::move(member_records, std::back_inserter(knowledge.records));
   ChangeStamp stamp = create_change_stamp();
   stamp.earliest_time = backup.creation_time;
   stamp.actor = "restore by " + stamp.actor;

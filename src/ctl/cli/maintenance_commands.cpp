@@ -134,15 +134,21 @@ Report run_drain(Context& context, const std::string& name, DrainOptions options
   const ServerId server_id = find_server(members, name);
   Report report;
   bool is_running = false;
+  bool is_unconfirmed = false;
   commit_drain(context.ledger, make_drain_key(server_id), [&] {
     report.warnings.clear();
     const Statuses statuses = query_servers(context, members, report.warnings);
     is_running = statuses.contains(server_id);
+    is_unconfirmed = !is_running && !members.at(server_id).is_evicted();
+    if (is_unconfirmed && !options.is_forced) {
+      throw std::runtime_error(
+          fmt::format("{} is a member and does not answer, so it may own bundles; --force drains it anyway", name));
+    }
     if (is_running && !options.is_forced)
       check_free_slots(members, statuses, list_drain_keys(context.ledger), server_id);
   });
   if (is_running && options.should_wait) wait_until_drained(context, server_id, members.at(server_id));
-  const char* state = is_running && !options.should_wait ? "draining" : "drained";
+  const char* state = is_unconfirmed || (is_running && !options.should_wait) ? "draining" : "drained";
   report.json = {{"name", name}, {"state", state}};
   report.text = fmt::format("{} is {}\n", name, state);
   return report;

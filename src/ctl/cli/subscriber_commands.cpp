@@ -88,11 +88,15 @@ std::string confirm_subscriber_fences(Context& context, const std::vector<Subscr
 std::string confirm_changes(Context& context, const std::vector<SubscriberChange>& changes,
                             const std::vector<Subscriber>& subscribers) {
   std::vector<Subscriber> stopped_subscribers;
+  std::vector<Subscriber> resumed_subscribers;
   for (size_t index = 0; index < changes.size(); ++index) {
     const SubscriberChange& change = changes[index];
     if (change.is_suspended.value_or(false) || change.revokes_current_key || change.ipv4_address)
       stopped_subscribers.push_back(subscribers[index]);
+    if (!change.is_suspended.value_or(true)) resumed_subscribers.push_back(subscribers[index]);
   }
+  // This replaces the suspension in the FencedRecords of the processes that have confirmed it. A failure is no error.
+  confirm_fences(context, resumed_subscribers, 0s);
   return confirm_subscriber_fences(context, stopped_subscribers);
 }
 

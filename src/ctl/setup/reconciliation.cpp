@@ -35,7 +35,7 @@ constexpr int64_t skipped_identifiers_per_second = 100;
 constexpr int64_t fast_skip_duration_s = std::chrono::days(2) / 1s;
 
 // In ascending order of trust.
-enum class Source { backup, gateway, server };
+enum class Source { backup, fence, gateway, server };
 
 struct MergedRecord {
   BundleId id{};
@@ -45,7 +45,7 @@ struct MergedRecord {
   // The latest copy with a revision that shows the bindings of `record`, or null if none is newer than the backup.
   const management::CachedRecord* binding_copy = nullptr;
   uint32_t highest_epoch = 0;
-  // Among the running processes' copies, apart from epoch 0.
+  // Among the running processes' copies, apart from epoch 0 and those of fences.
   uint32_t lowest_epoch = UINT32_MAX;
   // The highest epoch at which a gateway's copy has no address.
   uint32_t unbound_epoch = 0;
@@ -74,9 +74,11 @@ bool is_from_gateway(const management::CachedRecord& cached) { return cached.rev
 // Each restore raises every epoch, so the revisions of two copies with the same epoch are those of one cluster.
 void merge_server_record(MergedRecord& merged, const ledger::BundleRecord& record,
                          const management::CachedRecord& cached) {
-  if (std::pair(record.epoch(), cached.revision()) <= std::pair(merged.record.epoch(), merged.revision)) return;
+  const Source source = cached.is_from_fence() ? Source::fence : Source::server;
+  const auto order = std::pair(record.epoch(), cached.revision()) <=> std::pair(merged.record.epoch(), merged.revision);
+  if (std::is_lt(order) || (std::is_eq(order) && merged.source != Source::fence)) return;
   merged.record = record;
-  merged.source = Source::server;
+  merged.source = source;
   merged.revision = cached.revision();
   merged.binding_copy = &cached;
 }
@@ -162,7 +164,8 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
     if (cached.shard_id() != 0) record.set_gateway_id(cached.shard_id());
     MergedRecord& merged = records[cached.bundle_id()];
     merged.highest_epoch = std::max(merged.highest_epoch, record.epoch());
-    if (record.epoch() != 0) merged.lowest_epoch = std::min(merged.lowest_epoch, record.epoch());
+    if (record.epoch() != 0 && !cached.is_from_fence())
+      merged.lowest_epoch = std::min(merged.lowest_epoch, record.epoch());
     merged.has_copy_of_backup_epoch |=
         !merged.backup_record.name().empty() && record.epoch() == merged.backup_record.epoch();
     if (is_from_gateway(cached)) {
@@ -172,6 +175,11 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
     } else {
       merge_server_record(merged, record, cached);
     }
+  }
+  for (auto& [id, merged] : records) {
+    // No watch updates a fence's copy, and a suspended subscriber gets no new owner.
+    if (merged.source == Source::fence && merged.record.epoch() < merged.highest_epoch)
+      merged.record.clear_is_suspended();
   }
   merge_gateway_prefixes(records, knowledge);
   for (const auto& [id, record] : gateway_records) merge_gateway_record(records[id], record);
