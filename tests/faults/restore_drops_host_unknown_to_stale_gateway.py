@@ -8,7 +8,8 @@ ledger is restored with only the gateway running. With --control, the gateway lo
 import os
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import create_group, list_server_names
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import run_command, wait_until
 
 # The hosts share a network namespace, so the filter identifies the gateway by its process's group id.
@@ -21,14 +22,8 @@ def block_gateway_ledger_access(group: Group) -> None:
     wait_until("the gateway lacks the ledger", lambda: "quorum" in str(group.run_ctl("status")["problems"]))
 
 
-def list_server_names(group: Group) -> list[str]:
-    return sorted(row["name"] for row in group.run_ctl("show servers")["servers"])
-
-
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server"], 2: ["gateway"], 3: ["server"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ["ledger", "server"], 2: ["gateway"], 3: ["server"]}, "100.64.0.0/16 --shards 2")
     os.setgid(GATEWAY_GROUP_ID)
     group.start_services("gateway")
     os.setgid(0)

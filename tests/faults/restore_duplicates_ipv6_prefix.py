@@ -6,20 +6,18 @@ After the backup, a subscriber moves from a pool with IPv6 to one without. With 
 
 import time
 
-from fixture.ledger_group import CORE_IPV6_ADDRESS, Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
+from fixture.ledger_group import CORE_IPV6_ADDRESS
+from fixture.restore import ALL_ROLES, connect_site, create_group
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import poll_until, run_command
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger"], 3: ["ledger"]})
-    group.run_ctl("pool add 100.64.0.0/24 --ipv6 2001:db8:100::/56")
+    group = create_group({1: ALL_ROLES, 2: ["ledger"], 3: ["ledger"]}, "100.64.0.0/24 --ipv6 2001:db8:100::/56")
     group.add_subscriber("farm")
     group.run_ctl("pool add 100.65.0.0/24")
     group.start_data_plane()
-    group.start_site("farm")
-    group.wait_for_traffic("farm")
+    connect_site(group, "farm")
     group.run_ctl("ledger backup backup")
     if not IS_CONTROL:
         group.run_ctl("subscriber set farm --address 100.65.0.9")
@@ -38,8 +36,7 @@ def check_promise() -> tuple[bool, str]:
     newcomers = [group.add_subscriber(f"new{index}") for index in range(12)]
     duplicates = [row["name"] for row in newcomers if row["ipv6_prefix"] and row["ipv6_prefix"] == farm["ipv6_prefix"]]
     for name in duplicates:
-        group.start_site(name)
-        group.wait_for_traffic(name)
+        connect_site(group, name)
         time.sleep(3)
         for site in ("farm", name):
             has_ipv6 = poll_until(lambda: group.can_ping(site, destination=CORE_IPV6_ADDRESS), 3)

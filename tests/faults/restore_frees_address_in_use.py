@@ -7,8 +7,8 @@ runs before both changes.
 
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
+from fixture.restore import ALL_ROLES, connect_site, create_group
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import poll_until, run_command
 
 # The quarantine of 150 s, and a margin.
@@ -16,13 +16,10 @@ QUARANTINE_TIME_S = 160
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger"], 3: ["ledger"]})
-    group.run_ctl("pool add 100.64.0.0/24 --shards 1")
+    group = create_group({1: ALL_ROLES, 2: ["ledger"], 3: ["ledger"]}, "100.64.0.0/24 --shards 1")
     address = group.add_subscriber("farm")["address"]
     group.start_data_plane()
-    group.start_site("farm")
-    group.wait_for_traffic("farm")
+    connect_site(group, "farm")
     if IS_CONTROL:
         group.run_ctl("ledger backup backup")
     group.run_ctl("subscriber set farm --address 100.64.0.99")
@@ -42,8 +39,7 @@ def check_promise() -> tuple[bool, str]:
     time.sleep(QUARANTINE_TIME_S)
     group.wait_for_traffic("farm")
     group.add_subscriber("mill")
-    group.start_site("mill")
-    group.wait_for_traffic("mill")
+    connect_site(group, "mill")
     time.sleep(2)
     for name in ("farm", "mill"):
         has_traffic = poll_until(lambda: group.can_ping(name), 3)

@@ -7,17 +7,15 @@ another subscriber asks for the prefix at once. With --control, the server runs 
 
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import run_command, wait_until
 
 PREFIX = "203.0.113.0/28"
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "gateway"], 2: ["server"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ["ledger", "gateway"], 2: ["server"]}, "100.64.0.0/16 --shards 2")
     group.add_subscriber("farm")
     group.add_subscriber("mill")
     group.start_data_plane()

@@ -6,15 +6,13 @@ With --control, the ledger is not lost and not restored.
 
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
+from fixture.restore import ALL_ROLES, create_group
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import wait_until
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger"], 3: ["ledger"]})
-    group.run_ctl("pool add 100.64.0.0/24 --shards 1")
+    group = create_group({1: ALL_ROLES, 2: ["ledger"], 3: ["ledger"]}, "100.64.0.0/24 --shards 1")
     freed_address = group.add_subscriber("former")["address"]
     group.add_subscriber("farm")
     group.start_data_plane()

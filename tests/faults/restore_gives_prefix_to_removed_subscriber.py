@@ -6,12 +6,12 @@ its prefix after the quarantine. The ledger, server 1, and the holder and standb
 the standby keeps running.
 """
 
-import os
 import signal
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import ALL_ROLES, block_ledger_access, connect_site, create_group, start_filterable_services
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import run_command, wait_until
 
 PREFIX = "203.0.113.0/28"
@@ -19,9 +19,6 @@ SHARD_COUNT = 8
 GATEWAY_IDS = (1, 3, 4)
 PLACEMENT_TIME_S = 10
 QUARANTINE_TIME_S = 150
-# The hosts share a network namespace, so the filter identifies server 2 by its process's group id.
-SERVER_GROUP_ID = 4701
-RULE = f"meta skgid {SERVER_GROUP_ID} tcp dport 2379 reject with tcp reset"
 
 
 def write_gateway_files(group: Group, host_id: int) -> None:
@@ -44,16 +41,14 @@ def make_address(shard: int) -> str:
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["server"], 3: ["server"], 4: ["server"]})
-    group.run_ctl(f"pool add 100.64.0.0/16 --shards {SHARD_COUNT}")
+    group = create_group(
+        {1: ALL_ROLES, 2: ["server"], 3: ["server"], 4: ["server"]}, f"100.64.0.0/16 --shards {SHARD_COUNT}"
+    )
     for host_id in GATEWAY_IDS:
         write_gateway_files(group, host_id)
     group.start_services("gateway", *GATEWAY_IDS)
     group.start_services("server", 1)
-    os.setgid(SERVER_GROUP_ID)
-    group.start_services("server", 2)
-    os.setgid(0)
+    start_filterable_services(group, "server", 2)
     group.wait_for_data_plane()
     # The gateways move shards for some seconds after their start.
     time.sleep(PLACEMENT_TIME_S)
@@ -64,15 +59,13 @@ def check_promise() -> tuple[bool, str]:
     group.add_subscriber("farm", f"--address {make_address(farm_shard)}")
     group.run_ctl("ledger backup backup")
     group.add_subscriber("mill", f"--address {make_address(1)} --routed-prefixes {PREFIX}")
-    run_command(["nft", f"table inet test {{ chain output {{ type filter hook output priority 0; {RULE}; }}; }}"])
-    wait_until("server 2 lacks the ledger", lambda: "ledger request failed" in group.read_log("server-2"))
+    block_ledger_access(group, "server-2")
     group.run_ctl("subscriber remove mill")
     time.sleep(QUARANTINE_TIME_S)
     command = f"subscriber set farm --routed-prefixes {PREFIX}"
     wait_until("the quarantine ends", lambda: group.try_ctl(command).returncode == 0)
     run_command(f"ip route add {make_address(farm_shard)} dev sbcore{holder_ids[farm_shard]}")
-    group.start_site("farm")
-    group.wait_for_traffic("farm")
+    connect_site(group, "farm")
     # The ledger stops first, so that no takeover is committed.
     group.services["ledger-1"].send_stop_signal(signal.SIGKILL)
     group.stop_services("server-1", *(f"gateway-{host_id}" for host_id in crashed_ids[:1 if IS_CONTROL else 2]))

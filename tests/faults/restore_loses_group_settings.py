@@ -9,7 +9,8 @@ import json
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
+from fixture.restore import ALL_ROLES, connect_site, create_group
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import run_command
 
 
@@ -19,13 +20,10 @@ def read_site_policy(group: Group) -> object:
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger", "server"], 3: ["ledger", "server"]})
-    group.run_ctl("pool add 100.64.0.0/16")
+    group = create_group({1: ALL_ROLES, 2: ["ledger", "server"], 3: ["ledger", "server"]})
     group.add_subscriber("farm")
     group.start_data_plane()
-    group.start_site("farm")
-    group.wait_for_traffic("farm")
+    connect_site(group, "farm")
     group.run_ctl("ledger backup backup")
     group.run_ctl("outage-policy set --fallback-after 60")
     group.run_ctl("history prune --retention-days 730")

@@ -7,15 +7,13 @@ fails with the ledger, so the restore loses the pool. With --control, the new po
 
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import poll_until
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "gateway"], 2: ["server"]})
-    group.run_ctl("pool add 100.64.0.0/24")
+    group = create_group({1: ["ledger", "gateway"], 2: ["server"]}, "100.64.0.0/24")
     group.start_data_plane()
     group.run_ctl("ledger backup backup")
     group.run_ctl(f"pool add 100.65.0.0/16 {'--shards 4' if IS_CONTROL else ''}")

@@ -6,20 +6,18 @@ A subscriber is added, carries traffic and is removed, all after the backup. Wit
 
 import time
 
-from fixture.ledger_group import CORE_ADDRESS, Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.ledger_group import CORE_ADDRESS
+from fixture.restore import connect_site, create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import run_command, wait_until
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "gateway"], 2: ["server"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ["ledger", "gateway"], 2: ["server"]}, "100.64.0.0/16 --shards 2")
     group.start_data_plane()
     group.run_ctl("ledger backup backup")
     group.add_subscriber("mill")
-    group.start_site("mill", 2)
-    group.wait_for_traffic("mill")
+    connect_site(group, "mill", 2)
     run_command(f"ping -q -f -c 200 -s 972 -I stackbond0 {CORE_ADDRESS}", "mill")
     time.sleep(1)
     if not IS_CONTROL:

@@ -7,24 +7,17 @@ running.
 
 import time
 
-from fixture.ledger_group import CORE_ADDRESS, Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
+from fixture.ledger_group import CORE_ADDRESS
+from fixture.restore import connect_site, create_group, read_usage
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import run_command
 
 
-def read_usage(group: Group) -> tuple[int, int]:
-    row = group.run_ctl("subscriber usage")["usage"][0]
-    return row["up_bytes"], row["down_bytes"]
-
-
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "gateway"], 2: ["ledger", "server"], 3: ["ledger", "server"]})
-    group.run_ctl("pool add 100.64.0.0/16")
+    group = create_group({1: ["ledger", "gateway"], 2: ["ledger", "server"], 3: ["ledger", "server"]})
     group.add_subscriber("farm")
     group.start_data_plane()
-    group.start_site("farm", 2)
-    group.wait_for_traffic("farm")
+    connect_site(group, "farm", 2)
     time.sleep(2)
     group.run_ctl("ledger backup backup")
     run_command(f"ip netns exec farm ping -q -i 0.002 -s 1000 -c 2000 {CORE_ADDRESS}")

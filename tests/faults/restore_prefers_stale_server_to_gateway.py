@@ -5,44 +5,33 @@ Server 2 loses its access to the ledger. The subscriber mill is then removed, an
 the quarantine. Server 1 crashes with the ledger. With --control, server 2 is also stopped during the restore.
 """
 
-import os
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
-from fixture.system import run_command, wait_until
+from fixture.restore import block_ledger_access, connect_site, create_group, start_filterable_services
+from fixture.runner import IS_CONTROL, compare_values, run_test
+from fixture.system import wait_until
 
 BINDINGS = ("100.64.0.10", "203.0.113.0/28")
 BINDING_OPTIONS = f"--address {BINDINGS[0]} --routed-prefixes {BINDINGS[1]}"
 QUARANTINE_TIME_S = 150
-# The hosts share a network namespace, so the filter identifies server 2 by its process's group id.
-SERVER_GROUP_ID = 4701
-RULE = f"meta skgid {SERVER_GROUP_ID} tcp dport 2379 reject with tcp reset"
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server"], 2: ["server"], 3: ["gateway"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ["ledger", "server"], 2: ["server"], 3: ["gateway"]}, "100.64.0.0/16 --shards 2")
     group.add_subscriber("farm")
     group.start_services("gateway")
     group.start_services("server", 1)
-    os.setgid(SERVER_GROUP_ID)
-    group.start_services("server", 2)
-    os.setgid(0)
+    start_filterable_services(group, "server", 2)
     group.wait_for_data_plane()
     group.run_ctl("ledger backup backup")
     group.add_subscriber("mill", BINDING_OPTIONS)
-    group.start_site("mill", 2)
-    group.wait_for_traffic("mill")
+    connect_site(group, "mill", 2)
     group.stop_services("agent-mill")
-    run_command(["nft", f"table inet test {{ chain output {{ type filter hook output priority 0; {RULE}; }}; }}"])
-    wait_until("server 2 lacks the ledger", lambda: "ledger request failed" in group.read_log("server-2"))
+    block_ledger_access(group, "server-2")
     group.run_ctl("subscriber remove mill")
     time.sleep(QUARANTINE_TIME_S)
     wait_until("the quarantine ends", lambda: group.try_ctl(f"subscriber set farm {BINDING_OPTIONS}").returncode == 0)
-    group.start_site("farm")
-    group.wait_for_traffic("farm")
+    connect_site(group, "farm")
     group.stop_services("server-1", *(["server-2"] if IS_CONTROL else []))
     group.erase_ledger()
     print(group.try_ctl("ledger restore backup --stopped 10.0.0.1 --stopped 10.0.0.2").stderr)

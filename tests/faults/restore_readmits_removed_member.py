@@ -8,14 +8,12 @@ with its enabled service, and is switched off again. Then member 2 fails. With -
 import signal
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import ALL_ROLES, create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger"], 3: ["ledger"]})
-    group.run_ctl("pool add 100.64.0.0/16")
+    group = create_group({1: ALL_ROLES, 2: ["ledger"], 3: ["ledger"]})
     group.start_data_plane()
     group.run_ctl("ledger backup backup")
     group.stop_services("ledger-3")

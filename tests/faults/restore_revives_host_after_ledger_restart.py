@@ -8,8 +8,8 @@ ledger is lost, and restored with server 1 and the gateway running. With --contr
 import signal
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import ALL_ROLES, create_group, list_server_names
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import wait_until
 
 # A watch that has reported nothing for 60 s reads a snapshot when it reconnects.
@@ -17,14 +17,8 @@ WATCH_IDLE_TIME_S = 61
 WATCH_RESTART_TIME_S = 5
 
 
-def list_server_names(group: Group) -> list[str]:
-    return sorted(row["name"] for row in group.run_ctl("show servers")["servers"])
-
-
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["server"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ALL_ROLES, 2: ["server"]}, "100.64.0.0/16 --shards 2")
     group.start_data_plane()
     group.stop_services("server-2", signal_number=signal.SIGTERM)
     group.run_ctl("ledger backup backup")

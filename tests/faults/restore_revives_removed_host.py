@@ -8,7 +8,8 @@ import signal
 import time
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import ALL_ROLES, create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 
 
 def list_servers(group: Group) -> dict[str, str]:
@@ -16,9 +17,7 @@ def list_servers(group: Group) -> dict[str, str]:
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["server"], 3: ["server"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ALL_ROLES, 2: ["server"], 3: ["server"]}, "100.64.0.0/16 --shards 2")
     group.add_subscriber("farm")
     group.start_data_plane()
     group.run_ctl("ledger backup backup")

@@ -10,16 +10,14 @@ import shutil
 import time
 from ipaddress import ip_network
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import ALL_ROLES, create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 
 INDEXES = range(16)
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger", "server"], 3: ["ledger", "server"]})
-    group.run_ctl("pool add 100.64.0.0/16")
+    group = create_group({1: ALL_ROLES, 2: ["ledger", "server"], 3: ["ledger", "server"]})
     group.start_data_plane()
     for index in INDEXES:
         group.add_subscriber(f"old{index}", f"--routed-prefixes 203.0.113.{16 * index}/29")

@@ -10,17 +10,15 @@ import shutil
 import signal
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import ALL_ROLES, create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import run_command
 
 RULE = "ip daddr 10.0.0.3 tcp dport 4701 reject with tcp reset"
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server"], 2: ["ledger", "server"], 3: ["ledger", "server", "gateway"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ["ledger", "server"], 2: ["ledger", "server"], 3: ALL_ROLES}, "100.64.0.0/16 --shards 2")
     group.start_data_plane()
     if not IS_CONTROL:
         group.stop_services("server-3", signal_number=signal.SIGTERM)

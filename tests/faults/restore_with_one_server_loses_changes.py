@@ -7,14 +7,12 @@ start again before the restore. With --control, only the ledger members of the t
 
 import time
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import ALL_ROLES, create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger", "server"], 3: ["ledger", "server"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ALL_ROLES, 2: ["ledger", "server"], 3: ["ledger", "server"]}, "100.64.0.0/16 --shards 2")
     group.import_subscribers("old", 12)
     group.start_data_plane()
     group.run_ctl("ledger backup backup")

@@ -5,14 +5,12 @@ No server or gateway runs during either restore. With --control, the second rest
 """
 
 
-from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, run_test
+from fixture.restore import ALL_ROLES, connect_site, create_group
+from fixture.runner import IS_CONTROL, run_test
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["ledger"], 3: ["ledger"]})
-    group.run_ctl("pool add 100.64.0.0/16")
+    group = create_group({1: ALL_ROLES, 2: ["ledger"], 3: ["ledger"]})
     group.add_subscriber("farm")
     group.start_data_plane()
     group.run_ctl("ledger backup backup")
@@ -25,8 +23,7 @@ def check_promise() -> tuple[bool, str]:
             group.run_ctl("ledger backup backup")
         group.start_data_plane()
         group.add_subscriber(name)
-        group.start_site(name)
-        group.wait_for_traffic(name)
+        connect_site(group, name)
         bundle = group.run_ctl(f"show bundle {name}")
         terms[name] = {"id": bundle["id"], "epoch": bundle["epoch"]}
     return terms["mill"]["id"] != terms["school"]["id"], f"expected two different ids, got {terms}"

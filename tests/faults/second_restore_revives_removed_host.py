@@ -7,7 +7,8 @@ Server 1 and the gateway run throughout. With --control, the backup is restored 
 import signal
 
 from fixture.ledger_group import Group
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
+from fixture.restore import ALL_ROLES, create_group
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import wait_until
 
 # Their writes raise the first cluster's revision above that of a restored one.
@@ -25,9 +26,7 @@ def restore_ledger(group: Group) -> None:
 
 
 def check_promise() -> tuple[bool, str]:
-    group = Group(WORK_DIRECTORY)
-    group.create_ledger({1: ["ledger", "server", "gateway"], 2: ["server"]})
-    group.run_ctl("pool add 100.64.0.0/16 --shards 2")
+    group = create_group({1: ALL_ROLES, 2: ["server"]}, "100.64.0.0/16 --shards 2")
     group.start_data_plane()
     for index in range(SUBSCRIBER_COUNT):
         group.add_subscriber(f"site{index}")
