@@ -1,5 +1,7 @@
 #include "gateway/holder_link.h"
 
+#include "ledger/shard_notice.h"
+
 namespace stackbond {
 namespace {
 
@@ -39,7 +41,7 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   shard_.replicator.get_fence().set_unattributed_count(heartbeat.unattributed_count);
   stream_.send_message(standby::StandbyRecords::encode_message(
       standby::Grant{.send_time = heartbeat.send_time,
-                     .record_revision = static_cast<uint64_t>(shard_.record.get_revision()),
+                     .record_revision = static_cast<uint64_t>(confirmed_revision_),
                      .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
                      .has_quorum = context.store.has_quorum() && !shard_.record.is_committing(),
                      .is_draining = context.is_draining,
@@ -122,8 +124,19 @@ bool HolderLink::detect_route_change(bool is_committed) {
   return now >= last_router_deadline_;
 }
 
+// A watch still delivers a few updates after this host's requests have stopped reaching the ledger.
+void HolderLink::confirm_revision() {
+  const Revision revision = shard_.record.get_revision();
+  if (is_handed_over() || !shard_.is_named_standby() || confirmed_revision_ == revision) return ledger_probe_.reset();
+  if (ledger_probe_ && probed_revision_ == revision) return;
+  probed_revision_ = revision;
+  ledger_probe_.emplace(shard_.context.store, make_notice_barrier_key(shard_.id),
+                        [this](const WatchUpdate& /*update*/) { confirmed_revision_ = probed_revision_; });
+}
+
 TimePoint HolderLink::poll() {
   if (is_closed()) return no_deadline;
+  confirm_revision();
   const bool is_committed = shard_.record.get_holder_id() == shard_.get_self_id();
   // Without a core path the route cannot change, and the previous holder is needed as a standby.
   const bool has_lost_path = is_committed && shard_.context.health.is_path_down();

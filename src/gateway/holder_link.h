@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/shard_state.h"
+#include "ledger/scoped_watch.h"
 
 namespace stackbond {
 
@@ -46,6 +47,7 @@ class HolderLink {
   void handle_record(const standby::ForwardedPacket& record);
   void handle_record(const standby::ForwardingFinished& record);
   void update_heartbeat_time(const standby::Heartbeat& heartbeat);
+  void confirm_revision();
   void set_phase(Phase phase);
   bool detect_route_change(bool is_committed);
   [[nodiscard]] TimePoint get_silence_deadline() const;
@@ -57,6 +59,10 @@ class HolderLink {
   TimePoint heartbeat_time_;
   // The arrival time minus Heartbeat::send_time, for the most recent heartbeats.
   std::vector<Duration> clock_offsets_;
+  // A read that began after the shard's record had `probed_revision_`. Its answer confirms that revision.
+  std::optional<ScopedWatch> ledger_probe_;
+  Revision probed_revision_ = 0;
+  Revision confirmed_revision_ = 0;
   Phase phase_ = Phase::replicating;
   TimePoint phase_time_;
   TimePoint handover_time_;

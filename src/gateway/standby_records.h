@@ -47,7 +47,7 @@ struct Offer {
 struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
-  // The latest revision of the shard's record that the standby has read.
+  // The latest revision of the shard's record that the standby has read before a successful request to the ledger.
   uint64_t record_revision = 0;
   bool has_complete_replica = false;
   bool has_quorum = false;

@@ -23,7 +23,7 @@ GatewayGroup::Node::Node(GatewayGroup& group, GatewayOptions node_options)
 
 void GatewayGroup::Node::commit_transaction(Transaction transaction,
                                             std::function<void(TransactionResult)> handle_result) {
-  if (!has_ledger_link) return;
+  if (!has_ledger_link || !sends_ledger_requests) return;
   group_.store.commit_transaction(std::move(transaction), [this, handle_result](const TransactionResult& result) {
     inbox_.emplace_back([=] { handle_result(result); });
   });
@@ -36,7 +36,7 @@ WatchId GatewayGroup::Node::start_watch(std::string prefix, std::function<void(W
       if (has_ledger_link && watch_ids_.contains(*watch_id)) handle_update(std::move(update));
     });
   });
-  watch_ids_.insert(*watch_id);
+  if (sends_ledger_requests) watch_ids_.insert(*watch_id);
   return *watch_id;
 }
 

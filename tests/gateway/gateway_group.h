@@ -33,6 +33,8 @@ class GatewayGroup {
     bool has_core_link = true;
     // Without it, commits and watch updates are lost.
     bool has_ledger_link = true;
+    // Without it, commits and new watches are lost, and existing watches continue.
+    bool sends_ledger_requests = true;
     bool reports_quorum = true;
     bool accepts_connections = true;
 

@@ -182,6 +182,13 @@ TEST_F(ShardLeaseTest, StandbyWithoutTheLedgerIsReplacedBeforeItBlocksATakeover)
   EXPECT_TRUE(is_serving(*other));
 }
 
+TEST_F(ShardLeaseTest, NoHandoverStartsToAStandbyWhoseLedgerRequestsAreLost) {
+  standby->sends_ledger_requests = false;
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(1s);
+  EXPECT_TRUE(is_serving(holder));
+}
+
 TEST_F(ShardLeaseTest, ThirdGatewayReplacesAHolderAndAStandbyWithoutACorePath) {
   holder.has_core_link = standby->has_core_link = false;
   group.run_for(2500ms);
