@@ -19,3 +19,7 @@ foreach(script ${scripts})
   set_tests_properties(Faults.${name} PROPERTIES LABELS ${label} ENVIRONMENT BIN=${PROJECT_BINARY_DIR}/bin
     PROCESSORS ${processor_count} PROCESSOR_AFFINITY ON)
 endforeach()
+# The longest tests start first, so that the others fill the processors until the end.
+set_tests_properties(Faults.restore_frees_address_in_use Faults.restart_acknowledges_lost_packets
+  Faults.router_carrier_loss_stops_upstream Faults.unanswered_subscribers_block_accounting
+  Faults.sigterm_stalls_tcp_channels Faults.outage_loses_sessions PROPERTIES COST 100)
