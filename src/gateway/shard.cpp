@@ -33,6 +33,7 @@ Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entr
 TimePoint Shard::poll() {
   follow_ledger();
   follow_votes();
+  if (state_.replicated_tenure != Incarnation{}) has_had_replica_ = true;
   const bool has_unread_notices = state_.notices && state_.notices->poll(context_.notice_budget);
   std::optional<TimePoint> deadline;
   while (!deadline) deadline = std::visit([this](auto& role) { return poll_role(role); }, role_);
@@ -331,6 +332,8 @@ Shard::Announcement Shard::get_announcement() const {
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
     return {holder->may_be_replaced() ? backup : preferred, now < holder->get_start_time() + standby_route_overlap};
   }
+  // A withdrawal during the load could reach a router after the source probes, and it would drop upstream packets.
+  if (state_.replicated_tenure == Incarnation{} && has_had_replica_ && has_role<AcquiringRole>()) return {backup, true};
   // Without the bundles' addresses, this gateway could not count the shard's packets.
   if (state_.replicated_tenure == Incarnation{}) return {none, has_role<AcquiringRole>() || state_.is_named_standby()};
   if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
@@ -385,7 +388,7 @@ std::optional<IpAddress> Shard::find_route_probe_address(size_t block_index) con
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
     is_awaiting_route = holder->is_awaiting_route();
   } else if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
-    is_awaiting_route = acquiring->has_outage() && get_announcement().preference != RoutePreference::none;
+    is_awaiting_route = acquiring->has_outage() && state_.replicated_tenure != Incarnation{};
   } else if (has_role<StandbyRole>() && get_announcement().preference != RoutePreference::none) {
     const TimePoint recent_time = context_.now - 2 * standby::heartbeat_interval;
     is_awaiting_route =

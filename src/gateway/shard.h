@@ -141,6 +141,7 @@ class Shard {
   TimePoint unannounced_time_ = distant_past;
   TimePoint prefix_expiry_time_ = no_deadline;
   bool is_diverting_ = false;
+  bool has_had_replica_ = false;
 };
 
 }  // namespace stackbond

@@ -421,6 +421,22 @@ TEST_F(ShardRoleTest, RemovalOfAFailedHolderAndStandbyLetsAnotherGatewayAcquire)
   EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
 }
 
+TEST_F(ShardRoleTest, FormerStandbyKeepsItsRouteWhileItLoadsTheAccounts) {
+  group.store.write_key(make_drain_key(GatewayId{2}), "");
+  group.run_for(4s);
+  first.gateway.reset();
+  group.store.apply_transaction(
+      {.writes = {{make_gateway_key(GatewayId{1}), std::nullopt}, {make_drain_key(GatewayId{2}), std::nullopt}}});
+  std::vector<bool> announcements;
+  for (int step = 0; step < 800; ++step) {
+    group.run_for(GatewayGroup::step_duration);
+    const bool is_announced = !second.routes.preferred.empty() || second.routes.backup.size() > 1;
+    if (announcements.empty() || announcements.back() != is_announced) announcements.push_back(is_announced);
+  }
+  EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::LEDGER);
+  EXPECT_THAT(announcements, ElementsAre(true));
+}
+
 TEST_F(ShardRoleTest, PreviousHolderNeverPrefersItselfAgain) {
   group.start_gateway(3);
   group.run_for(1s);
