@@ -4,6 +4,16 @@
 reduced plans were sorted by their faults, and the examples below were read in their logs unless the table says otherwise. The first
 examples of each row are in `tests/simulator/failed_seeds.toml`. "Not tried" means that a fix may exist.
 
+| Run | Seeds that fail | `early_skip` | `overcounted_loss` | `uncounted_loss` | `resume_time` | `join_time` |
+|---|---|---|---|---|---|---|
+| The 383 at cf6f41e | 383 | 10 | 55 | 120 | 105 | 100 |
+| The 383 at 5c63442 | 304 | 5 | 14 | 96 | 92 | 99 |
+| The first 27,000 at cf6f41e | 202 | 5 | 31 | 53 | 55 | 62 |
+| The first 27,000 at 16f069e with the fixes of 72854a1 | 166 | 2 | 8 | 45 | 50 | 63 |
+
+Four of the 166 are new and not traced: 130009546, 130015608, 130020615 and 130025020. They also fail in a later build without 72854a1.
+The other seeds of the range were not run again.
+
 ## Early skips
 
 None of the ten reduced plans has a rate plan. The checker is unchanged, and still does not know the plans.
