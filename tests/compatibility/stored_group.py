@@ -79,7 +79,7 @@ class StoredGroup:
                 reports["usage"] = json.loads(result.stdout)["usage"]
             return "usage" in reports
 
-        # `subscriber usage` fails while a shard has no holder or moves to another gateway.
+        # `subscriber usage` fails while a shard has no holder.
         wait_until("every shard is served", read_usage)
         return {key: self.run_ctl(command)[key] for key, command in REPORT_COMMANDS.items() if key != "usage"} | reports
 

@@ -120,26 +120,32 @@ void query_servers(const Context& context, const GroupView& group, const Subscri
   report.json["epochs"] = merge_epochs(responses, group);
 }
 
-void query_gateway(const Context& context, const GroupView& group, const Subscriber& subscriber, Report& report) {
+HolderQueryResult query_gateway(const Context& context, const GroupView& group, const Subscriber& subscriber,
+                                Report& report) {
   const std::optional<QueryTarget> gateway = group.find_gateway_target(subscriber.record);
   report.json["gateway"] = gateway ? Json(gateway->name) : Json();
   if (!gateway) {
     const uint32_t gateway_id = subscriber.record.gateway_id();
-    if (gateway_id != 0) report.warnings.push_back(fmt::format("no gateway holds the bundle's shard {}", gateway_id));
-    return;
+    if (gateway_id == 0) return HolderQueryResult::complete;
+    report.warnings.push_back(fmt::format("no gateway holds the bundle's shard {}", gateway_id));
+    return HolderQueryResult::failed;
   }
   const OptionalResponse response =
       query_saved_counters(context, *gateway, {subscriber.id}, context.query_timeout, report.warnings);
-  for (const management::ShardStatus& shard :
-       response ? response->gateway().shards() : management::GatewayStatus::default_instance().shards()) {
+  if (!response) return HolderQueryResult::failed;
+  for (const management::ShardStatus& shard : response->gateway().shards()) {
     if (shard.shard_id() == subscriber.record.gateway_id()) report.json["has_core_path"] = !shard.is_core_path_down();
   }
-  if (!response || response->bundle_counters().empty()) return;
+  if (response->bundle_counters().empty()) {
+    // A bundle with epoch 0 has never carried a packet.
+    return subscriber.record.epoch() == 0 ? HolderQueryResult::complete : HolderQueryResult::counters_missing;
+  }
   add_gateway_counters(response->bundle_counters(0), report.json);
   if (!is_saved(response->bundle_counters(0))) {
     report.warnings.push_back(
         fmt::format("{} has not saved these counters in the ledger, so a failure can lower them", gateway->name));
   }
+  return HolderQueryResult::complete;
 }
 
 // Newest first.
@@ -175,7 +181,7 @@ Json describe_direction(const management::DirectionCounters& counters) {
           {"queue_dropped_packets", counters.queue_dropped_packets()}};
 }
 
-Report inspect_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber) {
+BundleInspection inspect_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber) {
   Report report{.json = group.describe_bundle(subscriber)};
   Json& json = report.json;
   json["rate_plan"] = {{"down_mbps", describe_rate_limit(subscriber.record.down_rate_kbps())},
@@ -185,10 +191,10 @@ Report inspect_bundle(const Context& context, const GroupView& group, const Subs
     json[key] = nullptr;
   json["channels"] = Json::array();
   json["gateway_outages"] = list_gateway_outages(group, subscriber.record);
-  query_gateway(context, group, subscriber, report);
+  const HolderQueryResult holder_result = query_gateway(context, group, subscriber, report);
   query_servers(context, group, subscriber, report);
   json["diagnosis"] = diagnose_bundle(json);
-  return report;
+  return {std::move(report), holder_result};
 }
 
 }  // namespace stackbond::ctl

@@ -41,8 +41,14 @@ management::Response read_saved_counters(const Context& context, const SocketAdd
     }
     if (unsaved_ids.empty() || !wait_for_retry()) return response;
     const management::Response later_response = query_counters(unsaved_ids, /*saves_usage=*/false);
-    for (const management::BundleCounters& later : later_response.bundle_counters())
+    for (const management::BundleCounters& later : later_response.bundle_counters()) {
       confirm_saved_usage(later, *unsaved_counters.at(later.bundle_id()));
+      unsaved_counters.erase(later.bundle_id());
+    }
+    // The gateway no longer serves the remaining bundles, so it will never confirm their counters.
+    auto& rows = *response.mutable_bundle_counters();
+    const auto is_unserved = [&](const auto& counters) { return unsaved_counters.contains(counters.bundle_id()); };
+    rows.erase(std::remove_if(rows.begin(), rows.end(), is_unserved), rows.end());
   }
 }
 

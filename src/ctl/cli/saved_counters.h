@@ -9,7 +9,8 @@
 namespace stackbond::ctl {
 
 // Reads the counters of `bundle_ids`, and has `gateway` save them. Those that it has not saved after `timeout` keep
-// their saved_usage or is_checkpoint_unknown. A failure adds to `warnings`.
+// their saved_usage or is_checkpoint_unknown. Those that it stops serving before then are omitted. A failure adds to
+// `warnings`.
 OptionalResponse query_saved_counters(const Context& context, const QueryTarget& gateway,
                                       const std::vector<BundleId>& bundle_ids, Duration timeout,
                                       std::vector<std::string>& warnings);

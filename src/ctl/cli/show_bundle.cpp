@@ -113,7 +113,13 @@ Report run_show_bundles(Context& context, const SubscriberPage& page) {
 
 Report run_show_bundle(Context& context, const std::string& name, const std::optional<TimeGrid>& history_grid) {
   const Subscriber subscriber = get_subscriber(context.ledger, name);
-  Report report = inspect_bundle(context, GroupView(context.ledger), subscriber);
+  Report report;
+  const auto query_holder = [&](const GroupView& group) {
+    BundleInspection inspection = inspect_bundle(context, group, subscriber);
+    report = std::move(inspection.report);
+    return inspection.holder_result;
+  };
+  retry_during_handover([&] { return GroupView(context.ledger); }, context.query_timeout, query_holder);
   report.text = format_bundle(report.json);
   if (!history_grid) return report;
   report.json["history"] = read_channel_history(context.prometheus, subscriber.id, *history_grid);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "ctl/cli/clock_query.h"
+#include "ctl/cli/holder_retry.h"
 #include "ctl/cli/saved_counters.h"
 #include "ctl/csv.h"
 
@@ -10,6 +11,7 @@ namespace stackbond::ctl {
 namespace {
 
 constexpr Duration usage_save_timeout = 5s;
+constexpr Duration usage_handover_timeout = 5s;
 
 struct UsageQuery {
   QueryTarget gateway;
@@ -17,7 +19,13 @@ struct UsageQuery {
   std::vector<BundleId> bundle_ids;
 };
 
-void run_usage_query(const Context& context, const UsageQuery& query, UsageMap& totals,
+struct UsageResult {
+  UsageMap totals;
+  // A gateway has answered without some of the requested counters.
+  bool lacks_counters = false;
+};
+
+void run_usage_query(const Context& context, const UsageQuery& query, UsageResult& result,
                      std::vector<std::string>& errors) {
   const OptionalResponse response =
       query.accepts_checkpoint
@@ -25,6 +33,7 @@ void run_usage_query(const Context& context, const UsageQuery& query, UsageMap& 
           : query_saved_counters(context, query.gateway, query.bundle_ids, usage_save_timeout, errors);
   if (!response) return;
   if (response->bundle_counters_size() != std::ssize(query.bundle_ids)) {
+    result.lacks_counters = true;
     errors.push_back(fmt::format("{} has the counters of {} of {} subscribers", query.gateway.name,
                                  response->bundle_counters_size(), query.bundle_ids.size()));
   }
@@ -33,7 +42,7 @@ void run_usage_query(const Context& context, const UsageQuery& query, UsageMap& 
     if (query.accepts_checkpoint ? counters.is_checkpoint_unknown() : !is_saved(counters)) {
       ++unsaved_count;
     } else {
-      totals[BundleId{counters.bundle_id()}] = get_saved_usage(counters);
+      result.totals[BundleId{counters.bundle_id()}] = get_saved_usage(counters);
     }
   }
   if (unsaved_count > 0)
@@ -58,17 +67,15 @@ void read_unserved_usage(LedgerClient& client, const GroupView& group,
   }
 }
 
-}  // namespace
-
-UsageMap query_usage(Context& context, const GroupView& group, const BundleRecords& records,
-                     std::vector<std::string>& errors, const std::set<BundleId>& periodic_ids) {
-  UsageMap totals;
+UsageResult collect_usage(Context& context, const GroupView& group, const BundleRecords& records,
+                          std::vector<std::string>& errors, const std::set<BundleId>& periodic_ids) {
+  UsageResult result;
   std::map<std::pair<std::string, bool>, UsageQuery> queries;
   std::map<ShardId, std::vector<BundleId>> unserved_ids;
   for (const auto& [id, record] : records) {
     if (record.gateway_id() == 0 || record.epoch() == 0) {
       // The bundle has never carried a packet.
-      totals.try_emplace(id);
+      result.totals.try_emplace(id);
     } else if (const std::optional<QueryTarget> gateway = group.find_gateway_target(record)) {
       const bool is_periodic = periodic_ids.contains(id);
       queries.try_emplace({gateway->address, is_periodic}, UsageQuery{*gateway, is_periodic})
@@ -77,14 +84,31 @@ UsageMap query_usage(Context& context, const GroupView& group, const BundleRecor
       unserved_ids[static_cast<ShardId>(record.gateway_id())].push_back(id);
     }
   }
-  read_unserved_usage(context.ledger, group, unserved_ids, totals, errors);
-  for (const auto& [key, query] : queries) run_usage_query(context, query, totals, errors);
-  return totals;
+  read_unserved_usage(context.ledger, group, unserved_ids, result.totals, errors);
+  for (const auto& [key, query] : queries) run_usage_query(context, query, result, errors);
+  return result;
+}
+
+}  // namespace
+
+UsageMap query_usage(Context& context, const GroupView& group, const BundleRecords& records,
+                     std::vector<std::string>& errors, const std::set<BundleId>& periodic_ids) {
+  return collect_usage(context, group, records, errors, periodic_ids).totals;
 }
 
 UsageMap query_complete_usage(Context& context, const BundleRecords& records) {
   std::vector<std::string> errors;
-  UsageMap totals = query_usage(context, GroupView(context.ledger), records, errors);
+  UsageMap totals;
+  BundleRecords remaining_records = records;
+  const auto query_holders = [&](const GroupView& group) {
+    errors.clear();
+    UsageResult result = collect_usage(context, group, remaining_records, errors, {});
+    for (const auto& [id, usage] : result.totals) remaining_records.erase(id);
+    totals.merge(result.totals);
+    if (errors.empty()) return HolderQueryResult::complete;
+    return result.lacks_counters ? HolderQueryResult::counters_missing : HolderQueryResult::failed;
+  };
+  retry_during_handover([&] { return GroupView(context.ledger); }, usage_handover_timeout, query_holders);
   if (!errors.empty()) throw std::runtime_error(fmt::format("the usage is incomplete: {}", fmt::join(errors, "; ")));
   return totals;
 }

@@ -86,7 +86,7 @@ class WebBackend {
   }
 
   Json get_bundle(const std::string& id_text) {
-    return inspect_bundle(context_, mirror_.get_layout().group, get_subscriber(id_text)).json;
+    return inspect_bundle(context_, mirror_.get_layout().group, get_subscriber(id_text)).report.json;
   }
 
   Json get_history(const QueryParameters& parameters) {

@@ -1,0 +1,23 @@
+#pragma once
+
+// During a handover, the holder that a GroupView names may no longer, or not yet, serve the shard.
+
+#include <functional>
+
+#include "ctl/cli/group_view.h"
+
+namespace stackbond::ctl {
+
+enum class HolderQueryResult : uint8_t {
+  complete,
+  // A holder has answered without some of the requested counters.
+  counters_missing,
+  failed,
+};
+
+// Calls `query_holders` with a new GroupView until it is complete, for at most `timeout` after the first call. A call
+// that has failed is repeated only if the holder of a shard has changed.
+void retry_during_handover(const std::function<GroupView()>& read_group, Duration timeout,
+                           const std::function<HolderQueryResult(const GroupView&)>& query_holders);
+
+}  // namespace stackbond::ctl
