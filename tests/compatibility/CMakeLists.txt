@@ -5,7 +5,11 @@ file(GLOB fixture_files CONFIGURE_DEPENDS */expected.json)
 foreach(fixture_file ${fixture_files})
   get_filename_component(directory ${fixture_file} DIRECTORY)
   get_filename_component(release ${directory} NAME)
-  foreach(source ledger_disks backup upgrade_steps)
+  set(sources ledger_disks backup upgrade_steps)
+  if(release STREQUAL "15c68c6")
+    list(APPEND sources upgrade_without_ipv6_prefix)
+  endif()
+  foreach(source ${sources})
     set(name Compatibility.${release}.${source})
     # UpgradeTest inherits the tests of compatibility_test.py.
     add_test(NAME ${name}

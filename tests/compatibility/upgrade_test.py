@@ -18,6 +18,9 @@ from stored_group import CORE_NAMES, SITE_NAMES, wait_until
 from numbered_stream import NumberedStream
 from virtual_network import INTERNET_ADDRESS
 
+# Outside 2001:db8::/32, which is a subscriber prefix of the stored group.
+INTERNET_IPV6_ADDRESS = "3fff::1"
+
 
 def read_upgrade_blocks(release: str) -> list[str]:
     changelog = (Path(__file__).resolve().parents[2] / "CHANGELOG.md").read_text()
@@ -53,7 +56,7 @@ class UpgradeTest(ReleaseTest):
 
         for block in read_upgrade_blocks(Path(os.environ["STACKBOND_FIXTURE_DIRECTORY"]).name):
             names = re.findall(r"core-\d|router-\d", block.partition("\n")[0])
-            if "systemctl restart stackbond-" in block:
+            if re.search("restart stackbond-|stop stackbond-.*start stackbond-", block, re.DOTALL):
                 for name in names:
                     self.group.hosts[name].run_script(block)
                     self.wait_for_voters()
@@ -77,6 +80,15 @@ class UpgradeTest(ReleaseTest):
         for address in subscribers[1]["address"], "203.0.113.17":
             farm.run_script(f"ping -c 1 -i 0.2 -w 30 {address}")
         self.assertNotEqual(farm.try_script("ping -c 1 -W 1 10.0.0.3").returncode, 0)
+
+    def test_upgrade_without_ipv6_prefix(self) -> None:
+        # The release's BGP sessions then start without an IPv6 next hop at both ends.
+        self.network.run_on_hosts([*CORE_NAMES, self.group.router.name], "ip -6 address flush dev eth0 scope global")
+        self.group.hosts["internet"].run_script(f"ip address add {INTERNET_IPV6_ADDRESS} dev lo")
+        self.test_upgrade_steps()
+        for name in SITE_NAMES:
+            wait_until(f"{name} gets an IPv6 reply", lambda: self.group.hosts[name].try_script(
+                f"ping -c 1 -W 1 -I stackbond0 {INTERNET_IPV6_ADDRESS}").returncode == 0)
 
 
 if __name__ == "__main__":
