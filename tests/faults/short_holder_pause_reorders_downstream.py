@@ -9,23 +9,17 @@ import signal
 import time
 
 from fixture.ledger_filter import filter_ledger_port, select_owner_and_holder
-from fixture.recorded_group import Deployment, Recorder
+from fixture.many_shards import ManyShardDeployment
+from fixture.recorded_group import Recorder
 from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import wait_until
 
 PAUSES_S = (0.47, 0.48, 0.46, 0.49, 0.47, 0.50)
-# With more routes, the resumed gateway restores them later.
-SHARD_COUNT = 128
-
-
-class ManyShardDeployment(Deployment):
-    def run_ctl(self, *arguments):
-        return super().run_ctl(*arguments, *(("--shards", SHARD_COUNT) if arguments[0] == "pool" else ()))
 
 
 def check_promise():
-    settings = 'server_settings = "workers = 1"\ngateway_settings = "threads = 1"'
-    group = ManyShardDeployment(12, router_count=1, settings=settings)
+    # With more routes, the resumed gateway restores them later.
+    group = ManyShardDeployment(12)
     host, _ = select_owner_and_holder(group)
     site_indexes = [index for index in range(len(group.sites)) if group.get_holder_host(index) == host]
     flows = [group.create_flow(index, "down", 400, (200,)) for index in site_indexes]
