@@ -3,9 +3,6 @@
 namespace stackbond {
 namespace {
 
-// An abort drops the forwarded packets, so it comes late. It leaves time for a takeover and for the owners' claims.
-constexpr Duration handover_commit_timeout = timing::resume_limit - 2 * standby::takeover_delay;
-
 ledger::ShardRecord::Source select_source(const ShardState& shard, bool is_handover) {
   if (is_handover) return ledger::ShardRecord::HANDOVER;
   // Nobody has served the tenure of an aborted handover.
@@ -84,7 +81,7 @@ TimePoint AcquiringRole::abort_slow_handover() {
   if (!predecessor_ || !predecessor_->is_abortable()) return no_deadline;
   // The result of the commit may have waited during a stall of this thread.
   const TimePoint abort_time =
-      std::max(start_time_ + handover_commit_timeout, shard_.context.health.get_stale_packet_time());
+      std::max(start_time_ + standby::handover_commit_timeout, shard_.context.health.get_stale_packet_time());
   if (shard_.context.now < abort_time) return abort_time;
   spdlog::warn("aborting a handover, because the ledger does not answer: shard_id={}", to_underlying(shard_.id));
   shard_.aborted_handover = {tenure_, previous_tenure_};

@@ -12,6 +12,8 @@ constexpr Duration home_start_timeout = timing::resume_limit;
 constexpr Duration restart_delay = standby::takeover_delay + 3 * standby::heartbeat_interval;
 // How long the previous holder waits for its successor's commit while the ledger has a quorum.
 constexpr Duration handover_timeout = timing::commit_timeout + standby::lease_duration;
+// A successor that answers may alone lack the ledger. Its abort arrives within this time.
+constexpr Duration abort_timeout = standby::handover_commit_timeout + standby::response_timeout;
 // After a handover both gateways prefer themselves for this long, so that the core is never without a route. A router
 // may use both meanwhile, so it is well below the time for which the previous holder forwards.
 constexpr Duration announcement_overlap = 40ms;
@@ -244,7 +246,8 @@ std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
   }
   const TimePoint deadline = role.link->poll();
   const TimePoint wait_start = std::max(role.start_time, context_.health.get_last_no_quorum_time());
-  if (is_named_holder() && context_.now >= wait_start + handover_timeout) role.link->close();
+  const Duration timeout = role.link->expects_abort() ? abort_timeout : handover_timeout;
+  if (is_named_holder() && context_.now >= wait_start + timeout) role.link->close();
   if (state_.holder_silence_time <= context_.now - standby::response_timeout) role.link->close();
   if (role.link->is_closed()) {
     const bool may_resume = role.link->is_aborted() && served_tenure_ == state_.record.get_tenure();
@@ -404,7 +407,8 @@ bool Shard::is_ready() const {
 }
 
 bool Shard::is_released() const {
-  if (state_.record.is_committing()) return false;
+  // After a failed handover, the record still names this gateway, which acquires the shard again.
+  if (state_.record.is_committing() || (is_named_holder() && context_.store.has_quorum())) return false;
   const auto* standby = std::get_if<StandbyRole>(&role_);
   return standby != nullptr ? !standby->is_connected() || !state_.is_named_standby() : has_role<IdleRole>();
 }

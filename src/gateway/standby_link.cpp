@@ -32,6 +32,7 @@ StandbyLink::StandbyLink(ShardState& shard, StreamId stream_id, SecureStream& st
 }
 
 bool StandbyLink::handle_message(ByteView message) {
+  if (message.empty()) has_keepalive_answer_ = true;
   return standby::StandbyRecords::parse_message(message, [this](const auto& record) { handle_record(record); });
 }
 

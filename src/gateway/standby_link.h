@@ -26,6 +26,8 @@ class StandbyLink {
 
   // Returns whether the standby has given the shard back after hand_over().
   [[nodiscard]] bool is_aborted() const { return is_aborted_; }
+  // Returns whether the standby has answered after hand_over(), and will abort if its commit gets no result.
+  [[nodiscard]] bool expects_abort() const { return has_keepalive_answer_ && route_change_time_ == no_deadline; }
   // Returns whether the standby has confirmed every forwarded packet.
   [[nodiscard]] bool is_forwarding_finished() const { return phase_ == Phase::finished; }
   [[nodiscard]] bool is_closed() const { return stream_ == nullptr; }
@@ -70,6 +72,7 @@ class StandbyLink {
 
   bool has_forwarded_packet_ = false;
   bool has_sent_sources_ = false;
+  bool has_keepalive_answer_ = false;
   bool is_aborted_ = false;
   // At hand_over(). The successor then lists an outage by itself.
   bool was_path_down_ = false;

@@ -22,6 +22,8 @@ inline constexpr Duration lease_duration = response_timeout + timing::progress_t
 inline constexpr Duration core_port_delay = 30ms;
 // From a voter's last grant until a successor may write. It allows a difference of 4% between two clock rates.
 inline constexpr Duration takeover_delay = lease_duration + lease_duration / 25 + core_port_delay;
+// An abort drops the forwarded packets, so it comes late. It leaves time for a takeover and for the owners' claims.
+inline constexpr Duration handover_commit_timeout = timing::resume_limit - 2 * takeover_delay;
 
 static_assert(takeover_delay + timing::progress_timeout < timing::stall_timeout,
               "a takeover must restore the service before a stall moves bundles");

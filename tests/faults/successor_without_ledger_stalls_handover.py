@@ -9,7 +9,7 @@ import contextlib
 import signal
 
 from fixture.ledger_filter import filter_ledger_port
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.single_shard import SingleShardGroup
 
 
@@ -24,4 +24,4 @@ def check_promise():
         return group.check_resumption(stop_holder)
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)
