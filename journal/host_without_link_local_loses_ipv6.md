@@ -11,6 +11,10 @@ started while IPv6 was disabled, and IPv6 was enabled afterwards.
 **Cause:** Read, not traced. `routing_files.cpp` makes every session use the link-local next hop, so BIRD has none. The probes
 test only IPv4.
 
-**Possible fix:** Probe IPv6 too, so that such a gateway is not ready. At least require the address in the deployment guide.
+**Possible fix:** Probe IPv6 too, so that such a gateway is not ready.
+
+**Why the earlier fix stays:** BIRD selects one kind of next hop by its configuration, and the plan has no global address of a host.
+A late global address can follow any boot with default settings, while a missing link-local address needs a setting that RFC 4291
+forbids. `docs/routing.md` and the upgrade steps now require that address, which is no fix.
 
 **Test:** `host_without_link_local_loses_ipv6`, which is expected to fail.

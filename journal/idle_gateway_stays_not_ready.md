@@ -1,9 +1,12 @@
 # A gateway without a shard stays `not_ready` after its path has returned
 
-**Found by.** A model that wrote none of the code. It is still open.
+**Found by.** A model that wrote none of the code.
 
 **Cause.** Read, not traced. Only a returned probe clears `PathMonitor::has_failed()`, and a thread without a role sends none.
 
-**Fix.** None was tried. The status could show the path as untested.
+**Fix.** The status reports a failure only for 10 s after the thread's latest probe. An idle thread cannot test its path, because the
+core routes no address to it.
 
-**Test.** `tests/faults/idle_gateway_stays_not_ready.py`, expected to fail.
+**Cost.** A gateway without any role whose path is still broken shows as `ready`, as it already did after a restart.
+
+**Tests.** `ShardLeaseTest.PathFailureExpiresOnlyInAGatewayWithoutARole`; `tests/faults/idle_gateway_stays_not_ready.py`.

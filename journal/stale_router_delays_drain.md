@@ -1,7 +1,5 @@
 # A handover waits for a router whose BIRD has crashed
 
-This bug is open.
-
 **Found by:** a tester, a model that wrote none of the code, on real processes.
 
 **How it showed:** BIRD was killed on one router, which then carried no downstream traffic. A later drain delayed all downstream
@@ -11,6 +9,12 @@ packets of the shard by up to 1.56 s, and listed an outage of 3 s. The delay was
 **Cause:** Read, not traced. `HolderLink::detect_route_change` waits up to `max_router_lag` for every router whose link probes
 return. The stale kernel routes return those, and never change.
 
-**Possible fix:** Wait only for routers with a BGP session, or release the queue while the previous holder forwards nothing.
+**Fix:** The plain-IP port reads the next hops of BIRD's IPv4 default route every 100 ms. If they include another of its routers, a
+handover does not wait for one that is missing. Not waiting while the previous holder forwards nothing would lose a sparse flow's packets.
 
-**Test:** `stale_router_delays_drain`, which is expected to fail.
+**Cost:** A working router without a session to the successor has only 120 ms to follow, as in 15c68c6.
+
+**Not covered:** A host without such a default route, or with IPv6 router addresses, still waits. The listing of outages is unchanged,
+because no probe shows whether the stale router carries traffic.
+
+**Tests:** `ShardGroupTest.HandoverDoesNotWaitForARouterWithoutABgpSession` and `stale_router_delays_drain`.

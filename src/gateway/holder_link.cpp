@@ -8,6 +8,8 @@ namespace {
 constexpr Duration holder_silence_timeout = standby::takeover_delay + standby::heartbeat_interval;
 // Three keepalives of a forwarding holder.
 constexpr Duration forwarding_silence_timeout = 3s;
+// A holder that has nothing more to forward says so within this time after the route change.
+constexpr Duration forwarding_end_timeout = timing::progress_timeout;
 // The longest time from the first router's route change to the last one's.
 constexpr Duration max_router_lag = 1500ms;
 constexpr size_t max_clock_offset_count = 16;
@@ -115,8 +117,7 @@ void HolderLink::set_phase(Phase phase) {
 // The previous holder must forward until the last router has followed, which the route probes show.
 bool HolderLink::detect_route_change(bool is_committed) {
   const TimePoint now = shard_.context.now;
-  if (shard_.context.forwarder.get_path_monitor().find_route_change_time(shard_.id))
-    last_router_deadline_ = distant_past;
+  if (shard_.context.forwarder.get_path_monitor().has_route_converged(shard_.id)) last_router_deadline_ = distant_past;
   if (shard_.core_packets.get_last_arrival_time() < phase_time_) return false;
   // During a slow commit the previous holder's lease ends, and with it its preference. An abort needs the connection.
   if (!is_committed && now >= phase_time_ + timing::progress_timeout) return false;
@@ -151,9 +152,14 @@ TimePoint HolderLink::poll() {
   return no_deadline;
 }
 
-// After the route change the core's packets wait for the end of the connection, so no data extends it.
+// After the route change the core's packets wait for the end of the connection, so that wait has an upper bound.
 TimePoint HolderLink::get_silence_deadline() const {
-  if (phase_ == Phase::route_changed || is_aborted()) return phase_time_ + holder_silence_timeout;
+  if (is_aborted()) return phase_time_ + holder_silence_timeout;
+  if (phase_ == Phase::route_changed) {
+    // The route may have changed only because the watchdog of a stalled holder has withdrawn it.
+    return std::clamp(stream_.get_receive_time() + holder_silence_timeout, phase_time_ + forwarding_end_timeout,
+                      phase_time_ + holder_silence_timeout);
+  }
   return stream_.get_receive_time() + (is_handed_over() ? forwarding_silence_timeout : holder_silence_timeout);
 }
 

@@ -11,6 +11,8 @@ constexpr int fallback_probes_per_interval = 4;
 constexpr Duration route_probe_interval = PathMonitor::probe_interval / 2;
 // For all shards. They must leave room for the other probes in the port's ring.
 constexpr size_t max_pending_source_count = 64;
+// A thread that has lost its roles because of its path normally probes again as a standby within this time.
+constexpr Duration max_failure_age = 10s;
 
 }  // namespace
 
@@ -100,6 +102,7 @@ TimePoint PathMonitor::poll(TimePoint now) {
 }
 
 void PathMonitor::handle_interval(TimePoint now) {
+  last_interval_time_ = now;
   next_interval_time_ = now + probe_interval;
   const uint32_t router_count = core_port_.get_router_count();
   for (uint32_t index = 0; index < router_count; ++index) {
@@ -127,6 +130,10 @@ void PathMonitor::handle_interval(TimePoint now) {
     probe->number = number;
     core_port_.write_probe(*probe, {.path_index = index});
   }
+}
+
+bool PathMonitor::has_recent_failure(TimePoint now) const {
+  return has_failed_ && last_interval_time_ > now - max_failure_age;
 }
 
 void PathMonitor::write_source_probes(TimePoint now) {
@@ -170,6 +177,17 @@ std::optional<TimePoint> PathMonitor::find_route_change_time(ShardId shard_id) c
   const RouterProbes& rounds = entry->second.rounds;
   if (rounds.count_working_routers() < std::max<size_t>(link_probes_.count_working_routers(), 1)) return std::nullopt;
   return rounds.get_recovery_time();
+}
+
+bool PathMonitor::has_route_converged(ShardId shard_id) const {
+  const auto entry = route_probes_.find(shard_id);
+  if (entry == route_probes_.end()) return false;
+  const RouterProbes& rounds = entry->second.rounds;
+  for (uint32_t index = 0; index < core_port_.get_router_count(); ++index) {
+    if (link_probes_.is_working(index) && !core_port_.lacks_bgp_session(index) && !rounds.is_working(index))
+      return false;
+  }
+  return rounds.count_working_routers() > 0;
 }
 
 void PathMonitor::declare_losses(TimePoint sent_before) {

@@ -51,6 +51,8 @@ class PathMonitor {
   // Returns whether the latest probes have failed for switch_interval_count intervals. Without an address it stays as
   // it is, so a gateway that has lost its roles because of its path does not look healthy.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  // The same, but false once the latest probe is too old to describe the path.
+  [[nodiscard]] bool has_recent_failure(TimePoint now) const;
   // Over any router.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
   [[nodiscard]] const std::deque<RouterProbes::Gap>& get_link_gaps() const { return link_probes_.get_gaps(); }
@@ -60,6 +62,8 @@ class PathMonitor {
   TimePoint probe_route(ShardId shard_id, const std::optional<IpAddress>& address, TimePoint now);
   // Returns nothing until every router with a working link sends the shard's packets here.
   [[nodiscard]] std::optional<TimePoint> find_route_change_time(ShardId shard_id) const;
+  // The same, but it ignores a router without a BGP session, whose routes may never change.
+  [[nodiscard]] bool has_route_converged(ShardId shard_id) const;
 
   // Tests whether the path accepts packets from `prefixes`. The shard's packets should wait meanwhile.
   void probe_sources(ShardId shard_id, std::span<const IpPrefix> prefixes) {
@@ -119,6 +123,7 @@ class PathMonitor {
   int silent_interval_count_ = suspicion_interval_count;
   bool has_new_return_ = false;
   bool has_failed_ = false;
+  TimePoint last_interval_time_ = distant_past;
   TimePoint last_return_time_ = distant_past;
   // The latest send time of a probe in `probes_` that has returned.
   TimePoint returned_send_time_ = distant_past;

@@ -34,6 +34,9 @@ class RouterProbes {
 
   // Returns the latest gaps, in the order of their ends.
   [[nodiscard]] const std::deque<Gap>& get_gaps() const { return gaps_; }
+  [[nodiscard]] bool is_working(uint32_t router_index) const {
+    return routers_[router_index].recovery_time != distant_past;
+  }
   [[nodiscard]] size_t count_working_routers() const;
   // Returns since when every working router has returned all probes, or distant_past if none works.
   [[nodiscard]] TimePoint get_recovery_time() const;

@@ -5,6 +5,8 @@
 #include <net/if_arp.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 #include "net/native_address.h"
 #include "net/netlink_request.h"
 
@@ -12,6 +14,8 @@ namespace stackbond {
 namespace {
 
 constexpr size_t max_reply_size = 8192;
+// 240.0.0.1, which normally matches only a default route.
+constexpr uint32_t reserved_ipv4_address = 0xf0000001;
 
 uint8_t get_family(const IpAddress& address) { return static_cast<uint8_t>(get_address_family(address)); }
 
@@ -83,6 +87,30 @@ void RouteQuery::request_resolution(const NextHop& next_hop) {
                                .ndm_flags = NTF_USE});
   request.add_address(NDA_DST, next_hop.address);
   exchange_request(request.get_message());
+}
+
+std::vector<IpAddress> RouteQuery::list_default_routers() {
+  NetlinkRequest request(RTM_GETROUTE, 0,
+                         rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_flags = RTM_F_FIB_MATCH});
+  request.add_address(RTA_DST, IpAddress::from_ipv4(reserved_ipv4_address));
+  const nlmsghdr* const reply = exchange_request(request.get_message());
+  if (reply == nullptr || get_header<rtmsg>(reply).rtm_dst_len != 0 ||
+      get_header<rtmsg>(reply).rtm_protocol != RTPROT_BIRD) {
+    return {};
+  }
+  std::vector<IpAddress> addresses;
+  const auto add_address = [&](ByteView gateway) {
+    if (!gateway.empty()) addresses.push_back(IpAddress::from_bytes(gateway));
+  };
+  add_address(find_attribute<rtmsg>(reply, RTA_GATEWAY));
+  for (ByteView hops = find_attribute<rtmsg>(reply, RTA_MULTIPATH); hops.size() >= sizeof(rtnexthop);) {
+    rtnexthop hop{};
+    read_attribute(hops.first(sizeof hop), hop);
+    const size_t size = std::clamp<size_t>(hop.rtnh_len, sizeof hop, hops.size());
+    add_address(find_attribute(hops.first(size).subspan(sizeof hop), RTA_GATEWAY));
+    hops = hops.subspan(size);
+  }
+  return addresses;
 }
 
 bool RouteQuery::is_local_address(const IpAddress& address) {

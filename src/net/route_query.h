@@ -37,6 +37,8 @@ class RouteQuery {
   std::optional<EthernetLink> find_link(const NextHop& next_hop);
   // Makes the kernel resolve or confirm the neighbour, as a packet for it does. It needs CAP_NET_ADMIN.
   void request_resolution(const NextHop& next_hop);
+  // Returns the routers of the IPv4 default route, or none unless BIRD has installed it.
+  std::vector<IpAddress> list_default_routers();
   bool is_local_address(const IpAddress& address);
 
  private:

@@ -8,7 +8,7 @@ has no shard. --control leaves BIRD running.
 import signal
 import time
 
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.single_shard import SingleShardGroup
 from fixture.system import poll_until, run_command, wait_until
 
@@ -34,4 +34,4 @@ def check_promise():
     return compare_values("ready", read_gateway()["state"])
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

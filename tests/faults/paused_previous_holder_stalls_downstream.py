@@ -10,7 +10,7 @@ import threading
 import time
 
 from fixture.routed_group import INTERNET_ADDRESS, Deployment, Stream, Traffic
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 
 def check_promise():
@@ -38,4 +38,4 @@ def check_promise():
     return stream.get_longest_stall() <= 1, format_result("a stall of at most 1 s", stream.format_summary())
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

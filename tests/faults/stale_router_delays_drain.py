@@ -5,7 +5,7 @@ BIRD is killed on router-2, whose kernel keeps its routes, and the Internet uses
 drained 3 s later. --control stops router-2's BIRD with SIGTERM, which removes the routes.
 """
 
-from fixture.runner import Expected, format_result, run_test
+from fixture.runner import format_result, run_test
 from fixture.stale_router import record_downstream
 
 # MAINT-1 allows 0.2 s. The remainder is a margin for a busy machine.
@@ -19,4 +19,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

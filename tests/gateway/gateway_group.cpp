@@ -23,7 +23,7 @@ GatewayGroup::Node::Node(GatewayGroup& group, GatewayOptions node_options)
 
 void GatewayGroup::Node::commit_transaction(Transaction transaction,
                                             std::function<void(TransactionResult)> handle_result) {
-  if (!has_ledger_link || !sends_ledger_requests) return;
+  if (!has_ledger_link || !sends_ledger_requests || !sends_commits) return;
   group_.store.commit_transaction(std::move(transaction), [this, handle_result](const TransactionResult& result) {
     inbox_.emplace_back([=] { handle_result(result); });
   });

@@ -35,6 +35,7 @@ class GatewayGroup {
     bool has_ledger_link = true;
     // Without it, commits and new watches are lost, and existing watches continue.
     bool sends_ledger_requests = true;
+    bool sends_commits = true;
     bool reports_quorum = true;
     bool accepts_connections = true;
 

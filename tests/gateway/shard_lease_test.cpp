@@ -189,6 +189,19 @@ TEST_F(ShardLeaseTest, NoHandoverStartsToAStandbyWhoseLedgerRequestsAreLost) {
   EXPECT_TRUE(is_serving(holder));
 }
 
+TEST_F(ShardLeaseTest, StoppingHolderResumesIfOnlyItsSuccessorLosesTheLedger) {
+  holder.gateway->start_shutdown(group.now, 10s);
+  standby->sends_commits = false;
+  while (is_serving(holder)) group.run_for(GatewayGroup::step_duration);
+  standby->has_ledger_link = standby->reports_quorum = servers[0]->has_ledger_link = false;
+  group.run_for(2s);
+  EXPECT_TRUE(is_serving(holder));
+  EXPECT_FALSE(holder.gateway->is_finished());
+  group.run_for(3s);
+  EXPECT_TRUE(is_serving(*other));
+  EXPECT_EQ(group.read_shard().source(), ledger::ShardRecord::HANDOVER);
+}
+
 TEST_F(ShardLeaseTest, ThirdGatewayReplacesAHolderAndAStandbyWithoutACorePath) {
   holder.has_core_link = standby->has_core_link = false;
   group.run_for(2500ms);
@@ -211,6 +224,19 @@ TEST_F(ShardLeaseTest, DrainedGatewayReplacesAHolderWithoutACorePath) {
   holder.has_core_link = false;
   group.run_for(2500ms);
   EXPECT_TRUE(is_serving(*standby) || is_serving(*other));
+}
+
+TEST_F(ShardLeaseTest, PathFailureExpiresOnlyInAGatewayWithoutARole) {
+  const auto is_path_down = [this] { return group.query_gateway(*standby, {}).gateway().is_core_path_down(); };
+  standby->has_core_link = false;
+  group.run_for(15s);
+  EXPECT_TRUE(is_path_down());
+  group.store.write_key(make_drain_key(standby->options.gateway_id), "");
+  group.run_for(5s);
+  EXPECT_TRUE(is_path_down());
+  standby->has_core_link = true;
+  group.run_for(6s);
+  EXPECT_FALSE(is_path_down());
 }
 
 TEST_F(ShardLeaseTest, HolderThatAcceptsNoConnectionIsReplaced) {

@@ -174,6 +174,16 @@ TEST_F(ShardRoleTest, ShutdownWaitsForTheReplacementOfAFailedSuccessor) {
   EXPECT_THAT(group.take_transcript(), Contains("1 holder"));
 }
 
+TEST_F(ShardRoleTest, DrainIsUnfinishedIfTheSuccessorFailsBeforeItsCommit) {
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  second.sends_commits = false;
+  while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(5ms);
+  second.is_paused = true;
+  group.run_for(1600ms);
+  EXPECT_FALSE(group.query_gateway(first, {}).gateway().is_drained());
+  EXPECT_LT(measure_until_serving(first), 1s);
+}
+
 TEST_F(ShardRoleTest, DrainedHolderKeepsTheShardFromAStandbyWithoutACorePath) {
   second.has_core_link = false;
   group.run_for(200ms);
@@ -321,6 +331,36 @@ TEST_F(ShardRoleTest, NewHolderDropsThePacketsOfAFlowThatReturnedToThePreviousHo
   group.run_for(150ms);
   EXPECT_EQ(read_down_counters(second).queue_dropped_packets(), 3);
   EXPECT_EQ(count_lost_packets(second), 9);
+}
+
+TEST_F(ShardRoleTest, SilenceOfThePreviousHolderCountsFromBeforeTheRouteChange) {
+  start_handover_with_late_router();
+  first.is_paused = true;
+  group.run_for(standby::lease_duration);
+  second.core_port.foreign_routes.clear();
+  group.run_for(350ms);
+  EXPECT_EQ(count_lost_packets(second), 1);
+}
+
+TEST(ShardGroupTest, HandoverDoesNotWaitForARouterWithoutABgpSession) {
+  GatewayGroup group;
+  group.router_count = 2;
+  GatewayGroup::Node& first = group.start_gateway(1);
+  GatewayGroup::Node& second = group.start_gateway(2);
+  group.add_pool("100.64.0.0/12", 1);
+  const IpAddress address = IpAddress::from_ipv4(first_pool_address);
+  ledger::BundleRecord record;
+  record.set_ipv4_address(first_pool_address);
+  record.set_gateway_id(1);
+  group.write_subscriber(BundleId{1}, record);
+  group.run_for(2s);
+  second.core_port.foreign_routes = {{1, first.routes.preferred.at(0).address}};
+  second.core_port.sessionless_router_index = 1;
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(300ms);
+  second.gateway->handle_core_packet(make_ip_packet(address, address));
+  group.run_for(100ms);
+  EXPECT_EQ(first.gateway->get_role_name(ShardId{1}), "idle");
 }
 
 TEST_F(ShardRoleTest, ForwardingEndsIfARouterNeverChangesItsRoute) {

@@ -25,6 +25,7 @@ class CoreLink {
   virtual void write_packets(size_t thread_index, std::span<CorePacket* const> packets,
                              const WriteOptions& options) = 0;
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
+  [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
   // Returns the index of the core_thread whose deadline applies to `thread_index`.
   [[nodiscard]] virtual size_t get_deadline_index(size_t thread_index) const { return thread_index; }
   // Returns the addresses of both ends.

@@ -159,6 +159,9 @@ class CorePortSet::Port final : public CoreInterface {
   }
   [[nodiscard]] uint64_t get_probe_token() const override { return state_.programs.get_probe_token(thread_index_); }
   [[nodiscard]] uint32_t get_router_count() const override { return state_.link->get_router_count(); }
+  [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
+    return state_.link->lacks_bgp_session(router_index);
+  }
   TimePoint read_carrier_loss_time() override { return carrier_.read_last_loss_time(read_monotonic_clock()); }
   void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
     state_.destinations.add_destination(thread_index_, prefix, bundle_id);

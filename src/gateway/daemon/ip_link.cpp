@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <set>
 
@@ -24,6 +25,7 @@ struct Router {
   IpAddress local_address;
   // The Ethernet address, or 0 while it is unknown.
   std::atomic<uint64_t> link_address = 0;
+  std::atomic<bool> lacks_bgp_session = false;
 };
 
 // Unlike a route, an address exists while its link is down.
@@ -113,6 +115,10 @@ class IpLink final : public CoreLink {
 
   [[nodiscard]] uint32_t get_router_count() const override { return static_cast<uint32_t>(routers_.size()); }
 
+  [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
+    return routers_[router_index].lacks_bgp_session;
+  }
+
   [[nodiscard]] std::vector<IpAddress> list_addresses() const override {
     std::vector<IpAddress> addresses;
     for (const Router& router : routers_)
@@ -122,6 +128,7 @@ class IpLink final : public CoreLink {
 
   void refresh_state() override {
     CoreLink::refresh_state();
+    refresh_bgp_sessions();
     for (Router& router : routers_) {
       std::optional<EthernetLink> link = query_.find_link(router.next_hop);
       if (!link) {
@@ -143,6 +150,16 @@ class IpLink final : public CoreLink {
     std::vector<iovec> vectors;
     std::vector<mmsghdr> messages;
   };
+
+  // Each router announces a default route.
+  void refresh_bgp_sessions() {
+    const std::vector<IpAddress> addresses = query_.list_default_routers();
+    const auto is_default = [&](const Router& router) {
+      return std::ranges::count(addresses, router.next_hop.address) > 0;
+    };
+    const bool has_default_router = std::ranges::any_of(routers_, is_default);
+    for (Router& router : routers_) router.lacks_bgp_session = has_default_router && !is_default(router);
+  }
 
   const CorePrograms& programs_;
   std::vector<Router> routers_;
