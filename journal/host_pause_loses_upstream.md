@@ -14,4 +14,5 @@ passed its unit test and did not reduce the loss on real processes, so it was dr
 
 **Not tried.** The resumed owner or holder could send its position to its successor, which would have to wait for it.
 
-**Test.** `tests/faults/host_pause_loses_upstream.py`, expected to fail.
+**Test.** `tests/faults/host_pause_loses_upstream.py`, expected to fail. Its `--control`, which pauses only the gateway, lost 8 to 15
+packets on a busy machine and so exceeded the limit of 12 too.

@@ -21,6 +21,8 @@ constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
 constexpr Duration standby_penalty_duration = 2 * return_delay;
 // A working standby reports a stable core path and a ledger quorum within this time.
 constexpr Duration standby_trial_duration = timing::stall_timeout;
+// A router may need 1.5 s for a new standby's route. A holder with a working path can wait for that.
+constexpr Duration planned_path_trial_duration = 2 * standby_trial_duration;
 // Bounds the commits that servers cause by coming and going, while the lease does not depend on them.
 constexpr Duration min_witness_change_interval = timing::stall_timeout;
 // A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this
@@ -281,8 +283,10 @@ bool HolderRole::has_responsive_standby() const {
 bool HolderRole::has_working_standby() const { return has_responsive_standby() && !link_->get_grant().is_draining; }
 
 bool HolderRole::needs_other_standby() const {
-  return (context_.is_draining || context_.health.is_path_down() || (link_ && !link_->get_grant().has_quorum)) &&
-         context_.health.measure_silence(capable_standby_time_) >= standby_trial_duration;
+  const Duration duration = context_.health.measure_silence(capable_standby_time_);
+  if (context_.health.is_path_down() || (link_ && !link_->get_grant().has_quorum))
+    return duration >= standby_trial_duration;
+  return context_.is_draining && duration >= planned_path_trial_duration;
 }
 
 // Only as the standby does a drained gateway have a probe address, which shows whether it has a core path.

@@ -161,6 +161,17 @@ TEST_F(ShardLeaseTest, DrainingHolderReplacesAStandbyWithoutACorePath) {
   EXPECT_TRUE(is_serving(*other));
 }
 
+TEST_F(ShardLeaseTest, DrainingHolderWaitsForASlowRouteOfItsStandby) {
+  standby->has_core_link = false;
+  group.run_for(200ms);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(1300ms);
+  EXPECT_EQ(group.read_shard().standby_id(), to_underlying(standby->options.gateway_id));
+  standby->has_core_link = true;
+  group.run_for(1s);
+  EXPECT_TRUE(is_serving(*standby));
+}
+
 TEST_F(ShardLeaseTest, DrainingHolderReplacesAStandbyWithoutTheLedger) {
   standby->has_ledger_link = standby->reports_quorum = false;
   group.run_for(3s);
