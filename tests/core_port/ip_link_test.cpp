@@ -159,8 +159,11 @@ TEST_F(IpLinkTest, ReplacesAQdiscThatDropsAcceptedPackets) {
 
 TEST_F(IpLinkTest, ReportsARemovedFilterAndStopsWriting) {
   open_ports(make_config(LinkKind::ip));
-  lab::run_checked_command({"tc", "qdisc", "delete", "dev", "eth0", "clsact"}, &gateway_);
   EventLoop loop;
+  // The kernel refuses the deletion while it answers one of the gateway's queries for its filter.
+  ASSERT_TRUE(run_until(loop, [&] {
+    return lab::run_command({"tc", "qdisc", "delete", "dev", "eth0", "clsact"}, &gateway_).exit_status == 0;
+  }));
   const Bytes packet = make_udp_packet("100.64.0.2:7", "198.18.0.1:9", 100);
   EXPECT_TRUE(run_until(loop, [&] { return write_packet(packet) == WriteResult::failed; }));
   EXPECT_THAT([&] { ports_->get_port(0).take_drops({}); },
