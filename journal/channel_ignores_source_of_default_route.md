@@ -9,6 +9,6 @@
 **Fix.** The copy of an IPv4 route keeps `src` if that is an address of the channel. The route for the key `gateway` takes it from the main
 table's default route through the same gateway.
 
-**Cost.** None. IPv6 is unchanged: such a channel binds a source address of its own choice.
+**Cost.** None.
 
 **Tests.** `PolicyRoutingTest.KeepsThePreferredSourceOfARouteIfItIsTheUplinksAddress`; `tests/faults/channel_ignores_source_of_default_route.py`.

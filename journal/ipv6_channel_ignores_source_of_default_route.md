@@ -8,6 +8,7 @@ failed on the uplink while the agent ran.
 **Cause.** `UplinkTable::add_route` (src/agent/daemon/policy_routing.cpp) keeps `src` only for IPv4. `find_ipv6_source` asks the kernel,
 which uses that copy and selects the other address.
 
-**Possible fix.** Keep `src` for IPv6 too, unless the address is tentative.
+**Fix.** The copy keeps `src` for IPv6 too.
 
-**Test.** `tests/faults/ipv6_channel_ignores_source_of_default_route.py`.
+**Tests.** `PolicyRoutingTest.KeepsThePreferredSourceOfAnIpv6Route` and
+`tests/faults/ipv6_channel_ignores_source_of_default_route.py`.

@@ -8,6 +8,7 @@ replies, while `status` reported no problem.
 **Cause.** `check_subscriber_shards` (src/ctl/address_pools.cpp) checks only that the subscribers' shards exist. The last address of a
 block is the standby's probe address, for which the standby announces a host route.
 
-**Possible fix.** Refuse a pool if a subscriber has one of its reserved addresses.
+**Fix.** `pool add` refuses a pool if a subscriber has one of its reserved addresses.
 
-**Test.** `tests/faults/readded_pool_reserves_subscribers_address.py`.
+**Tests.** `Provisioning.RejectsALostPoolThatWouldReserveASubscribersAddress` and
+`tests/faults/readded_pool_reserves_subscribers_address.py`.

@@ -56,8 +56,16 @@ void check_subscriber_shards(LedgerClient& client, const Pool& new_pool) {
     for (const PoolBlock& block : list_blocks(pool)) shard_ids.insert(to_underlying(block.shard_id));
   }
   const PoolBlock addresses{.ipv4_prefix = new_pool.ipv4_prefix};
+  std::set<IpAddress> reserved_addresses;
+  for (const PoolBlock& block : list_blocks(new_pool))
+    reserved_addresses.insert({block.get_holder_probe_address(), block.get_standby_probe_address()});
   uint32_t highest_missing_id = 0;
   for (const auto& [id, record] : client.list_bundles()) {
+    if (const IpAddress address = IpAddress::from_ipv4(record.ipv4_address()); reserved_addresses.contains(address)) {
+      throw std::runtime_error(
+          fmt::format("{} would reserve {}, which a subscriber has: use the pool's former --shards or --gateway",
+                      new_pool.ipv4_prefix.to_string(), address.to_string()));
+    }
     if (addresses.contains(record.ipv4_address()) && !shard_ids.contains(record.gateway_id()))
       highest_missing_id = std::max(highest_missing_id, record.gateway_id());
   }

@@ -75,6 +75,13 @@ TEST_F(PolicyRoutingTest, KeepsTheIpv6GatewayOfAnIpv4Route) {
   EXPECT_THAT(run_ip("route get 192.0.2.1 from 192.168.0.2"), HasSubstr("via inet6 fe80::1 dev wan0"));
 }
 
+TEST_F(PolicyRoutingTest, KeepsThePreferredSourceOfAnIpv6Route) {
+  run_ip("address add 2001:db8:7::2/128 dev wan0 nodad\naddress add 3fff::2/128 dev wan0 nodad");
+  run_ip("route replace ::/0 via fe80::1 dev wan0 src 2001:db8:7::2 metric 1");
+  const PolicyRouting routing(config_, if_nametoindex("bond"));
+  EXPECT_THAT(run_ip("route get 3fff::1 oif wan0"), HasSubstr("src 2001:db8:7::2"));
+}
+
 TEST_F(PolicyRoutingTest, KeepsThePreferredSourceOfARouteIfItIsTheUplinksAddress) {
   run_ip("address add 10.1.0.2/32 dev wan0\nroute replace default via 192.168.0.1 src 10.1.0.2 metric 100");
   PolicyRouting routing(config_, if_nametoindex("bond"));

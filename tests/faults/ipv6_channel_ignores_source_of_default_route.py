@@ -5,7 +5,7 @@ wan1 has two global addresses. The ISP routes only the one that its default rout
 --control omits the other address.
 """
 
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.site_router import INTERNET_ADDRESSES, Fixture
 from fixture.system import log_message, poll_until, run_command, try_command, wait_until
 
@@ -31,4 +31,4 @@ def check_second_channel():
     )
 
 
-run_test(check_second_channel, Expected.FAILURE)
+run_test(check_second_channel)

@@ -10,7 +10,7 @@ import shutil
 import signal
 
 from fixture.routed_group import CORE_NAMES, Deployment
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, compare_values, run_test
 from fixture.system import poll_until
 
 LOST_POOL = "100.64.1.0/24"
@@ -46,4 +46,4 @@ def check_promise():
     return compare_values([], [name for name in ADDRESSES if not deployment.can_ping(name)])
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -298,6 +298,19 @@ TEST(PrefixRange, TextPrefixesCoverEveryOverlappingPrefix) {
   EXPECT_GT(overlap_count, 2000);
 }
 
+TEST_F(Provisioning, RejectsALostPoolThatWouldReserveASubscribersAddress) {
+  Pool pool{*IpPrefix::parse("10.0.0.0/24"), {}, {}, 1};
+  add_pool(client_, pool);
+  std::vector<std::string> names(64);
+  for (size_t index = 0; index < names.size(); ++index) names[index] = "site-" + std::to_string(index);
+  add_names(names);
+  store_.apply_transaction({.writes = {{std::string(pool_prefix) + "0", std::nullopt}}});
+  pool.shard_count = 4;
+  EXPECT_THAT([&] { add_pool(client_, pool); }, ThrowsMessage<std::runtime_error>(HasSubstr("reserve 10.0.0.6")));
+  pool.shard_count = 1;
+  EXPECT_NO_THROW(add_pool(client_, pool));
+}
+
 TEST_F(Provisioning, RejectsALostPoolWithoutTheShardsOfItsSubscribers) {
   Pool pool{*IpPrefix::parse("10.0.0.0/24"), {}, {}, 4};
   add_pool(client_, pool);

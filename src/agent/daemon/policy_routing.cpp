@@ -63,9 +63,8 @@ struct UplinkTable {
     if (!is_throw) {
       copy.interface_index = route.interface_index;
       copy.gateway = route.gateway;
-      // A multipath route names one source for all uplinks. An IPv6 channel binds its own source.
-      if (route.destination.is_ipv4() && route.preferred_source &&
-          std::ranges::count(addresses, *route.preferred_source) > 0)
+      // A multipath route names one source for all uplinks.
+      if (route.preferred_source && std::ranges::count(addresses, *route.preferred_source) > 0)
         copy.preferred_source = route.preferred_source;
     }
     routes.try_emplace({route.destination, route.prefix_length}, copy);
