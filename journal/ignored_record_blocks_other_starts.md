@@ -1,14 +1,18 @@
-# An ignored Stop blocks the Starts of other subscribers
+# An ignored Stop blocked the Starts of other subscribers
 
 **Found by** a model that wrote none of the code.
 
-**Symptom.** The server ignored one subscriber's Stop, and authorization was silent. Another site's Start was not sent
-in 90 s, although accounting would have answered it. Before 16f069ee it took 30 s. The guide allows this wait during an
-outage of accounting, and gives it no bound.
+**Symptom.** A server ignored one subscriber's Stop while authorization was silent. Another site's Start was never sent.
 
-**Cause.** `Accountant::handle_results()` calls `postpone_probe()` after each failed retry of the Stop, so no Start ever
-goes as a probe.
+**Cause.** Each retry of the Stop [postponed the probe](probe_start_loses_class_in_outage.md) again. The wait for
+[a removed subscriber's Stop](readded_start_precedes_stop_after_outage.md) had no bound either if no other record was due.
 
-**Suggested fix.** Bound the postponement, at least while the unanswered records are those of few subscribers.
+**Fix.** Each subscriber with an unanswered Stop or Interim-Update adds 30 s to the wait for a probe, however often it is retried. The
+more subscribers fail, the likelier an outage is. The wait for a removed subscriber ends after 20 minutes.
 
-**Test.** `tests/faults/ignored_record_blocks_other_starts.py`, which is expected to fail.
+**Cost.** Only the Start itself distinguishes an ignored subscriber from an outage, and sending it makes its `Class` final. So in a real
+outage with N such subscribers, one session per 30 s x (N + 1) keeps its former `Class`.
+
+**Tests.** `AccountingTest.EachRetriedSubscriberPostponesAProbeByOneInterval`,
+`AccountingTest.AReaddedSubscriberSendsItsStartAfterATimeoutIfNoOtherRecordIsDue` and `tests/faults/ignored_record_blocks_other_starts.py`.
+`AccountingTest.NoStartIsAProbeWhileAnotherRecordIsRetried` required a wait of 100 s where that script permits 90 s, and now requires 59 s.

@@ -10,5 +10,6 @@
 
 **Cost.** If a server ignores one such record and gives no answer about another subscriber, that subscriber's Start waits in the
 ledger until any record is answered. That takes up to `interim_interval_s`, or, without a further session, until its own answer.
+[A later fix](ignored_record_blocks_other_starts.md) bounds that wait.
 
 **Tests.** `AccountingTest.NoStartIsAProbeWhileAnotherRecordIsRetried` and `tests/faults/probe_start_loses_class_in_outage.py`.

@@ -14,6 +14,7 @@ removed subscriber's request is pending. So neither an outage nor the backlog af
 **Cost.** A server that ignores only that Stop looks like an outage until another record is due. Such a Start is then up to
 `interim_interval_s` later. In a group without another session, it waits in the ledger until the Stop or the Access-Request is
 answered, and `status` reports the server. If a server answers another record, ignores the Stop and then fails, the Start still goes once.
+[A later fix](ignored_record_blocks_other_starts.md) bounds the wait.
 
 **Tests.** `AccountingTest.AReaddedSubscriberWithoutAnAnswerSendsNoStartDuringAnOutage`,
 `AccountingTest.AResponseToAnotherRecordStartsTheTimeoutOfAReaddedSubscriberWithoutAnAnswer` and

@@ -19,6 +19,8 @@ constexpr Duration record_retry_delay = 1s;
 constexpr Duration class_timeout = 20s;
 // The maximum of Entry::predecessor_wait_time. A server may ignore a removed subscriber's records forever.
 constexpr Duration predecessor_timeout = 30s;
+// The maximum of Entry::total_predecessor_wait_time, for a group in which no other record is due.
+constexpr Duration total_predecessor_timeout = 1200s;
 
 KeyValue read_origin_entry(LedgerClient& ledger) {
   return ledger.read_keys({std::string(accounting_origin_key)}).front();
@@ -278,7 +280,9 @@ bool Accountant::defer_start_for_predecessor(BundleId id, Duration elapsed_time)
       std::ranges::any_of(removed_ids, [&](BundleId removed_id) { return sent_sessions_.contains(removed_id); });
   // A Start that has its answer loses nothing if it arrives first.
   if (is_ignored || !limits_.needs_answer(id)) entry.predecessor_wait_time += elapsed_time;
-  return entry.predecessor_wait_time < predecessor_timeout;
+  entry.total_predecessor_wait_time += elapsed_time;
+  return entry.predecessor_wait_time < predecessor_timeout &&
+         entry.total_predecessor_wait_time < total_predecessor_timeout;
 }
 
 void Accountant::start_request(BundleId id) {
@@ -313,10 +317,11 @@ void Accountant::handle_results(const AsyncExchange::Results& results, TimePoint
     limits_.record_accounting_result(id, response.has_value(), now);
     if (!response) {
       if (session.is_start_acknowledged()) {
-        limits_.postpone_probe(now);
+        limits_.postpone_probe(id, now);
       } else {
         // The Start was a probe during an outage, so it waits again.
         entries_[id].predecessor_wait_time = {};
+        entries_[id].total_predecessor_wait_time = {};
         entries_[id].initial_response_count.reset();
       }
       retry_queue_.emplace_back(now + record_retry_delay, id);

@@ -39,6 +39,8 @@ class Accountant {
     std::optional<int64_t> delayed_start_time;
     // How long its Starts have waited only for a removed subscriber with its name, since its latest unanswered Start.
     Duration predecessor_wait_time{};
+    // The same, including the time in which accounting may have had an outage.
+    Duration total_predecessor_wait_time{};
     // When defer_start() last updated predecessor_wait_time, if that wait continues.
     std::optional<TimePoint> predecessor_check_time;
     // The value of response_count_ when that wait began.

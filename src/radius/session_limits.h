@@ -35,10 +35,12 @@ class SessionLimits {
   // take turns, because a server may ignore some of them.
   void record_unanswered_request(TimePoint now) {
     const std::lock_guard lock(mutex_);
-    if (now < probe_time_ || blocked_ids_.empty()) return;
+    const Duration max_wait_time = probe_interval * (1 + std::ssize(retried_ids_));
+    if (blocked_ids_.empty() || now < std::min(probe_time_, probe_wait_begin_time_ + max_wait_time)) return;
     const auto next_id = blocked_ids_.upper_bound(probe_id_);
     probe_id_ = next_id != blocked_ids_.end() ? *next_id : *blocked_ids_.begin();
     blocked_ids_.erase(probe_id_);
+    probe_wait_begin_time_ = now;
     probe_time_ = now + probe_interval;
   }
 
@@ -100,13 +102,16 @@ class SessionLimits {
       if (!std::exchange(is_accounting_silent_, true)) probe_time_ = now + probe_interval;
     } else if (std::exchange(is_accounting_silent_, false)) {
       recovery_end_time_ = now + answer_timeout;
+      retried_ids_.clear();
       for (const BundleId blocked_id : std::exchange(blocked_ids_, {})) delay_start(blocked_id, now);
     }
   }
 
-  // Call it when a Stop or an Interim-Update has had no response. Its retry is a probe that hides no answer.
-  void postpone_probe(TimePoint now) {
+  // Call it when a Stop or an Interim-Update has had no response. Its retry is a probe that hides no answer. A server
+  // may ignore only the subscriber `id`, so each subscriber adds at most one probe_interval to the wait for a probe.
+  void postpone_probe(BundleId id, TimePoint now) {
     const std::lock_guard lock(mutex_);
+    retried_ids_.insert(id);
     probe_time_ = now + probe_interval;
   }
 
@@ -130,6 +135,7 @@ class SessionLimits {
     if (!is_unverified && !is_accounting_silent_ && now >= recovery_end_time_) return;
     if (!pending_ids_.contains(id) || !delayed_ids_.insert(id).second) return;
     if (is_accounting_silent_) {
+      if (blocked_ids_.empty()) probe_wait_begin_time_ = now;
       blocked_ids_.insert(id);
       if (is_unverified) stopped_ids_.insert(id);
     } else {
@@ -190,6 +196,10 @@ class SessionLimits {
   // The latest Accounting-Request to end had no answer.
   bool is_accounting_silent_ = false;
   TimePoint probe_time_ = distant_past;
+  // The time of the latest probe, or of the latest insertion into an empty blocked_ids_.
+  TimePoint probe_wait_begin_time_ = distant_past;
+  // The subscribers with a Stop or an Interim-Update that has failed since the latest Accounting-Response.
+  std::set<BundleId> retried_ids_;
   // The subscriber of the latest probe.
   BundleId probe_id_{};
   TimePoint recovery_end_time_ = distant_past;

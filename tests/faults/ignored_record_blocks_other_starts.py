@@ -8,7 +8,7 @@ connects. With --control the server answers that Stop.
 import time
 
 from fixture.radius_group import NO_ANSWER, Group, RadiusServer
-from fixture.runner import IS_CONTROL, WORK_DIRECTORY, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, WORK_DIRECTORY, format_result, run_test
 from fixture.system import measure_time_until, wait_until
 
 # A Stop is due after 2 s, and fails after 6 s.
@@ -37,4 +37,4 @@ def check_start():
     )
 
 
-run_test(check_start, Expected.FAILURE)
+run_test(check_start)

@@ -221,7 +221,7 @@ TEST_F(AccountingTest, NoStartIsAProbeWhileAnotherRecordIsRetried) {
   run_seconds(5);
   limits.record_request(BundleId{1});
   set_session(7);
-  for (int second = 0; second < 100; ++second) {
+  for (int second = 0; second < 59; ++second) {
     limits.record_unanswered_request(now);
     run_seconds(1);
   }
@@ -229,6 +229,29 @@ TEST_F(AccountingTest, NoStartIsAProbeWhileAnotherRecordIsRetried) {
   is_server_up_ = true;
   run_seconds(25);
   EXPECT_THAT(types_, ElementsAre("on", "start", "stop", "start"));
+}
+
+TEST_F(AccountingTest, EachRetriedSubscriberPostponesAProbeByOneInterval) {
+  for (const uint32_t retried_count : {10, 1}) {
+    const auto fail_requests = [&] {
+      for (uint32_t index = 0; index < retried_count; ++index) {
+        limits.record_accounting_result(BundleId{2 + index}, false, now);
+        limits.postpone_probe(BundleId{2 + index}, now);
+      }
+      limits.record_unanswered_request(now);
+      limits.delay_start_during_outage(BundleId{1}, now);
+    };
+    limits.record_request(BundleId{1});
+    fail_requests();
+    now += 30s * (1 + retried_count) - 1s;
+    fail_requests();
+    EXPECT_FALSE(limits.may_send_start(BundleId{1}, now));
+    now += 1s;
+    fail_requests();
+    EXPECT_TRUE(limits.may_send_start(BundleId{1}, now));
+    limits.record_accounting_result(BundleId{1}, true, now);
+    limits.record_answer(BundleId{1}, false);
+  }
 }
 
 TEST_F(AccountingTest, AStartFollowsTheFirstAnswerOfANewLeader) {
@@ -429,6 +452,17 @@ TEST_F(AccountingTest, AResponseToAnotherRecordStartsTheTimeoutOfAReaddedSubscri
   EXPECT_EQ(attempt_counts_[3], 0);
   run_seconds(35);
   EXPECT_EQ(attempt_counts_[3], 1);
+}
+
+TEST_F(AccountingTest, AReaddedSubscriberSendsItsStartAfterATimeoutIfNoOtherRecordIsDue) {
+  set_session(7);
+  run_seconds(5);
+  ignored_key_ = 1;
+  recreate_subscriber();
+  limits.record_answer(BundleId{3}, true);
+  set_session(8);
+  run_seconds(1260);
+  EXPECT_GT(attempt_counts_[3], 0);
 }
 
 TEST_F(AccountingTest, ANewLeaderGivesTheNextClassToTheSessionsWithoutAnAnswer) {
