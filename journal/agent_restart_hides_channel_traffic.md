@@ -1,12 +1,15 @@
-# An agent's restart hides traffic from its channels' Prometheus counters
+# An agent's restart hid a channel's traffic
 
 **Found by** a model that wrote none of the code.
 
-**Symptom.** A site received about 200 datagrams, restarted its agent after a scrape, and received 250. The counter rose
-by 51, as it did before d97df6ef.
+**Symptom.** After an agent's restart, 250 datagrams raised the Prometheus counter by 51.
 
-**Cause.** `ChannelMetrics::Counter::add_sample()` detects a new term only by a lower value.
+**Cause.** [`ChannelMetrics`](agent_restart_lowers_channel_counters.md) detected a new term only by a lower value.
 
-**Suggested fix.** Store the bundle's epoch with the counters, and count from 0 when it changes.
+**Fix.** A new epoch also counts from 0.
 
-**Test.** `tests/faults/agent_restart_hides_channel_traffic.py`, which is expected to fail.
+**Cost.** None.
+
+**Limit.** A new connection to a gateway begins a term in the same epoch, which still shows only as a lower value.
+
+**Tests.** `ChannelHistory.ContinuesTheCountersInANewTerm` and `tests/faults/agent_restart_hides_channel_traffic.py`.

@@ -1,6 +1,7 @@
 #include "monitoring/channel_metrics.h"
 
 #include <cmath>
+#include <utility>
 
 namespace stackbond {
 namespace {
@@ -24,6 +25,11 @@ void ChannelMetrics::add_series(const management::OwnedBundle& bundle, MetricLis
                                     {"channel", std::to_string(channel.index())}};
     ChannelCounters& counters = counters_[{bundle.bundle_id(), channel.index()}];
     counters.scrape_time = now;
+    if (std::exchange(counters.epoch, bundle.epoch()) != bundle.epoch()) {
+      for (Counter* counter :
+           {&counters.down_bytes, &counters.up_bytes, &counters.down_datagrams, &counters.lost_datagrams})
+        counter->previous_value = 0;
+    }
     const bool is_up = channel.state() == "up";
     metrics.add_gauge("stackbond_channel_up", "1 if the channel works.", is_up, labels);
     metrics.add_counter("stackbond_channel_down_bytes_total", "Bytes of datagrams to the site.",

@@ -34,6 +34,7 @@ class ChannelMetrics {
     Counter down_datagrams;
     Counter lost_datagrams;
     TimePoint scrape_time;
+    uint32_t epoch = 0;
   };
 
   // By bundle and channel index.

@@ -6,7 +6,7 @@ After a scrape the agent restarts. Before the next scrape, the site receives mor
 """
 
 from fixture.channel_counters import create_connected_site, read_channel_counters
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import count_lan_paths
 
 
@@ -28,4 +28,4 @@ def check_counter_increase():
     return increase >= reply_count, format_result(f"at least {reply_count} more datagrams", increase)
 
 
-run_test(check_counter_increase, Expected.FAILURE)
+run_test(check_counter_increase)
