@@ -1,13 +1,13 @@
-# A restore of a newer backup erases a server that nobody removed
+# A restore of a newer backup erased a stopped server
 
 **Found by** a model that wrote none of the code.
 
-**Symptom.** A server was added between two backups, and then stopped. After restores of the older and then the newer
-backup it was missing, with the warning that it "was removed after the backup". Before a9d2b499 it stayed.
+**Symptom.** A server was added between two backups, and then stopped. A restore of the older and then of the newer one reported it as removed.
 
-**Cause.** `derive_lineage()` stores the revision that the running processes had reached, but the first restore does not
-store their newer process records. The second one takes the missing record for a removal.
+**Cause.** The first restore's [lineage](second_restore_revives_removed_host.md) had the copies' revision, but its ledger lacked their newer servers.
 
-**Suggested fix.** Restore the process records that only the copies have.
+**Fix.** A restore adds the servers and gateways of the latest copy, if that is newer than the backup. Older copies could revive a removed one.
 
-**Test.** `tests/faults/restore_of_newer_backup_erases_server.py`, which is expected to fail.
+**Cost.** A stopped server or gateway that is newer than the backup stays listed until it is removed.
+
+**Tests.** `RestoreTest.AddsTheServersOfTheLatestCopyIfItIsNewerThanTheBackup` and `tests/faults/restore_of_newer_backup_erases_server.py`.

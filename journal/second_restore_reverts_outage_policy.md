@@ -1,13 +1,13 @@
-# A second restore reverts the outage policy
+# A second restore reverted the outage policy
 
 **Found by** a model that wrote none of the code.
 
-**Symptom.** A server could not reach the ledger, and so missed a restore. The policy was then changed from 60 s to 600
-s. The next restore set 60 s without a warning, although the backup, the other server and the gateway had 600 s. It did
-so before a9d2b499 too.
+**Symptom.** A server without the ledger missed one restore. The next restore took its old outage policy.
 
-**Cause.** `restore_settings()` compares the revisions of different clusters.
+**Cause.** `restore_settings()` compared the revisions of different clusters, also for pools.
 
-**Suggested fix.** Order the settings by generation and revision, like the bindings.
+**Fix.** It compares the cluster's generation first. A process of an earlier version exports none, and counts as the latest.
 
-**Test.** `tests/faults/second_restore_reverts_outage_policy.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `RestoreTest.OrdersSettingsByGenerationBeforeRevision` and `tests/faults/second_restore_reverts_outage_policy.py`.

@@ -8,7 +8,7 @@ the newer one. Server 1 and the gateway run throughout. With --control, the newe
 import signal
 
 from fixture.restore import ALL_ROLES, create_group, list_server_names, restore_ledger
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 
 # Their writes raise the first cluster's revision above that of a restored one.
 SUBSCRIBER_COUNT = 40
@@ -32,4 +32,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(["core-1", "core-2"], list_server_names(group))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

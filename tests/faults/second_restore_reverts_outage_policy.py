@@ -6,7 +6,7 @@ backup, and restores that. With --control, server 2 reaches the ledger.
 """
 
 from fixture.restore import ALL_ROLES, block_ledger_access, create_group, restore_ledger, start_filterable_services
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.system import wait_until
 
 # Their writes raise the first cluster's revision above that of a restored one.
@@ -33,4 +33,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(600, group.run_ctl("outage-policy show")["fallback_after_s"])
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

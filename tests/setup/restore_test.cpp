@@ -596,6 +596,42 @@ TEST_F(RestoreTest, KeepsAConfirmedSuspensionUnlessTheBundleHasALaterEpoch) {
   EXPECT_FALSE(get_record(1).is_suspended());
 }
 
+TEST_F(RestoreTest, AddsTheServersOfTheLatestCopyIfItIsNewerThanTheBackup) {
+  const KeyValue server = make_member_entry(3, /*is_evicted=*/false);
+  management::CachedSettings& settings = knowledge_.settings.emplace_back();
+  settings.set_group_revision(20);
+  (*settings.mutable_process_records())[server.key] = server.value;
+  backup_revision_ = 21;
+  reconcile();
+  EXPECT_FALSE(result_.contents.contains(server.key));
+  backup_revision_ = 19;
+  reconcile();
+  EXPECT_TRUE(parse_ledger_record<ledger::MemberRecord>({server.key, result_.contents[server.key]}).is_evicted());
+  knowledge_.settings.emplace_back().set_group_revision(22);
+  reconcile();
+  EXPECT_FALSE(result_.contents.contains(server.key));
+}
+
+TEST_F(RestoreTest, OrdersSettingsByGenerationBeforeRevision) {
+  backup_[std::string(lineage_key)] = derive_lineage({}, {}, 7).SerializeAsString();
+  for (const std::string& key : {std::string(outage_policy_key), std::string(pool_prefix) + "0"}) {
+    const std::string backup_value = backup_[key];
+    // The suffix is an unknown varint field.
+    const auto make_value = [&](char generation) { return backup_value + "\xf8\x07" + generation; };
+    const auto restore_with_copy = [&](char generation, Revision revision) {
+      management::CachedSettings& settings = knowledge_.settings.emplace_back();
+      settings.set_lineage(derive_lineage({}, {}, generation).SerializeAsString());
+      (*settings.mutable_entries())[key].set_value(make_value(generation));
+      (*settings.mutable_entries())[key].set_revision(revision);
+      reconcile();
+      return result_.contents.at(key);
+    };
+    EXPECT_EQ(restore_with_copy(6, 900), backup_value);
+    EXPECT_EQ(restore_with_copy(7, 30), make_value(7));
+    EXPECT_EQ(restore_with_copy(8, 2), make_value(8));
+  }
+}
+
 TEST_F(RestoreTest, RejectsATruncatedOrChangedFile) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory / "backup";

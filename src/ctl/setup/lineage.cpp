@@ -35,6 +35,29 @@ ledger::LineageRecord read_lineage(const LedgerContents& contents) {
   return entry == contents.end() ? ledger::LineageRecord() : parse_lineage(entry->second);
 }
 
+uint64_t find_generation(const management::CachedSettings& settings, const GroupKnowledge& knowledge,
+                         uint64_t backup_generation) {
+  if (settings.has_lineage()) return parse_lineage(settings.lineage()).generation();
+  uint64_t generation = backup_generation;
+  for (const management::CachedSettings& other : knowledge.settings)
+    generation = std::max(generation, parse_lineage(other.lineage()).generation());
+  return generation;
+}
+
+void add_newer_processes(const GroupKnowledge& knowledge, Revision backup_revision, LedgerContents& contents) {
+  const uint64_t backup_generation = read_lineage(contents).generation();
+  LedgerVersion latest_version{backup_generation, backup_revision};
+  const management::CachedSettings* latest_settings = nullptr;
+  for (const management::CachedSettings& settings : knowledge.settings) {
+    const LedgerVersion version{find_generation(settings, knowledge, backup_generation), settings.group_revision()};
+    if (version <= latest_version) continue;
+    latest_version = version;
+    latest_settings = &settings;
+  }
+  if (latest_settings == nullptr) return;
+  for (const auto& [key, value] : latest_settings->process_records()) contents.try_emplace(key, value);
+}
+
 Revision find_read_revision(const GroupKnowledge& knowledge, uint64_t generation) {
   return collect_read_revisions(knowledge)[generation];
 }

@@ -322,14 +322,19 @@ void restore_last_identifier(const std::vector<MergedRecord>& records, bool is_c
   value = std::to_string(last_id + (is_complete ? 0 : std::min<int64_t>(margin, (UINT32_MAX - last_id) / 2)));
 }
 
-// Only settings above `min_revision` replace those of the backup.
+// Only settings of a later generation, or above `min_revision`, replace those of the backup.
 void restore_settings(const GroupKnowledge& knowledge, Revision min_revision, Reconciliation& result) {
-  std::map<std::string, Revision> revisions;
+  const uint64_t backup_generation = read_lineage(result.contents).generation();
+  std::map<std::string, LedgerVersion> versions;
+  for (const auto& [key, value] : select_entries(result.contents, std::string(pool_prefix)))
+    versions[key] = {backup_generation, 0};
   for (const management::CachedSettings& settings : knowledge.settings) {
+    const uint64_t generation = find_generation(settings, knowledge, backup_generation);
     for (const auto& [key, entry] : settings.entries()) {
-      Revision& revision = revisions.try_emplace(key, key.starts_with(pool_prefix) ? 0 : min_revision).first->second;
-      if (entry.revision() <= revision) continue;
-      revision = entry.revision();
+      if (!key.starts_with(pool_prefix)) versions.try_emplace(key, backup_generation, min_revision);
+      const LedgerVersion version{generation, entry.revision()};
+      if (version <= versions[key]) continue;
+      versions[key] = version;
       result.contents[key] = entry.value();
     }
   }
@@ -514,6 +519,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     contents.erase(std::string(key));
   extract_prefix(contents, std::string(ledger_prefix) + "notices/");
   extract_prefix(contents, radius::accounting_prefix);
+  add_newer_processes(knowledge, backup_revision, contents);
   const std::set<uint32_t> stopped_server_ids = evict_members(knowledge, contents);
   restore_shards(knowledge, stamp.time, contents);
   Reconciliation result{.contents = std::move(contents), .subscriber_count = records.size()};
