@@ -10,17 +10,9 @@ import subprocess
 import time
 
 from fixture.ledger_group import CORE_ADDRESS
-from fixture.restore import ALL_ROLES, connect_site, create_group, read_usage
-from fixture.runner import IS_CONTROL, format_result, run_test
+from fixture.restore import ALL_ROLES, check_ping_usage, connect_site, count_ping_bytes, create_group
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import run_command, wait_until
-
-PACKET_SIZE = 1028
-
-
-def count_received_bytes() -> tuple[int, int]:
-    request_count = int(run_command("nstat -asz IcmpInEchos").split()[2])
-    reply_count = int(run_command("nstat -asz IcmpInEchoReps", "farm").split()[2])
-    return request_count * PACKET_SIZE, reply_count * PACKET_SIZE
 
 
 def check_promise() -> tuple[bool, str]:
@@ -29,7 +21,7 @@ def check_promise() -> tuple[bool, str]:
     group.start_data_plane()
     connect_site(group, "farm")
     group.run_ctl("ledger backup backup")
-    initial_bytes = count_received_bytes()
+    initial_bytes = count_ping_bytes()
     ping = subprocess.Popen(f"ip netns exec farm ping -q -I stackbond0 -i 0.002 -s 1000 {CORE_ADDRESS}".split())
     group.erase_ledger()
     restore = subprocess.Popen(group.make_ctl_command("ledger restore backup"), cwd=group.directory)
@@ -40,13 +32,7 @@ def check_promise() -> tuple[bool, str]:
     wait_until("the gateway has exited", lambda: group.services["gateway-1"].exit_statuses)
     ping.send_signal(signal.SIGINT)
     ping.wait()
-    group.wait_for_data_plane()
-    # The site resumes, and sends its queued packets.
-    time.sleep(3)
-    received = [total - initial for total, initial in zip(count_received_bytes(), initial_bytes)]
-    billed = read_usage(group)
-    holds = all(billed_bytes >= received_bytes for billed_bytes, received_bytes in zip(billed, received))
-    return holds, format_result(f"at least {received} bytes up and down", billed)
+    return check_ping_usage(group, initial_bytes)
 
 
 run_test(check_promise)
