@@ -8,7 +8,9 @@ backup was restored. A suspension, a removal and an address change of that backu
 **Cause.** `read_member_records` (src/ctl/setup/member_records.cpp) reads the remaining member. The first restore has raised its epochs, so
 `merge_server_record` prefers its records to the newer backup's.
 
-**Possible fix.** Use the member's lineage: if its cluster was restored from an earlier revision than the backup's, take only the records
-that have changed since that restore.
+**Fix.** Use the member's lineage: if its cluster was restored from an earlier revision than the backup's, take only the records
+that have changed since that restore, or that the backup lacks. A restore writes the lineage after the records, so its revision tells which.
+
+**Cost.** One transaction. If the first restore took a change after the newer backup from a server, the second needs a running server for it too.
 
 **Test.** `tests/faults/second_restore_ignores_newer_backup.py`.

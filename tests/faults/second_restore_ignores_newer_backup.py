@@ -6,7 +6,7 @@ erases a majority of the disks as a restore requires, and restores the newest fi
 """
 
 from fixture.restore import ALL_ROLES, create_group
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 
 
 def read_settings(group) -> dict[str, tuple[str, bool]]:
@@ -32,4 +32,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(expected_settings, read_settings(group))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

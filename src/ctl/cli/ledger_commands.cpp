@@ -143,7 +143,7 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   // A silent process is found before anything is changed, but the records are read only after the last commit.
   check_group_reachable(backup.contents, survey_options);
   // Only two servers have each record, and a remaining member has all of them until stage_cluster() stops it.
-  auto member_records = read_member_records(access.config.ledger, access.query_timeout, access.ledger_timeout);
+  auto member_records = read_member_records(access.config.ledger, backup, access.query_timeout, access.ledger_timeout);
   creation.stage_cluster(supervisor::RESTORING);
   GroupKnowledge knowledge = survey_group(backup.contents, survey_options);
   std::ranges::move(member_records, std::back_inserter(knowledge.records));
@@ -153,12 +153,14 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   const ledger::LineageRecord lineage = derive_lineage(backup, knowledge, creation.get_generation());
   Reconciliation result =
       reconcile_backup(std::move(backup.contents), knowledge, stamp, backup.revision, backup.process_revisions);
-  result.contents[std::string(lineage_key)] = lineage.SerializeAsString();
+  result.contents.erase(std::string(lineage_key));
   // A member may have been removed since its admission. Those of the new cluster need none.
   for (auto& [key, value] : result.contents) {
     if (key.starts_with(supervisor::make_admission_key(""))) value = supervisor::removed_value;
   }
   creation.store_contents(result.contents);
+  // Its revision separates the restored records from later changes.
+  creation.store_contents({{std::string(lineage_key), lineage.SerializeAsString()}});
   // The gateways have gone on counting meanwhile, and they restart from these keys.
   survey_options.extra_addresses = knowledge.gateway_addresses;
   survey_options.follows_peers = false;

@@ -20,10 +20,17 @@ std::optional<std::vector<KeyValue>> read_stale_prefix(const EtcdOptions& option
   }
 }
 
+// Returns the revision of `lineage_entry` if its cluster was restored from a state before `backup`, or else 0.
+Revision find_superseded_revision(const KeyValue& lineage_entry, const Backup& backup) {
+  const ledger::LineageRecord lineage = parse_lineage(lineage_entry.value);
+  const auto source = lineage.source_revisions().find(read_lineage(backup.contents).generation());
+  return source != lineage.source_revisions().end() && source->second < backup.revision ? lineage_entry.revision : 0;
+}
+
 }  // namespace
 
-std::vector<management::CachedRecord> read_member_records(const EtcdOptions& options, Duration probe_timeout,
-                                                          Duration read_timeout) {
+std::vector<management::CachedRecord> read_member_records(const EtcdOptions& options, const Backup& backup,
+                                                          Duration probe_timeout, Duration read_timeout) {
   std::vector<management::CachedRecord> records;
   EtcdOptions member_options = options;
   for (const std::string& endpoint : options.endpoints) {
@@ -31,8 +38,10 @@ std::vector<management::CachedRecord> read_member_records(const EtcdOptions& opt
     const auto lineage = read_stale_prefix(member_options, lineage_key, probe_timeout);
     if (!lineage) continue;
     const uint64_t generation = lineage->empty() ? 0 : parse_lineage(lineage->front().value).generation();
+    const Revision superseded_revision = lineage->empty() ? 0 : find_superseded_revision(lineage->front(), backup);
     for (KeyValue& entry :
          read_stale_prefix(member_options, bundle_prefix, read_timeout).value_or(std::vector<KeyValue>())) {
+      if (entry.revision <= superseded_revision && backup.contents.contains(entry.key)) continue;
       const std::optional<uint32_t> bundle_id = parse_key_id(entry.key);
       if (!bundle_id || !ledger::BundleRecord().ParseFromString(entry.value)) continue;
       management::CachedRecord& cached = records.emplace_back();
