@@ -69,3 +69,7 @@ Models that wrote none of them also checked these.
 | `mtu_fall_stalls_geostationary_tcp_channel` | It accepts both results, because a partial fix made its bug show in only 2 of 3 runs. |
 | `link_failure_in_handover_lists_no_outage` | Stricter. |
 | `failed_seeds.toml` at 642d090 | Weaker. 70005065 became a known failure, five bounds rose, and a known failure may have `early_skip`. |
+| `NoStartIsAProbeWhileAnotherRecordIsRetried` | Weaker: 59 s instead of 100 s, because a Start's wait now has a bound. A later probe can keep the former `Class`. |
+| `InitTest.UsesLinkLocalNextHopsInEverySession` | Narrower: it checks the template that every session inherits, for one plan. |
+| `Compatibility.15c68c6.upgrade_without_ipv6_prefix` | It replaces a tester's script. It waits 60 s instead of 20 s, and adds the changelog's commands and checks of order and loss. |
+| `IpLinkTest.ReportsARemovedFilterAndStopsWriting`, and the scripts whose set-up moved into fixtures | As strict. |

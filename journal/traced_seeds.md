@@ -52,3 +52,9 @@ None of the ten reduced plans has a rate plan. The checker is unchanged, and sti
 The reduced plan of 130010864 showed another cause: a successor was cut off after its commit, and kept its preferred route. The fix for
 [short_holder_pause_reorders_downstream.md](short_holder_pause_reorders_downstream.md) ended that
 (`CutOffSuccessorTest.LeavesTheRouteToItsOwnSuccessor`).
+
+## Seeds that the changes after cf6f41e made worse
+
+60002995, 80000780, 96004072 and 96005122 passed at cf6f41e, and now miss a time limit. In 80000780 a takeover waits for voters after
+its successor's pause. The others are not traced. 95002480 gained `overcounted_loss`, and the bounds of 95006573, 96004038 and 130002587
+rose. Three known failures now pass.
