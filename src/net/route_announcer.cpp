@@ -23,6 +23,16 @@ namespace {
 constexpr Duration heartbeat_interval = 100ms;
 constexpr Duration ipv6_test_interval = 5s;
 
+// The daemon may only be waiting for the RTNL lock in a route change. The withdrawal would need that lock too, and
+// would take effect just as the daemon continues.
+bool has_heartbeat_after_rtnl_wait(pollfd input, ifreq request) {
+  const auto start_time = std::chrono::steady_clock::now();
+  request.ifr_qlen = 1;
+  ioctl(input.fd, SIOCSIFTXQLEN, &request);
+  const auto wait_duration = std::chrono::steady_clock::now() - start_time;
+  return poll(&input, 1, wait_duration < 1ms ? 0 : static_cast<int>(heartbeat_interval / 1ms)) > 0;
+}
+
 // Runs in the child of a process that may have threads, so it makes only system calls.
 [[noreturn]] void run_watchdog(int socket_descriptor, ifreq device_down_request) {
   // A signal that stops the daemon's process group must not stop the watchdog.
@@ -37,6 +47,7 @@ constexpr Duration ipv6_test_interval = 5s;
     const int ready_count = poll(&input, 1, has_expired ? -1 : timeout_ms);
     char byte = 0;
     if (ready_count == 0) {
+      if (has_heartbeat_after_rtnl_wait(input, device_down_request)) continue;
       // The kernel removes the routes of a device that is down.
       ioctl(0, SIOCSIFFLAGS, &device_down_request);
       send(0, &byte, 1, MSG_NOSIGNAL);

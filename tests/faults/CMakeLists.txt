@@ -23,3 +23,5 @@ endforeach()
 set_tests_properties(Faults.restore_frees_address_in_use Faults.restart_acknowledges_lost_packets
   Faults.router_carrier_loss_stops_upstream Faults.unanswered_subscribers_block_accounting
   Faults.sigterm_stalls_tcp_channels Faults.outage_loses_sessions PROPERTIES COST 100)
+# It holds the RTNL lock, which all network namespaces share.
+set_tests_properties(Faults.rtnl_wait_withdraws_routes PROPERTIES RUN_SERIAL ON)
