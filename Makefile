@@ -4,8 +4,8 @@
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
   '/^MemAvailable:/ { jobs = int($$2 / 1572864); print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 JOBS := $(JOBS)
-# Tests that run real processes against real timeouts get 8 cores each, and never run beside a compiler.
-REAL_TIME_JOBS ?= $(shell echo $$(($(JOBS) < 16 ? 1 : $(JOBS) / 8)))
+# Tests that run real processes against real timeouts get 6 cores each, and never run beside a compiler.
+REAL_TIME_JOBS ?= $(shell echo $$(($(JOBS) < 12 ? 1 : $(JOBS) / 6)))
 # On a large machine the stages of `make test` overlap, so that one's last slow file leaves no core idle.
 STAGE_OPTIONS = $(shell [ $(JOBS) -lt 16 ] || echo --jobs=3 --output-sync=line JOBS=$$(($(JOBS) / 2)))
 PREFIX ?= /usr/local

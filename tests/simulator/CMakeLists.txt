@@ -8,3 +8,5 @@ add_test(NAME Simulator.PassesRandomSeeds COMMAND stackbond-lab simulate-random 
 add_test(NAME Simulator.GivesTheSameResultInEveryProcess
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_runs.sh $<TARGET_FILE:stackbond-lab>)
 set_tests_properties(Simulator.PassesRandomSeeds Simulator.GivesTheSameResultInEveryProcess PROPERTIES LABELS simulator)
+# The longest test starts first, so that the others run beside it.
+set_tests_properties(Simulator.PassesRandomSeeds PROPERTIES COST 100 PROCESSORS ${seed_job_count})
