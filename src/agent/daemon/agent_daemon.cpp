@@ -53,7 +53,8 @@ class AgentDaemon final : private AgentListener {
       uplinks_.emplace_back(channel, uplink, environment);
       agent_.set_channel_available(channel, false, read_monotonic_clock());
     }
-    loop_.add_reader(site_interface_.get_device().get_descriptor(), [this] { return read_site_packets(); });
+    loop_.add_reader(site_interface_.get_device().get_descriptor(),
+                     [this] { return read_site_packets(max_packets_per_iteration); });
     loop_.add_descriptor(interface_monitor_.get_descriptor(), [this] {
       interface_monitor_.discard_notifications();
       site_routing_.restore_configuration();
@@ -72,15 +73,18 @@ class AgentDaemon final : private AgentListener {
     bool is_running = true;
     loop_.add_descriptor(termination_descriptor, [&] { is_running = false; });
     while (is_running) loop_.run_once(poll_and_flush());
+    is_stopping_ = true;
     loop_.remove_descriptor(termination_descriptor);
     settle_upstream_packets();
-    save_uncounted_packets(config_.state_path, config_.options.bundle_id, agent_.finish_counting());
     site_routing_.handle_stop();
+    drain_device_queue();
+    UncountedPackets packets = agent_.finish_counting();
+    packets.drop_count += shutdown_drop_count_;
+    save_uncounted_packets(config_.state_path, config_.options.bundle_id, packets);
   }
 
  private:
   void settle_upstream_packets() {
-    loop_.remove_descriptor(site_interface_.get_device().get_descriptor());
     const TimePoint end_time = read_monotonic_clock() + shutdown_timeout;
     for (TimePoint deadline = poll_and_flush(); !agent_.is_settled(); deadline = poll_and_flush()) {
       if (read_monotonic_clock() >= end_time) {
@@ -90,6 +94,12 @@ class AgentDaemon final : private AgentListener {
       }
       loop_.run_once(std::min(deadline, end_time));
     }
+  }
+
+  // Removing the routes ends the input. The read is bounded, because an administrator's own routes may remain.
+  void drain_device_queue() {
+    site_interface_.remove_addresses();
+    read_site_packets(SiteInterface::device_queue_length);
   }
 
   std::string format_status() {
@@ -117,11 +127,16 @@ class AgentDaemon final : private AgentListener {
     }
   }
 
-  bool read_site_packets() {
+  bool read_site_packets(size_t max_count) {
     const TimePoint now = read_monotonic_clock();
-    return site_interface_.get_device().read_packets(max_packets_per_iteration, [&](ByteView packet) {
+    return site_interface_.get_device().read_packets(max_count, [&](ByteView packet) {
       // A larger packet means that someone has raised the MTU of the device.
-      if (!packet.empty() && packet.size() <= max_packet_size) agent_.enqueue_packet(packet, now);
+      if (packet.empty() || packet.size() > max_packet_size) return;
+      if (is_stopping_) {
+        ++shutdown_drop_count_;
+      } else {
+        agent_.enqueue_packet(packet, now);
+      }
     });
   }
 
@@ -261,6 +276,9 @@ class AgentDaemon final : private AgentListener {
   TimePoint last_refusal_time_;
   // The latest refusal concerned the bundle, and not only one channel's join.
   bool is_resumption_refusal_ = false;
+  bool is_stopping_ = false;
+  // The packets read after the stop signal. The next agent reports them as queue drops.
+  uint64_t shutdown_drop_count_ = 0;
   PacketPool pool_;
   DeliveryPacer pacer_{pool_, std::bind_front(&TcpCoalescer::add_packet, &coalescer_)};
   Agent agent_;

@@ -9,8 +9,6 @@
 namespace stackbond {
 namespace {
 
-constexpr uint32_t device_queue_length = 4096;
-
 // The two halves of a default route take precedence over the uplinks' default routes, and a DHCP client that adds or
 // replaces one of those does not collide with them.
 std::vector<IpPrefix> split_default_routes(std::vector<IpPrefix> routes) {

@@ -13,6 +13,8 @@ namespace stackbond {
 // The agent's TUN device. It has the subscriber's addresses and the configured routes only during a session.
 class SiteInterface {
  public:
+  static constexpr uint32_t device_queue_length = 4096;
+
   // Throws std::system_error.
   SiteInterface(const std::string& device_name, std::vector<IpPrefix> routes);
   ~SiteInterface();
