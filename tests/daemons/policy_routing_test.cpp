@@ -132,6 +132,30 @@ TEST_F(PolicyRoutingTest, StrictReversePathFilterAcceptsModemsWithTheSameNetwork
   }
 }
 
+TEST_F(PolicyRoutingTest, SharedAddressesDoNotChangeTheRoutesOfAnUplinksOwnAddress) {
+  lab::write_text_file("/proc/sys/net/ipv4/conf/all/rp_filter", "1");
+  for (const std::string interface : {"wan0", "wan1"})
+    run_ip("address add 192.168.100.2/24 dev " + interface + "\naddress add 192.168.101.2/24 dev " + interface);
+  const std::string original_entries = list_entries();
+  for (const size_t channel_count : {2, 7, 8}) {
+    SCOPED_TRACE(channel_count);
+    config_.uplinks.resize(channel_count);
+    const PolicyRouting routing(config_, if_nametoindex("bond"));
+    for (int host = 1; host < 20; ++host) {
+      const std::string lookup = "route get 192.0.2." + std::to_string(host);
+      EXPECT_THAT(run_ip(lookup + " from 192.168.1.2"), HasSubstr("dev wan1"));
+      EXPECT_THAT(run_ip(lookup + " ipproto tcp dport 443 from 192.168.101.2"), HasSubstr("dev wan0"));
+    }
+    for (const std::string interface : {"wan0", "wan1"}) {
+      EXPECT_THAT(run_ip("route get 192.168.100.2 from 192.168.100.1 iif " + interface), HasSubstr("local"));
+      EXPECT_THAT(run_ip("route get 192.168.101.2 from 192.0.2.1 iif " + interface), HasSubstr("local"));
+    }
+    const AgentConfig empty_config;
+    const PolicyRouting successor(empty_config, if_nametoindex("bond"));
+    EXPECT_EQ(list_entries(), original_entries) << "a successor removes the entries of a killed agent";
+  }
+}
+
 TEST_F(PolicyRoutingTest, IgnoresALearnedPathMtu) {
   run_ip("route delete 128.0.0.0/1 dev bond\nroute delete default dev bond");
   // "Fragmentation needed" with an MTU of 1,400, for an echo reply from 192.168.0.2 to 192.0.2.1.

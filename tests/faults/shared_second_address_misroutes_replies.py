@@ -7,7 +7,7 @@ source is not that of their line. 32 Internet addresses connect to wan1. With --
 
 import socket
 
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.site_router import Fixture, set_isp_filter
 from fixture.system import open_socket, run_command
 
@@ -47,4 +47,4 @@ def check_connections():
     return compare_values(len(CLIENT_ADDRESSES), sum(map(can_connect, CLIENT_ADDRESSES)))
 
 
-run_test(check_connections, Expected.FAILURE)
+run_test(check_connections)

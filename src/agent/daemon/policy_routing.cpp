@@ -117,21 +117,35 @@ unsigned find_default_interface(const std::vector<KernelRoute>& main_routes, con
   return route == main_routes.end() ? 0 : route->interface_index;
 }
 
-// Selects the table for packets from `address`, which the uplinks `tables` have.
+// Returns the id of the table for packets from `address`, which the uplinks `tables` have.
 //
 // Modems often lease the same address, and the kernel's reverse-path lookup does not know the interface of arrival. It
-// accepts any hop of a multipath route, however, so the second table gets the hops of all and takes the address. A
-// bound socket still uses only its own interface's hop. TCP stays on the first table, or its peer would change by the
+// accepts any hop of a multipath route, however, so such an address gets a table with the hops of all its uplinks. A
+// bound socket still uses only its own interface's hop. That table is the second uplink's, unless that uplink has
+// another address. It is then a copy with the id `spare_table_id`, which is appended to `copies`.
+uint32_t plan_source_table(const IpAddress& address, const std::vector<UplinkTable*>& tables, uint32_t spare_table_id,
+                           std::deque<UplinkTable>& copies) {
+  if (!address.is_ipv4() || tables.size() == 1) return tables[0]->id;
+  UplinkTable* merged_table = tables[1];
+  if (merged_table->addresses.size() > 1) {
+    merged_table = &copies.emplace_back(*tables[1]);
+    merged_table->id = spare_table_id;
+    for (auto& [destination, route] : merged_table->routes) route.table_id = spare_table_id;
+  }
+  for (const UplinkTable* other : tables) {
+    if (other != tables[1]) merged_table->merge_hops(*other);
+  }
+  return merged_table->id;
+}
+
+// Keeps TCP from an `address` that the uplinks `tables` share on the first table, or its peer would change by the
 // connection. The exception is `server_port`, for the channels that fall back to TCP.
 //
 // connect() repeats its lookup with the source address. If the site has fallen back to `fallback_interface_index`, and
 // that is one of these uplinks, the main table therefore decides for ephemeral source ports.
-void plan_source_rules(const IpAddress& address, const std::vector<UplinkTable*>& tables, uint16_t server_port,
-                       unsigned fallback_interface_index, std::set<KernelRule>& rules) {
-  if (!address.is_ipv4() || tables.size() == 1) {
-    rules.insert({tables[0]->id, address.is_ipv4(), address});
-    return;
-  }
+void plan_shared_address_rules(const IpAddress& address, const std::vector<UplinkTable*>& tables, uint16_t server_port,
+                               unsigned fallback_interface_index, std::set<KernelRule>& rules) {
+  if (!address.is_ipv4() || tables.size() == 1) return;
   const bool is_fallback = std::ranges::count(tables, fallback_interface_index, &UplinkTable::interface_index) > 0;
   for (const PortRange& ports : list_other_ports({server_port, server_port})) {
     KernelRule tcp_rule{
@@ -151,10 +165,6 @@ void plan_source_rules(const IpAddress& address, const std::vector<UplinkTable*>
       tcp_rule.source_ports = service_ports;
       rules.insert(tcp_rule);
     }
-  }
-  rules.insert({tables[1]->id, true, address});
-  for (const UplinkTable* other : tables) {
-    if (other != tables[1]) tables[1]->merge_hops(*other);
   }
 }
 
@@ -190,18 +200,23 @@ PolicyRouting::PolicyRouting(const AgentConfig& config, unsigned device_index)
 
 PolicyRouting::~PolicyRouting() { install_entries({}); }
 
-uint32_t PolicyRouting::get_table_id(size_t channel_index) const {
-  return config_.first_routing_table + static_cast<uint32_t>(channel_index);
+// The tables beyond those of max_channel_count channels have the last one's rule priority, and ids of no other agent.
+uint32_t PolicyRouting::get_table_id(size_t table_index) const {
+  const size_t channel_index = std::min<size_t>(table_index, max_channel_count - 1);
+  return config_.first_routing_table +
+         static_cast<uint32_t>(channel_index + (table_index - channel_index) * rule_priority_modulus);
 }
 
 // It exceeds the metrics of DHCP clients, and differs between the agents of one router.
 uint32_t PolicyRouting::get_fallback_metric() const { return INT32_MAX - config_.first_routing_table; }
 
 void PolicyRouting::remove_leftovers() {
+  std::set<uint32_t> table_ids;
+  for (size_t index = 0; index < max_channel_count || tables_.remove_entry(KernelRule{get_table_id(index)}); ++index)
+    table_ids.insert(get_table_id(index));
   for (const KernelRoute& route : tables_.list_routes()) {
     const bool is_fallback = route.table_id == Netlink::main_table_id && route.metric == get_fallback_metric();
-    if (is_fallback || (route.table_id >= get_table_id(0) && route.table_id < get_table_id(max_channel_count)))
-      tables_.remove_entry(route);
+    if (is_fallback || table_ids.contains(route.table_id)) tables_.remove_entry(route);
   }
   for (size_t index = 0; index < max_channel_count; ++index) {
     for (const bool is_ipv4 : {true, false}) {
@@ -270,9 +285,14 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
     entries.routes.insert(route);
     if (fallback_interface_index == 0) fallback_interface_index = route.interface_index;
   }
-  for (const auto& [address, sharing_tables] : group_tables_by_address(tables))
-    plan_source_rules(address, sharing_tables, config_.server.port, fallback_interface_index, entries.rules);
+  std::deque<UplinkTable> copies;
+  for (const auto& [address, sharing_tables] : group_tables_by_address(tables)) {
+    const uint32_t spare_table_id = get_table_id(config_.uplinks.size() + copies.size());
+    entries.rules.insert({plan_source_table(address, sharing_tables, spare_table_id, copies), is_ipv4, address});
+    plan_shared_address_rules(address, sharing_tables, config_.server.port, fallback_interface_index, entries.rules);
+  }
   plan_interface_rules(tables, is_ipv4, entries.rules);
+  tables.insert(tables.end(), copies.begin(), copies.end());
   for (const UplinkTable& table : tables) {
     for (const auto& [destination, route] : table.routes) entries.routes.insert(route);
   }

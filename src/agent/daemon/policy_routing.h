@@ -33,7 +33,7 @@ class PolicyRouting {
     std::set<KernelRule> rules;
   };
 
-  [[nodiscard]] uint32_t get_table_id(size_t channel_index) const;
+  [[nodiscard]] uint32_t get_table_id(size_t table_index) const;
   [[nodiscard]] uint32_t get_fallback_metric() const;
   void remove_leftovers();
   void plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const;

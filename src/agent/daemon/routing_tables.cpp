@@ -147,7 +147,7 @@ bool RoutingTables::change_rule(uint16_t type, const KernelRule& rule) {
                                       .flags = rule.is_forwarded_only ? FIB_RULE_INVERT : 0U});
   mnl_attr_put_u32(request.get_message(), FRA_TABLE,
                    rule.selects_main_table || rule.is_exception ? Netlink::main_table_id : rule.table_id);
-  mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.table_id);
+  mnl_attr_put_u32(request.get_message(), FRA_PRIORITY, rule.table_id % rule_priority_modulus);
   if (type == RTM_NEWRULE) mnl_attr_put_u8(request.get_message(), FRA_PROTOCOL, entry_protocol);
   if (rule.source_address) request.add_address(FRA_SRC, *rule.source_address);
   if (rule.is_exception) mnl_attr_put_u32(request.get_message(), FRA_SUPPRESS_PREFIXLEN, 0);

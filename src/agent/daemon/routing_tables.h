@@ -35,7 +35,9 @@ struct KernelRoute {
 // Includes both ends. A rule can name only the ports 1 to 65534.
 using PortRange = std::pair<uint16_t, uint16_t>;
 
-// Selects the table `table_id`, which is also the rule's priority.
+inline constexpr uint32_t rule_priority_modulus = 100'000;
+
+// Selects the table `table_id`. The rule's priority is `table_id` modulo rule_priority_modulus.
 struct KernelRule {
   uint32_t table_id = 0;
   bool is_ipv4 = true;
