@@ -1,6 +1,6 @@
 # A handover loses packets while a slow router applies the successor's earlier withdrawal
 
-**Found by.** A model that wrote none of the code. It is still open.
+**Found by.** A model that wrote none of the code.
 
 **How it showed.** With BGP updates delayed by 1.2 s, the standby was drained and undrained, and the holder got SIGTERM.
 0.3 to 0.5 s of downstream packets were lost.
@@ -9,6 +9,15 @@
 withdrawal applies, the successor's path is down, and `HolderLink::poll()` ends the forwarding. The router still sends the
 packets to the previous holder.
 
-**Fix.** None was tried. A standby could report no stable path for 1.5 s after it has withdrawn its probe address.
+**Fix.** No planned handover to a thread starts for 1.65 s after it has lost its last probe address. By then its probes show the
+withdrawal. The same holds after its start, because the router may still have the routes of an earlier process. Meanwhile the standby
+confirms no revision of the record, so the wire format is unchanged.
 
-**Test.** `tests/faults/slow_router_ends_forwarding_early.py`, expected to fail.
+**Option that lost.** Reporting no stable path would also delay the handover of a holder that has failed.
+
+**Cost.** A drain can start up to 1.65 s later. The holder serves meanwhile, and repeats its test commit every 250 ms.
+
+**Not covered.** A thread that loses and regains one shard's probe address while it keeps another's does not wait.
+
+**Tests.** `ShardLeaseTest.PlannedHandoverWaits*`, `ShardLeaseTest.HolderWithoutAPathDoesNotWaitForTheStandbysWithdrawal`;
+`tests/faults/slow_router_ends_forwarding_early.py`.

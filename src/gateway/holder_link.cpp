@@ -41,9 +41,10 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;
   shard_.replicator.get_fence().set_unattributed_count(heartbeat.unattributed_count);
+  const bool may_lose_path = shard_.context.forwarder.get_path_monitor().may_use_withdrawn_route(context.now);
   stream_.send_message(standby::StandbyRecords::encode_message(
       standby::Grant{.send_time = heartbeat.send_time,
-                     .record_revision = static_cast<uint64_t>(confirmed_revision_),
+                     .record_revision = may_lose_path ? 0 : static_cast<uint64_t>(confirmed_revision_),
                      .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
                      .has_quorum = context.store.has_quorum() && !shard_.record.is_committing(),
                      .is_draining = context.is_draining,

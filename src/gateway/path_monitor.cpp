@@ -13,6 +13,8 @@ constexpr Duration route_probe_interval = PathMonitor::probe_interval / 2;
 constexpr size_t max_pending_source_count = 64;
 // A thread that has lost its roles because of its path normally probes again as a standby within this time.
 constexpr Duration max_failure_age = 10s;
+// A router applies a withdrawal within 1.5 s. The second term lets the probes and a grant show that.
+constexpr Duration max_withdrawal_delay = 1500ms + 3 * timing::heartbeat_interval;
 
 }  // namespace
 
@@ -78,6 +80,8 @@ uint64_t PathMonitor::request_probe(TimePoint deadline) {
 }
 
 TimePoint PathMonitor::poll(TimePoint now) {
+  if (std::exchange(had_address_, target_.has_value()) && !target_) withdrawal_time_ = now;
+  withdrawal_time_ = std::min(withdrawal_time_, now);
   if (!target_) return no_deadline;
   if (std::exchange(has_new_return_, false)) {
     last_return_time_ = now;
@@ -135,6 +139,8 @@ void PathMonitor::handle_interval(TimePoint now) {
 bool PathMonitor::has_recent_failure(TimePoint now) const {
   return has_failed_ && last_interval_time_ > now - max_failure_age;
 }
+
+bool PathMonitor::may_use_withdrawn_route(TimePoint now) const { return withdrawal_time_ > now - max_withdrawal_delay; }
 
 void PathMonitor::write_source_probes(TimePoint now) {
   std::erase_if(source_probes_, [](const auto& entry) { return entry.second.is_finished(); });

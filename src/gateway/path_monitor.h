@@ -53,6 +53,8 @@ class PathMonitor {
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   // The same, but false once the latest probe is too old to describe the path.
   [[nodiscard]] bool has_recent_failure(TimePoint now) const;
+  // Returns whether the probes may return over a route that this thread, or an earlier process, has withdrawn.
+  [[nodiscard]] bool may_use_withdrawn_route(TimePoint now) const;
   // Over any router.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
   [[nodiscard]] const std::deque<RouterProbes::Gap>& get_link_gaps() const { return link_probes_.get_gaps(); }
@@ -124,6 +126,10 @@ class PathMonitor {
   bool has_new_return_ = false;
   bool has_failed_ = false;
   TimePoint last_interval_time_ = distant_past;
+  // At the latest poll.
+  bool had_address_ = false;
+  // When the thread last lost its only probe address. It starts at the first poll, because of an earlier process.
+  TimePoint withdrawal_time_ = no_deadline;
   TimePoint last_return_time_ = distant_past;
   // The latest send time of a probe in `probes_` that has returned.
   TimePoint returned_send_time_ = distant_past;

@@ -337,8 +337,10 @@ Shard::Announcement Shard::get_announcement() const {
   }
   // A withdrawal during the load could reach a router after the source probes, and it would drop upstream packets.
   if (state_.replicated_tenure == Incarnation{} && has_had_replica_ && has_role<AcquiringRole>()) return {backup, true};
+  // The routes of a replaced standby would compete with those of the next one.
+  const bool is_standby = state_.is_named_standby() && !state_.is_refused_without_ledger();
   // Without the bundles' addresses, this gateway could not count the shard's packets.
-  if (state_.replicated_tenure == Incarnation{}) return {none, has_role<AcquiringRole>() || state_.is_named_standby()};
+  if (state_.replicated_tenure == Incarnation{}) return {none, has_role<AcquiringRole>() || is_standby};
   if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
     return {acquiring->has_exclusive_downstream() ? preferred : backup, true};
   }
@@ -346,9 +348,8 @@ Shard::Announcement Shard::get_announcement() const {
     if (forwarding->commit_time <= now - announcement_overlap) return {backup};
     return {now < forwarding->lease_deadline ? preferred : backup};
   }
-  if (!has_role<StandbyRole>() || !state_.is_named_standby()) return {};
-  // The next standby needs the probe address.
-  return {backup, !state_.is_refused_without_ledger()};
+  if (!has_role<StandbyRole>() || !is_standby) return {};
+  return {backup, true};
 }
 
 void Shard::append_routes(GatewayRoutes& routes) const {

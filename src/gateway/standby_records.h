@@ -50,6 +50,7 @@ struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
   // The latest revision of the shard's record that the standby has read before a successful request to the ledger.
+  // A planned handover waits for it, so it is 0 while a router may yet apply a withdrawal of the probe address.
   uint64_t record_revision = 0;
   bool has_complete_replica = false;
   bool has_quorum = false;

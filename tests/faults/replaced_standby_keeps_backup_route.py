@@ -11,7 +11,7 @@ import time
 from fixture.geneve_group import GeneveDeployment
 from fixture.ledger_filter import filter_ledger_port
 from fixture.recorded_group import record_trigger, sum_packet_counters
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 
 SITE_COUNT = 6
 PACKET_RATE = 200
@@ -34,4 +34,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

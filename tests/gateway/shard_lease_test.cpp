@@ -40,6 +40,13 @@ class ShardLeaseTest : public testing::Test {
     return group.query_gateway(node, request).bundle_counters().at(0).down();
   }
 
+  void interrupt_standby_role() {
+    const std::string key = make_drain_key(standby->options.gateway_id);
+    group.store.write_key(key, "");
+    group.run_for(300ms);
+    group.store.apply_transaction({.writes = {{key, std::nullopt}}});
+  }
+
   void pause_holder_until_takeover_starts() {
     holder.is_paused = true;
     holder.has_ledger_link = false;
@@ -179,6 +186,46 @@ TEST_F(ShardLeaseTest, DrainingHolderReplacesAStandbyWithoutTheLedger) {
   group.run_for(2s);
   EXPECT_TRUE(is_serving(*other));
   EXPECT_THAT(standby->routes.backup, testing::Not(testing::Contains(*IpPrefix::parse("100.64.255.255/32"))));
+}
+
+TEST_F(ShardLeaseTest, ReplacedStandbyWithoutTheLedgerWithdrawsAllRoutes) {
+  standby->has_ledger_link = standby->reports_quorum = false;
+  group.run_for(500ms);
+  EXPECT_THAT(standby->routes.backup, testing::Contains(*IpPrefix::parse("100.64.0.0/16")));
+  group.run_for(2s);
+  EXPECT_THAT(standby->routes.backup, testing::IsEmpty());
+  EXPECT_THAT(other->routes.backup, testing::Contains(*IpPrefix::parse("100.64.0.0/16")));
+}
+
+TEST_F(ShardLeaseTest, PlannedHandoverWaitsUntilARouterHasAppliedTheStandbysWithdrawal) {
+  interrupt_standby_role();
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(1100ms);
+  // The router applies the withdrawal and the announcement 1.4 s late.
+  standby->has_core_link = false;
+  group.run_for(400ms);
+  EXPECT_TRUE(is_serving(holder));
+  standby->has_core_link = true;
+  group.run_for(500ms);
+  EXPECT_TRUE(is_serving(*standby));
+}
+
+TEST_F(ShardLeaseTest, PlannedHandoverWaitsForTheWithdrawalOfTheStandbysEarlierProcess) {
+  standby->gateway.reset();
+  standby = &group.start_gateway(to_underlying(standby->options.gateway_id));
+  group.run_for(600ms);
+  group.store.write_key(make_drain_key(GatewayId{1}), "");
+  group.run_for(900ms);
+  EXPECT_TRUE(is_serving(holder));
+  group.run_for(500ms);
+  EXPECT_TRUE(is_serving(*standby));
+}
+
+TEST_F(ShardLeaseTest, HolderWithoutAPathDoesNotWaitForTheStandbysWithdrawal) {
+  interrupt_standby_role();
+  holder.has_core_link = false;
+  group.run_for(800ms);
+  EXPECT_TRUE(is_serving(*standby));
 }
 
 TEST_F(ShardLeaseTest, StandbyWithoutTheLedgerIsReplacedBeforeItBlocksATakeover) {
