@@ -1,7 +1,5 @@
 # A failed router's stale routes hide a holder's loss of its routes
 
-This bug is open.
-
 **Found by:** a tester, a model that wrote none of the code, on real processes.
 
 **How it showed:** BIRD was killed on one router, whose kernel kept its routes. BIRD then stopped on a holder's host. The holder
@@ -11,7 +9,17 @@ kept its shard, no downstream packet arrived for the recorded 10 s, and `status`
 returns the holder's probes, so `is_path_down` stays false. The working router sends the shard's packets to the standby, which
 drops them.
 
-**Possible fix:** Hand over when the standby reports that it keeps receiving the shard's packets. Or ignore a router whose default
-route the host has lost.
+**Fix:** A probe through a router that is missing from BIRD's default route no longer counts for the gateway's health. The port keeps
+that knowledge when the whole default route vanishes. Such a probe still confirms upstream packets, so traffic continues if only that
+router is left.
 
-**Test:** `stale_router_hides_holder_route_loss`, which is expected to fail.
+**Option that lost:** A handover when the standby keeps receiving packets needs a new field in the grant. The shard would also return
+after each hold-down, and lose packets again.
+
+**Cost:** If the only remaining router has never announced a default route, every gateway reports its path as down, and a handover
+can lose packets. `docs/routing.md` already requires that route.
+
+**Not covered:** A gateway that has not seen the default route without the stale router: it has started after its host's BIRD stopped,
+its host has a static default route, or its routers have IPv6 addresses.
+
+**Tests:** `StaleRouterTest.*` and `stale_router_hides_holder_route_loss`.

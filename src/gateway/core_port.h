@@ -75,7 +75,7 @@ class CorePort {
   // A secret that identifies the probes of this port.
   [[nodiscard]] virtual uint64_t get_probe_token() const { return 0; }
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
-  // Returns whether this host is known to have a BGP session only with other routers.
+  // Returns whether this host was last known to have BGP sessions only with other routers.
   [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
   // Returns when an interface of this port last lacked its carrier, or distant_past.
   virtual TimePoint read_carrier_loss_time() { return distant_past; }

@@ -50,9 +50,10 @@ bool PathMonitor::handle_packet(ByteView packet) {
     return true;
   }
   if (!target_) return true;
+  uint32_t index = path_index_;
   if (offset < number_range_size) {
     link_probes_.handle_return(offset);
-    const auto index = static_cast<uint32_t>(offset % path_index_count);
+    index = static_cast<uint32_t>(offset % path_index_count);
     if (!is_usable() && index != path_index_) alternative_index_ = index;
     if (!is_usable() && fallback_probes_.handle_return(*returned))
       proven_target_ = {.address = returned->address, .shard_id = returned->shard_id};
@@ -69,6 +70,7 @@ bool PathMonitor::handle_packet(ByteView packet) {
   // Another router can have the new route before the one that carries the packets does.
   if (returned->address == target_->address && (offset >= number_range_size || !is_usable())) proven_target_ = target_;
   has_new_return_ = true;
+  has_new_session_return_ |= !core_port_.lacks_bgp_session(index % core_port_.get_router_count());
   has_failed_ = false;
   return true;
 }
@@ -84,7 +86,8 @@ TimePoint PathMonitor::poll(TimePoint now) {
   withdrawal_time_ = std::min(withdrawal_time_, now);
   if (!target_) return no_deadline;
   if (std::exchange(has_new_return_, false)) {
-    last_return_time_ = now;
+    any_router_return_time_ = now;
+    if (std::exchange(has_new_session_return_, false)) last_return_time_ = now;
     if (silent_interval_count_ == 0) round_trip_time_ = now - returned_send_time_;
   }
   // The latest obsolete probe stays, because it precedes the packets of the next.
@@ -137,7 +140,8 @@ void PathMonitor::handle_interval(TimePoint now) {
 }
 
 bool PathMonitor::has_recent_failure(TimePoint now) const {
-  return has_failed_ && last_interval_time_ > now - max_failure_age;
+  const bool has_only_stale_routes = last_return_time_ < any_router_return_time_ - timing::progress_timeout;
+  return (has_failed_ || has_only_stale_routes) && last_interval_time_ > now - max_failure_age;
 }
 
 bool PathMonitor::may_use_withdrawn_route(TimePoint now) const { return withdrawal_time_ > now - max_withdrawal_delay; }

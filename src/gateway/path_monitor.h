@@ -51,11 +51,13 @@ class PathMonitor {
   // Returns whether the latest probes have failed for switch_interval_count intervals. Without an address it stays as
   // it is, so a gateway that has lost its roles because of its path does not look healthy.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
-  // The same, but false once the latest probe is too old to describe the path.
+  // The same, but also true if only routers without a BGP session return probes, and false once the latest probe is too
+  // old to describe the path.
   [[nodiscard]] bool has_recent_failure(TimePoint now) const;
   // Returns whether the probes may return over a route that this thread, or an earlier process, has withdrawn.
   [[nodiscard]] bool may_use_withdrawn_route(TimePoint now) const;
-  // Over any router.
+  [[nodiscard]] TimePoint get_any_router_return_time() const { return any_router_return_time_; }
+  // The same, but it ignores a router without a BGP session, whose stale routes prove no announcement.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
   [[nodiscard]] const std::deque<RouterProbes::Gap>& get_link_gaps() const { return link_probes_.get_gaps(); }
 
@@ -124,6 +126,7 @@ class PathMonitor {
   // Counted in intervals and not in time, so that a stall of this thread is not held against the path.
   int silent_interval_count_ = suspicion_interval_count;
   bool has_new_return_ = false;
+  bool has_new_session_return_ = false;
   bool has_failed_ = false;
   TimePoint last_interval_time_ = distant_past;
   // At the latest poll.
@@ -131,6 +134,7 @@ class PathMonitor {
   // When the thread last lost its only probe address. It starts at the first poll, because of an earlier process.
   TimePoint withdrawal_time_ = no_deadline;
   TimePoint last_return_time_ = distant_past;
+  TimePoint any_router_return_time_ = distant_past;
   // The latest send time of a probe in `probes_` that has returned.
   TimePoint returned_send_time_ = distant_past;
   Duration round_trip_time_{};

@@ -45,8 +45,8 @@ TimePoint Shard::poll() {
   expire_routed_prefixes();
   if (get_announcement().preference == RoutePreference::none) unannounced_time_ = context_.now;
   // The routers may have lost this gateway's routes, and get them back one by one.
-  if (is_serving() && context_.forwarder.get_last_probe_return_time() < context_.now - timing::progress_timeout)
-    check_sources();
+  const TimePoint return_time = context_.forwarder.get_path_monitor().get_any_router_return_time();
+  if (is_serving() && return_time < context_.now - timing::progress_timeout) check_sources();
   report_counts();
   request_lease();
   update_diversion();

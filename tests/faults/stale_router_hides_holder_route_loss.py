@@ -5,7 +5,7 @@ BIRD is killed on router-2, whose kernel keeps its routes, and the Internet uses
 stopped on the holder's host. --control stops router-2's BIRD with SIGTERM, which removes the routes.
 """
 
-from fixture.runner import Expected, format_result, run_test
+from fixture.runner import format_result, run_test
 from fixture.stale_router import record_downstream
 
 
@@ -14,4 +14,4 @@ def check_promise():
     return stream.get_longest_stall() <= 3, format_result("a stall of at most 3 s", stream.format_summary())
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

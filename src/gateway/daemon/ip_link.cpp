@@ -151,14 +151,14 @@ class IpLink final : public CoreLink {
     std::vector<mmsghdr> messages;
   };
 
-  // Each router announces a default route.
+  // Each router announces a default route. Without any, no missing session can have returned, so the state stays.
   void refresh_bgp_sessions() {
     const std::vector<IpAddress> addresses = query_.list_default_routers();
     const auto is_default = [&](const Router& router) {
       return std::ranges::count(addresses, router.next_hop.address) > 0;
     };
-    const bool has_default_router = std::ranges::any_of(routers_, is_default);
-    for (Router& router : routers_) router.lacks_bgp_session = has_default_router && !is_default(router);
+    if (std::ranges::none_of(routers_, is_default)) return;
+    for (Router& router : routers_) router.lacks_bgp_session = !is_default(router);
   }
 
   const CorePrograms& programs_;
