@@ -17,7 +17,8 @@ router is left.
 after each hold-down, and lose packets again.
 
 **Cost:** If the only remaining router has never announced a default route, every gateway reports its path as down, and a handover
-can lose packets. `docs/routing.md` already requires that route.
+can lose packets. `docs/routing.md` already requires that route. The handover in this test drops the 0.3 s of downstream
+packets that the standby has queued.
 
 **Not covered:** A gateway that has not seen the default route without the stale router: it has started after its host's BIRD stopped,
 its host has a static default route, or its routers have IPv6 addresses.

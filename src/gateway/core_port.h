@@ -77,6 +77,8 @@ class CorePort {
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
   // Returns whether this host was last known to have BGP sessions only with other routers.
   [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
+  // Returns whether this host has had an IPv4 default route from BIRD, and has none now.
+  [[nodiscard]] virtual bool has_lost_default_route() const { return false; }
   // Returns when an interface of this port last lacked its carrier, or distant_past.
   virtual TimePoint read_carrier_loss_time() { return distant_past; }
 

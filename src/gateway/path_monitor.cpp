@@ -141,7 +141,8 @@ void PathMonitor::handle_interval(TimePoint now) {
 
 bool PathMonitor::has_recent_failure(TimePoint now) const {
   const bool has_only_stale_routes = last_return_time_ < any_router_return_time_ - timing::progress_timeout;
-  return (has_failed_ || has_only_stale_routes) && last_interval_time_ > now - max_failure_age;
+  return (has_failed_ || has_only_stale_routes) &&
+         (last_interval_time_ > now - max_failure_age || core_port_.has_lost_default_route());
 }
 
 bool PathMonitor::may_use_withdrawn_route(TimePoint now) const { return withdrawal_time_ > now - max_withdrawal_delay; }

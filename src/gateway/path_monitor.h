@@ -52,7 +52,7 @@ class PathMonitor {
   // it is, so a gateway that has lost its roles because of its path does not look healthy.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   // The same, but also true if only routers without a BGP session return probes, and false once the latest probe is too
-  // old to describe the path.
+  // old to describe the path, unless the host's default route is still missing.
   [[nodiscard]] bool has_recent_failure(TimePoint now) const;
   // Returns whether the probes may return over a route that this thread, or an earlier process, has withdrawn.
   [[nodiscard]] bool may_use_withdrawn_route(TimePoint now) const;

@@ -297,6 +297,17 @@ TEST_F(ShardLeaseTest, PathFailureExpiresOnlyInAGatewayWithoutARole) {
   EXPECT_FALSE(is_path_down());
 }
 
+TEST_F(ShardLeaseTest, PathFailureOfAGatewayWithoutARoleLastsUntilItsDefaultRouteReturns) {
+  standby->has_core_link = false;
+  standby->core_port.is_default_route_lost = true;
+  group.run_for(2s);
+  group.store.write_key(make_drain_key(standby->options.gateway_id), "");
+  group.run_for(15s);
+  EXPECT_TRUE(group.query_gateway(*standby, {}).gateway().is_core_path_down());
+  standby->core_port.is_default_route_lost = false;
+  EXPECT_FALSE(group.query_gateway(*standby, {}).gateway().is_core_path_down());
+}
+
 TEST_F(ShardLeaseTest, HolderThatAcceptsNoConnectionIsReplaced) {
   standby->accepts_connections = false;
   holder.is_paused = true;

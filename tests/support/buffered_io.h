@@ -67,12 +67,14 @@ struct BufferedCorePort final : CorePort {
     receiver.handle_core_packets(std::vector<ByteView>(returned.begin(), returned.end()));
     return !returned.empty();
   }
+  [[nodiscard]] bool has_lost_default_route() const override { return is_default_route_lost; }
   [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
     return router_index == sessionless_router_index;
   }
 
   uint32_t router_count = 1;
   std::optional<uint32_t> sessionless_router_index;
+  bool is_default_route_lost = false;
   TimePoint carrier_loss_time = distant_past;
   // These routers return no probe.
   std::set<uint32_t> failed_router_indexes;

@@ -2,6 +2,7 @@
 
 #include <net/if.h>
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <set>
@@ -12,6 +13,7 @@
 #include "gateway/daemon/qdisc_guard.h"
 #include "gateway/daemon/segmentation_device.h"
 #include "gateway/daemon/tc_filter.h"
+#include "net/route_query.h"
 
 namespace stackbond {
 
@@ -26,6 +28,7 @@ class CoreLink {
                              const WriteOptions& options) = 0;
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
   [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
+  [[nodiscard]] bool has_lost_default_route() const { return has_lost_default_route_; }
   // Returns the index of the core_thread whose deadline applies to `thread_index`.
   [[nodiscard]] virtual size_t get_deadline_index(size_t thread_index) const { return thread_index; }
   // Returns the addresses of both ends.
@@ -37,9 +40,15 @@ class CoreLink {
     for (const TcFilter& filter : filters_) filter.check_attachment();
     for (QdiscGuard& guard : qdisc_guards_) guard.check_qdiscs();
     if (segmentation_device_) segmentation_device_->check_state();
+    std::vector<IpAddress> routers = query_.list_default_routers();
+    has_lost_default_route_ = routers.empty() && !default_routers_.empty();
+    if (!routers.empty()) default_routers_ = std::move(routers);
   }
 
  protected:
+  RouteQuery& get_route_query() { return query_; }
+  // Returns the routers of the latest IPv4 default route that BIRD has installed.
+  [[nodiscard]] const std::vector<IpAddress>& get_default_routers() const { return default_routers_; }
   // Call it before receive_frame or receive_tun is attached.
   void open_segmentation_device(const CorePrograms& programs) { segmentation_device_.emplace(programs); }
   void attach_filter(const std::string& device_name, TcFilter::Hook hook, uint32_t handle, int program_descriptor,
@@ -54,6 +63,9 @@ class CoreLink {
   std::deque<TcFilter> filters_;
   std::set<unsigned> interface_indexes_;
   std::deque<QdiscGuard> qdisc_guards_;
+  RouteQuery query_;
+  std::vector<IpAddress> default_routers_;
+  std::atomic<bool> has_lost_default_route_ = false;
 };
 
 // `programs` must outlive the result. Each throws std::invalid_argument or std::runtime_error.

@@ -130,11 +130,11 @@ class IpLink final : public CoreLink {
     CoreLink::refresh_state();
     refresh_bgp_sessions();
     for (Router& router : routers_) {
-      std::optional<EthernetLink> link = query_.find_link(router.next_hop);
+      std::optional<EthernetLink> link = get_route_query().find_link(router.next_hop);
       if (!link) {
         // The kernel resolves and confirms only the neighbours to which it sends itself.
-        query_.request_resolution(router.next_hop);
-        link = query_.find_link(router.next_hop);
+        get_route_query().request_resolution(router.next_hop);
+        link = get_route_query().find_link(router.next_hop);
       }
       const uint64_t link_address = link ? boost::endian::load_big_u48(link->destination.data()) : 0;
       if (router.link_address.exchange(link_address) == link_address) continue;
@@ -153,9 +153,8 @@ class IpLink final : public CoreLink {
 
   // Each router announces a default route. Without any, no missing session can have returned, so the state stays.
   void refresh_bgp_sessions() {
-    const std::vector<IpAddress> addresses = query_.list_default_routers();
     const auto is_default = [&](const Router& router) {
-      return std::ranges::count(addresses, router.next_hop.address) > 0;
+      return std::ranges::count(get_default_routers(), router.next_hop.address) > 0;
     };
     if (std::ranges::none_of(routers_, is_default)) return;
     for (Router& router : routers_) router.lacks_bgp_session = !is_default(router);
@@ -165,7 +164,6 @@ class IpLink final : public CoreLink {
   std::vector<Router> routers_;
   // Indexed by thread.
   std::vector<Writer> writers_;
-  RouteQuery query_;
 };
 
 }  // namespace
