@@ -7,7 +7,12 @@
 
 **Cause.** `stage_cluster()` makes the remaining member move its data to `replaced-GENERATION`. Only the killed command had read it.
 
-**Fix.** None was tried. Either the command saves the members' records to a file until the cluster is open, or a member serves those of its
-replaced directory. Only the latter also covers a repeat on another host.
+**Fix.** Before a supervisor replaces its running etcd for a restore, it saves the bundle records and the lineage in `restore.snapshot`.
+Every restore asks for that file, and treats it like a running member. The supervisor deletes it when it is a voter again.
+A file of the command would not have covered a repeat on another host.
 
-**Test.** `tests/faults/repeated_restore_loses_member_records.py` is expected to fail.
+**Cost.** One more read and one write of all records at each remaining member. The supervisors' protocol has two new optional fields.
+
+**Limit.** A supervisor of 15c68c6 saves nothing, and neither does one with a full disk.
+
+**Tests.** `RepeatedRestoreTest.test_keeps_records_of_replaced_member`; `tests/faults/repeated_restore_loses_member_records.py`.

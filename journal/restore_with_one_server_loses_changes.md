@@ -11,7 +11,7 @@ They rank like a server's copies. A watch of every record on every server would 
 
 **Cost.** One read of all records for each such member, and the query timeout for a silent one.
 
-**Limit.** If no member runs with its data, the changes of a record whose servers have all restarted are still lost. That includes
-[the repeat of a restore](repeated_restore_loses_member_records.md) that was interrupted after it had stopped the members.
+**Limit.** If no member runs with its data, the changes of a record whose servers have all restarted are still lost.
+[The repeat of an interrupted restore](repeated_restore_loses_member_records.md) has a fix of its own.
 
 **Test.** `tests/faults/restore_with_one_server_loses_changes.py`.

@@ -13,4 +13,4 @@ that have changed since that restore, or that the backup lacks. A restore writes
 
 **Cost.** One transaction. If the first restore took a change after the newer backup from a server, the second needs a running server for it too.
 
-**Test.** `tests/faults/second_restore_ignores_newer_backup.py`.
+**Tests.** `SecondRestoreTest.PrefersANewerBackupToARecordThatTheFirstRestoreWrote`; `tests/faults/second_restore_ignores_newer_backup.py`.

@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from fixture.restore import compare_subscribers, create_group_with_one_surviving_host
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import SetupError, run_command
 
 
@@ -28,4 +28,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_subscribers(group, expected_rows)
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

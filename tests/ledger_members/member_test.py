@@ -95,6 +95,35 @@ class LateMemberTest(LocalGroupTest):
             self.assertEqual(len(result.result()["members"]), 3)
 
 
+class RepeatedRestoreTest(LocalGroupTest):
+    def test_keeps_records_of_replaced_member(self) -> None:
+        self.run_ctl("pool add 100.64.0.0/24 --gateway 1")
+        self.run_ctl("ledger backup backup")
+        subscriber = self.add_subscriber("first")
+        # A linearizable read shows that member 1 has applied the subscriber's commit.
+        tls_options = "--cacert ledger-ca.crt --cert host.crt --key host.key"
+        subprocess.run(f"etcdctl {tls_options} --endpoints https://10.0.0.1:2379 get key".split(),
+                       cwd=self.directory / "hosts/1", check=True)
+        self.kill_members(2, 3)
+        for member_id in 2, 3:
+            shutil.rmtree(self.get_disk(member_id))
+        # The first restore fails after member 1 has replaced its data, because etcd does not start on member 3.
+        self.set_etcd_script(3, '[ "$1" = --version ] || exec sleep infinity')
+        self.start_members(2, 3)
+        wait_until("member 1 has replaced its data", self.run_failing_restore)
+        self.kill_members(1, 3)
+        self.set_etcd_script(3, "")
+        self.start_members(1, 3)
+        self.run_ctl("ledger restore backup")
+        self.assertEqual(self.run_ctl("subscriber list")["subscribers"], [subscriber])
+        self.assertFalse((self.get_disk(1) / "restore.snapshot").exists())
+
+    def run_failing_restore(self) -> bool:
+        """Returns whether member 1 has replaced its data."""
+        self.assertEqual(self.try_ctl("--timeout 1 ledger restore backup").returncode, 1)
+        return any(self.get_disk(1).glob("replaced-*"))
+
+
 class AuthorityTest(LocalGroupTest):
     def test_replacement_ends_access(self) -> None:
         """Follows "Replacing the certificate authority" in docs/ledger.md."""

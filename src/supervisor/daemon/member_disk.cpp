@@ -14,6 +14,7 @@ namespace {
 
 constexpr const char* state_file_name = "supervisor.state";
 constexpr const char* discarded_state_file_name = "discarded.state";
+constexpr const char* snapshot_file_name = "restore.snapshot";
 
 std::string encode_release_field(uint64_t value) {
   google::protobuf::UnknownFieldSet fields;
@@ -81,6 +82,24 @@ DiskState MemberDisk::read_discarded_state() const { return read_state_file(dire
 void MemberDisk::write_discarded_state(const DiskState& state) const {
   write_state_file(directory_ / discarded_state_file_name, state);
 }
+
+MemberSnapshot MemberDisk::read_snapshot() const {
+  const std::filesystem::path path = directory_ / snapshot_file_name;
+  try {
+    MemberSnapshot snapshot;
+    if (exists(path) && !snapshot.ParseFromString(read_whole_file(path))) throw std::runtime_error("malformed file");
+    return snapshot;
+  } catch (const std::runtime_error& error) {
+    spdlog::error("cannot read the saved snapshot: path={} error={}", path.string(), error.what());
+    return {};
+  }
+}
+
+void MemberDisk::write_snapshot(const MemberSnapshot& snapshot) const {
+  write_file_atomically(directory_ / snapshot_file_name, snapshot.SerializeAsString());
+}
+
+void MemberDisk::delete_snapshot() const { std::filesystem::remove(directory_ / snapshot_file_name); }
 
 void MemberDisk::archive_data() const {
   if (exists(get_etcd_directory() / "member")) {

@@ -11,6 +11,7 @@
 #include "supervisor/daemon/member_disk.h"
 #include "supervisor/daemon/supervisor_service.h"
 #include "supervisor/member_client.h"
+#include "supervisor/member_snapshot.h"
 #include "supervisor/start_decision.h"
 
 namespace stackbond::supervisor {
@@ -18,6 +19,8 @@ namespace {
 
 constexpr Duration poll_interval = 200ms;
 constexpr Duration peer_query_timeout = 500ms;
+constexpr Duration snapshot_probe_timeout = 1s;
+constexpr Duration snapshot_read_timeout = 10s;
 // The cause is examined after this many consecutive runs that etcd itself ended sooner than stable_run_time.
 constexpr int max_failure_count = 3;
 constexpr Duration stable_run_time = 10s;
@@ -59,6 +62,12 @@ class Supervisor {
 
  private:
   Status handle_request(const Request& request) {
+    Status status = record_request(request);
+    if (request.includes_saved_snapshot()) *status.mutable_saved_snapshot() = disk_.read_snapshot();
+    return status;
+  }
+
+  Status record_request(const Request& request) {
     const std::lock_guard lock(mutex_);
     if (request.has_cluster()) cluster_request_ = request;
     etcd::merge_disk_versions(received_evidence_.witnessed_state, request.witnessed_state());
@@ -142,8 +151,18 @@ class Supervisor {
       if (cluster.generation() == state_.cluster().generation()) *state_.mutable_cluster() = cluster;
     } else if (cluster.generation() > state_.cluster().generation() && may_replace_cluster(request, state_.cluster())) {
       spdlog::info("creating a new cluster: generation={}", cluster.generation());
+      if (cluster.phase() == RESTORING) save_snapshot();
       start_with_empty_disk(cluster, 0, {});
     }
+  }
+
+  // The repeat of an interrupted restore needs the records that only this member has.
+  void save_snapshot() const {
+    if (!etcd_ || etcd_->get_client_port() != Port::client) return;
+    const std::optional<MemberSnapshot> snapshot =
+        read_member_snapshot(config_.ledger, config_.endpoint, snapshot_probe_timeout, snapshot_read_timeout);
+    if (!snapshot) return spdlog::warn("etcd does not answer, so a repeated restore will lack this member's records");
+    disk_.write_snapshot(*snapshot);
   }
 
   void check_etcd(const Evidence& evidence) {
@@ -354,6 +373,7 @@ class Supervisor {
       state_.set_etcd_release(std::max(state_.etcd_release(), etcd_->get_release()));
       is_data_copy_ = false;
       set_activity("voter", "the ledger has a quorum");
+      disk_.delete_snapshot();
     } catch (const std::runtime_error& error) {
       spdlog::debug("{}", error.what());
     }
