@@ -10,7 +10,7 @@ the successor could not exclude.
 
 **Fix.** A holder with the ledger replaces a standby that has lacked it for 1 s. After a refusal, that gateway offers again only when it has the ledger.
 
-**Not covered.** The server without the ledger stays a voter. With three hosts, a takeover [still waits](server_without_ledger_blocks_takeover.md) if the holder's whole host fails.
+**Not covered.** The server without the ledger stays a voter. The failure of the holder's whole host has [a fix of its own](server_without_ledger_blocks_takeover.md).
 
 **Cost.** Three commits for each shard of that standby, and two when it returns.
 

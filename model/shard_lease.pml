@@ -47,8 +47,17 @@ end:
   do
      /* The holder counts from its heartbeat, so a delay or a loss only shortens what it knows. */
   :: atomic { !(followers & self) -> grants = grants | self; known_grants = known_grants | self }
+     /* The successor's tenure arrives, from the ledger or in a TenureNotice. */
   :: atomic { holder != 0 -> followers = followers | self }
-     /* A restart. */
+     /* A late watch, or a gateway without the ledger, then reports gateway 0's tenure. Its revision is lower. The
+      * condition is_successor_serving of the next two defects only limits the depth of the search. */
+#ifdef WITHOUT_REVISION_ORDER
+  :: atomic { is_successor_serving -> followers = followers & ~self }
+#endif
+     /* A restart. The witness has no revision to compare with until its first linearizable read. */
+#ifdef WITHOUT_READ_BEFORE_NOTICE
+  :: atomic { is_successor_serving -> followers = followers & ~self; grants = grants | self }
+#endif
 #ifdef WITHOUT_RESTART_GRANT
   :: atomic { followers & self -> grants = grants & ~self }
 #else

@@ -134,6 +134,20 @@ void WitnessLinks::handle_answer(Link& link, const witness::Answer& answer) {
     if (held != held_shards_.end() && held->second.first.tenure == vote.tenure)
       link.granted_tenures[vote.shard_id] = vote.tenure;
   }
+  if (link.votes.erase(witness::notice_request_id) > 0) send_tenure_notices(link);
+}
+
+// A witness without the ledger would otherwise go on voting for the previous holder.
+void WitnessLinks::send_tenure_notices(const Link& link) const {
+  for (const auto& [shard_id, vote] : link.votes) {
+    if (!held_shards_.contains(shard_id)) continue;
+    const KeyValue& entry = context_.directory.get_shards().at(shard_id).record;
+    ledger::ShardRecord record;
+    if (!record.ParseFromString(entry.value) || Incarnation{record.tenure()} == vote.tenure) continue;
+    link.stream->send_message(witness::Records::encode_message(
+        witness::TenureNotice{shard_id, Incarnation{record.tenure()}, context_.store.get_cluster_id(),
+                              static_cast<uint64_t>(entry.revision)}));
+  }
 }
 
 void WitnessLinks::send_message(ByteView message) {

@@ -70,6 +70,7 @@ class WitnessLinks {
   void select_count_keepers();
   [[nodiscard]] Bytes make_heartbeat(const Link& link) const;
   void handle_answer(Link& link, const witness::Answer& answer);
+  void send_tenure_notices(const Link& link) const;
   [[nodiscard]] static bool is_established(const Link& link);
   [[nodiscard]] bool is_responsive(const Link& link) const;
 

@@ -35,6 +35,7 @@ class ControlContext {
   // An update that the store has already reported is still delivered.
   void cancel_watch(WatchId watch_id) { store_.cancel_watch(watch_id); }
   [[nodiscard]] bool has_quorum() const { return store_.has_quorum(); }
+  [[nodiscard]] uint64_t get_cluster_id() const { return store_.get_cluster_id(); }
 
   void run_store_callbacks() {
     for (const auto& callback : std::exchange(deferred_callbacks_, {})) callback();

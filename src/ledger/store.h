@@ -71,6 +71,10 @@ class Store {
 
   // False before the first successful linearizable request, and when none has succeeded for about a second.
   [[nodiscard]] virtual bool has_quorum() const = 0;
+
+  // Revisions are comparable only between stores with the same identifier, which a restore changes. It is 0 until the
+  // cluster has answered, and then constant. The default suits a store whose cluster is never replaced.
+  [[nodiscard]] virtual uint64_t get_cluster_id() const { return 1; }
 };
 
 }  // namespace stackbond

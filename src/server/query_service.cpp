@@ -22,7 +22,7 @@ QueryService::QueryService(const ServerOptions& options, StreamTransport& stream
           options.group_key, streams, context.random,
           [this](StreamId stream_id, SecureStream& stream, ByteView message) {
             return stream.get_purpose() == StreamPurpose::witness
-                       ? witness_.handle_message(stream_id, stream, message, context_.now)
+                       ? witness_.handle_message(stream_id, stream, message, context_.get_cluster_id(), context_.now)
                        : handle_request(stream_id, stream, message);
           },
           [this](StreamId stream_id) { queries_.erase(stream_id); }) {

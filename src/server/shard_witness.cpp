@@ -22,18 +22,33 @@ void ShardWitness::apply_shard_records(const WatchUpdate& update, TimePoint now)
     ledger::ShardRecord record;
     const std::optional<uint32_t> shard_id = parse_key_id(entry.key);
     if (!shard_id || !record.ParseFromString(entry.value)) continue;
-    Shard& shard = shards_[static_cast<ShardId>(*shard_id)];
-    if (std::exchange(shard.tenure, Incarnation{record.tenure()}) == Incarnation{record.tenure()}) continue;
-    // An earlier process of this server may have granted a lease just before the first record was read.
-    shard.earlier_grant_time = std::min(std::exchange(shard.grant_time, now), now);
-    shard.holder_stream_id = {};
+    apply_tenure(shards_[static_cast<ShardId>(*shard_id)], Incarnation{record.tenure()}, entry.revision, now);
   }
 }
 
-bool ShardWitness::handle_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now) {
+void ShardWitness::apply_tenure(Shard& shard, Incarnation tenure, Revision revision, TimePoint now) {
+  if (revision <= shard.revision) return;
+  shard.revision = revision;
+  if (std::exchange(shard.tenure, tenure) == tenure) return;
+  // An earlier process of this server may have granted a lease just before the first record was read.
+  shard.earlier_grant_time = std::min(std::exchange(shard.grant_time, now), now);
+  shard.holder_stream_id = {};
+}
+
+// Before the first read, an earlier process of this server may have voted for a later tenure than that of `notice`.
+void ShardWitness::apply_notice(const witness::TenureNotice& notice, uint64_t cluster_id, TimePoint now) {
+  const auto entry = shards_.find(notice.shard_id);
+  if (entry == shards_.end() || entry->second.revision == 0 || cluster_id == 0 || notice.cluster_id != cluster_id)
+    return;
+  apply_tenure(entry->second, notice.tenure, static_cast<Revision>(notice.revision), now);
+}
+
+bool ShardWitness::handle_message(StreamId stream_id, SecureStream& stream, ByteView message, uint64_t cluster_id,
+                                  TimePoint now) {
   return witness::Records::parse_message(message, [&]<typename Record>(const Record& record) {
     if constexpr (std::is_same_v<Record, witness::Heartbeat>) handle_heartbeat(stream_id, stream, record, now);
     if constexpr (std::is_same_v<Record, witness::Counts>) keep_counts(record, now);
+    if constexpr (std::is_same_v<Record, witness::TenureNotice>) apply_notice(record, cluster_id, now);
   });
 }
 
@@ -80,6 +95,7 @@ witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, 
     answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time),
                             shard.accounted_unix_ms});
   }
+  if (!refused_ids.empty()) answer.votes.push_back({witness::notice_request_id});
   return answer;
 }
 

@@ -14,8 +14,8 @@ class ShardWitness {
  public:
   // `update` is from a watch of shard_prefix.
   void apply_shard_records(const WatchUpdate& update, TimePoint now);
-  // Returns false if `message` is malformed.
-  bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now);
+  // `cluster_id` is that of the watched store. Returns false if `message` is malformed.
+  bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message, uint64_t cluster_id, TimePoint now);
 
  private:
   struct KeptCounts {
@@ -29,6 +29,8 @@ class ShardWitness {
 
   struct Shard {
     Incarnation tenure{};
+    // Of the latest known record, or 0 before the first read.
+    Revision revision = 0;
     // Both are upper bounds.
     TimePoint grant_time = no_deadline;
     TimePoint earlier_grant_time;
@@ -37,6 +39,8 @@ class ShardWitness {
     std::map<Incarnation, KeptCounts> counts_by_source;
   };
 
+  static void apply_tenure(Shard& shard, Incarnation tenure, Revision revision, TimePoint now);
+  void apply_notice(const witness::TenureNotice& notice, uint64_t cluster_id, TimePoint now);
   void handle_heartbeat(StreamId stream_id, SecureStream& stream, const witness::Heartbeat& heartbeat, TimePoint now);
   witness::Answer grant_leases(const witness::Heartbeat& heartbeat, TimePoint now);
   void keep_counts(const witness::Counts& record, TimePoint now);

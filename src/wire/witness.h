@@ -35,7 +35,7 @@ struct Heartbeat {
 // The two ages are in microseconds.
 struct Vote {
   ShardId shard_id{};
-  // The latest that the witness has read in the ledger. It grants no lease to any other.
+  // The latest that the witness knows from the ledger or a TenureNotice. It grants no lease to any other.
   Incarnation tenure{};
   // Of its latest grant to that tenure, and to any earlier one.
   uint64_t grant_age = 0;
@@ -43,6 +43,21 @@ struct Vote {
   // The latest that any holder has reported.
   uint64_t accounted_unix_ms = 0;
   STACKBOND_FIELDS(shard_id, tenure, grant_age, earlier_grant_age, accounted_unix_ms);
+};
+
+// No shard has this identifier. With a Vote for it, a witness that has refused a lease asks for a TenureNotice. Earlier
+// releases ignore that Vote, and would close the connection at a TenureNotice.
+inline constexpr ShardId notice_request_id{0};
+
+// A tenure that the gateway has read in the ledger, for a witness that cannot reach it.
+struct TenureNotice {
+  ShardId shard_id{};
+  Incarnation tenure{};
+  // See Store::get_cluster_id().
+  uint64_t cluster_id = 0;
+  // Of the shard's record.
+  uint64_t revision = 0;
+  STACKBOND_FIELDS(shard_id, tenure, cluster_id, revision);
 };
 
 struct Answer {
@@ -96,7 +111,7 @@ struct Counts {
   STACKBOND_FIELDS(shard_id, kind, source, version, counts);
 };
 
-using Records = trunk::RecordList<Heartbeat, Answer, Counts>;
+using Records = trunk::RecordList<Heartbeat, Answer, Counts, TenureNotice>;
 
 // Keeps a message far below max_stream_message_size.
 inline constexpr size_t max_counts_per_record = 4096;

@@ -8,7 +8,7 @@ quorum, and the third host is healthy. --control leaves the port reachable.
 import time
 
 from fixture.ledger_filter import filter_ledger_port
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.single_shard import SingleShardGroup
 
 
@@ -19,4 +19,4 @@ def check_promise():
         return group.check_resumption(lambda: group.power_off_hosts(group.holder_host))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

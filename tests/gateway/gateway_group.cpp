@@ -132,7 +132,7 @@ void GatewayGroup::Node::start_witness() {
   witness_acceptor_.emplace(
       options.group_key, *this, group_.random_,
       [this](StreamId id, SecureStream& stream, ByteView message) {
-        return witness_.handle_message(id, stream, message, group_.now);
+        return witness_.handle_message(id, stream, message, get_cluster_id(), group_.now);
       },
       [](StreamId /*id*/) {});
 }

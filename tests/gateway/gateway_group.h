@@ -38,6 +38,7 @@ class GatewayGroup {
     bool sends_commits = true;
     bool reports_quorum = true;
     bool accepts_connections = true;
+    uint64_t cluster_id = 1;
 
    private:
     friend class GatewayGroup;
@@ -46,6 +47,7 @@ class GatewayGroup {
     WatchId start_watch(std::string prefix, std::function<void(WatchUpdate)> handle_update) override;
     void cancel_watch(WatchId watch_id) override;
     [[nodiscard]] bool has_quorum() const override { return group_.has_quorum && reports_quorum; }
+    [[nodiscard]] uint64_t get_cluster_id() const override { return cluster_id; }
     StreamId connect_stream(const SocketAddress& remote) override;
     MutableByteView append_stream_data(StreamId stream_id, size_t size) override;
     [[nodiscard]] size_t get_backlog_size(StreamId /*stream_id*/) const override { return 0; }

@@ -5,7 +5,7 @@ foreach(macro WITHOUT_FENCE WITHOUT_COMPARE_AND_SWAP WITHOUT_LEDGER_READ WITHOUT
   set_tests_properties(Model.FindsViolation/${macro} PROPERTIES LABELS model)
 endforeach()
 foreach(macro "" WITHOUT_DEADLINE_FILTER WITHOUT_PROPOSED_VOTERS WITHOUT_RESTART_GRANT WITHOUT_STANDBY_QUORUM
-              WITHOUT_WRITE_BEFORE_PROPOSAL)
+              WITHOUT_WRITE_BEFORE_PROPOSAL WITHOUT_REVISION_ORDER WITHOUT_READ_BEFORE_NOTICE)
   add_test(NAME Model.ShardLease/${macro} COMMAND ${PROJECT_SOURCE_DIR}/model/check.sh ${macro})
   set_tests_properties(Model.ShardLease/${macro} PROPERTIES LABELS model ENVIRONMENT MODEL=shard_lease)
 endforeach()

@@ -78,6 +78,7 @@ struct EtcdStore::State {
       const TimePoint deadline = std::min(
           {selector.poll(now), commits.poll(now), watches.poll(now), witness.poll(now, selector.has_quorum(now))});
       page_count.store(watches.get_page_count(), std::memory_order_relaxed);
+      cluster_id.store(selector.get_cluster_id(), std::memory_order_relaxed);
       publish_quorum(selector.has_quorum(now));
       if (selector.is_cluster_replaced() && !has_quorum) publish_replacement();
       loop.run_once(deadline);
@@ -128,6 +129,7 @@ struct EtcdStore::State {
   CallbackQueue callbacks;
   std::atomic<bool> has_quorum = false;
   std::atomic<uint64_t> page_count = 0;
+  std::atomic<uint64_t> cluster_id = 0;
   std::mutex error_mutex;
   std::string last_error;
   etcd::RpcLoop loop;
@@ -174,6 +176,8 @@ void EtcdStore::cancel_watch(WatchId watch_id) {
 }
 
 bool EtcdStore::has_quorum() const { return state_->has_quorum; }
+
+uint64_t EtcdStore::get_cluster_id() const { return state_->cluster_id; }
 
 int EtcdStore::get_event_descriptor() const { return state_->callbacks.get_descriptor(); }
 

@@ -34,6 +34,7 @@ class EtcdStore final : public Store {
   WatchId start_watch(std::string prefix, std::function<void(WatchUpdate)> handle_update) override;
   void cancel_watch(WatchId watch_id) override;
   [[nodiscard]] bool has_quorum() const override;
+  [[nodiscard]] uint64_t get_cluster_id() const override;
 
   // Returns an eventfd that is readable while callbacks are pending, and after has_quorum() has changed.
   [[nodiscard]] int get_event_descriptor() const;

@@ -35,6 +35,8 @@ class MemberSelector {
   // True once a member has answered for another etcd cluster than the first answer's. Its revisions are unrelated to
   // those that the caller has seen, so such a member is never selected.
   [[nodiscard]] bool is_cluster_replaced() const { return is_cluster_replaced_; }
+  // That of the first answer, or 0.
+  [[nodiscard]] uint64_t get_cluster_id() const { return cluster_id_; }
   // The Raft term of the latest response, and the revision of the latest linearizable one.
   [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] Revision get_revision() const { return revision_; }
