@@ -14,7 +14,7 @@ its accounts into the shards that the restored ledger assigns to it, and exits. 
 stall was 1.65 s before and 1.85 s after.
 
 **Limit.** An owner's exit counts as [a crash](owner_crash_drops_billed_bytes.md). One that cannot reach the restored ledger outlasts the
-gateway, and its queued packets [may not be billed](restore_leaves_cut_off_owner_unbilled.md).
+gateway, which has [a fix of its own](restore_leaves_cut_off_owner_unbilled.md).
 
 **Tests.** `FinalAccountWriter.RaisesOnlyTheAccountsOfShardsThatNameTheGateway`,
 `AccountTracker.StoresTheHoldersLastAccountsUnlessItHasWrittenOthers`, and in `tests/faults`: `restore_drops_last_seconds_of_usage.py`, and

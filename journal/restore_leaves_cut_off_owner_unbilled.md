@@ -4,8 +4,11 @@
 
 **Symptom.** At 0.5 Mbit/s, `down_bytes` lacked three packets that the site had received, which is about 50 ms of traffic.
 
-**Likely cause.** The gateway stops its threads before it stores its accounts. The owner sends from its queue until its trunk closes.
+**Cause.** The gateway stops its threads before it stores its accounts. The owner sends from its queue until its trunk closes.
 
-**Fix.** None was tried. The gateway could close its side of the trunks, and read the owners' last checkpoints before it stores the accounts.
+**Fix.** A gateway that finds the restored ledger ends all terms at once, and accepts no new one. An owner sends nothing without a term,
+and its last checkpoint arrives in the 300 ms for which the gateway still runs.
 
-**Test.** `tests/faults/restore_leaves_cut_off_owner_unbilled.py` is expected to fail, unless the gateway exits between two packets.
+**Cost.** The stall of a restore begins up to 250 ms earlier, if the gateway finds the new ledger before the owner does.
+
+**Tests.** `GatewayRestart.FinalAccountsHaveTheLastCheckpointOfEachEndedTerm`; `tests/faults/restore_leaves_cut_off_owner_unbilled.py`.

@@ -109,6 +109,12 @@ class Gateway::Impl {
     return routes;
   }
 
+  void end_terms(TimePoint now) {
+    for (const auto& [shard_id, shard] : shards_) {
+      if (shard.is_serving()) context_.forwarder.suspend_shard(shard_id, now, /*timeout=*/0s);
+    }
+  }
+
   [[nodiscard]] FinalAccounts export_accounts() const {
     FinalAccounts accounts;
     for (const auto& [shard_id, shard] : shards_) {
@@ -297,6 +303,8 @@ void Gateway::start_shutdown(TimePoint now, Duration timeout) { impl_->start_shu
 bool Gateway::is_finished() const { return impl_->is_finished(); }
 
 std::optional<GatewayRoutes> Gateway::take_route_change() { return impl_->take_route_change(); }
+
+void Gateway::end_terms(TimePoint now) { impl_->end_terms(now); }
 
 FinalAccounts Gateway::export_accounts() const { return impl_->export_accounts(); }
 

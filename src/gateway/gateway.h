@@ -89,6 +89,9 @@ class Gateway {
   [[nodiscard]] bool is_finished() const;
   // Returns this thread's routes if they have changed since the previous call.
   std::optional<GatewayRoutes> take_route_change();
+  // Ends the owners' terms in the served shards, and accepts no new ones there. An owner's last checkpoint still
+  // counts.
+  void end_terms(TimePoint now);
   // Returns the accounts of the shards of which this thread has the state or a replica.
   [[nodiscard]] FinalAccounts export_accounts() const;
   // Returns this gateway's role in the shard, such as "holder".

@@ -11,7 +11,7 @@ import time
 
 from fixture import restore
 from fixture.ledger_group import CORE_ADDRESS
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 from fixture.system import run_command, wait_until
 
 
@@ -38,4 +38,4 @@ def check_promise() -> tuple[bool, str]:
     return restore.check_ping_usage(group, initial_bytes)
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

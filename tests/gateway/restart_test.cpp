@@ -1,3 +1,4 @@
+#include "ledger/account_record.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace stackbond {
@@ -21,6 +22,19 @@ TEST_F(GatewayRestart, ServesNoTrunkBeforeReadingLedger) {
   run_ledger();
   EXPECT_THAT(current.receive_records(), ElementsAre("open"));
   EXPECT_THAT(core_port_.written, IsEmpty());
+}
+
+TEST_F(GatewayRestart, FinalAccountsHaveTheLastCheckpointOfEachEndedTerm) {
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  send_core_packets(3);
+  owner.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 100});
+  gateway_->end_terms(now_);
+  EXPECT_THAT(owner.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 200}),
+              ElementsAre("close"));
+  EXPECT_THAT(owner.send_signal(trunk::SignalKind::open), IsEmpty());
+  EXPECT_THAT(owner.send_claim(1, 1), IsEmpty());
+  EXPECT_EQ(sum_traffic_bytes(gateway_->export_accounts().at({ShardId{1}, 0}).accounts(0)), 200);
 }
 
 TEST_F(GatewayRestart, KeepsFenceOfPredecessor) {

@@ -23,7 +23,7 @@ constexpr int64_t withdrawal_check_count = RouteAnnouncer::watchdog_timeout / pr
 constexpr int64_t termination_check_count = Gateway::shutdown_timeout / progress_check_interval;
 // The announcer's latest heartbeat can be one check older than the start of a stall.
 constexpr Duration min_withdrawal_stall = RouteAnnouncer::watchdog_timeout - progress_check_interval;
-// Every process finds a restored ledger within 250 ms. The gateway outlasts the owners, to count their last bytes.
+// After a restore, the owners' last checkpoints arrive within this time of the end of their terms.
 constexpr Duration restart_delay = 300ms;
 constexpr Duration final_write_timeout = 2s;
 
@@ -58,8 +58,10 @@ class GatewayDaemon {
            !std::ranges::all_of(threads_, &GatewayThread::is_finished, &ThreadSlot::thread)) {
       loop_.run_once(std::min(poll_threads(), restart_time));
       if (is_cluster_replaced_ ||
-          std::ranges::any_of(threads_, &GatewayThread::is_cluster_replaced, &ThreadSlot::thread))
+          std::ranges::any_of(threads_, &GatewayThread::is_cluster_replaced, &ThreadSlot::thread)) {
         restart_time = std::min(restart_time, read_monotonic_clock() + restart_delay);
+        for (const ThreadSlot& slot : threads_) slot.thread->end_terms();
+      }
     }
     if (restart_time == no_deadline) return std::nullopt;
     FinalAccounts accounts;

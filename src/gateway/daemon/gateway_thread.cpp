@@ -125,6 +125,7 @@ TimePoint GatewayThread::poll_and_flush() {
     connections_.core_port.take_drops([this](const CoreDrops& drops) { gateway_.count_core_drops(drops); });
   }
   gateway_.set_lacks_ipv6(lacks_ipv6_);
+  if (should_end_terms_) gateway_.end_terms(now);
   const TimePoint deadline = gateway_.poll(now);
   streams_.flush();
   has_progress_.store(true, std::memory_order_relaxed);

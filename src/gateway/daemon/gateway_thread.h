@@ -41,6 +41,8 @@ class GatewayThread {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   // The thread keeps running without a ledger after it has found another etcd cluster.
   [[nodiscard]] bool is_cluster_replaced() const { return is_cluster_replaced_; }
+  // From its next poll on, the thread calls Gateway::end_terms().
+  void end_terms() { should_end_terms_ = true; }
   // Ends the thread, and returns Gateway::export_accounts().
   FinalAccounts stop_and_export_accounts();
   // Returns whether the thread has polled since the previous call.
@@ -75,6 +77,7 @@ class GatewayThread {
   Notifier notifier_;
   std::atomic<bool> is_finished_ = false;
   std::atomic<bool> is_cluster_replaced_ = false;
+  std::atomic<bool> should_end_terms_ = false;
   std::atomic<bool> has_progress_ = false;
   std::atomic<bool> lacks_ipv6_ = false;
   std::atomic<TimePoint> route_time_ = distant_past;
