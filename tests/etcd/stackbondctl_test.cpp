@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -10,6 +11,7 @@
 #include "ledger/etcd/etcd_store.h"
 #include "ledger/keys.h"
 #include "tests/etcd/cluster/local_cluster.h"
+#include "tests/etcd/mock_gateway.h"
 
 namespace stackbond {
 namespace {
@@ -117,6 +119,74 @@ TEST_F(Stackbondctl, FailsUnlessTheEndOfTheTrafficIsConfirmed) {
   member.set_has_left(true);
   write_record(make_member_key(ServerId{1}), member);
   EXPECT_EQ(run_command("subscriber suspend farm").exit_status, 0);
+}
+
+// The subscriber "farm" has carried traffic in shard 1.
+class StackbondctlHandover : public Stackbondctl {
+ protected:
+  static constexpr Key mock_key{1};
+
+  StackbondctlHandover() {
+    std::ofstream(cluster_.get_directory() / "group.key") << absl::Base64Escape(to_byte_string(mock_key)) << '\n';
+    run_json("pool add 100.64.0.0/24 --gateway 1");
+    add_subscriber("farm");
+    ledger::BundleRecord record = client_.list_bundles().at(BundleId{1});
+    record.set_epoch(1);
+    write_value(make_bundle_key(BundleId{1}), record.SerializeAsString());
+  }
+
+  void write_value(const std::string& key, const std::string& value) {
+    client_.commit_transactions({make_replacement(client_.read_keys({key}).front(), value)});
+  }
+
+  void set_holder(uint16_t gateway_id, const MockGateway& gateway) {
+    ledger::GatewayRecord record;
+    record.set_name(fmt::format("gateway-{}", gateway_id));
+    record.set_trunk_address(gateway.get_address().to_string());
+    write_value(make_gateway_key(GatewayId{gateway_id}), record.SerializeAsString());
+    ledger::ShardRecord shard;
+    shard.set_holder_id(gateway_id);
+    write_value(make_shard_key(ShardId{1}), shard.SerializeAsString());
+  }
+
+  EtcdStore store_{cluster_.get_options()};
+  LedgerClient client_{store_};
+};
+
+TEST_F(StackbondctlHandover, ShowBundleWaitsForCountersBeyondTheQueryTimeout) {
+  TimePoint serving_time = no_deadline;
+  const MockGateway gateway(mock_key, [&serving_time] {
+    management::Response response;
+    serving_time = std::min(serving_time, read_monotonic_clock() + 1500ms);
+    if (read_monotonic_clock() >= serving_time) response.add_bundle_counters()->set_bundle_id(1);
+    return response;
+  });
+  set_holder(1, gateway);
+  EXPECT_FALSE(run_json("show bundle farm")["down"].is_null());
+}
+
+TEST_F(StackbondctlHandover, CaptureContinuesAtTheSuccessor) {
+  std::atomic<bool> is_capturing = false;
+  const MockGateway first_gateway(mock_key, [&is_capturing] {
+    is_capturing = true;
+    management::Response response;
+    response.mutable_capture()->set_time_us(read_monotonic_clock().time_since_epoch() / 1us);
+    return response;
+  });
+  const MockGateway second_gateway(mock_key, [] {
+    management::Response response;
+    response.mutable_capture()->add_packets();
+    return response;
+  });
+  set_holder(1, first_gateway);
+  auto result = std::async(std::launch::async, [this] {
+    return run_command("--query-timeout 10 capture farm --output farm.pcapng --count 3 --duration 10");
+  });
+  while (!is_capturing && result.wait_for(10ms) == std::future_status::timeout) {
+  }
+  set_holder(2, second_gateway);
+  EXPECT_THAT(result.get(),
+              FieldsAre(0, testing::AllOf(HasSubstr("wrote 3 packets"), HasSubstr("moved to gateway-2"))));
 }
 
 TEST_F(Stackbondctl, ConcurrentProcessesBindEachAddressOnce) {

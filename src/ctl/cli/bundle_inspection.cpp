@@ -138,7 +138,10 @@ HolderQueryResult query_gateway(const Context& context, const GroupView& group, 
   }
   if (response->bundle_counters().empty()) {
     // A bundle with epoch 0 has never carried a packet.
-    return subscriber.record.epoch() == 0 ? HolderQueryResult::complete : HolderQueryResult::counters_missing;
+    if (subscriber.record.epoch() == 0) return HolderQueryResult::complete;
+    report.warnings.push_back(fmt::format("{} answers without the bundle's counters, as during a handover of shard {}",
+                                          gateway->name, subscriber.record.gateway_id()));
+    return HolderQueryResult::counters_missing;
   }
   add_gateway_counters(response->bundle_counters(0), report.json);
   if (!is_saved(response->bundle_counters(0))) {

@@ -76,7 +76,8 @@ Json find_outage(const Json& bundle) {
   }
   if (state == "offline")
     return make_finding("offline", "the site has gone silent: it has no power or no working channel");
-  if (bundle.at("down").is_null()) return make_finding("gateway_unreachable", "the bundle's gateway does not answer");
+  if (bundle.at("down").is_null())
+    return make_finding("gateway_unreachable", "the gateway does not answer for the bundle");
   if (bundle.value("has_core_path", Json()) == false)
     return make_finding("no_core_path", "the bundle's gateway has no path to the core");
   if (bundle.value("owner_reaches_gateway", Json()) == false) {

@@ -8,6 +8,9 @@
 
 namespace stackbond::ctl {
 
+// Covers a handover that is aborted, and a takeover.
+inline constexpr Duration holder_retry_timeout = 5s;
+
 enum class HolderQueryResult : uint8_t {
   complete,
   // A holder has answered without some of the requested counters.

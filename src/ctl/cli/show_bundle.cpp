@@ -119,7 +119,7 @@ Report run_show_bundle(Context& context, const std::string& name, const std::opt
     report = std::move(inspection.report);
     return inspection.holder_result;
   };
-  retry_during_handover([&] { return GroupView(context.ledger); }, context.query_timeout, query_holder);
+  retry_during_handover([&] { return GroupView(context.ledger); }, holder_retry_timeout, query_holder);
   report.text = format_bundle(report.json);
   if (!history_grid) return report;
   report.json["history"] = read_channel_history(context.prometheus, subscriber.id, *history_grid);

@@ -11,7 +11,6 @@ namespace stackbond::ctl {
 namespace {
 
 constexpr Duration usage_save_timeout = 5s;
-constexpr Duration usage_handover_timeout = 5s;
 
 struct UsageQuery {
   QueryTarget gateway;
@@ -108,7 +107,7 @@ UsageMap query_complete_usage(Context& context, const BundleRecords& records) {
     if (errors.empty()) return HolderQueryResult::complete;
     return result.lacks_counters ? HolderQueryResult::counters_missing : HolderQueryResult::failed;
   };
-  retry_during_handover([&] { return GroupView(context.ledger); }, usage_handover_timeout, query_holders);
+  retry_during_handover([&] { return GroupView(context.ledger); }, holder_retry_timeout, query_holders);
   if (!errors.empty()) throw std::runtime_error(fmt::format("the usage is incomplete: {}", fmt::join(errors, "; ")));
   return totals;
 }
