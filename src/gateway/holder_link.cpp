@@ -95,13 +95,7 @@ void HolderLink::handle_record(const standby::ForwardedPacket& record) {
 }
 
 void HolderLink::handle_record(const standby::ForwardingFinished& record) {
-  if (is_aborted()) {
-    // This gateway reports them like any other drops, so the holder must not count them too.
-    shard_.forwarded_packets.drop_packets_before(no_deadline);
-    shard_.reporter.retire_forwarding_source();
-  } else {
-    set_phase(Phase::finished);
-  }
+  if (!is_aborted()) set_phase(Phase::finished);
   stream_.send_message(standby::StandbyRecords::encode_message(record));
 }
 

@@ -48,6 +48,7 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<Ho
       tenure_(tenure),
       start_time_(context_.now),
       predecessor_(std::move(predecessor)),
+      has_all_forwarded_packets_(!predecessor_),
       outages_(shard, previous_holder_id, has_outage),
       adequate_trunks_time_(context_.now) {
   shard.replicated_tenure = tenure;
@@ -164,13 +165,13 @@ TimePoint HolderRole::poll() {
   }
   update_lease();
   renew_own_grant();
-  shard_.reporter.apply_dropped_counts(tenure_);
+  // In the totals, each drop would hide a forwarded packet that has not arrived.
+  if (has_all_forwarded_packets_ || context_.is_stopping || (!predecessor_ && !may_be_replaced()))
+    shard_.reporter.apply_dropped_counts(tenure_);
   apply_returned_counts();
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
-  if (shard_.forwarded_packets.empty()) {
-    if (has_all_forwarded_packets_) shard_.reporter.retire_forwarding_source();
-    if (!predecessor_) shard_.reporter.finish_forwarding(/*are_counts_confirmed=*/true);
-  }
+  if (shard_.forwarded_packets.empty() && (has_all_forwarded_packets_ || !predecessor_))
+    shard_.reporter.settle_received_counts(has_all_forwarded_packets_);
   outages_.update(predecessor_ != nullptr, !may_be_replaced() || context_.is_stopping);
   if (!is_suspending()) {
     compare_trunks();

@@ -11,12 +11,20 @@ constexpr Duration checkpoint_retention_time = std::chrono::minutes(5);
 // A witness can fail before it has returned a replaced holder's totals.
 constexpr Duration final_totals_retention_time = 30s;
 
-// That of a forwarding source whose packets are all in the accounts. Its counts have version 0.
+// That of a forwarding source whose packets are all in the accounts.
 constexpr uint64_t retired_version = 1;
 
 // Tenures and senders are odd.
 Incarnation get_forwarding_source(Incarnation tenure) { return Incarnation{to_underlying(tenure) ^ 1}; }
 bool is_forwarding_source(Incarnation source) { return to_underlying(source) % 2 == 0; }
+
+// What a successor has received is valid only for the accounts of its `first_tenure`.
+Incarnation make_settlement_id(Incarnation forwarding_source, Incarnation first_tenure) {
+  return Incarnation{to_underlying(forwarding_source) ^ (to_underlying(first_tenure) << 1)};
+}
+
+// Earlier releases ignore this key as that of an unknown bundle. They would add its count to the received packets.
+BundleId make_sent_key(BundleId bundle_id) { return make_total_key(bundle_id, witness::TotalKind::read); }
 
 // A source's version rises to a multiple of this for a report, which is its number, and again for the answer.
 constexpr uint64_t report_version_step = uint64_t{1} << 32;
@@ -59,52 +67,59 @@ void LossReporter::start_forwarding(Incarnation tenure) {
   if (!report.dropped_counts.empty()) apply_report(report, tenure);
   forwarding_source_ = get_forwarding_source(tenure);
   // An aborted handover of `tenure` has used that source.
-  while (sources_.contains(forwarding_source_)) forwarding_source_ = Incarnation{to_underlying(forwarding_source_) + 2};
+  while (sources_.contains(get_settlement_id(forwarding_source_)))
+    forwarding_source_ = Incarnation{to_underlying(forwarding_source_) + 2};
   is_forwarding_ = true;
-  is_forwarding_source_retired_ = false;
+  received_counts_.clear();
+  awaited_counts_.clear();
+  replicator_.clear_forwarded_totals();
 }
 
 void LossReporter::count_sent_packet(BundleId bundle_id) {
   remove_pending_packets(bundle_id, 1);
-  ++forwarded_counts_[bundle_id];
-}
-
-void LossReporter::settle_held_counts(bool is_tenure_continued) {
-  for (const auto& [bundle_id, count] : std::exchange(held_counts_, {})) {
-    if (is_tenure_continued) {
-      forwarded_counts_[bundle_id] += count;
-      ++version_;
-    } else if (FencedBundle* const bundle = replicator_.get_fence().find_bundle(bundle_id)) {
-      bundle->record_event(GatewayEvent::unconfirmed, count);
-    }
-  }
+  ++forwarded_counts_[make_sent_key(bundle_id)];
+  replicator_.raise_forwarded_total(bundle_id);
 }
 
 void LossReporter::count_received_packet(BundleId bundle_id) {
-  ++get_source(forwarding_source_).counts[bundle_id];
-  ++forwarded_counts_[bundle_id];
+  ++received_counts_[bundle_id];
+  replicator_.raise_forwarded_total(bundle_id);
   ++version_;
-}
-
-void LossReporter::count_discarded_packet(BundleId bundle_id) {
-  ++context_.counters[GatewayCounter::misrouted_packets];
-  uint64_t& known_count = get_source(forwarding_source_).counts[bundle_id];
-  known_count -= std::min<uint64_t>(known_count, 1);
 }
 
 void LossReporter::finish_forwarding(bool are_counts_confirmed) {
-  if (std::exchange(is_forwarding_, false) && are_counts_confirmed) {
-    forwarded_counts_.clear();
-    held_counts_.clear();
+  if (!std::exchange(is_forwarding_, false)) return;
+  replicator_.collect_forwarded_totals();
+  if (are_counts_confirmed) return forwarded_counts_.clear();
+  replicator_.append_forwarded_totals(final_totals_);
+  final_totals_expiry_time_ = context_.now + final_totals_retention_time;
+}
+
+void LossReporter::settle_received_counts(bool has_all_packets) {
+  if (!is_forwarding_) return;
+  finish_forwarding(/*are_counts_confirmed=*/true);
+  Source& source = get_source(get_settlement_id(forwarding_source_));
+  if (has_all_packets) {
+    source.version = retired_version;
+    return;
   }
-  for (const auto& [bundle_id, count] : std::exchange(awaited_counts_, {}))
-    forwarded_counts_[bundle_id] = std::max(forwarded_counts_[bundle_id], count);
+  source.counts = std::exchange(received_counts_, {});
+  source.checkpoint_expiry_time = context_.now + checkpoint_retention_time;
+  apply_sent_counts(forwarding_source_, std::exchange(awaited_counts_, {}));
+}
+
+void LossReporter::reserve_forwarding_source() {
+  get_source(get_settlement_id(forwarding_source_)).version = retired_version;
+  for (const auto& [key, count] : std::exchange(forwarded_counts_, {}))
+    replicator_.count_foreign_packets(witness::parse_total_key(key).first, GatewayEvent::queue_dropped, count);
 }
 
 void LossReporter::retire_forwarding_source() {
-  if (!sources_.contains(forwarding_source_) || std::exchange(is_forwarding_source_retired_, true)) return;
-  get_source(forwarding_source_) = {.use_time = context_.now, .version = retired_version};
-  ++version_;
+  if (!is_forwarding_) get_source(get_settlement_id(forwarding_source_)).version = retired_version;
+}
+
+Incarnation LossReporter::get_settlement_id(Incarnation source_id) const {
+  return make_settlement_id(source_id, replicator_.get_first_tenure());
 }
 
 void LossReporter::clear_pending_counts() {
@@ -168,12 +183,9 @@ void LossReporter::apply_dropped_counts(Incarnation tenure) {
 }
 
 void LossReporter::apply_report(const standby::LossReport& report, Incarnation tenure) {
+  if (is_forwarding_source(report.source)) return apply_sent_counts(report.source, report.dropped_counts);
   Source& source = get_source(report.source);
   source.checkpoint_expiry_time = context_.now + checkpoint_retention_time;
-  if (is_forwarding_source(report.source)) {
-    if (source.version != retired_version) raise_source_counts(report.source, report.dropped_counts);
-    return;
-  }
   if (report.number <= source.report_number) return;
   source.version = std::max(source.version, get_answered_version(std::exchange(source.report_number, report.number)));
   source.reported_counts.clear();
@@ -197,6 +209,7 @@ void LossReporter::apply_report(const standby::LossReport& report, Incarnation t
 
 void LossReporter::apply_returned_counts(const witness::Counts& record) {
   if (record.kind == witness::CountKind::total) return replicator_.apply_earlier_totals(record.source, record.counts);
+  if (is_forwarding_source(record.source)) return apply_sent_counts(record.source, record.counts);
   // A witness that this thread cannot reach keeps outdated counts of it.
   if (record.source == context_.witnesses.get_sender()) return;
   Source& source = get_source(record.source);
@@ -210,20 +223,33 @@ void LossReporter::apply_returned_counts(const witness::Counts& record) {
         packet_count -= std::min(packet_count, reported->second);
     }
   }
-  raise_source_counts(record.source, counts);
-}
-
-void LossReporter::raise_source_counts(Incarnation source_id, std::span<const witness::BundleCount> counts) {
-  Source& source = get_source(source_id);
   for (const auto& [bundle_id, packet_count] : counts) {
-    if (is_forwarding_ && source_id == forwarding_source_) {
-      awaited_counts_[bundle_id] = std::max(awaited_counts_[bundle_id], packet_count);
-      continue;
-    }
     uint64_t& known_count = source.counts[bundle_id];
     if (packet_count <= known_count) continue;
     replicator_.count_foreign_packets(bundle_id, GatewayEvent::unconfirmed,
                                       packet_count - std::exchange(known_count, packet_count));
+  }
+}
+
+void LossReporter::apply_sent_counts(Incarnation source_id, std::span<const witness::BundleCount> counts) {
+  if (is_forwarding_ && source_id == forwarding_source_) {
+    awaited_counts_.insert(awaited_counts_.end(), counts.begin(), counts.end());
+    return;
+  }
+  const bool is_recovered = !sources_.contains(get_settlement_id(source_id));
+  const Incarnation id = is_recovered ? make_settlement_id(source_id, replicator_.get_recovered_first_tenure())
+                                      : get_settlement_id(source_id);
+  // The accounts then include an unknown part of the packets, and the totals add the rest.
+  if (!sources_.contains(id) || sources_.at(id).version == retired_version) return;
+  Source& source = get_source(id);
+  source.checkpoint_expiry_time = context_.now + checkpoint_retention_time;
+  for (const auto& [key, packet_count] : counts) {
+    const BundleId bundle_id = witness::parse_total_key(key).first;
+    uint64_t& known_count = source.counts[bundle_id];
+    if (packet_count <= known_count) continue;
+    const uint64_t lost_count = packet_count - std::exchange(known_count, packet_count);
+    is_recovered ? replicator_.count_recovered_packets(bundle_id, lost_count)
+                 : replicator_.count_foreign_packets(bundle_id, GatewayEvent::unconfirmed, lost_count);
   }
 }
 
@@ -301,10 +327,12 @@ void LossReporter::send_unreported_counts() {
   next_send_time_ = context_.now + timing::heartbeat_interval / 2;
   std::map<BundleId, uint64_t> counts = dropped_counts_;
   for (const auto& [bundle_id, packet_count] : pending_counts_) counts[bundle_id] += packet_count;
-  if (is_forwarding_source_retired_) {
-    witness::send_counts({shard_id_, witness::CountKind::unreported, forwarding_source_, retired_version},
-                         std::span<const witness::BundleCount>(), witnesses);
-  } else if (!forwarded_counts_.empty()) {
+  if (is_forwarding_) {
+    Replicator::Totals totals;
+    replicator_.append_forwarded_totals(totals);
+    send_totals(totals);
+  }
+  if (!forwarded_counts_.empty()) {
     witness::send_counts({shard_id_, witness::CountKind::unreported, forwarding_source_}, forwarded_counts_, witnesses);
   }
   if (report_ && !is_forwarding_source(report_->source)) {

@@ -20,28 +20,27 @@ class LossReporter {
   void count_dropped_packets(BundleId bundle_id, uint64_t count);
   void clear_pending_counts();
 
-  // Both ends of a handover count its forwarded packets under one source, whose counts merge by the maximum. A holder
-  // counts the excess over what has reached its accounts as unconfirmed. `tenure` is that of the previous holder.
+  // Both ends of a handover add its forwarded packets to the totals, from which a holder after a takeover counts them.
+  // The previous holder also counts them under a *forwarding source*. Once no more can arrive, the successor counts the
+  // excess of those counts over its own as unconfirmed. `tenure` is that of the previous holder.
   void start_forwarding(Incarnation tenure);
   // At the previous holder, for a pending packet.
   void count_sent_packet(BundleId bundle_id);
-  // The packets sent so far come from the bundles' queues, so this gateway's totals include them.
-  void separate_held_counts() { held_counts_ = std::exchange(forwarded_counts_, {}); }
-  // They count as forwarded if the next holder has the same first tenure. Otherwise it receives those totals.
-  void settle_held_counts(bool is_tenure_continued);
-  // At the successor. The packet will reach an account, unless count_discarded_packet() follows.
+  void settle_held_counts(bool) {}
+  // At the successor.
   void count_received_packet(BundleId bundle_id);
-  void count_discarded_packet(BundleId bundle_id);
-  // Unless the counts are confirmed, they are reported like drops.
+  void count_discarded_packet(BundleId) { ++context_.counters[GatewayCounter::misrouted_packets]; }
+  // Unless the counts of the sent packets are confirmed, they are reported like drops.
   void finish_forwarding(bool are_counts_confirmed);
-  // At the successor, once every forwarded packet has reached an account.
+  // At the successor, once the last received packet has reached an account.
+  void settle_received_counts(bool has_all_packets);
   void retire_forwarding_source();
 
   // After a takeover has replaced this gateway. Its totals include pending packets that the witnesses may have returned
   // to the new holder, so an empty report follows that of its drops.
   void handle_replacement();
   // At the holder, after an abort. The tenure's next handover then counts under another source.
-  void reserve_forwarding_source() { get_source(forwarding_source_); }
+  void reserve_forwarding_source();
 
   // While another gateway holds the shard.
   void send_report(const ShardRecordCopy& record);
@@ -75,7 +74,9 @@ class LossReporter {
 
   static standby::SourceState make_source_header(Incarnation source_id, const Source& source);
   [[nodiscard]] bool has_unconfirmed_forwarding() const { return !is_forwarding_ && !forwarded_counts_.empty(); }
-  void raise_source_counts(Incarnation source_id, std::span<const witness::BundleCount> counts);
+  // Returns the key in `sources_` of a forwarding source that was settled in the current first tenure.
+  [[nodiscard]] Incarnation get_settlement_id(Incarnation source_id) const;
+  void apply_sent_counts(Incarnation source_id, std::span<const witness::BundleCount> counts);
   void prepare_report(Incarnation tenure);
   Source& get_source(Incarnation source);
   void send_totals(const Replicator::Totals& totals);
@@ -87,12 +88,12 @@ class LossReporter {
   absl::flat_hash_map<BundleId, uint64_t> pending_counts_;
   std::map<BundleId, uint64_t> dropped_counts_;
   Incarnation forwarding_source_{};
+  // By make_sent_key().
   std::map<BundleId, uint64_t> forwarded_counts_;
-  std::map<BundleId, uint64_t> held_counts_;
+  std::map<BundleId, uint64_t> received_counts_;
   // What the previous holder is known to have sent, while more packets can arrive.
-  std::map<BundleId, uint64_t> awaited_counts_;
+  std::vector<witness::BundleCount> awaited_counts_;
   bool is_forwarding_ = false;
-  bool is_forwarding_source_retired_ = false;
   bool needs_empty_report_ = false;
   TimePoint next_report_time_ = distant_past;
   // It stays until the holder has answered.

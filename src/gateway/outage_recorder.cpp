@@ -121,7 +121,7 @@ void OutageRecorder::finish_takeover_outage() {
   // The route may have changed before this gateway began to serve.
   if (end_time < start_time_) start_time_ = collected_time_ = end_time;
   takeover_time_ = no_deadline;
-  probe_return_time_ = context.now;
+  probe_return_time_ = context.forwarder.get_last_probe_return_time();
 }
 
 // Only a replica comes with that time. Otherwise the witnesses know it, unless they have restarted.
@@ -139,7 +139,11 @@ void OutageRecorder::collect_link_outages() {
   const PathMonitor& path = shard_.context.forwarder.get_path_monitor();
   const auto& to_unix_ms = shard_.context.options.convert_to_unix_ms;
   const TimePoint return_time = std::max(probe_return_time_, path.get_last_return_time());
-  if (return_time - probe_return_time_ > max_probe_silence)
+  const Duration silence = return_time - probe_return_time_;
+  // A stalled thread sends no probe, so only the carrier shows a failure within the stall.
+  const bool has_lost_carrier = silence > 2 * PathMonitor::probe_interval &&
+                                shard_.context.core_port.read_carrier_loss_time() > probe_return_time_;
+  if (silence > max_probe_silence || has_lost_carrier)
     add_outage(shard_.get_self_id(), to_unix_ms(probe_return_time_), return_time);
   probe_return_time_ = return_time;
   const std::deque<RouterProbes::Gap>& gaps = path.get_link_gaps();

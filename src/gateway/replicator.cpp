@@ -77,6 +77,7 @@ void Replicator::export_chunk(uint32_t chunk_index, const StateHandler& handle_s
 
 void Replicator::import_bundle(const standby::BundleState& state, bool is_current) {
   FencedBundle& bundle = fence_->get_or_create_bundle(state.bundle_id, state.epoch, state.addresses);
+  recovered_first_tenure_ = {};
   bundle.epoch = state.epoch;
   bundle.incarnation = state.incarnation;
   bundle.min_claim_index = state.min_claim_index;
@@ -108,9 +109,16 @@ void Replicator::start_recovery(Incarnation tenure, Incarnation first_tenure, bo
   }
 }
 
+void Replicator::set_first_tenure(Incarnation tenure) {
+  if (std::exchange(first_tenure_, tenure) != tenure) clear_forwarded_totals();
+  earlier_totals_.clear();
+  added_counts_.clear();
+}
+
 // The recovery of this gateway's own state has reset the read counts, but not what the accounts know.
 void Replicator::collect_all_totals() {
   totals_.erase(first_tenure_);
+  collect_forwarded_totals();
   for (FencedBundle& bundle : fence_->get_bundles()) {
     if (bundle.read_count > 0 || bundle.recovered_tenure) append_total(bundle);
     if (bundle.account.is_empty()) continue;
@@ -127,12 +135,39 @@ void Replicator::append_total(FencedBundle& bundle) {
   append_counts(totals_[first_tenure_], bundle.id, count_downstream_packets(bundle), bundle.read_count);
 }
 
+void Replicator::raise_forwarded_total(BundleId bundle_id) {
+  const FencedBundle* const bundle = fence_->find_bundle(bundle_id);
+  if (bundle == nullptr) return;
+  ForwardedTotal& total = forwarded_totals_[bundle_id];
+  if (total.packet_count == 0) {
+    // The previous holder forwards the queued packets too.
+    const uint64_t queued_count = count_queued_packets(*bundle);
+    total = {count_downstream_packets(*bundle) - queued_count,
+             bundle->read_count - std::min(bundle->read_count, queued_count)};
+  }
+  ++total.packet_count;
+  ++total.read_count;
+}
+
+void Replicator::append_forwarded_totals(Totals& totals) const {
+  for (const auto& [bundle_id, total] : forwarded_totals_)
+    append_counts(totals[first_tenure_], bundle_id, total.packet_count, total.read_count);
+}
+
 void Replicator::count_foreign_packets(BundleId bundle_id, GatewayEvent event, uint64_t packet_count) {
   FencedBundle* const bundle = fence_->find_bundle(bundle_id);
   if (bundle == nullptr || packet_count == 0) return;
   bundle->read_count += packet_count;
   bundle->record_event(event, packet_count);
   collect_total(*bundle);
+}
+
+void Replicator::count_recovered_packets(BundleId bundle_id, uint64_t packet_count) {
+  FencedBundle* const bundle = fence_->find_bundle(bundle_id);
+  if (bundle == nullptr) return;
+  const uint64_t known_count = std::min(added_counts_[bundle_id], packet_count);
+  added_counts_[bundle_id] -= known_count;
+  bundle->record_event(GatewayEvent::unconfirmed, packet_count - known_count);
 }
 
 void Replicator::merge_with_earlier_total(BundleId bundle_id, uint64_t packet_count) {
@@ -163,7 +198,9 @@ void Replicator::apply_earlier_totals(Incarnation first_tenure, std::span<const 
   }
   for (FencedBundle* const bundle : bundles) {
     merge_with_recovered_account(*bundle);
+    const uint64_t known_count = count_downstream_packets(*bundle);
     raise_earlier_count(*bundle, compute_lower_bound(earlier_totals_[bundle->id]));
+    added_counts_[bundle->id] += count_downstream_packets(*bundle) - known_count;
   }
 }
 

@@ -40,11 +40,10 @@ class Replicator {
   void start_recovery(Incarnation tenure, Incarnation first_tenure, bool is_exact = false);
 
   // To the witnesses. export_changes() also collects the totals of its bundles.
-  void set_first_tenure(Incarnation tenure) {
-    first_tenure_ = tenure;
-    earlier_totals_.clear();
-  }
+  void set_first_tenure(Incarnation tenure);
   [[nodiscard]] Incarnation get_first_tenure() const { return first_tenure_; }
+  // Returns that of start_recovery(), or 0 after a later import.
+  [[nodiscard]] Incarnation get_recovered_first_tenure() const { return recovered_first_tenure_; }
   void collect_all_totals();
   [[nodiscard]] bool has_totals() const { return !totals_.empty(); }
   [[nodiscard]] bool has_totals_before(Incarnation first_tenure) const {
@@ -53,8 +52,17 @@ class Replicator {
   [[nodiscard]] const Totals& get_totals() const { return totals_; }
   Totals take_totals() { return std::exchange(totals_, {}); }
 
-  // These two count packets that only another process has seen.
+  // At both ends of a handover. A *forwarded total* is what the successor's total will be with the packets forwarded so
+  // far, so the two merge by the maximum, however many of those packets have reached its account.
+  void clear_forwarded_totals() { forwarded_totals_.clear(); }
+  void raise_forwarded_total(BundleId bundle_id);
+  void append_forwarded_totals(Totals& totals) const;
+  void collect_forwarded_totals() { append_forwarded_totals(totals_); }
+
+  // These three count packets that only another process has seen.
   void count_foreign_packets(BundleId bundle_id, GatewayEvent event, uint64_t packet_count);
+  // For packets that the recovered account lacks, and that the failed holder's totals may include.
+  void count_recovered_packets(BundleId bundle_id, uint64_t packet_count);
   // `totals` are from the holders with the earlier `first_tenure`.
   void apply_earlier_totals(Incarnation first_tenure, std::span<const witness::BundleCount> totals);
   // For packets of count_foreign_packets() that an earlier holder's total includes too.
@@ -73,6 +81,11 @@ class Replicator {
     }
   };
 
+  struct ForwardedTotal {
+    uint64_t packet_count = 0;
+    uint64_t read_count = 0;
+  };
+
   EarlierTotal& get_earlier_total(BundleId bundle_id, Incarnation first_tenure);
   static uint64_t compute_lower_bound(std::vector<EarlierTotal> totals);
   void merge_with_recovered_account(FencedBundle& bundle);
@@ -84,6 +97,9 @@ class Replicator {
   Incarnation recovered_first_tenure_{};
   Totals totals_;
   absl::flat_hash_map<BundleId, std::vector<EarlierTotal>> earlier_totals_;
+  // What `earlier_totals_` have added to the accounts, and count_recovered_packets() has not matched.
+  absl::flat_hash_map<BundleId, uint64_t> added_counts_;
+  std::map<BundleId, ForwardedTotal> forwarded_totals_;
 };
 
 }  // namespace stackbond

@@ -48,7 +48,7 @@ void StandbyLink::handle_record(const standby::RouteChanged& /*record*/) {
 }
 
 void StandbyLink::handle_record(const standby::ForwardingFinished& /*record*/) {
-  if (phase_ != Phase::finishing) return;
+  if (phase_ != Phase::finishing || is_aborted_) return;
   phase_ = Phase::finished;
   shard_.reporter.finish_forwarding(/*are_counts_confirmed=*/true);
 }
@@ -65,7 +65,7 @@ void StandbyLink::close() {
 }
 
 TimePoint StandbyLink::poll() {
-  if (phase_ == Phase::finished) close();
+  if (phase_ == Phase::finished || is_aborted_) close();
   if (is_closed() || phase_ == Phase::finishing) return no_deadline;
   const TimePoint deadline = phase_ == Phase::replicating ? poll_replication() : poll_forwarding();
   writer_.flush(*stream_);
@@ -114,7 +114,6 @@ void StandbyLink::hand_over() {
   shard_.reporter.start_forwarding(shard_.record.get_tenure());
   context_.forwarder.detach_shard(shard_.id,
                                   [this](BundleId bundle_id, ByteView packet) { forward_packet(bundle_id, packet); });
-  shard_.reporter.separate_held_counts();
   next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
   last_activity_time_ = context_.now;
 }
@@ -146,9 +145,9 @@ TimePoint StandbyLink::poll_forwarding() {
           : std::min(last_activity_time_ + route_convergence_timeout, route_change_time_ + max_route_convergence_time) +
                 shard_.estimate_rerouting_time();
   const TimePoint end_time = deadline + std::min(context_.core_lag, max_forwarding_lag);
-  if (context_.now < end_time && !is_aborted_) return std::min(end_time, next_heartbeat_time_);
+  if (context_.now < end_time) return std::min(end_time, next_heartbeat_time_);
   // No probe tests the link of a gateway that only forwards.
-  if (!is_aborted_ && !was_path_down_ && context_.core_port.read_carrier_loss_time() > shard_.accounted_time) {
+  if (!was_path_down_ && context_.core_port.read_carrier_loss_time() > shard_.accounted_time) {
     writer_.append_record(standby::Refusal{}, *stream_);
   } else {
     writer_.append_record(standby::ForwardingFinished{}, *stream_);

@@ -9,7 +9,7 @@ import os
 from pathlib import Path
 
 from fixture.recorded_group import Deployment, record_trigger, sum_packet_counters
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 
 SITE_COUNT = 6
 
@@ -30,4 +30,4 @@ def check_promise():
     return compare_values([0] * SITE_COUNT, excess_counts)
 
 
-run_test(check_promise, Expected.INTERMITTENT_FAILURE)
+run_test(check_promise)

@@ -129,29 +129,81 @@ TEST_F(LossReporterTest, HeldPacketsOfAFailedHandoverAreOnlyInTheTotals) {
   EXPECT_EQ(count_missing_packets(*holder_), 7);
 }
 
-TEST(ForwardedCountTest, UnreportedCountsMergeWithWhatTheSuccessorHadReceived) {
-  const GatewayOptions options{GatewayId{1}, "gateway", group_key};
-  MemoryStore store;
-  BufferedStreams streams;
-  SeededRandom random{1};
-  BufferedCorePort core_port;
-  StreamAcceptor acceptor(group_key, streams, random, {}, {});
-  ShardContext context{options, store, streams, acceptor, random, core_port};
-  LossReporter previous_holder(context, ShardId{1});
-  LossReporter successor(context, ShardId{1});
-  const FencedBundle& bundle = context.forwarder.get_replicator(ShardId{1})
-                                   .get_fence()
-                                   .get_or_create_bundle(bundle_id, Epoch{1}, site_addresses);
-  previous_holder.start_forwarding(Incarnation{3});
-  successor.start_forwarding(Incarnation{3});
-  for (int count = 0; count < 4; ++count) previous_holder.count_sent_packet(bundle_id);
-  for (int count = 0; count < 3; ++count) successor.count_received_packet(bundle_id);
-  previous_holder.finish_forwarding(/*are_counts_confirmed=*/false);
+// The previous holder has sent four packets, and the successor has received three.
+class ForwardedCountTest : public testing::Test {
+ protected:
+  static constexpr Incarnation first_tenure{3};
+  static constexpr Incarnation next_tenure{5};
+
+  ForwardedCountTest() {
+    replicator_.set_first_tenure(first_tenure);
+    previous_holder_.start_forwarding(first_tenure);
+    successor_.start_forwarding(first_tenure);
+    for (int count = 0; count < 4; ++count) previous_holder_.count_sent_packet(bundle_id);
+    previous_holder_.finish_forwarding(/*are_counts_confirmed=*/false);
+    totals_ = replicator_.take_totals().at(first_tenure);
+    for (int count = 0; count < 3; ++count) successor_.count_received_packet(bundle_id);
+    context_.forwarder.count_dropped_packets(ShardId{1}, bundle_id, 3);
+  }
+
+  void replicate_received_counts() {
+    successor_.settle_received_counts(/*has_all_packets=*/false);
+    for (const standby::SourceState& state : successor_.export_sources(/*includes_unchanged=*/true))
+      previous_holder_.import_source(state);
+  }
+
+  void start_takeover() {
+    replicator_.start_recovery(Incarnation{7}, first_tenure, /*is_exact=*/true);
+    replicator_.set_first_tenure(next_tenure);
+  }
+
+  [[nodiscard]] uint64_t get_unconfirmed_count() const {
+    return bundle_.account.get_downstream_counts().undelivered[LossReason::unconfirmed];
+  }
+
+  const GatewayOptions options_{GatewayId{1}, "gateway", group_key};
+  MemoryStore store_;
+  BufferedStreams streams_;
+  SeededRandom random_{1};
+  BufferedCorePort core_port_;
+  StreamAcceptor acceptor_{group_key, streams_, random_, {}, {}};
+  ShardContext context_{options_, store_, streams_, acceptor_, random_, core_port_};
+  LossReporter previous_holder_{context_, ShardId{1}};
+  LossReporter successor_{context_, ShardId{1}};
+  Replicator& replicator_ = context_.forwarder.get_replicator(ShardId{1});
+  const FencedBundle& bundle_ = replicator_.get_fence().get_or_create_bundle(bundle_id, Epoch{1}, site_addresses);
+  std::vector<witness::BundleCount> totals_;
+};
+
+TEST_F(ForwardedCountTest, UnreportedCountsMergeWithWhatTheSuccessorHadReceived) {
   // The shard returns before the report.
-  for (const standby::SourceState& state : successor.export_sources(/*includes_unchanged=*/true))
-    previous_holder.import_source(state);
-  previous_holder.start_forwarding(Incarnation{5});
-  EXPECT_EQ(bundle.account.get_downstream_counts().undelivered[LossReason::unconfirmed], 1);
+  replicate_received_counts();
+  previous_holder_.start_forwarding(next_tenure);
+  EXPECT_EQ(get_unconfirmed_count(), 1);
+}
+
+TEST_F(ForwardedCountTest, TakeoverWithoutTheReceivedCountsUsesOnlyTheTotals) {
+  start_takeover();
+  previous_holder_.apply_dropped_counts(next_tenure);
+  replicator_.apply_earlier_totals(first_tenure, totals_);
+  EXPECT_EQ(get_unconfirmed_count(), 1);
+}
+
+TEST_F(ForwardedCountTest, LaterPacketsOfTheSuccessorDoNotHideALostOne) {
+  replicate_received_counts();
+  context_.forwarder.count_dropped_packets(ShardId{1}, bundle_id, 10);
+  start_takeover();
+  replicator_.apply_earlier_totals(first_tenure, totals_);
+  previous_holder_.apply_dropped_counts(next_tenure);
+  EXPECT_EQ(get_unconfirmed_count(), 1);
+}
+
+TEST_F(ForwardedCountTest, ReportDoesNotRepeatWhatTheTotalsHaveAdded) {
+  replicate_received_counts();
+  start_takeover();
+  replicator_.apply_earlier_totals(first_tenure, totals_);
+  previous_holder_.apply_dropped_counts(next_tenure);
+  EXPECT_EQ(get_unconfirmed_count(), 1);
 }
 
 using HeldPacketTest = GatewayTest;

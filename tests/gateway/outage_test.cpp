@@ -91,6 +91,27 @@ TEST_F(OutageTest, StallOfTheHolderIsNoOutage) {
   EXPECT_THAT(group.read_shard().outages(), testing::IsEmpty());
 }
 
+TEST_F(OutageTest, CarrierLossDuringAStallIsListed) {
+  const TimePoint start_time = group.now;
+  first.is_paused = true;
+  group.run_for(300ms);
+  first.core_port.carrier_loss_time = group.now - 100ms;
+  first.is_paused = false;
+  expect_outage(start_time, 300ms, 350ms);
+}
+
+TEST_F(OutageTest, StallsDoNotDisplaceAListedOutage) {
+  const TimePoint start_time = group.now;
+  fail_links(first, {0}, 40ms);
+  for (int count = 0; count < 8; ++count) {
+    group.run_for(1s);
+    first.is_paused = true;
+    group.run_for(60ms);
+    first.is_paused = false;
+  }
+  expect_outage(start_time, 40ms, 90ms);
+}
+
 TEST_F(OutageTest, CrashIsListedUntilTheLastRouterUsesTheStandby) {
   const TimePoint start_time = group.now;
   const IpAddress address = *IpAddress::parse("100.64.0.0");

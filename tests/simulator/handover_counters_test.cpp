@@ -1,0 +1,47 @@
+// A fault interrupts a handover. The checker compares the counters and the listed outages with the packets' fate.
+
+#include "tests/simulator/test_plan.h"
+
+namespace stackbond::lab {
+namespace {
+
+// Gateway 0 is cut off from the servers, and hands its shard to gateway 1 at 2.3 s.
+class HandoverCountersTest : public testing::Test {
+ protected:
+  HandoverCountersTest() { add_fault(plan, FaultKind::gateway_partition, 2s, 400ms).peers = PartitionPeers::servers; }
+
+  SimulationPlan plan = make_test_plan(3, 1, 12s);
+};
+
+TEST_F(HandoverCountersTest, SuccessorCrashesBeforeItConfirmsTheForwardedPackets) {
+  plan.is_crash_announced = true;
+  add_fault(plan, FaultKind::gateway_crash, 2360ms, 3s).gateway_index = 1;
+  run_and_expect_pass(plan);
+}
+
+TEST_F(HandoverCountersTest, PausedSuccessorReadsTheForwardedPacketsAfterItsReplacement) {
+  add_fault(plan, FaultKind::gateway_pause, 2340ms, 3s).gateway_index = 1;
+  run_and_expect_pass(plan);
+}
+
+TEST_F(HandoverCountersTest, SuccessorAbortsAfterATakeover) {
+  // Gateway 2 is then the successor.
+  plan.scenario.servers.gateway_count = 3;
+  add_fault(plan, FaultKind::ledger_stop, 2250ms, 1300ms);
+  Fault& partition = add_fault(plan, FaultKind::gateway_partition, 2520ms, 2800ms);
+  partition.gateway_index = 2;
+  partition.peers = PartitionPeers::servers;
+  run_and_expect_pass(plan);
+}
+
+TEST_F(HandoverCountersTest, CoreLinkOfTheSuccessorFailsJustBeforeItServes) {
+  plan.scenario.faults.clear();
+  add_fault(plan, FaultKind::gateway_partition, 2s, 640ms).peers = PartitionPeers::core;
+  Fault& partition = add_fault(plan, FaultKind::gateway_partition, 2270ms, 1600ms);
+  partition.gateway_index = 1;
+  partition.peers = PartitionPeers::core;
+  run_and_expect_pass(plan);
+}
+
+}  // namespace
+}  // namespace stackbond::lab
