@@ -108,7 +108,7 @@ void BundleLifecycle::serve_join(const SiteRequest& request) {
   }
   // The acceptance waits for no commit. If the session is lost with this server, its agent dials again.
   record = std::move(proposed);
-  if (!std::exchange(has_uncommitted_session_, true)) environment_.schedule_session_commit(id_);
+  schedule_session_commit();
   accept_join(request, *find_session(record, request_id));
 }
 
@@ -177,6 +177,10 @@ const Bytes* BundleLifecycle::find_announcement() const {
 void BundleLifecycle::handle_record_changed(Revision revision) {
   if (!commit_ && environment_.context.has_quorum() && versioned_.revision <= revision)
     commit_record(versioned_.record);
+}
+
+void BundleLifecycle::schedule_session_commit() {
+  if (!std::exchange(has_uncommitted_session_, true)) environment_.schedule_session_commit(id_);
 }
 
 void BundleLifecycle::commit_pending_session() {
@@ -261,7 +265,11 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
     record = proposed;
   } else {
     ++context.counters[ControlCounter::commit_conflicts];
+    const ledger::BundleRecord previous = record;
     if (!record.ParseFromString(result.current[0].value)) record.Clear();
+    // This server has accepted those sessions without a commit.
+    if (!is_in_state<Awarded>() && environment_.is_own_record(record) && copy_pending_sessions(previous, record))
+      schedule_session_commit();
   }
   rewrap_session_secrets();
   if (!environment_.is_own_record(record)) return handle_lost_ownership(proposed);

@@ -139,6 +139,7 @@ class BundleLifecycle {
   bool try_refuse_ended_term(const SiteRequest& request);
   void send_announcement(const SiteRequest& request);
   void serve_waiting_requests();
+  void schedule_session_commit();
   [[nodiscard]] const Bytes* find_announcement() const;
 
   [[nodiscard]] ledger::BundleRecord make_owned_record(bool is_stall_move) const;

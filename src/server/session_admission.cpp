@@ -69,6 +69,15 @@ std::variant<const ledger::Session*, DropReason> find_confirmed_session(const Ha
   return session;
 }
 
+bool copy_pending_sessions(const ledger::BundleRecord& previous, ledger::BundleRecord& record) {
+  if (previous.pending_sessions().empty() || previous.epoch() != record.epoch() ||
+      previous.public_key() != record.public_key()) {
+    return false;
+  }
+  *record.mutable_pending_sessions() = previous.pending_sessions();
+  return true;
+}
+
 ledger::BundleRecord promote_session(ledger::BundleRecord record, const ledger::Session& pending) {
   record.set_epoch(record.epoch() + 1);
   record.clear_is_stall_move();

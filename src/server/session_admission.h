@@ -22,6 +22,10 @@ std::variant<const ledger::Session*, DropReason> find_confirmed_session(const Ha
                                                                         const ledger::BundleRecord& record,
                                                                         const SiteRequest& confirmation);
 
+// Copies the pending sessions of `previous` to `record`, if the writer of `record` has changed neither the epoch nor
+// the site's key. Returns whether there were any to copy.
+bool copy_pending_sessions(const ledger::BundleRecord& previous, ledger::BundleRecord& record);
+
 // Returns `record` in the next epoch, with `pending` as its only session.
 ledger::BundleRecord promote_session(ledger::BundleRecord record, const ledger::Session& pending);
 

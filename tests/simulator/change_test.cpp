@@ -27,5 +27,13 @@ TEST(OperatorChangeTest, AppliesEveryKindAndLosesNoPacket) {
   EXPECT_THAT(group.get_keyring().get_keys(), testing::ElementsAre(testing::Ne(first_keys[0])));
 }
 
+// The owner reads the changed record only in the result of the commit that promotes the new session.
+TEST(OperatorChangeTest, DoesNotDiscardTheSessionOfARestartedSite) {
+  SimulationPlan plan = make_test_plan(3, 1, 6s);
+  plan.changes = {{ChangeKind::routed_prefix, 1s}};
+  add_fault(plan, FaultKind::site_power_loss, 2s, 500ms);
+  EXPECT_EQ(run_and_expect_pass(plan)["sites"]["sessions"], 2);
+}
+
 }  // namespace
 }  // namespace stackbond::lab
