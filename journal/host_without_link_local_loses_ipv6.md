@@ -1,7 +1,5 @@
 # A host without a link-local address announces no IPv6 route
 
-This bug is open.
-
 **Found by:** a tester, a model that wrote none of the code, on real processes.
 
 **How it showed:** A host had a global IPv6 address and no link-local one. Every downstream IPv6 packet of its shards was dropped,
@@ -11,10 +9,15 @@ started while IPv6 was disabled, and IPv6 was enabled afterwards.
 **Cause:** Read, not traced. `routing_files.cpp` makes every session use the link-local next hop, so BIRD has none. The probes
 test only IPv4.
 
-**Possible fix:** Probe IPv6 too, so that such a gateway is not ready.
+**Fix:** While its private interface has no link-local address, a gateway or server gives its IPv6 routes that interface's global address as
+their preferred source. The host's export filter announces it as the next hop. A host with a link-local address announces what it did before.
 
-**Why the earlier fix stays:** BIRD selects one kind of next hop by its configuration, and the plan has no global address of a host.
-A late global address can follow any boot with default settings, while a missing link-local address needs a setting that RFC 4291
-forbids. `docs/routing.md` and the upgrade steps now require that address, which is no fix.
+**Options that lost:** Neither was built. Always announcing the global address fails at a router that lacks that prefix when the route
+arrives. A link-local address that the gateway adds comes too late if BIRD starts first.
 
-**Test:** `host_without_link_local_loses_ipv6`, which is expected to fail.
+**Cost:** The process checks the address every 100 ms, and removes and adds each IPv6 route when it changes.
+
+**Still open:** [late_link_local_address_loses_ipv6.md](late_link_local_address_loses_ipv6.md).
+
+**Tests:** `host_without_link_local_loses_ipv6`, `RouteAnnouncerTest.Ipv6RoutesHaveAGlobalSourceOnlyWithoutALinkLocalAddress` and
+`InitTest.UsesThePreferredSourceAsTheNextHopOnlyOnThePrivateNetwork`.

@@ -147,7 +147,12 @@ void Netlink::remove_address(unsigned interface_index, const IpPrefix& address) 
 }
 
 void Netlink::add_route(unsigned interface_index, const IpPrefix& destination) {
-  change_route(RTM_NEWROUTE, interface_index, destination, "cannot add the route " + destination.to_string());
+  add_route_with_source(interface_index, destination, std::nullopt);
+}
+
+void Netlink::add_route_with_source(unsigned interface_index, const IpPrefix& destination,
+                                    const std::optional<IpAddress>& source) {
+  change_route(RTM_NEWROUTE, interface_index, destination, "cannot add the route " + destination.to_string(), source);
 }
 
 void Netlink::remove_route(unsigned interface_index, const IpPrefix& destination) {
@@ -167,7 +172,7 @@ void Netlink::change_address(uint16_t type, unsigned interface_index, const IpPr
 }
 
 void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination,
-                           std::string_view action) {
+                           std::string_view action, const std::optional<IpAddress>& source) {
   const bool has_next_hop = destination.address.is_ipv4() && ipv4_next_hop_ != 0;
   NetlinkRequest request =
       make_request(type, rtmsg{.rtm_family = static_cast<uint8_t>(get_address_family(destination.address)),
@@ -178,6 +183,7 @@ void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPref
                                .rtm_type = RTN_UNICAST,
                                .rtm_flags = has_next_hop ? RTNH_F_ONLINK : 0U});
   if (has_next_hop) request.add_address(RTA_GATEWAY, IpAddress::from_ipv4(ipv4_next_hop_));
+  if (source) request.add_address(RTA_PREFSRC, *source);
   request.add_address(RTA_DST, destination.address);
   mnl_attr_put_u32(request.get_message(), RTA_OIF, interface_index);
   // The lowest metric of each family: IPv6 replaces 0 with 1024.

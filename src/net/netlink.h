@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,6 +44,9 @@ class Netlink {
 
   // The route takes precedence over other routes of the table to the same destination, which stay in place.
   void add_route(unsigned interface_index, const IpPrefix& destination);
+  // It fails with EINVAL unless the host has the preferred `source`.
+  void add_route_with_source(unsigned interface_index, const IpPrefix& destination,
+                             const std::optional<IpAddress>& source);
   void remove_route(unsigned interface_index, const IpPrefix& destination);
 
  private:
@@ -55,7 +59,8 @@ class Netlink {
   std::vector<Qdisc> list_qdiscs(unsigned interface_index);
   void replace_qdisc(unsigned interface_index, const Qdisc& qdisc);
   void change_address(uint16_t type, unsigned interface_index, const IpPrefix& address, std::string_view action);
-  void change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination, std::string_view action);
+  void change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination, std::string_view action,
+                    const std::optional<IpAddress>& source = {});
   void send_request(nlmsghdr* message, std::string_view action);
 
   NetlinkSocket socket_;

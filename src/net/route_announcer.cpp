@@ -93,21 +93,29 @@ void filter_notifications(int descriptor, unsigned interface_index) {
                     "cannot filter the route notifications");
 }
 
-// Returns false if `prefix` is IPv6 and the device has IPv6 disabled.
-bool try_add_route(Netlink& netlink, unsigned interface_index, const IpPrefix& prefix) {
-  try {
-    netlink.add_route(interface_index, prefix);
-  } catch (const std::system_error& error) {
-    if (prefix.address.is_ipv4() || error.code() != std::errc::permission_denied) throw;
-    return false;
+// Returns false if `prefix` is IPv6 and the device has IPv6 disabled. Resets `ipv6_source` if the host has lost it.
+bool try_add_route(Netlink& netlink, unsigned interface_index, const IpPrefix& prefix,
+                   std::optional<IpAddress>& ipv6_source) {
+  const bool is_ipv6 = !prefix.address.is_ipv4();
+  while (true) {
+    try {
+      netlink.add_route_with_source(interface_index, prefix, is_ipv6 ? ipv6_source : std::nullopt);
+      return true;
+    } catch (const std::system_error& error) {
+      if (is_ipv6 && error.code() == std::errc::permission_denied) return false;
+      if (!is_ipv6 || !ipv6_source || error.code() != std::errc::invalid_argument) throw;
+      ipv6_source.reset();
+    }
   }
-  return true;
 }
 
 }  // namespace
 
-RouteAnnouncer::RouteAnnouncer(std::string device_name)
-    : device_name_(std::move(device_name)), device_(device_name_), notification_socket_(nullptr, mnl_socket_close) {
+RouteAnnouncer::RouteAnnouncer(std::string device_name, const IpAddress& local_address)
+    : device_name_(std::move(device_name)),
+      device_(device_name_),
+      next_hop_selector_(local_address),
+      notification_socket_(nullptr, mnl_socket_close) {
   device_.bring_up(/*queue_length=*/1);
   notification_socket_ = open_netlink_socket(SOCK_NONBLOCK, RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE);
   filter_notifications(mnl_socket_get_fd(notification_socket_.get()), device_.get_interface_index());
@@ -133,17 +141,21 @@ void RouteAnnouncer::start_watchdog() {
 TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoint now,
                                  const std::vector<IpPrefix>& backup_prefixes) {
   bool is_restoring = false;
+  std::optional<IpAddress> next_hop = ipv6_next_hop_;
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = now + heartbeat_interval;
     send_heartbeat();
     read_notifications(0);
     is_restoring = std::exchange(may_lack_routes_, false);
     if (is_restoring) device_.bring_up(/*queue_length=*/1);
+    next_hop = next_hop_selector_.find_global_address();
   }
-  if (!is_restoring && now < retry_time_ && prefixes == table_.prefixes && backup_prefixes == backup_table_.prefixes)
+  if (!is_restoring && next_hop == ipv6_next_hop_ && now < retry_time_ && prefixes == table_.prefixes &&
+      backup_prefixes == backup_table_.prefixes)
     return next_heartbeat_time_;
   try {
     if (now >= retry_time_ && retry_ipv6(now)) is_restoring = true;
+    if (std::exchange(ipv6_next_hop_, next_hop) != next_hop) replace_ipv6_routes();
     // A prefix that changes its table stays announced.
     add_routes(table_, prefixes, is_restoring);
     add_routes(backup_table_, backup_prefixes, is_restoring);
@@ -194,16 +206,28 @@ bool RouteAnnouncer::retry_ipv6(TimePoint now) {
   retry_time_ = now + ipv6_test_interval;
   const IpPrefix prefix = IpPrefix::parse("fe80::1/128").value();
   Netlink netlink;
-  if (!try_add_route(netlink, device_.get_interface_index(), prefix)) return false;
+  if (!try_add_route(netlink, device_.get_interface_index(), prefix, ipv6_next_hop_)) return false;
   netlink.remove_route(device_.get_interface_index(), prefix);
   retry_time_ = no_deadline;
   return true;
 }
 
+// NLM_F_REPLACE could replace the route of another process of this host.
+void RouteAnnouncer::replace_ipv6_routes() {
+  for (Table* table : {&table_, &backup_table_}) {
+    for (const IpPrefix& prefix : table->prefixes) {
+      if (prefix.address.is_ipv4()) continue;
+      table->netlink.remove_route(device_.get_interface_index(), prefix);
+      read_notifications(1);
+      add_routes(*table, {prefix}, /*is_restoring=*/true);
+    }
+  }
+}
+
 void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring) {
   for (const IpPrefix& prefix : is_restoring ? prefixes : subtract_prefixes(prefixes, table.prefixes)) {
     extend_watchdog();
-    if (!try_add_route(table.netlink, device_.get_interface_index(), prefix)) {
+    if (!try_add_route(table.netlink, device_.get_interface_index(), prefix, ipv6_next_hop_)) {
       if (lacks_ipv6()) continue;
       retry_time_ = next_heartbeat_time_ + ipv6_test_interval;
       spdlog::warn("cannot announce IPv6 routes, because IPv6 is disabled: device={}", device_name_);

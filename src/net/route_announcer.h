@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "net/netlink.h"
+#include "net/next_hop_selector.h"
 #include "net/tun_device.h"
 
 namespace stackbond {
@@ -22,7 +23,9 @@ class RouteAnnouncer {
   static constexpr Duration watchdog_timeout = 500ms;
 
   // Forks the watchdog, so construct it before the process has allocated much memory. Throws std::system_error.
-  explicit RouteAnnouncer(std::string device_name);
+  // While the interface of `local_address` has no link-local address, the IPv6 routes have its global one as their
+  // preferred source, which BIRD announces as the next hop.
+  explicit RouteAnnouncer(std::string device_name, const IpAddress& local_address = {});
   RouteAnnouncer(const RouteAnnouncer&) = delete;
   RouteAnnouncer& operator=(const RouteAnnouncer&) = delete;
   ~RouteAnnouncer();
@@ -53,11 +56,14 @@ class RouteAnnouncer {
   void read_notifications(int own_removal_count);
   // Returns whether the device accepts IPv6 routes again.
   bool retry_ipv6(TimePoint now);
+  void replace_ipv6_routes();
   void add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring);
   void remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes);
 
   std::string device_name_;
   TunDevice device_;
+  NextHopSelector next_hop_selector_;
+  std::optional<IpAddress> ipv6_next_hop_;
   NetlinkSocket notification_socket_;
   bool may_lack_routes_ = false;
   // When to test whether IPv6 is enabled again.

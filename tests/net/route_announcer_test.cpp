@@ -97,6 +97,35 @@ TEST_F(RouteAnnouncerTest, ChangesRoutesAndReportsTheFaultWhileIpv6IsDisabled) {
   EXPECT_TRUE(announce_prefixes({}, 0, /*lacks_ipv6=*/false));
 }
 
+TEST_F(RouteAnnouncerTest, Ipv6RoutesHaveAGlobalSourceOnlyWithoutALinkLocalAddress) {
+  ASSERT_EQ(run_shell_command("ip link add eth0 type veth peer eth1 && ip link set eth0 addrgenmode none && "
+                              "ip link set eth0 up && ip link set eth1 up && ip address add 10.0.0.1/24 dev eth0 && "
+                              "ip address add fd01::1/64 dev eth1 nodad"),
+            0);
+  RouteAnnouncer announcer("announce0", parse_prefix("10.0.0.1/32").address);
+  TimePoint now = read_monotonic_clock();
+  for (const auto& step : {std::pair{"true", ""},
+                           {"ip address add fd00::1/64 dev eth0 nodad", "src fd00::1 "},
+                           {"ip address add fe80::2/64 dev eth0 nodad", ""},
+                           {"ip address delete fe80::2/64 dev eth0", "src fd00::1 "},
+                           {"ip address delete fd00::1/64 dev eth0", ""}}) {
+    ASSERT_EQ(run_shell_command(step.first), 0);
+    const std::string check_command =
+        std::string("test $(ip -6 route show table all | grep -c 'static ") + step.second + "metric') = 2";
+    EventLoop loop;
+    EXPECT_TRUE(run_until(loop, [&] {
+      announcer.update({parse_prefix("2001:db8::/48")}, now += 1s, {parse_prefix("2001:db8:1::/48")});
+      return run_shell_command(check_command.c_str()) == 0;
+    })) << step.first;
+  }
+
+  // The address vanishes between two heartbeats.
+  ASSERT_EQ(run_shell_command("ip address add fd00::1/64 dev eth0 nodad"), 0);
+  announcer.update({}, now += 1s);
+  ASSERT_EQ(run_shell_command("ip address delete fd00::1/64 dev eth0"), 0);
+  EXPECT_NO_THROW(announcer.update({parse_prefix("2001:db8::/48")}, now));
+}
+
 // Only then does BIRD ignore a route whose device is down, in a scan that precedes the route's removal.
 TEST_F(RouteAnnouncerTest, Ipv4RoutesHaveANextHop) {
   RouteAnnouncer announcer("announce0");

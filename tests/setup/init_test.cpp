@@ -107,12 +107,22 @@ TEST_F(InitTest, UsesAHostsOwnLinksAtBothEnds) {
 
 TEST_F(InitTest, UsesLinkLocalNextHopsInEverySession) {
   run_init();
-  for (const char* subdirectory : {"hosts/core-2", "routers/10.0.0.254"}) {
+  for (const auto& [subdirectory, expected_text] :
+       {std::pair{"hosts/core-2", "\n    next hop address fe80::1;"},
+        std::pair{"routers/10.0.0.254", "next hop self; next hop address fe80::1;"}}) {
     const std::string text = read_whole_file(directory_ / subdirectory / "bird.conf");
     const size_t template_offset = text.find("template bgp session");
     EXPECT_THAT(text.substr(template_offset, text.find("\n}\n", template_offset) - template_offset),
-                HasSubstr("next hop self; next hop address fe80::1;"));
+                HasSubstr(expected_text));
   }
+}
+
+TEST_F(InitTest, UsesThePreferredSourceAsTheNextHopOnlyOnThePrivateNetwork) {
+  run_init(R"("10.0.0.2", )", R"("10.0.0.2", links = [{ address = "10.0.0.130", router_address = "10.0.0.131" },)"
+                              R"({ address = "10.0.0.132", router_address = "10.0.0.133" }], )");
+  const auto has_rule = HasSubstr("bgp_next_hop = krt_prefsrc;");
+  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-1/bird.conf"), has_rule);
+  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-2/bird.conf"), testing::Not(has_rule));
 }
 
 TEST_F(InitTest, DisablesDuplicateAddressDetectionWhereBirdRuns) {

@@ -18,13 +18,14 @@ struct AddressFamily {
   const char* nftables_suffix;
   const char* default_prefix;
   const char* bird_next_hop;
+  const char* host_next_hop;
 };
 
 // BIRD selects the IPv6 next hop when a session starts, and announces no IPv6 route if the link has no global address
 // then. Any link-local value makes it use the link's own link-local address instead.
 constexpr std::array address_families{
-    AddressFamily{true, "4", "", "0.0.0.0/0", "next hop self;"},
-    AddressFamily{false, "6", "6", "::/0", "next hop self; next hop address fe80::1;"}};
+    AddressFamily{true, "4", "", "0.0.0.0/0", "next hop self;", "next hop self;"},
+    AddressFamily{false, "6", "6", "::/0", "next hop self; next hop address fe80::1;", "next hop address fe80::1;"}};
 
 std::vector<std::string> select_prefixes(const std::vector<IpPrefix>& prefixes, const AddressFamily& family) {
   std::vector<std::string> texts;
@@ -267,6 +268,10 @@ net.ipv6.conf.*.ignore_routes_with_linkdown = 1
 }  // namespace
 
 std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
+  // See RouteAnnouncer. `next hop self` would override it, and is the default for these routes.
+  constexpr const char* global_next_hop_rule = "if defined(krt_prefsrc) then bgp_next_hop = krt_prefsrc;\n      ";
+  const bool has_separate_link =
+      std::ranges::any_of(host.links, [&](const RouterLink& link) { return link.host_address != host.address; });
   std::string channels;
   std::string protocols;
   for (const AddressFamily& family : address_families) {
@@ -276,12 +281,13 @@ std::string format_host_bird_config(const BgpPlan& bgp, const HostPlan& host) {
     export filter {{
       if source != RTS_INHERIT then reject;
       if preference = 10 then {{ bgp_path.prepend({2}); bgp_path.prepend({2}); bgp_path.prepend({2}); }}
-      accept;
+      {4}accept;
     }};
     {3}
   }};
 )",
-                            family.bird_suffix, family.default_prefix, bgp.host_as, family.bird_next_hop);
+                            family.bird_suffix, family.default_prefix, bgp.host_as, family.host_next_hop,
+                            family.is_ipv4 || has_separate_link ? "" : global_next_hop_rule);
     protocols += format_host_tables(family);
   }
   protocols += '\n';

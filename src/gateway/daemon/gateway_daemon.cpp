@@ -33,7 +33,9 @@ static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
 class GatewayDaemon {
  public:
   explicit GatewayDaemon(const GatewayConfig& config)
-      : announcer_(config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device)),
+      : announcer_(config.announce_device.empty() ? nullptr
+                                                  : std::make_unique<RouteAnnouncer>(
+                                                        config.announce_device, config.options.trunk_address.address)),
         ports_(config.core_port, config.options.thread_count),
         store_(config.ledger),
         address_watcher_(ports_, store_) {

@@ -26,7 +26,9 @@ constexpr size_t max_control_datagrams_per_iteration = 1024;
 constexpr size_t max_events_per_iteration = 64;
 
 std::unique_ptr<RouteAnnouncer> create_announcer(const ServerConfig& config) {
-  return config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device);
+  return config.announce_device.empty()
+             ? nullptr
+             : std::make_unique<RouteAnnouncer>(config.announce_device, config.options.control_address.address);
 }
 
 std::vector<IpPrefix> list_published_prefixes(const ServerOptions& options) {
