@@ -3,12 +3,18 @@
 namespace stackbond {
 namespace {
 
+// From the last grant to the replaced holder. The other half leaves time for one more change of the owner.
+constexpr Duration position_report_timeout = timing::resume_limit / 2;
+
+// Nobody has served the tenure of an aborted handover.
+Incarnation get_replaced_tenure(const ShardState& shard) {
+  const auto& [aborted_tenure, resumed_tenure] = shard.aborted_handover;
+  return shard.record.get_tenure() == aborted_tenure ? resumed_tenure : shard.record.get_tenure();
+}
+
 ledger::ShardRecord::Source select_source(const ShardState& shard, bool is_handover) {
   if (is_handover) return ledger::ShardRecord::HANDOVER;
-  // Nobody has served the tenure of an aborted handover.
-  const auto& [aborted_tenure, resumed_tenure] = shard.aborted_handover;
-  const Incarnation tenure = shard.record.get_tenure() == aborted_tenure ? resumed_tenure : shard.record.get_tenure();
-  const bool has_replica = shard.record.get_revision() != 0 && shard.replicated_tenure == tenure;
+  const bool has_replica = shard.record.get_revision() != 0 && shard.replicated_tenure == get_replaced_tenure(shard);
   // The ledger is newer than the replica of a former standby.
   const bool is_recent = shard.is_named_standby() || shard.record.get_holder_id() == shard.get_self_id() ||
                          shard.context.now - shard.last_grant_time < timing::resume_limit;
@@ -49,6 +55,7 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
   const bool is_own_state = previous_holder_id_ == shard.get_self_id() && shard.replicated_tenure == previous_tenure_;
   if (source_ == ledger::ShardRecord::REPLICA)
     shard.replicator.start_recovery(previous_tenure_, previous_first_tenure_, /*is_exact=*/is_own_state);
+  if (!predecessor_) shard.context.forwarder.get_write_bounds(shard.id) = WriteBounds(get_replaced_tenure(shard));
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
   shard.core_packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
@@ -120,6 +127,12 @@ TimePoint AcquiringRole::poll() {
   const TimePoint settling_time = find_settling_time();
   if (now < settling_time) return std::min(link_deadline, settling_time);
   shard_.core_packets.drop_packets_before(find_downstream_start_time());
+  for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
+    if (predecessor_ || lease.holder_id() != to_underlying(previous_holder_id_) || is_removed(lease.holder_id()))
+      continue;
+    shard_.context.forwarder.get_write_bounds(shard_.id).set_report_deadline(find_last_grant_time(lease) +
+                                                                             position_report_timeout);
+  }
   phase_ = Phase::ready;
   return now;
 }

@@ -53,6 +53,7 @@ void Forwarder::close_shard(ShardId shard_id) {
   shard.suspension_deadline = no_deadline;
   shard.probe_address.reset();
   shard.suspended_terms.clear();
+  shard.write_bounds = {};
 }
 
 void Forwarder::reset_shard(ShardId shard_id) {
@@ -80,7 +81,8 @@ bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, B
     stream.send_message(trunk::encode_signal({trunk::SignalKind::progress}));
   }
   if (const auto signal = trunk::parse_signal(message)) {
-    dispatch_signal(trunk, *signal);
+    const std::optional<trunk::WriteBound> bound = trunk::parse_write_bound(message);
+    bound ? handle_write_bound(trunk, *bound) : dispatch_signal(trunk, *signal);
     return true;
   }
   prefetch_record_bundles(trunk, message);

@@ -11,6 +11,7 @@
 #include "gateway/packet_capture.h"
 #include "gateway/replicator.h"
 #include "gateway/upstream_writer.h"
+#include "gateway/write_bounds.h"
 
 namespace stackbond {
 
@@ -30,6 +31,10 @@ class Forwarder {
   // These references stay valid for the life of the forwarder.
   EpochFence& get_fence(ShardId shard_id) { return get_shard(shard_id).fence; }
   Replicator& get_replicator(ShardId shard_id) { return get_shard(shard_id).replicator; }
+  // close_shard() clears them.
+  WriteBounds& get_write_bounds(ShardId shard_id) { return get_shard(shard_id).write_bounds; }
+  // Returns false if the shard's WriteBounds do not expect `report`.
+  bool apply_position_report(const standby::PositionReport& report);
   // `prepare_claim` runs before each claim meets the fence, and may apply the bundle's ledger record.
   void set_claim_hook(std::function<void(ShardId, BundleId)> prepare_claim) {
     prepare_claim_ = std::move(prepare_claim);
@@ -139,6 +144,7 @@ class Forwarder {
     std::map<BundleId, PendingClaim> pending_claims;
     // After a handover: the bundles and the epochs of each attachment that its owner may resume.
     std::map<trunk::Token, std::vector<std::pair<FencedBundle*, Epoch>>> suspended_terms;
+    WriteBounds write_bounds;
     EpochFence fence;
     Replicator replicator{fence};
   };
@@ -194,6 +200,10 @@ class Forwarder {
   void apply_backlog_record(FencedBundle& bundle, bool drops_packet);
   TimePoint drain_backlogs();
   [[nodiscard]] std::vector<GatewayTrunk*> list_trunks_with_backlog(ShardId shard_id) const;
+
+  // forwarder_write_bounds.cpp
+  void send_write_bound(const FencedBundle& bundle);
+  void handle_write_bound(const GatewayTrunk& trunk, const trunk::WriteBound& record);
 
   // forwarder_signals.cpp
   void dispatch_signal(GatewayTrunk& trunk, const trunk::Signal& signal);

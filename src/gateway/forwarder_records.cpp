@@ -169,7 +169,10 @@ void Forwarder::accept_pending_claims(Shard& shard) {
 }
 
 void Forwarder::start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim) {
+  const bool had_position = bundle.account.get_position().has_value();
   bundle.account.start_term(claim.session_id, claim.account);
+  const std::optional<SequenceNumber> bound = shard.write_bounds.find_bound(bundle.id, bundle.account.get_session_id());
+  if (bound && !had_position) bundle.account.rewind_position(*bound);
   if (bundle.account.is_incomplete() && bundle.account.get_pending_count() > 0) shard.fence.record_owner_copy_loss();
   if (bundle.ended_term && bundle.ended_term->epoch == claim.term.epoch) bundle.ended_term.reset();
   bundle.expected_sequence = bundle.account.get_position();
@@ -178,6 +181,8 @@ void Forwarder::start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bund
   set_trunk(bundle, trunk);
   downstream_.release_hold(bundle);
   ++counters_[GatewayCounter::claims_accepted];
+  if (!bundle.expected_sequence && (bound || shard.write_bounds.get_report_timeout(now_) > 0s))
+    send_write_bound(bundle);
   trunk.send_record(trunk::ClaimAccepted{claim.bundle_id, claim.term, bundle.account});
 }
 

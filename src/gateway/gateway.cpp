@@ -218,6 +218,8 @@ class Gateway::Impl {
         if (entry == shards_.end() || standby_streams_.contains(stream_id)) return;
         if constexpr (std::is_same_v<Record, standby::LossReport>) {
           is_accepted = entry->second.handle_loss_report(stream, record);
+        } else if constexpr (std::is_same_v<Record, standby::PositionReport>) {
+          is_accepted = entry->second.handle_position_report(stream, record);
         } else {
           is_accepted = standby_streams_.emplace(stream_id, &entry->second).second;
           entry->second.handle_offer(stream_id, stream, record);

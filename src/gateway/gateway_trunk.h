@@ -18,10 +18,13 @@ struct GatewayTrunk {
     writer.append_record(record, stream);
   }
 
-  void send_signal(const trunk::Signal& signal) {
+  // The message follows the earlier records.
+  void send_message(ByteView message) {
     writer.flush(stream);
-    stream.send_message(trunk::encode_signal(signal));
+    stream.send_message(message);
   }
+
+  void send_signal(const trunk::Signal& signal) { send_message(trunk::encode_signal(signal)); }
 
   [[nodiscard]] bool has_window() const { return window.is_open(writer.get_appended_bytes()); }
 

@@ -51,7 +51,8 @@ TimePoint Shard::poll() {
   request_lease();
   update_diversion();
   const TimePoint probe_time = update_probes();
-  return has_unread_notices ? context_.now + 1us : std::min(*deadline, probe_time);
+  const TimePoint report_time = state_.position_reporter.send_positions(state_.record);
+  return has_unread_notices ? context_.now + 1us : std::min({*deadline, probe_time, report_time});
 }
 
 void Shard::follow_ledger() {
@@ -78,7 +79,7 @@ void Shard::follow_votes() {
 // A takeover can also replace a holder whose handover has not arrived. The commit of an aborted handover can replace
 // one that has resumed, and a takeover then follows.
 void Shard::end_served_tenure() {
-  served_tenure_ = {};
+  const Incarnation tenure = std::exchange(served_tenure_, {});
   const bool is_handover =
       Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure() && !is_serving();
   state_.reporter.settle_held_counts(is_handover);
@@ -87,6 +88,7 @@ void Shard::end_served_tenure() {
   if (context_.forwarder.may_have_waiting_writes(state_.id))
     state_.min_offer_time = context_.now + standby::lease_duration;
   context_.forwarder.close_shard(state_.id);
+  state_.position_reporter.collect_positions(tenure);
   // Only this gateway knows of the packets that the core sent until its route changed.
   state_.replicator.collect_all_totals();
   state_.reporter.handle_replacement();
@@ -294,6 +296,13 @@ void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby
 bool Shard::handle_loss_report(SecureStream& stream, const standby::LossReport& report) {
   if (!is_serving()) return false;
   state_.reporter.apply_report(report, served_tenure_);
+  stream.send_message({});
+  return true;
+}
+
+// The sender repeats a report that has arrived before the takeover.
+bool Shard::handle_position_report(SecureStream& stream, const standby::PositionReport& report) {
+  if (!context_.forwarder.apply_position_report(report) && !is_serving()) return false;
   stream.send_message({});
   return true;
 }

@@ -53,7 +53,8 @@ class Shard {
   Shard& operator=(const Shard&) = delete;
 
   void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
-  // These two return false if the stream should be closed.
+  // These three return false if the stream should be closed.
+  bool handle_position_report(SecureStream& stream, const standby::PositionReport& report);
   bool handle_loss_report(SecureStream& stream, const standby::LossReport& report);
   bool handle_standby_message(StreamId stream_id, ByteView message);
   void handle_returned_counts(const witness::Counts& counts);

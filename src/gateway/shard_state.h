@@ -4,6 +4,7 @@
 #include "gateway/address_quarantine.h"
 #include "gateway/notice_reader.h"
 #include "gateway/packet_queue.h"
+#include "gateway/position_reporter.h"
 #include "gateway/shard_lease.h"
 
 namespace stackbond {
@@ -89,6 +90,7 @@ struct ShardState {
   TimePoint accounted_time = distant_past;
   std::optional<NoticeReader> notices;
   LossReporter reporter{context, id};
+  PositionReporter position_reporter{context, id};
   AccountStore accounts{context, id, reporter};
   AddressQuarantine quarantine{context.store};
   // The packets that the previous holder has forwarded are older than those that the core has sent here.

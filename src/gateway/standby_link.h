@@ -51,6 +51,7 @@ class StandbyLink {
   // They only start a connection.
   void handle_record(const standby::Offer& /*offer*/) {}
   void handle_record(const standby::LossReport& /*report*/) {}
+  void handle_record(const standby::PositionReport& /*report*/) {}
   TimePoint poll_replication();
   TimePoint poll_forwarding();
   void send_bundles(size_t max_count);

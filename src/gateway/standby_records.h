@@ -1,7 +1,7 @@
 #pragma once
 
 // The records between the gateway that holds a shard and the other gateways, in the encoding of a trunk. The other
-// gateway connects, and starts with an Offer or a LossReport.
+// gateway connects, and starts with an Offer, a LossReport or a PositionReport.
 
 #include "base/timing.h"
 #include "wire/witness.h"
@@ -85,6 +85,23 @@ struct LossReport {
   STACKBOND_FIELDS(shard_id, source, number, exact_tenure, dropped_counts);
 };
 
+struct FinalPosition {
+  BundleId bundle_id{};
+  SessionId session_id{};
+  SequenceNumber position = 0;
+  STACKBOND_FIELDS(bundle_id, session_id, position);
+};
+
+// The upstream positions at the end of `tenure`, from its replaced holder. The successor answers with an empty message.
+// An earlier release closes the connection.
+struct PositionReport {
+  ShardId shard_id{};
+  Incarnation tenure{};
+  std::vector<FinalPosition> positions;
+  bool is_last = false;
+  STACKBOND_FIELDS(shard_id, tenure, positions, is_last);
+};
+
 // The receiver closes the connection. In place of ForwardingFinished, it makes the successor list an outage.
 struct Refusal {
   STACKBOND_FIELDS();
@@ -162,7 +179,8 @@ struct HandoverAborted {
   STACKBOND_FIELDS();
 };
 
-using StandbyRecords = trunk::RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished, HandoverAborted>;
+using StandbyRecords =
+    trunk::RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished, HandoverAborted, PositionReport>;
 using HolderRecords =
     trunk::RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished, SourceState>;
 

@@ -72,8 +72,10 @@ void OwnerLink::apply_role_frames(const Frames& frames, TimePoint now) {
 void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
   Reassembler& reassembler = get_receiver().get_reassembler();
   if (!std::exchange(has_receive_position_, true)) {
-    get_listener().skip_packets(settings.retained, LossReason::unconfirmed);
-    reassembler.restart(settings.retained.end, LossReason::unconfirmed);
+    reassembler.restart(settings.retained.begin, LossReason::unconfirmed);
+    reassembler.suspend_delivery();
+    uncertain_range_ = settings.retained;
+    skip_uncertain_packets(now);
   }
   if (settings.version <= settings_version_) return;
   settings_version_ = settings.version;
@@ -100,6 +102,19 @@ void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {
                                channel_settings->hint);
   }
   assume_return_delay();
+}
+
+TimePoint OwnerLink::skip_uncertain_packets(TimePoint now) {
+  const auto [begin, end] = *uncertain_range_;
+  const SequenceRange range{begin, std::min(end, std::max(begin, write_bound_))};
+  if (range.size() > 0 && now < write_bound_deadline_) return write_bound_deadline_;
+  uncertain_range_.reset();
+  get_listener().skip_packets(range, LossReason::unconfirmed);
+  get_receiver().get_reassembler().resume_delivery(range.end);
+  // The site may be waiting for its window to move.
+  get_receiver().request_receipt(now);
+  request_poll();
+  return no_deadline;
 }
 
 void OwnerLink::apply_usage(const UsageFrame& usage) {

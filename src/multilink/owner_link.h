@@ -41,6 +41,20 @@ class OwnerLink final : public Connection {
     return get_sender().get_source().get_final_preload_budget();
   }
 
+  // In a term without a `first_receive_sequence`, a failed gateway may have written the *uncertain* packets that the
+  // site retains at the start. The link skips those below `bound`. Until `deadline` it delivers nothing, because a
+  // later call may lower the bound.
+  void set_write_bound(std::optional<SequenceNumber> bound, TimePoint deadline) {
+    write_bound_ = bound.value_or(UINT64_MAX);
+    write_bound_deadline_ = deadline;
+  }
+  // Call it before poll(). Returns when to call it again.
+  TimePoint poll_uncertain_packets(TimePoint now) {
+    return uncertain_range_ ? skip_uncertain_packets(now) : no_deadline;
+  }
+  // Returns a range only while the link waits for that deadline.
+  [[nodiscard]] const std::optional<SequenceRange>& get_uncertain_range() const { return uncertain_range_; }
+
   // The gateway has settled every upstream packet below `settled_below`. `undelivered` lists, in order, all ranges that
   // did not reach the core and that the agent may not have seen. The link acknowledges nothing beyond this.
   void acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered, TimePoint now);
@@ -77,6 +91,7 @@ class OwnerLink final : public Connection {
   void send_channel_control(Channel& channel, TimePoint now) override;
 
   void apply_settings(const SettingsFrame& settings, TimePoint now);
+  TimePoint skip_uncertain_packets(TimePoint now);
   void apply_usage(const UsageFrame& usage);
   void apply_report(const SiteReport& report, TimePoint now);
   // Returns whether downstream packets that the site does not confirm have occupied too much memory for too long.
@@ -93,6 +108,7 @@ class OwnerLink final : public Connection {
   std::vector<SequenceRange> undelivered_;
   // The version of the agent's settings that is in effect, or 0.
   uint64_t settings_version_ = 0;
+  std::optional<SequenceRange> uncertain_range_;
   bool has_receive_position_;
   bool has_unsent_rate_plan_ = false;
   uint32_t announced_rate_kbps_ = 0;
@@ -104,6 +120,8 @@ class OwnerLink final : public Connection {
   // What the agent has been told.
   HintsFrame hints_;
   CountMark count_mark_;
+  SequenceNumber write_bound_ = UINT64_MAX;
+  TimePoint write_bound_deadline_ = distant_past;
 };
 
 }  // namespace stackbond

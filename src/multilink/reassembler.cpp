@@ -16,10 +16,17 @@ bool copy_fragment(const FragmentFrame& frame, Packet& packet) {
 }  // namespace
 
 void Reassembler::restart(SequenceNumber next_sequence, LossReason reason) {
+  is_suspended_ = false;
   advance_to(packets_.get_end(), reason);
   packets_ = PacketWindow(next_sequence);
   payloads_ = PacketWindow();
   blocked_.clear();
+}
+
+void Reassembler::resume_delivery(SequenceNumber next_sequence) {
+  is_suspended_ = false;
+  packets_.discard_below(next_sequence);
+  deliver_complete_packets();
 }
 
 bool Reassembler::add_fragment(const FragmentFrame& frame, TimePoint now) {
@@ -29,7 +36,7 @@ bool Reassembler::add_fragment(const FragmentFrame& frame, TimePoint now) {
   if (number - window.get_begin() >= max_window_packets) return false;
 
   const bool is_next = !frame.is_payload && number == window.get_begin();
-  if (is_next && frame.offset == 0 && frame.is_last) {
+  if (is_next && frame.offset == 0 && frame.is_last && !is_suspended_) {
     packets_.pop_front();
     listener_.deliver_packet(number, frame.data);
     deliver_complete_packets();
@@ -81,7 +88,9 @@ void Reassembler::skip_expired_gaps(TimePoint now) {
   while (get_deadline() <= now) advance_to(blocked_.front().sequence, LossReason::gap_timeout);
 }
 
-TimePoint Reassembler::get_deadline() const { return blocked_.empty() ? no_deadline : blocked_.front().deadline; }
+TimePoint Reassembler::get_deadline() const {
+  return blocked_.empty() || is_suspended_ ? no_deadline : blocked_.front().deadline;
+}
 
 bool Reassembler::check_stored_data() {
   const bool have_packets_advanced = packets_.check_progress();
@@ -103,6 +112,7 @@ void Reassembler::handle_complete_packet(SequenceNumber sequence, TimePoint now)
 }
 
 void Reassembler::deliver_complete_packets() {
+  if (is_suspended_) return;
   while (packets_.is_front_complete()) {
     const SequenceNumber sequence = packets_.get_begin();
     // Packets that have waited for a slower channel have left the cache.

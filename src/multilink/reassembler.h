@@ -25,6 +25,11 @@ class Reassembler {
   // Delivers the complete packets, skips the gaps between them with `reason`, and continues at `next_sequence`.
   void restart(SequenceNumber next_sequence, LossReason reason);
 
+  // Until resume_delivery(), packets are only stored, and no gap is skipped.
+  void suspend_delivery() { is_suspended_ = true; }
+  // Discards the packets below `next_sequence`, and does not report them.
+  void resume_delivery(SequenceNumber next_sequence);
+
   // These two return false if the frame could not be stored, so that the sender must repeat it.
   [[nodiscard]] bool add_fragment(const FragmentFrame& frame, TimePoint now);
   [[nodiscard]] bool add_binding(const BindingFrame& frame, TimePoint now);
@@ -33,7 +38,9 @@ class Reassembler {
   // A floor blocks like a packet: the gaps below it are skipped after the gap timeout at the latest.
   void add_floor(SequenceNumber floor, TimePoint now);
   // Every live channel has passed the sequence numbers below `minimum`, the M of RFC 1990.
-  void skip_passed_gaps(SequenceNumber minimum) { advance_to(minimum, LossReason::passed); }
+  void skip_passed_gaps(SequenceNumber minimum) {
+    if (!is_suspended_) advance_to(minimum, LossReason::passed);
+  }
   void skip_expired_gaps(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const;
   [[nodiscard]] Duration get_gap_timeout() const { return gap_timeout_; }
@@ -71,6 +78,7 @@ class Reassembler {
   PoolAccount payload_account_;
   Duration gap_timeout_;
   ReassemblerListener& listener_;
+  bool is_suspended_ = false;
   PacketWindow packets_;
   PacketWindow payloads_;
   // Ascending in both fields.

@@ -148,6 +148,7 @@ void BundleTable::request_poll(SlotIndex index) {
 }
 
 bool BundleTable::handle_message(ByteView message) {
+  if (trunk::parse_write_bound(message)) return true;
   const bool is_valid = trunk::GatewayRecords::parse_message(message, [this]<typename Record>(const Record& record) {
     const std::optional<SlotIndex> index = find_slot(record.bundle_id);
     if (!index) return;

@@ -88,7 +88,7 @@ class TrunkSet {
     std::function<void(ShardId)> handle_connected;
     // Every term that was claimed in the shard has ended.
     std::function<void(ShardId)> handle_disconnected;
-    // Receives trunk::GatewayRecords. Returns false if the message is malformed.
+    // Receives trunk::GatewayRecords or a trunk::WriteBound. Returns false if the message is malformed.
     std::function<bool(ByteView)> handle_message;
     SecureStream::BufferAllocator allocate_buffer;
   };

@@ -31,6 +31,7 @@ enum class Token : uint64_t {};
 //          over a path that drops large packets. With a token from the gateway, it asks the owner to send it again.
 // progress From the gateway: the owner's records arrive, while its heartbeat waits behind them. With a shard and
 //          the token of its attachment, it precedes the answer to a heartbeat while that shard's lease has expired.
+//          From either side, it can be the header of a WriteBound.
 // starved  Answers a heartbeat while the trunk is too slow to give each bundle's queue a turn.
 STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding, progress, starved);
 
@@ -53,6 +54,30 @@ inline Bytes encode_signal(const Signal& signal) {
 
 inline std::optional<Signal> parse_signal(ByteView message) {
   return !message.empty() && message[0] == signal_type ? decode_from_bytes<Signal>(message.subspan(1)) : std::nullopt;
+}
+
+// For a term whose account has no position. No earlier holder has written an upstream packet from `bound` on.
+// From the gateway: it precedes ClaimAccepted, and a lower bound may follow within `timeout_ms`.
+// From the owner: it waits for that, and `bound` is the end of what the site retained at the start of the term.
+struct WriteBound {
+  BundleId bundle_id{};
+  Epoch epoch{};
+  std::optional<SequenceNumber> bound;
+  uint32_t timeout_ms = 0;
+  STACKBOND_FIELDS(bundle_id, epoch, bound, timeout_ms);
+};
+
+// Earlier releases ignore what follows a `progress` signal in its message.
+inline Bytes encode_write_bound(const WriteBound& record) {
+  Bytes message = encode_signal({SignalKind::progress});
+  std::ranges::copy(encode_to_bytes(record), std::back_inserter(message));
+  return message;
+}
+
+inline std::optional<WriteBound> parse_write_bound(ByteView message) {
+  const std::optional<Signal> signal = parse_signal(message);
+  if (!signal || signal->kind != SignalKind::progress) return std::nullopt;
+  return decode_from_bytes<WriteBound>(message.subspan(1 + get_encoded_size(*signal)));
 }
 
 struct Claim {

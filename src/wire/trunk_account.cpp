@@ -156,6 +156,16 @@ void BundleAccount::record_undelivered(SequenceRange range, LossReason reason) {
   }
 }
 
+void BundleAccount::rewind_position(SequenceNumber bound) {
+  std::vector<SequenceRange>& ranges = state_.undelivered_ranges;
+  uint64_t& unconfirmed_count = state_.closed_up.undelivered[LossReason::unconfirmed];
+  if (!state_.has_position || bound >= state_.position || unconfirmed_count < state_.position - bound) return;
+  if (ranges.empty() || ranges.back().begin > bound || ranges.back().end != state_.position) return;
+  unconfirmed_count -= state_.position - bound;
+  state_.position = ranges.back().end = bound;
+  if (ranges.back().size() == 0) ranges.pop_back();
+}
+
 void BundleAccount::apply_checkpoint(uint64_t queue_dropped_count, uint64_t sent_bytes,
                                      const std::optional<SiteReport>& report) {
   state_.dropped_in_term = queue_dropped_count;

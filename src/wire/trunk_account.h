@@ -76,6 +76,8 @@ class BundleAccount {
   void record_delivered(SequenceNumber end, uint64_t total_bytes);
   // Every upstream packet from the position up to `range` reached the core, and those in `range` did not.
   void record_undelivered(SequenceRange range, LossReason reason);
+  // Lowers the position to `bound`, if the packets in between are the `unconfirmed` end of an owner's copy.
+  void rewind_position(SequenceNumber bound);
 
   void record_handed_to_owner() { ++state_.handed_count; }
   void record_returned_by_owner() { --state_.handed_count; }
