@@ -10,6 +10,8 @@ device's queue at the exit.
 **Fix.** The agent reads and counts those packets, removes its routes, reads the rest, and saves the count for the next agent, which reports
 queue drops. Sending them instead would make each stop under load last 4 s, and end with packets in flight.
 
+The packets that were in the device when a session ended were read, and dropped without a count. The next session reports those too.
+
 **Cost.** A stop under load writes the file of uncounted packets.
 
-**Test.** `tests/faults/stopping_agent_leaves_packets_unread.py`.
+**Tests.** `RegressionTest.PacketWithoutASessionCountsAsADrop`, `tests/faults/stopping_agent_leaves_packets_unread.py`.

@@ -20,6 +20,7 @@ void Agent::Impl::enqueue_packet(ByteView packet, TimePoint now) {
   if (session_) {
     session_->link.enqueue_packet(packet, now);
   } else {
+    ++uncounted_packets_.drop_count;
     listener_.handle_packet_dropped(packet);
   }
 }

@@ -71,7 +71,7 @@ class Agent {
   Agent& operator=(const Agent&) = delete;
   ~Agent();
 
-  // Queues an upstream IP packet. Without a session it is dropped.
+  // Queues an upstream IP packet. Without a session it is dropped, and the next session reports that.
   void enqueue_packet(ByteView packet, TimePoint now);
   // Returns true if the datagram answers one that was sent from the port on which it arrived.
   bool handle_datagram(ChannelIndex channel, ByteView datagram, TimePoint now);

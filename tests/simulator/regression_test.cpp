@@ -80,6 +80,14 @@ class ScriptedGroup final : public AgentListener {
   std::vector<ChannelIndex> accepted_channels;
 };
 
+TEST(RegressionTest, PacketWithoutASessionCountsAsADrop) {
+  ScriptedGroup group;
+  PacketPool pool(1 << 20);
+  Agent agent({.channel_policies = {ChannelPolicy::normal}}, pool, group, group.random);
+  agent.enqueue_packet(Bytes(100), TimePoint{});
+  EXPECT_EQ(agent.finish_counting().drop_count, 1);
+}
+
 TEST(RegressionTest, AnswerToAReplacedPendingSessionEndsTheJoinOfASlowChannel) {
   ScriptedGroup group;
   PacketPool pool(1 << 20);
