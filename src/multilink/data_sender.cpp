@@ -1,5 +1,7 @@
 #include "multilink/data_sender.h"
 
+#include "base/timing.h"
+
 namespace stackbond {
 namespace {
 
@@ -22,6 +24,11 @@ constexpr Duration min_sample_interval = 1s;
 constexpr uint8_t max_sample_backoff_exponent = 7;
 // For this long after the rate limit has held a packet, a backlog does not show that the channels are full.
 constexpr Duration rate_limit_memory = 100ms;
+// While the rate limit holds no packet, the other channels may carry less than estimated. The metered channels' rate
+// then rises by the plan's rate within this time.
+constexpr Duration overflow_ramp_time = 30s;
+// A burst at a rate near zero must not stop the metered channels for long, because the estimates change.
+constexpr Duration max_overflow_debt = 500ms;
 // The part of a channel's capacity that remains for packets, less a margin for errors of the estimate.
 constexpr double usable_capacity_fraction = 0.93;
 
@@ -30,9 +37,11 @@ bool is_usable_or_in_grace(const Channel& channel, const ChannelSet& channels, T
   if (!channel.is_active() || !channel.path.is_probing()) return false;
   const Duration stall_duration = channel.path.get_probing_duration(now);
   if (stall_duration < grace_time) return true;
-  // One lost receipt stalls a channel for the round trip of a probe. If datagrams still arrive on it, that is no reason
-  // to move to channels with a more expensive policy.
-  return now - channel.last_receive_time < grace_time && stall_duration < grace_time + channel.sender.get_rtt() &&
+  // One lost receipt stalls a channel for the round trip of a probe, and under a sparse load nothing else arrives
+  // meanwhile. That is no reason to move to channels with a more expensive policy.
+  const Duration rtt = channel.sender.get_rtt();
+  const bool is_silent = now - channel.last_receive_time >= grace_time;
+  return stall_duration < grace_time + (is_silent ? std::min(rtt, timing::max_channel_round_trip) : rtt) &&
          std::ranges::none_of(channels,
                               [&](const auto& other) { return other->is_usable() && other->policy <= channel.policy; });
 }
@@ -194,15 +203,17 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
 
 TimePoint DataSender::get_start_time(const Assignment& assignment, const Schedule& schedule) const {
   if (!is_overflow_channel(assignment, schedule)) return distant_past;
-  const TimePoint unlimited_time = source_.get_rate_limited_until() + rate_limit_memory;
-  if (get_overflow_kbps(schedule, source_.get_max_rate()) == 0) return unlimited_time;
-  return std::min(unlimited_time, overflow_limiter_.get_release_time());
+  if (get_overflow_kbps(schedule, source_.get_max_rate()) == 0)
+    return source_.get_rate_limited_until() + rate_limit_memory;
+  return overflow_limiter_.get_release_time();
 }
 
 void DataSender::charge_overflow(const Schedule& schedule, size_t size, TimePoint now) {
-  const bool is_limited = now < source_.get_rate_limited_until() + rate_limit_memory;
-  overflow_limiter_.set_rate(is_limited ? get_overflow_kbps(schedule, source_.get_max_rate()) : 0);
+  const Duration elapsed = std::max(now - source_.get_rate_limited_until(), Duration::zero());
+  const double max_rate = source_.get_max_rate() * (1 + to_seconds(elapsed) / to_seconds(overflow_ramp_time));
+  overflow_limiter_.set_rate(elapsed < overflow_ramp_time ? get_overflow_kbps(schedule, max_rate) : 0);
   overflow_limiter_.charge_packet(size, now);
+  overflow_limiter_.limit_debt(max_overflow_debt, now);
 }
 
 bool DataSender::send_on_light_route(TimePoint now) {

@@ -30,6 +30,8 @@ class RateLimiter {
 
   // Leaves at most the bytes of `credit` for a burst at `now`.
   void limit_credit(Duration credit, TimePoint now) { spent_until_ = std::max(spent_until_, now - credit); }
+  // Lets the next packet pass at most `debt` after `now`.
+  void limit_debt(Duration debt, TimePoint now) { spent_until_ = std::min(spent_until_, now + debt); }
 
   void charge_packet(size_t size, TimePoint now) {
     if (kilobits_per_second_ == 0) return;

@@ -26,6 +26,21 @@ class FieldReportTest : public LinkPairTest {
     return measure_flows(channels, flow_count, warmup, duration) / get_goodput_ceiling(channels, Side::owner);
   }
 
+  // The normal channel has 12 Mbit/s, and the metered one has `delay`.
+  const UdpFlow& exceed_plan_beside_metered_channel(uint32_t plan_mbps, Duration delay) {
+    udp_flows.clear();
+    std::vector channels{make_channel(12, 12, 10ms), make_channel(20, 20, delay)};
+    channels[1].policy = ChannelPolicy::metered;
+    start(channels);
+    OwnerLink& owner = pair->get_owner_link();
+    owner.set_rate_limit(plan_mbps * 1000);
+    owner.announce_policies(plan_mbps * 1000, std::nullopt, pair->get_time());
+    pair->run_for(1s);
+    const UdpFlow& flow = add_udp_flow(sender, 1.25 * plan_mbps);
+    pair->run_for(8s);
+    return flow;
+  }
+
   const ChannelModel leo = make_leo_channel(select_size(7, 70));
   const ChannelModel cellular = make_lte_channel(select_size(18, 180));
 };
@@ -353,21 +368,27 @@ TEST_P(FieldReportTest, AMeteredChannelCarriesOnlyThePartOfARatePlanThatExceedsT
   for (const Duration delay : {100ms, 300ms}) {
     for (const uint32_t plan_mbps : {10, 20}) {
       SCOPED_TRACE(testing::Message() << plan_mbps << " Mbit/s, " << delay / 1ms << " ms");
-      udp_flows.clear();
-      std::vector channels{make_channel(12, 12, 10ms), make_channel(20, 20, delay)};
-      channels[1].policy = ChannelPolicy::metered;
-      start(channels);
-      OwnerLink& owner = pair->get_owner_link();
-      owner.set_rate_limit(plan_mbps * 1000);
-      owner.announce_policies(plan_mbps * 1000, std::nullopt, pair->get_time());
-      pair->run_for(1s);
-      const UdpFlow& flow = add_udp_flow(sender, 1.25 * plan_mbps);
-      pair->run_for(8s);
+      const UdpFlow& flow = exceed_plan_beside_metered_channel(plan_mbps, delay);
       const uint64_t previous_count = flow.get_delivered_count();
       EXPECT_LT(measure_load(1, 6s), plan_mbps < 12 ? 0.01 : 11);
       // 1 Mbit/s is 500 packets in 6 s.
       EXPECT_GT(flow.get_delivered_count() - previous_count, 490 * plan_mbps);
     }
+  }
+}
+
+TEST_P(FieldReportTest, ARatePlanThatNeedsAMeteredChannelFillsTheNormalOne) {
+  for (const uint32_t plan_mbps : {14, 16}) {
+    SCOPED_TRACE(plan_mbps);
+    const UdpFlow& flow = exceed_plan_beside_metered_channel(plan_mbps, 100ms);
+    // Without the IP and UDP headers, its capacity is 11.8 Mbit/s.
+    EXPECT_GT(measure_load(0, 20s), 11);
+    pair->get_path(sender, 0).options.rate_mbps = 6;
+    pair->run_for(3s);
+    const uint64_t previous_count = flow.get_delivered_count();
+    pair->run_for(6s);
+    EXPECT_GT(flow.get_delivered_count() - previous_count, 475 * plan_mbps)
+        << "95% of the plan, after a fall of the capacity";
   }
 }
 
@@ -384,6 +405,27 @@ TEST_P(FieldReportTest, RandomLossOnAGeostationaryChannelDoesNotStartTheBackup) 
   EXPECT_GT(measure_load(1, 2s), 0.38);
   pair->set_filter({});
   set_loss(0, 0);
+}
+
+TEST_P(FieldReportTest, RandomLossOfSparsePacketsDoesNotStartTheBackup) {
+  std::vector channels{make_channel(20, 20, 300ms), make_channel(20, 20, 30ms)};
+  channels[1].policy = ChannelPolicy::backup;
+  for (const int packets_per_second : {1, 4, 10}) {
+    SCOPED_TRACE(packets_per_second);
+    udp_flows.clear();
+    start(channels);
+    pair->run_for(3s);
+    set_loss(0, 1);
+    int backup_packet_count = 0;
+    pair->set_filter([&](Side, ChannelIndex channel, ByteView datagram) {
+      if (channel == 1 && datagram.size() > 1000) ++backup_packet_count;
+      return false;
+    });
+    add_udp_flow(sender, 0.008 * packets_per_second, {1000});
+    pair->run_for(600s);
+    pair->set_filter({});
+    EXPECT_LE(backup_packet_count, packets_per_second);
+  }
 }
 
 TEST_P(FieldReportTest, NoPacketWaitsForOverThreeSecondsAtARateLimit) {
