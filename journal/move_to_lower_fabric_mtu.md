@@ -8,6 +8,10 @@ of the previous owner until its black hole detection had seen the losses.
 **Fix.** Each term starts with datagrams of at most 1,152 bytes, which every owner accepts. The search follows 2 s later, behind the backlog. The
 move now adds 307 and 629 ms.
 
-**Cost.** For those 2 s, a full upstream channel sends about a quarter more datagrams. Older agents stall as before.
+**Cost.** For those 2 s, a full upstream channel sends about a quarter more datagrams.
 
-**Test.** `tests/faults/move_to_lower_fabric_mtu_stalls_upstream.py`.
+**Second fix,** for agents of 15c68c6, whose moves still added 684 and 1,807 ms. The owner delivers the packets of an oversized datagram, and
+reports the datagram as missing. The agent lowers its size as before, and no packet waits for that. Its moves now add 309 and 627 ms.
+
+**Tests.** `OwnerReceiptTest.OversizedDatagramsLowerTheSizeWithoutDelayingPackets`;
+`tests/faults/move_to_lower_fabric_mtu_stalls_upstream.py`, also with `--release-agent`.

@@ -66,6 +66,8 @@ class LinkPair::End final : public LinkListener {
     return outgoing_.emplace_back(channel, Bytes(size)).second;
   }
 
+  bool try_acquire_receipt_copy() override { return side_ == Side::owner; }
+
   void deliver_packet(SequenceNumber sequence, ByteView packet) override {
     End& sender = pair_.get_end(get_peer(side_));
     std::vector<SentPacket>& packets = sender.sent_packets[get_stream()];
@@ -268,7 +270,8 @@ void LinkPair::receive_upstream(ChannelIndex channel, uint32_t port, ByteView da
     announce_term(channel);
     return;
   }
-  const ReceiveResult result = owner.link->handle_datagram(header, datagram, now_);
+  const ReceiveResult result =
+      owner.link->handle_datagram(header, datagram, now_, datagram.size() > max_tunneled_size_);
   check(result.drop_reason.value_or(DropReason::replayed) == DropReason::replayed, "the owner rejected a datagram");
   if (result.drop_reason) return;
   if (result.is_newest) channels_[channel].known_port = port;

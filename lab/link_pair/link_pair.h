@@ -73,6 +73,8 @@ class LinkPair final : public VirtualFlowNetwork {
   // A NAT changes the channel's public port without telling the agent.
   void rebind_port(ChannelIndex channel) { channels_[channel].oldest_open_port = ++channels_[channel].port; }
   void set_filter(DatagramFilter filter) { filter_ = std::move(filter); }
+  // Larger upstream datagrams do not fit the owner's tunnels.
+  void set_max_tunneled_size(size_t size) { max_tunneled_size_ = size; }
   void crash_owner();
   // Starts the next term at a new owner. The agent learns of it from the answer to its next datagram.
   void start_owner(bool knows_position = true);
@@ -112,6 +114,7 @@ class LinkPair final : public VirtualFlowNetwork {
   std::vector<ChannelPaths> channels_;
   std::array<std::unique_ptr<End>, 2> ends_;
   DatagramFilter filter_;
+  size_t max_tunneled_size_ = max_channel_datagram_size;
   std::vector<std::string> violations_;
   uint32_t owner_epoch_ = 0;
   uint32_t agent_epoch_ = 0;

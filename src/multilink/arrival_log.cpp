@@ -9,8 +9,20 @@ constexpr uint8_t receipt_repeat_count = 3;
 constexpr Duration repeat_time = 1s;
 constexpr Duration max_reorder_delay = 200ms;
 constexpr Duration reorder_memory = 10s;
+constexpr uint64_t loss_sample_count = 16;
 
 }  // namespace
+
+ArrivalLog::RecentLoss ArrivalLog::count_recent_losses() const {
+  const uint64_t end = replay_window_.get_end();
+  RecentLoss loss;
+  for (uint64_t number = end - std::min(end, loss_sample_count); number < end; ++number) {
+    if (!is_new(number)) continue;
+    ++loss.missing_count;
+    if (!is_new(number + 1)) ++loss.range_count;
+  }
+  return loss;
+}
 
 bool ArrivalLog::add_datagram(uint64_t number, bool is_stored, bool has_data, TimePoint now) {
   const uint64_t expected = replay_window_.get_end();

@@ -10,12 +10,19 @@ namespace stackbond {
 // The receiving direction of one channel in one term: which datagrams have arrived, and which floor they carried.
 class ArrivalLog {
  public:
+  struct RecentLoss {
+    int missing_count = 0;
+    int range_count = 0;
+  };
+
   [[nodiscard]] uint64_t expand_datagram_number(uint32_t truncated) const {
     return expand_number(TruncatedNumber{truncated}, replay_window_.get_end());
   }
   [[nodiscard]] bool is_new(uint64_t number) const { return replay_window_.is_new(number); }
   [[nodiscard]] bool is_newest(uint64_t number) const { return number >= replay_window_.get_end(); }
   [[nodiscard]] bool follows_gap(uint64_t number) const { return number > replay_window_.get_end(); }
+  // Describes the latest 16 datagram numbers.
+  [[nodiscard]] RecentLoss count_recent_losses() const;
 
   // Records an authentic datagram. One that is not `is_stored` is reported as missing, so that the peer repairs it.
   // Returns whether a new range of datagrams is missing.

@@ -81,6 +81,8 @@ struct Channel {
   // The parts of sent_bytes and received_bytes that a usage frame has added.
   uint64_t reported_sent_bytes = 0;
   uint64_t reported_received_bytes = 0;
+  // Owner: limits how many receipts are sent with copies.
+  TokenBucket receipt_copy_budget{50ms, 8};
 };
 
 }  // namespace stackbond

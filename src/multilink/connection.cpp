@@ -1,5 +1,7 @@
 #include "multilink/connection.h"
 
+#include "base/timing.h"
+
 namespace stackbond {
 namespace {
 
@@ -11,12 +13,28 @@ constexpr Duration floor_interval = 200ms;
 // A channel that has been silent for this long while another was not may have failed.
 constexpr Duration max_control_channel_silence = 80ms;
 constexpr Duration max_control_skew = 55ms;
+// At 70% loss, a receipt with this many further copies arrives in 94% of the cases.
+constexpr int receipt_copy_count = 7;
+// Over a third of the datagrams that ArrivalLog::count_recent_losses() examines.
+constexpr int min_heavy_loss_count = 6;
 
 ChannelState get_channel_state(const Channel& channel) {
   if (!channel.is_active()) return ChannelState::down;
   if (!channel.is_joined) return ChannelState::joining;
   if (channel.path.get_probing_duration(channel.last_send_time) > down_time) return ChannelState::down;
   return channel.sender.is_stalled() ? ChannelState::stalled : ChannelState::up;
+}
+
+bool needs_receipt_copies(const Channel& channel, const ChannelSet& channels, TimePoint now) {
+  const ArrivalLog::RecentLoss loss = channel.arrivals.count_recent_losses();
+  // An outage leaves only one range.
+  if (loss.missing_count < min_heavy_loss_count || loss.range_count < 2 || now - channel.last_receive_time > down_time)
+    return false;
+  // A receipt on any channel ends a stall, so one working channel makes the copies unnecessary.
+  return std::ranges::none_of(channels, [&](const auto& other) {
+    return now - other->last_receive_time < timing::min_reported_stall &&
+           other->arrivals.count_recent_losses().missing_count <= 1;
+  });
 }
 
 }  // namespace
@@ -91,12 +109,14 @@ void Connection::handle_packet_dropped(ByteView packet) {
   listener_.handle_packet_dropped(packet);
 }
 
-ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now) {
+ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now,
+                                          bool is_oversized) {
   PlaintextBuffer plaintext;
   Frames frames;
   const auto opened = open_datagram(header, datagram, plaintext, frames);
   if (const auto* const reason = std::get_if<DropReason>(&opened)) return {.drop_reason = *reason};
   const uint64_t number = std::get<uint64_t>(opened);
+  if (is_oversized && frames.fragments.empty()) return {};
 
   Channel& channel = get_channel(header.channel, now);
   const bool is_newest = channel.arrivals.is_newest(number);
@@ -108,7 +128,7 @@ ReceiveResult Connection::handle_datagram(const ChannelHeader& header, ByteView 
   if (frames.attachment) attachments_.apply_frame(*frames.attachment);
   apply_role_frames(frames, now);
   if (frames.receipt && apply_receipt(channel, *frames.receipt, frames.flags, now)) paths_.handle_progress(header, now);
-  receiver_.apply_frames(channel, number, frames, now);
+  receiver_.apply_frames(channel, number, frames, is_oversized, now);
   return {.is_newest = is_newest, .is_answer = frames.flags.is_answer};
 }
 
@@ -268,6 +288,16 @@ void Connection::send_channel_control(Channel& channel, TimePoint now) {
   if (channel.is_usable() && !channel.is_slow && datagram.flags.is_probe) write_state(datagram, now);
   if (datagram.flags.is_probe || datagram.flags.is_answer) receiver_.write_receipt(datagram, now);
   send_single_datagram(channel, datagram, now);
+  if (datagram.flags.is_probe || datagram.flags.is_answer) send_receipt_copies(channel, datagram, now);
+}
+
+// An agent whose channels lose all receipts for a second reports a stall of its owner.
+void Connection::send_receipt_copies(Channel& channel, OutgoingDatagram& datagram, TimePoint now) {
+  if (!needs_receipt_copies(channel, channels_, now) || !channel.receipt_copy_budget.try_acquire_token(now)) return;
+  // The loss of a copy needs no repair.
+  datagram.state_items = 0;
+  for (int count = 0; count < receipt_copy_count && listener_.try_acquire_receipt_copy(); ++count)
+    send_single_datagram(channel, datagram, now);
 }
 
 TimePoint Connection::send_link_control(TimePoint now) {
@@ -283,6 +313,7 @@ TimePoint Connection::send_link_control(TimePoint now) {
   if (receipt_deadline != no_deadline) receiver_.write_receipt(datagram, now);
   if (paths_.has_probe_request()) write_probe_request_frame(paths_.take_probe_request(), datagram.writer);
   if (!datagram.empty()) send_single_datagram(*channel, datagram, now);
+  if (receipt_deadline <= now) send_receipt_copies(*channel, datagram, now);
   return get_link_control_deadline();
 }
 

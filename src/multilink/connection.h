@@ -31,7 +31,9 @@ class Connection : protected ReassemblerListener,
   void enqueue_packet(ByteView packet, TimePoint now);
 
   // `datagram` is a whole data datagram, and `header` is its parsed header, which matches the current term.
-  ReceiveResult handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now);
+  // No receipt confirms one that `is_oversized`, so the peer lowers its size. Its packets are delivered nonetheless.
+  ReceiveResult handle_datagram(const ChannelHeader& header, ByteView datagram, TimePoint now,
+                                bool is_oversized = false);
   // Returns why handle_datagram() would reject the datagram as forged or replayed. Changes nothing.
   [[nodiscard]] std::optional<DropReason> verify_datagram(const ChannelHeader& header, ByteView datagram) const;
 
@@ -105,6 +107,7 @@ class Connection : protected ReassemblerListener,
   void assume_return_delay();
   // Returns whether a receipt has related the peer's clock to this one in the current term.
   [[nodiscard]] bool is_peer_clock_set() const { return newest_peer_time_ != distant_past; }
+  void send_receipt_copies(Channel& channel, OutgoingDatagram& datagram, TimePoint now);
   // Sends the receipt, the state and the probe request if one of them is due, and returns their next deadline.
   TimePoint send_link_control(TimePoint now);
   // Sends the attachment in a datagram of its own, if the peer lacks it and a channel is usable. Returns whether it

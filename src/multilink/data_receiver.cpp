@@ -32,12 +32,13 @@ void DataReceiver::record_arrival(Channel& channel, size_t size, TimePoint now) 
   last_channel_ = channel.index;
 }
 
-void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames& frames, TimePoint now) {
+void DataReceiver::apply_frames(Channel& channel, uint64_t number, const Frames& frames, bool is_oversized,
+                                TimePoint now) {
   const bool has_data = !frames.fragments.empty() || !frames.bindings.empty();
   const bool ends_interruption = has_data && now - last_data_time_ > min_interruption;
   const SequenceNumber previous_sequence = reassembler_.get_next_sequence();
   if (has_data && now - std::exchange(last_data_time_, now) > max_dense_gap) burst_start_time_ = now;
-  bool is_stored = true;
+  bool is_stored = !is_oversized;
   // Bindings go first, because they let the fragments behind them be delivered without a copy.
   for (const BindingFrame& binding : frames.bindings) is_stored = reassembler_.add_binding(binding, now) && is_stored;
   for (const FragmentFrame& fragment : frames.fragments)

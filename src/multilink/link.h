@@ -68,6 +68,8 @@ class LinkListener {
   virtual void handle_packets_acknowledged(SequenceRange /*range*/, bool /*is_delivered*/) {}
   // Owner only: returns whether the datagrams of `channel` return through its ingress server.
   [[nodiscard]] virtual bool is_relayed(ChannelIndex /*channel*/) const { return false; }
+  // Owner only: returns whether one more copy of a receipt may be sent on a lossy channel.
+  virtual bool try_acquire_receipt_copy() { return false; }
   // Agent only: `channel` gets no answers and should continue from a new source port.
   virtual void request_new_port(ChannelIndex /*channel*/) {}
   // Agent only: returns the result of encode_channel_report(), or nothing. Each owner receives the latest one.

@@ -164,9 +164,9 @@ void OwnedBundle::acknowledge_packets(TimePoint now) {
 std::optional<DropReason> OwnedBundle::handle_datagram(ServerId ingress_id, const DatagramPath& path,
                                                        const ChannelHeader& header, ByteView datagram, TimePoint now) {
   // The agent's MTU probes then find a size that fits a tunnel, which the channel can need at any time.
-  if (datagram.size() > environment_.transport.get_max_tunneled_size(path)) return std::nullopt;
+  const bool is_oversized = datagram.size() > environment_.transport.get_max_tunneled_size(path);
   link_time_ = now;
-  const ReceiveResult result = link_->handle_datagram(header, datagram, now);
+  const ReceiveResult result = link_->handle_datagram(header, datagram, now, is_oversized);
   std::optional<ChannelPath>& channel = channels_[header.channel];
   if (!result.drop_reason) ++datagram_count_;
   if (result.drop_reason || (channel && !result.is_newest)) return result.drop_reason;

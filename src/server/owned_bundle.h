@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "multilink/owner_link.h"
 #include "server/channel_rate_meter.h"
 #include "server/site_transport.h"
@@ -24,6 +25,8 @@ struct BundleEnvironment {
   // Frees a channel's slot at the ingress server.
   std::function<void(ServerId ingress_id, const ChannelHeader&)> release_slot;
   std::optional<OutagePolicy> outage_policy;
+  // Bounds the copies of receipts for all of a worker's bundles, because overload makes every channel lossy.
+  TokenBucket receipt_copy_budget{200us, 500};
 };
 
 // What the next term of a bundle needs to send to the site before it has heard from it.
@@ -111,6 +114,7 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] bool is_relayed(ChannelIndex channel) const override {
     return channels_[channel] && channels_[channel]->is_relayed;
   }
+  bool try_acquire_receipt_copy() override { return environment_.receipt_copy_budget.try_acquire_token(link_time_); }
   void deliver_packet(SequenceNumber sequence, ByteView packet) override;
   void skip_packets(SequenceRange range, LossReason reason) override;
   void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override { sent_bytes_ += packet.size(); }
