@@ -5,11 +5,8 @@ core-2's gateway runs the program in STACKBOND_RELEASE_PROGRAM_DIRECTORY. It is 
 undrained. --control runs this build's program there.
 """
 
-import os
-from pathlib import Path
-
 from fixture.recorded_group import Deployment, record_trigger, sum_packet_counters
-from fixture.runner import IS_CONTROL, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, get_release_program, run_test
 
 SITE_COUNT = 6
 
@@ -17,7 +14,7 @@ SITE_COUNT = 6
 class MixedDeployment(Deployment):
     def get_program(self, host, service):
         if (host, service) == ("core-2", "gateway") and not IS_CONTROL:
-            return Path(os.environ["STACKBOND_RELEASE_PROGRAM_DIRECTORY"]) / "stackbond-gateway"
+            return get_release_program("stackbond-gateway")
         return super().get_program(host, service)
 
 
