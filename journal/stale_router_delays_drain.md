@@ -17,4 +17,6 @@ handover does not wait for one that is missing. Not waiting while the previous h
 **Not covered:** A host without such a default route, or with IPv6 router addresses, still waits. The listing of outages is unchanged,
 because no probe shows whether the stale router carries traffic.
 
+**Later:** [backup_router_drops_packets_in_drain](backup_router_drops_packets_in_drain.md) added the TCP connections to this rule.
+
 **Tests:** `ShardGroupTest.HandoverDoesNotWaitForARouterWithoutABgpSession` and `stale_router_delays_drain`.

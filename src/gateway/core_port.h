@@ -75,7 +75,9 @@ class CorePort {
   // A secret that identifies the probes of this port.
   [[nodiscard]] virtual uint64_t get_probe_token() const { return 0; }
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
-  // Returns whether this host was last known to have BGP sessions only with other routers.
+  // Returns whether BIRD's latest IPv4 default route uses only other routers. The router has failed, or is a backup.
+  [[nodiscard]] virtual bool lacks_default_route(uint32_t /*router_index*/) const { return false; }
+  // Returns whether this host has a BGP session with another router, and not even a TCP connection for one with this.
   [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
   // Returns whether this host has had an IPv4 default route from BIRD, and has none now.
   [[nodiscard]] virtual bool has_lost_default_route() const { return false; }

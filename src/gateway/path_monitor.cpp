@@ -16,6 +16,16 @@ constexpr Duration max_failure_age = 10s;
 // A router applies a withdrawal within 1.5 s. The second term lets the probes and a grant show that.
 constexpr Duration max_withdrawal_delay = 1500ms + 3 * timing::heartbeat_interval;
 
+// A failed router can return the probes over its stale routes, and send other shards' packets to their former holders.
+bool has_better_router(const CorePort& core_port, const RouterProbes& link_probes, uint32_t path_index) {
+  const uint32_t router_count = core_port.get_router_count();
+  if (!core_port.lacks_default_route(path_index % router_count)) return false;
+  for (uint32_t index = 0; index < router_count; ++index) {
+    if (link_probes.is_working(index) && !core_port.lacks_default_route(index)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void PathMonitor::set_address(const std::optional<IpAddress>& address, ShardId shard_id) {
@@ -50,11 +60,13 @@ bool PathMonitor::handle_packet(ByteView packet) {
     return true;
   }
   if (!target_) return true;
-  uint32_t index = path_index_;
+  const uint32_t index = offset < number_range_size ? static_cast<uint32_t>(offset % path_index_count) : path_index_;
+  const bool is_default_router = !core_port_.lacks_default_route(index % core_port_.get_router_count());
+  // The path then counts as silent, so the writes stop and the router changes as after a failure.
+  const bool must_change_router = has_better_router(core_port_, link_probes_, path_index_);
   if (offset < number_range_size) {
     link_probes_.handle_return(offset);
-    index = static_cast<uint32_t>(offset % path_index_count);
-    if (!is_usable() && index != path_index_) alternative_index_ = index;
+    if (!is_usable() && index != path_index_ && (is_default_router || !must_change_router)) alternative_index_ = index;
     if (!is_usable() && fallback_probes_.handle_return(*returned))
       proven_target_ = {.address = returned->address, .shard_id = returned->shard_id};
   } else if (returned->number - first_number_ < probes_.size()) {
@@ -62,15 +74,17 @@ bool PathMonitor::handle_packet(ByteView packet) {
     probe.verdict = Verdict::confirmed;
     link_probes_.handle_return(probe.link_number);
     returned_send_time_ = std::max(returned_send_time_, probe.send_time);
-    silent_interval_count_ = 0;
-    alternative_index_.reset();
+    if (!must_change_router) {
+      silent_interval_count_ = 0;
+      alternative_index_.reset();
+    }
   } else {
     return true;
   }
   // Another router can have the new route before the one that carries the packets does.
   if (returned->address == target_->address && (offset >= number_range_size || !is_usable())) proven_target_ = target_;
   has_new_return_ = true;
-  has_new_session_return_ |= !core_port_.lacks_bgp_session(index % core_port_.get_router_count());
+  has_new_session_return_ |= is_default_router;
   has_failed_ = false;
   return true;
 }
@@ -118,6 +132,8 @@ void PathMonitor::handle_interval(TimePoint now) {
   silent_interval_count_ = std::min(silent_interval_count_ + 1, loss_interval_count);
   if (silent_interval_count_ <= suspicion_interval_count) return;
   if (silent_interval_count_ >= switch_interval_count && alternative_index_) {
+    // This round's entry in `probes_` is discarded, which must leave no gap for a router that works.
+    write_probe(first_link_number_ + link_probes_.get_number(path_index_), path_index_);
     // The packets on the previous path have had so much time that no later one overtakes them.
     path_index_ = *std::exchange(alternative_index_, std::nullopt);
     silent_interval_count_ = suspicion_interval_count;
@@ -195,8 +211,8 @@ bool PathMonitor::has_route_converged(ShardId shard_id) const {
   if (entry == route_probes_.end()) return false;
   const RouterProbes& rounds = entry->second.rounds;
   for (uint32_t index = 0; index < core_port_.get_router_count(); ++index) {
-    if (link_probes_.is_working(index) && !core_port_.lacks_bgp_session(index) && !rounds.is_working(index))
-      return false;
+    // Missing link probes do not exempt a router, because a late router returns none for a new address either.
+    if (!core_port_.lacks_bgp_session(index) && !rounds.is_working(index)) return false;
   }
   return rounds.count_working_routers() > 0;
 }

@@ -79,25 +79,15 @@ std::string Netlink::enforce_tail_drop(unsigned interface_index) {
 }
 
 std::vector<Netlink::Qdisc> Netlink::list_qdiscs(unsigned interface_index) {
-  constexpr const char* action = "cannot list the qdiscs";
-  // An error leaves the rest of a dump in its socket.
-  const NetlinkSocket socket = open_netlink_socket(0, 0);
   const NetlinkRequest request(RTM_GETQDISC, NLM_F_DUMP, tcmsg{.tcm_ifindex = static_cast<int>(interface_index)});
-  check_system_call(mnl_socket_sendto(socket.get(), request.get_message(), request.get_message()->nlmsg_len), action);
   std::vector<Qdisc> qdiscs;
-  alignas(nlmsghdr) std::array<uint8_t, 32768> reply{};
-  while (true) {
-    auto size =
-        static_cast<int>(check_system_call(mnl_socket_recvfrom(socket.get(), reply.data(), reply.size()), action));
-    for (const auto* message = reinterpret_cast<const nlmsghdr*>(reply.data()); mnl_nlmsg_ok(message, size);
-         message = mnl_nlmsg_next(message, &size)) {
-      if (message->nlmsg_type != RTM_NEWQDISC) return qdiscs;
-      const auto& header = get_header<tcmsg>(message);
-      const ByteView kind = find_attribute<tcmsg>(message, TCA_KIND);
-      if (header.tcm_ifindex != static_cast<int>(interface_index) || kind.empty()) continue;
-      qdiscs.push_back({header.tcm_parent, header.tcm_handle, std::string(kind.begin(), kind.end() - 1)});
-    }
-  }
+  read_netlink_dump(NETLINK_ROUTE, request, "cannot list the qdiscs", [&](const nlmsghdr* message) {
+    const auto& header = get_header<tcmsg>(message);
+    const ByteView kind = find_attribute<tcmsg>(message, TCA_KIND);
+    if (header.tcm_ifindex != static_cast<int>(interface_index) || kind.empty()) return;
+    qdiscs.push_back({header.tcm_parent, header.tcm_handle, std::string(kind.begin(), kind.end() - 1)});
+  });
+  return qdiscs;
 }
 
 void Netlink::replace_qdisc(unsigned interface_index, const Qdisc& qdisc) {

@@ -12,14 +12,14 @@
 namespace stackbond {
 
 // `groups` is a mask of RTMGRP_* values. Throws std::system_error.
-inline NetlinkSocket open_netlink_socket(int flags, unsigned groups) {
-  NetlinkSocket socket(mnl_socket_open2(NETLINK_ROUTE, flags | SOCK_CLOEXEC), mnl_socket_close);
+inline NetlinkSocket open_netlink_socket(int flags, unsigned groups, int protocol = NETLINK_ROUTE) {
+  NetlinkSocket socket(mnl_socket_open2(protocol, flags | SOCK_CLOEXEC), mnl_socket_close);
   if (!socket) throw_system_error("cannot open a netlink socket");
   check_system_call(mnl_socket_bind(socket.get(), groups, MNL_SOCKET_AUTOPID), "cannot bind a netlink socket");
   return socket;
 }
 
-// A rtnetlink message under construction.
+// A netlink message under construction.
 class NetlinkRequest {
  public:
   template <typename Header>
@@ -42,6 +42,24 @@ class NetlinkRequest {
   alignas(nlmsghdr) std::array<uint8_t, 256> buffer_{};
   nlmsghdr* message_ = nullptr;
 };
+
+// Calls `handle_message` for each entry of the dump that `request` asks for. Throws std::system_error with `action`.
+template <typename Handler>
+void read_netlink_dump(int protocol, const NetlinkRequest& request, const char* action, const Handler& handle_message) {
+  // An error leaves the rest of a dump in its socket.
+  const NetlinkSocket socket = open_netlink_socket(0, 0, protocol);
+  check_system_call(mnl_socket_sendto(socket.get(), request.get_message(), request.get_message()->nlmsg_len), action);
+  alignas(nlmsghdr) std::array<uint8_t, 32768> reply{};
+  while (true) {
+    auto size =
+        static_cast<int>(check_system_call(mnl_socket_recvfrom(socket.get(), reply.data(), reply.size()), action));
+    for (const auto* message = reinterpret_cast<const nlmsghdr*>(reply.data()); mnl_nlmsg_ok(message, size);
+         message = mnl_nlmsg_next(message, &size)) {
+      if (message->nlmsg_type < NLMSG_MIN_TYPE) return;
+      handle_message(message);
+    }
+  }
+}
 
 template <typename Header>
 const Header& get_header(const nlmsghdr* message) {

@@ -68,12 +68,16 @@ struct BufferedCorePort final : CorePort {
     return !returned.empty();
   }
   [[nodiscard]] bool has_lost_default_route() const override { return is_default_route_lost; }
+  [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override {
+    return router_index == backup_router_index || lacks_bgp_session(router_index);
+  }
   [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
     return router_index == sessionless_router_index;
   }
 
   uint32_t router_count = 1;
   std::optional<uint32_t> sessionless_router_index;
+  std::optional<uint32_t> backup_router_index;
   bool is_default_route_lost = false;
   TimePoint carrier_loss_time = distant_past;
   // These routers return no probe.

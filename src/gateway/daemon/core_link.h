@@ -27,6 +27,7 @@ class CoreLink {
   virtual void write_packets(size_t thread_index, std::span<CorePacket* const> packets,
                              const WriteOptions& options) = 0;
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
+  [[nodiscard]] virtual bool lacks_default_route(uint32_t /*router_index*/) const { return false; }
   [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
   [[nodiscard]] bool has_lost_default_route() const { return has_lost_default_route_; }
   // Returns the index of the core_thread whose deadline applies to `thread_index`.

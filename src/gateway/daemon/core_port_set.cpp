@@ -160,6 +160,9 @@ class CorePortSet::Port final : public CoreInterface {
   [[nodiscard]] uint64_t get_probe_token() const override { return state_.programs.get_probe_token(thread_index_); }
   [[nodiscard]] uint32_t get_router_count() const override { return state_.link->get_router_count(); }
   [[nodiscard]] bool has_lost_default_route() const override { return state_.link->has_lost_default_route(); }
+  [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override {
+    return state_.link->lacks_default_route(router_index);
+  }
   [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
     return state_.link->lacks_bgp_session(router_index);
   }

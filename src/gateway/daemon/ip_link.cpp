@@ -13,11 +13,13 @@
 #include "net/native_address.h"
 #include "net/route_query.h"
 #include "net/socket_calls.h"
+#include "net/tcp_peers.h"
 
 namespace stackbond {
 namespace {
 
 constexpr int packet_socket_buffer_size = 16 << 20;
+constexpr uint16_t bgp_port = 179;
 
 struct Router {
   NextHop next_hop;
@@ -25,6 +27,7 @@ struct Router {
   IpAddress local_address;
   // The Ethernet address, or 0 while it is unknown.
   std::atomic<uint64_t> link_address = 0;
+  std::atomic<bool> lacks_default_route = false;
   std::atomic<bool> lacks_bgp_session = false;
 };
 
@@ -115,6 +118,9 @@ class IpLink final : public CoreLink {
 
   [[nodiscard]] uint32_t get_router_count() const override { return static_cast<uint32_t>(routers_.size()); }
 
+  [[nodiscard]] bool lacks_default_route(uint32_t router_index) const override {
+    return routers_[router_index].lacks_default_route;
+  }
   [[nodiscard]] bool lacks_bgp_session(uint32_t router_index) const override {
     return routers_[router_index].lacks_bgp_session;
   }
@@ -128,6 +134,7 @@ class IpLink final : public CoreLink {
 
   void refresh_state() override {
     CoreLink::refresh_state();
+    refresh_default_routes();
     refresh_bgp_sessions();
     for (Router& router : routers_) {
       std::optional<EthernetLink> link = get_route_query().find_link(router.next_hop);
@@ -151,13 +158,27 @@ class IpLink final : public CoreLink {
     std::vector<mmsghdr> messages;
   };
 
-  // Each router announces a default route. Without any, no missing session can have returned, so the state stays.
+  [[nodiscard]] bool is_default_router(const Router& router) const {
+    return std::ranges::count(get_default_routers(), router.next_hop.address) > 0;
+  }
+
+  // Without any default route, no failed router can have returned, so the state stays.
+  void refresh_default_routes() {
+    if (std::ranges::none_of(routers_, [&](const Router& router) { return is_default_router(router); })) return;
+    for (Router& router : routers_) router.lacks_default_route = !is_default_router(router);
+  }
+
+  // The default route has only the preferred routers, so the others are looked up among the host's connections.
   void refresh_bgp_sessions() {
-    const auto is_default = [&](const Router& router) {
-      return std::ranges::count(get_default_routers(), router.next_hop.address) > 0;
+    if (routers_.size() == 1) return;
+    std::optional<std::vector<IpAddress>> peers;
+    const auto has_session = [&](const Router& router) {
+      if (is_default_router(router)) return true;
+      if (!peers) peers = list_tcp_peers(bgp_port);
+      return std::ranges::count(*peers, router.next_hop.address) > 0;
     };
-    if (std::ranges::none_of(routers_, is_default)) return;
-    for (Router& router : routers_) router.lacks_bgp_session = !is_default(router);
+    const bool has_any_session = std::ranges::any_of(routers_, has_session);
+    for (Router& router : routers_) router.lacks_bgp_session = has_any_session && !has_session(router);
   }
 
   const CorePrograms& programs_;

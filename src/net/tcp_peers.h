@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "base/address.h"
+
+namespace stackbond {
+
+// Returns the remote address of each established IPv4 TCP connection of the network namespace that has `port` at either
+// end. The result is empty if the kernel has no socket diagnostics.
+std::vector<IpAddress> list_tcp_peers(uint16_t port);
+
+}  // namespace stackbond
