@@ -181,10 +181,14 @@ void Agent::Impl::open_channel(ChannelIndex index, TimePoint now) {
 TimePoint Agent::Impl::poll_lease(TimePoint now) {
   const TimePoint expiry_time = session_->link.get_last_receive_time() + address_lease_duration;
   const bool has_lease = now < expiry_time;
+  set_lease(has_lease);
+  return has_lease ? expiry_time : no_deadline;
+}
+
+void Agent::Impl::set_lease(bool has_lease) {
   const bool had_lease = std::exchange(session_->has_lease, has_lease);
   if (has_lease && !had_lease) listener_.handle_lease_renewed(session_->addresses);
   if (!has_lease && had_lease) listener_.handle_lease_expired();
-  return has_lease ? expiry_time : no_deadline;
 }
 
 Agent::Agent(AgentOptions options, PacketPool& pool, AgentListener& listener, RandomSource& random)

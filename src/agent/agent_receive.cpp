@@ -37,6 +37,8 @@ std::optional<DropReason> Agent::Impl::dispatch_datagram(ChannelIndex index, con
   if (header.type == DatagramType::channel_refusal) return handle_channel_refusal(header, datagram, now);
   if (header.type == DatagramType::stall_reply) return handle_stall_reply(header, datagram, now);
   if (header.type != DatagramType::data) return DropReason::malformed;
+  // The listener needs the addresses before the link delivers the packets of this datagram.
+  if (!session_->has_lease && !session_->link.verify_datagram(header, datagram)) set_lease(true);
   const ReceiveResult result = session_->link.handle_datagram(header, datagram, now);
   if (!result.drop_reason) accept_channel(index, now);
   has_answer_ = result.is_answer;

@@ -102,6 +102,7 @@ class Agent::Impl {
   void start_term(const Announcement& announcement, TimePoint now);
   void open_channel(ChannelIndex index, TimePoint now);
   TimePoint poll_lease(TimePoint now);
+  void set_lease(bool has_lease);
   // Sends one probe on every channel, and returns the link's deadline.
   TimePoint probe_channels(TimePoint now);
   TimePoint poll_link(TimePoint now);

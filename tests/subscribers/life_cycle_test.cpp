@@ -78,6 +78,29 @@ TEST_F(SubscriberLifeCycle, LeaseReturnsWithTheSameSession) {
   EXPECT_EQ(count_deliveries("100.64.0.2"), 2);
 }
 
+TEST_F(SubscriberLifeCycle, LeaseReturnsBeforeTheFirstDeliveryAndOnlyWithAnAuthenticDatagram) {
+  std::vector<RecordedDatagram> delayed_datagrams;
+  filter_datagram_ = [&](const RecordedDatagram& datagram) {
+    if (datagram.port == Port::agent) delayed_datagrams.push_back(datagram);
+    return datagram.port != Port::agent;
+  };
+  ASSERT_EQ(count_deliveries("100.64.0.2"), 1);
+  filter_datagram_ = [](const RecordedDatagram& datagram) {
+    return datagram.port != Port::site && datagram.port != Port::agent;
+  };
+  run_for(address_lease_duration + 5s);
+  const size_t initial_count = downstream_count;
+  for (const std::string expected_address : {"", "100.64.0.2"}) {
+    for (RecordedDatagram& datagram : delayed_datagrams) {
+      // The first iteration corrupts the authentication tag, and the second restores it.
+      datagram.bytes.back() ^= 1;
+      agent_->handle_datagram(static_cast<ChannelIndex>(datagram.index), datagram.bytes, now_);
+    }
+    EXPECT_EQ(site_address_, expected_address);
+  }
+  EXPECT_EQ(downstream_count, initial_count + 1);
+}
+
 TEST_F(SubscriberLifeCycle, SuspensionStopsTrafficWithItsReasonAndKeepsTheAddress) {
   change_site({.is_suspended = true});
   run_for(10ms);

@@ -58,6 +58,10 @@ class ProvisionedGroup : public testing::Test, public WiredGroup {
   void handle_lease_renewed(const SubscriberAddresses& addresses) override {
     site_address_ = IpAddress::from_ipv4(addresses.ipv4_address).to_string();
   }
+  void deliver_packet(SequenceNumber /*sequence*/, ByteView /*packet*/) override {
+    EXPECT_NE(site_address_, "") << "the agent delivered a packet while the site had no address";
+    ++downstream_count;
+  }
   void handle_session_ended() override { site_address_.clear(); }
   void handle_lease_expired() override { site_address_.clear(); }
   void handle_join_refused(ChannelIndex /*channel*/, RefusalReason reason, Duration /*delay*/) override {
