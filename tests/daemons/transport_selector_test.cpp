@@ -22,6 +22,7 @@ class TransportSelectorTest : public testing::Test {
         selector_.handle_udp_answer(now_);
       if (selector_.poll(is_tcp_answered && selector_.needs_tcp_connection(), now_)) {
         ++ping_count_;
+        selector_.handle_ping_sent(/*is_ipv4=*/!is_dual_stack_ || ping_count_ % 2 == 0);
         if (pong_period != 0 && ping_count_ % pong_period == 0)
           pong_times_.push_back(now_ + timing::max_channel_round_trip);
       }
@@ -36,6 +37,7 @@ class TransportSelectorTest : public testing::Test {
   TimePoint now_;
   std::deque<TimePoint> pong_times_;
   int ping_count_ = 0;
+  bool is_dual_stack_ = false;
   bool has_dialed_tcp_ = false;
 };
 
@@ -54,6 +56,16 @@ TEST_F(TransportSelectorTest, FallsBackAndReturnsOnlyWhenUdpIsReliable) {
   EXPECT_GT(run_channel(60s, 0, true), 57s);
   EXPECT_EQ(run_channel(600s, 10, true), 600s);
   EXPECT_LT(run_channel(60s, 1, true), 8s);
+}
+
+TEST_F(TransportSelectorTest, ReturnsInTimeIfOnlyOneAddressFamilyWorks) {
+  is_dual_stack_ = true;
+  for (Duration block_duration = 60s; block_duration < 70s; block_duration += 100ms) {
+    selector_ = {};
+    pong_times_.clear();
+    ASSERT_GT(run_channel(block_duration, 0, true), 57s);
+    EXPECT_LT(run_channel(20s, 2, true), 8s);
+  }
 }
 
 TEST_F(TransportSelectorTest, LeavesTcpWhenItFailsToo) {

@@ -8,7 +8,7 @@ namespace stackbond {
 namespace {
 
 constexpr Duration min_ping_interval = 250ms;
-// A blocked or failed uplink may be metered.
+// For each address family, because only one of them may work. A blocked or failed uplink may be metered.
 constexpr Duration max_ping_interval = 5s;
 // In this time even a geostationary channel gets the pongs of two pings.
 constexpr Duration udp_test_duration = timing::max_channel_round_trip + 2 * min_ping_interval;
@@ -47,14 +47,18 @@ bool TransportSelector::poll(bool is_tcp_answered, TimePoint now) {
   return true;
 }
 
+void TransportSelector::handle_ping_sent(bool is_ipv4) {
+  are_families_alternating_ = std::exchange(was_last_ping_ipv4_, is_ipv4).value_or(is_ipv4) != is_ipv4;
+}
+
 TimePoint TransportSelector::get_deadline() const { return std::min(state_end_time_, get_ping_time()); }
 
 TimePoint TransportSelector::get_ping_time() const {
   if (state_ == State::udp || state_ == State::returning) return no_deadline;
   if (state_ == State::comparing || last_ping_time_ - last_pong_time_ < udp_test_duration)
     return last_ping_time_ + min_ping_interval;
-  return last_ping_time_ +
-         std::clamp((last_ping_time_ - silence_start_time_) / 8, min_ping_interval, max_ping_interval);
+  const Duration max_interval = are_families_alternating_ ? max_ping_interval / 2 : max_ping_interval;
+  return last_ping_time_ + std::clamp((last_ping_time_ - silence_start_time_) / 8, min_ping_interval, max_interval);
 }
 
 }  // namespace stackbond

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/time.h"
 #include "wire/channel_transport.h"
 
@@ -15,6 +17,8 @@ class TransportSelector {
   void handle_udp_answer(TimePoint now);
   // `is_tcp_answered` tells whether servers answer over TCP. Returns true if a ping over UDP is due.
   bool poll(bool is_tcp_answered, TimePoint now);
+  // Reports the address family of the ping that poll() has requested.
+  void handle_ping_sent(bool is_ipv4);
 
   [[nodiscard]] TimePoint get_deadline() const;
   [[nodiscard]] bool needs_tcp_connection() const { return state_ != State::udp && state_ != State::pinging; }
@@ -40,6 +44,8 @@ class TransportSelector {
   TimePoint silence_start_time_;
   TimePoint last_ping_time_;
   TimePoint last_pong_time_ = distant_past;
+  std::optional<bool> was_last_ping_ipv4_;
+  bool are_families_alternating_ = false;
   int consecutive_pong_count_ = 0;
 };
 

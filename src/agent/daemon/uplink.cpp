@@ -96,8 +96,7 @@ std::optional<SocketAddress> Uplink::choose_server_address(uint64_t& server_inde
 }
 
 IpAddress Uplink::get_source_address(const SocketAddress& server) const {
-  if (config_.source_address) return *config_.source_address;
-  return server.address.is_ipv4() ? IpAddress::from_ipv4(0) : find_ipv6_source(state_, server).value_or(IpAddress{});
+  return select_source_address(config_, state_, server);
 }
 
 FileDescriptor Uplink::connect_tcp_socket(bool uses_min_segments) {
@@ -199,6 +198,7 @@ void Uplink::send_ping() {
   std::shared_ptr<Port> port = try_open_port(ping_server_index_);
   if (!port) return;
   port->endpoint.get_sender().send_datagram({.remote = port->server_address}, ping_);
+  selector_.handle_ping_sent(port->server_address.address.is_ipv4());
   retire_port(std::move(port));
 }
 

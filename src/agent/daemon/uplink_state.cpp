@@ -52,10 +52,9 @@ bool is_unique_local(const IpAddress& address) { return (address.bytes[0] & 0xfe
 // Returns the source of a socket that is bound to `source`, which may be the wildcard. Sends nothing.
 std::optional<IpAddress> probe_source(const IpAddress& source, unsigned interface_index, const SocketAddress& server) {
   try {
-    const UdpSocket socket({.local_address = {source, 0}, .interface_index = interface_index});
+    const UdpSocket socket = connect_udp_socket(source, interface_index, server);
     NativeAddress native = to_native_address(server);
     socklen_t size = native.get_size();
-    check_system_call(connect(socket.get_descriptor(), &native.generic, size), "connect");
     check_system_call(getsockname(socket.get_descriptor(), &native.generic, &size), "getsockname");
     return from_native_address(&native.generic).address;
   } catch (const std::runtime_error&) {
@@ -76,6 +75,18 @@ std::optional<IpAddress> find_ipv6_source(const UplinkState& state, const Socket
     if (probe_source(source, state.interface_index, server)) return source;
   }
   return std::nullopt;
+}
+
+IpAddress select_source_address(const UplinkConfig& config, const UplinkState& state, const SocketAddress& server) {
+  if (config.source_address) return *config.source_address;
+  return server.address.is_ipv4() ? IpAddress::from_ipv4(0) : find_ipv6_source(state, server).value_or(IpAddress{});
+}
+
+UdpSocket connect_udp_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server) {
+  UdpSocket socket({.local_address = {source, 0}, .interface_index = interface_index, .is_gro_enabled = false});
+  const NativeAddress native = to_native_address(server);
+  check_system_call(connect(socket.get_descriptor(), &native.generic, native.get_size()), "connect");
+  return socket;
 }
 
 UplinkState read_uplink_state(const UplinkConfig& config) {

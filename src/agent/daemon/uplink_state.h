@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "agent/daemon/agent_config.h"
+#include "net/udp_socket.h"
 #include "wire/channel_report.h"
 
 namespace stackbond {
@@ -29,5 +30,11 @@ UplinkState read_uplink_state(const UplinkConfig& config);
 // Returns the address of `state` from which to dial the IPv6 address `server`, or nothing if the uplink has no route
 // to it. The kernel's own choice may be another uplink's address, as when this uplink's address is deprecated.
 std::optional<IpAddress> find_ipv6_source(const UplinkState& state, const SocketAddress& server);
+
+// Returns the address to which a socket for `server` is bound. It may be the wildcard.
+IpAddress select_source_address(const UplinkConfig& config, const UplinkState& state, const SocketAddress& server);
+
+// Throws std::system_error, as when the interface has no route to `server`.
+UdpSocket connect_udp_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server);
 
 }  // namespace stackbond
