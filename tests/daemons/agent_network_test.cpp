@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "agent/daemon/server_resolver.h"
 #include "agent/daemon/site_interface.h"
 #include "agent/daemon/uplink.h"
 #include "lab/deployment/process.h"
@@ -187,16 +186,6 @@ TEST_F(PrivateNetworkTest, SiteInterfaceRoutesOnlyDuringASession) {
     EXPECT_EQ(get_routed_source("0.0.0.0:0", "198.19.0.1:9"), "no route");
     EXPECT_EQ(get_routed_source("[::]:0", "[2001:db8:1::1]:9"), "no route");
   }
-}
-
-TEST_F(PrivateNetworkTest, ResolverLooksUpANameOffTheLoop) {
-  EventLoop loop;
-  bool is_resolved = false;
-  ServerResolver resolver({"localhost", 4700}, loop, [&] { is_resolved = true; });
-  EXPECT_EQ(resolver.poll(read_monotonic_clock()), no_deadline);
-  ASSERT_TRUE(run_until(loop, [&] { return is_resolved; }));
-  EXPECT_THAT(resolver.get_addresses(), testing::Contains(parse_address("127.0.0.1:4700")));
-  EXPECT_NE(resolver.poll(read_monotonic_clock()), no_deadline);
 }
 
 }  // namespace

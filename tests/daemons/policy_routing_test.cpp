@@ -82,6 +82,48 @@ TEST_F(PolicyRoutingTest, KeepsThePreferredSourceOfAnIpv6Route) {
   EXPECT_THAT(run_ip("route get 3fff::1 oif wan0"), HasSubstr("src 2001:db8:7::2"));
 }
 
+TEST_F(PolicyRoutingTest, RestoresThePreferredSourceOfAReaddedIpv6Address) {
+  const std::string commands =
+      "address add 2001:db8:7::2/128 dev wan0 nodad\nroute replace ::/0 via fe80::1 dev wan0 src 2001:db8:7::2 metric "
+      "1";
+  run_ip("address add 3fff::2/128 dev wan0 nodad\n" + commands);
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  run_ip("address delete 2001:db8:7::2/128 dev wan0\n" + commands);
+  routing.refresh_tables();
+  EXPECT_THAT(run_ip("route get 3fff::1 oif wan0"), HasSubstr("src 2001:db8:7::2"));
+}
+
+TEST_F(PolicyRoutingTest, CopiesEveryIpv6DefaultRouteOfAnUplinkWithoutTheKeyGateway) {
+  const auto list_default_routes = [] {
+    return lab::run_checked_command({"ip", "-6", "route", "show", "default", "table", "4700"});
+  };
+  run_ip("route add default via fe80::2 dev wan0 metric 2000");
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  EXPECT_THAT(list_default_routes(), testing::ContainsRegex("fe80::1 .*metric 1024.*fe80::2 .*metric 1025"));
+  run_ip("route delete default via fe80::1 dev wan0");
+  routing.refresh_tables();
+  EXPECT_THAT(list_default_routes(),
+              testing::AllOf(HasSubstr("fe80::2"), Not(HasSubstr("fe80::1")), Not(HasSubstr("1025"))));
+  config_.uplinks[0].gateway = IpAddress::parse("fe80::3");
+  routing.refresh_tables();
+  EXPECT_THAT(list_default_routes(), Not(HasSubstr("fe80::2")));
+}
+
+TEST_F(PolicyRoutingTest, PrefersTheResolvedOneOfTwoIpv6RoutersWithTheSameMetric) {
+  lab::write_text_file("/proc/sys/net/ipv6/conf/all/forwarding", "1");
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  TimePoint now;
+  EXPECT_EQ(routing.poll(now), no_deadline);
+  run_ip("route append default via fe80::2 dev wan0");
+  routing.refresh_tables();
+  for (const std::string router : {"fe80::2", "fe80::1"}) {
+    run_ip("neighbour replace " + router + " dev wan0 lladdr 02:00:00:00:00:01 nud stale");
+    now = routing.poll(now);
+    EXPECT_THAT(run_ip("route get 2001:db8:1::1 from 2001:db8::2"), HasSubstr("via " + router));
+    run_ip("neighbour replace " + router + " dev wan0 nud failed");
+  }
+}
+
 TEST_F(PolicyRoutingTest, KeepsThePreferredSourceOfARouteIfItIsTheUplinksAddress) {
   run_ip("address add 10.1.0.2/32 dev wan0\nroute replace default via 192.168.0.1 src 10.1.0.2 metric 100");
   PolicyRouting routing(config_, if_nametoindex("bond"));

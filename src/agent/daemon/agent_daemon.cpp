@@ -37,7 +37,7 @@ class AgentDaemon final : private AgentListener {
       : config_(config),
         site_interface_(config.device, config.routes),
         site_routing_(config, site_interface_, read_monotonic_clock()),
-        resolver_(config.server, loop_, [this] { refresh_uplinks(); }),
+        resolver_(config.server, config.uplinks, loop_, [this] { refresh_uplinks(); }),
         pool_(packet_pool_size),
         agent_(config.options, pool_, *this, random_),
         status_socket_(loop_, config.device, [this] { return format_status(); }) {
@@ -173,7 +173,10 @@ class AgentDaemon final : private AgentListener {
     clear_ended_refusal();
     TimePoint deadline = std::min({agent_.poll(now), resolver_.poll(now), next_refresh_time_});
     deadline = std::min({deadline, pacer_.poll(now), site_routing_.poll(agent_.get_owner_contact(), now)});
-    if (policy_routing_) policy_routing_->set_fallback_enabled(site_routing_.get_lan_route() == LanRoute::uplink);
+    if (policy_routing_) {
+      policy_routing_->set_fallback_enabled(site_routing_.get_lan_route() == LanRoute::uplink);
+      deadline = std::min(deadline, policy_routing_->poll(now));
+    }
     coalescer_.flush();
     for (Uplink& uplink : uplinks_) deadline = std::min(deadline, uplink.flush(now));
     return deadline;

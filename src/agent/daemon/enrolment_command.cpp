@@ -124,7 +124,7 @@ class EnrolmentDialer {
 class EnrolmentClient {
  public:
   EnrolmentClient(const EnrolmentToken& token, const KeyPair& keys, const AgentConfig& config)
-      : policy_routing_(config, /*device_index=*/0), resolver_(token.server, environment_.loop, [] {}) {
+      : policy_routing_(config, /*device_index=*/0), resolver_(token.server, config.uplinks, environment_.loop, [] {}) {
     environment_.loop.add_descriptor(policy_routing_.get_descriptor(), [this] { policy_routing_.refresh_tables(); });
     // The exception removes the routes and rules.
     environment_.loop.add_descriptor(termination_signals_.get(),
@@ -144,7 +144,8 @@ class EnrolmentClient {
         send_requests(now);
         send_time = now + enrolment_repeat_interval;
       }
-      environment_.loop.run_once(std::min({deadline, resolver_.poll(now), send_time > now ? send_time : no_deadline}));
+      environment_.loop.run_once(std::min(
+          {deadline, resolver_.poll(now), policy_routing_.poll(now), send_time > now ? send_time : no_deadline}));
     }
     return environment_.result;
   }

@@ -14,9 +14,30 @@ namespace {
 
 constexpr uint16_t max_rule_port = UINT16_MAX - 1;
 constexpr PortRange default_ephemeral_ports{32768, 60999};
+// The kernel gives this metric to an IPv6 route that names none.
+constexpr uint32_t default_ipv6_metric = 1024;
+constexpr Duration router_check_interval = 1s;
 
 bool has_gateway(const UplinkConfig& uplink, bool is_ipv4) {
   return uplink.gateway && uplink.gateway->is_ipv4() == is_ipv4;
+}
+
+bool is_default_route(const KernelRoute& route, bool is_ipv4) {
+  return route.prefix_length == 0 && route.destination.is_ipv4() == is_ipv4;
+}
+
+std::set<KernelHop> find_equivalent_routers(const std::vector<KernelRoute>& main_routes) {
+  std::map<std::pair<unsigned, uint32_t>, std::set<KernelHop>> routers_by_interface_and_metric;
+  for (const KernelRoute& route : main_routes) {
+    if (is_default_route(route, /*is_ipv4=*/false) && route.gateway)
+      routers_by_interface_and_metric[{route.interface_index, route.metric}].insert(
+          {route.interface_index, route.gateway});
+  }
+  std::set<KernelHop> equivalent_routers;
+  for (auto& [key, routers] : routers_by_interface_and_metric) {
+    if (routers.size() > 1) equivalent_routers.merge(routers);
+  }
+  return equivalent_routers;
 }
 
 // Prefers the channel's `gateway`, then the main table, and then the `gateway` of another channel of the interface.
@@ -36,8 +57,7 @@ std::optional<KernelRoute> find_default_route(const UplinkConfig& uplink, unsign
   if (has_gateway(uplink, is_ipv4)) return make_route(uplink);
   std::optional<KernelRoute> best;
   for (const KernelRoute& route : main_routes) {
-    if (route.prefix_length != 0 || route.destination.is_ipv4() != is_ipv4 || route.interface_index != interface_index)
-      continue;
+    if (!is_default_route(route, is_ipv4) || route.interface_index != interface_index) continue;
     if (!best || route.metric < best->metric) best = route;
   }
   if (best) return best;
@@ -57,8 +77,7 @@ struct UplinkTable {
   // By destination and prefix length.
   std::map<std::pair<IpAddress, uint8_t>, KernelRoute> routes;
 
-  // The first route to a destination stays, as it does among the main table's, which are listed by metric.
-  void add_route(const KernelRoute& route, bool is_throw) {
+  [[nodiscard]] KernelRoute copy_route(const KernelRoute& route, bool is_throw) const {
     KernelRoute copy{id, route.destination, route.prefix_length};
     if (!is_throw) {
       copy.interface_index = route.interface_index;
@@ -67,7 +86,12 @@ struct UplinkTable {
       if (route.preferred_source && std::ranges::count(addresses, *route.preferred_source) > 0)
         copy.preferred_source = route.preferred_source;
     }
-    routes.try_emplace({route.destination, route.prefix_length}, copy);
+    return copy;
+  }
+
+  // The first route to a destination stays, as it does among the main table's, which are listed by metric.
+  void add_route(const KernelRoute& route, bool is_throw) {
+    routes.try_emplace({route.destination, route.prefix_length}, copy_route(route, is_throw));
   }
 
   // Makes each of this uplink's routes that `other` has too a multipath route through both.
@@ -80,6 +104,22 @@ struct UplinkTable {
     }
   }
 };
+
+// Copies the interface's other IPv6 default routes if `default_route` is one of `main_routes`, so that the kernel can
+// skip an unreachable router. Each has its own metric, because equal ones would make a multipath route.
+void plan_alternative_routes(const UplinkTable& table, const KernelRoute& default_route,
+                             const std::vector<KernelRoute>& main_routes, std::set<KernelRoute>& routes) {
+  if (default_route.destination.is_ipv4() || default_route.table_id != Netlink::main_table_id) return;
+  uint32_t metric = default_ipv6_metric;
+  for (const KernelRoute& route : main_routes) {
+    if (!is_default_route(route, /*is_ipv4=*/false) || route.interface_index != table.interface_index ||
+        route.gateway == default_route.gateway)
+      continue;
+    KernelRoute copy = table.copy_route(route, /*is_throw=*/false);
+    copy.metric = ++metric;
+    routes.insert(copy);
+  }
+}
 
 // Lists only the first table of each interface for an address.
 std::map<IpAddress, std::vector<UplinkTable*>> group_tables_by_address(std::deque<UplinkTable>& tables) {
@@ -228,17 +268,54 @@ void PolicyRouting::remove_leftovers() {
   }
 }
 
+// The kernel clears the preferred source of an IPv6 route when that address is deleted, and does not restore it.
+void PolicyRouting::remove_routes_with_cleared_source(const std::vector<KernelRoute>& kernel_routes) {
+  for (const KernelRoute& route : installed_.routes) {
+    if (!route.preferred_source || route.destination.is_ipv4()) continue;
+    KernelRoute cleared_route = route;
+    cleared_route.preferred_source.reset();
+    if (route.metric == 0) cleared_route.metric = default_ipv6_metric;
+    if (std::ranges::count(kernel_routes, cleared_route) > 0)
+      failure_log_.run_step([&] { tables_.remove_entry(cleared_route); });
+  }
+}
+
 void PolicyRouting::refresh_tables() {
   monitor_.discard_notifications();
   failure_log_.run_step([this] {
     std::vector<KernelRoute> main_routes = tables_.list_routes();
+    remove_routes_with_cleared_source(main_routes);
     std::erase_if(main_routes, [this](const KernelRoute& route) {
       return route.table_id != Netlink::main_table_id || route.metric == get_fallback_metric();
+    });
+    equivalent_routers_ = find_equivalent_routers(main_routes);
+    unresolved_routers_ = find_unresolved_routers();
+    // A replaced modem's route stays for its lifetime, and with IPv6 forwarding on the kernel does not skip it.
+    std::stable_partition(main_routes.begin(), main_routes.end(), [this](const KernelRoute& route) {
+      return !is_default_route(route, /*is_ipv4=*/false) ||
+             !unresolved_routers_.contains({route.interface_index, route.gateway});
     });
     Entries entries;
     for (const bool is_ipv4 : {true, false}) plan_tables(main_routes, is_ipv4, entries);
     install_entries(std::move(entries));
   });
+}
+
+std::set<KernelHop> PolicyRouting::find_unresolved_routers() {
+  std::set<KernelHop> routers = equivalent_routers_;
+  if (routers.empty()) return routers;
+  for (const KernelHop& neighbour : tables_.list_resolved_ipv6_neighbours()) routers.erase(neighbour);
+  return routers;
+}
+
+TimePoint PolicyRouting::poll(TimePoint now) {
+  if (equivalent_routers_.empty()) return no_deadline;
+  if (now < next_router_check_time_) return next_router_check_time_;
+  next_router_check_time_ = now + router_check_interval;
+  failure_log_.run_step([this] {
+    if (find_unresolved_routers() != unresolved_routers_) refresh_tables();
+  });
+  return next_router_check_time_;
 }
 
 void PolicyRouting::set_fallback_enabled(bool is_enabled) {
@@ -266,6 +343,7 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
     UplinkTable& table =
         tables.emplace_back(UplinkTable{get_table_id(index), state.interface_index, &uplink, state.addresses});
     table.add_route(*default_route, /*is_throw=*/false);
+    plan_alternative_routes(table, *default_route, main_routes, entries.routes);
     // The table has the uplink's own IPv4 networks, which another modem may have too. The main table decides for the
     // LAN.
     for (const KernelRoute& route : main_routes) {

@@ -24,6 +24,9 @@ class PolicyRouting {
   [[nodiscard]] int get_descriptor() const { return monitor_.get_descriptor(); }
   // A step that fails is logged and skipped.
   void refresh_tables();
+  // Refreshes the tables if one of an uplink's equivalent IPv6 routers has changed its reachability. Returns the next
+  // deadline.
+  TimePoint poll(TimePoint now);
   // While enabled, the main table has a last default route through one uplink that has the key `gateway`.
   void set_fallback_enabled(bool is_enabled);
 
@@ -36,6 +39,8 @@ class PolicyRouting {
   [[nodiscard]] uint32_t get_table_id(size_t table_index) const;
   [[nodiscard]] uint32_t get_fallback_metric() const;
   void remove_leftovers();
+  void remove_routes_with_cleared_source(const std::vector<KernelRoute>& kernel_routes);
+  std::set<KernelHop> find_unresolved_routers();
   void plan_tables(const std::vector<KernelRoute>& main_routes, bool is_ipv4, Entries& entries) const;
   void install_entries(Entries entries);
 
@@ -44,6 +49,11 @@ class PolicyRouting {
   InterfaceMonitor monitor_{InterfaceMonitor::Scope::with_routes};
   RoutingTables tables_;
   Entries installed_;
+  // The gateways of the IPv6 default routes that share their interface and metric with another one.
+  std::set<KernelHop> equivalent_routers_;
+  // A subset of `equivalent_routers_`.
+  std::set<KernelHop> unresolved_routers_;
+  TimePoint next_router_check_time_ = distant_past;
   bool is_fallback_enabled_ = false;
   FailureLog failure_log_;
 };

@@ -1,6 +1,7 @@
 #include "agent/daemon/routing_tables.h"
 
 #include <linux/fib_rules.h>
+#include <linux/neighbour.h>
 
 #include <cerrno>
 
@@ -72,6 +73,15 @@ int append_route(const nlmsghdr* message, void* output) {
   return MNL_CB_OK;
 }
 
+int insert_resolved_neighbour(const nlmsghdr* message, void* output) {
+  const auto& header = get_header<ndmsg>(message);
+  if (header.ndm_state != NUD_NONE && (header.ndm_state & (NUD_INCOMPLETE | NUD_FAILED)) == 0) {
+    static_cast<std::set<KernelHop>*>(output)->insert(
+        {static_cast<unsigned>(header.ndm_ifindex), IpAddress::from_bytes(find_attribute<ndmsg>(message, NDA_DST))});
+  }
+  return MNL_CB_OK;
+}
+
 // A cellular modem's gateway is often outside the prefix of its address. Without the flag, Linux would also look for an
 // IPv6 gateway in the uplink's own table, and fail at its throw route.
 uint8_t get_hop_flags(const KernelHop& hop) { return hop.gateway ? RTNH_F_ONLINK : 0; }
@@ -102,8 +112,15 @@ RoutingTables::RoutingTables() : socket_(open_netlink_socket(0, 0)) {}
 std::vector<KernelRoute> RoutingTables::list_routes() {
   std::vector<KernelRoute> routes;
   const NetlinkRequest request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{});
-  exchange_request(request.get_message(), "cannot list the routes", &routes);
+  exchange_request(request.get_message(), "cannot list the routes", append_route, &routes);
   return routes;
+}
+
+std::set<KernelHop> RoutingTables::list_resolved_ipv6_neighbours() {
+  std::set<KernelHop> neighbours;
+  const NetlinkRequest request(RTM_GETNEIGH, NLM_F_DUMP, ndmsg{.ndm_family = AF_INET6});
+  exchange_request(request.get_message(), "cannot list the neighbours", insert_resolved_neighbour, &neighbours);
+  return neighbours;
 }
 
 bool RoutingTables::add_entry(const KernelRoute& route) { return change_route(RTM_NEWROUTE, route); }
@@ -161,14 +178,14 @@ bool RoutingTables::change_rule(uint16_t type, const KernelRule& rule) {
   return exchange_request(request.get_message(), "cannot change a rule for table " + std::to_string(rule.table_id));
 }
 
-bool RoutingTables::exchange_request(const nlmsghdr* request, std::string_view action,
-                                     std::vector<KernelRoute>* routes) {
+bool RoutingTables::exchange_request(const nlmsghdr* request, std::string_view action, mnl_cb_t handle_reply,
+                                     void* output) {
   check_system_call(mnl_socket_sendto(socket_.get(), request, request->nlmsg_len), action);
   Bytes reply(max_reply_size);
   int status = MNL_CB_OK;
   while (status == MNL_CB_OK) {
     const ssize_t size = check_system_call(mnl_socket_recvfrom(socket_.get(), reply.data(), reply.size()), action);
-    status = mnl_cb_run(reply.data(), size, 0, 0, routes != nullptr ? append_route : nullptr, routes);
+    status = mnl_cb_run(reply.data(), size, 0, 0, handle_reply, output);
   }
   if (status == MNL_CB_STOP) return true;
   // A kernel without IPv6 or without policy routing has no rule to remove.

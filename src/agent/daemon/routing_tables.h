@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "net/netlink.h"
@@ -63,6 +64,8 @@ class RoutingTables {
 
   // Lists a multipath route once for each next hop.
   std::vector<KernelRoute> list_routes();
+  // Lists the IPv6 neighbours that have a link-layer address. The kernel clears that of an unreachable one.
+  std::set<KernelHop> list_resolved_ipv6_neighbours();
   // Each returns false if the entry already exists, or if there is none to remove.
   bool add_entry(const KernelRoute& route);
   bool remove_entry(const KernelRoute& route);
@@ -72,8 +75,9 @@ class RoutingTables {
  private:
   bool change_route(uint16_t type, const KernelRoute& route);
   bool change_rule(uint16_t type, const KernelRule& rule);
-  // Appends the routes of the replies to `routes`.
-  bool exchange_request(const nlmsghdr* request, std::string_view action, std::vector<KernelRoute>* routes = nullptr);
+  // Calls `handle_reply` with each reply of a dump and `output`.
+  bool exchange_request(const nlmsghdr* request, std::string_view action,
+                        int (*handle_reply)(const nlmsghdr*, void*) = nullptr, void* output = nullptr);
 
   NetlinkSocket socket_;
 };

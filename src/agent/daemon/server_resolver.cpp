@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration lookup_interval = 30s;
 constexpr Duration retry_interval = 1s;
+// Exceeds a geostationary round trip plus a recursive lookup.
+constexpr Duration dns_answer_timeout = 3s;
+constexpr size_t max_merged_address_count = 128;
 
 bool has_family(const std::vector<SocketAddress>& addresses, int family) {
   return std::ranges::any_of(addresses, [=](const auto& entry) { return get_address_family(entry.address) == family; });
@@ -20,8 +23,13 @@ bool has_family(const std::vector<SocketAddress>& addresses, int family) {
 
 }  // namespace
 
-ServerResolver::ServerResolver(HostAndPort server, EventLoop& loop, EventLoop::Handler handle_resolved)
-    : server_(std::move(server)), handle_resolved_(std::move(handle_resolved)) {
+ServerResolver::ServerResolver(HostAndPort server, std::vector<UplinkConfig> uplinks, EventLoop& loop,
+                               EventLoop::Handler handle_resolved, std::vector<std::filesystem::path> resolver_paths)
+    : server_(std::move(server)),
+      uplinks_(std::move(uplinks)),
+      resolver_paths_(std::move(resolver_paths)),
+      dns_client_(loop, std::bind_front(&ServerResolver::merge_uplink_answer, this)),
+      handle_resolved_(std::move(handle_resolved)) {
   if (const auto address = IpAddress::parse(server_.host)) {
     addresses_.push_back({*address, server_.port});
     return;
@@ -34,7 +42,13 @@ ServerResolver::ServerResolver(HostAndPort server, EventLoop& loop, EventLoop::H
 }
 
 TimePoint ServerResolver::poll(TimePoint now) {
-  if (now < next_lookup_time_) return next_lookup_time_;
+  if (now >= next_lookup_time_) start_system_lookup(now);
+  if (now >= next_uplink_query_time_) query_uplinks(now);
+  return std::min(next_lookup_time_, next_uplink_query_time_);
+}
+
+void ServerResolver::start_system_lookup(TimePoint now) {
+  next_uplink_query_time_ = std::min(next_uplink_query_time_, now + dns_answer_timeout);
   next_lookup_time_ = no_deadline;
   std::promise<LookupResult> promise;
   pending_result_ = promise.get_future();
@@ -43,7 +57,24 @@ TimePoint ServerResolver::poll(TimePoint now) {
     promise.set_value(resolve_name(server, previous));
     notifier->notify();
   }).detach();
-  return no_deadline;
+}
+
+void ServerResolver::query_uplinks(TimePoint now) {
+  next_uplink_query_time_ = now + (addresses_.empty() ? dns_answer_timeout : lookup_interval);
+  dns_client_.cancel_queries();
+  const std::set<IpAddress> name_servers = read_name_servers(resolver_paths_);
+  for (const UplinkConfig& uplink : uplinks_) dns_client_.send_queries(server_.host, uplink, name_servers);
+}
+
+// The previous addresses stay, because a modem without a line may answer every query with its own address.
+void ServerResolver::merge_uplink_answer(const std::vector<IpAddress>& answer) {
+  for (const IpAddress& address : answer) {
+    const SocketAddress server{address, server_.port};
+    std::erase(addresses_, server);
+    if (addresses_.size() >= max_merged_address_count) addresses_.erase(addresses_.begin());
+    addresses_.push_back(server);
+  }
+  handle_resolved_();
 }
 
 ServerResolver::LookupResult ServerResolver::query_addresses(const HostAndPort& server, int family) {
@@ -88,6 +119,8 @@ void ServerResolver::handle_result(LookupResult result) {
   if (!result.error.empty() && result.error != last_error_)
     spdlog::warn("cannot resolve {}: {}", server_.host, result.error);
   if (!result.addresses.empty()) {
+    next_uplink_query_time_ = no_deadline;
+    dns_client_.cancel_queries();
     addresses_ = std::move(result.addresses);
     handle_resolved_();
   }

@@ -5,17 +5,21 @@
 #include <string>
 #include <vector>
 
+#include "agent/daemon/uplink_dns_client.h"
 #include "base/address.h"
 #include "net/event_loop.h"
 
 namespace stackbond {
 
 // Keeps the addresses of the published name current without blocking the event loop. A failed lookup keeps the
-// previous addresses, also if it fails for only one address family.
+// previous addresses, also if it fails for only one address family. While the system's resolver returns no address,
+// the name servers are also queried through each uplink.
 class ServerResolver {
  public:
   // `handle_resolved` is called from the loop after each successful lookup. An IP address needs no lookup.
-  ServerResolver(HostAndPort server, EventLoop& loop, EventLoop::Handler handle_resolved);
+  ServerResolver(HostAndPort server, std::vector<UplinkConfig> uplinks, EventLoop& loop,
+                 EventLoop::Handler handle_resolved,
+                 std::vector<std::filesystem::path> resolver_paths = system_resolver_paths);
 
   [[nodiscard]] const std::vector<SocketAddress>& get_addresses() const { return addresses_; }
   // Starts a lookup if one is due, and returns the next deadline.
@@ -32,8 +36,14 @@ class ServerResolver {
   static LookupResult query_addresses(const HostAndPort& server, int family);
   static LookupResult resolve_name(const HostAndPort& server, const std::vector<SocketAddress>& previous_addresses);
   void handle_result(LookupResult result);
+  void start_system_lookup(TimePoint now);
+  void query_uplinks(TimePoint now);
+  void merge_uplink_answer(const std::vector<IpAddress>& answer);
 
   HostAndPort server_;
+  std::vector<UplinkConfig> uplinks_;
+  std::vector<std::filesystem::path> resolver_paths_;
+  UplinkDnsClient dns_client_;
   EventLoop::Handler handle_resolved_;
   // Shared with the lookup thread, which may outlive the resolver.
   std::shared_ptr<Notifier> notifier_ = std::make_shared<Notifier>();
@@ -43,6 +53,7 @@ class ServerResolver {
   // The latest delay after an answer with only one address family.
   Duration single_family_delay_{};
   TimePoint next_lookup_time_ = no_deadline;
+  TimePoint next_uplink_query_time_ = no_deadline;
 };
 
 }  // namespace stackbond
