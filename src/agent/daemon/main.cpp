@@ -1,11 +1,15 @@
 #include <malloc.h>
+#include <sys/auxv.h>
 
 #include "agent/daemon/agent_daemon.h"
 #include "agent/daemon/enrolment_command.h"
+#include "agent/daemon/name_services.h"
 #include "agent/daemon/status_socket.h"
 #include "net/daemon_main.h"
 
 int main(int argument_count, char** arguments) {
+  // A static program has no interpreter.
+  if (getauxval(AT_BASE) == 0) stackbond::select_builtin_name_services();
   // Each source port has large buffers. With a fixed threshold, glibc maps them separately and returns them when the
   // port closes. Its default would move them to the heap, which then fragments.
   mallopt(M_MMAP_THRESHOLD, 32 << 10);
