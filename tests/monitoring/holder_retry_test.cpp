@@ -41,5 +41,29 @@ TEST(HolderRetryTest, StopsAtTheTimeout) {
   EXPECT_EQ(count_holder_queries({{1, HolderQueryResult::counters_missing}}, 0s), 1U);
 }
 
+// Gateway 1 is the recorded holder of shard 7. Each sample has the "shards" of gateways 1 and 2.
+size_t count_gateway_queries(std::string_view samples_text) {
+  const Json samples = Json::parse(samples_text);
+  GroupView group;
+  group.shards[ShardId{7}].set_holder_id(1);
+  size_t query_count = 0;
+  retry_until_shards_are_listed(group, 3600s, [&] {
+    Json gateways = Json::array();
+    for (const Json& shards : samples.at(query_count++))
+      gateways.push_back({{"id", gateways.size() + 1}, {"shards", shards}});
+    return gateways;
+  });
+  return query_count;
+}
+
+TEST(HolderRetryTest, RepeatsTheGatewayQueriesWhileAShardIsBetweenHolders) {
+  EXPECT_EQ(count_gateway_queries("[[[], []], [[], []], [[], [7]]]"), 3U);
+  EXPECT_EQ(count_gateway_queries("[[[7], []]]"), 1U);
+}
+
+TEST(HolderRetryTest, DoesNotRepeatTheGatewayQueriesForAnUnreachableHolder) {
+  EXPECT_EQ(count_gateway_queries("[[null, []]]"), 1U);
+}
+
 }  // namespace
 }  // namespace stackbond::ctl

@@ -174,18 +174,9 @@ Json list_gateway_outages(const GroupView& group, const ledger::BundleRecord& re
 
 Json describe_rate_limit(uint32_t rate_kbps) { return rate_kbps == 0 ? Json() : Json(rate_kbps / 1e3); }
 
-}  // namespace
-
-Json describe_direction(const management::DirectionCounters& counters) {
-  return {{"delivered_packets", counters.delivered_packets()},
-          {"delivered_bytes", counters.delivered_bytes()},
-          {"lost_packets", counters.lost_packets()},
-          {"lost_packets_by_reason", to_sorted_json(counters.lost_packets_by_reason())},
-          {"queue_dropped_packets", counters.queue_dropped_packets()}};
-}
-
-BundleInspection inspect_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber) {
-  Report report{.json = group.describe_bundle(subscriber)};
+HolderQueryResult query_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber,
+                               Report& report) {
+  report = {.json = group.describe_bundle(subscriber)};
   Json& json = report.json;
   json["rate_plan"] = {{"down_mbps", describe_rate_limit(subscriber.record.down_rate_kbps())},
                        {"up_mbps", describe_rate_limit(subscriber.record.up_rate_kbps())}};
@@ -197,7 +188,25 @@ BundleInspection inspect_bundle(const Context& context, const GroupView& group, 
   const HolderQueryResult holder_result = query_gateway(context, group, subscriber, report);
   query_servers(context, group, subscriber, report);
   json["diagnosis"] = diagnose_bundle(json);
-  return {std::move(report), holder_result};
+  return holder_result;
+}
+
+}  // namespace
+
+Json describe_direction(const management::DirectionCounters& counters) {
+  return {{"delivered_packets", counters.delivered_packets()},
+          {"delivered_bytes", counters.delivered_bytes()},
+          {"lost_packets", counters.lost_packets()},
+          {"lost_packets_by_reason", to_sorted_json(counters.lost_packets_by_reason())},
+          {"queue_dropped_packets", counters.queue_dropped_packets()}};
+}
+
+Report inspect_bundle(const Context& context, const std::function<GroupView()>& read_group,
+                      const Subscriber& subscriber, Duration handover_timeout) {
+  Report report;
+  retry_during_handover(read_group, handover_timeout,
+                        [&](const GroupView& group) { return query_bundle(context, group, subscriber, report); });
+  return report;
 }
 
 }  // namespace stackbond::ctl

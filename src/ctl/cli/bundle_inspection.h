@@ -4,14 +4,10 @@
 
 namespace stackbond::ctl {
 
-struct BundleInspection {
-  // The JSON object of `show bundle`, and the warnings.
-  Report report;
-  HolderQueryResult holder_result = HolderQueryResult::complete;
-};
-
-// It does not use the ledger, and is thread-safe.
-BundleInspection inspect_bundle(const Context& context, const GroupView& group, const Subscriber& subscriber);
+// Returns the JSON object of `show bundle`, and the warnings. It waits up to `handover_timeout` for a shard that moves.
+// It does not use `context.ledger`, and is thread-safe.
+Report inspect_bundle(const Context& context, const std::function<GroupView()>& read_group,
+                      const Subscriber& subscriber, Duration handover_timeout);
 
 Json describe_direction(const management::DirectionCounters& counters);
 

@@ -69,7 +69,7 @@ Json find_outage(const Json& bundle) {
     return make_finding("no_address", "the subscriber has no address; add a pool and add the subscriber again");
   }
   if (state == "orphaned") {
-    return make_finding("orphaned", "the owner failed or resigned, and no server has taken over; see `show status`");
+    return make_finding("orphaned", "the owner failed or resigned, and no server has taken over; see `status`");
   }
   if (state == "offline" && bundle.at("epoch") == 0) {
     return make_finding("never_joined", "the site has never joined; check its agent's log, key and subscriber_id");

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "ctl/cli/clock_query.h"
+#include "ctl/cli/holder_retry.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ledger/bundle_state.h"
@@ -71,6 +72,7 @@ void observe_gateways(const Context& context, GroupObservation& observation) {
   std::vector<std::string> errors;
   const auto responses = run_exchanges(context, targets, query_twice, errors);
   observation.gateways = describe_gateways(group, responses, errors);
+  observation.gateway_drop_rates.clear();
   for (size_t index = 0; index < targets.size(); ++index) {
     if (!responses[index]) continue;
     const auto& [first, interval] = first_responses.at(responses[index]->gateway().gateway_id());
@@ -124,7 +126,12 @@ GroupObservation observe_group(const Context& context, GroupLayout layout,
   for (const std::string& endpoint : context.ledger_options.endpoints) {
     ledger_probes[endpoint] = std::async(std::launch::async, probe_ledger_member, std::cref(context), endpoint);
   }
-  auto gateways = std::async(std::launch::async, [&] { observe_gateways(context, observation); });
+  auto gateways = std::async(std::launch::async, [&] {
+    retry_until_shards_are_listed(group, context.query_timeout, [&] {
+      observe_gateways(context, observation);
+      return observation.gateways;
+    });
+  });
   management::Request request;
   request.set_includes_census(true);
   std::vector<std::string> errors;

@@ -23,4 +23,9 @@ enum class HolderQueryResult : uint8_t {
 void retry_during_handover(const std::function<GroupView()>& read_group, Duration timeout,
                            const std::function<HolderQueryResult(const GroupView&)>& query_holders);
 
+// `query_gateways` returns the result of describe_gateways(). It is repeated, for at most `timeout` after the first
+// call, while no gateway lists a shard whose holder in `group` has answered.
+void retry_until_shards_are_listed(const GroupView& group, Duration timeout,
+                                   const std::function<Json()>& query_gateways);
+
 }  // namespace stackbond::ctl

@@ -113,13 +113,8 @@ Report run_show_bundles(Context& context, const SubscriberPage& page) {
 
 Report run_show_bundle(Context& context, const std::string& name, const std::optional<TimeGrid>& history_grid) {
   const Subscriber subscriber = get_subscriber(context.ledger, name);
-  Report report;
-  const auto query_holder = [&](const GroupView& group) {
-    BundleInspection inspection = inspect_bundle(context, group, subscriber);
-    report = std::move(inspection.report);
-    return inspection.holder_result;
-  };
-  retry_during_handover([&] { return GroupView(context.ledger); }, holder_retry_timeout, query_holder);
+  Report report = inspect_bundle(
+      context, [&] { return GroupView(context.ledger); }, subscriber, holder_retry_timeout);
   report.text = format_bundle(report.json);
   if (!history_grid) return report;
   report.json["history"] = read_channel_history(context.prometheus, subscriber.id, *history_grid);

@@ -86,7 +86,8 @@ class WebBackend {
   }
 
   Json get_bundle(const std::string& id_text) {
-    return inspect_bundle(context_, mirror_.get_layout().group, get_subscriber(id_text)).report.json;
+    const auto read_group = [this] { return mirror_.get_layout().group; };
+    return inspect_bundle(context_, read_group, get_subscriber(id_text), context_.query_timeout).json;
   }
 
   Json get_history(const QueryParameters& parameters) {
