@@ -1,18 +1,32 @@
-# A pause of a bundle's owner and holder loses upstream packets
+# A pause of a bundle's owner and holder lost upstream packets
 
-**Found by.** A model that wrote none of the code, as a lead. A developer reproduced it. It is still open.
+**Found by.** A model that wrote none of the code, as a lead. A developer reproduced it. The simulator found the twins, as `early_skip`.
 
 **Symptom.** All processes of one of three hosts paused for 0.55 to 0.8 s, with 128 shards. The worst flow lost 17 to 30 of its 200
-packets per second, and once 152. They count as `unconfirmed`.
+packets per second, and once 152. They counted as `unconfirmed`.
 
-**Cause.** Read, not traced. The logs show the server's eviction in every pause, so the bundle gets a new owner and a new holder.
-Neither has its exact position. `OwnerLink::apply_settings` then skips all packets that the site retains, because the previous holder may
-have written any of them. A crash of that host has the same effect.
+**Cause.** The bundle gets a new owner and a new holder, and neither has its exact position. The owner skipped all packets that the site
+retained, because the previous holder may have written any of them. That holder knew better, and told nobody.
 
-**Attempt.** A worker that had stalled for 250 ms held its upstream records until its gateways had reported their leases again. That
-passed its unit test and did not reduce the loss on real processes, so it was dropped.
+**Fix.** A replaced holder reports its final positions. Only the direct successor of that tenure uses them, and only for the same session.
+An owner without a position starts its term at once, but keeps the upstream packets in reassembly until the report arrives, or until 1.5 s
+after the replaced holder's last grant. It tells the holder what the site retained at the start, so that a further owner skips no more.
+No rule of the lease, the handover or ownership changes. Earlier releases ignore the new messages, and skip as before.
 
-**Not tried.** The resumed owner or holder could send its position to its successor, which would have to wait for it.
+**Twins.** The commit of an aborted handover replaces a working holder (seeds 130029575, 140010456 and 130003372). The report now corrects
+the owner's copy too, if it arrives before the claim. In seed 130036042 a session began during the holder's failure, and its first owner was
+cut off before the site answered. An owner whose commit has created the session now tells the holder that nothing of it was written.
 
-**Test.** `tests/faults/host_pause_loses_upstream.py`, expected to fail. Its `--control`, which pauses only the gateway, lost 8 to 15
-packets on a busy machine and so exceeded the limit of 12 too.
+**Cost.** If owner and holder crash together, the bundle's upstream resumes after 1.5 s instead of about 0.6 s. Downstream packets and joins
+do not wait.
+
+**What remains.** A pause of over 1.5 s loses those packets as before. Until it ends it cannot be told from a crash, after which a resent
+packet could be a duplicate, so any timeout within the 3 s leaves such a case. If only the holder pauses, the 30 to 50 ms of packets that the
+owner has sent it are still lost, unless it resumes before the takeover ends. Waiting there would exceed the 1 s for a gateway fault.
+
+**Options that lost.** *A worker that has stalled holds its records:* it did not reduce the loss on real processes. *The claim waits:* that
+would stall downstream packets and joins too. *The standby confirms a bound before each write:* a standby's failure would stall the traffic.
+
+**Tests.** `tests/faults/host_pause_loses_upstream.py`, `WriteBoundTest.*` and `WriteBoundsTest.*`. The script now also rejects duplicated
+and reordered packets. Bundles with both roles on the paused host lose no packet. Its figure, like that of `--control`, comes from bundles with only the holder
+there: 5 to 12 packets, and up to 15 on a busy machine, against an unchanged limit of 12.

@@ -17,11 +17,7 @@ The other seeds of the range were not run again.
 ## Early skips
 
 None of the ten reduced plans has a rate plan. The checker is unchanged, and still does not know the plans.
-
-| Examples | Cause | Why it remains |
-|---|---|---|
-| 130029575, 130003372, 130025768, 130042299 | The commit of an aborted handover applies when the ledger returns. A takeover then replaces the working holder, and skips the packets in flight. | A sent commit cannot be withdrawn. Not tried: the replaced holder passes its positions on before the first term. |
-| 130036042 | After a takeover, the first owner is cut off before it has sent the gateway a position. | No reachable process knows what the failed holder wrote, and a resent packet could be a duplicate. |
+[host_pause_loses_upstream.md](host_pause_loses_upstream.md) has the causes and fixes of 130029575, 130003372 and 130036042.
 
 ## Counters
 

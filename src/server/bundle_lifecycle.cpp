@@ -259,6 +259,7 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   ControlContext& context = environment_.context;
   ledger::BundleRecord& record = versioned_.record;
   const RatePlan previous_plan = get_rate_plan(record);
+  const bool is_new_session = result.is_applied && !record.has_session();
   const ledger::BundleRecord proposed = std::exchange(commit_, std::nullopt).value().proposed;
   versioned_.revision = result.is_applied ? result.revision : result.current[0].revision;
   if (result.is_applied) {
@@ -275,7 +276,7 @@ void BundleLifecycle::handle_commit_result(const TransactionResult& result) {
   if (!environment_.is_own_record(record)) return handle_lost_ownership(proposed);
   const bool is_new_epoch = Epoch{record.epoch()} != installed_epoch_;
   if (is_new_epoch) {
-    install_epoch();
+    install_epoch(is_new_session);
   } else if (const auto* fenced = std::get_if<Fenced>(&state_)) {
     return abandon_epoch(fenced->counter);
   } else if (const auto* releasing = std::get_if<Releasing>(&state_)) {
@@ -300,7 +301,7 @@ void BundleLifecycle::handle_lost_ownership(const ledger::BundleRecord& proposed
   end_ownership();
 }
 
-void BundleLifecycle::install_epoch() {
+void BundleLifecycle::install_epoch(bool is_new_session) {
   const ledger::BundleRecord& record = versioned_.record;
   Bytes handover;
   if (auto* awarded = std::get_if<Awarded>(&state_)) {
@@ -319,7 +320,7 @@ void BundleLifecycle::install_epoch() {
   environment_.post_command(
       id_, InstallBundle{id_, installed_epoch_, environment_.membership.get_incarnation(),
                          SessionId{record.session().id()}, *secret, get_addresses(record), ShardId(record.gateway_id()),
-                         std::move(handover), record.is_stall_move()});
+                         std::move(handover), record.is_stall_move(), is_new_session});
 }
 
 }  // namespace stackbond

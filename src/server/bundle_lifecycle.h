@@ -145,7 +145,7 @@ class BundleLifecycle {
   [[nodiscard]] ledger::BundleRecord make_owned_record(bool is_stall_move) const;
   void commit_record(ledger::BundleRecord record, std::optional<Transaction::Condition> extra_condition = {});
   void handle_lost_ownership(const ledger::BundleRecord& proposed);
-  void install_epoch();
+  void install_epoch(bool is_new_session);
   void abandon_epoch(ControlCounter counter);
 
   LifecycleEnvironment& environment_;

@@ -76,11 +76,16 @@ void OwnedBundle::announce_policies(TimePoint now) {
 
 void OwnedBundle::send_claim() {
   term_ = {get_epoch(), claim_count_++};
+  write_bound_ = {};
   trunk_.send_record(trunk::Claim{get_id(), term_, installation_.incarnation, installation_.session_id,
                                   installation_.addresses, account_, installation_.shard_id});
 }
 
 void OwnedBundle::end_session(SessionId next_session_id) {
+  if (link_ && next_session_id != installation_.session_id) {
+    link_->set_write_bound(write_bound_.bound, distant_past);
+    link_->poll_uncertain_packets(link_time_);
+  }
   if (!link_ || !forwarded_below_ || next_session_id == installation_.session_id) return;
   const SequenceRange range{*forwarded_below_, link_->get_received_end()};
   if (range.begin < range.end) skip_packets(range, LossReason::unconfirmed);
@@ -110,6 +115,8 @@ void OwnedBundle::handle_trunk_disconnected() {
 
 void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint now) {
   if (record.term != term_ || link_) return;
+  // No gateway has written a packet of a session before its first term.
+  if (std::exchange(installation_.is_new_session, false) && !record.account.get_position()) report_write_bound(0);
   account_ = record.account;
   forwarded_below_ = account_->get_position();
   held_records_.reset();
@@ -127,6 +134,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   link_ = std::make_unique<OwnerLink>(environment_.options.link, parameters, environment_.pool,
                                       static_cast<LinkListener&>(*this), now);
   link_->get_preload_budget() = preload_budget_;
+  link_->set_write_bound(write_bound_.bound, write_bound_.deadline);
   link_->set_count_mark(make_count_mark(account_->get_state()));
   set_rate_plan(rate_plan_, now);
   rate_meter_.emplace(now);
@@ -152,6 +160,11 @@ void OwnedBundle::handle_record(const trunk::Confirmation& record, TimePoint now
   if (!link_) return;
   account_->record_delivered(record.next_sequence, record.delivered_bytes);
   acknowledge_packets(now);
+}
+
+void OwnedBundle::handle_record(const trunk::WriteBound& record, TimePoint now) {
+  write_bound_ = {record.bound, now + record.timeout_ms * 1ms};
+  if (link_) link_->set_write_bound(write_bound_.bound, write_bound_.deadline);
 }
 
 void OwnedBundle::acknowledge_packets(TimePoint now) {
@@ -195,9 +208,21 @@ TimePoint OwnedBundle::poll(TimePoint now) {
   const TimePoint handover_deadline = has_handover_work ? poll_handover(now) : no_deadline;
   if (!link_) return no_deadline;
   link_time_ = now;
-  const TimePoint link_deadline = link_->poll(now);
+  const TimePoint skip_deadline = poll_uncertain_packets(now);
+  const TimePoint link_deadline = std::min(skip_deadline, link_->poll(now));
   return std::min(
       {link_deadline, handover_deadline, poll_checkpoint(now), poll_confirmation(now), poll_idle_timeout(now)});
+}
+
+TimePoint OwnedBundle::poll_uncertain_packets(TimePoint now) {
+  const TimePoint deadline = link_->poll_uncertain_packets(now);
+  if (deadline != no_deadline && !write_bound_.bound) report_write_bound(link_->get_uncertain_range()->end);
+  return deadline;
+}
+
+void OwnedBundle::report_write_bound(SequenceNumber bound) {
+  write_bound_.bound = bound;
+  trunk_.send_write_bound({get_id(), get_epoch(), bound});
 }
 
 bool OwnedBundle::needs_new_term() const {

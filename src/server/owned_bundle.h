@@ -73,6 +73,7 @@ class OwnedBundle final : private LinkListener {
   void handle_record(const trunk::Skip& record, TimePoint now);
   void handle_record(const trunk::Confirmation& record, TimePoint now);
   void handle_record(const trunk::Hold& record, TimePoint now);
+  void handle_record(const trunk::WriteBound& record, TimePoint now);
   void handle_command(const MoveBundle& command, TimePoint now);
 
   // These two require has_term(header).
@@ -110,6 +111,12 @@ class OwnedBundle final : private LinkListener {
     uint32_t release_count = 0;
   };
 
+  // The latest trunk::WriteBound of the current claim.
+  struct WriteBoundState {
+    std::optional<SequenceNumber> bound;
+    TimePoint deadline = distant_past;
+  };
+
   MutableByteView append_datagram(ChannelIndex channel, size_t size) override;
   [[nodiscard]] bool is_relayed(ChannelIndex channel) const override {
     return channels_[channel] && channels_[channel]->is_relayed;
@@ -124,6 +131,8 @@ class OwnedBundle final : private LinkListener {
   void acknowledge_packets(TimePoint now);
   // The traffic keys are used up, or the site occupies memory with data that cannot be delivered.
   [[nodiscard]] bool needs_new_term() const;
+  TimePoint poll_uncertain_packets(TimePoint now);
+  void report_write_bound(SequenceNumber bound);
   TimePoint poll_checkpoint(TimePoint now);
   TimePoint poll_confirmation(TimePoint now);
   TimePoint poll_idle_timeout(TimePoint now);
@@ -171,6 +180,7 @@ class OwnedBundle final : private LinkListener {
   // A copy of the gateway's account.
   std::optional<BundleAccount> account_;
   std::optional<HeldRecords> held_records_;
+  WriteBoundState write_bound_;
   InstallBundle installation_;
   uint32_t claim_count_ = 0;
   RatePlan rate_plan_;

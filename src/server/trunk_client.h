@@ -21,6 +21,11 @@ class TrunkClient {
     held_writer_.append_record(record, held_messages_);
   }
 
+  // Only the gateway that has accepted the claim can use `record`, so it is never held.
+  void send_write_bound(const trunk::WriteBound& record) {
+    if (state_ == State::open) connection_->send_message(trunk::encode_write_bound(record));
+  }
+
   // Records wait during a handover, while the gateway is suspected, and then until it has the shard's lease. No gateway
   // sees them if the terms end meanwhile.
   [[nodiscard]] bool is_holding() const {

@@ -62,6 +62,8 @@ struct InstallBundle {
   Bytes handover;
   // The bundle comes from an owner that was reported as stalled.
   bool is_stall_move = false;
+  // The commit of `epoch` has created the session, so no other owner has served it.
+  bool is_new_session = false;
 };
 
 // Starts or cancels the worker's part of a planned move. A started one ends in BundleFlushed.

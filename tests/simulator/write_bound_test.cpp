@@ -1,0 +1,59 @@
+// After a takeover, the site sends again the upstream packets that the replaced holder has not written.
+
+#include <gtest/gtest-spi.h>
+
+#include "tests/simulator/test_plan.h"
+
+namespace stackbond::lab {
+namespace {
+
+// Server 0 is the owner and gateway 0 the holder of the only bundle.
+SimulationPlan make_upload_plan(bool is_geostationary = false) {
+  SimulationPlan plan = is_geostationary ? make_satellite_plan(1, 14s) : make_test_plan(3, 1, 14s);
+  prefer_first_server(plan);
+  return plan;
+}
+
+uint64_t count_missing_upstream_packets(const SimulationPlan& plan) {
+  const Report up = run_and_expect_pass(plan)["traffic"]["up"];
+  return up["offered_packets"].get<uint64_t>() - up["delivered_packets"].get<uint64_t>();
+}
+
+TEST(WriteBoundTest, PauseOfOwnerAndHolderLosesNoUpstreamPacket) {
+  for (const bool is_geostationary : {false, true}) {
+    for (const Duration duration : {550ms, 800ms, 1300ms}) {
+      SCOPED_TRACE(testing::Message() << duration / 1ms << " ms, is_geostationary=" << is_geostationary);
+      SimulationPlan plan = make_upload_plan(is_geostationary);
+      add_fault(plan, FaultKind::server_pause, 4s, duration, {0});
+      add_fault(plan, FaultKind::gateway_pause, 4s, duration);
+      EXPECT_EQ(count_missing_upstream_packets(plan), 0);
+    }
+  }
+}
+
+// A known issue: the successor cannot tell this pause from a crash before its timeout.
+TEST(WriteBoundTest, LongPauseOfOwnerAndHolder) {
+  SimulationPlan plan = make_upload_plan();
+  add_fault(plan, FaultKind::server_pause, 4s, 2s, {0});
+  add_fault(plan, FaultKind::gateway_pause, 4s, 2s);
+  const uint64_t missing_count = count_missing_upstream_packets(plan);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+}
+
+// The site still retains the packets that were written in the last round trip, and the checker reports duplicates.
+TEST(WriteBoundTest, CrashOfOwnerAndHolderSkipsOnlyThePacketsFromBeforeTheNextTerm) {
+  for (const bool has_second_owner_crash : {false, true}) {
+    SCOPED_TRACE(has_second_owner_crash);
+    SimulationPlan plan = make_upload_plan();
+    plan.scenario.servers.count = 5;
+    plan.scenario.servers.seed_bids = {"9000", "8000"};
+    add_fault(plan, FaultKind::server_crash, 4s, 6s, {0});
+    add_fault(plan, FaultKind::gateway_crash, 4s, 6s);
+    if (has_second_owner_crash) add_fault(plan, FaultKind::server_crash, 5300ms, 4s, {1});
+    EXPECT_THAT(count_missing_upstream_packets(plan),
+                testing::AllOf(testing::Gt(0), testing::Le(600ms / plan.scenario.traffic.interactive_interval)));
+  }
+}
+
+}  // namespace
+}  // namespace stackbond::lab
