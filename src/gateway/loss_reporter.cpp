@@ -72,7 +72,7 @@ void LossReporter::start_forwarding(Incarnation tenure) {
   is_forwarding_ = true;
   received_counts_.clear();
   awaited_counts_.clear();
-  replicator_.clear_forwarded_totals();
+  replicator_.start_forwarding();
 }
 
 void LossReporter::count_sent_packet(BundleId bundle_id) {
@@ -132,6 +132,7 @@ void LossReporter::clear_pending_counts() {
 
 void LossReporter::handle_replacement() {
   needs_empty_report_ = true;
+  replicator_.collect_unclaimed_totals();
   final_totals_ = replicator_.get_totals();
   final_totals_expiry_time_ = context_.now + final_totals_retention_time;
 }

@@ -106,11 +106,12 @@ void Replicator::start_recovery(Incarnation tenure, Incarnation first_tenure, bo
     bundle.read_count = 0;
     const uint64_t held_count = std::exchange(bundle.replica_held_count, 0);
     is_exact ? bundle.account.record_event(GatewayEvent::failover) : bundle.account.start_recovery(held_count);
+    recovered_totals_[bundle.id] = count_downstream_packets(bundle);
   }
 }
 
 void Replicator::set_first_tenure(Incarnation tenure) {
-  if (std::exchange(first_tenure_, tenure) != tenure) clear_forwarded_totals();
+  if (std::exchange(first_tenure_, tenure) != tenure) forwarded_totals_.clear();
   earlier_totals_.clear();
   added_counts_.clear();
 }
@@ -127,12 +128,25 @@ void Replicator::collect_all_totals() {
   }
 }
 
+void Replicator::collect_unclaimed_totals() {
+  for (FencedBundle& bundle : fence_->get_bundles()) {
+    if (!bundle.account.get_state().recovered_counts || !recovered_totals_.contains(bundle.id)) continue;
+    totals_[first_tenure_].push_back(
+        {make_total_key(bundle.id, witness::TotalKind::unclaimed), count_downstream_packets(bundle)});
+  }
+}
+
 void Replicator::collect_total(FencedBundle& bundle) {
   if (bundle.read_count > 0) append_total(bundle);
 }
 
 void Replicator::append_total(FencedBundle& bundle) {
   append_counts(totals_[first_tenure_], bundle.id, count_downstream_packets(bundle), bundle.read_count);
+}
+
+void Replicator::start_forwarding() {
+  forwarded_totals_.clear();
+  recovered_totals_.clear();
 }
 
 void Replicator::raise_forwarded_total(BundleId bundle_id) {
@@ -175,6 +189,7 @@ void Replicator::merge_with_earlier_total(BundleId bundle_id, uint64_t packet_co
   if (bundle == nullptr || packet_count == 0) return;
   packet_count = std::min(packet_count, bundle->read_count);
   bundle->read_count -= packet_count;
+  added_counts_[bundle_id] += packet_count;
   if (bundle->inherited_count) *bundle->inherited_count += packet_count;
   bundle->mark_urgent();
 }
@@ -191,6 +206,8 @@ void Replicator::apply_earlier_totals(Incarnation first_tenure, std::span<const 
     } else if (kind == witness::TotalKind::read) {
       std::optional<uint64_t>& read_count = get_earlier_total(bundle_id, first_tenure).read_count;
       read_count = std::max(read_count.value_or(0), value);
+    } else if (kind == witness::TotalKind::unclaimed && first_tenure == recovered_first_tenure_) {
+      apply_unclaimed_total(bundle_id, value);
     } else if (kind == witness::TotalKind::upstream && bundle->account.merge_upstream_total(value)) {
       bundle->mark_urgent();
     }
@@ -202,6 +219,16 @@ void Replicator::apply_earlier_totals(Incarnation first_tenure, std::span<const 
     raise_earlier_count(*bundle, compute_lower_bound(earlier_totals_[bundle->id]));
     added_counts_[bundle->id] += count_downstream_packets(*bundle) - known_count;
   }
+}
+
+// The owner's copy can have more packets than the failed holder had inherited. A merge by the maximum would take those
+// for the ones that this holder has read.
+void Replicator::apply_unclaimed_total(BundleId bundle_id, uint64_t packet_count) {
+  const auto recovered = recovered_totals_.extract(bundle_id);
+  if (!recovered) return;
+  const uint64_t known_count =
+      std::max(recovered.mapped(), get_earlier_total(bundle_id, recovered_first_tenure_).get_inherited_count());
+  if (packet_count > known_count) count_recovered_packets(bundle_id, packet_count - known_count);
 }
 
 Replicator::EarlierTotal& Replicator::get_earlier_total(BundleId bundle_id, Incarnation first_tenure) {

@@ -45,6 +45,8 @@ class Replicator {
   // Returns that of start_recovery(), or 0 after a later import.
   [[nodiscard]] Incarnation get_recovered_first_tenure() const { return recovered_first_tenure_; }
   void collect_all_totals();
+  // Requires that this gateway starts no further term in its first tenure.
+  void collect_unclaimed_totals();
   [[nodiscard]] bool has_totals() const { return !totals_.empty(); }
   [[nodiscard]] bool has_totals_before(Incarnation first_tenure) const {
     return totals_.size() > totals_.count(first_tenure);
@@ -54,7 +56,7 @@ class Replicator {
 
   // At both ends of a handover. A *forwarded total* is what the successor's total will be with the packets forwarded so
   // far, so the two merge by the maximum, however many of those packets have reached its account.
-  void clear_forwarded_totals() { forwarded_totals_.clear(); }
+  void start_forwarding();
   void raise_forwarded_total(BundleId bundle_id);
   void append_forwarded_totals(Totals& totals) const;
   void collect_forwarded_totals() { append_forwarded_totals(totals_); }
@@ -89,6 +91,7 @@ class Replicator {
   EarlierTotal& get_earlier_total(BundleId bundle_id, Incarnation first_tenure);
   static uint64_t compute_lower_bound(std::vector<EarlierTotal> totals);
   void merge_with_recovered_account(FencedBundle& bundle);
+  void apply_unclaimed_total(BundleId bundle_id, uint64_t packet_count);
   void collect_total(FencedBundle& bundle);
   void append_total(FencedBundle& bundle);
 
@@ -99,6 +102,8 @@ class Replicator {
   absl::flat_hash_map<BundleId, std::vector<EarlierTotal>> earlier_totals_;
   // What `earlier_totals_` have added to the accounts, and count_recovered_packets() has not matched.
   absl::flat_hash_map<BundleId, uint64_t> added_counts_;
+  // The downstream totals at start_recovery(), until a handover.
+  absl::flat_hash_map<BundleId, uint64_t> recovered_totals_;
   std::map<BundleId, ForwardedTotal> forwarded_totals_;
 };
 

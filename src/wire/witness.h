@@ -86,6 +86,8 @@ enum class TotalKind : uint8_t {
   downstream = 0,
   // Those that the source's holders have read themselves.
   read = 1,
+  // Like `downstream`, from a replaced holder that started no term. No owner's copy has the packets that it has read.
+  unclaimed = 2,
   // BundleAccount::encode_upstream_total().
   upstream = 3,
 };

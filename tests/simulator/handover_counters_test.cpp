@@ -1,4 +1,4 @@
-// A fault interrupts a handover. The checker compares the counters and the listed outages with the packets' fate.
+// A fault interrupts a handover or a takeover. The checker compares the counters and the listed outages with the packets' fate.
 
 #include "tests/simulator/test_plan.h"
 
@@ -41,6 +41,18 @@ TEST_F(HandoverCountersTest, CoreLinkOfTheSuccessorFailsJustBeforeItServes) {
   partition.gateway_index = 1;
   partition.peers = PartitionPeers::core;
   run_and_expect_pass(plan);
+}
+
+// The owner's copy is from gateway 0, and has more packets than the replica of gateway 2.
+TEST(InterruptedTakeoverTest, CountsThePacketsOfAHolderThatStartedNoTerm) {
+  for (Duration pause_time = 2450ms; pause_time <= 2510ms; pause_time += 20ms) {
+    SCOPED_TRACE(pause_time / 1ms);
+    SimulationPlan plan = make_test_plan(3, 1, 12s);
+    plan.scenario.servers.gateway_count = 3;
+    add_fault(plan, FaultKind::gateway_crash, 2s, 1400ms);
+    add_fault(plan, FaultKind::gateway_pause, pause_time, 2s).gateway_index = 2;
+    run_and_expect_pass(plan);
+  }
 }
 
 }  // namespace
