@@ -306,6 +306,7 @@ bool HolderRole::is_unreachable() const {
 }
 
 void HolderRole::update_standby() {
+  if (has_working_standby()) working_standby_time_ = context_.now;
   if (!link_ || link_->get_standby_id() != shard_.record.get_standby_id() || !context_.store.has_quorum() ||
       (link_->get_grant().has_stable_path && link_->get_grant().has_quorum)) {
     capable_standby_time_ = context_.now;
@@ -346,6 +347,8 @@ void HolderRole::record_standby_fitness() {
 }
 
 bool HolderRole::should_remove_standby() const {
+  if (has_responsive_standby() && link_->get_grant().is_draining && !context_.is_draining &&
+      context_.now < working_standby_time_ + standby::lease_duration) return false;
   if (outranked_revision_ == shard_.record.get_revision()) return true;
   if (link_ && link_->get_grant().is_draining && (!accepts_draining_standby() || needs_other_standby())) return true;
   // A broken connection alone is no reason: the standby connects again within response_timeout.

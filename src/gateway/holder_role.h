@@ -106,6 +106,8 @@ class HolderRole {
   TimePoint poor_standby_trunks_time_ = distant_past;
   // The record's revision at which a better standby than its own has offered.
   Revision outranked_revision_ = 0;
+  // When the standby last was responsive and not draining.
+  TimePoint working_standby_time_ = distant_past;
   GatewayId removed_standby_id_{};
   TimePoint removal_time_ = distant_past;
   // When this holder last had no standby that lacked the core path, or that alone lacked the ledger.

@@ -59,6 +59,11 @@ class PathMonitor {
   [[nodiscard]] TimePoint get_any_router_return_time() const { return any_router_return_time_; }
   // The same, but it ignores a router without a BGP session, whose stale routes prove no announcement.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
+  // Returns whether a probe to an address that has worked is overdue, or a gap has ended after `time`.
+  [[nodiscard]] bool has_interruption_since(TimePoint time) const {
+    return (proven_target_ && silent_interval_count_ > 1) ||
+           (!get_link_gaps().empty() && get_link_gaps().back().end_time > time);
+  }
   [[nodiscard]] const std::deque<RouterProbes::Gap>& get_link_gaps() const { return link_probes_.get_gaps(); }
 
   // Probes `address` of a shard through every router, to learn when they begin to send that shard's packets here. Call

@@ -146,8 +146,9 @@ TimePoint StandbyLink::poll_forwarding() {
                 shard_.estimate_rerouting_time();
   const TimePoint end_time = deadline + std::min(context_.core_lag, max_forwarding_lag);
   if (context_.now < end_time) return std::min(end_time, next_heartbeat_time_);
-  // No probe tests the link of a gateway that only forwards.
-  if (!was_path_down_ && context_.core_port.read_carrier_loss_time() > shard_.accounted_time) {
+  // Only the probes of the thread's other shards test the link meanwhile.
+  if (!was_path_down_ && (context_.forwarder.get_path_monitor().has_interruption_since(shard_.accounted_time) ||
+      context_.core_port.read_carrier_loss_time() > shard_.accounted_time)) {
     writer_.append_record(standby::Refusal{}, *stream_);
   } else {
     writer_.append_record(standby::ForwardingFinished{}, *stream_);

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/gateway/gateway_group.h"
 
@@ -73,6 +74,15 @@ TEST_F(OutageTest, CarrierLossDuringAHandoverIsListed) {
   first.core_port.carrier_loss_time = group.now;
   group.run_for(1s);
   expect_outage(start_time, 60ms, 2200ms);
+}
+
+// A known issue: the thread has no other shard whose probes could test the link.
+TEST_F(OutageTest, LinkFailsDuringTheHandoverOfTheOnlyShard) {
+  first.gateway->start_shutdown(group.now, Gateway::shutdown_timeout);
+  while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(GatewayGroup::step_duration);
+  fail_links(first, {0, 1}, 100ms);
+  group.run_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(group.read_shard().outages_size(), 1), "outages_size");
 }
 
 TEST_F(OutageTest, CarrierLossBeforeAReturnedProbeIsNoOutageOfAHandover) {

@@ -43,6 +43,18 @@ TEST_F(HandoverCountersTest, CoreLinkOfTheSuccessorFailsJustBeforeItServes) {
   run_and_expect_pass(plan);
 }
 
+TEST(InterruptedDrainTest, ListsACoreLinkFailureDuringTheHandover) {
+  for (Duration failure_time = 2000ms; failure_time <= 2120ms; failure_time += 20ms) {
+    SCOPED_TRACE(failure_time / 1ms);
+    SimulationPlan plan = make_test_plan(3, 1, 6s);
+    add_fault(plan, FaultKind::gateway_partition, failure_time, 100ms).peers = PartitionPeers::core;
+    Simulation simulation(plan);
+    simulation.run_until(2s);
+    simulation.get_group().gateways[0].start_shutdown();
+    finish_and_expect_pass(simulation);
+  }
+}
+
 // The owner's copy is from gateway 0, and has more packets than the replica of gateway 2.
 TEST(InterruptedTakeoverTest, CountsThePacketsOfAHolderThatStartedNoTerm) {
   for (Duration pause_time = 2450ms; pause_time <= 2510ms; pause_time += 20ms) {
