@@ -108,14 +108,10 @@ void LossReporter::settle_received_counts(bool has_all_packets) {
   apply_sent_counts(forwarding_source_, std::exchange(awaited_counts_, {}));
 }
 
-void LossReporter::reserve_forwarding_source() {
+void LossReporter::count_aborted_packets() {
   get_source(get_settlement_id(forwarding_source_)).version = retired_version;
   for (const auto& [key, count] : std::exchange(forwarded_counts_, {}))
     replicator_.count_foreign_packets(witness::parse_total_key(key).first, GatewayEvent::queue_dropped, count);
-}
-
-void LossReporter::retire_forwarding_source() {
-  if (!is_forwarding_) get_source(get_settlement_id(forwarding_source_)).version = retired_version;
 }
 
 Incarnation LossReporter::get_settlement_id(Incarnation source_id) const {
@@ -171,7 +167,6 @@ void LossReporter::prepare_report(Incarnation tenure) {
 
 void LossReporter::apply_dropped_counts(Incarnation tenure) {
   stream_.reset();
-  settle_held_counts(/*is_tenure_continued=*/true);
   for (; has_unreported_drops(); version_ = get_next_report_version(version_)) {
     if (!report_) prepare_report(tenure);
     apply_report(*std::exchange(report_, std::nullopt), tenure);

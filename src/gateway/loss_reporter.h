@@ -26,21 +26,18 @@ class LossReporter {
   void start_forwarding(Incarnation tenure);
   // At the previous holder, for a pending packet.
   void count_sent_packet(BundleId bundle_id);
-  void settle_held_counts(bool) {}
   // At the successor.
   void count_received_packet(BundleId bundle_id);
-  void count_discarded_packet(BundleId) { ++context_.counters[GatewayCounter::misrouted_packets]; }
   // Unless the counts of the sent packets are confirmed, they are reported like drops.
   void finish_forwarding(bool are_counts_confirmed);
   // At the successor, once the last received packet has reached an account.
   void settle_received_counts(bool has_all_packets);
-  void retire_forwarding_source();
 
   // After a takeover has replaced this gateway. Its totals include pending packets that the witnesses may have returned
   // to the new holder, so an empty report follows that of its drops.
   void handle_replacement();
   // At the holder, after an abort. The tenure's next handover then counts under another source.
-  void reserve_forwarding_source();
+  void count_aborted_packets();
 
   // While another gateway holds the shard.
   void send_report(const ShardRecordCopy& record);

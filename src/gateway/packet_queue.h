@@ -68,9 +68,9 @@ class PacketQueue {
     }
   }
 
-  // For forwarded packets, which the previous holder may report too.
+  // For forwarded packets, which the totals or the previous holder count.
   void discard_packets() {
-    for (; !empty(); remove_first_packet()) reporter_.count_discarded_packet(entries_.front().bundle_id);
+    for (; !empty(); remove_first_packet()) ++context_.counters[GatewayCounter::misrouted_packets];
   }
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }

@@ -82,7 +82,6 @@ void Shard::end_served_tenure() {
   const Incarnation tenure = std::exchange(served_tenure_, {});
   const bool is_handover =
       Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure() && !is_serving();
-  state_.reporter.settle_held_counts(is_handover);
   if (is_named_holder() || is_handover) return;
   // An offer tells the successor that no packet can follow, but one may wait in the kernel until its deadline.
   if (context_.forwarder.may_have_waiting_writes(state_.id))
@@ -91,6 +90,8 @@ void Shard::end_served_tenure() {
   state_.position_reporter.collect_positions(tenure);
   // Only this gateway knows of the packets that the core sent until its route changed.
   state_.replicator.collect_all_totals();
+  // The empty report would declare the queued packets a part of those totals.
+  state_.core_packets.drop_packets_before(no_deadline);
   state_.reporter.handle_replacement();
 }
 
@@ -185,10 +186,9 @@ std::nullopt_t Shard::become_idle() {
   return set_role<IdleRole>();
 }
 
-std::nullopt_t Shard::resume_tenure(const StandbyLink& link) {
+std::nullopt_t Shard::resume_tenure() {
   spdlog::warn("resuming a shard after an aborted handover: shard_id={}", to_underlying(state_.id));
-  state_.reporter.reserve_forwarding_source();
-  if (link.is_forwarding_finished()) state_.reporter.retire_forwarding_source();
+  state_.reporter.count_aborted_packets();
   // A draining holder waits for the standby's next offer.
   state_.change_time = context_.now;
   return set_role<HolderRole>(served_tenure_, nullptr, state_.get_self_id(), /*has_outage=*/false);
@@ -253,7 +253,7 @@ std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
   if (state_.holder_silence_time <= context_.now - standby::response_timeout) role.link->close();
   if (role.link->is_closed()) {
     const bool may_resume = role.link->is_aborted() && served_tenure_ == state_.record.get_tenure();
-    return may_resume ? resume_tenure(*role.link) : become_idle();
+    return may_resume ? resume_tenure() : become_idle();
   }
   if (role.commit_time == no_deadline) return deadline;
   const TimePoint overlap_end = role.commit_time + announcement_overlap;

@@ -119,7 +119,7 @@ class Shard {
   template <typename Role, typename... Arguments>
   std::nullopt_t set_role(Arguments... arguments);
   std::nullopt_t become_idle();
-  std::nullopt_t resume_tenure(const StandbyLink& link);
+  std::nullopt_t resume_tenure();
 
   // Returns an address that the core should route to this gateway because of its role.
   [[nodiscard]] std::optional<IpAddress> find_probe_address(size_t block_index) const;

@@ -28,8 +28,6 @@ class StandbyLink {
   [[nodiscard]] bool is_aborted() const { return is_aborted_; }
   // Returns whether the standby has answered after hand_over(), and will abort if its commit gets no result.
   [[nodiscard]] bool expects_abort() const { return has_keepalive_answer_ && route_change_time_ == no_deadline; }
-  // Returns whether the standby has confirmed every forwarded packet.
-  [[nodiscard]] bool is_forwarding_finished() const { return phase_ == Phase::finished; }
   [[nodiscard]] bool is_closed() const { return stream_ == nullptr; }
   [[nodiscard]] StreamId get_stream_id() const { return stream_id_; }
   [[nodiscard]] GatewayId get_standby_id() const { return standby_id_; }

@@ -174,7 +174,7 @@ struct ForwardingFinished {
 };
 
 // After a Handover: the successor will never serve the tenure that it has proposed, so the holder may resume its own.
-// It ends the forwarding first. A holder that does not know this record closes the connection, and does not resume.
+// The holder closes the connection. One that does not know this record does so too, and does not resume.
 struct HandoverAborted {
   STACKBOND_FIELDS();
 };

@@ -15,8 +15,11 @@ class HandoverCountersTest : public testing::Test {
 
 TEST_F(HandoverCountersTest, SuccessorCrashesBeforeItConfirmsTheForwardedPackets) {
   plan.is_crash_announced = true;
-  add_fault(plan, FaultKind::gateway_crash, 2360ms, 3s).gateway_index = 1;
-  run_and_expect_pass(plan);
+  Fault& crash = add_fault(plan, FaultKind::gateway_crash, 2350ms, 5ms);
+  for (crash.gateway_index = 1; crash.start <= 2470ms; crash.start += 30ms) {
+    SCOPED_TRACE(crash.start / 1ms);
+    run_and_expect_pass(plan);
+  }
 }
 
 TEST_F(HandoverCountersTest, PausedSuccessorReadsTheForwardedPacketsAfterItsReplacement) {
@@ -55,15 +58,37 @@ TEST(InterruptedDrainTest, ListsACoreLinkFailureDuringTheHandover) {
   }
 }
 
-// The owner's copy is from gateway 0, and has more packets than the replica of gateway 2.
+// The owner's copy is from gateway 0, and has more packets than the replica of gateway 1.
 TEST(InterruptedTakeoverTest, CountsThePacketsOfAHolderThatStartedNoTerm) {
-  for (Duration pause_time = 2450ms; pause_time <= 2510ms; pause_time += 20ms) {
-    SCOPED_TRACE(pause_time / 1ms);
+  for (Duration partition_time = 2750ms; partition_time <= 2820ms; partition_time += 5ms) {
+    SCOPED_TRACE(partition_time / 1ms);
     SimulationPlan plan = make_test_plan(3, 1, 12s);
-    plan.scenario.servers.gateway_count = 3;
-    add_fault(plan, FaultKind::gateway_crash, 2s, 1400ms);
-    add_fault(plan, FaultKind::gateway_pause, pause_time, 2s).gateway_index = 2;
+    add_fault(plan, FaultKind::gateway_crash, 2300ms, 2900ms);
+    Fault& partition = add_fault(plan, FaultKind::gateway_partition, partition_time, 3700ms);
+    partition.gateway_index = 1;
+    partition.peers = PartitionPeers::servers;
+    partition.direction = FaultDirection::outbound;
     run_and_expect_pass(plan);
+  }
+}
+
+// Gateway 0 queues packets without a lease, hands the shard to gateway 2, which cannot commit, and is replaced.
+TEST(InterruptedTakeoverTest, CountsTheQueueOfAForwardingGatewayOnce) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulationPlan plan = make_test_plan(6, 1, 12s);
+    plan.scenario.seed = seed;
+    plan.scenario.servers.gateway_count = 3;
+    plan.disturbances.push_back({.kind = DisturbanceKind::fabric_degradation,
+                                 .start = 1630ms,
+                                 .duration = 5700ms,
+                                 .host = get_gateway_host(0),
+                                 .degradation = {500ms, 0.14, 0.3}});
+    Fault& block = add_fault(plan, FaultKind::port_block, 1650ms, 5800ms);
+    block.gateway_index = 2;
+    block.filter_scope = FilterScope::gateway;
+    block.drop_rule.ports = {2379, 2380};
+    EXPECT_EQ(Simulation(plan).finish()["violations"]["overcounted_loss"], 0);
   }
 }
 
