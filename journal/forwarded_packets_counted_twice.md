@@ -22,6 +22,7 @@ The separate counts of held packets and the witnesses' retirement record are gon
 from 79 to 0, and `uncounted_loss` from 7 to 3 with [link_failure_in_pause_lists_no_outage.md](link_failure_in_pause_lists_no_outage.md).
 
 **Cost.** One of those three is new. If the connection breaks, the successor counts other packets, and it is replaced before a replica or
-a checkpoint has its received counts, those packets hide as many that never arrived. One more map lookup per forwarded packet.
+a checkpoint has its received counts, those packets hide as many that never arrived. Its packets after its last replica can do the same
+(140000327, the only new failure in the 2,000 seeds from 140000000). One more map lookup per forwarded packet.
 
 **Tests.** `HandoverCountersTest.*` and `ForwardedCountTest.*`.

@@ -1,6 +1,6 @@
 # A short link failure during a handover was in no outage
 
-This bug is fixed for a loss of the carrier, and open for other link failures.
+This bug is fixed, except for a thread that has no other shard and keeps its carrier.
 
 **Found by:** a tester, a model that wrote none of the code, on real processes.
 
@@ -16,7 +16,11 @@ failure of that holder. No format changes.
 
 **Cost:** One `recv` per thread every 20 ms. The outage is listed even if the route had already changed.
 
-**Still open:** A failure behind a switch keeps the carrier. The kernel can also report a carrier's loss up to 1 s late.
+**Second fix:** A failure behind a switch keeps the carrier. The previous holder now also sends `Refusal` if a probe of the thread's other
+shards is lost or overdue. A draining gateway lost those at once, so a holder that is not draining itself keeps it as its standby for
+500 ms. That lengthens a drain as much. The script failed before this fix, and passed five runs after it.
+
+**Still open:** A thread can have no other role: in a pool of one shard, beside holders of 15c68c6, or if its handover starts late in a drain.
 
 - A limit of 50 ms fails `ShardRoleTest.DrainedHolderHandsOverAndBecomesIdle`. The time counts from the previous holder's
   last returned probe, so a handover without loss can exceed it. It also says nothing about the link while a router uses both gateways.
@@ -24,4 +28,5 @@ failure of that holder. No format changes.
   Any third one can belong to a subscriber.
 
 **Tests:** `OutageTest.CarrierLoss*`, `IpLinkTest.ReportsWhenTheCarrierWasLastAbsent` and `link_failure_in_handover_lists_no_outage`.
-`silent_link_failure_in_handover_lists_no_outage` is expected to fail in some runs.
+The second fix has `InterruptedDrainTest.*` and `silent_link_failure_in_handover_lists_no_outage`.
+`OutageTest.LinkFailsDuringTheHandoverOfTheOnlyShard` is expected to fail.

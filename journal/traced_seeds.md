@@ -24,10 +24,10 @@ None of the ten reduced plans has a rate plan. The checker is unchanged, and sti
 | Examples | Cause | Why it remains |
 |---|---|---|
 | 130000723, 130035569 | The core's link or route fails between two probes, or during a pause of the gateway. This is over 80 of the seeds. | The modelled gateway receives the same input as in a run without those packets. More probes only shorten the interval. |
-| 130016253, 130025992, and by its roles 70005065, which passed before 397863d | The successor of a handover serves, and fails before it confirms the forwarded packets. They are delivered and `unconfirmed`. | The third holder cannot tell this from a handover that never arrived, in which they are lost. Not tried: a new record that confirms each batch. |
-| 130026074 | A forwarding gateway is replaced. One packet that the witnesses have returned merges with its totals, and is reported later. | Not tried. |
-| 130005474, 130045246 | The second of three holders starts no term. The owner's copy is from the first, and hides as many packets of the second. | Not tried: the copy would have to name its tenure. |
 | 130027256, 130003983 | By their plans: the holder crashes, and owners fail before the site's next report. | See [counts_of_other_gateways_added_twice.md](counts_of_other_gateways_added_twice.md). |
+
+[forwarded_packets_counted_twice.md](forwarded_packets_counted_twice.md) and
+[replaced_holder_miscounts_packets.md](replaced_holder_miscounts_packets.md) have the fixes of six further seeds.
 
 ## Time limits
 

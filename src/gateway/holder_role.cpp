@@ -348,12 +348,15 @@ void HolderRole::record_standby_fitness() {
 
 bool HolderRole::should_remove_standby() const {
   if (has_responsive_standby() && link_->get_grant().is_draining && !context_.is_draining &&
-      context_.now < working_standby_time_ + standby::lease_duration) return false;
+      context_.now < working_standby_time_ + standby::lease_duration)
+    return false;
   if (outranked_revision_ == shard_.record.get_revision()) return true;
   if (link_ && link_->get_grant().is_draining && (!accepts_draining_standby() || needs_other_standby())) return true;
   // A broken connection alone is no reason: the standby connects again within response_timeout.
   const Duration silence = context_.now - standby_grant_time_;
   if (silence < standby::response_timeout) return false;
+  // The commit would wait for the ledger, and until then the vote of a standby that returns would not count.
+  if (!context_.store.has_quorum()) return false;
   // A holder whose trunks are silent or late too may be the one with the fault. Its commit could still apply, and
   // would leave the shard without a standby to take it.
   const Forwarder& forwarder = context_.forwarder;

@@ -148,7 +148,7 @@ TimePoint StandbyLink::poll_forwarding() {
   if (context_.now < end_time) return std::min(end_time, next_heartbeat_time_);
   // Only the probes of the thread's other shards test the link meanwhile.
   if (!was_path_down_ && (context_.forwarder.get_path_monitor().has_interruption_since(shard_.accounted_time) ||
-      context_.core_port.read_carrier_loss_time() > shard_.accounted_time)) {
+                          context_.core_port.read_carrier_loss_time() > shard_.accounted_time)) {
     writer_.append_record(standby::Refusal{}, *stream_);
   } else {
     writer_.append_record(standby::ForwardingFinished{}, *stream_);

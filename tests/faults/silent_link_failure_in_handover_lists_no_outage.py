@@ -6,7 +6,7 @@ up. The script stops at the first violation. --control drops nothing.
 """
 
 from fixture.handover_link import check_listed_outages
-from fixture.runner import Expected, run_test
+from fixture.runner import run_test
 from fixture.system import run_command
 
 
@@ -18,4 +18,4 @@ def interrupt_link(host):
     run_command("nft -f -; sleep 0.1; nft delete table inet fault", "router-1", input=f"table inet fault {{{chains}}}")
 
 
-run_test(lambda: check_listed_outages(interrupt_link), Expected.INTERMITTENT_FAILURE)
+run_test(lambda: check_listed_outages(interrupt_link))
