@@ -13,8 +13,8 @@ constexpr Duration route_probe_interval = PathMonitor::probe_interval / 2;
 constexpr size_t max_pending_source_count = 64;
 // A thread that has lost its roles because of its path normally probes again as a standby within this time.
 constexpr Duration max_failure_age = 10s;
-// A router applies a withdrawal within 1.5 s. The second term lets the probes and a grant show that.
-constexpr Duration max_withdrawal_delay = 1500ms + 3 * timing::heartbeat_interval;
+// A router applies a withdrawal within 2 s. The second term lets the probes and a grant show that.
+constexpr Duration max_withdrawal_delay = 2s + 3 * timing::heartbeat_interval;
 
 // A failed router can return the probes over its stale routes, and send other shards' packets to their former holders.
 bool has_better_router(const CorePort& core_port, const RouterProbes& link_probes, uint32_t path_index) {

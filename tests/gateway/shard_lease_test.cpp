@@ -200,8 +200,8 @@ TEST_F(ShardLeaseTest, ReplacedStandbyWithoutTheLedgerWithdrawsAllRoutes) {
 TEST_F(ShardLeaseTest, PlannedHandoverWaitsUntilARouterHasAppliedTheStandbysWithdrawal) {
   interrupt_standby_role();
   group.store.write_key(make_drain_key(GatewayId{1}), "");
-  group.run_for(1100ms);
-  // The router applies the withdrawal and the announcement 1.4 s late.
+  group.run_for(1600ms);
+  // The router applies the withdrawal and the announcement 1.9 s late.
   standby->has_core_link = false;
   group.run_for(400ms);
   EXPECT_TRUE(is_serving(holder));
@@ -215,7 +215,7 @@ TEST_F(ShardLeaseTest, PlannedHandoverWaitsForTheWithdrawalOfTheStandbysEarlierP
   standby = &group.start_gateway(to_underlying(standby->options.gateway_id));
   group.run_for(600ms);
   group.store.write_key(make_drain_key(GatewayId{1}), "");
-  group.run_for(900ms);
+  group.run_for(1400ms);
   EXPECT_TRUE(is_serving(holder));
   group.run_for(500ms);
   EXPECT_TRUE(is_serving(*standby));

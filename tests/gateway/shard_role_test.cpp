@@ -204,6 +204,8 @@ TEST_F(ShardRoleTest, HolderWithoutACorePathYieldsUntilItsPathReturns) {
 }
 
 TEST_F(ShardRoleTest, HolderWithoutIpv6YieldsUntilIpv6Returns) {
+  // No planned handover starts just after the start of the standby.
+  group.run_for(500ms);
   first.gateway->set_lacks_ipv6(true);
   EXPECT_LT(measure_until_serving(second), 500ms);
   group.take_transcript();
