@@ -29,7 +29,7 @@ std::string make_drain_key(GatewayId gateway_id) {
 std::string make_shard_key(ShardId shard_id) { return fmt::format("{}{}", shard_prefix, to_underlying(shard_id)); }
 
 std::string make_account_prefix(ShardId shard_id) {
-  return fmt::format("{}accounts/{}/", ledger_prefix, to_underlying(shard_id));
+  return fmt::format("{}{}/", account_chunk_prefix, to_underlying(shard_id));
 }
 
 std::string make_partition_prefix(PartitionIndex partition_index) {

@@ -48,6 +48,7 @@ std::string make_shard_key(ShardId shard_id);
 std::string make_account_prefix(ShardId shard_id);
 // A chunk holds the accounts of so many consecutive bundle identifiers.
 inline constexpr uint32_t account_chunk_size = 512;
+inline constexpr std::string_view account_chunk_prefix = "/stackbond/v1/accounts/";
 std::string make_partition_prefix(PartitionIndex partition_index);
 std::string make_bundle_key(BundleId bundle_id);
 

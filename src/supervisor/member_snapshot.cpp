@@ -34,6 +34,7 @@ std::optional<MemberSnapshot> read_member_snapshot(EtcdOptions options, const st
     const SnapshotEntries lineage = read_stale_prefix(options, lineage_key, probe_timeout);
     if (!lineage.empty()) *snapshot.mutable_lineage() = lineage[0];
     *snapshot.mutable_bundles() = read_stale_prefix(options, bundle_prefix, read_timeout);
+    *snapshot.mutable_accounts() = read_stale_prefix(options, account_chunk_prefix, read_timeout);
     return snapshot;
   } catch (const std::runtime_error&) {
     return std::nullopt;

@@ -10,7 +10,7 @@
 namespace stackbond::supervisor {
 
 // Reads the etcd at `endpoint`, which needs no quorum. Returns nothing if it does not answer within `probe_timeout`, or
-// does not send its bundle records within `read_timeout`.
+// does not send its bundle records or its accounts within `read_timeout`.
 std::optional<MemberSnapshot> read_member_snapshot(EtcdOptions options, const std::string& endpoint,
                                                    Duration probe_timeout, Duration read_timeout);
 

@@ -143,10 +143,13 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   // A silent process is found before anything is changed, but the records are read only after the last commit.
   check_group_reachable(backup.contents, survey_options);
   // Only two servers have each record, and a remaining member has all of them until stage_cluster() stops it.
-  auto member_records = read_member_records(access.config.ledger, backup, access.query_timeout, access.ledger_timeout);
+  const auto snapshots = read_member_snapshots(access.config.ledger, access.query_timeout, access.ledger_timeout);
   creation.stage_cluster(supervisor::RESTORING);
   GroupKnowledge knowledge = survey_group(backup.contents, survey_options);
-  std::ranges::move(member_records, std::back_inserter(knowledge.records));
+  for (const supervisor::MemberSnapshot& snapshot : snapshots) {
+    append_member_records(snapshot, backup, knowledge.records);
+    merge_member_accounts(snapshot, backup.contents);
+  }
   ChangeStamp stamp = create_change_stamp();
   stamp.earliest_time = backup.creation_time;
   stamp.actor = "restore by " + stamp.actor;

@@ -1,6 +1,8 @@
 #include "ctl/setup/member_records.h"
 
+#include "ctl/ledger_client.h"
 #include "ctl/setup/lineage.h"
+#include "ledger/account_record.h"
 #include "ledger/keys.h"
 #include "supervisor/member_client.h"
 #include "supervisor/member_snapshot.h"
@@ -32,12 +34,24 @@ void append_member_records(const supervisor::MemberSnapshot& snapshot, const Bac
   }
 }
 
-std::vector<management::CachedRecord> read_member_records(const EtcdOptions& options, const Backup& backup,
-                                                          Duration probe_timeout, Duration read_timeout) {
-  std::vector<management::CachedRecord> records;
+void merge_member_accounts(const supervisor::MemberSnapshot& snapshot, LedgerContents& contents) {
+  for (const supervisor::MemberSnapshot::Entry& entry : snapshot.accounts()) {
+    ledger::AccountChunk member_chunk;
+    if (!member_chunk.ParseFromString(entry.value())) continue;
+    std::string& value = contents[entry.key()];
+    auto chunk = parse_ledger_record<ledger::AccountChunk>({entry.key(), value});
+    for (const ledger::Account& account : member_chunk.accounts()) merge_account(account, chunk);
+    chunk.set_unattributed_count(std::max(chunk.unattributed_count(), member_chunk.unattributed_count()));
+    value = chunk.SerializeAsString();
+  }
+}
+
+std::vector<supervisor::MemberSnapshot> read_member_snapshots(const EtcdOptions& options, Duration probe_timeout,
+                                                              Duration read_timeout) {
+  std::vector<supervisor::MemberSnapshot> snapshots;
   for (const std::string& endpoint : options.endpoints) {
-    if (const auto snapshot = supervisor::read_member_snapshot(options, endpoint, probe_timeout, read_timeout))
-      append_member_records(*snapshot, backup, records);
+    if (auto snapshot = supervisor::read_member_snapshot(options, endpoint, probe_timeout, read_timeout))
+      snapshots.push_back(std::move(*snapshot));
   }
   // A supervisor saves its snapshot before it stops etcd, so this order of the two reads misses no member.
   supervisor::Request request;
@@ -49,9 +63,9 @@ std::vector<management::CachedRecord> read_member_records(const EtcdOptions& opt
       throw std::runtime_error("every member of the ledger must run; " +
                                client.describe_failure(endpoint, supervisor::Port::supervisor));
     }
-    append_member_records(statuses.at(endpoint).saved_snapshot(), backup, records);
+    snapshots.push_back(statuses.at(endpoint).saved_snapshot());
   }
-  return records;
+  return snapshots;
 }
 
 }  // namespace stackbond

@@ -15,10 +15,13 @@ namespace stackbond {
 void append_member_records(const supervisor::MemberSnapshot& snapshot, const Backup& backup,
                            std::vector<management::CachedRecord>& records);
 
-// Returns those records of each ledger member that still runs with its data, or did so until an unfinished restore.
+// Replaces each bundle's counters in `contents` with those of `snapshot`, unless they are lower.
+void merge_member_accounts(const supervisor::MemberSnapshot& snapshot, LedgerContents& contents);
+
+// Returns a snapshot of each ledger member that still runs with its data, or did so until an unfinished restore.
 // The timeouts are those of read_member_snapshot(). Throws std::runtime_error if a supervisor does not answer within
 // `read_timeout`.
-std::vector<management::CachedRecord> read_member_records(const EtcdOptions& options, const Backup& backup,
-                                                          Duration probe_timeout, Duration read_timeout);
+std::vector<supervisor::MemberSnapshot> read_member_snapshots(const EtcdOptions& options, Duration probe_timeout,
+                                                              Duration read_timeout);
 
 }  // namespace stackbond

@@ -369,7 +369,8 @@ void check_counter_sources(const std::vector<MergedRecord>& records, const Group
   result.has_all_counters = shard_ids.empty();
   if (result.has_all_counters) return;
   result.warnings.push_back(fmt::format(
-      "no gateway had the counters of the shards {}: their bundles without a running owner have the backup's usage",
+      "no gateway had the counters of the shards {}: their bundles without a running owner have the usage of "
+      "a remaining ledger member, or else the backup's",
       fmt::join(shard_ids, ", ")));
 }
 
@@ -527,7 +528,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   // The revisions of an earlier cluster can exceed those of newer records, and earlier versions wrote no lineage.
   if (std::ranges::none_of(records, &MergedRecord::may_have_copy_of_earlier_cluster))
     removed_processes = erase_removed_processes(knowledge, backup_revision, process_revisions, result);
-  result.accounts = extract_prefix(result.contents, std::string(ledger_prefix) + "accounts/");
+  result.accounts = extract_prefix(result.contents, account_chunk_prefix);
   merge_accounts(result.accounts, knowledge);
   check_counter_sources(records, knowledge, result);
   restore_settings(knowledge,
