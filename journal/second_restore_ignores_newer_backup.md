@@ -13,4 +13,6 @@ that have changed since that restore, or that the backup lacks. A restore writes
 
 **Cost.** One transaction. If the first restore took a change after the newer backup from a server, the second needs a running server for it too.
 
+[Origins in the records](second_restore_with_running_servers_ignores_newer_backup.md) have replaced this fix and its cost.
+
 **Tests.** `SecondRestoreTest.PrefersANewerBackupToARecordThatTheFirstRestoreWrote`; `tests/faults/second_restore_ignores_newer_backup.py`.

@@ -13,6 +13,7 @@
 #include "ctl/import_lock.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/record_editor.h"
+#include "ctl/record_origin.h"
 #include "ledger/keys.h"
 #include "ledger/shard_notice.h"
 
@@ -208,6 +209,7 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   // Only now is it known which addresses are left.
   for (Task& task : tasks) {
     if (allocator) run_step(task, [&] { task.make_editor().apply_other_bindings(*allocator); });
+    if (task.changes_record()) clear_outdated_origins(task.result->record);
   }
   errors.throw_if_any<std::runtime_error>();
   return allocator;

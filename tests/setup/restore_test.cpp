@@ -624,7 +624,10 @@ TEST_F(RestoreTest, OrdersSettingsByGenerationBeforeRevision) {
       (*settings.mutable_entries())[key].set_value(make_value(generation));
       (*settings.mutable_entries())[key].set_revision(revision);
       reconcile();
-      return result_.contents.at(key);
+      if (key != outage_policy_key) return result_.contents.at(key);
+      auto policy = parse_ledger_record<ledger::OutagePolicyRecord>({key, result_.contents.at(key)});
+      policy.clear_origin();
+      return policy.SerializeAsString();
     };
     EXPECT_EQ(restore_with_copy(6, 900), backup_value);
     EXPECT_EQ(restore_with_copy(7, 30), make_value(7));

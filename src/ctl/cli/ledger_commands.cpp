@@ -147,7 +147,7 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   creation.stage_cluster(supervisor::RESTORING);
   GroupKnowledge knowledge = survey_group(backup.contents, survey_options);
   for (const supervisor::MemberSnapshot& snapshot : snapshots) {
-    append_member_records(snapshot, backup, knowledge.records);
+    append_member_records(snapshot, knowledge.records);
     merge_member_accounts(snapshot, backup.contents);
   }
   ChangeStamp stamp = create_change_stamp();
@@ -156,14 +156,12 @@ Report run_ledger_restore(const GroupAccess& access, const RestoreArguments& arg
   const ledger::LineageRecord lineage = derive_lineage(backup, knowledge, creation.get_generation());
   Reconciliation result =
       reconcile_backup(std::move(backup.contents), knowledge, stamp, backup.revision, backup.process_revisions);
-  result.contents.erase(std::string(lineage_key));
+  result.contents[std::string(lineage_key)] = lineage.SerializeAsString();
   // A member may have been removed since its admission. Those of the new cluster need none.
   for (auto& [key, value] : result.contents) {
     if (key.starts_with(supervisor::make_admission_key(""))) value = supervisor::removed_value;
   }
   creation.store_contents(result.contents);
-  // Its revision separates the restored records from later changes.
-  creation.store_contents({{std::string(lineage_key), lineage.SerializeAsString()}});
   // The gateways have gone on counting meanwhile, and they restart from these keys.
   survey_options.extra_addresses = knowledge.gateway_addresses;
   survey_options.follows_peers = false;

@@ -8,22 +8,10 @@
 #include "supervisor/member_snapshot.h"
 
 namespace stackbond {
-namespace {
 
-bool is_restored_from_older_state(const ledger::LineageRecord& lineage, const Backup& backup) {
-  const auto source = lineage.source_revisions().find(read_lineage(backup.contents).generation());
-  return source != lineage.source_revisions().end() && source->second < backup.revision;
-}
-
-}  // namespace
-
-void append_member_records(const supervisor::MemberSnapshot& snapshot, const Backup& backup,
-                           std::vector<management::CachedRecord>& records) {
+void append_member_records(const supervisor::MemberSnapshot& snapshot, std::vector<management::CachedRecord>& records) {
   const ledger::LineageRecord lineage = parse_lineage(snapshot.lineage().value());
-  const Revision superseded_revision =
-      is_restored_from_older_state(lineage, backup) ? snapshot.lineage().revision() : 0;
   for (const supervisor::MemberSnapshot::Entry& entry : snapshot.bundles()) {
-    if (entry.revision() <= superseded_revision && backup.contents.contains(entry.key())) continue;
     const std::optional<uint32_t> bundle_id = parse_key_id(entry.key());
     if (!bundle_id || !ledger::BundleRecord().ParseFromString(entry.value())) continue;
     management::CachedRecord& cached = records.emplace_back();

@@ -10,10 +10,8 @@
 
 namespace stackbond {
 
-// Appends the bundle records of `snapshot` to `records`. It omits a record that `backup` has, and that is unchanged
-// since the restore of an older state.
-void append_member_records(const supervisor::MemberSnapshot& snapshot, const Backup& backup,
-                           std::vector<management::CachedRecord>& records);
+// Appends the bundle records of `snapshot` to `records`.
+void append_member_records(const supervisor::MemberSnapshot& snapshot, std::vector<management::CachedRecord>& records);
 
 // Replaces each bundle's counters in `contents` with those of `snapshot`, unless they are lower.
 void merge_member_accounts(const supervisor::MemberSnapshot& snapshot, LedgerContents& contents);

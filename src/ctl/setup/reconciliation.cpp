@@ -11,7 +11,9 @@
 #include "ctl/provisioning_keys.h"
 #include "ctl/radius_records.h"
 #include "ctl/record_editor.h"
+#include "ctl/record_origin.h"
 #include "ctl/setup/lineage.h"
+#include "ctl/setup/outage_policy_restore.h"
 #include "ledger/account_record.h"
 #include "ledger/keys.h"
 #include "ledger/settings_copy.h"
@@ -37,6 +39,14 @@ constexpr int64_t fast_skip_duration_s = std::chrono::days(2) / 1s;
 // In ascending order of trust.
 enum class Source { backup, fence, gateway, server };
 
+// The whole record that has the highest version of a FieldGroup.
+struct LatestCopy {
+  RecordVersion version;
+  ledger::BundleRecord record;
+  // Null for the backup's record.
+  const management::CachedRecord* cached = nullptr;
+};
+
 struct MergedRecord {
   BundleId id{};
   ledger::BundleRecord record;
@@ -54,6 +64,11 @@ struct MergedRecord {
   // This shows that the running processes have used the backup's cluster.
   bool has_copy_of_backup_epoch = false;
   bool has_traffic = false;
+  // Those of `record`.
+  RecordVersion settings_version;
+  RecordVersion bindings_version;
+  LatestCopy latest_settings;
+  LatestCopy latest_bindings;
 
   // This does not prove a removal: an earlier restore may have cleared the address.
   [[nodiscard]] bool has_stale_bindings() const { return unbound_epoch > record.epoch(); }
@@ -71,16 +86,40 @@ LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix)
 
 bool is_from_gateway(const management::CachedRecord& cached) { return cached.revision() == 0; }
 
+Source get_source(const management::CachedRecord* cached) {
+  if (cached == nullptr) return Source::backup;
+  return cached->is_from_fence() ? Source::fence : Source::server;
+}
+
+void update_latest_copies(MergedRecord& merged, const ledger::BundleRecord& record, Revision revision,
+                          const management::CachedRecord* cached) {
+  for (const FieldGroup group : {FieldGroup::settings, FieldGroup::bindings}) {
+    LatestCopy& latest = group == FieldGroup::settings ? merged.latest_settings : merged.latest_bindings;
+    const RecordVersion version = get_field_version(record, group, revision);
+    if (version > latest.version) latest = {version, record, cached};
+  }
+}
+
 // Each restore raises every epoch, so the revisions of two copies with the same epoch are those of one cluster.
 void merge_server_record(MergedRecord& merged, const ledger::BundleRecord& record,
                          const management::CachedRecord& cached) {
-  const Source source = cached.is_from_fence() ? Source::fence : Source::server;
+  update_latest_copies(merged, record, cached.revision(), &cached);
   const auto order = std::pair(record.epoch(), cached.revision()) <=> std::pair(merged.record.epoch(), merged.revision);
   if (std::is_lt(order) || (std::is_eq(order) && merged.source != Source::fence)) return;
   merged.record = record;
-  merged.source = source;
+  merged.source = get_source(&cached);
   merged.revision = cached.revision();
   merged.binding_copy = &cached;
+}
+
+void replace_addresses(ledger::BundleRecord& record, const ledger::BundleRecord& source) {
+  auto& quarantined = *record.mutable_quarantined_bindings();
+  const std::string address = IpAddress::from_ipv4(source.ipv4_address()).to_string();
+  quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), address), quarantined.end());
+  if (record.ipv4_address() != 0 && record.ipv4_address() != source.ipv4_address())
+    record.add_quarantined_bindings(IpAddress::from_ipv4(record.ipv4_address()).to_string());
+  record.set_ipv4_address(source.ipv4_address());
+  record.set_ipv6_prefix(source.ipv6_prefix());
 }
 
 void merge_gateway_record(MergedRecord& merged, const ledger::BundleRecord& fenced) {
@@ -89,14 +128,8 @@ void merge_gateway_record(MergedRecord& merged, const ledger::BundleRecord& fenc
   const bool is_newer =
       fenced.epoch() > record.epoch() || (fenced.epoch() == record.epoch() && merged.source == Source::backup);
   if (!is_newer || fenced.ipv4_address() == 0 || record.is_removed()) return;
-  auto& quarantined = *record.mutable_quarantined_bindings();
-  const std::string address = IpAddress::from_ipv4(fenced.ipv4_address()).to_string();
-  quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), address), quarantined.end());
-  if (record.ipv4_address() != 0 && record.ipv4_address() != fenced.ipv4_address())
-    record.add_quarantined_bindings(IpAddress::from_ipv4(record.ipv4_address()).to_string());
+  replace_addresses(record, fenced);
   record.MergeFrom(fenced);
-  // MergeFrom() skips a value of 0.
-  record.set_ipv6_prefix(fenced.ipv6_prefix());
   merged.source = std::max(merged.source, Source::gateway);
 }
 
@@ -149,13 +182,69 @@ void merge_gateway_prefixes(std::map<uint32_t, MergedRecord>& records, const Gro
   }
 }
 
+void replace_bindings(ledger::BundleRecord& record, const ledger::BundleRecord& source) {
+  if (source.is_removed()) mark_removed(record);
+  if (record.is_removed() || has_equal_fields(record, source, FieldGroup::bindings)) return;
+  // A session's acceptance names its addresses.
+  if (record.ipv4_address() != source.ipv4_address()) end_sessions(record);
+  replace_addresses(record, source);
+  if (source.gateway_id() != 0) record.set_gateway_id(source.gateway_id());
+  management::CachedRecord prefixes;
+  *prefixes.mutable_routed_prefixes() = source.routed_prefixes();
+  if (const auto& coa = source.radius_state().coa(); !coa.settings().routed_prefixes().empty())
+    prefixes.set_prefix_override(coa.SerializeAsString());
+  replace_routed_prefixes(record, prefixes);
+}
+
+// Returns the bindings of `record` that have a binding key, including the quarantined ones.
+std::set<std::string> list_reserved_bindings(ledger::BundleRecord record) {
+  mark_removed(record);
+  return {record.quarantined_bindings().begin(), record.quarantined_bindings().end()};
+}
+
+// Takes all of `source`, because sessions and RADIUS state depend on the settings. The owner of `record` may still
+// run, so it remains the one to fence, and its bindings enter the quarantine.
+void replace_record(ledger::BundleRecord& record, const ledger::BundleRecord& source) {
+  ledger::BundleRecord previous = std::exchange(record, source);
+  record.set_epoch(previous.epoch());
+  if (const uint32_t owner_id = previous.owner_id() != 0 ? previous.owner_id() : previous.fenced_owner_id()) {
+    record.set_fenced_owner_id(owner_id);
+    if (record.owner_id() != 0) record.set_owner_id(owner_id);
+  }
+  previous.clear_quarantined_bindings();
+  const std::set<std::string> reserved_bindings = list_reserved_bindings(record);
+  for (const std::string& binding : list_reserved_bindings(previous)) {
+    if (!reserved_bindings.contains(binding)) record.add_quarantined_bindings(binding);
+  }
+}
+
+// The copy with the highest epoch can have older values than another one, if a restore wrote them.
+void apply_latest_copies(MergedRecord& merged) {
+  const Revision notice_revision = merged.binding_copy == nullptr ? 0 : merged.binding_copy->notice_revision();
+  LatestCopy bindings{
+      get_field_version(merged.record, FieldGroup::bindings, std::max(merged.revision, notice_revision)), merged.record,
+      merged.binding_copy};
+  if (merged.latest_bindings.version > bindings.version) bindings = merged.latest_bindings;
+  const LatestCopy& settings = merged.latest_settings;
+  if (settings.version > merged.settings_version &&
+      !has_equal_fields(merged.record, settings.record, FieldGroup::settings)) {
+    replace_record(merged.record, settings.record);
+    merged.source = get_source(settings.cached);
+  }
+  replace_bindings(merged.record, bindings.record);
+  merged.settings_version = settings.version;
+  merged.bindings_version = bindings.version;
+  merged.binding_copy = bindings.cached;
+}
+
 std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Revision backup_revision,
                                         const GroupKnowledge& knowledge) {
   std::map<uint32_t, MergedRecord> records;
   for (const auto& [key, value] : bundle_entries) {
     const auto record = parse_ledger_record<ledger::BundleRecord>({key, value});
-    records[parse_key_id(key).value()] = {
-        .record = record, .revision = backup_revision, .highest_epoch = record.epoch(), .backup_record = record};
+    MergedRecord& merged = records[parse_key_id(key).value()];
+    merged = {.record = record, .revision = backup_revision, .highest_epoch = record.epoch(), .backup_record = record};
+    update_latest_copies(merged, record, backup_revision, nullptr);
   }
   std::vector<std::pair<uint32_t, ledger::BundleRecord>> gateway_records;
   for (const management::CachedRecord& cached : knowledge.records) {
@@ -177,6 +266,7 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
     }
   }
   for (auto& [id, merged] : records) {
+    merged.settings_version = get_field_version(merged.record, FieldGroup::settings, merged.revision);
     // No watch updates a fence's copy, and a suspended subscriber gets no new owner.
     if (merged.source == Source::fence && merged.record.epoch() < merged.highest_epoch)
       merged.record.clear_is_suspended();
@@ -184,7 +274,10 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
   merge_gateway_prefixes(records, knowledge);
   for (const auto& [id, record] : gateway_records) merge_gateway_record(records[id], record);
   std::vector<MergedRecord> result;
-  for (auto& [id, merged] : records) result.emplace_back(std::move(merged)).id = BundleId{id};
+  for (auto& [id, merged] : records) {
+    apply_latest_copies(merged);
+    result.emplace_back(std::move(merged)).id = BundleId{id};
+  }
   return result;
 }
 
@@ -331,6 +424,7 @@ void restore_settings(const GroupKnowledge& knowledge, Revision min_revision, Re
   for (const management::CachedSettings& settings : knowledge.settings) {
     const uint64_t generation = find_generation(settings, knowledge, backup_generation);
     for (const auto& [key, entry] : settings.entries()) {
+      if (key == outage_policy_key) continue;
       if (!key.starts_with(pool_prefix)) versions.try_emplace(key, backup_generation, min_revision);
       const LedgerVersion version{generation, entry.revision()};
       if (version <= versions[key]) continue;
@@ -531,13 +625,16 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   result.accounts = extract_prefix(result.contents, account_chunk_prefix);
   merge_accounts(result.accounts, knowledge);
   check_counter_sources(records, knowledge, result);
-  restore_settings(knowledge,
-                   std::ranges::any_of(records, &MergedRecord::has_copy_of_backup_epoch) ? backup_revision : 0, result);
+  const Revision min_revision =
+      std::ranges::any_of(records, &MergedRecord::has_copy_of_backup_epoch) ? backup_revision : 0;
+  restore_settings(knowledge, min_revision, result);
+  restore_outage_policy(knowledge, backup_revision, min_revision, result.contents);
   const auto min_epoch = static_cast<uint32_t>(std::clamp<int64_t>((stamp.time - epoch_origin) / 1s, 0, INT32_MAX));
   for (MergedRecord& merged : records) {
     if (merged.record.name().empty()) {
       merged.record.set_name(fmt::format("recovered-{}", to_underlying(merged.id)));
       merged.record.set_is_removed(merged.record.ipv4_address() == 0);
+      if (merged.record.is_removed()) merged.bindings_version = {merged.unbound_epoch, 0};
       result.warnings.push_back(fmt::format("only a gateway knew subscriber {}: {}", merged.record.name(),
                                             merged.record.is_removed()
                                                 ? "it had no address, so it is removed and keeps its usage"
@@ -564,7 +661,9 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
   match_pools(records, result);
   check_shard_pools(records, result);
   restore_last_identifier(records, knowledge.is_complete, stamp, result.contents);
-  for (const MergedRecord& merged : records) {
+  for (MergedRecord& merged : records) {
+    set_origin(merged.record, FieldGroup::settings, merged.settings_version);
+    set_origin(merged.record, FieldGroup::bindings, merged.bindings_version);
     result.contents[make_bundle_key(merged.id)] = merged.record.SerializeAsString();
     const Transaction::Write notice = make_notice(merged.id, merged.record);
     result.contents[notice.key] = notice.value.value_or("");
