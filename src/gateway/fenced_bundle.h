@@ -108,11 +108,12 @@ struct alignas(cache_line_size) FencedBundle {
     mark_urgent();
   }
 
-  // `total_bytes` is the downstream total that the owner of `ended_term` has reached.
-  void record_final_bytes(uint64_t total_bytes) {
-    if (total_bytes <= ended_term->reported_bytes) return;
+  // `total_bytes` is the downstream total that the owner of `ended_term` has reached. Returns whether it has risen.
+  bool record_final_bytes(uint64_t total_bytes) {
+    if (total_bytes <= ended_term->reported_bytes) return false;
     account.record_earlier_bytes(total_bytes - std::exchange(ended_term->reported_bytes, total_bytes));
     mark_urgent();
+    return true;
   }
 };
 

@@ -38,6 +38,13 @@ Bytes encode_owner_record(const Record& record) {
   return message;
 }
 
+// A successor takes the maximum of its own total and the current owner's, so the owner's must include these bytes.
+void apply_final_bytes(FencedBundle& bundle, uint64_t total_bytes) {
+  if (!bundle.record_final_bytes(total_bytes) || bundle.trunk == nullptr) return;
+  bundle.trunk->send_record(
+      trunk::ClaimAccepted{bundle.id, {bundle.epoch, bundle.min_claim_index - 1}, bundle.account});
+}
+
 }  // namespace
 
 void Forwarder::prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message) {
@@ -106,7 +113,7 @@ void Forwarder::handle_final_checkpoint(const GatewayTrunk& trunk, const trunk::
     if (shard.state == ShardState::closed || bundle == nullptr) continue;
     const std::optional<EndedTerm>& term = bundle->ended_term;
     if (term && term->epoch == checkpoint.epoch && term->stream_id == trunk.stream_id)
-      bundle->record_final_bytes(term->start_bytes + checkpoint.sent_bytes);
+      apply_final_bytes(*bundle, term->start_bytes + checkpoint.sent_bytes);
   }
 }
 
@@ -150,7 +157,7 @@ void Forwarder::handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Cla
     ++counters_[GatewayCounter::claims_rejected];
     FencedBundle& fenced = *shard.fence.find_bundle(claim.bundle_id);
     if (claim.account && fenced.ended_term && fenced.ended_term->epoch == claim.term.epoch)
-      fenced.record_final_bytes(claim.account->get_downstream_bytes());
+      apply_final_bytes(fenced, claim.account->get_downstream_bytes());
     return trunk.send_record(trunk::Fenced{claim.bundle_id, claim.term.epoch});
   }
   end_term(*bundle);

@@ -114,7 +114,8 @@ void OwnedBundle::handle_trunk_disconnected() {
 }
 
 void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint now) {
-  if (record.term != term_ || link_) return;
+  if (record.term != term_) return;
+  if (link_) return account_->merge_earlier_bytes(record.account);
   // No gateway has written a packet of a session before its first term.
   if (std::exchange(installation_.is_new_session, false) && !record.account.get_position()) report_write_bound(0);
   account_ = record.account;

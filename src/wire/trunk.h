@@ -123,6 +123,7 @@ struct Checkpoint {
   STACKBOND_FIELDS(bundle_id, epoch, queue_dropped_count, report, sent_bytes);
 };
 
+// The gateway repeats it during the term if the previous owner reports more bytes. Earlier releases ignore a repeat.
 struct ClaimAccepted {
   BundleId bundle_id{};
   Term term;

@@ -91,6 +91,11 @@ class BundleAccount {
   bool merge_upstream_total(uint64_t encoded_total);
   // Counts downstream bytes that the owner of an ended term had sent.
   void record_earlier_bytes(uint64_t byte_count) { state_.closed_down.delivered_bytes += byte_count; }
+  // Raises those bytes to the count in `other`, which must be from the same term.
+  void merge_earlier_bytes(const BundleAccount& other) {
+    uint64_t& byte_count = state_.closed_down.delivered_bytes;
+    byte_count = std::max(byte_count, other.state_.closed_down.delivered_bytes);
+  }
   // The counts are the owner's totals for the current term, and `report` is from the current term.
   void apply_checkpoint(uint64_t queue_dropped_count, uint64_t sent_bytes, const std::optional<SiteReport>& report);
 
