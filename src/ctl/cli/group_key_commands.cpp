@@ -44,7 +44,8 @@ Json describe_process(const Context& context, const QueryTarget& target) {
 std::vector<QueryTarget> list_processes(LedgerClient& client) {
   std::vector<QueryTarget> targets;
   for (const auto& [server_id, member] : client.list_members()) {
-    if (!member.is_evicted()) targets.push_back({member.name(), member.control_address()});
+    // A server that has missed a step of a key change is evicted, but still runs.
+    if (!member.has_left()) targets.push_back({member.name(), member.control_address()});
   }
   for (const auto& [gateway_id, gateway] : client.list_gateways())
     targets.push_back({gateway.name(), gateway.trunk_address(), gateway_id});
