@@ -116,7 +116,7 @@ void HolderRole::update_witnesses() {
   if (context_.witnesses.get_responsive_ids().empty()) no_witness_time_ = now;
   if (now < next_witness_check_time_ || shard_.record.is_committing() || !context_.store.has_quorum()) return;
   next_witness_check_time_ = now + standby::heartbeat_interval;
-  if (context_.health.measure_silence(start_time_) < timing::silence_timeout) return;
+  if (context_.health.measure_silence(start_time_) < timing::silence_timeout || allow_takeover()) return;
   ledger::ShardRecord record = shard_.record.get_record();
   record.clear_witness_ids();
   const bool is_only_gateway = context_.directory.get_gateway_count() <= 1;
@@ -136,6 +136,31 @@ void HolderRole::update_witnesses() {
   }
   witness_change_time_ = now;
   commit_voters(std::move(record));
+}
+
+// A recent quorum does not show that this holder is still reachable: a closed connection leaves recent grants, and
+// voters can be removed one at a time. A successor must reach the voters, so the active servers become the witnesses.
+bool HolderRole::allow_takeover() {
+  const std::set<ServerId>& active_ids = context_.directory.get_active_server_ids();
+  const std::vector<ServerId>& responsive_ids = context_.witnesses.get_responsive_ids();
+  const size_t reachable_count =
+      std::ranges::count_if(responsive_ids, [&](ServerId id) { return active_ids.contains(id); });
+  if (2 * reachable_count >= active_ids.size() || has_responsive_standby() ||
+      context_.directory.get_gateway_count() <= 1) {
+    minority_start_time_ = no_deadline;
+    return false;
+  }
+  minority_start_time_ = std::min(minority_start_time_, context_.now);
+  const Duration duration = context_.now - minority_start_time_;
+  // The other gateways may have failed too. An evicted server owns no bundle, so its vote is no reason to continue.
+  if (reachable_count > 0 && duration >= minority_timeout - timing::silence_timeout) return false;
+  if (duration >= timing::silence_timeout && !responsive_ids.empty() && has_responsive_quorum()) {
+    ledger::ShardRecord record = shard_.record.get_record();
+    record.clear_witness_ids();
+    for (const ServerId id : active_ids) record.add_witness_ids(to_underlying(id));
+    commit_voters(std::move(record));
+  }
+  return true;
 }
 
 // Packets that were accepted under the present voters must leave before other voters can end the lease.

@@ -48,6 +48,8 @@ class HolderRole {
   void renew_own_grant();
   [[nodiscard]] TimePoint find_lease_start(const ledger::ShardRecord& record) const;
   void update_witnesses();
+  // Returns whether this holder lets its lease expire, because it reaches no standby and a minority of the servers.
+  bool allow_takeover();
   void commit_voters(ledger::ShardRecord record);
   void compare_trunks();
   void update_standby();
@@ -101,6 +103,8 @@ class HolderRole {
   std::tuple<uint64_t, TimePoint, Revision, bool> lease_inputs_;
   TimePoint next_witness_check_time_ = distant_past;
   TimePoint witness_change_time_ = distant_past;
+  // Since when this holder has reached no standby and under half of the active servers.
+  TimePoint minority_start_time_ = no_deadline;
   // When this thread last did not have far fewer working trunks than the standby, and when the standby last did.
   TimePoint adequate_trunks_time_;
   TimePoint poor_standby_trunks_time_ = distant_past;

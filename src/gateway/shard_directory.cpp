@@ -28,6 +28,7 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
   if (update.is_snapshot) {
     gateways_.clear();
     server_addresses_.clear();
+    active_server_ids_.clear();
     is_drained_ = false;
   }
   for (const KeyValue& entry : update.entries) {
@@ -47,9 +48,11 @@ void ShardDirectory::apply_group_update(const WatchUpdate& update) {
 
 void ShardDirectory::apply_member(ServerId server_id, const KeyValue& entry) {
   server_addresses_.erase(server_id);
+  active_server_ids_.erase(server_id);
   ledger::MemberRecord record;
   if (!record.ParseFromString(entry.value) || record.has_left()) return;
   if (const auto address = SocketAddress::parse(record.control_address())) server_addresses_[server_id] = *address;
+  if (server_addresses_.contains(server_id) && !record.is_evicted()) active_server_ids_.insert(server_id);
 }
 
 void ShardDirectory::apply_pool_update(const WatchUpdate& update) {

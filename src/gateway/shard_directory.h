@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "gateway/shard_placement.h"
@@ -38,6 +39,8 @@ class ShardDirectory {
   [[nodiscard]] bool share_host(GatewayId first_id, GatewayId second_id) const;
   // Returns the control address of each server that has not left the group.
   [[nodiscard]] const std::map<ServerId, SocketAddress>& get_server_addresses() const { return server_addresses_; }
+  // Returns those of them that are not evicted.
+  [[nodiscard]] const std::set<ServerId>& get_active_server_ids() const { return active_server_ids_; }
 
   // Returns the index of `gateway_id` in the shard's ranking, or its size for an unknown gateway.
   [[nodiscard]] size_t get_rank(ShardId shard_id, GatewayId gateway_id) const;
@@ -54,6 +57,7 @@ class ShardDirectory {
   GatewayId self_id_;
   std::map<GatewayId, GatewayDescription> gateways_;
   std::map<ServerId, SocketAddress> server_addresses_;
+  std::set<ServerId> active_server_ids_;
   // By the index in the key. A pool is never removed or changed.
   std::map<uint32_t, ledger::PoolRecord> pools_;
   std::map<ShardId, Entry> shards_;

@@ -68,10 +68,24 @@ void GatewayGroup::Node::close_stream(StreamId stream_id) {
   });
 }
 
+void GatewayGroup::Node::reset_rejected_streams() {
+  std::vector<StreamId> stream_ids;
+  for (const auto& [id, stream] : streams_) {
+    const Node* const peer = stream.first;
+    if (peer != nullptr && (rejected_peers.contains(peer) || peer->rejected_peers.contains(this)))
+      stream_ids.push_back(id);
+  }
+  for (const StreamId id : stream_ids) {
+    close_stream(id);
+    if (gateway) gateway->handle_stream_closed(id);
+  }
+}
+
 void GatewayGroup::Node::run_step() {
   if (is_paused || (!gateway && !witness_acceptor_)) return;
   for (const auto& task : std::exchange(inbox_, {})) task();
   if (gateway) poll_gateway();
+  reset_rejected_streams();
   for (auto& [id, stream] : streams_) {
     Node* const peer = stream.first;
     const Bytes data = std::exchange(stream.second, {});

@@ -39,6 +39,8 @@ class GatewayGroup {
     bool reports_quorum = true;
     bool accepts_connections = true;
     uint64_t cluster_id = 1;
+    // Connections to and from these nodes are reset.
+    std::set<const Node*> rejected_peers;
 
    private:
     friend class GatewayGroup;
@@ -54,6 +56,7 @@ class GatewayGroup {
     void close_stream(StreamId stream_id) override;
     void start_witness();
     void run_step();
+    void reset_rejected_streams();
     void poll_gateway();
 
     GatewayGroup& group_;
