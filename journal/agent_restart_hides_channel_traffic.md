@@ -6,10 +6,8 @@
 
 **Cause.** [`ChannelMetrics`](agent_restart_lowers_channel_counters.md) detected a new term only by a lower value.
 
-**Fix.** A new epoch also counts from 0.
+**Fix.** A new epoch also counts from 0, and since [a later fix](gateway_restart_hides_channel_traffic.md) every new term.
 
 **Cost.** None.
-
-**Limit.** A new connection to a gateway begins a term in the same epoch, which still shows only as a lower value.
 
 **Tests.** `ChannelHistory.ContinuesTheCountersInANewTerm` and `tests/faults/agent_restart_hides_channel_traffic.py`.

@@ -25,7 +25,7 @@ void ChannelMetrics::add_series(const management::OwnedBundle& bundle, MetricLis
                                     {"channel", std::to_string(channel.index())}};
     ChannelCounters& counters = counters_[{bundle.bundle_id(), channel.index()}];
     counters.scrape_time = now;
-    if (std::exchange(counters.epoch, bundle.epoch()) != bundle.epoch()) {
+    if (std::exchange(counters.term_start_time_us, bundle.term_start_time_us()) != bundle.term_start_time_us()) {
       for (Counter* counter :
            {&counters.down_bytes, &counters.up_bytes, &counters.down_datagrams, &counters.lost_datagrams})
         counter->previous_value = 0;

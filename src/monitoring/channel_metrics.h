@@ -34,7 +34,7 @@ class ChannelMetrics {
     Counter down_datagrams;
     Counter lost_datagrams;
     TimePoint scrape_time;
-    uint32_t epoch = 0;
+    int64_t term_start_time_us = 0;
   };
 
   // By bundle and channel index.

@@ -371,6 +371,7 @@ management::OwnedBundle OwnedBundle::describe(TimePoint now) const {
   }
   if (!link_) return description;
   description.set_queued_bytes(link_->get_queued_bytes());
+  description.set_term_start_time_us(term_start_time_.time_since_epoch().count());
   describe_channels(*link_, channels_, *rate_meter_, now, description);
   return description;
 }

@@ -57,9 +57,9 @@ TEST(ChannelHistory, ContinuesTheCountersInANewTerm) {
   management::OwnedBundle bundle;
   management::Channel& channel = *bundle.add_channels();
   ChannelMetrics channel_metrics;
-  for (const auto& [epoch, value, total] :
+  for (const auto& [term_start_time_us, value, total] :
        {std::tuple(1, 100, 100), {1, 150, 150}, {1, 20, 170}, {1, 20, 170}, {1, 30, 180}, {2, 50, 230}, {2, 60, 240}}) {
-    bundle.set_epoch(epoch);
+    bundle.set_term_start_time_us(term_start_time_us);
     channel.set_term_sent_bytes(value);
     channel.set_term_received_bytes(value);
     channel.set_sent_datagrams(value);
