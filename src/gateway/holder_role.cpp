@@ -21,8 +21,8 @@ constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
 constexpr Duration standby_penalty_duration = 2 * return_delay;
 // A working standby reports a stable core path and a ledger quorum within this time.
 constexpr Duration standby_trial_duration = timing::stall_timeout;
-// A router may need 1.5 s for a new standby's route. A holder with a working path can wait for that.
-constexpr Duration planned_path_trial_duration = 2 * standby_trial_duration;
+// A router may need 2 s for a new standby's route, which must then be stable. A holder with a working path can wait.
+constexpr Duration planned_path_trial_duration = 2s + timing::progress_timeout + standby::response_timeout;
 // Bounds the commits that servers cause by coming and going, while the lease does not depend on them.
 constexpr Duration min_witness_change_interval = timing::stall_timeout;
 // A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this

@@ -51,13 +51,13 @@ class PathMonitor {
   // Returns whether the latest probes have failed for switch_interval_count intervals. Without an address it stays as
   // it is, so a gateway that has lost its roles because of its path does not look healthy.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
-  // The same, but also true if only routers without a BGP session return probes, and false once the latest probe is too
-  // old to describe the path, unless the host's default route is still missing.
+  // The same, but also true if only routers outside the default route return probes, and false once the latest probe is
+  // too old to describe the path, unless the host's default route is still missing.
   [[nodiscard]] bool has_recent_failure(TimePoint now) const;
   // Returns whether the probes may return over a route that this thread, or an earlier process, has withdrawn.
   [[nodiscard]] bool may_use_withdrawn_route(TimePoint now) const;
   [[nodiscard]] TimePoint get_any_router_return_time() const { return any_router_return_time_; }
-  // The same, but it ignores a router without a BGP session, whose stale routes prove no announcement.
+  // The same, but it ignores a router outside the default route, whose stale routes prove no announcement.
   [[nodiscard]] TimePoint get_last_return_time() const { return last_return_time_; }
   // Returns whether a probe to an address that has worked is overdue, or a gap has ended after `time`.
   [[nodiscard]] bool has_interruption_since(TimePoint time) const {

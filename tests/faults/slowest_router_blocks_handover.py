@@ -5,7 +5,7 @@ A proxy delays the hosts' BGP updates by 1.8 s. The standby is drained for 3 s, 
 0.4 s after `undrain`. --control leaves the delay out.
 """
 
-from fixture.runner import Expected, run_test
+from fixture.runner import run_test
 from fixture.slow_router import SlowRouterGroup
 
-run_test(lambda: SlowRouterGroup().check_shutdown_after_drain(drain_duration_s=3, update_delay_s=1.8), Expected.FAILURE)
+run_test(lambda: SlowRouterGroup().check_shutdown_after_drain(drain_duration_s=3, update_delay_s=1.8))

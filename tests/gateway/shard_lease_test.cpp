@@ -172,7 +172,7 @@ TEST_F(ShardLeaseTest, DrainingHolderWaitsForASlowRouteOfItsStandby) {
   standby->has_core_link = false;
   group.run_for(200ms);
   group.store.write_key(make_drain_key(GatewayId{1}), "");
-  group.run_for(1300ms);
+  group.run_for(1900ms);
   EXPECT_EQ(group.read_shard().standby_id(), to_underlying(standby->options.gateway_id));
   standby->has_core_link = true;
   group.run_for(1s);
