@@ -20,6 +20,8 @@ struct Channel {
   // The agent has the channel open.
   [[nodiscard]] bool is_active() const { return is_open && is_configured; }
   [[nodiscard]] bool is_usable() const { return is_active() && sender.has_delay() && !sender.is_stalled(); }
+  // The channel had failed in an earlier term, and no receipt has confirmed it since.
+  [[nodiscard]] bool has_inherited_failure() const { return has_failed_before_term && !sender.is_confirmed(); }
   // The channel's work depends on the queue or on other channels.
   [[nodiscard]] bool needs_every_poll() const {
     return sender.is_waiting() || sender.is_stalled() || path.is_probing() || partial;
@@ -30,9 +32,12 @@ struct Channel {
            !needs_answer && !needs_probe && !needs_null_datagram && !arrivals.needs_receipt(/*is_answer=*/true, now);
   }
 
-  // Forgets the datagrams of the previous term, and keeps the measurements as assumptions.
-  void start_term(TimePoint now) {
+  // Forgets the datagrams of the previous term, and keeps the measurements as assumptions. If `has_failed`, the channel
+  // is stalled until a probe gets through.
+  void start_term(bool has_failed, TimePoint now) {
+    has_failed_before_term = has_failed || has_inherited_failure();
     sender.start_term();
+    if (has_failed_before_term) sender.handle_timeout(now);
     path.restart_port_search(now);
     path.reset();
     arrivals = {};
@@ -58,6 +63,7 @@ struct Channel {
   bool is_configured = true;
   // An authentic datagram has arrived on the channel in this term.
   bool is_joined = false;
+  bool has_failed_before_term = false;
   // Set by the scheduler: the delay is too far above the fastest channel's to carry the head of the queue.
   bool is_slow = false;
   bool needs_answer = false;

@@ -7,6 +7,8 @@ namespace {
 
 // A channel that has been probed in vain for this long is reported as down.
 constexpr Duration down_time = 3s;
+// The failure of an owner stalls all channels within this time. A channel that stalled earlier has failed itself.
+constexpr Duration max_common_failure_skew = 1s;
 // A channel that has sent nothing for this long may become dormant.
 constexpr Duration min_dormancy_pause = 900ms;
 constexpr Duration floor_interval = 200ms;
@@ -35,6 +37,16 @@ bool needs_receipt_copies(const Channel& channel, const ChannelSet& channels, Ti
     return now - other->last_receive_time < timing::min_reported_stall &&
            other->arrivals.count_recent_losses().missing_count <= 1;
   });
+}
+
+void start_channel_terms(const ChannelSet& channels, TimePoint now) {
+  Duration min_probing_duration = Duration::max();
+  for (const auto& channel : channels) {
+    if (channel->is_active())
+      min_probing_duration = std::min(min_probing_duration, channel->path.get_probing_duration(now));
+  }
+  for (const auto& channel : channels)
+    channel->start_term(channel->path.get_probing_duration(now) - max_common_failure_skew > min_probing_duration, now);
 }
 
 }  // namespace
@@ -71,7 +83,7 @@ void Connection::start_term(const TermParameters& parameters, TimePoint now) {
   announced_payload_floor_ = 0;
   request_poll();
   channels_.wake_all();
-  for (const auto& channel : channels_) channel->start_term(now);
+  start_channel_terms(channels_, now);
   return_delay_ = {};
   assume_return_delay();
 }
@@ -417,7 +429,10 @@ SettingsFrame Connection::make_settings(const HintsFrame& hints) const {
                          .duplicates_sparse_flows = options_.duplicates_sparse_flows};
   for (const auto& channel : channels_) {
     if (!channel->is_active()) continue;
-    const auto rtt = std::chrono::ceil<std::chrono::milliseconds>(channel->sender.get_rtt());
+    // Without a round-trip time the owner sends no data on the channel before it has measured it.
+    const auto rtt = channel->has_inherited_failure()
+                         ? 0ms
+                         : std::chrono::ceil<std::chrono::milliseconds>(channel->sender.get_rtt());
     settings.channels[channel->index] = ChannelSettings{
         static_cast<uint8_t>(channel->policy), static_cast<uint16_t>(rtt.count()), hints.channels[channel->index]};
   }

@@ -31,16 +31,20 @@ constexpr Duration overflow_ramp_time = 30s;
 constexpr Duration max_overflow_debt = 500ms;
 // The part of a channel's capacity that remains for packets, less a margin for errors of the estimate.
 constexpr double usable_capacity_fraction = 0.93;
+// A lost datagram of a metered channel wastes up to this many, because a timeout repeats all that are in flight, and a
+// late payload is sent again.
+constexpr double overflow_loss_weight = 5;
 
 bool is_usable_or_in_grace(const Channel& channel, const ChannelSet& channels, TimePoint now) {
   if (channel.is_usable()) return true;
-  if (!channel.is_active() || !channel.path.is_probing()) return false;
+  if (!channel.is_active() || !channel.path.is_probing() || channel.has_inherited_failure()) return false;
   const Duration stall_duration = channel.path.get_probing_duration(now);
   if (stall_duration < grace_time) return true;
   // One lost receipt stalls a channel for the round trip of a probe, and under a sparse load nothing else arrives
   // meanwhile. That is no reason to move to channels with a more expensive policy.
   const Duration rtt = channel.sender.get_rtt();
   const bool is_silent = now - channel.last_receive_time >= grace_time;
+  if (is_silent && !channel.is_joined) return false;
   return stall_duration < grace_time + (is_silent ? std::min(rtt, timing::max_channel_round_trip) : rtt) &&
          std::ranges::none_of(channels,
                               [&](const auto& other) { return other->is_usable() && other->policy <= channel.policy; });
@@ -69,11 +73,20 @@ bool is_overflow_channel(const Assignment& assignment, const Schedule& schedule)
   return assignment.channel.policy > schedule.assignments.front().channel.policy;
 }
 
-// Returns the rate that the metered channels must add to the others for `max_rate` bytes per second.
-uint32_t get_overflow_kbps(const Schedule& schedule, double max_rate) {
+// Returns the part of `sent_bytes` on `channel` that counts against the metered channels' rate.
+size_t get_overflow_charge(const Channel& channel, uint64_t sent_bytes) {
+  const double fraction = std::max(1 - overflow_loss_weight * channel.sender.get_loss_fraction(), 0.0);
+  return static_cast<size_t>(static_cast<double>(sent_bytes) * fraction);
+}
+
+// Returns the rate that the metered channels must deliver beside the others for `max_rate` bytes per second.
+uint32_t get_overflow_kbps(const Schedule& schedule, const ChannelSet& channels, double max_rate) {
   double rate = max_rate / usable_capacity_fraction;
-  for (const Assignment& assignment : schedule.assignments)
-    rate -= is_overflow_channel(assignment, schedule) ? 0 : assignment.channel.capacity;
+  for (const Assignment& assignment : schedule.assignments) {
+    if (is_overflow_channel(assignment, schedule)) continue;
+    const ChannelSender& sender = channels.find_channel(assignment.channel.index)->sender;
+    rate -= assignment.channel.capacity * (1 - sender.get_loss_fraction());
+  }
   return static_cast<uint32_t>(std::clamp<double>(rate / 125, 0, UINT32_MAX));
 }
 
@@ -185,7 +198,7 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
     const uint64_t previous_sent_bytes = channel.sent_bytes;
     send_burst(channel, get_threshold(assignment), context);
     if (is_overflow_channel(assignment, schedule))
-      charge_overflow(schedule, channel.sent_bytes - previous_sent_bytes, now);
+      charge_overflow(schedule, get_overflow_charge(channel, channel.sent_bytes - previous_sent_bytes), now);
     if (source_.has_duplicates()) send_duplicates(schedule, channel, now);
   }
   source_.get_queue().distribute_batch();
@@ -203,7 +216,7 @@ TimePoint DataSender::send_by_schedule(const Schedule& schedule, TimePoint now) 
 
 TimePoint DataSender::get_start_time(const Assignment& assignment, const Schedule& schedule) const {
   if (!is_overflow_channel(assignment, schedule)) return distant_past;
-  if (get_overflow_kbps(schedule, source_.get_max_rate()) == 0)
+  if (get_overflow_kbps(schedule, channels_, source_.get_max_rate()) == 0)
     return source_.get_rate_limited_until() + rate_limit_memory;
   return overflow_limiter_.get_release_time();
 }
@@ -211,7 +224,7 @@ TimePoint DataSender::get_start_time(const Assignment& assignment, const Schedul
 void DataSender::charge_overflow(const Schedule& schedule, size_t size, TimePoint now) {
   const Duration elapsed = std::max(now - source_.get_rate_limited_until(), Duration::zero());
   const double max_rate = source_.get_max_rate() * (1 + to_seconds(elapsed) / to_seconds(overflow_ramp_time));
-  overflow_limiter_.set_rate(elapsed < overflow_ramp_time ? get_overflow_kbps(schedule, max_rate) : 0);
+  overflow_limiter_.set_rate(elapsed < overflow_ramp_time ? get_overflow_kbps(schedule, channels_, max_rate) : 0);
   overflow_limiter_.charge_packet(size, now);
   overflow_limiter_.limit_debt(max_overflow_debt, now);
 }

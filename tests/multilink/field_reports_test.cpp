@@ -26,10 +26,10 @@ class FieldReportTest : public LinkPairTest {
     return measure_flows(channels, flow_count, warmup, duration) / get_goodput_ceiling(channels, Side::owner);
   }
 
-  // The normal channel has 12 Mbit/s, and the metered one has `delay`.
-  const UdpFlow& exceed_plan_beside_metered_channel(uint32_t plan_mbps, Duration delay) {
+  // The normal channel has `normal_mbps`, and the metered one has `delay`.
+  const UdpFlow& exceed_plan_beside_metered_channel(uint32_t plan_mbps, Duration delay, double normal_mbps = 12) {
     udp_flows.clear();
-    std::vector channels{make_channel(12, 12, 10ms), make_channel(20, 20, delay)};
+    std::vector channels{make_channel(normal_mbps, normal_mbps, 10ms), make_channel(20, 20, delay)};
     channels[1].policy = ChannelPolicy::metered;
     start(channels);
     OwnerLink& owner = pair->get_owner_link();
@@ -392,6 +392,21 @@ TEST_P(FieldReportTest, ARatePlanThatNeedsAMeteredChannelFillsTheNormalOne) {
   }
 }
 
+TEST_P(FieldReportTest, ARatePlanThatNeedsAMeteredChannelIsReachedUnderLoss) {
+  for (const Duration delay : {30ms, 100ms}) {
+    for (const double normal_mbps : {1, 2, 4}) {
+      SCOPED_TRACE(testing::Message() << normal_mbps << " Mbit/s, " << delay / 1ms << " ms");
+      const UdpFlow& flow = exceed_plan_beside_metered_channel(4, delay, normal_mbps);
+      for (const ChannelIndex channel : {0, 1}) set_loss(channel, 10);
+      pair->run_for(4s);
+      const uint64_t previous_count = flow.get_delivered_count();
+      pair->run_for(60s);
+      EXPECT_GT(flow.get_delivered_count() - previous_count, 19'000) << "95% of the plan";
+      for (const ChannelIndex channel : {0, 1}) set_loss(channel, 0);
+    }
+  }
+}
+
 TEST_P(FieldReportTest, RandomLossOnAGeostationaryChannelDoesNotStartTheBackup) {
   std::vector channels{make_channel(20, 20, 300ms), make_channel(20, 20, 30ms)};
   channels[1].policy = ChannelPolicy::backup;
@@ -425,6 +440,32 @@ TEST_P(FieldReportTest, RandomLossOfSparsePacketsDoesNotStartTheBackup) {
     pair->run_for(600s);
     pair->set_filter({});
     EXPECT_LE(backup_packet_count, packets_per_second);
+  }
+}
+
+TEST_P(FieldReportTest, ANewTermDoesNotWaitForAChannelThatHadFailed) {
+  loses_owner = true;
+  for (const ChannelPolicy policy : {ChannelPolicy::metered, ChannelPolicy::backup}) {
+    udp_flows.clear();
+    std::vector channels{make_channel(20, 20, 300ms), make_channel(20, 20, 30ms)};
+    channels[1].policy = policy;
+    start(channels);
+    add_call(Side::agent);
+    pair->run_for(3s);
+    set_loss(0, 100);
+    pair->run_for(3s);
+    // The second term starts before the channel has timed out in the first.
+    for (int term_index = 0; term_index < 2; ++term_index) {
+      pair->crash_owner();
+      pair->start_owner();
+      pair->run_for(150ms);
+    }
+    const UdpFlow& flow = add_udp_flow(sender, 1);
+    pair->run_for(3s);
+    EXPECT_LT(flow.get_delay(100), 100ms);
+    set_loss(0, 0);
+    pair->run_for(4s);
+    EXPECT_LT(measure_load(1, 2s), 0.01) << "after the recovery of channel 0";
   }
 }
 
