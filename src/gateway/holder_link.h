@@ -19,6 +19,10 @@ class HolderLink {
   void abort_handover();
 
   [[nodiscard]] bool is_abortable() const { return phase_ == Phase::handed_over && !is_closed(); }
+  // Whether the end of the forwarding still depends on the route probes.
+  [[nodiscard]] bool is_awaiting_routers() const {
+    return phase_ == Phase::handed_over && last_router_deadline_ != distant_past;
+  }
   [[nodiscard]] bool is_aborted() const { return phase_ == Phase::aborted; }
   [[nodiscard]] bool is_closed() const { return stream_.is_closed(); }
   [[nodiscard]] bool is_standby_required() const { return is_standby_required_; }

@@ -23,7 +23,9 @@ class HolderRole {
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] TimePoint get_lease_deadline() const;
-  [[nodiscard]] bool is_awaiting_route() const { return outages_.is_awaiting_route(); }
+  [[nodiscard]] bool is_awaiting_route() const {
+    return (predecessor_ && predecessor_->is_awaiting_routers()) || outages_.is_awaiting_route();
+  }
   [[nodiscard]] bool may_be_replaced() const;
   [[nodiscard]] bool may_forward_downstream() const;
   // Returns whether no trunk and no standby reaches this holder, although it reaches servers and the ledger.
