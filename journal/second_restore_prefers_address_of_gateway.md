@@ -6,6 +6,10 @@
 
 **Cause.** A gateway exports no origin, so without a server's or a member's copy its address counts as a change after the first restore.
 
-**Not fixed.** Untried: put `bindings_origin` into the notices, and let `NoticeReader` keep and export it.
+**Fix.** A notice has the origins of the bindings, and `NoticeReader` keeps and exports them.
 
-**Test.** `tests/faults/second_restore_prefers_address_of_gateway.py`, an expected failure.
+**Cost.** About 40 bytes in the notice of each restored subscriber, and about 100 in the memory of its holder and its standby.
+
+**Limits.** A gateway of 15c68c6 exports no origins, and a server of 15c68c6 omits them from its notices.
+
+**Tests.** `SecondRestoreTest.OrdersAGatewaysBindingsByTheOriginsInItsNotices`; `tests/faults/second_restore_prefers_address_of_gateway.py`.

@@ -2,6 +2,7 @@
 
 // Orders the copies of a bundle record across any number of restores. See ledger.RecordOrigin.
 
+#include <array>
 #include <utility>
 
 #include "ledger/records.pb.h"
@@ -9,8 +10,26 @@
 
 namespace stackbond {
 
-// The operator's fields of a record. The bindings have their own version, because a gateway knows only them.
-enum class FieldGroup { settings, bindings };
+// The operator's fields of a record that change independently. The stored origins have this order. The rates and the
+// routed prefixes count with the values that they have after a CoA, so its start and its end are no changes.
+enum class FieldGroup {
+  address,
+  routed_prefixes,
+  identity,
+  public_key,
+  next_public_key,
+  enrolment,
+  suspension,
+  down_rate,
+  up_rate
+};
+
+// A gateway knows only these.
+inline constexpr std::array binding_groups{FieldGroup::address, FieldGroup::routed_prefixes};
+inline constexpr std::array setting_groups{FieldGroup::identity,  FieldGroup::public_key, FieldGroup::next_public_key,
+                                           FieldGroup::enrolment, FieldGroup::suspension, FieldGroup::down_rate,
+                                           FieldGroup::up_rate};
+inline constexpr size_t field_group_count = binding_groups.size() + setting_groups.size();
 
 // An epoch and a revision. Each restore raises every epoch, so the revisions of one epoch are those of one cluster.
 using RecordVersion = std::pair<uint32_t, Revision>;

@@ -52,7 +52,7 @@ class NoticeReader {
   // Returns whether those have changed since the previous call.
   bool take_route_change(TimePoint now);
   [[nodiscard]] size_t get_routed_prefix_count() const { return routed_prefix_count_; }
-  // Sets the routed_prefixes, prefix_override and notice_revision of `cached`, for a restore of the ledger.
+  // Sets the routed_prefixes, prefix_override, binding_origins and notice_revision of `cached`, for a restore.
   void export_routed_prefixes(management::CachedRecord& cached) const;
 
  private:
@@ -81,6 +81,7 @@ class NoticeReader {
   void read_updates(size_t& budget);
   void read_entry(KeyValue entry, bool is_snapshot);
   void update_routes(BundleId bundle_id, const ledger::BundleRecord& record);
+  void update_origins(BundleId bundle_id, const ledger::BundleRecord& record);
   [[nodiscard]] bool needs_host_route(uint32_t ipv4_address) const;
 
   ShardId shard_id_;
@@ -100,6 +101,8 @@ class NoticeReader {
   std::map<BundleId, SubscriberRoutes> routes_;
   // The serialized radius.CoaOverride of each bundle whose routed prefixes a CoA has set.
   std::map<BundleId, std::string> prefix_overrides_;
+  // The values of CachedRecord.binding_origins that are not empty.
+  absl::btree_map<BundleId, std::string> binding_origins_;
   std::multimap<BundleId, NestedPrefix> nested_prefixes_;
   size_t routed_prefix_count_ = 0;
   bool has_route_change_ = false;

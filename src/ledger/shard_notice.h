@@ -26,6 +26,7 @@ inline Transaction::Write make_notice(BundleId bundle_id, const ledger::BundleRe
   // A restore must know that the prefixes are temporary.
   if (const auto& coa = record.radius_state().coa(); !coa.settings().routed_prefixes().empty())
     *notice.mutable_radius_state()->mutable_coa() = coa;
+  *notice.mutable_binding_origins() = record.binding_origins();
   notice.set_gateway_id(record.gateway_id());
   notice.set_epoch(record.epoch());
   notice.set_owner_id(record.owner_id());

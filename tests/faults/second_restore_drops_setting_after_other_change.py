@@ -6,7 +6,7 @@ An old backup was restored by mistake, and the subscriber gets a rate plan befor
 """
 
 from fixture.restore import restore_ledger
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.second_restore import create_group_from_old_backup
 
 
@@ -18,4 +18,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(True, group.read_subscribers()["farm"]["suspended"])
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

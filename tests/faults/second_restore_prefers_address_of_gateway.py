@@ -6,7 +6,7 @@ server runs too.
 """
 
 from fixture.restore import connect_site
-from fixture.runner import IS_CONTROL, Expected, compare_values, run_test
+from fixture.runner import IS_CONTROL, compare_values, run_test
 from fixture.second_restore import create_group_from_old_backup
 
 ADDRESS = "100.64.0.100"
@@ -22,4 +22,4 @@ def check_promise() -> tuple[bool, str]:
     return compare_values(ADDRESS, group.read_subscribers()["farm"]["address"])
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -5,7 +5,10 @@
 #include "ctl/record_origin.h"
 #include "ctl/setup/lineage.h"
 #include "ctl/setup/member_records.h"
+#include "gateway/notice_reader.h"
 #include "ledger/keys.h"
+#include "ledger/shard_notice.h"
+#include "tests/support/memory_store.h"
 
 namespace stackbond {
 namespace {
@@ -80,11 +83,100 @@ TEST_F(SecondRestoreTest, KeepsTheOrderAcrossFurtherRestores) {
   }
 }
 
-TEST_F(SecondRestoreTest, KeepsARecordThatChangedAfterTheFirstRestore) {
+TEST_F(SecondRestoreTest, TakesTheLatestVersionOfEachSetting) {
+  ledger::BundleRecord newer = make_subscriber(/*is_suspended=*/true);
+  newer.set_public_key("replaced");
+  newer.set_next_public_key("replaced too");
+  newer.set_down_rate_kbps(100);
+  newer.set_up_rate_kbps(200);
   record_.set_public_key("enrolled");
-  record_ = restore_subscriber(newer_backup_, make_member_copy(record_));
-  EXPECT_FALSE(record_.is_suspended());
+  record_.set_down_rate_kbps(300);
+  record_ = restore_subscriber(make_backup(newer, 20), make_member_copy(record_));
+  EXPECT_TRUE(record_.is_suspended());
   EXPECT_EQ(record_.public_key(), "enrolled");
+  EXPECT_EQ(record_.next_public_key(), "");
+  EXPECT_EQ(record_.down_rate_kbps(), 300);
+  EXPECT_EQ(record_.up_rate_kbps(), 200);
+}
+
+TEST_F(SecondRestoreTest, KeepsARevocationDespiteALaterRotationAndToken) {
+  ledger::BundleRecord newer = make_subscriber();
+  newer.set_public_key("replacement");
+  record_.set_next_public_key("next");
+  record_.mutable_enrolment()->set_secret_hash("hash");
+  record_.mutable_session()->set_id(9);
+  record_ = restore_subscriber(make_backup(newer, 20), make_member_copy(record_));
+  EXPECT_EQ(record_.public_key(), "replacement");
+  EXPECT_EQ(record_.next_public_key(), "next");
+  EXPECT_EQ(record_.enrolment().secret_hash(), "hash");
+  EXPECT_FALSE(record_.has_session());
+}
+
+TEST_F(SecondRestoreTest, KeepsARemovalDespiteALaterAddressAndRate) {
+  ledger::BundleRecord removed = make_subscriber();
+  mark_removed(removed);
+  record_.set_ipv4_address(new_address);
+  record_.set_down_rate_kbps(300);
+  record_ = restore_subscriber(make_backup(removed, 20), make_member_copy(record_));
+  EXPECT_TRUE(record_.is_removed());
+  EXPECT_EQ(record_.ipv4_address(), 0);
+}
+
+TEST_F(SecondRestoreTest, TakesTheRadiusAnswerWithASettingAndIgnoresCoas) {
+  const auto apply_coa = [](ledger::BundleRecord& record, uint32_t rate_kbps) {
+    radius::CoaOverride& coa = *record.mutable_radius_state()->mutable_coa();
+    coa.mutable_base()->set_down_rate_kbps(record.down_rate_kbps());
+    coa.mutable_settings()->set_down_rate_kbps(rate_kbps);
+    record.set_down_rate_kbps(rate_kbps);
+  };
+  ledger::BundleRecord newer = make_subscriber(/*is_suspended=*/true);
+  newer.mutable_radius_state()->mutable_answer()->set_is_suspended(true);
+  newer.set_down_rate_kbps(100);
+  apply_coa(newer, 900);
+  record_.mutable_radius_state()->mutable_answer()->set_up_rate_kbps(200);
+  record_.set_up_rate_kbps(200);
+  apply_coa(record_, 800);
+  record_ = restore_subscriber(make_backup(newer, 20), make_member_copy(record_));
+  EXPECT_EQ(record_.down_rate_kbps(), 100);
+  EXPECT_FALSE(record_.radius_state().has_coa());
+  EXPECT_TRUE(record_.radius_state().answer().is_suspended());
+  EXPECT_EQ(record_.radius_state().answer().up_rate_kbps(), 200);
+}
+
+TEST_F(SecondRestoreTest, CombinesALaterPrefixWithTheBackupsAddressUnlessThatIsInUse) {
+  const Backup backup = make_backup(make_subscriber(/*is_suspended=*/false, new_address), 20);
+  record_.add_routed_prefixes("203.0.113.0/28");
+  GroupKnowledge knowledge = make_member_copy(record_, 9);
+  record_ = restore_subscriber(backup, knowledge);
+  EXPECT_EQ(record_.ipv4_address(), new_address);
+  EXPECT_THAT(record_.routed_prefixes(), ElementsAre("203.0.113.0/28"));
+
+  ledger::BundleRecord other = make_subscriber(/*is_suspended=*/false, new_address);
+  other.set_name("mill");
+  knowledge.records.emplace_back(make_member_copy(other, 8).records.front()).set_bundle_id(2);
+  EXPECT_EQ(restore_subscriber(backup, knowledge).ipv4_address(), 0);
+}
+
+TEST_F(SecondRestoreTest, OrdersAGatewaysBindingsByTheOriginsInItsNotices) {
+  ledger::BundleRecord newer = make_subscriber(/*is_suspended=*/false, new_address);
+  newer.add_routed_prefixes("203.0.113.0/28");
+  MemoryStore store;
+  const std::vector<PoolBlock> blocks;
+  NoticeReader reader(store, ShardId{4}, blocks);
+  record_.set_gateway_id(4);
+  for (const uint32_t address : {old_address, old_address + 1, old_address}) {
+    const bool is_changed = address != record_.ipv4_address();
+    record_.set_ipv4_address(address);
+    clear_outdated_origins(record_);
+    store.apply_transaction({.writes = {make_notice(BundleId{1}, record_)}});
+    store.run_callbacks();
+    GroupKnowledge knowledge;
+    add_gateway_copy(record_.epoch(), address, 0, knowledge);
+    reader.export_routed_prefixes(knowledge.records.back());
+    const ledger::BundleRecord restored = restore_subscriber(make_backup(newer, 20), knowledge);
+    EXPECT_EQ(restored.ipv4_address(), is_changed ? address : new_address);
+    EXPECT_THAT(restored.routed_prefixes(), ElementsAre("203.0.113.0/28"));
+  }
 }
 
 TEST_F(SecondRestoreTest, KeepsAReturnToTheRestoredValues) {

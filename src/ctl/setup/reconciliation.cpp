@@ -5,13 +5,13 @@
 
 #include <algorithm>
 
-#include "ctl/coa_override.h"
 #include "ctl/ledger_client.h"
 #include "ctl/prefix_range.h"
 #include "ctl/provisioning_keys.h"
 #include "ctl/radius_records.h"
 #include "ctl/record_editor.h"
 #include "ctl/record_origin.h"
+#include "ctl/setup/field_replacement.h"
 #include "ctl/setup/lineage.h"
 #include "ctl/setup/outage_policy_restore.h"
 #include "ledger/account_record.h"
@@ -39,10 +39,9 @@ constexpr int64_t fast_skip_duration_s = std::chrono::days(2) / 1s;
 // In ascending order of trust.
 enum class Source { backup, fence, gateway, server };
 
-// The whole record that has the highest version of a FieldGroup.
-struct LatestCopy {
+// The copy of a record that provides a FieldGroup.
+struct FieldSource {
   RecordVersion version;
-  ledger::BundleRecord record;
   // Null for the backup's record.
   const management::CachedRecord* cached = nullptr;
 };
@@ -53,6 +52,7 @@ struct MergedRecord {
   Source source = Source::backup;
   Revision revision = 0;
   // The latest copy with a revision that shows the bindings of `record`, or null if none is newer than the backup.
+  // Valid until apply_latest_copies().
   const management::CachedRecord* binding_copy = nullptr;
   uint32_t highest_epoch = 0;
   // Among the running processes' copies, apart from epoch 0 and those of fences.
@@ -64,11 +64,11 @@ struct MergedRecord {
   // This shows that the running processes have used the backup's cluster.
   bool has_copy_of_backup_epoch = false;
   bool has_traffic = false;
-  // Those of `record`.
-  RecordVersion settings_version;
-  RecordVersion bindings_version;
-  LatestCopy latest_settings;
-  LatestCopy latest_bindings;
+  // By FieldGroup: those of `record`, and those with the highest version among the whole copies.
+  std::array<FieldSource, field_group_count> field_sources;
+  std::array<FieldSource, field_group_count> latest_sources;
+
+  FieldSource& get_field_source(FieldGroup group) { return field_sources.at(static_cast<size_t>(group)); }
 
   // This does not prove a removal: an earlier restore may have cleared the address.
   [[nodiscard]] bool has_stale_bindings() const { return unbound_epoch > record.epoch(); }
@@ -86,17 +86,12 @@ LedgerContents extract_prefix(LedgerContents& contents, std::string_view prefix)
 
 bool is_from_gateway(const management::CachedRecord& cached) { return cached.revision() == 0; }
 
-Source get_source(const management::CachedRecord* cached) {
-  if (cached == nullptr) return Source::backup;
-  return cached->is_from_fence() ? Source::fence : Source::server;
-}
-
 void update_latest_copies(MergedRecord& merged, const ledger::BundleRecord& record, Revision revision,
                           const management::CachedRecord* cached) {
-  for (const FieldGroup group : {FieldGroup::settings, FieldGroup::bindings}) {
-    LatestCopy& latest = group == FieldGroup::settings ? merged.latest_settings : merged.latest_bindings;
-    const RecordVersion version = get_field_version(record, group, revision);
-    if (version > latest.version) latest = {version, record, cached};
+  for (size_t index = 0; index < field_group_count; ++index) {
+    FieldSource& latest = merged.latest_sources.at(index);
+    const RecordVersion version = get_field_version(record, static_cast<FieldGroup>(index), revision);
+    if (version > latest.version) latest = {version, cached};
   }
 }
 
@@ -107,19 +102,9 @@ void merge_server_record(MergedRecord& merged, const ledger::BundleRecord& recor
   const auto order = std::pair(record.epoch(), cached.revision()) <=> std::pair(merged.record.epoch(), merged.revision);
   if (std::is_lt(order) || (std::is_eq(order) && merged.source != Source::fence)) return;
   merged.record = record;
-  merged.source = get_source(&cached);
+  merged.source = cached.is_from_fence() ? Source::fence : Source::server;
   merged.revision = cached.revision();
   merged.binding_copy = &cached;
-}
-
-void replace_addresses(ledger::BundleRecord& record, const ledger::BundleRecord& source) {
-  auto& quarantined = *record.mutable_quarantined_bindings();
-  const std::string address = IpAddress::from_ipv4(source.ipv4_address()).to_string();
-  quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), address), quarantined.end());
-  if (record.ipv4_address() != 0 && record.ipv4_address() != source.ipv4_address())
-    record.add_quarantined_bindings(IpAddress::from_ipv4(record.ipv4_address()).to_string());
-  record.set_ipv4_address(source.ipv4_address());
-  record.set_ipv6_prefix(source.ipv6_prefix());
 }
 
 void merge_gateway_record(MergedRecord& merged, const ledger::BundleRecord& fenced) {
@@ -144,27 +129,6 @@ struct PrefixVersion {
   }
 };
 
-void replace_routed_prefixes(ledger::BundleRecord& record, const management::CachedRecord& cached) {
-  // The notices of earlier versions omit the CoA.
-  if (cached.prefix_override().empty() && std::ranges::equal(record.routed_prefixes(), cached.routed_prefixes()))
-    return;
-  auto& quarantined = *record.mutable_quarantined_bindings();
-  for (const std::string& prefix : list_held_prefixes(record)) record.add_quarantined_bindings(prefix);
-  *record.mutable_routed_prefixes() = cached.routed_prefixes();
-  if (record.radius_state().has_coa())
-    end_overrides({.routed_prefixes = std::vector<IpPrefix>()}, *record.mutable_radius_state());
-  if (!cached.prefix_override().empty()) {
-    const auto cached_coa = parse_ledger_record<radius::CoaOverride>({"", cached.prefix_override()});
-    radius::CoaOverride& coa = *record.mutable_radius_state()->mutable_coa();
-    if (!coa.has_settings()) coa.set_session_id(cached_coa.session_id());
-    coa.set_is_expired(coa.is_expired() || cached_coa.is_expired());
-    *coa.mutable_settings()->mutable_routed_prefixes() = cached_coa.settings().routed_prefixes();
-    *coa.mutable_base()->mutable_routed_prefixes() = cached_coa.base().routed_prefixes();
-  }
-  for (const std::string& prefix : list_held_prefixes(record))
-    quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), prefix), quarantined.end());
-}
-
 // Call this after every merge_server_record(), and before merge_gateway_record() changes the epochs.
 void merge_gateway_prefixes(std::map<uint32_t, MergedRecord>& records, const GroupKnowledge& knowledge) {
   std::map<uint32_t, PrefixVersion> versions;
@@ -179,62 +143,38 @@ void merge_gateway_prefixes(std::map<uint32_t, MergedRecord>& records, const Gro
     merged_version = version;
     merged.binding_copy = &cached;
     replace_routed_prefixes(merged.record, cached);
-  }
-}
-
-void replace_bindings(ledger::BundleRecord& record, const ledger::BundleRecord& source) {
-  if (source.is_removed()) mark_removed(record);
-  if (record.is_removed() || has_equal_fields(record, source, FieldGroup::bindings)) return;
-  // A session's acceptance names its addresses.
-  if (record.ipv4_address() != source.ipv4_address()) end_sessions(record);
-  replace_addresses(record, source);
-  if (source.gateway_id() != 0) record.set_gateway_id(source.gateway_id());
-  management::CachedRecord prefixes;
-  *prefixes.mutable_routed_prefixes() = source.routed_prefixes();
-  if (const auto& coa = source.radius_state().coa(); !coa.settings().routed_prefixes().empty())
-    prefixes.set_prefix_override(coa.SerializeAsString());
-  replace_routed_prefixes(record, prefixes);
-}
-
-// Returns the bindings of `record` that have a binding key, including the quarantined ones.
-std::set<std::string> list_reserved_bindings(ledger::BundleRecord record) {
-  mark_removed(record);
-  return {record.quarantined_bindings().begin(), record.quarantined_bindings().end()};
-}
-
-// Takes all of `source`, because sessions and RADIUS state depend on the settings. The owner of `record` may still
-// run, so it remains the one to fence, and its bindings enter the quarantine.
-void replace_record(ledger::BundleRecord& record, const ledger::BundleRecord& source) {
-  ledger::BundleRecord previous = std::exchange(record, source);
-  record.set_epoch(previous.epoch());
-  if (const uint32_t owner_id = previous.owner_id() != 0 ? previous.owner_id() : previous.fenced_owner_id()) {
-    record.set_fenced_owner_id(owner_id);
-    if (record.owner_id() != 0) record.set_owner_id(owner_id);
-  }
-  previous.clear_quarantined_bindings();
-  const std::set<std::string> reserved_bindings = list_reserved_bindings(record);
-  for (const std::string& binding : list_reserved_bindings(previous)) {
-    if (!reserved_bindings.contains(binding)) record.add_quarantined_bindings(binding);
+    if (cached.binding_origins().empty()) continue;
+    *merged.record.mutable_binding_origins() =
+        parse_ledger_record<ledger::BundleRecord>({"", cached.binding_origins()}).binding_origins();
   }
 }
 
 // The copy with the highest epoch can have older values than another one, if a restore wrote them.
 void apply_latest_copies(MergedRecord& merged) {
+  ledger::BundleRecord& record = merged.record;
   const Revision notice_revision = merged.binding_copy == nullptr ? 0 : merged.binding_copy->notice_revision();
-  LatestCopy bindings{
-      get_field_version(merged.record, FieldGroup::bindings, std::max(merged.revision, notice_revision)), merged.record,
-      merged.binding_copy};
-  if (merged.latest_bindings.version > bindings.version) bindings = merged.latest_bindings;
-  const LatestCopy& settings = merged.latest_settings;
-  if (settings.version > merged.settings_version &&
-      !has_equal_fields(merged.record, settings.record, FieldGroup::settings)) {
-    replace_record(merged.record, settings.record);
-    merged.source = get_source(settings.cached);
+  for (const FieldGroup group : binding_groups) {
+    merged.get_field_source(group) = {get_field_version(record, group, std::max(merged.revision, notice_revision)),
+                                      merged.binding_copy};
   }
-  replace_bindings(merged.record, bindings.record);
-  merged.settings_version = settings.version;
-  merged.bindings_version = bindings.version;
-  merged.binding_copy = bindings.cached;
+  const auto try_apply_latest = [&](FieldGroup group) {
+    const FieldSource& latest = merged.latest_sources.at(static_cast<size_t>(group));
+    if (latest.version <= merged.get_field_source(group).version) return false;
+    merged.get_field_source(group) = latest;
+    replace_fields(record,
+                   latest.cached == nullptr ? merged.backup_record
+                                            : parse_ledger_record<ledger::BundleRecord>({"", latest.cached->record()}),
+                   group);
+    return true;
+  };
+  const uint32_t epoch = record.epoch();
+  const bool was_removed = record.is_removed();
+  for (const FieldGroup group : setting_groups) try_apply_latest(group);
+  // A removal that a restore has inferred from a gateway's copy has the version of the address.
+  if (!try_apply_latest(FieldGroup::address) && was_removed) record.set_is_removed(true);
+  try_apply_latest(FieldGroup::routed_prefixes);
+  if (record.is_removed()) mark_removed(record);
+  record.set_epoch(epoch);
 }
 
 std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Revision backup_revision,
@@ -266,7 +206,8 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
     }
   }
   for (auto& [id, merged] : records) {
-    merged.settings_version = get_field_version(merged.record, FieldGroup::settings, merged.revision);
+    for (const FieldGroup group : setting_groups)
+      merged.get_field_source(group).version = get_field_version(merged.record, group, merged.revision);
     // No watch updates a fence's copy, and a suspended subscriber gets no new owner.
     if (merged.source == Source::fence && merged.record.epoch() < merged.highest_epoch)
       merged.record.clear_is_suspended();
@@ -283,7 +224,7 @@ std::vector<MergedRecord> merge_records(const LedgerContents& bundle_entries, Re
 
 // Puts the latest claims first. A binding has one subscriber at each revision, so of two copies that show it, the later
 // one is right, whether it is a server's or a gateway's.
-void sort_by_binding_version(std::vector<MergedRecord>& records, const GroupKnowledge& knowledge,
+void sort_by_binding_version(std::vector<MergedRecord>& records, FieldGroup group, const GroupKnowledge& knowledge,
                              uint64_t backup_generation) {
   uint64_t latest_generation = backup_generation;
   for (const management::CachedRecord& cached : knowledge.records)
@@ -294,8 +235,8 @@ void sort_by_binding_version(std::vector<MergedRecord>& records, const GroupKnow
                      std::max(cached->revision(), cached->notice_revision()));
   };
   std::ranges::sort(records, std::greater(), [&](const MergedRecord& merged) {
-    return std::tuple(!merged.has_stale_bindings(), get_version(merged.binding_copy), merged.source, merged.revision,
-                      merged.id);
+    const management::CachedRecord* cached = merged.field_sources.at(static_cast<size_t>(group)).cached;
+    return std::tuple(!merged.has_stale_bindings(), get_version(cached), merged.source, merged.revision, merged.id);
   });
 }
 
@@ -319,6 +260,11 @@ void release_bundle(MergedRecord& merged, uint32_t min_epoch) {
   if (record.owner_id() != 0) record.set_fenced_owner_id(record.owner_id());
   record.clear_owner_id();
   record.clear_owner_incarnation();
+}
+
+void store_origins(MergedRecord& merged) {
+  for (size_t index = 0; index < field_group_count; ++index)
+    set_origin(merged.record, static_cast<FieldGroup>(index), merged.field_sources.at(index).version);
 }
 
 LedgerContents select_entries(const LedgerContents& contents, const std::string& key_prefix) {
@@ -354,7 +300,7 @@ std::optional<std::string> claim_binding(const std::string& binding, const std::
   return holder == id_text ? std::nullopt : std::optional("the subscriber with id " + holder);
 }
 
-// Call this after every restore_bindings(): the quarantine of a binding that another subscriber uses has ended.
+// Call this after every try_restore_binding(): the quarantine of a binding that another subscriber uses has ended.
 void restore_quarantine(MergedRecord& merged, LedgerContents& contents) {
   const std::string id_text = std::to_string(to_underlying(merged.id));
   const auto is_reused = [&](const std::string& binding) {
@@ -365,23 +311,30 @@ void restore_quarantine(MergedRecord& merged, LedgerContents& contents) {
 }
 
 // An older record loses a binding that was freed and given to another subscriber since.
-void restore_bindings(MergedRecord& merged, Reconciliation& result) {
+bool try_restore_binding(const MergedRecord& merged, const std::string& binding, Reconciliation& result) {
+  const std::optional<std::string> holder =
+      claim_binding(binding, std::to_string(to_underlying(merged.id)), result.contents);
+  if (!holder) return true;
+  result.warnings.push_back(
+      fmt::format("subscriber {} has lost {}, which now belongs to {}", merged.record.name(), binding, *holder));
+  return false;
+}
+
+void restore_address(MergedRecord& merged, Reconciliation& result) {
   ledger::BundleRecord& record = merged.record;
-  const std::string id_text = std::to_string(to_underlying(merged.id));
-  const auto try_bind = [&](const std::string& binding) {
-    const std::optional<std::string> holder = claim_binding(binding, id_text, result.contents);
-    if (!holder) return true;
-    result.warnings.push_back(
-        fmt::format("subscriber {} has lost {}, which now belongs to {}", record.name(), binding, *holder));
-    return false;
-  };
-  if (record.ipv4_address() != 0 && !try_bind(IpAddress::from_ipv4(record.ipv4_address()).to_string())) {
-    record.clear_ipv4_address();
-    record.clear_ipv6_prefix();
-    record.clear_is_resigned();
-  }
+  if (record.ipv4_address() == 0 ||
+      try_restore_binding(merged, IpAddress::from_ipv4(record.ipv4_address()).to_string(), result))
+    return;
+  record.clear_ipv4_address();
+  record.clear_ipv6_prefix();
+  record.clear_is_resigned();
+}
+
+void restore_routed_prefixes(MergedRecord& merged, Reconciliation& result) {
+  ledger::BundleRecord& record = merged.record;
+  const auto is_lost = [&](const std::string& prefix) { return !try_restore_binding(merged, prefix, result); };
   const auto bind_prefixes = [&](auto& prefixes) {
-    prefixes.erase(std::remove_if(prefixes.begin(), prefixes.end(), std::not_fn(try_bind)), prefixes.end());
+    prefixes.erase(std::remove_if(prefixes.begin(), prefixes.end(), is_lost), prefixes.end());
   };
   bind_prefixes(*record.mutable_routed_prefixes());
   // These return to the subscriber when its CoA ends.
@@ -607,7 +560,8 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
                                 Revision backup_revision, const KeyRevisions& process_revisions) {
   std::vector<MergedRecord> records =
       merge_records(extract_prefix(contents, bundle_prefix), backup_revision, knowledge);
-  sort_by_binding_version(records, knowledge, read_lineage(contents).generation());
+  const uint64_t backup_generation = read_lineage(contents).generation();
+  sort_by_binding_version(records, FieldGroup::routed_prefixes, knowledge, backup_generation);
   for (const std::string_view index_prefix : {name_prefix, address_prefix, route_prefix})
     extract_prefix(contents, index_prefix);
   for (const std::string_view key : {rebalance_key, allocation_cursors_key, import_lock_key})
@@ -634,7 +588,7 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     if (merged.record.name().empty()) {
       merged.record.set_name(fmt::format("recovered-{}", to_underlying(merged.id)));
       merged.record.set_is_removed(merged.record.ipv4_address() == 0);
-      if (merged.record.is_removed()) merged.bindings_version = {merged.unbound_epoch, 0};
+      if (merged.record.is_removed()) merged.get_field_source(FieldGroup::address).version = {merged.unbound_epoch, 0};
       result.warnings.push_back(fmt::format("only a gateway knew subscriber {}: {}", merged.record.name(),
                                             merged.record.is_removed()
                                                 ? "it had no address, so it is removed and keeps its usage"
@@ -644,6 +598,8 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     }
   }
   restore_names(records, result.contents);
+  for (MergedRecord& merged : records) restore_routed_prefixes(merged, result);
+  sort_by_binding_version(records, FieldGroup::address, knowledge, backup_generation);
   for (MergedRecord& merged : records) {
     if (merged.has_stale_bindings() && !merged.record.is_removed()) {
       result.warnings.push_back(fmt::format(
@@ -655,15 +611,14 @@ Reconciliation reconcile_backup(LedgerContents contents, const GroupKnowledge& k
     if (knowledge.are_all_servers_stopped || stopped_server_ids.contains(merged.record.fenced_owner_id()) ||
         has_removed_owner_left(merged, removed_processes))
       merged.record.clear_fenced_owner_id();
-    restore_bindings(merged, result);
+    restore_address(merged, result);
   }
   for (MergedRecord& merged : records) restore_quarantine(merged, result.contents);
   match_pools(records, result);
   check_shard_pools(records, result);
   restore_last_identifier(records, knowledge.is_complete, stamp, result.contents);
   for (MergedRecord& merged : records) {
-    set_origin(merged.record, FieldGroup::settings, merged.settings_version);
-    set_origin(merged.record, FieldGroup::bindings, merged.bindings_version);
+    store_origins(merged);
     result.contents[make_bundle_key(merged.id)] = merged.record.SerializeAsString();
     const Transaction::Write notice = make_notice(merged.id, merged.record);
     result.contents[notice.key] = notice.value.value_or("");
