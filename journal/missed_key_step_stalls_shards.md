@@ -3,12 +3,18 @@
 **Found by.** A model that wrote none of the code.
 
 **Symptom.** One of three hosts missed step 1, and the others went on to step 2. 3 of 8 sites carried nothing for the recorded 27 s.
+The shards that did move lost their standby several times a second.
 
-**Attempt.** The fix for [reset connections](reset_connections_stall_shards.md) left the stall unchanged. The bug is open.
+**Cause.** The others still read that host's messages, and it could not read theirs. Its gateway reconnected after each unreadable
+answer, and the first heartbeat of each connection renewed its leases. No witness reported it as silent, so no gateway took over a shard
+whose standby it had removed. Its offers were read too, and each displaced a working standby. A run passed if the servers read the new file
+so long before the gateways that all shards were handed over. The earlier guess, that streams outlive a key change, was wrong.
 
-**Suspected cause.** Established streams outlive a key change, so the holder may keep its witnesses and its standby, while no other
-server can open a trunk to it. This is not confirmed.
+**Fix.** After an unreadable answer, a gateway's heartbeats to that server name no shard until an answer is readable. It makes no offer
+while more servers are unreadable than responsive, unless it is the named standby. The quorum rules and the messages are unchanged:
+for the lease, such a heartbeat equals a lost one.
 
-**Untried fix.** Close a stream whose peer does not accept the new primary key, so that the holder loses those votes too.
+**Cost.** The first grant after the key arrives is one heartbeat later. A gateway that can read at least half of the servers still makes offers.
 
-**Test.** `tests/faults/missed_key_step_stalls_shards.py`, which is expected to fail.
+**Tests.** `MinorityHolderTest.IsReplacedIfItLacksThePrimaryKey` and `DisplacesNoStandbyUntilItHasThePrimaryKey`;
+`tests/faults/missed_key_step_stalls_shards.py`.

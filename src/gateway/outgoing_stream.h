@@ -25,7 +25,8 @@ class OutgoingStream {
   void handle_data(ByteView data) {
     receive_time_ = context_.now;
     const bool was_ready = stream_.is_ready();
-    if (!stream_.handle_data(data, handle_message_)) return close();
+    has_invalid_data_ = !stream_.handle_data(data, handle_message_);
+    if (has_invalid_data_) return close();
     if (!was_ready && stream_.is_ready()) stream_.send_message(first_message_);
   }
 
@@ -38,6 +39,8 @@ class OutgoingStream {
   }
 
   [[nodiscard]] bool is_closed() const { return stream_id_ == StreamId{}; }
+  // Returns whether received data has closed the connection, such as a message under an unknown group key.
+  [[nodiscard]] bool has_invalid_data() const { return has_invalid_data_; }
   // Returns the time of the latest data, or of the construction.
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
 
@@ -48,6 +51,7 @@ class OutgoingStream {
   Bytes first_message_;
   std::function<bool(ByteView)> handle_message_;
   TimePoint receive_time_;
+  bool has_invalid_data_ = false;
 };
 
 }  // namespace stackbond

@@ -25,6 +25,8 @@ struct ShardState {
   }
   // Returns when this gateway should offer to be the standby.
   [[nodiscard]] TimePoint get_offer_time() const {
+    // The holder may read the offer and remove its standby for a gateway that cannot replicate.
+    if (context.witnesses.lacks_primary_key()) return no_deadline;
     if (holder_silence_time == no_deadline || context.is_stopping)
       return std::max(min_offer_time, get_planned_offer_time());
     return std::max(min_offer_time, std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time()));

@@ -61,6 +61,11 @@ bool WitnessLinks::is_superseded(ShardId shard_id, Incarnation tenure) const {
   });
 }
 
+bool WitnessLinks::lacks_primary_key() const {
+  return std::ranges::count_if(links_, [](const auto& entry) { return entry.second.is_answer_unreadable; }) >
+         std::ssize(responsive_ids_);
+}
+
 void WitnessLinks::update_responsive_ids() {
   ++vote_version_;
   responsive_ids_.clear();
@@ -79,6 +84,7 @@ void WitnessLinks::maintain_connection(Link& link, const SocketAddress& address)
       context_.health.measure_silence(link.stream->get_receive_time()) < witness_link_timeout) {
     return;
   }
+  if (link.stream && link.stream->has_invalid_data()) link.is_answer_unreadable = true;
   link.answered_time = distant_past;
   link.unanswered_count = 1;
   link.stream = std::make_unique<OutgoingStream>(
@@ -108,6 +114,8 @@ void WitnessLinks::select_count_keepers() {
 Bytes WitnessLinks::make_heartbeat(const Link& link) const {
   witness::Heartbeat heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), sender_,
                                link.is_count_keeper};
+  // The server may still read the heartbeat. A grant that this thread cannot read would only prevent a takeover.
+  if (link.is_answer_unreadable) return witness::Records::encode_message(heartbeat);
   for (const auto& [shard_id, entry] : held_shards_) {
     const auto& [shard, accounted_time] = entry;
     heartbeat.shards.emplace_back(shard).accounted_unix_ms =
@@ -120,6 +128,7 @@ void WitnessLinks::handle_answer(Link& link, const witness::Answer& answer) {
   if (link.answered_time == distant_past && link.is_count_keeper) ++keeper_version_;
   link.answered_time = std::min(TimePoint(Duration(answer.send_time)), context_.now);
   --link.unanswered_count;
+  link.is_answer_unreadable = false;
   ++vote_version_;
   std::map<ShardId, Vote> previous_votes = std::exchange(link.votes, {});
   for (const witness::Vote& vote : answer.votes) {

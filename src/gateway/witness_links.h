@@ -44,6 +44,8 @@ class WitnessLinks {
   [[nodiscard]] bool has_silence_report() const { return has_silence_report_; }
   // Rises when the results of those four functions may have changed.
   [[nodiscard]] uint64_t get_vote_version() const { return vote_version_; }
+  // Returns whether more servers send unreadable answers than valid ones, as after a missed step of a key change.
+  [[nodiscard]] bool lacks_primary_key() const;
 
   // A few witnesses, the *count keepers*, receive the thread's witness::Counts.
   void send_message(ByteView message);
@@ -60,6 +62,8 @@ class WitnessLinks {
     TimePoint answered_time = distant_past;
     int unanswered_count = 0;
     bool is_count_keeper = false;
+    // Describes the latest answer on any stream.
+    bool is_answer_unreadable = false;
     std::map<ShardId, Vote> votes;
     // For each shard, the latest tenure of this thread for which the server has voted.
     std::map<ShardId, Incarnation> granted_tenures;

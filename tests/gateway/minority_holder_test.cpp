@@ -20,6 +20,10 @@ class MinorityHolderTest : public testing::Test {
     record.set_is_evicted(true);
     group.store.write_key(make_member_key(server_id), record.SerializeAsString());
   }
+  // `nodes` then read the messages of all nodes, and the others cannot read theirs.
+  static void change_primary_key(std::initializer_list<GatewayGroup::Node*> nodes) {
+    for (GatewayGroup::Node* node : nodes) node->options.group_key.set_keys({Key{2}, Key{1}});
+  }
   [[nodiscard]] std::string_view get_standby_role() const { return standby.gateway->get_role_name(ShardId{1}); }
 
   GatewayGroup group;
@@ -61,6 +65,30 @@ TEST_F(MinorityHolderTest, WaitsForALateSuccessorIfItReachesOnlyAnEvictedServer)
   standby.is_paused = false;
   group.run_for(1500ms);
   EXPECT_EQ(get_standby_role(), "holder");
+}
+
+TEST_F(MinorityHolderTest, IsReplacedIfItLacksThePrimaryKey) {
+  change_primary_key({&standby, &first_server, &second_server, &third_server});
+  group.run_for(200ms);
+  // A holder with trunks would remove the silent standby itself.
+  ledger::ShardRecord record = group.read_shard();
+  record.clear_standby_id();
+  group.store.write_key(make_shard_key(ShardId{1}), record.SerializeAsString());
+  group.run_for(1s);
+  EXPECT_EQ(get_standby_role(), "holder");
+}
+
+TEST_F(MinorityHolderTest, DisplacesNoStandbyUntilItHasThePrimaryKey) {
+  GatewayGroup::Node& third_gateway = group.start_gateway(3);
+  change_primary_key({&standby, &third_gateway, &second_server, &third_server});
+  group.run_for(5s);
+  for (int step = 0; step < 100; ++step) {
+    group.run_for(50ms);
+    ASSERT_THAT(group.read_shard().standby_id(), testing::AnyOf(2U, 3U));
+  }
+  change_primary_key({&holder, &first_server});
+  group.run_for(2s);
+  EXPECT_EQ(group.read_shard().standby_id(), 1U);
 }
 
 }  // namespace
