@@ -14,8 +14,8 @@ class NextHopSelector {
   explicit NextHopSelector(const IpAddress& local_address);
 
   // Returns a global address of the interface, or nothing if it has a usable link-local one. It does not wait for the
-  // RTNL lock.
-  [[nodiscard]] std::optional<IpAddress> find_global_address() const;
+  // RTNL lock. It prefers `current_address` while the host has it, because the routers may not reach a newer one.
+  [[nodiscard]] std::optional<IpAddress> find_global_address(const std::optional<IpAddress>& current_address) const;
 
  private:
   std::string interface_name_;

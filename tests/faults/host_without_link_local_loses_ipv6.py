@@ -7,6 +7,6 @@ systemd-networkd's LinkLocalAddressing=no. Its BIRD restarts, and the flows star
 """
 
 from fixture.missing_link_local import check_downstream_ipv6
-from fixture.runner import run_test
+from fixture.runner import IS_CONTROL, run_test
 
-run_test(lambda: check_downstream_ipv6(is_address_added_later=False))
+run_test(lambda: check_downstream_ipv6(has_link_local_address=IS_CONTROL))

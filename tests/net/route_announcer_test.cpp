@@ -108,7 +108,9 @@ TEST_F(RouteAnnouncerTest, Ipv6RoutesHaveAGlobalSourceOnlyWithoutALinkLocalAddre
                            {"ip address add fd00::1/64 dev eth0 nodad", "src fd00::1 "},
                            {"ip address add fe80::2/64 dev eth0 nodad", ""},
                            {"ip address delete fe80::2/64 dev eth0", "src fd00::1 "},
-                           {"ip address delete fd00::1/64 dev eth0", ""}}) {
+                           {"ip address add fd02::1/64 dev eth0 nodad", "src fd00::1 "},
+                           {"ip address delete fd00::1/64 dev eth0", "src fd02::1 "},
+                           {"ip address delete fd02::1/64 dev eth0", ""}}) {
     ASSERT_EQ(run_shell_command(step.first), 0);
     const std::string check_command =
         std::string("test $(ip -6 route show table all | grep -c 'static ") + step.second + "metric') = 2";
