@@ -124,6 +124,21 @@ TEST_F(PolicyRoutingTest, PrefersTheResolvedOneOfTwoIpv6RoutersWithTheSameMetric
   }
 }
 
+TEST_F(PolicyRoutingTest, SolicitsAnUnresolvedIpv6RouterAndSelectsItByItsPreference) {
+  lab::write_text_file("/proc/sys/net/ipv6/conf/all/forwarding", "1");
+  run_ip(R"(nexthop add id 2 via fe80::2 dev wan0
+            route append ::/0 nhid 2 pref high
+            neighbour replace fe80::1 dev wan0 lladdr 02:00:00:00:00:01 nud stale)");
+  PolicyRouting routing(config_, if_nametoindex("bond"));
+  const std::string route_command = "route get 2001:db8:1::1 from 2001:db8::2";
+  const TimePoint deadline = routing.poll(TimePoint());
+  EXPECT_THAT(run_ip(route_command), HasSubstr("via fe80::1"));
+  EXPECT_THAT(run_ip("neighbour show dev wan0"), HasSubstr("fe80::2"));
+  run_ip("neighbour replace fe80::2 dev wan0 lladdr 02:00:00:00:00:02 nud stale");
+  routing.poll(deadline);
+  EXPECT_THAT(run_ip(route_command), HasSubstr("via fe80::2"));
+}
+
 TEST_F(PolicyRoutingTest, KeepsThePreferredSourceOfARouteIfItIsTheUplinksAddress) {
   run_ip("address add 10.1.0.2/32 dev wan0\nroute replace default via 192.168.0.1 src 10.1.0.2 metric 100");
   PolicyRouting routing(config_, if_nametoindex("bond"));

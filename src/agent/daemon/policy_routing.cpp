@@ -6,6 +6,7 @@
 #include <deque>
 #include <fstream>
 #include <map>
+#include <tuple>
 
 #include "agent/daemon/uplink_state.h"
 
@@ -38,6 +39,16 @@ std::set<KernelHop> find_equivalent_routers(const std::vector<KernelRoute>& main
     if (routers.size() > 1) equivalent_routers.merge(routers);
   }
   return equivalent_routers;
+}
+
+// A replaced modem's route stays for its lifetime, and with IPv6 forwarding on the kernel does not skip it.
+void sort_ipv6_default_routes(const std::set<KernelHop>& unresolved_routers, std::vector<KernelRoute>& main_routes) {
+  const auto default_routes = std::ranges::stable_partition(
+      main_routes, [](const KernelRoute& route) { return !is_default_route(route, /*is_ipv4=*/false); });
+  std::ranges::stable_sort(default_routes, {}, [&](const KernelRoute& route) {
+    return std::tuple(unresolved_routers.contains({route.interface_index, route.gateway}), route.metric,
+                      -route.router_preference);
+  });
 }
 
 // Prefers the channel's `gateway`, then the main table, and then the `gateway` of another channel of the interface.
@@ -290,11 +301,7 @@ void PolicyRouting::refresh_tables() {
     });
     equivalent_routers_ = find_equivalent_routers(main_routes);
     unresolved_routers_ = find_unresolved_routers();
-    // A replaced modem's route stays for its lifetime, and with IPv6 forwarding on the kernel does not skip it.
-    std::stable_partition(main_routes.begin(), main_routes.end(), [this](const KernelRoute& route) {
-      return !is_default_route(route, /*is_ipv4=*/false) ||
-             !unresolved_routers_.contains({route.interface_index, route.gateway});
-    });
+    sort_ipv6_default_routes(unresolved_routers_, main_routes);
     Entries entries;
     for (const bool is_ipv4 : {true, false}) plan_tables(main_routes, is_ipv4, entries);
     install_entries(std::move(entries));
@@ -314,6 +321,10 @@ TimePoint PolicyRouting::poll(TimePoint now) {
   next_router_check_time_ = now + router_check_interval;
   failure_log_.run_step([this] {
     if (find_unresolved_routers() != unresolved_routers_) refresh_tables();
+    // No packet goes to these routers, so the kernel would not notice their return before their next advertisement.
+    for (const KernelHop& router : unresolved_routers_) {
+      if (router.gateway) tables_.resolve_ipv6_neighbour(router.interface_index, *router.gateway);
+    }
   });
   return next_router_check_time_;
 }

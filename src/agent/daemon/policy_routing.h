@@ -24,8 +24,8 @@ class PolicyRouting {
   [[nodiscard]] int get_descriptor() const { return monitor_.get_descriptor(); }
   // A step that fails is logged and skipped.
   void refresh_tables();
-  // Refreshes the tables if one of an uplink's equivalent IPv6 routers has changed its reachability. Returns the next
-  // deadline.
+  // Refreshes the tables if one of an uplink's equivalent IPv6 routers has changed its reachability, and solicits the
+  // unreachable ones. Returns the next deadline.
   TimePoint poll(TimePoint now);
   // While enabled, the main table has a last default route through one uplink that has the key `gateway`.
   void set_fallback_enabled(bool is_enabled);

@@ -1,6 +1,7 @@
 #include "agent/daemon/routing_tables.h"
 
 #include <linux/fib_rules.h>
+#include <linux/icmpv6.h>
 #include <linux/neighbour.h>
 
 #include <cerrno>
@@ -47,6 +48,13 @@ void append_next_hops(KernelRoute route, ByteView next_hops, std::vector<KernelR
   }
 }
 
+int read_router_preference(const nlmsghdr* message) {
+  const ByteView attribute = find_attribute<rtmsg>(message, RTA_PREF);
+  if (attribute.empty()) return 0;
+  if (attribute[0] == ICMPV6_ROUTER_PREF_LOW) return -1;
+  return attribute[0] == ICMPV6_ROUTER_PREF_HIGH ? 1 : 0;
+}
+
 int append_route(const nlmsghdr* message, void* output) {
   auto& routes = *static_cast<std::vector<KernelRoute>*>(output);
   const auto& header = get_header<rtmsg>(message);
@@ -61,6 +69,7 @@ int append_route(const nlmsghdr* message, void* output) {
   read_attribute(find_attribute<rtmsg>(message, RTA_TABLE), route.table_id);
   read_attribute(find_attribute<rtmsg>(message, RTA_PRIORITY), route.metric);
   if (header.rtm_type == RTN_UNICAST) read_attribute(find_attribute<rtmsg>(message, RTA_OIF), route.interface_index);
+  route.router_preference = read_router_preference(message);
   route.is_unreachable = header.rtm_type == RTN_UNREACHABLE;
   route.gateway = read_gateway(find_attribute<rtmsg>(message, RTA_GATEWAY), find_attribute<rtmsg>(message, RTA_VIA));
   if (const ByteView source = find_attribute<rtmsg>(message, RTA_PREFSRC); !source.empty())
@@ -121,6 +130,14 @@ std::set<KernelHop> RoutingTables::list_resolved_ipv6_neighbours() {
   const NetlinkRequest request(RTM_GETNEIGH, NLM_F_DUMP, ndmsg{.ndm_family = AF_INET6});
   exchange_request(request.get_message(), "cannot list the neighbours", insert_resolved_neighbour, &neighbours);
   return neighbours;
+}
+
+void RoutingTables::resolve_ipv6_neighbour(unsigned interface_index, const IpAddress& address) {
+  NetlinkRequest request(
+      RTM_NEWNEIGH, NLM_F_ACK | NLM_F_CREATE,
+      ndmsg{.ndm_family = AF_INET6, .ndm_ifindex = static_cast<int>(interface_index), .ndm_flags = NTF_USE});
+  request.add_address(NDA_DST, address);
+  exchange_request(request.get_message(), "cannot resolve the neighbour " + address.to_string());
 }
 
 bool RoutingTables::add_entry(const KernelRoute& route) { return change_route(RTM_NEWROUTE, route); }

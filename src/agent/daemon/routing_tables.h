@@ -29,6 +29,8 @@ struct KernelRoute {
   bool is_unreachable = false;
   // The source address of a socket that is bound to none.
   std::optional<IpAddress> preferred_source;
+  // In a listed IPv6 route, the router preference of RFC 4191: -1 is low, and 1 is high.
+  int router_preference = 0;
 
   friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
 };
@@ -66,6 +68,8 @@ class RoutingTables {
   std::vector<KernelRoute> list_routes();
   // Lists the IPv6 neighbours that have a link-layer address. The kernel clears that of an unreachable one.
   std::set<KernelHop> list_resolved_ipv6_neighbours();
+  // Starts the address resolution of `address`, as a packet to it would.
+  void resolve_ipv6_neighbour(unsigned interface_index, const IpAddress& address);
   // Each returns false if the entry already exists, or if there is none to remove.
   bool add_entry(const KernelRoute& route);
   bool remove_entry(const KernelRoute& route);
