@@ -50,6 +50,13 @@ TEST_F(DeliveryPacerTest, DelaysNeitherTcpNorASteadyGigabit) {
   EXPECT_EQ(written_count, added_count);
 }
 
+TEST_F(DeliveryPacerTest, FlushesTheWholeBacklog) {
+  add_packets(150);
+  ASSERT_LT(written_count, added_count);
+  pacer.flush_backlog();
+  EXPECT_EQ(written_count, added_count);
+}
+
 TEST_F(DeliveryPacerTest, LosesNothingWithoutMemory) {
   add_packets(5000);
   for (int millisecond = 0; millisecond < 100; ++millisecond) advance_millisecond();

@@ -82,6 +82,16 @@ TEST_F(SiteRoutingTest, BlocksUntilItHasRestoredTheDevice) {
   EXPECT_EQ(find_lan_outputs(), "bond bond");
 }
 
+TEST_F(SiteRoutingTest, EndsAFallbackBeforeADeliveryOnlyAfterNewContact) {
+  const OutagePolicy policy{5};
+  routing_->set_addresses(dual_stack_addresses, TimePoint());
+  routing_->poll({TimePoint(1s), policy}, TimePoint(6s));
+  routing_->prepare_delivery({TimePoint(1s), policy}, TimePoint(7s));
+  EXPECT_EQ(find_lan_outputs(), "wan wan");
+  routing_->prepare_delivery({TimePoint(8s), policy}, TimePoint(8s));
+  EXPECT_EQ(find_lan_outputs(), "bond bond");
+}
+
 TEST_F(SiteRoutingTest, RestoresEachPartOfTheBlock) {
   for (const std::string command : {"rule delete table 4708", "rule delete priority 4708", "route flush table 4708"}) {
     const InterfaceMonitor monitor(InterfaceMonitor::Scope::with_routes);

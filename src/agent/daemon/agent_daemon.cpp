@@ -76,6 +76,7 @@ class AgentDaemon final : private AgentListener {
     is_stopping_ = true;
     loop_.remove_descriptor(termination_descriptor);
     settle_upstream_packets();
+    flush_delivered_packets();
     site_routing_.handle_stop();
     drain_device_queue();
     UncountedPackets packets = agent_.finish_counting();
@@ -188,7 +189,15 @@ class AgentDaemon final : private AgentListener {
 
   void deliver_packet(SequenceNumber /*sequence*/, ByteView packet) override {
     ++session_status_.delivered_packet_count;
-    pacer_.add_packet(packet, read_monotonic_clock());
+    const TimePoint now = read_monotonic_clock();
+    site_routing_.prepare_delivery(agent_.get_owner_contact(), now);
+    pacer_.add_packet(packet, now);
+  }
+
+  // These packets count as delivered, so the kernel must get them while the device has its addresses.
+  void flush_delivered_packets() {
+    pacer_.flush_backlog();
+    coalescer_.flush();
   }
 
   void skip_packets(SequenceRange range, LossReason reason) override {
@@ -209,12 +218,14 @@ class AgentDaemon final : private AgentListener {
 
   void handle_session_ended() override {
     spdlog::warn("the session has ended");
+    flush_delivered_packets();
     site_routing_.set_addresses(std::nullopt, read_monotonic_clock());
   }
 
   void handle_lease_expired() override {
     spdlog::warn("no server has answered for {} s; the site gives up its addresses",
                  to_seconds(address_lease_duration));
+    flush_delivered_packets();
     site_routing_.set_addresses(std::nullopt, read_monotonic_clock());
   }
 

@@ -28,8 +28,12 @@ void DeliveryPacer::add_packet(ByteView packet, TimePoint now) {
     copy_bytes(packet, copy->get_storage());
     return backlog_.push_back(std::move(copy));
   }
-  while (!backlog_.empty()) output_(backlog_.pop_front()->get_bytes());
+  flush_backlog();
   output_(packet);
+}
+
+void DeliveryPacer::flush_backlog() {
+  while (!backlog_.empty()) output_(backlog_.pop_front()->get_bytes());
 }
 
 TimePoint DeliveryPacer::poll(TimePoint now) {

@@ -19,6 +19,8 @@ class DeliveryPacer {
   void add_packet(ByteView packet, TimePoint now);
   // Writes the packets that are due, and returns when the next ones are.
   TimePoint poll(TimePoint now);
+  // Writes all packets at once.
+  void flush_backlog();
 
  private:
   void refill_tokens(TimePoint now);

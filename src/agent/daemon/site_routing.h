@@ -27,6 +27,11 @@ class SiteRouting {
   void handle_refusal(RefusalReason reason, TimePoint now) { timer_.handle_refusal(reason, now); }
   // Undoes the changes of other programs. Call it when an interface, an address, a route or a rule has changed.
   void restore_configuration();
+  // Ends a fallback that `contact` has outdated. Call it before a packet is written to the device, because
+  // reverse-path filtering drops the packet while the device has no routes.
+  void prepare_delivery(const OwnerContact& contact, TimePoint now) {
+    if (lan_route_ == LanRoute::uplink) poll(contact, now);
+  }
   // Returns the next deadline.
   TimePoint poll(const OwnerContact& contact, TimePoint now);
 
