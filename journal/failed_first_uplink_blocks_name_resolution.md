@@ -16,7 +16,7 @@ all.
 failure. glibc cannot bind its queries to an interface, and c-ares would be a further dependency of the static and cross builds.
 
 **Limits.** The queries use only UDP and no search domains. A local resolver's upstream servers are known only for
-systemd-resolved and OpenWrt. A wrong answer of the system's resolver starts no query.
+systemd-resolved and OpenWrt. For a wrong answer of the system's resolver, see `modem_dns_answer_replaces_server_addresses.md`.
 
 **Cost.** Two queries per uplink and name server in each round, also on metered uplinks, while the system's resolver fails.
 

@@ -53,6 +53,7 @@ class AgentDaemon final : private AgentListener {
       uplinks_.emplace_back(channel, uplink, environment);
       agent_.set_channel_available(channel, false, read_monotonic_clock());
     }
+    resolver_.set_working_address_source([this] { return list_working_server_addresses(); });
     loop_.add_reader(site_interface_.get_device().get_descriptor(),
                      [this] { return read_site_packets(max_packets_per_iteration); });
     loop_.add_descriptor(interface_monitor_.get_descriptor(), [this] {
@@ -139,6 +140,14 @@ class AgentDaemon final : private AgentListener {
         agent_.enqueue_packet(packet, now);
       }
     });
+  }
+
+  [[nodiscard]] std::vector<SocketAddress> list_working_server_addresses() const {
+    std::vector<SocketAddress> addresses;
+    for (const Uplink& uplink : uplinks_) {
+      if (const auto address = uplink.get_working_server_address()) addresses.push_back(*address);
+    }
+    return addresses;
   }
 
   void refresh_uplinks() {

@@ -21,6 +21,13 @@ bool has_family(const std::vector<SocketAddress>& addresses, int family) {
   return std::ranges::any_of(addresses, [=](const auto& entry) { return get_address_family(entry.address) == family; });
 }
 
+bool is_answer_confirmed(std::vector<SocketAddress> answer, const std::vector<SocketAddress>& working_addresses) {
+  std::erase_if(answer, [&](const SocketAddress& entry) { return std::ranges::count(working_addresses, entry) == 0; });
+  return !answer.empty() && std::ranges::all_of(working_addresses, [&](const SocketAddress& entry) {
+    return has_family(answer, get_address_family(entry.address));
+  });
+}
+
 }  // namespace
 
 ServerResolver::ServerResolver(HostAndPort server, std::vector<UplinkConfig> uplinks, EventLoop& loop,
@@ -43,13 +50,14 @@ ServerResolver::ServerResolver(HostAndPort server, std::vector<UplinkConfig> upl
 
 TimePoint ServerResolver::poll(TimePoint now) {
   if (now >= next_lookup_time_) start_system_lookup(now);
-  if (now >= next_uplink_query_time_) query_uplinks(now);
+  if (now >= next_uplink_query_time_ && !try_replace_addresses()) query_uplinks(now);
   return std::min(next_lookup_time_, next_uplink_query_time_);
 }
 
 void ServerResolver::start_system_lookup(TimePoint now) {
   next_uplink_query_time_ = std::min(next_uplink_query_time_, now + dns_answer_timeout);
   next_lookup_time_ = no_deadline;
+  system_answer_.clear();
   std::promise<LookupResult> promise;
   pending_result_ = promise.get_future();
   // The thread is detached because getaddrinfo() cannot be cancelled and must not delay the exit.
@@ -66,15 +74,23 @@ void ServerResolver::query_uplinks(TimePoint now) {
   for (const UplinkConfig& uplink : uplinks_) dns_client_.send_queries(server_.host, uplink, name_servers);
 }
 
-// The previous addresses stay, because a modem without a line may answer every query with its own address.
 void ServerResolver::merge_uplink_answer(const std::vector<IpAddress>& answer) {
-  for (const IpAddress& address : answer) {
-    const SocketAddress server{address, server_.port};
-    std::erase(addresses_, server);
-    if (addresses_.size() >= max_merged_address_count) addresses_.erase(addresses_.begin());
-    addresses_.push_back(server);
-  }
+  for (const IpAddress& address : answer) add_address({address, server_.port});
   handle_resolved_();
+}
+
+void ServerResolver::add_address(const SocketAddress& address) {
+  std::erase(addresses_, address);
+  if (addresses_.size() >= max_merged_address_count) addresses_.erase(addresses_.begin());
+  addresses_.push_back(address);
+}
+
+bool ServerResolver::try_replace_addresses() {
+  if (!is_answer_confirmed(system_answer_, list_working_addresses_())) return false;
+  next_uplink_query_time_ = no_deadline;
+  dns_client_.cancel_queries();
+  addresses_ = system_answer_;
+  return true;
 }
 
 ServerResolver::LookupResult ServerResolver::query_addresses(const HostAndPort& server, int family) {
@@ -119,9 +135,10 @@ void ServerResolver::handle_result(LookupResult result) {
   if (!result.error.empty() && result.error != last_error_)
     spdlog::warn("cannot resolve {}: {}", server_.host, result.error);
   if (!result.addresses.empty()) {
-    next_uplink_query_time_ = no_deadline;
-    dns_client_.cancel_queries();
-    addresses_ = std::move(result.addresses);
+    system_answer_ = std::move(result.addresses);
+    if (!try_replace_addresses()) {
+      for (const SocketAddress& address : system_answer_) add_address(address);
+    }
     handle_resolved_();
   }
   last_error_ = std::move(result.error);

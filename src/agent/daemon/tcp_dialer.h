@@ -35,6 +35,8 @@ class TcpDialer {
 
   // Returns true from the first answer until connections have got none for a few seconds.
   [[nodiscard]] bool is_answered(TimePoint now) const { return now < answered_until_; }
+  // Returns true if the current connection has its pong, and nobody has asked for another connection.
+  [[nodiscard]] bool has_working_connection() const { return answered_until_ == no_deadline; }
   // Returns null without a connection.
   DatagramStream* get_stream() { return stream_ ? &*stream_ : nullptr; }
 

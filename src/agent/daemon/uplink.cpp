@@ -95,12 +95,19 @@ std::optional<SocketAddress> Uplink::choose_server_address(uint64_t& server_inde
   return ipv4_servers[index % ipv4_servers.size()];
 }
 
+std::optional<SocketAddress> Uplink::get_working_server_address() const {
+  if (transport_ == ChannelTransport::tcp)
+    return tcp_dialer_.has_working_connection() ? std::optional(tcp_server_address_) : std::nullopt;
+  return is_current_port_answered_ ? std::optional(current_port_->server_address) : std::nullopt;
+}
+
 IpAddress Uplink::get_source_address(const SocketAddress& server) const {
   return select_source_address(config_, state_, server);
 }
 
 FileDescriptor Uplink::connect_tcp_socket(bool uses_min_segments) {
   const SocketAddress server = choose_server_address(tcp_server_index_).value_or(current_port_->server_address);
+  tcp_server_address_ = server;
   return connect_channel_socket(get_source_address(server), state_.interface_index, server, uses_min_segments);
 }
 

@@ -41,6 +41,8 @@ class Uplink {
   // Returns why the uplink is unavailable.
   [[nodiscard]] const UplinkFailure& get_failure() const { return failure_; }
   [[nodiscard]] ChannelTransport get_transport() const { return transport_; }
+  // Returns the server address that the channel uses, if a server has answered from it.
+  [[nodiscard]] std::optional<SocketAddress> get_working_server_address() const;
   // Continues from a new source port, to a newly chosen server address.
   void change_port();
   // Undoes the latest change_port(). The new port still receives.
@@ -88,6 +90,8 @@ class Uplink {
   PingDatagram pong_ = make_pong(ping_).value();
   TransportSelector selector_;
   TcpDialer tcp_dialer_;
+  // Of the latest connection of `tcp_dialer_`.
+  SocketAddress tcp_server_address_;
   // Follows the selector in flush().
   ChannelTransport transport_ = ChannelTransport::udp;
   UplinkState state_;
