@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "agent/daemon/tcp_dialer.h"
+#include "agent/daemon/uplink.h"
 #include "net/native_address.h"
 #include "server/daemon/tcp_channel_listener.h"
 #include "tests/net/private_network.h"
@@ -193,6 +194,38 @@ TEST_F(TcpChannelTest, DialerUsesMinSegmentsAfterAnOldConnectionStallsButNotAfte
     dialer.request_new_connection(stall_time);
     EXPECT_TRUE(dialer.poll(stall_time));
     EXPECT_EQ(has_min_segments, is_stalled);
+  }
+}
+
+TEST_F(TcpChannelTest, UplinkPingsTheServerOfItsConnectionInEachRound) {
+  const UdpSocket udp_server({.local_address = options_.published_addresses[0]});
+  std::vector<SocketAddress> addresses{options_.published_addresses[0]};
+  UdpReceiver receiver;
+  SeededRandom random(1);
+  bool has_data = false;
+  Uplink uplink(0, {.source_address = IpAddress::parse("127.0.0.2")},
+                {loop_, receiver, random, addresses, [&](auto...) { return has_data = true; }, BundleId{1}});
+  uplink.refresh_state();
+  uplink.change_port();
+  TimePoint now = read_monotonic_clock() + 2s;
+  ASSERT_TRUE(wait_until([&] {
+    uplink.flush(now);
+    return received_path_.has_value();
+  }));
+  const PingDatagram pong = make_pong(receive_datagrams(udp_server, 1).at(0).payload).value();
+  // These answer the connection's first ping and its probe.
+  for (int count = 0; count < 200; ++count) table_.send_datagram(received_path_.value(), pong);
+  table_.send_datagram(received_path_.value(), make_data(1));
+  ASSERT_TRUE(wait_until([&] { return has_data; }));
+  uplink.flush(now);
+  uplink.flush(now += 2s);
+  ASSERT_EQ(uplink.get_transport(), ChannelTransport::tcp);
+  EXPECT_EQ(uplink.get_working_server_address(), addresses[0]);
+  receive_datagrams(udp_server, 1);
+  addresses.push_back(parse_address("127.0.0.3:4700"));
+  for (int round = 0; round < 4; ++round) {
+    uplink.flush(now += 5s);
+    ASSERT_EQ(receive_datagrams(udp_server, 1).size(), 1);
   }
 }
 

@@ -53,10 +53,11 @@ void TransportSelector::handle_ping_sent(bool is_ipv4) {
 
 TimePoint TransportSelector::get_deadline() const { return std::min(state_end_time_, get_ping_time()); }
 
+bool TransportSelector::has_recent_pong() const { return last_ping_time_ - last_pong_time_ < udp_test_duration; }
+
 TimePoint TransportSelector::get_ping_time() const {
   if (state_ == State::udp || state_ == State::returning) return no_deadline;
-  if (state_ == State::comparing || last_ping_time_ - last_pong_time_ < udp_test_duration)
-    return last_ping_time_ + min_ping_interval;
+  if (state_ == State::comparing || has_recent_pong()) return last_ping_time_ + min_ping_interval;
   const Duration max_interval = are_families_alternating_ ? max_ping_interval / 2 : max_ping_interval;
   return last_ping_time_ + std::clamp((last_ping_time_ - silence_start_time_) / 8, min_ping_interval, max_interval);
 }

@@ -21,6 +21,8 @@ class TransportSelector {
   void handle_ping_sent(bool is_ipv4);
 
   [[nodiscard]] TimePoint get_deadline() const;
+  // Returns true while TCP carries the channel and the pings test whether a recent pong repeats.
+  [[nodiscard]] bool is_confirming_return() const { return state_ == State::tcp && has_recent_pong(); }
   [[nodiscard]] bool needs_tcp_connection() const { return state_ != State::udp && state_ != State::pinging; }
   [[nodiscard]] ChannelTransport get_transport() const {
     return state_ == State::tcp ? ChannelTransport::tcp : ChannelTransport::udp;
@@ -38,6 +40,7 @@ class TransportSelector {
 
   void enter_state(State state, TimePoint end_time = no_deadline);
   [[nodiscard]] TimePoint get_ping_time() const;
+  [[nodiscard]] bool has_recent_pong() const;
 
   State state_ = State::udp;
   TimePoint state_end_time_ = no_deadline;

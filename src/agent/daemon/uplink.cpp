@@ -32,7 +32,7 @@ bool Uplink::refresh_state() {
   if (is_valid) return false;
   retire_current_port();
   selector_ = {};
-  current_port_ = try_open_port(server_index_);
+  current_port_ = try_open_next_port();
   if (is_available()) spdlog::info("channel {} dials {}", channel_, current_port_->server_address.to_string());
   return was_available || is_available();
 }
@@ -61,7 +61,7 @@ void Uplink::change_port() {
   if (transport_ == ChannelTransport::tcp) return tcp_dialer_.request_new_connection(read_monotonic_clock());
   selector_.handle_silence(read_monotonic_clock());
   log_silence();
-  std::shared_ptr<Port> port = try_open_port(server_index_);
+  std::shared_ptr<Port> port = try_open_next_port();
   if (!port) return;
   previous_port_ = current_port_;
   retire_current_port();
@@ -111,8 +111,8 @@ FileDescriptor Uplink::connect_tcp_socket(bool uses_min_segments) {
   return connect_channel_socket(get_source_address(server), state_.interface_index, server, uses_min_segments);
 }
 
-std::shared_ptr<Uplink::Port> Uplink::try_open_port(uint64_t& server_index) {
-  const std::optional<SocketAddress> server = choose_server_address(server_index);
+std::shared_ptr<Uplink::Port> Uplink::try_open_next_port() {
+  const std::optional<SocketAddress> server = choose_server_address(server_index_);
   if (!server) {
     record_failure(state_.addresses.empty()
                        ? state_.failure
@@ -120,11 +120,15 @@ std::shared_ptr<Uplink::Port> Uplink::try_open_port(uint64_t& server_index) {
                                        "no server address of the uplink's address family is known"});
     return nullptr;
   }
+  return try_open_port(*server);
+}
+
+std::shared_ptr<Uplink::Port> Uplink::try_open_port(const SocketAddress& server) {
   try {
-    UdpSocket socket({.local_address = {get_source_address(*server), 0},
+    UdpSocket socket({.local_address = {get_source_address(server), 0},
                       .interface_index = state_.interface_index,
                       .buffer_size = socket_buffer_size});
-    auto port = std::make_shared<Port>(std::move(socket), *server);
+    auto port = std::make_shared<Port>(std::move(socket), server);
     // The handler shares the port, because handle_datagram() may lead to change_port(), which closes the oldest one.
     environment_.loop.add_reader(port->endpoint.get_socket().get_descriptor(),
                                  [this, port] { return read_port(port); });
@@ -200,17 +204,28 @@ MutableByteView Uplink::append_datagram(size_t size) {
   return discarded_datagram_;
 }
 
-// Each ping has a port of its own, and thereby another server.
-void Uplink::send_ping() {
-  std::shared_ptr<Port> port = try_open_port(ping_server_index_);
+void Uplink::send_due_pings() {
+  if (selector_.is_confirming_return()) return send_ping(current_port_->server_address);
+  const SocketAddress server = choose_server_address(ping_server_index_).value_or(current_port_->server_address);
+  send_ping(server);
+  selector_.handle_ping_sent(server.address.is_ipv4());
+  // The server of any other record may have stopped, but that of the connection runs.
+  if (transport_ == ChannelTransport::tcp && server != tcp_server_address_ &&
+      server.address.is_ipv4() == tcp_server_address_.address.is_ipv4()) {
+    send_ping(tcp_server_address_);
+  }
+}
+
+// Each ping has a port of its own, and thereby another server of an anycast address.
+void Uplink::send_ping(const SocketAddress& server) {
+  std::shared_ptr<Port> port = try_open_port(server);
   if (!port) return;
-  port->endpoint.get_sender().send_datagram({.remote = port->server_address}, ping_);
-  selector_.handle_ping_sent(port->server_address.address.is_ipv4());
+  port->endpoint.get_sender().send_datagram({.remote = server}, ping_);
   retire_port(std::move(port));
 }
 
 TimePoint Uplink::poll_transport(TimePoint now) {
-  if (selector_.poll(tcp_dialer_.is_answered(now), now)) send_ping();
+  if (selector_.poll(tcp_dialer_.is_answered(now), now)) send_due_pings();
   const bool needs_connection = selector_.needs_tcp_connection();
   if (!needs_connection) tcp_dialer_.stop_dialing();
   const bool has_new_connection = needs_connection && tcp_dialer_.poll(now);

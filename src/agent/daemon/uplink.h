@@ -66,10 +66,12 @@ class Uplink {
   std::optional<SocketAddress> choose_server_address(uint64_t& server_index) const;
   [[nodiscard]] IpAddress get_source_address(const SocketAddress& server) const;
   void record_failure(UplinkFailure failure);
-  std::shared_ptr<Port> try_open_port(uint64_t& server_index);
+  std::shared_ptr<Port> try_open_next_port();
+  std::shared_ptr<Port> try_open_port(const SocketAddress& server);
   FileDescriptor connect_tcp_socket(bool uses_min_segments);
   TimePoint poll_transport(TimePoint now);
-  void send_ping();
+  void send_due_pings();
+  void send_ping(const SocketAddress& server);
   bool read_port(const std::shared_ptr<Port>& port);
   void handle_udp_datagram(const std::shared_ptr<Port>& port, ByteView datagram, TimePoint now);
   void select_answered_port(const std::shared_ptr<Port>& port);
