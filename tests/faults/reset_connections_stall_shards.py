@@ -7,34 +7,20 @@ and the routers. With --control, the firewall drops those packets instead.
 
 import time
 
+from fixture.peer_filter import block_peers
 from fixture.recorded_group import Deployment, Recorder
 from fixture.runner import IS_CONTROL, format_result, run_test
-from fixture.system import run_command
 
 SITE_COUNT = 8
 MAX_STALL_S = 3
 OBSERVATION_S = 25
 
 
-def block_peers(addresses: str) -> None:
-    rules = f"""table inet test {{
-        chain peer {{
-            tcp dport 2379-2390 accept; tcp sport 2379-2390 accept
-            {"" if IS_CONTROL else "tcp flags & rst == rst accept; meta l4proto tcp reject with tcp reset"}
-            drop
-        }}
-        chain input {{ type filter hook input priority 0; ip saddr {{ {addresses} }} jump peer; }}
-        chain output {{ type filter hook output priority 0; ip daddr {{ {addresses} }} jump peer; }}
-    }}
-    """
-    run_command("nft -f -", "core-3", input=rules)
-
-
 def check_promise() -> tuple[bool, str]:
     group = Deployment(SITE_COUNT)
     recorder = Recorder([group.create_flow(index, "up", 50, (200,)) for index in range(SITE_COUNT)])
     time.sleep(2)
-    block_peers("10.0.0.1, 10.0.0.2")
+    block_peers("core-3", "10.0.0.1, 10.0.0.2", sends_resets=not IS_CONTROL)
     time.sleep(OBSERVATION_S)
     print(group.try_ctl("status").stderr, group.try_ctl("show", "gateways", is_json=False).stdout)
     stalls = [round(stream.find_longest_gap()[0], 1) for stream in recorder.finish_recording(1)]

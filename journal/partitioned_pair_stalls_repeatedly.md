@@ -1,0 +1,11 @@
+# Two partitioned hosts stall their sites repeatedly
+
+**Found by** a model that wrote none of the code.
+
+**Symptom.** One of three hosts had stopped its server and gateway, and the other two were partitioned. In 80 s, a site stalled
+14 times, for 12 s in total and once for 4 s (TIME-3, GATEWAY-2). With c5158f62, half of the sites carried nothing instead.
+
+**Cause.** The evicted server registers again every 8 s. Each of two servers is a majority of the other's monitors in
+`FailureDetector::evict_if_agreed`, so either can win. By reading, `HolderRole::allow_takeover` then moves the shards to the winner.
+
+**Test.** `tests/faults/partitioned_pair_stalls_repeatedly.py`, which is expected to fail.
