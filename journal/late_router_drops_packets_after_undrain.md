@@ -12,6 +12,6 @@ those, so `PathMonitor::has_route_converged` skipped it as failed, and the previ
 1.5 s after the first. The only exception is a router [without a BGP session](backup_router_drops_packets_in_drain.md).
 
 **Cost:** A router that returns no probes delays a handover's downstream packets by 1.5 s if it still has a session, or if the gateway
-sees no session with any router, as with IPv6 addresses in `core_port.routers`.
+sees no session with any router.
 
 **Tests:** `RouterSelectionTest.HandoverWaitsForALateRouterThatReturnsNoLinkProbe` and `late_router_drops_packets_after_undrain`.

@@ -168,6 +168,15 @@ class IpLink final : public CoreLink {
     for (Router& router : routers_) router.lacks_default_route = !is_default_router(router);
   }
 
+  // BGP sessions use IPv4, so a router that is listed by its IPv6 address is recognized by its Ethernet address.
+  bool has_address(const Router& router, const IpAddress& ipv4_address) {
+    if (router.next_hop.address.is_ipv4()) return router.next_hop.address == ipv4_address;
+    NextHop next_hop = router.next_hop;
+    next_hop.address = ipv4_address;
+    const std::optional<EthernetLink> link = get_route_query().find_link(next_hop);
+    return link && boost::endian::load_big_u48(link->destination.data()) == router.link_address;
+  }
+
   // The default route has only the preferred routers, so the others are looked up among the host's connections.
   void refresh_bgp_sessions() {
     if (routers_.size() == 1) return;
@@ -175,7 +184,7 @@ class IpLink final : public CoreLink {
     const auto has_session = [&](const Router& router) {
       if (is_default_router(router)) return true;
       if (!peers) peers = list_tcp_peers(bgp_port);
-      return std::ranges::count(*peers, router.next_hop.address) > 0;
+      return std::ranges::any_of(*peers, [&](const IpAddress& peer) { return has_address(router, peer); });
     };
     const bool has_any_session = std::ranges::any_of(routers_, has_session);
     for (Router& router : routers_) router.lacks_bgp_session = has_any_session && !has_session(router);
