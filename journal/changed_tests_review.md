@@ -73,3 +73,9 @@ Models that wrote none of them also checked these.
 | `InitTest.UsesLinkLocalNextHopsInEverySession` | Narrower: it checks the template that every session inherits, for one plan. |
 | `Compatibility.15c68c6.upgrade_without_ipv6_prefix` | It replaces a tester's script. It waits 60 s instead of 20 s, and adds the changelog's commands and checks of order and loss. |
 | `IpLinkTest.ReportsARemovedFilterAndStopsWriting`, and the scripts whose set-up moved into fixtures | As strict. |
+
+## Seed bounds after c5158f6
+
+Two models that wrote none of the code reviewed these changes. Seed 96001472 rose from 3,330 to 4,088 ms. Seeds 70003478 and 96005122
+have one more miss each, and seven others rose by 3 to 135 ms. Seed 140000327 is a new failure. Seed 140005911 is newly listed with
+4,225 ms, against 11.9 s at c5158f6. Its bound of 1 ms in one commit was a placeholder.

@@ -14,7 +14,7 @@ the lookup. That also covers a start of the agent, and `enrol`, during the failu
 **Rejected.** Ignoring private addresses would break groups on private networks. Keeping every working address would let redials
 reach a withdrawn record for as long as one channel uses it.
 
-**Cost.** After all records of a family have changed, redials also try the former ones, until a channel uses a new one. A site
+**Cost.** After all records of a family have changed, redials also try the former ones [that were in use](withdrawn_records_delay_redial.md), until a channel uses a new one. A site
 without a working channel queries through each uplink after each lookup.
 
 **Tests.** `PrivateNetworkTest.ResolverReplacesItsAddressesOnlyWithAConfirmedAnswer` and

@@ -43,12 +43,14 @@ std::set<KernelHop> find_equivalent_routers(const std::vector<KernelRoute>& main
 
 // A replaced modem's route stays for its lifetime, and with IPv6 forwarding on the kernel does not skip it.
 void sort_ipv6_default_routes(const std::set<KernelHop>& unresolved_routers, std::vector<KernelRoute>& main_routes) {
-  const auto default_routes = std::ranges::stable_partition(
-      main_routes, [](const KernelRoute& route) { return !is_default_route(route, /*is_ipv4=*/false); });
-  std::ranges::stable_sort(default_routes, {}, [&](const KernelRoute& route) {
+  const auto first_default_route =
+      std::stable_partition(main_routes.begin(), main_routes.end(),
+                            [](const KernelRoute& route) { return !is_default_route(route, /*is_ipv4=*/false); });
+  const auto get_sort_key = [&](const KernelRoute& route) {
     return std::tuple(unresolved_routers.contains({route.interface_index, route.gateway}), route.metric,
                       -route.router_preference);
-  });
+  };
+  std::ranges::stable_sort(first_default_route, main_routes.end(), {}, get_sort_key);
 }
 
 // Prefers the channel's `gateway`, then the main table, and then the `gateway` of another channel of the interface.

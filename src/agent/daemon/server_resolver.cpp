@@ -28,6 +28,18 @@ bool is_answer_confirmed(std::vector<SocketAddress> answer, const std::vector<So
   });
 }
 
+// Redials must not try every withdrawn record. If `answer` is wrong, the queries through the uplinks add them again.
+void remove_unused_addresses(const std::vector<SocketAddress>& answer,
+                             const std::vector<SocketAddress>& working_addresses,
+                             std::vector<SocketAddress>& addresses) {
+  if (std::ranges::find_first_of(answer, working_addresses) != answer.end()) return;
+  std::erase_if(addresses, [&](const SocketAddress& entry) {
+    const int family = get_address_family(entry.address);
+    return has_family(answer, family) && has_family(working_addresses, family) &&
+           std::ranges::count(working_addresses, entry) == 0;
+  });
+}
+
 }  // namespace
 
 ServerResolver::ServerResolver(HostAndPort server, std::vector<UplinkConfig> uplinks, EventLoop& loop,
@@ -137,6 +149,7 @@ void ServerResolver::handle_result(LookupResult result) {
   if (!result.addresses.empty()) {
     system_answer_ = std::move(result.addresses);
     if (!try_replace_addresses()) {
+      remove_unused_addresses(system_answer_, list_working_addresses_(), addresses_);
       for (const SocketAddress& address : system_answer_) add_address(address);
     }
     handle_resolved_();
