@@ -79,3 +79,9 @@ Models that wrote none of them also checked these.
 Two models that wrote none of the code reviewed these changes. Seed 96001472 rose from 3,330 to 4,088 ms. Seeds 70003478 and 96005122
 have one more miss each, and seven others rose by 3 to 135 ms. Seed 140000327 is a new failure. Seed 140005911 is newly listed with
 4,225 ms, against 11.9 s at c5158f6. Its bound of 1 ms in one commit was a placeholder.
+
+## An idle site's channel list
+
+`UplinkTest.OwnerListsEveryChannelOfAnIdleSiteWithTheCauseOfItsFailure` failed once, at 30 to 50% steal time. It requires keepalives on
+channel 0, whose round trip was only 10 ms shorter than that of channel 1. The likely cause is that scheduling delays reversed that order.
+The difference is now 50 ms. Its assertions and timeouts are unchanged.

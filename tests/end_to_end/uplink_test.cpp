@@ -170,7 +170,8 @@ TEST_F(UplinkTest, ModemsThatLeaseTheSameAddressWorkUnderStrictReversePathFilter
 }
 
 TEST_F(UplinkTest, OwnerListsEveryChannelOfAnIdleSiteWithTheCauseOfItsFailure) {
-  start_lab({.channels = {"a", "b", "c"}});
+  // Channel 0 must measure as faster than channel 1, also if scheduling delays add to its round trips.
+  start_lab({.channels = {"a", "f", "c"}});
   const auto wait_for_channels = [&](const std::string& expected) {
     std::string text;
     wait_until([&] {
@@ -202,7 +203,7 @@ TEST_F(UplinkTest, OwnerListsEveryChannelOfAnIdleSiteWithTheCauseOfItsFailure) {
   EXPECT_THAT(show_bundle().at("diagnosis").dump(),
               testing::HasSubstr("channel 3 (wwan9) is down: the router has no such interface"));
 
-  apply_faults({make_blackhole("b", 0)});
+  apply_faults({make_blackhole("f", 0)});
   wait_for_channels("wan0 down site_silent; wan1 down site_silent; wan2 down site_silent; wwan9 down site_silent; ");
 }
 
