@@ -11,6 +11,6 @@ of its shards was dropped, and `status` was healthy. 15c68c6 lost none.
 
 **Cost.** An address that moves to another interface of the host stays the next hop.
 
-**Still open.** [A restart](restart_with_second_global_address_loses_ipv6.md) selects the newest address.
+**Fixed later.** [A restart](restart_with_second_global_address_loses_ipv6.md) selected the newest address.
 
 **Tests.** `tests/faults/second_global_address_loses_ipv6.py`; `RouteAnnouncerTest.Ipv6RoutesHaveAGlobalSourceOnlyWithoutALinkLocalAddress`.

@@ -148,7 +148,7 @@ TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoin
     read_notifications(0);
     is_restoring = std::exchange(may_lack_routes_, false);
     if (is_restoring) device_.bring_up(/*queue_length=*/1);
-    next_hop = next_hop_selector_.find_global_address(ipv6_next_hop_);
+    next_hop = next_hop_selector_.find_global_address(ipv6_next_hop_, now);
   }
   if (!is_restoring && next_hop == ipv6_next_hop_ && now < retry_time_ && prefixes == table_.prefixes &&
       backup_prefixes == backup_table_.prefixes)

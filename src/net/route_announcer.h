@@ -23,8 +23,8 @@ class RouteAnnouncer {
   static constexpr Duration watchdog_timeout = 500ms;
 
   // Forks the watchdog, so construct it before the process has allocated much memory. Throws std::system_error.
-  // While the interface of `local_address` has no link-local address, the IPv6 routes have its global one as their
-  // preferred source, which BIRD announces as the next hop.
+  // While BIRD may know no link-local address of the interface of `local_address`, the IPv6 routes have a global one
+  // as their preferred source, which BIRD announces as the next hop.
   explicit RouteAnnouncer(std::string device_name, const IpAddress& local_address = {});
   RouteAnnouncer(const RouteAnnouncer&) = delete;
   RouteAnnouncer& operator=(const RouteAnnouncer&) = delete;

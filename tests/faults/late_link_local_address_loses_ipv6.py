@@ -6,6 +6,6 @@ The holder's host has no link-local address when its BIRD restarts, and gets one
 """
 
 from fixture.missing_link_local import check_downstream_ipv6
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
-run_test(lambda: check_downstream_ipv6(IS_CONTROL, later_address="fe80::99/64"), Expected.FAILURE)
+run_test(lambda: check_downstream_ipv6(IS_CONTROL, later_address="fe80::99/64"))

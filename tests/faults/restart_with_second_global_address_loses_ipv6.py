@@ -5,8 +5,8 @@ The new address is outside the router's prefix on that link. The gateway then re
 """
 
 from fixture.missing_link_local import check_downstream_ipv6
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
 ADDRESS = None if IS_CONTROL else "2001:db8:9999::5/64"
 
-run_test(lambda: check_downstream_ipv6(False, ADDRESS, restarts_gateway=True), Expected.FAILURE)
+run_test(lambda: check_downstream_ipv6(False, ADDRESS, restarts_gateway=True))

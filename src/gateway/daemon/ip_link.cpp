@@ -19,7 +19,6 @@ namespace stackbond {
 namespace {
 
 constexpr int packet_socket_buffer_size = 16 << 20;
-constexpr uint16_t bgp_port = 179;
 
 struct Router {
   NextHop next_hop;
