@@ -8,7 +8,7 @@ import signal
 
 from fixture.failed_router import check_drain_delay
 from fixture.recorded_group import Deployment
-from fixture.runner import Expected, run_test
+from fixture.runner import run_test
 
 
 def check_promise():
@@ -16,4 +16,4 @@ def check_promise():
     return check_drain_delay(group, lambda: group.signal_service("router-2", "bird", signal.SIGSTOP))
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

@@ -12,6 +12,12 @@ namespace {
 
 using TcpPeersTest = PrivateNetworkTest;
 
+void transfer_byte(const FileDescriptor& sender, const FileDescriptor& receiver) {
+  ASSERT_EQ(send(sender.get(), "x", 1, 0), 1);
+  pollfd input{.fd = receiver.get(), .events = POLLIN};
+  ASSERT_EQ(poll(&input, 1, 10'000), 1);
+}
+
 TEST_F(TcpPeersTest, ListsEstablishedConnectionsWithThePortAtEitherEnd) {
   const SocketAddress server_address = parse_address("127.0.0.2:179");
   const SocketAddress client_address = parse_address("127.0.0.3:0");
@@ -28,6 +34,12 @@ TEST_F(TcpPeersTest, ListsEstablishedConnectionsWithThePortAtEitherEnd) {
               errno == EINPROGRESS);
   pollfd pending_connection{.fd = listener.get(), .events = POLLIN};
   ASSERT_EQ(poll(&pending_connection, 1, 10'000), 1);
+  EXPECT_THAT(list_tcp_peers(179), testing::IsEmpty());
+
+  const FileDescriptor server(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  transfer_byte(client, server);
+  EXPECT_THAT(list_tcp_peers(179), testing::ElementsAre(client_address.address));
+  transfer_byte(server, client);
   EXPECT_THAT(list_tcp_peers(179), testing::UnorderedElementsAre(server_address.address, client_address.address));
   EXPECT_THAT(list_tcp_peers(180), testing::IsEmpty());
 }
