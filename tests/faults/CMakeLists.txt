@@ -20,8 +20,11 @@ foreach(script ${scripts})
     PROCESSORS ${processor_count} PROCESSOR_AFFINITY ON)
 endforeach()
 # The longest tests start first, so that the others fill the processors until the end.
-set_tests_properties(Faults.restore_frees_address_in_use Faults.restart_acknowledges_lost_packets
+set_tests_properties(Faults.restore_frees_address_in_use
   Faults.router_carrier_loss_stops_upstream Faults.unanswered_subscribers_block_accounting
   Faults.sigterm_stalls_tcp_channels Faults.outage_loses_sessions PROPERTIES COST 100)
 # It holds the RTNL lock, which all network namespaces share.
 set_tests_properties(Faults.rtnl_wait_withdraws_routes PROPERTIES RUN_SERIAL ON)
+# These check the delay and the loss of a handover. Its route changes would wait for that lock while other tests create
+# and delete namespaces.
+set_tests_properties(Faults.drain_reorders_packets Faults.reboot_stalls_traffic PROPERTIES RUN_SERIAL ON)

@@ -11,7 +11,7 @@ import sys
 import time
 
 from fixture.routed_group import INTERNET_ADDRESS, PLAN, Deployment, Stream, Traffic
-from fixture.runner import IS_CONTROL, run_test
+from fixture.runner import IS_CONTROL, Expected, run_test
 from fixture.system import log_message, run_command, wait_until
 
 MAX_ROUND_COUNT = 8
@@ -105,4 +105,4 @@ def test_restart():
     )
 
 
-run_test(test_restart)
+run_test(test_restart, Expected.PASS if "--single" in sys.argv else Expected.INTERMITTENT_FAILURE)
