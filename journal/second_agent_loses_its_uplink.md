@@ -10,4 +10,10 @@ the second's uplink answered no ping. With `rp_filter = 1`, the second agent als
 only default routes and those of its own device and uplinks, so the other agent copies both halves as throw routes. They hide
 the default route of its uplink's table.
 
-**Test.** `tests/faults/second_agent_loses_its_uplink.py`. Its option `--release-agent` runs the agents of 15c68c6.
+**Fix.** `plan_tables` also skips another interface's routes with a prefix length of 1, in both address families.
+
+**Cost.** Packets from an uplink's address now bypass the /1 routes of any other program too, such as a VPN client, as they
+already bypassed its default route.
+
+**Test.** `PolicyRoutingTest.IgnoresTheSplitDefaultRoutesOfAnotherAgent`, and
+`tests/faults/second_agent_loses_its_uplink.py`. Its option `--release-agent` runs the agents of 15c68c6.

@@ -59,6 +59,17 @@ TEST_F(PolicyRoutingTest, SendsFromEachUplinksAddressThroughThatUplink) {
   EXPECT_THAT(run_ip("route get 192.0.2.1"), HasSubstr("dev bond"));
 }
 
+TEST_F(PolicyRoutingTest, IgnoresTheSplitDefaultRoutesOfAnotherAgent) {
+  run_ip("link add bond1 up type veth peer name bond1-peer\nlink set bond1-peer up");
+  for (const std::string prefix : {"0.0.0.0/1", "128.0.0.0/1", "::/1", "8000::/1"})
+    run_ip("route replace " + prefix + " dev bond1");
+  const PolicyRouting routing(config_, if_nametoindex("bond"));
+  for (const std::string address : {"10.9.9.9", "192.0.2.1"})
+    EXPECT_THAT(run_ip("route get " + address + " from 192.168.0.2"), HasSubstr("via 192.168.0.1 dev wan0"));
+  EXPECT_THAT(run_ip("route get 2001:db8:1::1 from 2001:db8::2"), HasSubstr("via fe80::1 dev wan0"));
+  EXPECT_THAT(run_ip("route get 172.16.0.9 from 192.168.0.2"), HasSubstr("dev lan"));
+}
+
 TEST_F(PolicyRoutingTest, FollowsANewAddressAndGateway) {
   PolicyRouting routing(config_, if_nametoindex("bond"));
   run_ip(

@@ -9,7 +9,7 @@ router has rp_filter = 1, or 2 with --loose. With --control the first agent also
 import sys
 import time
 
-from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, Expected, compare_values, get_release_program, run_test
+from fixture.runner import IS_CONTROL, PROGRAM_DIRECTORY, compare_values, get_release_program, run_test
 from fixture.site_router import Fixture
 from fixture.system import log_message, run_command, try_command, wait_until
 
@@ -57,4 +57,4 @@ def check_second_agent():
     return compare_values({"has_service": True, "wan1_answers": True}, probe_second_agent())
 
 
-run_test(check_second_agent, Expected.FAILURE)
+run_test(check_second_agent)

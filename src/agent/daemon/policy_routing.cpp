@@ -362,6 +362,8 @@ void PolicyRouting::plan_tables(const std::vector<KernelRoute>& main_routes, boo
     for (const KernelRoute& route : main_routes) {
       if (route.prefix_length == 0 || route.destination.is_ipv4() != is_ipv4) continue;
       const bool is_own = route.interface_index == state.interface_index;
+      // Another agent installs its default route as two /1 routes. As throw routes they would hide `default_route`.
+      if (!is_own && route.prefix_length == 1) continue;
       if (is_own || !excluded_indexes.contains(route.interface_index)) table.add_route(route, !is_own || !is_ipv4);
     }
     if (is_fallback_enabled_ && default_route->table_id != Netlink::main_table_id) {
