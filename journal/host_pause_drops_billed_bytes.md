@@ -8,4 +8,8 @@
 **Cause.** By reading: the successor starts from its delayed replica, which has no `ended_term`. `Forwarder::handle_claim` therefore
 cannot take the bytes from the previous owner, and the previous holder reports none.
 
+**Failed attempt.** The replaced holder's `PositionReport` carried its byte totals, and the successor added its own bytes to them. The
+script passed, but in 4 of 9 pauses a site was billed 30 to 48 kB more than it had received. It is not known whether the change caused
+that excess, so it was not merged.
+
 **Test.** `tests/faults/host_pause_drops_billed_bytes.py`, which is expected to fail.

@@ -8,4 +8,7 @@
 **Cause.** The evicted server registers again every 8 s. Each of two servers is a majority of the other's monitors in
 `FailureDetector::evict_if_agreed`, so either can win. By reading, `HolderRole::allow_takeover` then moves the shards to the winner.
 
+**Failed attempt.** A server that had registered again waited 1.5 s before it evicted a member that had not answered it. In one run, the
+missing packets fell from 249 to 26, but a site still stalled for 3.4 s in total. It was not merged.
+
 **Test.** `tests/faults/partitioned_pair_stalls_repeatedly.py`, which is expected to fail.
