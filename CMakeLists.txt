@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(stackbond VERSION 0.2.0 LANGUAGES C CXX)
+project(stackbond VERSION 0.4.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -17,7 +17,7 @@ include(CTest)
 
 set(agent_directories base crypto wire multilink net agent)
 # A directory may include headers only from directories that precede it.
-foreach(directory base crypto wire multilink ledger group net monitoring server gateway agent supervisor ctl radius)
+foreach(directory base crypto wire multilink ledger group net monitoring server gateway agent supervisor provisioning restore ctl radius)
   if(directory IN_LIST agent_directories OR NOT STACKBOND_AGENT_ONLY)
     add_subdirectory(src/${directory})
   endif()

@@ -1,5 +1,5 @@
 # With type-based alias analysis, g++ 12 can read an element of a std::array before the copy that fills the array, with or without
-# link-time optimization (journal/compiler_drops_array_copy_dependency.md).
+# link-time optimization (journal/bugs/daemon/compiler_drops_array_copy_dependency.md).
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-strict-aliasing>)
 
 add_library(stackbond_options INTERFACE)
@@ -59,9 +59,10 @@ function(stackbond_use_precompiled_headers target kind)
   endif()
 endfunction()
 
-# Adds the static library stackbond_<name> from the .cpp files of `directory`. ARGN lists its dependencies.
-function(stackbond_add_library name directory)
-  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+# Adds the static library stackbond_<name> from the .cpp files of `directories`. ARGN lists its dependencies.
+function(stackbond_add_library name directories)
+  list(TRANSFORM directories APPEND /*.cpp OUTPUT_VARIABLE patterns)
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   if(sources)
     add_library(stackbond_${name} STATIC ${sources})

@@ -31,10 +31,10 @@ old one was wrong. No scenario and no limit of the checker changed, and the chec
 
 | Test | Change | Recorded in |
 |---|---|---|
-| `AuthorizationTest.SuspendsARejectedSubscriber*` | The fourth rejection suspends, 9 s later, and no earlier one. | [rejection_of_valid_account.md](rejection_of_valid_account.md) |
-| `ListedOutageTest`, with an owner's crash | The listed outage lasts 4,250 ms instead of 750 ms, within the same 50 ms. | [packets_counted_twice.md](packets_counted_twice.md) |
-| `CoreOutageTest`, 6 s | The site claims again. The expectations are the same. | [no_fallback_without_core.md](no_fallback_without_core.md) |
-| `AccountingTest` | Its subscriber starts with an answer. `DelaysTheStartUntilTheFirstAnswer` has the other case. | [session_lacks_class.md](session_lacks_class.md) |
+| `AuthorizationTest.SuspendsARejectedSubscriber*` | The fourth rejection suspends, 9 s later, and no earlier one. | [rejection_of_valid_account.md](bugs/radius/rejection_of_valid_account.md) |
+| `ListedOutageTest`, with an owner's crash | The listed outage lasts 4,250 ms instead of 750 ms, within the same 50 ms. | [packets_counted_twice.md](bugs/counters/packets_counted_twice.md) |
+| `CoreOutageTest`, 6 s | The site claims again. The expectations are the same. | [no_fallback_without_core.md](bugs/ownership/no_fallback_without_core.md) |
+| `AccountingTest` | Its subscriber starts with an answer. `DelaysTheStartUntilTheFirstAnswer` has the other case. | [session_lacks_class.md](bugs/radius/session_lacks_class.md) |
 
 The other changes add expectations, tighten a tolerance, move a helper, or follow a changed signature. The planted defects are the same.
 In `tests/faults`, `restart_acknowledges_lost_packets` sets the reverse path check that the routers' files no longer have, and

@@ -21,7 +21,7 @@ standby's minimum over that time.
 
 ## Refusals
 
-The six seeds of [no_refusal_while_gateway_lacks_lease.md](no_refusal_while_gateway_lacks_lease.md) get their refusal. One of 15,500 new
+The six seeds of [no_refusal_while_gateway_lacks_lease.md](bugs/ownership/no_refusal_while_gateway_lacks_lease.md) get their refusal. One of 15,500 new
 seeds did not (505058): its owner announced a new term just before it was cut off again. That restarted the agent's stall detection,
 and over a geostationary channel the refusal arrived after 3.5 s. Accepting a refusal of the previous term was not tried, because a
 late one would tell a site with service that it has none.

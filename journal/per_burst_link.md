@@ -55,7 +55,7 @@ Prefetching into L2 instead of L1 cost 45%, which shows how much of the time is 
 - I took link-time optimization for free of risk. The release server then aborted in every planned move: in `export_handover()`,
   g++ 12 read the flag of a `std::optional` before the `rep movsq` that copies it. Development builds do not use that optimization, so
   only the end-to-end tests of the release build showed it. It is a
-  [compiler bug](compiler_drops_array_copy_dependency.md), and all builds now have `-fno-strict-aliasing`.
+  [compiler bug](bugs/daemon/compiler_drops_array_copy_dependency.md), and all builds now have `-fno-strict-aliasing`.
 - The prototype's 0.4 us per packet was the target; the result is about 0.9. A burst still touches about 70 cache lines, of which the
   key is 16 and the channel 14. A stricter split into hot and cold fields would save about 20 of them, estimated at 1% of the
   deployment's time, and was not built.

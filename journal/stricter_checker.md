@@ -17,8 +17,8 @@
 
 The shorter limits fail about 1 seed in 5,000 ([late_seeds.md](late_seeds.md)). On real processes, the audit's six single gateway faults
 and `gateway_faults.toml` met the 1 s. The other changes found four defects:
-[cut_off_holder_loses_its_totals.md](cut_off_holder_loses_its_totals.md), [totals_of_two_earlier_holders.md](totals_of_two_earlier_holders.md),
-[new_session_discards_owner_copy.md](new_session_discards_owner_copy.md) and [listed_outage_starts_late.md](listed_outage_starts_late.md).
+[cut_off_holder_loses_its_totals.md](bugs/counters/cut_off_holder_loses_its_totals.md), [totals_of_two_earlier_holders.md](bugs/counters/totals_of_two_earlier_holders.md),
+[new_session_discards_owner_copy.md](bugs/counters/new_session_discards_owner_copy.md) and [listed_outage_starts_late.md](bugs/counters/listed_outage_starts_late.md).
 
 Random plans now change rate plans, routed prefixes, sites' keys and the group key. No simulated packet uses a routed prefix, and all
 processes change their key at once. The checker does not know the plans, so it reports a packet lost as `rate_plan` as an early skip
@@ -44,7 +44,7 @@ an owner's crash; `make test` had none that combined them.
 | 412010342, 412014897 | The gateway that dropped the packets ends before it reaches a server, or with all that have its counts. The outage is listed. | `UncountedLossTest.Standby*` |
 | 1003190, 1004124, 1014184, 504474 | Holder and owner fail, and the next owner or the site's channels too. Lost packets are taken for later deliveries. | The seeds |
 | 502839 | A holder stops receiving, and crashes later. Its packets of the first 40 ms precede the listed outage. | The seed |
-| 600125, 701523, 702981 | Holder and owner fail, and the site loses power before its next term. Its last upstream deliveries are not counted. | [Fixed](upstream_deliveries_of_replaced_holder.md) if the holder survives |
+| 600125, 701523, 702981 | Holder and owner fail, and the site loses power before its next term. Its last upstream deliveries are not counted. | [Fixed](bugs/counters/upstream_deliveries_of_replaced_holder.md) if the holder survives |
 | 600623, 700554, 701633, 70001937 | A takeover follows a handover that did not finish. The forwarded packets are in a report and in a total. Merging the two by the maximum would hide the loss if the handover never arrived. | The seeds |
 | 1005871 at 160e33c | A session that its site never received leaves its packets `unconfirmed` without a gateway fault. | None: two directed plans did not show it. |
 

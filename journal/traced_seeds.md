@@ -17,17 +17,17 @@ The other seeds of the range were not run again.
 ## Early skips
 
 None of the ten reduced plans has a rate plan. The checker is unchanged, and still does not know the plans.
-[host_pause_loses_upstream.md](host_pause_loses_upstream.md) has the causes and fixes of 130029575, 130003372 and 130036042.
+[host_pause_loses_upstream.md](bugs/shard_roles/host_pause_loses_upstream.md) has the causes and fixes of 130029575, 130003372 and 130036042.
 
 ## Counters
 
 | Examples | Cause | Why it remains |
 |---|---|---|
 | 130000723, 130035569 | The core's link or route fails between two probes, or during a pause of the gateway. This is over 80 of the seeds. | The modelled gateway receives the same input as in a run without those packets. More probes only shorten the interval. |
-| 130027256, 130003983 | By their plans: the holder crashes, and owners fail before the site's next report. | See [counts_of_other_gateways_added_twice.md](counts_of_other_gateways_added_twice.md). |
+| 130027256, 130003983 | By their plans: the holder crashes, and owners fail before the site's next report. | See [counts_of_other_gateways_added_twice.md](bugs/counters/counts_of_other_gateways_added_twice.md). |
 
-[forwarded_packets_counted_twice.md](forwarded_packets_counted_twice.md) and
-[replaced_holder_miscounts_packets.md](replaced_holder_miscounts_packets.md) have the fixes of six further seeds.
+[forwarded_packets_counted_twice.md](bugs/counters/forwarded_packets_counted_twice.md) and
+[replaced_holder_miscounts_packets.md](bugs/counters/replaced_holder_miscounts_packets.md) have the fixes of six further seeds.
 
 ## Time limits
 
@@ -46,7 +46,7 @@ None of the ten reduced plans has a rate plan. The checker is unchanged, and sti
 | 130015047, 130024617 | By their plans: a join is late while most servers have failed. 85 of the 100 late joins have at most four servers. | Not traced. |
 
 The reduced plan of 130010864 showed another cause: a successor was cut off after its commit, and kept its preferred route. The fix for
-[short_holder_pause_reorders_downstream.md](short_holder_pause_reorders_downstream.md) ended that
+[short_holder_pause_reorders_downstream.md](bugs/shard_roles/short_holder_pause_reorders_downstream.md) ended that
 (`CutOffSuccessorTest.LeavesTheRouteToItsOwnSuccessor`).
 
 ## Seeds that the changes after cf6f41e made worse

@@ -1,4 +1,4 @@
-/* The lease of one shard, with the rules of src/gateway/shard_lease.h. Gateway 0 starts as its holder and only voter,
+/* The lease of one shard, with the rules of src/gateway/shard/shard_lease.h. Gateway 0 starts as its holder and only voter,
  * and may commit other sets of voters. Gateway 1 can be its standby, and gateway 2 cannot. Either may replace the
  * record at any time. Every process may pause between any two steps, a witness may restart, and a message or a commit's
  * result may be delayed for any time.

@@ -14,13 +14,13 @@
 #include <vector>
 
 #include "crypto/keys.h"
-#include "ctl/provisioning.h"
 #include "lab/deployment/address_plan.h"
 #include "lab/deployment/core_router.h"
 #include "lab/deployment/deployment_options.h"
 #include "lab/deployment/fault_effects.h"
 #include "lab/deployment/network_namespace.h"
 #include "lab/deployment/shard_watcher.h"
+#include "provisioning/provisioning.h"
 #include "wire/management.pb.h"
 
 namespace stackbond::lab {

@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "ctl/provisioning.h"
 #include "lab/deployment/deployment_options.h"
+#include "provisioning/provisioning.h"
 
 namespace stackbond::lab {
 

@@ -6,9 +6,9 @@
 #include <span>
 
 #include "crypto/keys.h"
-#include "ctl/ledger_client.h"
 #include "lab/deployment/core_router.h"
 #include "lab/deployment/service.h"
+#include "provisioning/ledger_client.h"
 #include "wire/management.pb.h"
 
 namespace stackbond::lab {

@@ -3,8 +3,8 @@
 // The processes of a multi-host run. Each function returns its record when the run has ended, and throws
 // std::runtime_error if the run does not start.
 
-#include "ctl/ledger_client.h"
 #include "lab/hosts/host_record.h"
+#include "provisioning/ledger_client.h"
 
 namespace stackbond::lab {
 

@@ -4,7 +4,6 @@
 #include <future>
 #include <thread>
 
-#include "ctl/provisioning.h"
 #include "lab/deployment/configuration.h"
 #include "lab/hosts/channel_sockets.h"
 #include "lab/hosts/core_link.h"
@@ -13,6 +12,7 @@
 #include "lab/hosts/site_recorder.h"
 #include "lab/run/workload_loop.h"
 #include "net/tcp_transport.h"
+#include "provisioning/provisioning.h"
 
 namespace stackbond::lab {
 namespace {

@@ -1,3 +1,3 @@
-stackbond_add_library(ctl . csv stackbond_etcd stackbond_group stackbond_monitoring)
+stackbond_add_library(ctl . stackbond_provisioning)
 add_subdirectory(setup)
 add_subdirectory(cli)

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "ctl/ledger_client.h"
+#include "provisioning/ledger_client.h"
 
 namespace stackbond {
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "gateway/fence_report.h"
+#include "gateway/counters/fence_report.h"
 #include "gateway/gateway_query.h"
 #include "ledger/fenced_records.h"
 

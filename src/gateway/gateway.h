@@ -11,7 +11,7 @@
 #include "base/time.h"
 #include "crypto/group_keyring.h"
 #include "gateway/core_port.h"
-#include "gateway/final_accounts.h"
+#include "gateway/counters/final_accounts.h"
 #include "ledger/shard_layout.h"
 #include "ledger/store.h"
 #include "wire/management.pb.h"

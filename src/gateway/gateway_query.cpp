@@ -1,6 +1,6 @@
 #include "gateway/gateway_query.h"
 
-#include "gateway/fence_report.h"
+#include "gateway/counters/fence_report.h"
 
 namespace stackbond {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/shard.h"
+#include "gateway/shard/shard.h"
 
 namespace stackbond {
 

@@ -1,7 +1,7 @@
 #include "radius/account.h"
 
-#include "ctl/radius_records.h"
-#include "ctl/usage_snapshots.h"
+#include "provisioning/radius_records.h"
+#include "provisioning/usage_snapshots.h"
 #include "radius/client.h"
 #include "radius/schedule.h"
 

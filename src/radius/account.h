@@ -2,9 +2,9 @@
 
 // The accounting sessions of one subscriber. Each byte of its totals is assigned to exactly one session.
 
-#include "ctl/provisioning.h"
-#include "ctl/radius_config.h"
 #include "ledger/radius.pb.h"
+#include "provisioning/provisioning.h"
+#include "provisioning/radius_config.h"
 #include "radius/packet.h"
 
 namespace stackbond::radius {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "ctl/radius_records.h"
 #include "ledger/keys.h"
+#include "provisioning/radius_records.h"
 #include "radius/account.h"
 #include "radius/settings.h"
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ctl/radius_records.h"
+#include "provisioning/radius_records.h"
 #include "radius/settings.h"
 
 namespace stackbond::radius {

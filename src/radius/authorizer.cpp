@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ctl/radius_records.h"
+#include "provisioning/radius_records.h"
 
 namespace stackbond::radius {
 namespace {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <list>
 
-#include "ctl/radius_config.h"
+#include "provisioning/radius_config.h"
 #include "radius/blocking_socket.h"
 #include "radius/packet.h"
 #include "radius/send_window.h"

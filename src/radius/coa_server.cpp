@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "ctl/provisioning_keys.h"
-#include "ctl/radius_records.h"
+#include "provisioning/provisioning_keys.h"
+#include "provisioning/radius_records.h"
 #include "radius/client.h"
 #include "radius/schedule.h"
 #include "radius/settings.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "ctl/provisioning.h"
-#include "ctl/radius_config.h"
+#include "provisioning/provisioning.h"
+#include "provisioning/radius_config.h"
 #include "radius/blocking_socket.h"
 #include "radius/packet.h"
 #include "radius/status.h"

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "ctl/group_clock.h"
 #include "ledger/history_records.h"
+#include "provisioning/group_clock.h"
 
 namespace stackbond::radius {
 

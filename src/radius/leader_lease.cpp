@@ -1,6 +1,6 @@
 #include "radius/leader_lease.h"
 
-#include "ctl/radius_records.h"
+#include "provisioning/radius_records.h"
 
 namespace stackbond::radius {
 

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "ctl/ledger_client.h"
+#include "provisioning/ledger_client.h"
 
 namespace stackbond::radius {
 

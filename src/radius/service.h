@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ctl/radius_config.h"
+#include "provisioning/radius_config.h"
 
 namespace stackbond::radius {
 

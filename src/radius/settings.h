@@ -4,8 +4,8 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
-#include "ctl/subscriber_change.h"
 #include "ledger/radius.pb.h"
+#include "provisioning/subscriber_change.h"
 #include "radius/packet.h"
 
 namespace stackbond::radius {

@@ -1,8 +1,8 @@
 #include "radius/subscriber_update.h"
 
-#include "ctl/coa_override.h"
-#include "ctl/radius_records.h"
 #include "ledger/keys.h"
+#include "provisioning/coa_override.h"
+#include "provisioning/radius_records.h"
 #include "radius/schedule.h"
 #include "radius/settings.h"
 

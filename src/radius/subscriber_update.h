@@ -3,8 +3,8 @@
 // How answers, CoA requests and the ends of sessions change a subscriber. Each change applies only to the state that it
 // derives from, so the caller reads and plans again if apply_changes() reports it as outdated.
 
-#include "ctl/provisioning.h"
 #include "ledger/radius.pb.h"
+#include "provisioning/provisioning.h"
 
 namespace stackbond::radius {
 

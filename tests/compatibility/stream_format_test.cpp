@@ -1,6 +1,6 @@
 // Servers and gateways of two releases with the same stream_version exchange these messages during a rolling upgrade.
 
-#include "gateway/standby_records.h"
+#include "gateway/shard/standby_records.h"
 #include "tests/compatibility/stored_message.h"
 
 namespace stackbond {

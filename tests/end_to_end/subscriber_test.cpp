@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "gateway/address_quarantine.h"
+#include "gateway/shard/address_quarantine.h"
 #include "lab/deployment/address_plan.h"
 #include "lab/deployment/fabric.h"
 #include "lab/deployment/files.h"

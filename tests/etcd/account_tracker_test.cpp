@@ -1,10 +1,10 @@
-#include "ctl/setup/account_tracker.h"
+#include "restore/account_tracker.h"
 
 #include <gmock/gmock.h>
 
-#include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
 #include "ledger/keys.h"
+#include "provisioning/ledger_client.h"
 #include "tests/etcd/cluster/local_cluster.h"
 
 namespace stackbond {

@@ -8,7 +8,7 @@
 #include <map>
 #include <thread>
 
-#include "ctl/ledger_client.h"
+#include "provisioning/ledger_client.h"
 #include "tests/etcd/cluster/local_cluster.h"
 
 namespace stackbond {

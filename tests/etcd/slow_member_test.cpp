@@ -6,9 +6,9 @@
 #include <map>
 #include <thread>
 
-#include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
 #include "net/tcp_transport.h"
+#include "provisioning/ledger_client.h"
 #include "tests/etcd/cluster/local_cluster.h"
 
 namespace stackbond {

@@ -7,9 +7,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "ctl/provisioning.h"
 #include "ledger/etcd/etcd_store.h"
 #include "ledger/keys.h"
+#include "provisioning/provisioning.h"
 #include "tests/etcd/cluster/local_cluster.h"
 #include "tests/etcd/mock_gateway.h"
 

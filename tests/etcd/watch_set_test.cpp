@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
+#include "provisioning/ledger_client.h"
 #include "tests/etcd/cluster/local_cluster.h"
 
 namespace stackbond::etcd {

@@ -9,8 +9,8 @@
 #include <atomic>
 #include <thread>
 
-#include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
+#include "provisioning/ledger_client.h"
 #include "tests/etcd/cluster/local_cluster.h"
 
 namespace {

@@ -2,7 +2,7 @@
 """RADIUS-1: a long outage of the database locks nobody out, also if the server then rejects every request.
 
 FreeRADIUS does so without the guide's policy do_not_respond. The database is unavailable for 25 s. With --control it
-stays available. journal/radius_database_outage.md shows why no client can pass this test and keep RADIUS-3.
+stays available. journal/bugs/radius/radius_database_outage.md shows why no client can pass this test and keep RADIUS-3.
 """
 
 from fixture.radius_sql import check_database_outage

@@ -1,4 +1,4 @@
-#include "gateway/fence_report.h"
+#include "gateway/counters/fence_report.h"
 #include "tests/gateway/forwarder_fixture.h"
 
 namespace stackbond {

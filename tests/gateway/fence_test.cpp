@@ -1,4 +1,4 @@
-#include "gateway/epoch_fence.h"
+#include "gateway/forwarding/epoch_fence.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace stackbond {

@@ -1,4 +1,4 @@
-#include "gateway/final_accounts.h"
+#include "gateway/counters/final_accounts.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "gateway/forwarder.h"
+#include "gateway/forwarding/forwarder.h"
 #include "server/trunk_client.h"
 #include "tests/support/buffered_io.h"
 #include "wire/ip_packet.h"

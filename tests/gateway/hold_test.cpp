@@ -1,4 +1,4 @@
-#include "gateway/downstream_sender.h"
+#include "gateway/forwarding/downstream_sender.h"
 #include "tests/gateway/gateway_fixture.h"
 
 namespace stackbond {

@@ -1,6 +1,6 @@
 // Packets that have reached another gateway than the holder are counted once, however often their counts arrive.
 
-#include "gateway/loss_reporter.h"
+#include "gateway/counters/loss_reporter.h"
 
 #include "tests/gateway/gateway_fixture.h"
 #include "tests/gateway/gateway_group.h"

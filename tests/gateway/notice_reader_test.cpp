@@ -1,4 +1,4 @@
-#include "gateway/notice_reader.h"
+#include "gateway/shard/notice_reader.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "gateway/path_monitor.h"
+#include "gateway/path/path_monitor.h"
 #include "tests/support/buffered_io.h"
 
 namespace stackbond {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "gateway/standby_records.h"
+#include "gateway/shard/standby_records.h"
 #include "ledger/keys.h"
 #include "tests/gateway/gateway_group.h"
 

@@ -1,4 +1,4 @@
-#include "gateway/shard_placement.h"
+#include "gateway/shard/shard_placement.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/trunk_window.h"
+#include "gateway/forwarding/trunk_window.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "gateway/packet_capture.h"
+#include "gateway/forwarding/packet_capture.h"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 # The test program links mutated copies of these files ahead of the libraries, whose originals it then does not use.
-set(mutated_files agent/agent_dial.cpp gateway/forwarder_records.cpp gateway/standby_role.cpp group/failure_detector.cpp
+set(mutated_files agent/agent_dial.cpp gateway/forwarding/forwarder_records.cpp gateway/shard/standby_role.cpp group/failure_detector.cpp
   multilink/reassembler.cpp server/handshaker.cpp server/owned_bundle.cpp server/bundle_lifecycle.cpp
   server/request_router.cpp server/session_admission.cpp wire/trunk_account.cpp)
 
@@ -16,7 +16,8 @@ foreach(file ${mutated_files})
   target_sources(planted_defect_tests PRIVATE ${output})
   # The linker can replace only an object file that holds nothing else.
   set(original ${PROJECT_SOURCE_DIR}/src/${file})
-  get_filename_component(library_directory ${original} DIRECTORY)
-  set_source_files_properties(${original} DIRECTORY ${library_directory} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+  string(REGEX MATCH "^[a-z]+" library_name ${file})
+  set_source_files_properties(${original} DIRECTORY ${PROJECT_SOURCE_DIR}/src/${library_name}
+    PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   set_source_files_properties(${output} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endforeach()

@@ -20,9 +20,9 @@ endfunction()
 mutate(server/bundle_lifecycle.cpp "proposed.set_epoch(record.epoch() + 1)"
   "proposed.set_epoch(is_planted(Defect::epoch_not_raised) ? 1 : record.epoch() + 1)")
 
-mutate(gateway/forwarder_records.cpp "++counters_[GatewayCounter::stale_epoch_records];"
+mutate(gateway/forwarding/forwarder_records.cpp "++counters_[GatewayCounter::stale_epoch_records];"
   "if (is_planted(Defect::no_fence)) { return shards_.front().fence.find_bundle(bundle_id); } @")
-mutate(gateway/forwarder_records.cpp "packet.sequence != bundle.expected_sequence" "!is_planted(Defect::no_fence) && @")
+mutate(gateway/forwarding/forwarder_records.cpp "packet.sequence != bundle.expected_sequence" "!is_planted(Defect::no_fence) && @")
 
 mutate(multilink/reassembler.cpp "number == window.get_begin()" "(is_planted(Defect::delivery_on_arrival) || @)")
 
@@ -60,7 +60,7 @@ mutate(server/request_router.cpp ">= timing::min_reported_stall"
 
 mutate(server/handshaker.cpp "++refusals_[reason];" "if (is_planted(Defect::refusal_not_sent)) { return; } @")
 
-mutate(gateway/standby_role.cpp "silence_start + standby::lease_duration"
+mutate(gateway/shard/standby_role.cpp "silence_start + standby::lease_duration"
   "@ + (is_planted(Defect::slow_takeover) ? 1200ms : 0ms) + (is_planted(Defect::very_slow_takeover) ? 2700ms : 0ms)")
 
 file(WRITE ${OUTPUT} "#include \"tests/planted_defects/defect.h\"\n${text}")

@@ -1,11 +1,11 @@
-#include "ctl/history.h"
+#include "provisioning/history.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "ctl/commit_window.h"
-#include "ctl/provisioning.h"
-#include "ctl/provisioning_keys.h"
+#include "provisioning/commit_window.h"
+#include "provisioning/provisioning.h"
+#include "provisioning/provisioning_keys.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {

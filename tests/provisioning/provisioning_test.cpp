@@ -1,11 +1,11 @@
-#include "ctl/provisioning.h"
+#include "provisioning/provisioning.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "ctl/provisioning_keys.h"
 #include "ledger/keys.h"
+#include "provisioning/provisioning_keys.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {

@@ -1,11 +1,11 @@
-#include "ctl/subscriber_csv.h"
+#include "provisioning/subscriber_csv.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <sstream>
 
-#include "ctl/csv.h"
+#include "provisioning/csv.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {

@@ -1,11 +1,11 @@
-#include "ctl/usage_snapshots.h"
+#include "provisioning/usage_snapshots.h"
 
 #include <absl/time/time.h>
 #include <gmock/gmock.h>
 
-#include "ctl/address_pools.h"
-#include "ctl/history.h"
 #include "ledger/keys.h"
+#include "provisioning/address_pools.h"
+#include "provisioning/history.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {

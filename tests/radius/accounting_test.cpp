@@ -3,11 +3,11 @@
 #include <random>
 
 #include "ctl/cli/radius_commands.h"
-#include "ctl/radius_records.h"
-#include "ctl/setup/reconciliation.h"
+#include "provisioning/radius_records.h"
 #include "radius/account.h"
 #include "radius/accountant.h"
 #include "radius/corrected_clock.h"
+#include "restore/reconciliation.h"
 #include "tests/radius/radius_group.h"
 
 namespace stackbond::radius {

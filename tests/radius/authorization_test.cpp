@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "ctl/radius_records.h"
-#include "ctl/subscriber_csv.h"
+#include "provisioning/radius_records.h"
+#include "provisioning/subscriber_csv.h"
 #include "radius/authorizer.h"
 #include "radius/coa_server.h"
 #include "tests/radius/radius_group.h"

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "ctl/provisioning.h"
-#include "ctl/radius_config.h"
 #include "ledger/keys.h"
+#include "provisioning/provisioning.h"
+#include "provisioning/radius_config.h"
 #include "radius/session_limits.h"
 #include "radius/status.h"
 #include "tests/support/memory_store.h"

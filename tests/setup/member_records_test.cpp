@@ -1,4 +1,4 @@
-#include "ctl/setup/member_records.h"
+#include "restore/member_records.h"
 
 #include <gtest/gtest.h>
 

@@ -1,17 +1,17 @@
 #include <gmock/gmock.h>
 
-#include "ctl/coa_override.h"
-#include "ctl/ledger_client.h"
-#include "ctl/provisioning_keys.h"
-#include "ctl/setup/group_survey.h"
-#include "ctl/setup/lineage.h"
-#include "gateway/notice_reader.h"
+#include "gateway/shard/notice_reader.h"
 #include "ledger/fenced_records.h"
 #include "ledger/keys.h"
 #include "ledger/record_page.h"
 #include "ledger/settings_copy.h"
 #include "ledger/shard_notice.h"
 #include "net/files.h"
+#include "provisioning/coa_override.h"
+#include "provisioning/ledger_client.h"
+#include "provisioning/provisioning_keys.h"
+#include "restore/group_survey.h"
+#include "restore/lineage.h"
 #include "tests/support/memory_store.h"
 #include "tests/support/temporary_directory.h"
 

@@ -1,13 +1,13 @@
 #include <gmock/gmock.h>
 
-#include "ctl/ledger_client.h"
-#include "ctl/record_editor.h"
-#include "ctl/record_origin.h"
-#include "ctl/setup/lineage.h"
-#include "ctl/setup/member_records.h"
-#include "gateway/notice_reader.h"
+#include "gateway/shard/notice_reader.h"
 #include "ledger/keys.h"
 #include "ledger/shard_notice.h"
+#include "provisioning/ledger_client.h"
+#include "provisioning/record_editor.h"
+#include "provisioning/record_origin.h"
+#include "restore/lineage.h"
+#include "restore/member_records.h"
 #include "tests/support/memory_store.h"
 
 namespace stackbond {

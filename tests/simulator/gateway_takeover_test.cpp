@@ -368,7 +368,7 @@ TEST(OutageStartTest, CoversWhatACrashedHolderCouldNotSendToAnyServer) {
   run_and_expect_pass(plan);
 }
 
-// The known issues of README.md in which no process survives that has counted the packets.
+// The known issues of docs/known-issues.md in which no process survives that has counted the packets.
 class UncountedLossTest : public testing::Test {
  protected:
   // Returns the length of the outages that the shard lists at the end.

@@ -1,6 +1,6 @@
 #include "wire/enrolment.h"
 
-#include "ctl/history.h"
+#include "provisioning/history.h"
 #include "server/enrolment_service.h"
 #include "tests/subscribers/provisioned_group.h"
 

@@ -1,6 +1,6 @@
 // An operator's changes to a connected subscriber, in virtual time.
 
-#include "gateway/address_quarantine.h"
+#include "gateway/shard/address_quarantine.h"
 #include "ledger/shard_notice.h"
 #include "tests/subscribers/provisioned_group.h"
 

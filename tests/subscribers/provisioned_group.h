@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "ctl/provisioning.h"
-#include "ctl/provisioning_keys.h"
 #include "ledger/keys.h"
+#include "provisioning/provisioning.h"
+#include "provisioning/provisioning_keys.h"
 #include "tests/bad_input/wired_group.h"
 #include "wire/handshake.h"
 

@@ -1,4 +1,4 @@
-#include "gateway/address_quarantine.h"
+#include "gateway/shard/address_quarantine.h"
 #include "ledger/subscriber_record.h"
 #include "tests/gateway/gateway_fixture.h"
 

@@ -1,5 +1,5 @@
 // Exits with status 1 if the compiler assumes that an assignment to a std::array leaves its elements unchanged.
-// g++ 12.2 does at -O2 with strict aliasing (journal/compiler_drops_array_copy_dependency.md).
+// g++ 12.2 does at -O2 with strict aliasing (journal/bugs/daemon/compiler_drops_array_copy_dependency.md).
 
 #include <array>
 #include <cstdint>

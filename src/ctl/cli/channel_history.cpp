@@ -4,8 +4,8 @@
 
 #include <cmath>
 
-#include "ctl/history.h"
 #include "monitoring/channel_metrics.h"
+#include "provisioning/history.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "ctl/cli/context.h"
 #include "ctl/cli/group_view.h"
-#include "ctl/group_clock.h"
+#include "provisioning/group_clock.h"
 
 namespace stackbond::ctl {
 

@@ -4,9 +4,9 @@
 
 #include "agent/daemon/agent_config.h"
 #include "ctl/cli/context.h"
-#include "ctl/radius_config.h"
 #include "ctl/setup/group_plan.h"
 #include "gateway/daemon/gateway_config.h"
+#include "provisioning/radius_config.h"
 #include "server/daemon/server_config.h"
 #include "supervisor/daemon/supervisor_config.h"
 

@@ -1,8 +1,8 @@
 #include "ctl/cli/context.h"
 
 #include "base/config_file.h"
-#include "ctl/group_prefixes.h"
 #include "net/config_values.h"
+#include "provisioning/group_prefixes.h"
 
 namespace stackbond::ctl {
 

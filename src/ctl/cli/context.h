@@ -7,9 +7,9 @@
 #include "base/address.h"
 #include "crypto/group_keyring.h"
 #include "crypto/keys.h"
-#include "ctl/ledger_client.h"
 #include "ledger/etcd/etcd_store.h"
 #include "monitoring/prometheus_client.h"
+#include "provisioning/ledger_client.h"
 
 namespace stackbond::ctl {
 

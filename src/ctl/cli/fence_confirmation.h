@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ctl/cli/context.h"
-#include "ctl/provisioning.h"
+#include "provisioning/provisioning.h"
 
 namespace stackbond::ctl {
 

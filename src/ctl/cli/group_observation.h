@@ -4,7 +4,7 @@
 
 #include "ctl/cli/group_view.h"
 #include "ctl/cli/radius_commands.h"
-#include "ctl/group_clock.h"
+#include "provisioning/group_clock.h"
 
 namespace stackbond::ctl {
 

@@ -8,8 +8,8 @@
 
 #include "ctl/cli/context.h"
 #include "ctl/cli/report.h"
-#include "ctl/provisioning.h"
 #include "monitoring/management_client.h"
+#include "provisioning/provisioning.h"
 
 namespace stackbond::ctl {
 

@@ -6,8 +6,8 @@
 
 #include "ctl/cli/clock_query.h"
 #include "ctl/cli/subscriber_usage.h"
-#include "ctl/history.h"
-#include "ctl/subscriber_change.h"
+#include "provisioning/history.h"
+#include "provisioning/subscriber_change.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "ctl/ledger_client.h"
 #include "ledger/keys.h"
 #include "ledger/scoped_watch.h"
+#include "provisioning/ledger_client.h"
 
 namespace stackbond::ctl {
 

@@ -4,14 +4,14 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
-#include "ctl/setup/account_tracker.h"
-#include "ctl/setup/cluster_creation.h"
-#include "ctl/setup/group_survey.h"
-#include "ctl/setup/lineage.h"
-#include "ctl/setup/member_records.h"
 #include "ledger/keys.h"
 #include "ledger/settings_copy.h"
 #include "monitoring/management_client.h"
+#include "restore/account_tracker.h"
+#include "restore/cluster_creation.h"
+#include "restore/group_survey.h"
+#include "restore/lineage.h"
+#include "restore/member_records.h"
 #include "supervisor/member_client.h"
 
 namespace stackbond::ctl {

@@ -1,7 +1,7 @@
 #include "ctl/cli/ledger_mirror.h"
 
-#include "ctl/radius_records.h"
 #include "ledger/keys.h"
+#include "provisioning/radius_records.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -3,10 +3,10 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
-#include "ctl/audited_commit.h"
-#include "ctl/subscriber_change.h"
 #include "ledger/history_records.h"
 #include "ledger/keys.h"
+#include "provisioning/audited_commit.h"
+#include "provisioning/subscriber_change.h"
 #include "wire/outage_policy.h"
 
 namespace stackbond::ctl {

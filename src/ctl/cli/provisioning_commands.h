@@ -7,7 +7,7 @@
 
 #include "ctl/cli/context.h"
 #include "ctl/cli/report.h"
-#include "ctl/provisioning.h"
+#include "provisioning/provisioning.h"
 
 namespace stackbond::ctl {
 

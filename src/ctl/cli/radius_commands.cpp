@@ -5,8 +5,8 @@
 #include "ctl/cli/clock_query.h"
 #include "ctl/cli/group_view.h"
 #include "ctl/cli/inspection_commands.h"
-#include "ctl/radius_records.h"
 #include "ledger/keys.h"
+#include "provisioning/radius_records.h"
 
 namespace stackbond::ctl {
 namespace {

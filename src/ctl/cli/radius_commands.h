@@ -1,9 +1,9 @@
 #pragma once
 
 #include "ctl/cli/report.h"
-#include "ctl/group_clock.h"
-#include "ctl/ledger_client.h"
 #include "ledger/radius.pb.h"
+#include "provisioning/group_clock.h"
+#include "provisioning/ledger_client.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;

@@ -4,7 +4,7 @@
 // the checkpoint has it.
 
 #include "ctl/cli/group_view.h"
-#include "ctl/usage_snapshots.h"
+#include "provisioning/usage_snapshots.h"
 
 namespace stackbond::ctl {
 

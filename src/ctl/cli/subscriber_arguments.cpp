@@ -6,7 +6,7 @@
 
 #include "ctl/cli/subscriber_commands.h"
 #include "ctl/cli/subscriber_usage.h"
-#include "ctl/subscriber_csv.h"
+#include "provisioning/subscriber_csv.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -8,9 +8,9 @@
 #include "base/bounded_file.h"
 #include "ctl/cli/fence_confirmation.h"
 #include "ctl/cli/provisioning_commands.h"
-#include "ctl/csv.h"
-#include "ctl/error_list.h"
-#include "ctl/subscriber_csv.h"
+#include "provisioning/csv.h"
+#include "provisioning/error_list.h"
+#include "provisioning/subscriber_csv.h"
 
 namespace stackbond::ctl {
 namespace {

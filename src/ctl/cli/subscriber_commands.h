@@ -8,7 +8,7 @@
 #include "agent/daemon/agent_config_text.h"
 #include "ctl/cli/context.h"
 #include "ctl/cli/report.h"
-#include "ctl/provisioning.h"
+#include "provisioning/provisioning.h"
 #include "wire/enrolment.h"
 
 namespace stackbond::ctl {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
-#include "ctl/prefix_range.h"
+#include "provisioning/prefix_range.h"
 
 namespace stackbond::ctl {
 namespace {

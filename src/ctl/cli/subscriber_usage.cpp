@@ -5,7 +5,7 @@
 #include "ctl/cli/clock_query.h"
 #include "ctl/cli/holder_retry.h"
 #include "ctl/cli/saved_counters.h"
-#include "ctl/csv.h"
+#include "provisioning/csv.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "ctl/cli/group_view.h"
-#include "ctl/usage_snapshots.h"
+#include "provisioning/usage_snapshots.h"
 
 namespace stackbond::ctl {
 

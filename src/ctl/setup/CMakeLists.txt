@@ -1,2 +1,1 @@
-stackbond_add_proto_library(backup_proto ctl/setup/backup.proto)
-stackbond_add_library(ctl_setup . stackbond_ctl stackbond_supervisor stackbond_backup_proto)
+stackbond_add_library(ctl_setup . stackbond_ctl stackbond_restore)

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <functional>
 
-#include "ctl/prefix_range.h"
 #include "net/config_values.h"
+#include "provisioning/prefix_range.h"
 
 namespace stackbond {
 namespace {

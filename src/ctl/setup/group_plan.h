@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/config_file.h"
-#include "ctl/radius_config.h"
+#include "provisioning/radius_config.h"
 
 namespace stackbond {
 

@@ -7,9 +7,9 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
-#include "ctl/provisioning.h"
 #include "ledger/etcd/etcd_store.h"
 #include "ledger/keys.h"
+#include "provisioning/provisioning.h"
 #include "tests/etcd/cluster/local_cluster.h"
 
 namespace stackbond {

@@ -1,0 +1,130 @@
+#include "gateway/counters/fence_report.h"
+
+#include "gateway/counters/account_store.h"
+#include "ledger/record_page.h"
+
+namespace stackbond {
+namespace {
+
+// A page takes the data-plane thread about as long as one batch of packets.
+constexpr size_t page_size = 2048;
+
+void add_packet_counts(const PacketCounts& counts, PacketCounts& total) {
+  total.delivered += counts.delivered;
+  total.delivered_bytes += counts.delivered_bytes;
+  total.queue_dropped += counts.queue_dropped;
+  total.undelivered += counts.undelivered;
+}
+
+uint64_t count_lost_packets(const PacketCounts& counts) {
+  return counts.undelivered.get_total() - counts.undelivered[LossReason::source_address] -
+         counts.undelivered[LossReason::ignored];
+}
+
+// Nothing verifies a site's upstream queue drops, or the sequence numbers that it skips. In figures that are added over
+// the bundles, each such count is therefore at most the site's delivered packets plus an allowance.
+PacketCounts limit_unverified_counts(PacketCounts up) {
+  constexpr uint64_t allowance = 10'000;
+  const uint64_t max_count = up.delivered + allowance;
+  up.queue_dropped = std::min(up.queue_dropped, max_count);
+  for (const LossReason reason :
+       {LossReason::passed, LossReason::gap_timeout, LossReason::core_port, LossReason::unconfirmed}) {
+    up.undelivered[reason] = std::min(up.undelivered[reason], max_count);
+  }
+  return up;
+}
+
+void fill_direction_counters(const PacketCounts& counts, management::DirectionCounters& output) {
+  output.set_delivered_packets(counts.delivered);
+  output.set_delivered_bytes(counts.delivered_bytes);
+  output.set_queue_dropped_packets(counts.queue_dropped);
+  output.set_source_rejected_packets(counts.undelivered[LossReason::source_address]);
+  output.set_lost_packets(count_lost_packets(counts));
+  counts.undelivered.add_to_map(*output.mutable_lost_packets_by_reason());
+  for (const LossReason reason : {LossReason::source_address, LossReason::ignored}) {
+    output.mutable_lost_packets_by_reason()->erase(std::string(get_name(reason)));
+  }
+}
+
+}  // namespace
+
+ledger::Account export_account(const FencedBundle& bundle) {
+  return make_account_record(
+      {.bundle_id = bundle.id, .sequence_error_count = bundle.sequence_error_count, .account = bundle.account});
+}
+
+void export_fence_records(const EpochFence& fence, const management::RecordRequest& request,
+                          management::RecordPage& page) {
+  RecordPageWriter writer(request, page);
+  for (const FencedBundle& bundle : fence.get_bundles()) {
+    if (!writer.visit_bundle(bundle.id)) continue;
+    ledger::BundleRecord record;
+    record.set_epoch(to_underlying(bundle.epoch));
+    record.set_ipv4_address(bundle.addresses.ipv4_address);
+    record.set_ipv6_prefix(bundle.addresses.ipv6_prefix);
+    management::CachedRecord& entry = writer.add_record(bundle.id, record, 0);
+    entry.set_shard_id(to_underlying(fence.get_shard_id()));
+    if (!bundle.account.is_empty()) entry.set_account(export_account(bundle).SerializeAsString());
+  }
+}
+
+void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint now, management::Response& response) {
+  const FencedBundle* const found = fence.find_bundle(bundle_id);
+  if (found == nullptr) return;
+  const FencedBundle& bundle = *found;
+  management::BundleCounters& output = *response.add_bundle_counters();
+  output.set_bundle_id(to_underlying(bundle_id));
+  output.set_epoch(to_underlying(bundle.epoch));
+  output.set_sequence_errors(bundle.sequence_error_count);
+  output.set_gateway_failovers(bundle.account.get_state().gateway_counts[GatewayEvent::failover]);
+  output.set_shard_unattributed_packets(fence.get_unattributed_count());
+  if (bundle.rejection_time != distant_past) {
+    output.set_rejected_source_address(bundle.rejected_source.to_string());
+    output.set_rejected_source_age_ms((now - bundle.rejection_time) / 1ms);
+  }
+  fill_direction_counters(bundle.account.get_upstream_counts(), *output.mutable_up());
+  PacketCounts down = bundle.account.get_downstream_counts();
+  if (bundle.is_released) {
+    down.undelivered[LossReason::unconfirmed] += bundle.account.get_pending_count();
+  } else {
+    output.mutable_down()->set_pending_packets(bundle.account.get_pending_count());
+  }
+  fill_direction_counters(down, *output.mutable_down());
+  if (bundle.saved_usage == AccountUsage(bundle.account)) return;
+  management::SavedUsage& saved = *output.mutable_saved_usage();
+  saved.set_down_bytes(bundle.saved_usage.down_bytes);
+  saved.set_up_bytes(bundle.saved_usage.up_bytes);
+  saved.set_down_packets(bundle.saved_usage.down_packets);
+  saved.set_up_packets(bundle.saved_usage.up_packets);
+}
+
+// Unlike add_bundle_counters(), it leaves out the pending packets of released bundles. Their site may yet report them
+// as delivered, and the sums must never decrease.
+void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, TimePoint now,
+                        management::BundleScan& scan) {
+  const size_t end_index = std::min(fence.get_bundle_count(), request.start_index() + page_size);
+  PacketCounts total_up;
+  PacketCounts total_down;
+  for (size_t index = request.start_index(); index < end_index; ++index) {
+    const FencedBundle& bundle = fence.get_bundles()[index];
+    const PacketCounts up = limit_unverified_counts(bundle.account.get_upstream_counts());
+    const PacketCounts down = bundle.account.get_downstream_counts();
+    add_packet_counts(up, total_up);
+    add_packet_counts(down, total_down);
+    if (!request.includes_rows() || (bundle.trunk == nullptr && bundle.account.is_empty())) continue;
+    management::BundleRows& rows = *scan.mutable_rows();
+    rows.add_bundle_ids(to_underlying(bundle.id));
+    rows.add_owner_incarnations(bundle.trunk != nullptr ? to_underlying(bundle.incarnation) : 0);
+    rows.add_down_bytes(down.delivered_bytes);
+    rows.add_down_age_ms((now - std::max(bundle.checkpoint_time, now - trunk::checkpoint_interval)) / 1ms);
+    rows.add_up_bytes(up.delivered_bytes);
+    rows.add_delivered_packets(up.delivered + down.delivered);
+    rows.add_lost_packets(count_lost_packets(up) + count_lost_packets(down));
+    rows.add_queue_dropped_packets(up.queue_dropped + down.queue_dropped);
+  }
+  fill_direction_counters(total_up, *scan.mutable_up());
+  fill_direction_counters(total_down, *scan.mutable_down());
+  scan.set_next_index(end_index < fence.get_bundle_count() ? static_cast<uint32_t>(end_index) : 0);
+}
+
+}  // namespace stackbond

@@ -1,0 +1,251 @@
+#include "gateway/forwarding/forwarder.h"
+
+namespace stackbond {
+namespace {
+
+// The owners claim their bundles at a new holder within this time.
+constexpr Duration reclaim_period = 1500ms;
+// The address quarantine relies on the end of the terms at a holder that another one may have replaced. A
+// shorter pause of all servers, which also ends the lease, keeps the terms.
+constexpr Duration max_unleased_duration = timing::resume_limit + timing::stall_timeout;
+// Tells the owner that its data arrives, while its heartbeat waits behind that data.
+constexpr Duration max_answer_interval = 2 * trunk::heartbeat_interval;
+constexpr size_t max_deferred_bytes = size_t{256} << 20;
+
+}  // namespace
+
+Forwarder::Shard::Shard(ShardId id, Forwarder& forwarder)
+    : fence(id, forwarder.addresses_, [&forwarder](FencedBundle& bundle) { forwarder.fence_owner(bundle); }) {}
+
+Forwarder::Forwarder(CorePort& core_port, Counters<GatewayCounter>& counters, PacketCapture& capture,
+                     RandomSource& random)
+    : core_port_(core_port),
+      counters_(counters),
+      capture_(capture),
+      addresses_(core_port),
+      path_(core_port, random),
+      upstream_(core_port, path_, counters),
+      downstream_(counters) {}
+
+Forwarder::~Forwarder() = default;
+
+Forwarder::Shard& Forwarder::get_shard(ShardId shard_id) {
+  const size_t index = to_underlying(shard_id);
+  if (index >= shards_by_id_.size()) shards_by_id_.resize(index + 1);
+  if (shards_by_id_[index] == nullptr) shards_by_id_[index] = &shards_.emplace_back(shard_id, *this);
+  return *shards_by_id_[index];
+}
+
+void Forwarder::open_shard(ShardId shard_id, TimePoint now) {
+  Shard& shard = get_shard(shard_id);
+  now_ = now;
+  shard.state = ShardState::open;
+  shard.open_time = now;
+}
+
+void Forwarder::close_shard(ShardId shard_id) {
+  Shard& shard = get_shard(shard_id);
+  upstream_.settle_shard(shard_id);
+  detach_owners(shard, std::nullopt, trunk::SignalKind::close);
+  for (FencedBundle& bundle : shard.fence.get_bundles()) downstream_.discard_packets(bundle);
+  shard.state = ShardState::closed;
+  shard.open_time = distant_past;
+  shard.suspension_deadline = no_deadline;
+  shard.probe_address.reset();
+  shard.suspended_terms.clear();
+  shard.write_bounds = {};
+}
+
+void Forwarder::reset_shard(ShardId shard_id) {
+  close_shard(shard_id);
+  Shard& shard = get_shard(shard_id);
+  shard.fence.remove_bundles();
+  shard.replicator = Replicator(shard.fence);
+}
+
+bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now) {
+  now_ = last_trunk_message_time_ = now;
+  GatewayTrunk& trunk = trunks_.try_emplace(stream_id, stream_id, stream, now).first->second;
+  if (message.empty()) {
+    trunk.heartbeat_time = trunk.answer_time = now;
+    for (const Shard& shard : shards_) {
+      if (now < shard.lease_deadline) continue;
+      const auto attachment = shard.attachments.find(stream_id);
+      if (attachment == shard.attachments.end()) continue;
+      stream.send_message(
+          trunk::encode_signal({trunk::SignalKind::progress, shard.fence.get_shard_id(), attachment->second.token}));
+    }
+    trunk.answer_heartbeat(now);
+  } else if (now >= trunk.answer_time + max_answer_interval) {
+    trunk.answer_time = now;
+    stream.send_message(trunk::encode_signal({trunk::SignalKind::progress}));
+  }
+  if (const auto signal = trunk::parse_signal(message)) {
+    const std::optional<trunk::WriteBound> bound = trunk::parse_write_bound(message);
+    bound ? handle_write_bound(trunk, *bound) : dispatch_signal(trunk, *signal);
+    return true;
+  }
+  prefetch_record_bundles(trunk, message);
+  return dispatch_records(trunk, message) && deferred_bytes_ <= max_deferred_bytes;
+}
+
+void Forwarder::remove_trunk(StreamId stream_id) {
+  const auto entry = trunks_.find(stream_id);
+  if (entry == trunks_.end()) return;
+  for (Shard& shard : shards_) detach_owner(shard, entry->second);
+  trunks_.erase(entry);
+}
+
+void Forwarder::find_bundles(std::span<const ByteView> packets) {
+  addresses_.find_destinations(packets, packet_bundles_);
+  for (const FencedBundle* bundle : packet_bundles_) {
+    if (bundle != nullptr) prefetch_line(&bundle->id);
+  }
+}
+
+void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView next_bytes) {
+  find_bundles(packets);
+  const size_t prefetch_step = next_bytes.size() / std::max<size_t>(packets.size(), 1);
+  for (size_t index = 0, offset = 0; index < packets.size(); ++index) {
+    for (; offset < (index + 1) * prefetch_step; offset += cache_line_size) prefetch_line(&next_bytes[offset]);
+    const ByteView packet = packets[index];
+    if (path_.handle_packet(packet)) continue;
+    ++counters_[GatewayCounter::core_packets_received];
+    FencedBundle* const bundle = packet_bundles_[index];
+    if (bundle == nullptr) {
+      ++counters_[GatewayCounter::unknown_destination_packets];
+    } else if (Shard& shard = get_shard(*bundle); shard.divert_packet) {
+      shard.divert_packet(bundle->id, packet);
+    } else {
+      forward_packet(shard, *bundle, packet);
+    }
+  }
+}
+
+void Forwarder::forward_packets(std::span<const ByteView> packets) {
+  find_bundles(packets);
+  for (size_t index = 0; index < packets.size(); ++index) {
+    if (FencedBundle* const bundle = packet_bundles_[index]) {
+      forward_packet(get_shard(*bundle), *bundle, packets[index]);
+    } else {
+      ++counters_[GatewayCounter::unknown_destination_packets];
+    }
+  }
+}
+
+bool Forwarder::has_full_trunk() const {
+  return std::ranges::any_of(trunks_, [](const auto& entry) { return entry.second.queue_count > 0; });
+}
+
+void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet) {
+  capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/false, packet);
+  bundle.mark_changed();
+  ++bundle.read_count;
+  if (packet.size() > max_packet_size) [[unlikely]] {
+    ++counters_[GatewayCounter::oversized_packets];
+    return bundle.record_event(GatewayEvent::queue_dropped);
+  }
+  if (bundle.trunk == nullptr && bundle.queue == nullptr && now_ < shard.open_time + reclaim_period &&
+      bundle.incarnation != Incarnation{} && (bundle.trunk_token == trunk::Token{} || !shard.suspended_terms.empty()))
+      [[unlikely]] {
+    downstream_.start_hold(bundle, BundleQueue::State::unclaimed, now_);
+  }
+  downstream_.send_packet(bundle, packet, now_);
+}
+
+void Forwarder::count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint64_t count) {
+  FencedBundle* const bundle = get_fence(shard_id).find_bundle(bundle_id);
+  if (bundle == nullptr) return;
+  bundle->read_count += count;
+  bundle->record_event(GatewayEvent::queue_dropped, count);
+}
+
+std::optional<ShardId> Forwarder::count_core_drops(const CoreDrops& drops) {
+  const uint64_t count = drops.flood_count + drops.overflow_count;
+  counters_[GatewayCounter::core_packets_received] += count;
+  const auto shard = std::ranges::find_if(
+      shards_, [&](Shard& candidate) { return candidate.fence.find_bundle(drops.bundle_id) != nullptr; });
+  if (shard == shards_.end()) {
+    counters_[GatewayCounter::unknown_destination_packets] += count;
+    return std::nullopt;
+  }
+  counters_[GatewayCounter::flood_dropped_packets] += drops.flood_count;
+  counters_[GatewayCounter::core_port_dropped_packets] += drops.overflow_count;
+  if (shard->divert_packet) return shard->fence.get_shard_id();
+  count_dropped_packets(shard->fence.get_shard_id(), drops.bundle_id, count);
+  return std::nullopt;
+}
+
+TimePoint Forwarder::poll(TimePoint now) {
+  now_ = now;
+  path_failure_time_ = path_.has_failed() ? std::min(path_failure_time_, now) : no_deadline;
+  for (Shard& shard : shards_) poll_shard(shard);
+  const TimePoint backlog_time = drain_backlogs();
+  upstream_.write_batch();
+  select_probe_address();
+  const TimePoint probe_time = path_.poll(now);
+  upstream_.settle_entries();
+  for (Shard& shard : shards_) accept_pending_claims(shard);
+  const TimePoint hold_deadline = downstream_.expire_holds(now);
+  return std::min({backlog_time, probe_time, hold_deadline, flush_trunks()});
+}
+
+void Forwarder::poll_shard(Shard& shard) {
+  shard.lease_loss_time = now_ < shard.lease_deadline ? no_deadline : std::min(shard.lease_loss_time, now_);
+  if (shard.lease_loss_time <= now_ - max_unleased_duration || has_lost_core())
+    detach_owners(shard, std::nullopt, trunk::SignalKind::close);
+  handle_deferred_messages(shard);
+  if (now_ >= shard.suspension_deadline) {
+    for (const GatewayTrunk* trunk : list_trunks_with_backlog(shard.fence.get_shard_id())) {
+      shard.attachments.at(trunk->stream_id).state = AttachmentState::suspending;
+    }
+    detach_owners(shard, AttachmentState::suspending, trunk::SignalKind::close);
+  }
+  if (shard.waiting_signals.empty() || shard.state != ShardState::open) return;
+  for (const auto& [stream_id, signal] : std::exchange(shard.waiting_signals, {})) {
+    dispatch_signal(trunks_.at(stream_id), signal);
+  }
+}
+
+void Forwarder::select_probe_address() {
+  const auto shard = std::ranges::min_element(shards_, {}, [](const Shard& candidate) {
+    return std::tuple(!candidate.probe_address, candidate.state, candidate.open_time);
+  });
+  if (shard != shards_.end()) path_.set_address(shard->probe_address, shard->fence.get_shard_id());
+}
+
+TimePoint Forwarder::flush_trunks() {
+  for (auto& [stream_id, trunk] : trunks_) {
+    downstream_.drain_trunk(trunk);
+    if (!trunk.writer.empty() && !std::exchange(trunk.is_pending, true)) pending_trunks_.add_peer(stream_id);
+  }
+  // No more packets can join a message that has filled the window.
+  const auto is_window_full = [this](StreamId stream_id) {
+    const auto entry = trunks_.find(stream_id);
+    return entry != trunks_.end() && !entry->second.has_window();
+  };
+  const TimePoint deadline = pending_trunks_.write_due(now_, is_window_full, [this](StreamId stream_id) {
+    const auto entry = trunks_.find(stream_id);
+    if (entry == trunks_.end()) return;
+    entry->second.is_pending = false;
+    entry->second.writer.flush(entry->second.stream);
+  });
+  for (auto& [stream_id, trunk] : trunks_) {
+    trunk.window.record_sent(trunk.writer.get_flushed_bytes(), trunk.queue_count > 0, now_);
+  }
+  return deadline;
+}
+
+size_t Forwarder::count_trunks_silent_since(TimePoint time) const {
+  return std::ranges::count_if(trunks_, [&](const auto& entry) { return entry.second.heartbeat_time < time; });
+}
+
+void Forwarder::fill_status(management::GatewayStatus& status) const {
+  if (path_.has_recent_failure(now_)) status.set_is_core_path_down(true);
+  for (const auto& [stream_id, trunk] : trunks_) {
+    status.set_trunk_count(status.trunk_count() + 1);
+    status.set_bundle_count(status.bundle_count() + static_cast<uint32_t>(trunk.bundles.size()));
+  }
+}
+
+}  // namespace stackbond

@@ -1,0 +1,281 @@
+// The part of Forwarder that applies the owners' records.
+
+#include "gateway/forwarding/forwarder.h"
+#include "wire/ip_packet.h"
+
+namespace stackbond {
+namespace {
+
+// A batch has the earliest lease deadline of its packets. No packet joins it this close to its own.
+constexpr Duration lease_margin = 10ms;
+// The further upstream packets of a bundle take turns with those of other such bundles.
+constexpr uint32_t max_unsettled_count = 256;
+// No site sends upstream packets faster, and no gap lasts longer before it is skipped.
+constexpr Duration min_packet_interval = 1us;
+constexpr Duration max_skip_burst = 10s;
+
+// Returns whether `packet` is for the next router itself, as multicast of any scope can be. A site's router sends such
+// packets for MLD, neighbor discovery and DHCP.
+bool is_link_scope_packet(ByteView packet) {
+  if (packet.size() >= ipv4_header_size && packet[0] >> 4 == 4) {
+    const uint32_t destination = boost::endian::load_big_u32(&packet[16]);
+    return destination >> 28 == 0xe || destination >> 16 == 0xa9fe || destination == UINT32_MAX;
+  }
+  if (packet.size() < ipv6_header_size || packet[0] >> 4 != 6) return false;
+  const auto is_link_local = [&](size_t offset) {
+    return packet[offset] == 0xfe && (packet[offset + 1] & 0xc0) == 0x80;
+  };
+  return is_link_local(8) || is_link_local(24) || packet[24] == 0xff;
+}
+
+template <typename Record>
+constexpr bool is_upstream_packet = std::is_same_v<Record, trunk::UpstreamPacket>;
+
+template <typename Record>
+Bytes encode_owner_record(const Record& record) {
+  Bytes message = encode_to_bytes(record);
+  message.insert(message.begin(), trunk::OwnerRecords::get_type<Record>());
+  return message;
+}
+
+// A successor takes the maximum of its own total and the current owner's, so the owner's must include these bytes.
+void apply_final_bytes(FencedBundle& bundle, uint64_t total_bytes) {
+  if (!bundle.record_final_bytes(total_bytes) || bundle.trunk == nullptr) return;
+  bundle.trunk->send_record(
+      trunk::ClaimAccepted{bundle.id, {bundle.epoch, bundle.min_claim_index - 1}, bundle.account});
+}
+
+}  // namespace
+
+void Forwarder::prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message) {
+  record_bundle_ids_.clear();
+  trunk::OwnerRecords::parse_message(message, [&](const auto& record) {
+    if constexpr (requires { record.bundle_id; }) {
+      if (!record_bundle_ids_.empty() && record_bundle_ids_.back() == record.bundle_id) return;
+      prefetch_table_entry(trunk.bundles, record_bundle_ids_.emplace_back(record.bundle_id));
+    }
+  });
+  for (const BundleId bundle_id : record_bundle_ids_) {
+    const auto entry = trunk.bundles.find(bundle_id);
+    if (entry != trunk.bundles.end()) prefetch_range(entry->second, &entry->second->account);
+  }
+}
+
+bool Forwarder::dispatch_records(GatewayTrunk& trunk, ByteView message) {
+  return trunk::OwnerRecords::parse_message(message, [&](const auto& record) { dispatch_record(trunk, record); });
+}
+
+void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Credit& credit) {
+  trunk.window.record_handled(std::min(credit.handled_bytes, trunk.writer.get_flushed_bytes()), now_);
+}
+
+void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) {
+  Shard& shard = get_shard(claim.shard_id);
+  // The shard was closed after the owner had sent the claim.
+  if (!shard.attachments.contains(trunk.stream_id)) return;
+  if (!shard.deferred_messages.empty() || !can_handle_message(shard, /*is_upstream=*/false)) {
+    return defer_message(shard, trunk, encode_owner_record(claim));
+  }
+  handle_claim(shard, trunk, claim);
+}
+
+template <typename Record>
+void Forwarder::dispatch_record(GatewayTrunk& trunk, const Record& record) {
+  FencedBundle* const bundle = find_claimed_bundle(trunk, record.bundle_id, record.epoch);
+  if constexpr (std::is_same_v<Record, trunk::Checkpoint>) {
+    if (bundle == nullptr) return handle_final_checkpoint(trunk, record);
+  }
+  if (bundle == nullptr) return;
+  Shard& shard = get_shard(*bundle);
+  if (!bundle->backlog && (!shard.deferred_messages.empty() || !can_handle_message(shard, is_upstream_packet<Record>)))
+      [[unlikely]] {
+    return defer_message(shard, trunk, encode_owner_record(record));
+  }
+  if (bundle->backlog || (is_upstream_packet<Record> && bundle->unsettled_count >= max_unsettled_count)) [[unlikely]] {
+    get_or_create_backlog(*bundle).add_record(record);
+    return trim_backlog(*bundle);
+  }
+  bundle->mark_changed();
+  handle_record(*bundle, record);
+}
+
+FencedBundle* Forwarder::find_claimed_bundle(const GatewayTrunk& trunk, BundleId bundle_id, Epoch epoch) {
+  const auto entry = trunk.bundles.find(bundle_id);
+  if (entry != trunk.bundles.end() && entry->second->epoch == epoch) return entry->second;
+  ++counters_[GatewayCounter::stale_epoch_records];
+  return nullptr;
+}
+
+// The owner learns of the end of its term after the gateway, and has sent packets to the site until then.
+void Forwarder::handle_final_checkpoint(const GatewayTrunk& trunk, const trunk::Checkpoint& checkpoint) {
+  for (const Shard& shard : shards_) {
+    FencedBundle* const bundle = shard.fence.find_bundle(checkpoint.bundle_id);
+    if (shard.state == ShardState::closed || bundle == nullptr) continue;
+    const std::optional<EndedTerm>& term = bundle->ended_term;
+    if (term && term->epoch == checkpoint.epoch && term->stream_id == trunk.stream_id)
+      apply_final_bytes(*bundle, term->start_bytes + checkpoint.sent_bytes);
+  }
+}
+
+bool Forwarder::can_handle_message(const Shard& shard, bool is_upstream) const {
+  if (shard.state == ShardState::closed) return false;
+  if (!is_upstream) return now_ + lease_margin < shard.lease_deadline;
+  return now_ + lease_margin < get_write_deadline(shard) && path_.is_usable() &&
+         !path_.has_unproven_sources(shard.fence.get_shard_id());
+}
+
+// A successor allows only core_port_delay for the queues behind the deadline filter. The probes measure a longer one.
+TimePoint Forwarder::get_write_deadline(const Shard& shard) const {
+  if (shard.lease_deadline == no_deadline) return no_deadline;
+  return shard.lease_deadline - std::max<Duration>(path_.get_round_trip_time() - standby::core_port_delay, 0s);
+}
+
+void Forwarder::defer_message(Shard& shard, GatewayTrunk& trunk, Bytes message) {
+  deferred_bytes_ += message.size();
+  shard.deferred_messages.push_back({&trunk, std::move(message)});
+}
+
+// A message that must still wait returns to the queue, and with it every later one.
+void Forwarder::handle_deferred_messages(Shard& shard) {
+  if (shard.deferred_messages.empty()) return;
+  const uint8_t first_type = shard.deferred_messages.front().message[0];
+  if (!can_handle_message(shard, first_type == trunk::OwnerRecords::get_type<trunk::UpstreamPacket>())) return;
+  for (const auto& [trunk, message] : std::exchange(shard.deferred_messages, {})) {
+    deferred_bytes_ -= message.size();
+    if (const auto signal = trunk::parse_signal(message)) {
+      dispatch_signal(*trunk, *signal);
+    } else {
+      dispatch_records(*trunk, message);
+    }
+  }
+}
+
+void Forwarder::handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Claim& claim) {
+  if (prepare_claim_) prepare_claim_(claim.shard_id, claim.bundle_id);
+  FencedBundle* const bundle = shard.fence.admit_claim(claim);
+  if (bundle == nullptr) {
+    ++counters_[GatewayCounter::claims_rejected];
+    FencedBundle& fenced = *shard.fence.find_bundle(claim.bundle_id);
+    if (claim.account && fenced.ended_term && fenced.ended_term->epoch == claim.term.epoch)
+      apply_final_bytes(fenced, claim.account->get_downstream_bytes());
+    return trunk.send_record(trunk::Fenced{claim.bundle_id, claim.term.epoch});
+  }
+  end_term(*bundle);
+  shard.pending_claims.erase(bundle->id);
+  if (bundle->unsettled_count == 0) return start_term(shard, trunk, *bundle, claim);
+  shard.pending_claims.emplace(bundle->id, PendingClaim{&trunk, claim});
+}
+
+void Forwarder::accept_pending_claims(Shard& shard) {
+  std::erase_if(shard.pending_claims, [&](const auto& entry) {
+    FencedBundle& bundle = *shard.fence.find_bundle(entry.first);
+    if (bundle.unsettled_count > 0) return false;
+    start_term(shard, *entry.second.trunk, bundle, entry.second.claim);
+    return true;
+  });
+}
+
+void Forwarder::start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim) {
+  const bool had_position = bundle.account.get_position().has_value();
+  bundle.account.start_term(claim.session_id, claim.account);
+  const std::optional<SequenceNumber> bound = shard.write_bounds.find_bound(bundle.id, bundle.account.get_session_id());
+  if (bound && !had_position) bundle.account.rewind_position(*bound);
+  if (bundle.account.is_incomplete() && bundle.account.get_pending_count() > 0) shard.fence.record_owner_copy_loss();
+  if (bundle.ended_term && bundle.ended_term->epoch == claim.term.epoch) bundle.ended_term.reset();
+  bundle.expected_sequence = bundle.account.get_position();
+  bundle.trunk_token = shard.attachments.at(trunk.stream_id).token;
+  bundle.mark_urgent();
+  set_trunk(bundle, trunk);
+  downstream_.release_hold(bundle);
+  ++counters_[GatewayCounter::claims_accepted];
+  if (!bundle.expected_sequence && (bound || shard.write_bounds.get_report_timeout(now_) > 0s))
+    send_write_bound(bundle);
+  trunk.send_record(trunk::ClaimAccepted{claim.bundle_id, claim.term, bundle.account});
+}
+
+void Forwarder::set_trunk(FencedBundle& bundle, GatewayTrunk& trunk) {
+  // The bundle may have a term in another shard, if it has moved.
+  if (const auto entry = trunk.bundles.find(bundle.id); entry != trunk.bundles.end()) end_term(*entry->second);
+  trunk.bundles.emplace(bundle.id, &bundle);
+  bundle.trunk = &trunk;
+  bundle.flood_limit.start_term(bundle.account.get_state().handed_count, now_);
+}
+
+void Forwarder::fence_owner(FencedBundle& bundle) {
+  const auto pending = get_shard(bundle).pending_claims.extract(bundle.id);
+  GatewayTrunk* const trunk = pending ? pending.mapped().trunk : bundle.trunk;
+  if (trunk != nullptr) trunk->send_record(trunk::Fenced{bundle.id, bundle.epoch});
+  end_term(bundle);
+}
+
+void Forwarder::end_term(FencedBundle& bundle) {
+  if (bundle.trunk == nullptr) return;
+  const BundleAccount& account = bundle.account;
+  bundle.ended_term = {bundle.epoch, bundle.trunk->stream_id, account.get_state().closed_down.delivered_bytes,
+                       account.get_downstream_bytes()};
+  downstream_.leave_trunk(bundle);
+  remove_backlog(bundle);
+  set_packet_rate_limit(bundle, CorePort::max_bundle_packet_rate);
+  std::exchange(bundle.trunk, nullptr)->bundles.erase(bundle.id);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::UpstreamPacket& packet) {
+  if (packet.sequence != bundle.expected_sequence) return count_sequence_error(bundle);
+  bundle.expected_sequence = packet.sequence + 1;
+  capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/true, packet.packet);
+  const SequenceRange range{packet.sequence, packet.sequence + 1};
+  if (is_link_scope_packet(packet.packet)) [[unlikely]] {
+    ++counters_[GatewayCounter::link_scope_packets];
+    return upstream_.add_undelivered_range(bundle, range, LossReason::ignored);
+  }
+  if (has_source_address(packet.packet, bundle.addresses) || addresses_.has_routed_source(packet.packet, bundle)) {
+    return upstream_.add_packet(bundle, packet, get_write_deadline(get_shard(bundle)));
+  }
+  if (const std::optional<IpAddress> source = read_ip_source(packet.packet)) {
+    bundle.rejected_source = *source;
+    bundle.rejection_time = now_;
+  }
+  upstream_.add_undelivered_range(bundle, range, LossReason::source_address);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::Skip& skip) {
+  if (skip.range.end < skip.range.begin || skip.range.begin != bundle.expected_sequence.value_or(skip.range.begin)) {
+    return count_sequence_error(bundle);
+  }
+  bundle.expected_sequence = skip.range.end;
+  // The site chooses its sequence numbers, so it can skip more of them than it can have sent packets.
+  const TimePoint start_time = std::max(bundle.skip_end_time, now_ - max_skip_burst);
+  const bool is_possible = skip.range.size() <= static_cast<uint64_t>((now_ - start_time) / min_packet_interval);
+  if (is_possible) bundle.skip_end_time = start_time + static_cast<int64_t>(skip.range.size()) * min_packet_interval;
+  upstream_.add_undelivered_range(bundle, skip.range, is_possible ? skip.reason : LossReason::ignored);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::Checkpoint& checkpoint) {
+  bundle.account.apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.sent_bytes, checkpoint.report);
+  bundle.checkpoint_time = now_;
+  if (!bundle.flood_limit.is_update_due(now_)) return;
+  set_packet_rate_limit(bundle, bundle.flood_limit.update_limit(bundle.account.get_state().handed_count,
+                                                                checkpoint.queue_dropped_count, now_));
+}
+
+void Forwarder::set_packet_rate_limit(FencedBundle& bundle, uint32_t packet_rate) {
+  if (std::exchange(bundle.packet_rate_limit, packet_rate) == packet_rate) return;
+  core_port_.set_packet_rate_limit(bundle.id, packet_rate);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::Hold& hold) {
+  if (!hold.is_held) return downstream_.release_hold(bundle);
+  downstream_.start_hold(bundle, BundleQueue::State::held, now_);
+  bundle.trunk->send_record(hold);
+}
+
+void Forwarder::handle_record(FencedBundle& bundle, const trunk::DownstreamPacket& packet) {
+  downstream_.add_returned_packet(bundle, packet.packet);
+}
+
+void Forwarder::count_sequence_error(FencedBundle& bundle) {
+  ++bundle.sequence_error_count;
+  ++counters_[GatewayCounter::sequence_errors];
+}
+
+}  // namespace stackbond

@@ -1,0 +1,100 @@
+#include "gateway/path/service_health.h"
+
+#include <algorithm>
+
+#include "gateway/shard/standby_records.h"
+
+namespace stackbond {
+namespace {
+
+// Polls are at most one heartbeat apart, so a longer gap than this means that the thread was stalled.
+constexpr Duration min_stall_duration = 3 * timing::heartbeat_interval;
+// The route watchdog's timeout is one lease, and starts at its last heartbeat before the stall.
+constexpr Duration min_watchdog_stall_duration = standby::lease_duration - min_stall_duration;
+constexpr Duration max_probe_gap = 2 * timing::heartbeat_interval;
+constexpr Duration late_heartbeat_gap = standby::response_timeout;
+constexpr Duration lateness_window = timing::stall_timeout;
+constexpr Duration trunk_count_interval = timing::heartbeat_interval / 2;
+constexpr Duration min_hold_down_duration = timing::resume_limit;
+constexpr Duration max_hold_down_duration = 64 * min_hold_down_duration;
+
+static_assert(2 * trunk::heartbeat_interval < late_heartbeat_gap, "a working trunk must not count as late");
+static_assert(max_probe_gap + 2 * standby::heartbeat_interval < timing::progress_timeout,
+              "a grant must report a router's failure before the holder reacts to it");
+
+}  // namespace
+
+void ServiceHealth::set_time(TimePoint now) {
+  const Duration poll_gap = now - std::exchange(now_, now);
+  if (poll_gap > min_stall_duration) stall_end_time_ = now;
+  if (poll_gap > min_watchdog_stall_duration) rerouted_packet_time_ = get_stale_packet_time();
+}
+
+void ServiceHealth::update(TimePoint last_probe_return_time, bool has_quorum) {
+  if (!has_quorum) last_no_quorum_time_ = now_;
+  last_probe_return_time_ = last_probe_return_time;
+  path_start_time_ = now_ - last_probe_return_time < max_probe_gap ? std::min(path_start_time_, now_) : no_deadline;
+  if (now_ < next_count_time_) return;
+  next_count_time_ = now_ + trunk_count_interval;
+  working_trunk_count_ = 0;
+  for (auto& [stream_id, trunk] : trunks_) {
+    if (measure_silence(trunk.message_time) >= late_heartbeat_gap) continue;
+    detect_lateness(stream_id, trunk);
+    if (now_ - trunk.late_time >= lateness_window) ++working_trunk_count_;
+  }
+  if (now_ >= period_end_time_) {
+    period_end_time_ = now_ + lateness_window;
+    minimum_counts_ = {working_trunk_count_, minimum_counts_[0]};
+  }
+  minimum_counts_[0] = std::min(minimum_counts_[0], working_trunk_count_);
+}
+
+std::vector<StreamId> ServiceHealth::take_trunks_to_test() {
+  std::vector<StreamId> stream_ids;
+  if (now_ < next_test_time_ || std::exchange(tested_trunk_count_, working_trunk_count_) <= working_trunk_count_)
+    return stream_ids;
+  next_test_time_ = now_ + lateness_window;
+  for (const auto& [stream_id, trunk] : trunks_) {
+    if (measure_silence(trunk.message_time) < late_heartbeat_gap) stream_ids.push_back(stream_id);
+  }
+  return stream_ids;
+}
+
+Duration ServiceHealth::measure_silence(TimePoint last_time) const {
+  return now_ - std::max(last_time, stall_end_time_);
+}
+
+void ServiceHealth::record_trunk_message(StreamId stream_id, bool is_heartbeat) {
+  const auto entry = is_heartbeat ? trunks_.try_emplace(stream_id, Trunk{now_, now_}).first : trunks_.find(stream_id);
+  if (entry == trunks_.end()) return;
+  Trunk& trunk = entry->second;
+  trunk.message_time = now_;
+  if (!is_heartbeat) return;
+  detect_lateness(stream_id, trunk);
+  trunk.heartbeat_time = now_;
+  trunk.retransmission_count = streams_.get_retransmission_count(stream_id);
+}
+
+// An overloaded server is slow on its busy trunks only, and would be so at any other gateway.
+void ServiceHealth::detect_lateness(StreamId stream_id, Trunk& trunk) {
+  if (measure_silence(trunk.heartbeat_time) >= late_heartbeat_gap &&
+      streams_.get_retransmission_count(stream_id) > trunk.retransmission_count) {
+    trunk.late_time = late_time_ = now_;
+  }
+}
+
+void ServiceHealth::start_hold_down() {
+  if (is_held_down()) return;
+  const bool is_repeated = now_ < hold_down_end_time_ + max_hold_down_duration;
+  hold_down_duration_ =
+      is_repeated ? std::min(2 * hold_down_duration_, max_hold_down_duration) : min_hold_down_duration;
+  hold_down_end_time_ = now_ + hold_down_duration_;
+}
+
+bool ServiceHealth::is_path_down() const { return measure_silence(last_probe_return_time_) > timing::progress_timeout; }
+
+bool ServiceHealth::has_stable_path() const { return path_start_time_ <= now_ - timing::progress_timeout; }
+
+bool ServiceHealth::has_late_trunk() const { return now_ - late_time_ < lateness_window; }
+
+}  // namespace stackbond

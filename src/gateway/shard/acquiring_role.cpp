@@ -1,0 +1,245 @@
+#include "gateway/shard/acquiring_role.h"
+
+namespace stackbond {
+namespace {
+
+// From the last grant to the replaced holder. The other half leaves time for one more change of the owner.
+constexpr Duration position_report_timeout = timing::resume_limit / 2;
+
+// Nobody has served the tenure of an aborted handover.
+Incarnation get_replaced_tenure(const ShardState& shard) {
+  const auto& [aborted_tenure, resumed_tenure] = shard.aborted_handover;
+  return shard.record.get_tenure() == aborted_tenure ? resumed_tenure : shard.record.get_tenure();
+}
+
+ledger::ShardRecord::Source select_source(const ShardState& shard, bool is_handover) {
+  if (is_handover) return ledger::ShardRecord::HANDOVER;
+  const bool has_replica = shard.record.get_revision() != 0 && shard.replicated_tenure == get_replaced_tenure(shard);
+  // The ledger is newer than the replica of a former standby.
+  const bool is_recent = shard.is_named_standby() || shard.record.get_holder_id() == shard.get_self_id() ||
+                         shard.context.now - shard.last_grant_time < timing::resume_limit;
+  return has_replica && is_recent ? ledger::ShardRecord::REPLICA : ledger::ShardRecord::LEDGER;
+}
+
+// This gateway's own earlier tenures have ended, because only one process can listen at an address. A second process
+// with its identifier may still run at another address.
+void list_earlier_leases(const ShardState& shard, ledger::ShardRecord& record) {
+  const ledger::ShardRecord& previous = shard.record.get_record();
+  auto leases = previous.earlier_leases();
+  // A holder that has sent a replica had seen the end of those.
+  if (shard.replicated_tenure == shard.record.get_tenure()) leases.Clear();
+  ledger::ShardLease& latest = *leases.Add();
+  latest.set_holder_id(previous.holder_id());
+  latest.set_standby_id(previous.standby_id());
+  *latest.mutable_witness_ids() = previous.witness_ids();
+  const bool has_moved = previous.holder_id() == record.holder_id() && !previous.trunk_address().empty() &&
+                         previous.trunk_address() != record.trunk_address();
+  for (const ledger::ShardLease& lease : leases) {
+    if (lease.holder_id() != 0 && (lease.holder_id() != record.holder_id() || has_moved))
+      *record.add_earlier_leases() = lease;
+  }
+}
+
+}  // namespace
+
+AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> predecessor)
+    : shard_(shard),
+      predecessor_(std::move(predecessor)),
+      previous_holder_id_(shard.record.get_holder_id()),
+      previous_tenure_(shard.record.get_tenure()),
+      previous_first_tenure_(Incarnation{shard.record.get_record().first_tenure()}),
+      tenure_(Incarnation{shard.context.random.generate_uint64() | 1}),
+      source_(select_source(shard, predecessor_ != nullptr)),
+      start_time_(shard.context.now) {
+  // No other gateway serves without a commit, which would make that of this gateway fail.
+  const bool is_own_state = previous_holder_id_ == shard.get_self_id() && shard.replicated_tenure == previous_tenure_;
+  if (source_ == ledger::ShardRecord::REPLICA)
+    shard.replicator.start_recovery(previous_tenure_, previous_first_tenure_, /*is_exact=*/is_own_state);
+  if (!predecessor_) shard.context.forwarder.get_write_bounds(shard.id) = WriteBounds(get_replaced_tenure(shard));
+  // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
+  const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
+  shard.core_packets.drop_packets_before(std::max(stop_time, shard.context.health.get_stale_packet_time()));
+  shard.start_reading_notices();
+  if (!shard.record.is_committing()) propose_tenure();
+}
+
+void AcquiringRole::propose_tenure() {
+  const GatewayOptions& options = shard_.context.options;
+  ledger::ShardRecord record;
+  record.set_holder_id(to_underlying(options.gateway_id));
+  record.set_tenure(to_underlying(tenure_));
+  record.set_trunk_address(options.get_own_address().to_string());
+  record.set_is_takeover_allowed(true);
+  record.set_source(source_);
+  record.set_first_tenure(predecessor_ ? shard_.record.get_record().first_tenure() : record.tenure());
+  const ledger::ShardRecord& previous = shard_.record.get_record();
+  *record.mutable_outages() = previous.outages();
+  // After an abort of a handover, the previous holder uses its lease again.
+  list_earlier_leases(shard_, record);
+  if (shard_.context.directory.get_gateway_count() > 1) {
+    for (const ServerId id : shard_.context.witnesses.get_responsive_ids()) record.add_witness_ids(to_underlying(id));
+    // Nobody can replace a holder that is the only voter.
+    if (record.witness_ids().empty()) *record.mutable_witness_ids() = previous.witness_ids();
+  }
+  shard_.record.commit_record(record, {NoticeReader::make_barrier(shard_.id, tenure_)});
+}
+
+TimePoint AcquiringRole::abort_slow_handover() {
+  if (!predecessor_ || !predecessor_->is_abortable()) return no_deadline;
+  // The result of the commit may have waited during a stall of this thread.
+  const TimePoint abort_time =
+      std::max(start_time_ + standby::handover_commit_timeout, shard_.context.health.get_stale_packet_time());
+  if (shard_.context.now < abort_time) return abort_time;
+  spdlog::warn("aborting a handover, because the ledger does not answer: shard_id={}", to_underlying(shard_.id));
+  shard_.aborted_handover = {tenure_, previous_tenure_};
+  predecessor_->abort_handover();
+  return no_deadline;
+}
+
+// After a handover the previous holder has stopped, so a change of its record is no reason to give up.
+bool AcquiringRole::has_failed() const {
+  if (is_aborted()) return predecessor_->is_closed();
+  return !is_committed() && !shard_.record.is_committing() &&
+         !(predecessor_ && shard_.record.get_tenure() == previous_tenure_);
+}
+
+TimePoint AcquiringRole::poll() {
+  const TimePoint now = shard_.context.now;
+  const TimePoint link_deadline = predecessor_ ? predecessor_->poll() : no_deadline;
+  if (is_aborted()) return link_deadline;
+  if (!is_committed()) {
+    if (!has_failed() && !shard_.record.is_committing()) propose_tenure();
+    return std::min(link_deadline, abort_slow_handover());
+  }
+  if (phase_ == Phase::committing) start_loading();
+  if (phase_ == Phase::loading_accounts) {
+    if (!load_accounts()) return account_chunks_ ? now + 1us : no_deadline;
+    phase_ = Phase::awaiting_barrier;
+  }
+  if (phase_ == Phase::awaiting_barrier && shard_.notices->has_barrier(tenure_)) {
+    start_notice_delivery();
+    // A replica has the addresses, and a claim applies its bundle's notice first.
+    phase_ = source_ == ledger::ShardRecord::REPLICA ? Phase::settling : Phase::loading_notices;
+    if (phase_ != Phase::settling) return now + 1us;
+  }
+  if (phase_ == Phase::loading_notices && !shard_.notices->has_stored_notice()) phase_ = Phase::settling;
+  if (phase_ != Phase::settling) return no_deadline;
+  const TimePoint settling_time = find_settling_time();
+  if (now < settling_time) return std::min(link_deadline, settling_time);
+  shard_.core_packets.drop_packets_before(find_downstream_start_time());
+  for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
+    if (predecessor_ || lease.holder_id() != to_underlying(previous_holder_id_) || is_removed(lease.holder_id()))
+      continue;
+    shard_.context.forwarder.get_write_bounds(shard_.id).set_report_deadline(find_last_grant_time(lease) +
+                                                                             position_report_timeout);
+  }
+  phase_ = Phase::ready;
+  return now;
+}
+
+void AcquiringRole::handle_offer(const standby::Offer& offer) {
+  if (offer.tenure == tenure_) first_offer_times_.try_emplace(offer.gateway_id, shard_.context.now);
+}
+
+TimePoint AcquiringRole::find_offer_time(uint32_t gateway_id) const {
+  const auto offer = first_offer_times_.find(static_cast<GatewayId>(gateway_id));
+  return offer != first_offer_times_.end() ? offer->second : no_deadline;
+}
+
+TimePoint AcquiringRole::find_stop_time(uint32_t gateway_id) const {
+  return gateway_id == to_underlying(shard_.get_self_id()) ? shard_.last_grant_time : find_offer_time(gateway_id);
+}
+
+bool AcquiringRole::is_removed(uint32_t gateway_id) const {
+  return shard_.is_directory_current() && !shard_.context.directory.is_registered(static_cast<GatewayId>(gateway_id));
+}
+
+// A gateway that an operator has removed or replaced may only be paused. Without enough votes, it is assumed to use
+// and to grant no lease that starts after the commit.
+TimePoint AcquiringRole::find_last_grant_time(const ledger::ShardLease& lease) const {
+  const TimePoint standby_time = is_removed(lease.standby_id()) ? commit_time_ : find_stop_time(lease.standby_id());
+  const TimePoint quorum_time =
+      find_quorum_time(lease, standby_time, [this](ServerId id) { return shard_.get_vote(id).earlier_grant_time; });
+  if (is_removed(lease.holder_id()) || lease.holder_id() == to_underlying(shard_.get_self_id()))
+    return quorum_time == no_deadline ? commit_time_ : quorum_time;
+  return std::min(quorum_time, find_stop_time(lease.holder_id()));
+}
+
+// A holder that has renewed its lease since its silence may have restored its routes, and forwards until that lease
+// ends.
+TimePoint AcquiringRole::find_downstream_start_time() const {
+  TimePoint start_time = distant_past;
+  if (predecessor_) return start_time;
+  for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
+    TimePoint end_time = find_last_grant_time(lease);
+    if (end_time == no_deadline) return no_deadline;
+    if (end_time > start_time_ - standby::lease_duration / 2) {
+      end_time += standby::takeover_delay - standby::core_port_delay;
+      end_time = std::min(end_time, find_offer_time(lease.holder_id()));
+    }
+    start_time = std::max(start_time, end_time);
+  }
+  return start_time;
+}
+
+TimePoint AcquiringRole::find_settling_time() const {
+  if (predecessor_) return commit_time_ + standby::core_port_delay;
+  const bool is_after_abort = previous_tenure_ == shard_.aborted_handover.proposed_tenure;
+  TimePoint settling_time = distant_past;
+  for (const ledger::ShardLease& lease : shard_.record.get_record().earlier_leases()) {
+    const TimePoint grant_time = find_last_grant_time(lease);
+    if (grant_time == no_deadline) return no_deadline;
+    TimePoint end_time = grant_time + standby::takeover_delay;
+    // A holder that has sent an offer writes no more, even if it has renewed its lease just before the commit.
+    const TimePoint offer_time = find_offer_time(lease.holder_id());
+    if (offer_time != no_deadline && !is_after_abort)
+      end_time = std::min(end_time, offer_time + standby::core_port_delay);
+    settling_time = std::max(settling_time, end_time);
+  }
+  return settling_time;
+}
+
+void AcquiringRole::start_loading() {
+  ShardContext& context = shard_.context;
+  commit_time_ = context.now;
+  shard_.replicator.set_first_tenure(Incarnation{shard_.record.get_record().first_tenure()});
+  spdlog::info("acquired a shard: shard_id={} source={}", to_underlying(shard_.id),
+               ledger::ShardRecord::Source_Name(source_));
+  shard_.accounts.start_tenure(/*is_loading=*/source_ == ledger::ShardRecord::LEDGER);
+  if (source_ == ledger::ShardRecord::HANDOVER) {
+    ++context.counters[GatewayCounter::handovers];
+    start_notice_delivery();
+    phase_ = Phase::settling;
+  } else if (source_ == ledger::ShardRecord::REPLICA) {
+    ++context.counters[GatewayCounter::takeovers];
+    phase_ = Phase::awaiting_barrier;
+  } else {
+    shard_.replicated_tenure = {};
+    account_watch_.emplace(context.store, make_account_prefix(shard_.id), [this](WatchUpdate update) {
+      if (!account_chunks_) account_chunks_ = std::move(update.entries);
+    });
+    phase_ = Phase::loading_accounts;
+  }
+}
+
+bool AcquiringRole::load_accounts() {
+  if (!account_chunks_) return false;
+  account_watch_.reset();
+  if (!account_chunks_->empty()) {
+    shard_.accounts.load_chunk(account_chunks_->back(), previous_first_tenure_, shard_.replicator);
+    account_chunks_->pop_back();
+    has_stored_accounts_ = true;
+  }
+  if (!account_chunks_->empty()) return false;
+  shard_.replicator.start_recovery(previous_tenure_, previous_first_tenure_);
+  return true;
+}
+
+void AcquiringRole::start_notice_delivery() {
+  shard_.notices->start_delivery([&shard = shard_, has_failed_holder = !predecessor_](const auto& notice) {
+    shard.replicator.get_fence().apply_record(notice.bundle_id, notice.record, has_failed_holder && notice.is_stored);
+    shard.quarantine.handle_record(notice.bundle_id, notice.record, notice.revision, notice.is_snapshot);
+  });
+}
+
+}  // namespace stackbond

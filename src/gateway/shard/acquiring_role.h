@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+
+#include "gateway/shard/holder_link.h"
+#include "ledger/scoped_watch.h"
+
+namespace stackbond {
+
+// This gateway commits a new tenure, brings the fence up to date, and waits for the end of the earlier holders'
+// leases. It grants no lease meanwhile.
+class AcquiringRole {
+ public:
+  // `predecessor` is the link over which the shard was handed over, or null.
+  AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> predecessor);
+
+  // An offer for this tenure proves that its sender has left all earlier ones.
+  void handle_offer(const standby::Offer& offer);
+  TimePoint poll();
+
+  [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
+  // Returns false after an abort of the handover, whatever becomes of its commit.
+  [[nodiscard]] bool is_committed() const { return shard_.record.get_tenure() == tenure_ && !is_aborted(); }
+  // Returns whether the tenure is known not to be, or no longer to be, the current one.
+  [[nodiscard]] bool has_failed() const;
+  [[nodiscard]] bool is_ready() const { return phase_ == Phase::ready; }
+  // Returns whether no earlier holder forwards downstream packets any more.
+  [[nodiscard]] bool has_exclusive_downstream() const {
+    return is_committed() && shard_.context.now >= find_downstream_start_time();
+  }
+  std::unique_ptr<HolderLink> take_predecessor() { return std::move(predecessor_); }
+  [[nodiscard]] GatewayId get_previous_holder_id() const { return previous_holder_id_; }
+  // Returns whether the core may have sent packets to that gateway in vain.
+  [[nodiscard]] bool has_outage() const {
+    return predecessor_ ? predecessor_->has_unlisted_outage()
+                        : previous_holder_id_ != GatewayId{} || has_stored_accounts_;
+  }
+
+ private:
+  enum class Phase : uint8_t { committing, loading_accounts, awaiting_barrier, loading_notices, settling, ready };
+
+  [[nodiscard]] bool is_aborted() const { return predecessor_ && predecessor_->is_aborted(); }
+  void propose_tenure();
+  // Gives the shard back to the previous holder if the commit takes too long. Returns when to call it again.
+  TimePoint abort_slow_handover();
+  void start_loading();
+  // Returns whether the accounts are complete.
+  bool load_accounts();
+  void start_notice_delivery();
+  [[nodiscard]] TimePoint find_offer_time(uint32_t gateway_id) const;
+  // Returns since when the gateway has neither used nor granted an earlier lease, or no_deadline if that is unknown.
+  [[nodiscard]] TimePoint find_stop_time(uint32_t gateway_id) const;
+  [[nodiscard]] bool is_removed(uint32_t gateway_id) const;
+  [[nodiscard]] TimePoint find_last_grant_time(const ledger::ShardLease& lease) const;
+  // An earlier holder may have overtaken a packet that arrived here before the result, which is no_deadline while votes
+  // are missing.
+  [[nodiscard]] TimePoint find_downstream_start_time() const;
+  // Returns when the last packet of an earlier holder has reached the core, or no_deadline while votes are missing.
+  [[nodiscard]] TimePoint find_settling_time() const;
+
+  ShardState& shard_;
+  std::unique_ptr<HolderLink> predecessor_;
+  GatewayId previous_holder_id_;
+  Incarnation previous_tenure_;
+  Incarnation previous_first_tenure_;
+  Incarnation tenure_;
+  ledger::ShardRecord::Source source_;
+  Phase phase_ = Phase::committing;
+  // They show an earlier holder even if a restore has removed the shard's record.
+  bool has_stored_accounts_ = false;
+  TimePoint start_time_;
+  TimePoint commit_time_;
+  std::map<GatewayId, TimePoint> first_offer_times_;
+  std::optional<ScopedWatch> account_watch_;
+  // The chunks that are not yet imported, once the ledger has answered.
+  std::optional<std::vector<KeyValue>> account_chunks_;
+};
+
+}  // namespace stackbond

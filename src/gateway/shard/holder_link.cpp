@@ -1,0 +1,161 @@
+#include "gateway/shard/holder_link.h"
+
+#include "ledger/shard_notice.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration holder_silence_timeout = standby::takeover_delay + standby::heartbeat_interval;
+// Three keepalives of a forwarding holder.
+constexpr Duration forwarding_silence_timeout = 3s;
+// A holder that has nothing more to forward says so within this time after the route change.
+constexpr Duration forwarding_end_timeout = timing::progress_timeout;
+// The longest time from the first router's route change to the last one's.
+constexpr Duration max_router_lag = 1500ms;
+constexpr size_t max_clock_offset_count = 16;
+
+}  // namespace
+
+HolderLink::HolderLink(ShardState& shard, const SocketAddress& address)
+    : shard_(shard),
+      tenure_(shard.record.get_tenure()),
+      stream_(shard.context, address, StreamPurpose::standby,
+              standby::StandbyRecords::encode_message(standby::Offer{shard.id, shard.get_self_id(), tenure_}),
+              [this](ByteView message) { return handle_message(message); }),
+      heartbeat_time_(shard.context.now) {}
+
+bool HolderLink::handle_message(ByteView message) {
+  if (message.empty()) stream_.send_message({});
+  return standby::HolderRecords::parse_message(message, [this](const auto& record) { handle_record(record); }) &&
+         !is_refused_;
+}
+
+void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
+  const ShardContext& context = shard_.context;
+  update_heartbeat_time(heartbeat);
+  // A heartbeat that has waited during a stall of this thread has an unknown age.
+  if (context.now >= context.health.get_stale_packet_time())
+    shard_.accounted_time = standby::decode_age(heartbeat.accounted_age, heartbeat_time_);
+  shard_.last_grant_time = context.now;
+  shard_.start_reading_notices();
+  if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
+  is_standby_required_ = heartbeat.is_standby_required;
+  shard_.replicator.get_fence().set_unattributed_count(heartbeat.unattributed_count);
+  const bool may_lose_path = shard_.context.forwarder.get_path_monitor().may_use_withdrawn_route(context.now);
+  stream_.send_message(standby::StandbyRecords::encode_message(
+      standby::Grant{.send_time = heartbeat.send_time,
+                     .record_revision = may_lose_path ? 0 : static_cast<uint64_t>(confirmed_revision_),
+                     .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
+                     .has_quorum = context.store.has_quorum() && !shard_.record.is_committing(),
+                     .is_draining = context.is_draining,
+                     .is_unfit = shard_.is_unfit_standby(),
+                     .has_stable_path = context.health.has_stable_path(),
+                     .working_trunk_count = context.health.get_working_trunk_count(),
+                     .steady_trunk_count = context.health.get_steady_trunk_count(),
+                     .is_held_down = context.health.is_held_down() || context.lacks_ipv6}));
+}
+
+// TCP may have retransmitted the heartbeat. The recent one with the least delay gives the offset between the clocks.
+void HolderLink::update_heartbeat_time(const standby::Heartbeat& heartbeat) {
+  const Duration send_time(heartbeat.send_time);
+  if (clock_offsets_.size() == max_clock_offset_count) clock_offsets_.erase(clock_offsets_.begin());
+  clock_offsets_.push_back(shard_.context.now.time_since_epoch() - send_time);
+  heartbeat_time_ = TimePoint(send_time + std::ranges::min(clock_offsets_));
+}
+
+void HolderLink::handle_record(const standby::Handover& handover) {
+  set_phase(Phase::handed_over);
+  handover_time_ = phase_time_;
+  // A holder without a core path has nothing to forward.
+  if (handover.core_silence_duration > 0) last_router_deadline_ = distant_past;
+  // The holder may have delivered later packets than those that arrived here while it still received some.
+  shard_.core_packets.drop_packets_before(handover_time_ - Duration(handover.core_silence_duration));
+  // The record has no send time. It was sent after the last heartbeat, so this bound holds for any delay.
+  const TimePoint min_accounted_time =
+      std::max(shard_.accounted_time, standby::decode_age(handover.accounted_age, heartbeat_time_));
+  if (phase_time_ >= shard_.context.health.get_stale_packet_time())
+    shard_.accounted_time = standby::decode_age(handover.accounted_age, phase_time_);
+  has_unlisted_outage_ = shard_.accounted_time < phase_time_ - 2 * standby::heartbeat_interval;
+  // For a prompt handover without an outage, the bound would only make the route change look slow.
+  if (has_unlisted_outage_ || phase_time_ > heartbeat_time_ + standby::heartbeat_interval)
+    shard_.accounted_time = std::min(shard_.accounted_time, min_accounted_time);
+  shard_.replicated_tenure = tenure_;
+  // The next call can collect totals, which no longer belong to this gateway's earlier tenure.
+  shard_.replicator.set_first_tenure(Incarnation{shard_.record.get_record().first_tenure()});
+  shard_.reporter.start_forwarding(tenure_);
+  shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
+}
+
+void HolderLink::handle_record(const standby::ForwardedPacket& record) {
+  // The core's route has returned to the previous holder, so this packet is newer than those.
+  if (shard_.context.now > handover_time_) shard_.core_packets.drop_packets_before(handover_time_);
+  shard_.reporter.count_received_packet(record.bundle_id);
+  shard_.core_packets.record_forwarded_packet(record.packet);
+  shard_.forwarded_packets.add_packet(record.bundle_id, record.packet);
+}
+
+void HolderLink::handle_record(const standby::ForwardingFinished& record) {
+  if (!is_aborted()) set_phase(Phase::finished);
+  stream_.send_message(standby::StandbyRecords::encode_message(record));
+}
+
+void HolderLink::abort_handover() {
+  set_phase(Phase::aborted);
+  stream_.send_message(standby::StandbyRecords::encode_message(standby::HandoverAborted{}));
+}
+
+void HolderLink::set_phase(Phase phase) {
+  phase_ = phase;
+  phase_time_ = shard_.context.now;
+}
+
+// The previous holder must forward until the last router has followed, which the route probes show.
+bool HolderLink::detect_route_change(bool is_committed) {
+  const TimePoint now = shard_.context.now;
+  if (shard_.context.forwarder.get_path_monitor().has_route_converged(shard_.id)) last_router_deadline_ = distant_past;
+  if (shard_.core_packets.get_last_arrival_time() < phase_time_) return false;
+  // During a slow commit the previous holder's lease ends, and with it its preference. An abort needs the connection.
+  if (!is_committed && now >= phase_time_ + timing::progress_timeout) return false;
+  last_router_deadline_ = std::min(last_router_deadline_, now + max_router_lag);
+  return now >= last_router_deadline_;
+}
+
+// A watch still delivers a few updates after this host's requests have stopped reaching the ledger.
+void HolderLink::confirm_revision() {
+  const Revision revision = shard_.record.get_revision();
+  if (is_handed_over() || !shard_.is_named_standby() || confirmed_revision_ == revision) return ledger_probe_.reset();
+  if (ledger_probe_ && probed_revision_ == revision) return;
+  probed_revision_ = revision;
+  ledger_probe_.emplace(shard_.context.store, make_notice_barrier_key(shard_.id),
+                        [this](const WatchUpdate& /*update*/) { confirmed_revision_ = probed_revision_; });
+}
+
+TimePoint HolderLink::poll() {
+  if (is_closed()) return no_deadline;
+  confirm_revision();
+  const bool is_committed = shard_.record.get_holder_id() == shard_.get_self_id();
+  // Without a core path the route cannot change, and the previous holder is needed as a standby.
+  const bool has_lost_path = is_committed && shard_.context.health.is_path_down();
+  if (phase_ == Phase::handed_over && (detect_route_change(is_committed) || has_lost_path)) {
+    set_phase(Phase::route_changed);
+    stream_.send_message(standby::StandbyRecords::encode_message(standby::RouteChanged{}));
+  }
+  const TimePoint deadline =
+      std::max(get_silence_deadline(), shard_.context.health.get_stall_end_time() + standby::heartbeat_interval);
+  if (shard_.context.now < deadline) return deadline;
+  stream_.close();
+  return no_deadline;
+}
+
+// After the route change the core's packets wait for the end of the connection, so that wait has an upper bound.
+TimePoint HolderLink::get_silence_deadline() const {
+  if (is_aborted()) return phase_time_ + holder_silence_timeout;
+  if (phase_ == Phase::route_changed) {
+    // The route may have changed only because the watchdog of a stalled holder has withdrawn it.
+    return std::clamp(stream_.get_receive_time() + holder_silence_timeout, phase_time_ + forwarding_end_timeout,
+                      phase_time_ + holder_silence_timeout);
+  }
+  return stream_.get_receive_time() + (is_handed_over() ? forwarding_silence_timeout : holder_silence_timeout);
+}
+
+}  // namespace stackbond

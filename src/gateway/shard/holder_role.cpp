@@ -1,0 +1,494 @@
+#include "gateway/shard/holder_role.h"
+
+namespace stackbond {
+namespace {
+
+constexpr Duration standby_link_timeout = 2 * standby::lease_duration;
+// The longest waits of a planned handover: for the owners to suspend their trunks, and to resume them.
+constexpr Duration planned_suspension_timeout = standby::lease_duration;
+constexpr Duration resumption_timeout = standby::lease_duration;
+// A handover stalls the shard until the successor's commit. It therefore starts only this soon after a commit that has
+// applied and that the successor has read.
+constexpr Duration max_test_commit_age = timing::silence_timeout;
+constexpr Duration max_drain_duration = Gateway::shutdown_timeout / 2;
+// A grant that shows the same fault of the trunks at the standby arrives within this time.
+constexpr Duration trunk_comparison_time = 3 * standby::heartbeat_interval;
+// A standby that ranks above the holder gets the shard after it has been responsive and healthy for this long.
+constexpr Duration return_delay = timing::resume_limit;
+// How long a draining holder without a standby waits for an offer.
+constexpr Duration standby_search_timeout = 2 * standby::lease_duration;
+// A standby that was removed for its silence ranks last for this long.
+constexpr Duration standby_penalty_duration = 2 * return_delay;
+// A working standby reports a stable core path and a ledger quorum within this time.
+constexpr Duration standby_trial_duration = timing::stall_timeout;
+// A router may need 2 s for a new standby's route, which must then be stable. A holder with a working path can wait.
+constexpr Duration planned_path_trial_duration = 2s + timing::progress_timeout + standby::response_timeout;
+// Bounds the commits that servers cause by coming and going, while the lease does not depend on them.
+constexpr Duration min_witness_change_interval = timing::stall_timeout;
+// A holder that reaches few servers and no standby may have the fault itself. Another gateway takes over within this
+// time.
+constexpr Duration minority_timeout = 3 * standby::lease_duration;
+// A packet from the core that waits longer for the lease is dropped and counted.
+constexpr Duration max_unleased_packet_age = timing::resume_limit;
+// A stall that is long enough for the watchdog to withdraw the routes leaves at most this much of the lease.
+constexpr Duration max_lease_after_route_withdrawal = 2 * timing::heartbeat_interval;
+// A queue shrinks by this many packets per poll. More would overflow a full trunk's queues or the core port, and none
+// would make every bundle wait for the slowest owner.
+constexpr size_t max_release_count = 2048;
+constexpr size_t min_release_count = max_release_count / 64;
+
+constexpr bool has_far_fewer_trunks(uint32_t count, uint32_t other_count) { return 3 * count < 2 * other_count; }
+
+}  // namespace
+
+HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<HolderLink> predecessor,
+                       GatewayId previous_holder_id, bool has_outage)
+    : shard_(shard),
+      context_(shard.context),
+      tenure_(tenure),
+      start_time_(context_.now),
+      predecessor_(std::move(predecessor)),
+      has_all_forwarded_packets_(!predecessor_),
+      outages_(shard, previous_holder_id, has_outage),
+      adequate_trunks_time_(context_.now) {
+  shard.replicated_tenure = tenure;
+  context_.forwarder.open_shard(shard.id, context_.now);
+}
+
+TimePoint HolderRole::get_lease_deadline() const {
+  if (shard_.record.get_tenure() != tenure_ || context_.is_stopping || is_superseded_) return distant_past;
+  return (lease_start_ == no_deadline ? own_grant_time_ : lease_start_) + standby::lease_duration;
+}
+
+// The first grants may arrive after the start, and a standby that grants has not seen a takeover.
+bool HolderRole::may_be_replaced() const {
+  return context_.is_stopping ||
+         (context_.now >= std::max(get_lease_deadline(), start_time_ + standby::lease_duration) && !has_standby_vote());
+}
+
+// The standby may have queued packets during a stall of this thread. Only a later grant makes it drop them.
+bool HolderRole::may_forward_downstream() const {
+  const TimePoint stall_end_time = context_.health.get_stall_end_time();
+  const bool is_lease_stale =
+      stall_end_time > start_time_ && get_lease_deadline() <= stall_end_time + max_lease_after_route_withdrawal;
+  return !may_be_replaced() && (!is_lease_stale || has_standby_vote());
+}
+
+// The voters of a proposed record count too, because that commit may have applied.
+void HolderRole::update_lease() {
+  const ShardRecordCopy& record = shard_.record;
+  const std::tuple inputs(context_.witnesses.get_vote_version(), standby_grant_time_, record.get_revision(),
+                          record.is_committing());
+  if (std::exchange(lease_inputs_, inputs) == inputs) return;
+  lease_start_ = find_lease_start(record.get_record());
+  if (const auto& proposal = record.get_proposal()) lease_start_ = std::min(lease_start_, find_lease_start(*proposal));
+  // Without the ledger, an only voter learns from the servers that an operator has removed it.
+  if (lease_start_ == no_deadline && context_.witnesses.is_superseded(shard_.id, tenure_)) is_superseded_ = true;
+}
+
+// An operator may have removed a paused holder that is the only voter, so that reads its record before it writes again.
+// It waits only briefly, because the traffic must not depend on the ledger.
+void HolderRole::renew_own_grant() {
+  const TimePoint now = context_.now;
+  if (std::exchange(poll_time_, now) <= now - standby::lease_duration && lease_start_ == no_deadline) {
+    record_read_deadline_ = now + timing::commit_timeout;
+    record_read_.emplace(context_.store, make_shard_key(shard_.id), [this](const WatchUpdate& update) {
+      for (const KeyValue& entry : update.entries) {
+        if (entry.key == make_shard_key(shard_.id)) shard_.record.apply_entry(entry);
+      }
+      record_read_deadline_ = distant_past;
+    });
+  }
+  if (now < record_read_deadline_) return;
+  record_read_.reset();
+  own_grant_time_ = now;
+}
+
+TimePoint HolderRole::find_lease_start(const ledger::ShardRecord& record) const {
+  const bool has_grant = static_cast<GatewayId>(record.standby_id()) == granting_standby_id_;
+  return find_quorum_time(record, has_grant ? standby_grant_time_ : distant_past,
+                          [this](ServerId id) { return shard_.get_vote(id).grant_time; });
+}
+
+// Silent servers stop being voters, so that further failures still leave a quorum.
+void HolderRole::update_witnesses() {
+  const TimePoint now = context_.now;
+  if (context_.witnesses.get_responsive_ids().empty()) no_witness_time_ = now;
+  if (now < next_witness_check_time_ || shard_.record.is_committing() || !context_.store.has_quorum()) return;
+  next_witness_check_time_ = now + standby::heartbeat_interval;
+  if (context_.health.measure_silence(start_time_) < timing::silence_timeout || allow_takeover()) return;
+  ledger::ShardRecord record = shard_.record.get_record();
+  record.clear_witness_ids();
+  const bool is_only_gateway = context_.directory.get_gateway_count() <= 1;
+  for (const ServerId id : context_.witnesses.get_responsive_ids()) {
+    if (!is_only_gateway && shard_.get_vote(id).tenure == tenure_) record.add_witness_ids(to_underlying(id));
+  }
+  if (std::ranges::equal(record.witness_ids(), shard_.record.get_record().witness_ids()) &&
+      record.earlier_leases().empty())
+    return;
+  if (record.witness_ids().empty() && !has_standby_vote() && !is_only_gateway) return;
+  if (has_responsive_quorum()) {
+    const bool is_addition = record.witness_ids_size() > shard_.record.get_record().witness_ids_size();
+    if (!is_addition && now < witness_change_time_ + min_witness_change_interval) return;
+  } else if (!has_standby_vote() &&
+             context_.health.measure_silence(std::max(lease_start_, start_time_)) < minority_timeout) {
+    return;
+  }
+  witness_change_time_ = now;
+  commit_voters(std::move(record));
+}
+
+// A recent quorum does not show that this holder is still reachable: a closed connection leaves recent grants, and
+// voters can be removed one at a time. A successor must reach the voters, so the active servers become the witnesses.
+bool HolderRole::allow_takeover() {
+  const std::set<ServerId>& active_ids = context_.directory.get_active_server_ids();
+  const std::vector<ServerId>& responsive_ids = context_.witnesses.get_responsive_ids();
+  const size_t reachable_count =
+      std::ranges::count_if(responsive_ids, [&](ServerId id) { return active_ids.contains(id); });
+  if (2 * reachable_count >= active_ids.size() || has_responsive_standby() ||
+      context_.directory.get_gateway_count() <= 1) {
+    minority_start_time_ = no_deadline;
+    return false;
+  }
+  minority_start_time_ = std::min(minority_start_time_, context_.now);
+  const Duration duration = context_.now - minority_start_time_;
+  // The other gateways may have failed too. An evicted server owns no bundle, so its vote is no reason to continue.
+  if (reachable_count > 0 && duration >= minority_timeout - timing::silence_timeout) return false;
+  if (duration >= timing::silence_timeout && !responsive_ids.empty() && has_responsive_quorum()) {
+    ledger::ShardRecord record = shard_.record.get_record();
+    record.clear_witness_ids();
+    for (const ServerId id : active_ids) record.add_witness_ids(to_underlying(id));
+    commit_voters(std::move(record));
+  }
+  return true;
+}
+
+// Packets that were accepted under the present voters must leave before other voters can end the lease.
+void HolderRole::commit_voters(ledger::ShardRecord record) {
+  context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
+  context_.forwarder.poll(context_.now);
+  record.clear_earlier_leases();
+  shard_.record.commit_record(record);
+}
+
+bool HolderRole::has_standby_vote() const {
+  return has_responsive_standby() && granting_standby_id_ == shard_.record.get_standby_id();
+}
+
+bool HolderRole::is_isolated() const {
+  return !has_standby_vote() && !context_.store.has_quorum() &&
+         std::max(lease_start_, start_time_) < context_.now - standby::lease_duration;
+}
+
+bool HolderRole::has_responsive_quorum() const { return lease_start_ >= context_.now - timing::silence_timeout; }
+
+TimePoint HolderRole::poll() {
+  if (link_) standby_grant_time_ = std::max(standby_grant_time_, link_->get_lease_start());
+  if (link_ && (link_->is_closed() ||
+                context_.now - std::max(standby_grant_time_, link_->get_start_time()) > standby_link_timeout)) {
+    close_link();
+  }
+  update_lease();
+  renew_own_grant();
+  // In the totals, each drop would hide a forwarded packet that has not arrived.
+  if (has_all_forwarded_packets_ || context_.is_stopping || (!predecessor_ && !may_be_replaced()))
+    shard_.reporter.apply_dropped_counts(tenure_);
+  apply_returned_counts();
+  TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
+  if (shard_.forwarded_packets.empty() && (has_all_forwarded_packets_ || !predecessor_))
+    shard_.reporter.settle_received_counts(has_all_forwarded_packets_);
+  outages_.update(predecessor_ != nullptr, !may_be_replaced() || context_.is_stopping);
+  if (!is_suspending()) {
+    compare_trunks();
+    update_standby();
+    update_witnesses();
+    // The commit of the standby goes first.
+    if (!shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby())) outages_.commit_outages();
+    deadline =
+        std::min(deadline, shard_.accounts.poll(shard_.replicator, shard_.record.get_revision(), context_.is_stopping));
+    if (const char* reason = detect_failure()) {
+      start_handover(reason, 0s);
+    } else if (prepare_planned_handover()) {
+      const char* const planned_reason = context_.is_draining ? "drain" : "placement";
+      start_handover(context_.lacks_ipv6 ? "IPv6 disabled" : planned_reason, planned_suspension_timeout);
+    }
+  }
+  update_lease();
+  context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
+  return std::min(deadline, link_ ? link_->poll() : collect_totals());
+}
+
+// A witness that has not read a takeover returns the successor's counts to the holder that it has replaced.
+void HolderRole::apply_returned_counts() {
+  if (returned_counts_.empty() || (may_be_replaced() && !context_.is_stopping)) return;
+  for (const witness::Counts& counts : std::exchange(returned_counts_, {}))
+    shard_.reporter.apply_returned_counts(counts);
+}
+
+// The witnesses need the totals most while no standby receives the changes.
+TimePoint HolderRole::collect_totals() {
+  if (context_.now < next_collection_time_) return next_collection_time_;
+  shard_.replicator.export_changes(standby::max_replication_batch_size, nullptr);
+  return next_collection_time_ = context_.now + standby::heartbeat_interval;
+}
+
+TimePoint HolderRole::release_queued_packets() {
+  const TimePoint deadline = predecessor_ ? predecessor_->poll() : no_deadline;
+  // The core may have returned to the previous holder during a stall of this thread.
+  if (predecessor_) shard_.core_packets.drop_packets_before(context_.health.get_rerouted_packet_time());
+  // Or because this gateway's path has failed. The packets that it then forwards are the newer ones.
+  if (predecessor_ && context_.health.is_path_down()) shard_.core_packets.drop_packets_before(no_deadline);
+  if (context_.forwarder.has_unresumed_trunk(shard_.id) && context_.now < start_time_ + resumption_timeout) {
+    return std::min(deadline, start_time_ + resumption_timeout);
+  }
+  if (predecessor_) has_all_forwarded_packets_ = predecessor_->is_forwarding_finished();
+  const bool awaits_probe = predecessor_ && !shard_.core_packets.empty() && !context_.health.has_path_after_stall();
+  if (predecessor_ && predecessor_->is_closed() && !awaits_probe) {
+    // The previous holder has failed with an unknown number of packets.
+    if (!predecessor_->is_forwarding_finished()) outages_.start_takeover_outage();
+    predecessor_.reset();
+  }
+  if (!has_queued_packets()) return no_deadline;
+  const bool is_behind = context_.core_lag > 0s || context_.forwarder.has_full_trunk();
+  const size_t release_count = is_behind ? min_release_count : max_release_count;
+  shard_.forwarded_packets.release_packets(release_count);
+  if (!shard_.forwarded_packets.empty()) return context_.now + 1us;
+  if (awaits_probe || (predecessor_ && !predecessor_->is_forwarding_finished())) return deadline;
+  // A successor may have older packets of the same flows, and an owner may not have read its takeover.
+  if (!may_forward_downstream() && !context_.is_stopping) {
+    shard_.core_packets.drop_packets_before(context_.now - max_unleased_packet_age);
+    return deadline;
+  }
+  shard_.core_packets.release_packets(release_count);
+  return shard_.core_packets.empty() ? no_deadline : context_.now + 1us;
+}
+
+bool HolderRole::has_queued_packets() const {
+  return predecessor_ || !shard_.forwarded_packets.empty() || !shard_.core_packets.empty();
+}
+
+void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
+  const GatewayId standby_id = shard_.record.get_standby_id();
+  const size_t rank = get_standby_rank(offer.gateway_id);
+  const bool is_current = offer.tenure == tenure_ && !is_suspending();
+  // Its silence lets the sender take the shard over.
+  if (offer.gateway_id != standby_id && is_isolated()) return;
+  const bool is_vacant = !shard_.record.may_have_standby();
+  const bool is_best = !link_ || link_->is_closed() || rank <= get_standby_rank(link_->get_standby_id());
+  if (is_current && (offer.gateway_id == standby_id || (is_vacant && is_best))) {
+    close_link();
+    if (std::exchange(granting_standby_id_, offer.gateway_id) != offer.gateway_id) standby_grant_time_ = distant_past;
+    link_ = std::make_unique<StandbyLink>(shard_, stream_id, stream, offer.gateway_id);
+    return;
+  }
+  if (is_current && !is_vacant && rank < get_standby_rank(standby_id))
+    outranked_revision_ = shard_.record.get_revision();
+  stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
+}
+
+size_t HolderRole::get_standby_rank(GatewayId gateway_id) const {
+  if (link_ && link_->get_standby_id() == gateway_id && (link_->get_grant().is_unfit || needs_other_standby()))
+    return SIZE_MAX;
+  const bool is_suspected =
+      gateway_id == removed_standby_id_ && context_.now < removal_time_ + standby_penalty_duration;
+  return is_suspected ? context_.directory.get_gateway_count() : shard_.get_standby_rank(gateway_id);
+}
+
+void HolderRole::close_link() {
+  if (!link_) return;
+  standby_grant_time_ = std::max(standby_grant_time_, link_->get_lease_start());
+  std::exchange(link_, nullptr)->close();
+}
+
+// A stopping gateway has left packets uncounted, so it must not hand over its accounts as exact.
+bool HolderRole::has_responsive_standby() const {
+  return link_ && !link_->is_closed() && !context_.is_stopping &&
+         context_.now - standby_grant_time_ < standby::response_timeout;
+}
+
+bool HolderRole::has_working_standby() const { return has_responsive_standby() && !link_->get_grant().is_draining; }
+
+bool HolderRole::needs_other_standby() const {
+  const Duration duration = context_.health.measure_silence(capable_standby_time_);
+  if (context_.health.is_path_down() || (link_ && !link_->get_grant().has_quorum))
+    return duration >= standby_trial_duration;
+  return context_.is_draining && duration >= planned_path_trial_duration;
+}
+
+// Only as the standby does a drained gateway have a probe address, which shows whether it has a core path.
+bool HolderRole::accepts_draining_standby() const {
+  return context_.health.has_lost_path() && !context_.is_draining && context_.now >= next_trial_time_ &&
+         context_.directory.get_gateway_count() > 1;
+}
+
+bool HolderRole::is_unreachable() const {
+  const ServiceHealth& health = context_.health;
+  if (link_ || shard_.record.may_have_standby()) return false;
+  return health.measure_silence(context_.forwarder.get_last_trunk_message_time()) > timing::stall_timeout &&
+         health.measure_silence(std::max(start_time_, standby_grant_time_)) > standby::lease_duration &&
+         context_.store.has_quorum() && context_.directory.get_gateway_count() > 1 &&
+         health.measure_silence(no_witness_time_) > timing::stall_timeout;
+}
+
+void HolderRole::update_standby() {
+  if (has_working_standby()) working_standby_time_ = context_.now;
+  if (!link_ || link_->get_standby_id() != shard_.record.get_standby_id() || !context_.store.has_quorum() ||
+      (link_->get_grant().has_stable_path && link_->get_grant().has_quorum)) {
+    capable_standby_time_ = context_.now;
+  }
+  if (granting_standby_id_ != shard_.record.get_standby_id() && is_isolated()) close_link();
+  if (shard_.record.is_committing()) return;
+  const bool has_standby = shard_.record.may_have_standby();
+  if (!has_standby && link_ && link_->get_grant().is_draining && !accepts_draining_standby()) return close_link();
+  if (!(has_standby ? should_remove_standby() : should_add_standby())) return record_standby_fitness();
+  if (has_standby) record_standby_removal();
+  ledger::ShardRecord record = shard_.record.get_record();
+  record.set_standby_id(has_standby ? 0 : to_underlying(link_->get_standby_id()));
+  record.clear_is_standby_unfit();
+  spdlog::info("changing the standby: shard_id={} standby_id={}", to_underlying(shard_.id), record.standby_id());
+  commit_voters(std::move(record));
+}
+
+void HolderRole::record_standby_removal() {
+  if (needs_other_standby()) {
+    next_trial_time_ = context_.now + standby_trial_duration;
+  } else if (has_responsive_standby() || context_.directory.get_gateway_count() <= 2) {
+    return;
+  }
+  removed_standby_id_ = shard_.record.get_standby_id();
+  removal_time_ = context_.now;
+}
+
+void HolderRole::record_standby_fitness() {
+  const bool is_vacant = !shard_.record.may_have_standby();
+  if (!(is_vacant || has_responsive_standby()) || !context_.store.has_quorum()) return;
+  const bool is_unfit =
+      is_vacant ? accepts_draining_standby()
+                : needs_other_standby() || (link_->get_grant().is_unfit && context_.health.has_stable_path());
+  if (is_unfit == shard_.record.get_record().is_standby_unfit()) return;
+  ledger::ShardRecord record = shard_.record.get_record();
+  record.set_is_standby_unfit(is_unfit);
+  shard_.record.commit_record(record);
+}
+
+bool HolderRole::should_remove_standby() const {
+  if (has_responsive_standby() && link_->get_grant().is_draining && !context_.is_draining &&
+      context_.now < working_standby_time_ + standby::lease_duration)
+    return false;
+  if (outranked_revision_ == shard_.record.get_revision()) return true;
+  if (link_ && link_->get_grant().is_draining && (!accepts_draining_standby() || needs_other_standby())) return true;
+  // A broken connection alone is no reason: the standby connects again within response_timeout.
+  const Duration silence = context_.now - standby_grant_time_;
+  if (silence < standby::response_timeout) return false;
+  // The commit would wait for the ledger, and until then the vote of a standby that returns would not count.
+  if (!context_.store.has_quorum()) return false;
+  // A holder whose trunks are silent or late too may be the one with the fault. Its commit could still apply, and
+  // would leave the shard without a standby to take it.
+  const Forwarder& forwarder = context_.forwarder;
+  if (forwarder.get_last_trunk_message_time() < standby_grant_time_ + standby::response_timeout / 2) return false;
+  const size_t silent_count = forwarder.count_trunks_silent_since(context_.now - standby::response_timeout / 2);
+  return silence >= standby_link_timeout ||
+         (2 * silent_count <= forwarder.get_trunk_count() &&
+          2 * size_t{context_.health.get_working_trunk_count()} >= forwarder.get_trunk_count());
+}
+
+bool HolderRole::should_add_standby() const {
+  // Without a quorum the commit would wait, and the shard would depend on the lease meanwhile.
+  if (!has_responsive_standby() || !link_->get_grant().has_complete_replica || !context_.store.has_quorum())
+    return false;
+  if (link_->get_standby_id() == removed_standby_id_ && context_.now < next_trial_time_) return false;
+  // A standby that has just been removed leaves a better one time for its offer.
+  return link_->get_start_time() >= shard_.change_time ||
+         context_.now - shard_.change_time >= standby::response_timeout ||
+         get_standby_rank(link_->get_standby_id()) == 0;
+}
+
+bool HolderRole::has_ready_successor() const {
+  return link_ && !link_->is_closed() && !predecessor_ && !context_.is_stopping && link_->get_grant().has_quorum &&
+         link_->get_grant().has_complete_replica;
+}
+
+void HolderRole::compare_trunks() {
+  const uint32_t own_count = context_.health.get_working_trunk_count();
+  const standby::Grant standby = link_ ? link_->get_grant() : standby::Grant();
+  if (!has_far_fewer_trunks(own_count, standby.steady_trunk_count)) adequate_trunks_time_ = context_.now;
+  if (has_far_fewer_trunks(standby.working_trunk_count, own_count)) poor_standby_trunks_time_ = context_.now;
+}
+
+// The holder's own commit may never finish. If it applies, the successor repeats its own. If the handover does not
+// arrive, the lease ends. Even a draining standby serves the shard better than a holder that has failed.
+const char* HolderRole::detect_failure() {
+  ServiceHealth& health = context_.health;
+  // A lossy link delays the grants too, and any other fault needs a current one to exclude a common cause.
+  if (!has_ready_successor() || !(has_responsive_standby() || health.has_late_trunk())) return nullptr;
+  const standby::Grant& standby = link_->get_grant();
+  const bool has_trunks = standby.working_trunk_count > 0 || health.get_working_trunk_count() == 0;
+  if (health.is_path_down() && standby.has_stable_path && has_trunks) return "core path down";
+  const bool has_path = standby.has_stable_path || health.is_path_down();
+  const Duration duration = context_.now - std::max(adequate_trunks_time_, health.get_stall_end_time());
+  if (!has_path || duration < trunk_comparison_time || (standby.is_held_down && health.get_working_trunk_count() > 0)) {
+    return nullptr;
+  }
+  health.start_hold_down();
+  return "trunks silent or late";
+}
+
+bool HolderRole::prepare_planned_handover() {
+  if (!has_ready_successor() || !has_working_standby() || link_->get_standby_id() != shard_.record.get_standby_id() ||
+      has_queued_packets() || shard_.record.is_committing() || !context_.store.has_quorum()) {
+    return false;
+  }
+  const standby::Grant& standby = link_->get_grant();
+  if (!standby.has_stable_path && !context_.health.is_path_down()) return false;
+  if (poor_standby_trunks_time_ == context_.now) return false;
+  const ShardDirectory& directory = context_.directory;
+  const bool is_return_due =
+      !standby.is_held_down &&
+      context_.now - std::max(link_->get_responsive_time(), poor_standby_trunks_time_) >= return_delay &&
+      directory.get_rank(shard_.id, link_->get_standby_id()) < directory.get_rank(shard_.id, shard_.get_self_id());
+  // The core already sends the shard's IPv6 packets to the standby, so this handover does not wait for other shards.
+  const bool restores_ipv6 = context_.lacks_ipv6 && !standby.is_unfit;
+  if (!restores_ipv6 && ((!context_.is_draining && !is_return_due) || context_.now < schedule_handover())) return false;
+  if (context_.now - test_commit_time_ < max_test_commit_age) {
+    return standby.record_revision >= static_cast<uint64_t>(shard_.record.get_revision());
+  }
+  test_commit_time_ = context_.now;
+  shard_.record.commit_record(shard_.record.get_record());
+  return false;
+}
+
+// The routed prefixes of many shards at once would keep the routers busy for longer than a previous holder forwards.
+// The threads interleave their handovers. Each is followed by the changes of the standbys' routes.
+TimePoint HolderRole::schedule_handover() {
+  if (handover_time_ > context_.now - timing::stall_timeout) return handover_time_;
+  const auto shard_count = static_cast<int64_t>(context_.directory.get_shards().size() /
+                                                std::max<size_t>(context_.directory.get_gateway_count(), 1));
+  const Duration interval = std::min(3 * shard_.estimate_rerouting_time(), max_drain_duration / (shard_count + 1));
+  handover_time_ = std::max(context_.next_handover_time, context_.now + context_.options.thread_index * interval);
+  context_.next_handover_time = handover_time_ + context_.options.thread_count * interval;
+  return handover_time_;
+}
+
+// After a failure the owners could not suspend in time, so their terms end.
+void HolderRole::start_handover(const char* reason, Duration suspension_timeout) {
+  spdlog::info("handing over a shard: shard_id={} standby_id={} reason=\"{}\"", to_underlying(shard_.id),
+               to_underlying(link_->get_standby_id()), reason);
+  is_suspending_ = true;
+  context_.forwarder.suspend_shard(shard_.id, context_.now, suspension_timeout);
+}
+
+bool HolderRole::is_suspended() const { return is_suspending() && context_.forwarder.is_suspended(shard_.id); }
+
+bool HolderRole::expects_handover() const {
+  const bool has_candidate = link_ && !link_->get_grant().is_draining;
+  const bool may_get_offer =
+      context_.directory.get_gateway_count() > 1 &&
+      context_.now - std::max(shard_.change_time, context_.drain_start_time) < standby_search_timeout;
+  return is_suspending() || predecessor_ || has_candidate || may_get_offer;
+}
+
+bool HolderRole::is_blocked_by_ledger() const {
+  return !is_suspending() && has_working_standby() && !link_->get_grant().has_quorum;
+}
+
+}  // namespace stackbond

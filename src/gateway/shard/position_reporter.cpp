@@ -1,0 +1,51 @@
+#include "gateway/shard/position_reporter.h"
+
+namespace stackbond {
+
+void PositionReporter::collect_positions(Incarnation tenure) {
+  stream_.reset();
+  tenure_ = tenure;
+  positions_.clear();
+  const EpochFence& fence = context_.forwarder.get_fence(shard_id_);
+  for (const FencedBundle& bundle : fence.get_bundles()) {
+    if (const auto position = bundle.account.get_position())
+      positions_.push_back({bundle.id, bundle.account.get_session_id(), *position});
+  }
+  expiry_time_ = fence.get_bundle_count() > 0 ? context_.now + timing::resume_limit : distant_past;
+}
+
+TimePoint PositionReporter::send_positions(const ShardRecordCopy& record) {
+  const TimePoint now = context_.now;
+  if (now >= expiry_time_ || record.get_holder_id() == context_.options.gateway_id) {
+    stream_.reset();
+    positions_.clear();
+    return no_deadline;
+  }
+  if (stream_ && !stream_->is_closed() && now < stream_->get_receive_time() + standby::lease_duration)
+    return stream_->get_receive_time() + standby::lease_duration;
+  if (now < retry_time_) return retry_time_;
+  if (const std::optional<SocketAddress> address = SocketAddress::parse(record.get_record().trunk_address()))
+    stream_.emplace(context_, *address, StreamPurpose::standby, encode_batch(),
+                    [this](ByteView) { return handle_answer(); });
+  return retry_time_ = now + standby::response_timeout;
+}
+
+size_t PositionReporter::get_batch_size() const { return std::min(positions_.size(), witness::max_counts_per_record); }
+
+Bytes PositionReporter::encode_batch() const {
+  const std::span batch = std::span(positions_).last(get_batch_size());
+  return standby::StandbyRecords::encode_message(
+      standby::PositionReport{shard_id_, tenure_, {batch.begin(), batch.end()}, batch.size() == positions_.size()});
+}
+
+bool PositionReporter::handle_answer() {
+  positions_.resize(positions_.size() - get_batch_size());
+  if (positions_.empty()) {
+    expiry_time_ = distant_past;
+    return false;
+  }
+  stream_->send_message(encode_batch());
+  return true;
+}
+
+}  // namespace stackbond

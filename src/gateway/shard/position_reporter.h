@@ -1,0 +1,33 @@
+#pragma once
+
+#include "gateway/shard/outgoing_stream.h"
+#include "gateway/shard/shard_record_copy.h"
+#include "gateway/shard/standby_records.h"
+
+namespace stackbond {
+
+// Sends the final upstream positions of a holder that a takeover has replaced to its successor. See WriteBounds.
+class PositionReporter {
+ public:
+  PositionReporter(ShardContext& context, ShardId shard_id) : context_(context), shard_id_(shard_id) {}
+
+  // Requires that the forwarder has closed the shard, and that this gateway never serves `tenure` again.
+  void collect_positions(Incarnation tenure);
+  TimePoint send_positions(const ShardRecordCopy& record);
+
+ private:
+  [[nodiscard]] size_t get_batch_size() const;
+  [[nodiscard]] Bytes encode_batch() const;
+  bool handle_answer();
+
+  ShardContext& context_;
+  ShardId shard_id_;
+  Incarnation tenure_{};
+  // Those that the successor has not answered. A batch consists of the last ones.
+  std::vector<standby::FinalPosition> positions_;
+  TimePoint expiry_time_ = distant_past;
+  TimePoint retry_time_ = distant_past;
+  std::optional<OutgoingStream> stream_;
+};
+
+}  // namespace stackbond

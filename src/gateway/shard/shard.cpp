@@ -1,0 +1,467 @@
+#include "gateway/shard/shard.h"
+
+namespace stackbond {
+namespace {
+
+// Gateways offer and acquire in the order of their ranks, so far apart.
+constexpr Duration offer_interval = 2 * standby::heartbeat_interval;
+constexpr Duration acquisition_interval = standby::lease_duration;
+// How long a new shard waits for a home gateway that has not registered.
+constexpr Duration home_start_timeout = timing::resume_limit;
+// A standby with a replica goes before a restarted holder, because it has the newer counters.
+constexpr Duration restart_delay = standby::takeover_delay + 3 * standby::heartbeat_interval;
+// How long the previous holder waits for its successor's commit while the ledger has a quorum.
+constexpr Duration handover_timeout = timing::commit_timeout + standby::lease_duration;
+// A successor that answers may alone lack the ledger. Its abort arrives within this time.
+constexpr Duration abort_timeout = standby::handover_commit_timeout + standby::response_timeout;
+// After a handover both gateways prefer themselves for this long, so that the core is never without a route. A router
+// may use both meanwhile, so it is well below the time for which the previous holder forwards.
+constexpr Duration announcement_overlap = 40ms;
+// A new holder's probes need the standby's route until the core prefers this gateway.
+constexpr Duration standby_route_overlap = timing::stall_timeout;
+// How long a gateway that has left a shard still counts the packets for its routed prefixes. After an address
+// quarantine, which is longer, another shard may get an overlapping prefix.
+constexpr Duration prefix_retention_time = timing::resume_limit;
+// A packet that waits longer for a takeover or a handover to begin is dropped and counted.
+constexpr Duration max_packet_age = timing::stall_timeout;
+
+}  // namespace
+
+Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entry& placement)
+    : context_(context), state_{context, shard_id, placement} {
+  update_diversion();
+}
+
+TimePoint Shard::poll() {
+  follow_ledger();
+  follow_votes();
+  if (state_.replicated_tenure != Incarnation{}) has_had_replica_ = true;
+  const bool has_unread_notices = state_.notices && state_.notices->poll(context_.notice_budget);
+  std::optional<TimePoint> deadline;
+  while (!deadline) deadline = std::visit([this](auto& role) { return poll_role(role); }, role_);
+  if (has_role<IdleRole>() || has_role<StandbyRole>()) {
+    state_.core_packets.drop_packets_before(context_.now - max_packet_age);
+  }
+  expire_routed_prefixes();
+  if (get_announcement().preference == RoutePreference::none) unannounced_time_ = context_.now;
+  // The routers may have lost this gateway's routes, and get them back one by one.
+  const TimePoint return_time = context_.forwarder.get_path_monitor().get_any_router_return_time();
+  if (is_serving() && return_time < context_.now - timing::progress_timeout) check_sources();
+  report_counts();
+  request_lease();
+  update_diversion();
+  const TimePoint probe_time = update_probes();
+  const TimePoint report_time = state_.position_reporter.send_positions(state_.record);
+  return has_unread_notices ? context_.now + 1us : std::min({*deadline, probe_time, report_time});
+}
+
+void Shard::follow_ledger() {
+  state_.record.apply_entry(state_.placement.record);
+  const std::pair version(state_.record.get_revision(), context_.directory.get_version());
+  if (std::exchange(followed_version_, version) == version) return;
+  if (served_tenure_ != Incarnation{} && served_tenure_ != state_.record.get_tenure()) end_served_tenure();
+  state_.change_time = context_.now;
+  state_.offer_time = plan_offer();
+  state_.acquisition_time = plan_acquisition();
+  followed_vote_version_ = 0;
+}
+
+void Shard::follow_votes() {
+  const uint64_t version = context_.witnesses.get_vote_version();
+  if (std::exchange(followed_vote_version_, version) == version) return;
+  state_.holder_silence_time = is_named_holder() || !context_.witnesses.has_silence_report()
+                                   ? no_deadline
+                                   : find_quorum_time(state_.record.get_record(), no_deadline, [this](ServerId id) {
+                                       return state_.get_vote(id).silence_report_time;
+                                     });
+}
+
+// A takeover can also replace a holder whose handover has not arrived. The commit of an aborted handover can replace
+// one that has resumed, and a takeover then follows.
+void Shard::end_served_tenure() {
+  const Incarnation tenure = std::exchange(served_tenure_, {});
+  const bool is_handover =
+      Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure() && !is_serving();
+  if (is_named_holder() || is_handover) return;
+  // An offer tells the successor that no packet can follow, but one may wait in the kernel until its deadline.
+  if (context_.forwarder.may_have_waiting_writes(state_.id))
+    state_.min_offer_time = context_.now + standby::lease_duration;
+  context_.forwarder.close_shard(state_.id);
+  state_.position_reporter.collect_positions(tenure);
+  // Only this gateway knows of the packets that the core sent until its route changed.
+  state_.replicator.collect_all_totals();
+  // The empty report would declare the queued packets a part of those totals.
+  state_.core_packets.drop_packets_before(no_deadline);
+  state_.reporter.handle_replacement();
+}
+
+void Shard::report_counts() {
+  if (state_.core_packets.empty() && state_.forwarded_packets.empty() && !has_role<ForwardingRole>() &&
+      !context_.is_stopping) {
+    state_.reporter.clear_pending_counts();
+  }
+  if (!is_named_holder()) state_.reporter.send_report(state_.record);
+  state_.reporter.update_witnesses();
+}
+
+void Shard::request_lease() {
+  const auto* acquiring = std::get_if<AcquiringRole>(&role_);
+  witness::HeldShard held{state_.id};
+  // Without its requests, the witnesses report an unreachable holder as silent and another gateway replaces it.
+  if (const auto* holder = std::get_if<HolderRole>(&role_); holder != nullptr && !holder->is_unreachable())
+    held = {state_.id, served_tenure_, state_.replicator.get_first_tenure()};
+  if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
+  context_.witnesses.set_held_shard(held, is_serving() ? state_.accounted_time : distant_past);
+}
+
+void Shard::expire_routed_prefixes() {
+  if (context_.now < prefix_expiry_time_) return;
+  prefix_expiry_time_ = no_deadline;
+  if (state_.notices) return;
+  EpochFence& fence = state_.replicator.get_fence();
+  for (FencedBundle& bundle : fence.get_bundles()) fence.set_routed_prefixes(bundle, {});
+}
+
+void Shard::check_sources() {
+  PathMonitor& path = context_.forwarder.get_path_monitor();
+  if (path.has_unproven_sources(state_.id)) return;
+  GatewayRoutes routes;
+  append_routes(routes);
+  path.probe_sources(state_.id, routes.preferred.empty() ? routes.backup : routes.preferred);
+}
+
+TimePoint Shard::plan_offer() const {
+  if (state_.record.get_revision() == 0 || is_named_holder()) return no_deadline;
+  const size_t rank = state_.get_standby_rank(state_.get_self_id());
+  if (state_.record.get_standby_id() != GatewayId{} && rank >= state_.get_named_standby_rank()) return no_deadline;
+  return context_.now + static_cast<int>(rank) * offer_interval;
+}
+
+TimePoint Shard::plan_acquisition() const {
+  const ShardDirectory& directory = context_.directory;
+  const ShardRecordCopy& record = state_.record;
+  const bool can_be_taken_over = record.get_record().is_takeover_allowed() && record.get_standby_id() != GatewayId{};
+  if (is_named_holder()) return context_.now + (can_be_taken_over ? restart_delay : 0s);
+  // An operator removes only a gateway that has stopped.
+  if (!directory.is_registered(state_.get_self_id()) || directory.is_registered(record.get_holder_id()) ||
+      (can_be_taken_over && directory.is_registered(record.get_standby_id()))) {
+    return no_deadline;
+  }
+  const GatewayId home_id = state_.placement.home_id;
+  const bool awaits_home = record.get_revision() == 0 && home_id != GatewayId{} && !directory.is_registered(home_id);
+  const auto rank = static_cast<int>(directory.get_rank(state_.id, state_.get_self_id()));
+  // The gateways of a new group register within this time, so that the first does not take every shard.
+  const bool awaits_ranking = record.get_revision() == 0 && home_id == GatewayId{};
+  return context_.now + (rank + (awaits_ranking ? 1 : 0)) * acquisition_interval +
+         (awaits_home ? home_start_timeout : 0s);
+}
+
+bool Shard::is_acquisition_due() const {
+  return context_.now >= state_.acquisition_time && !state_.record.is_committing() &&
+         (is_named_holder() || (!context_.is_draining && state_.is_directory_current()));
+}
+
+template <typename Role, typename... Arguments>
+std::nullopt_t Shard::set_role(Arguments... arguments) {
+  const std::string_view previous_name = get_role_name();
+  if constexpr (std::is_aggregate_v<Role>) {
+    role_.emplace<Role>(Role{std::move(arguments)...});
+  } else {
+    role_.emplace<Role>(state_, std::move(arguments)...);
+  }
+  spdlog::debug("shard role: shard_id={} {} -> {}", to_underlying(state_.id), previous_name, get_role_name());
+  return std::nullopt;
+}
+
+// The fence keeps its bundles, so that packets can still be counted and a later replica costs no table updates.
+std::nullopt_t Shard::become_idle() {
+  context_.forwarder.close_shard(state_.id);
+  state_.reporter.finish_forwarding(/*are_counts_confirmed=*/state_.forwarded_packets.empty());
+  state_.forwarded_packets.discard_packets();
+  state_.core_packets.drop_packets_before(no_deadline);
+  if (state_.notices) prefix_expiry_time_ = context_.now + prefix_retention_time;
+  state_.notices.reset();
+  // A standby's takeover goes before this gateway acquires its own shard again.
+  state_.acquisition_time = plan_acquisition();
+  return set_role<IdleRole>();
+}
+
+std::nullopt_t Shard::resume_tenure() {
+  spdlog::warn("resuming a shard after an aborted handover: shard_id={}", to_underlying(state_.id));
+  state_.reporter.count_aborted_packets();
+  // A draining holder waits for the standby's next offer.
+  state_.change_time = context_.now;
+  return set_role<HolderRole>(served_tenure_, nullptr, state_.get_self_id(), /*has_outage=*/false);
+}
+
+std::optional<TimePoint> Shard::poll_role(IdleRole& /*role*/) {
+  if (is_acquisition_due()) return set_role<AcquiringRole>(nullptr);
+  const TimePoint offer_time = state_.get_offer_time();
+  if (state_.is_named_standby() || context_.now >= offer_time) return set_role<StandbyRole>();
+  return std::min(offer_time, state_.acquisition_time > context_.now ? state_.acquisition_time : no_deadline);
+}
+
+std::optional<TimePoint> Shard::poll_role(StandbyRole& role) {
+  if (role.is_obsolete()) return become_idle();
+  if (role.is_handed_over()) return set_role<AcquiringRole>(role.take_link());
+  const TimePoint deadline = role.poll();
+  if (role.is_takeover_due() || is_acquisition_due()) return set_role<AcquiringRole>(nullptr);
+  return deadline > context_.now ? deadline : no_deadline;
+}
+
+std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
+  if (role.has_failed()) return become_idle();
+  const TimePoint deadline = role.poll();
+  if (!role.is_ready()) return deadline;
+  spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
+  served_tenure_ = role.get_tenure();
+  const bool has_outage = role.has_outage();
+  set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_previous_holder_id(), has_outage);
+  if (unannounced_time_ > context_.now - timing::resume_limit) check_sources();
+  return std::nullopt;
+}
+
+std::optional<TimePoint> Shard::poll_role(HolderRole& role) {
+  if (state_.record.get_tenure() != role.get_tenure()) {
+    spdlog::warn("lost a shard: shard_id={} holder_id={}", to_underlying(state_.id),
+                 to_underlying(state_.record.get_holder_id()));
+    ++context_.counters[GatewayCounter::shards_lost];
+    if (const auto link = role.take_link()) link->close();
+    return become_idle();
+  }
+  const TimePoint deadline = role.poll();
+  if (!role.is_suspended()) return deadline;
+  const TimePoint lease_deadline = std::min(role.get_lease_deadline(), context_.now + standby::lease_duration);
+  // Without a connection to the standby, the terms end and this gateway acquires the shard again.
+  std::unique_ptr<StandbyLink> link = role.take_link();
+  if (!link) return become_idle();
+  link->hand_over();
+  return set_role<ForwardingRole>(std::move(link), context_.now, lease_deadline);
+}
+
+std::optional<TimePoint> Shard::poll_role(ForwardingRole& role) {
+  if (is_named_holder()) {
+    role.link->restart_idle_timeout();
+    state_.last_grant_time = context_.now;
+  } else {
+    role.commit_time = std::min(role.commit_time, context_.now);
+  }
+  const TimePoint deadline = role.link->poll();
+  const TimePoint wait_start = std::max(role.start_time, context_.health.get_last_no_quorum_time());
+  const Duration timeout = role.link->expects_abort() ? abort_timeout : handover_timeout;
+  if (is_named_holder() && context_.now >= wait_start + timeout) role.link->close();
+  if (state_.holder_silence_time <= context_.now - standby::response_timeout) role.link->close();
+  if (role.link->is_closed()) {
+    const bool may_resume = role.link->is_aborted() && served_tenure_ == state_.record.get_tenure();
+    return may_resume ? resume_tenure() : become_idle();
+  }
+  if (role.commit_time == no_deadline) return deadline;
+  const TimePoint overlap_end = role.commit_time + announcement_overlap;
+  return context_.now < overlap_end ? std::min(deadline, overlap_end) : deadline;
+}
+
+void Shard::update_diversion() {
+  const auto* holder = std::get_if<HolderRole>(&role_);
+  const bool should_divert = holder == nullptr || holder->has_queued_packets() || !holder->may_forward_downstream();
+  if (std::exchange(is_diverting_, should_divert) == should_divert) return;
+  const auto divert = [this](BundleId bundle_id, ByteView packet) { divert_packet(bundle_id, packet); };
+  context_.forwarder.divert_packets(state_.id, should_divert ? Forwarder::PacketHandler(divert) : nullptr);
+}
+
+void Shard::divert_packet(BundleId bundle_id, ByteView packet) {
+  state_.reporter.count_pending_packets(bundle_id, 1);
+  // A stopping gateway's accounts must stop changing.
+  if (context_.is_stopping) return;
+  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
+    return forwarding->link->forward_packet(bundle_id, packet);
+  }
+  state_.core_packets.add_packet(bundle_id, packet);
+}
+
+void Shard::count_dropped_packets(BundleId bundle_id, uint64_t count) {
+  if (is_serving()) return context_.forwarder.count_dropped_packets(state_.id, bundle_id, count);
+  state_.reporter.count_pending_packets(bundle_id, count);
+  state_.reporter.count_dropped_packets(bundle_id, count);
+}
+
+void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_notice(bundle_id); }
+
+void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
+  if (auto* holder = std::get_if<HolderRole>(&role_)) return holder->handle_offer(stream_id, stream, offer);
+  if (auto* acquiring = std::get_if<AcquiringRole>(&role_)) acquiring->handle_offer(offer);
+  // Without the ledger this gateway cannot begin to serve, and its silence lets the sender take the shard over.
+  if (context_.store.has_quorum()) stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
+}
+
+bool Shard::handle_loss_report(SecureStream& stream, const standby::LossReport& report) {
+  if (!is_serving()) return false;
+  state_.reporter.apply_report(report, served_tenure_);
+  stream.send_message({});
+  return true;
+}
+
+// The sender repeats a report that has arrived before the takeover.
+bool Shard::handle_position_report(SecureStream& stream, const standby::PositionReport& report) {
+  if (!context_.forwarder.apply_position_report(report) && !is_serving()) return false;
+  stream.send_message({});
+  return true;
+}
+
+void Shard::handle_returned_counts(const witness::Counts& counts) {
+  if (auto* holder = std::get_if<HolderRole>(&role_)) holder->handle_returned_counts(counts);
+}
+
+StandbyLink* Shard::find_standby_link(StreamId stream_id) const {
+  StandbyLink* link = nullptr;
+  if (const auto* holder = std::get_if<HolderRole>(&role_)) link = holder->find_link();
+  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) link = forwarding->link.get();
+  return link != nullptr && link->get_stream_id() == stream_id ? link : nullptr;
+}
+
+bool Shard::handle_standby_message(StreamId stream_id, ByteView message) {
+  StandbyLink* const link = find_standby_link(stream_id);
+  return link != nullptr && link->handle_message(message);
+}
+
+void Shard::handle_stream_closed(StreamId stream_id) {
+  if (StandbyLink* const link = find_standby_link(stream_id)) link->handle_stream_closed();
+}
+
+std::string_view Shard::get_role_name() const {
+  constexpr std::array<std::string_view, std::variant_size_v<ShardRole>> names{"idle", "standby", "acquiring", "holder",
+                                                                               "forwarding"};
+  return names[role_.index()];
+}
+
+bool Shard::has_current_fence() const {
+  return !has_role<IdleRole>() && state_.replicated_tenure == state_.record.get_tenure();
+}
+
+// A gateway that may have been replaced without knowing it leaves the preference to its successor.
+Shard::Announcement Shard::get_announcement() const {
+  using enum RoutePreference;
+  const TimePoint now = context_.now;
+  if (const auto* holder = std::get_if<HolderRole>(&role_)) {
+    return {holder->may_be_replaced() ? backup : preferred, now < holder->get_start_time() + standby_route_overlap};
+  }
+  // A withdrawal during the load could reach a router after the source probes, and it would drop upstream packets.
+  if (state_.replicated_tenure == Incarnation{} && has_had_replica_ && has_role<AcquiringRole>()) return {backup, true};
+  // The routes of a replaced standby would compete with those of the next one.
+  const bool is_standby = state_.is_named_standby() && !state_.is_refused_without_ledger();
+  // Without the bundles' addresses, this gateway could not count the shard's packets.
+  if (state_.replicated_tenure == Incarnation{}) return {none, has_role<AcquiringRole>() || is_standby};
+  if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
+    return {acquiring->has_exclusive_downstream() ? preferred : backup, true};
+  }
+  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
+    if (forwarding->commit_time <= now - announcement_overlap) return {backup};
+    return {now < forwarding->lease_deadline ? preferred : backup};
+  }
+  if (!has_role<StandbyRole>() || !is_standby) return {};
+  return {backup, true};
+}
+
+void Shard::append_routes(GatewayRoutes& routes) const {
+  const auto [preference, has_standby_probe_route] = get_announcement();
+  const std::vector<PoolBlock>& blocks = state_.placement.blocks;
+  if (has_standby_probe_route) {
+    for (const PoolBlock& block : blocks) routes.backup.push_back({block.get_standby_probe_address(), 32});
+  }
+  if (preference == RoutePreference::none) return;
+  std::vector<IpPrefix>& prefixes = preference == RoutePreference::preferred ? routes.preferred : routes.backup;
+  for (const PoolBlock& block : blocks) {
+    prefixes.push_back(block.ipv4_prefix);
+    if (block.ipv6_prefix) prefixes.push_back(*block.ipv6_prefix);
+  }
+  if (state_.notices) state_.notices->append_subscriber_routes(preference == RoutePreference::preferred, prefixes);
+}
+
+TimePoint Shard::update_probes() {
+  PathMonitor& path = context_.forwarder.get_path_monitor();
+  FallbackProbes& fallback_probes = path.get_fallback_probes();
+  if (context_.directory.get_pool_count() > 1)
+    fallback_probes.update_addresses(state_.id, [this](size_t index) { return find_probe_address(index); });
+  const size_t block_index = fallback_probes.get_block_index(state_.placement.blocks.size());
+  context_.forwarder.set_probe_address(state_.id, find_probe_address(block_index));
+  return path.probe_route(state_.id, find_route_probe_address(block_index), context_.now);
+}
+
+std::optional<IpAddress> Shard::find_probe_address(size_t block_index) const {
+  if (block_index >= state_.placement.blocks.size()) return std::nullopt;
+  const PoolBlock& block = state_.placement.blocks[block_index];
+  const Announcement announcement = get_announcement();
+  if (is_serving() && announcement.preference == RoutePreference::preferred) return block.get_holder_probe_address();
+  if (announcement.has_standby_probe_route) return block.get_standby_probe_address();
+  return is_serving() ? std::optional(block.get_holder_probe_address()) : std::nullopt;
+}
+
+// The core turns to the standby before its takeover, so the probes start at the first sign of the holder's failure.
+std::optional<IpAddress> Shard::find_route_probe_address(size_t block_index) const {
+  bool is_awaiting_route = false;
+  if (const auto* holder = std::get_if<HolderRole>(&role_)) {
+    is_awaiting_route = holder->is_awaiting_route();
+  } else if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
+    is_awaiting_route = acquiring->has_outage() && state_.replicated_tenure != Incarnation{};
+  } else if (has_role<StandbyRole>() && get_announcement().preference != RoutePreference::none) {
+    const TimePoint recent_time = context_.now - 2 * standby::heartbeat_interval;
+    is_awaiting_route =
+        state_.last_grant_time < recent_time || state_.core_packets.get_last_arrival_time() > recent_time;
+  }
+  if (!is_awaiting_route || block_index >= state_.placement.blocks.size()) return std::nullopt;
+  return state_.placement.blocks[block_index].get_holder_probe_address();
+}
+
+bool Shard::is_ready() const {
+  if (is_serving() || has_role<ForwardingRole>()) return true;
+  return state_.record.get_revision() != 0 ? !is_named_holder() : context_.is_draining;
+}
+
+bool Shard::is_released() const {
+  // After a failed handover, the record still names this gateway, which acquires the shard again.
+  if (state_.record.is_committing() || (is_named_holder() && context_.store.has_quorum())) return false;
+  const auto* standby = std::get_if<StandbyRole>(&role_);
+  return standby != nullptr ? !standby->is_connected() || !state_.is_named_standby() : has_role<IdleRole>();
+}
+
+bool Shard::is_drained() const {
+  const auto* holder = std::get_if<HolderRole>(&role_);
+  if (holder != nullptr) return !holder->expects_handover();
+  // A stopping gateway could no longer replace a successor that has failed before it had a standby.
+  const bool awaits_takeover = state_.holder_silence_time != no_deadline && context_.store.has_quorum() &&
+                               state_.record.get_record().source() == ledger::ShardRecord::HANDOVER &&
+                               state_.record.get_standby_id() == GatewayId{};
+  return !awaits_takeover && is_released();
+}
+
+bool Shard::is_blocked_by_ledger() const {
+  if (const auto* holder = std::get_if<HolderRole>(&role_)) return holder->is_blocked_by_ledger();
+  if (const auto* standby = std::get_if<StandbyRole>(&role_)) return standby->is_required();
+  return has_role<ForwardingRole>() && !context_.store.has_quorum();
+}
+
+bool Shard::is_saved() const {
+  if (is_serving() && context_.store.has_quorum()) return state_.accounts.is_idle(state_.replicator);
+  // A holder that is cut off may have been replaced. Only a witness can take its totals to the successor.
+  if (is_serving()) return !state_.replicator.has_totals() || context_.directory.get_gateway_count() <= 1;
+  if (state_.replicator.has_totals_before(Incarnation{state_.record.get_record().first_tenure()})) return false;
+  return is_named_holder() || !state_.reporter.has_unreported_drops();
+}
+
+void Shard::add_status(management::GatewayStatus& status) const {
+  if (!is_serving()) return;
+  const GatewayId standby_id = state_.record.get_standby_id();
+  const ShardDirectory& directory = context_.directory;
+  management::ShardStatus& shard = *status.add_shards();
+  shard.set_shard_id(to_underlying(state_.id));
+  shard.set_tenure(to_underlying(served_tenure_));
+  shard.set_standby_id(to_underlying(standby_id));
+  *shard.mutable_witness_ids() = state_.record.get_record().witness_ids();
+  shard.set_is_takeover_allowed(state_.record.get_record().is_takeover_allowed());
+  shard.set_unattributed_packets(get_fence().get_unattributed_count());
+  shard.set_is_standby_on_same_host(directory.share_host(state_.get_self_id(), standby_id));
+  shard.set_is_core_path_down(context_.health.is_path_down());
+  shard.set_has_preferred_gateways(directory.get_rank(state_.id, state_.get_self_id()) == 0 &&
+                                   (directory.get_gateway_count() == 1 || state_.get_standby_rank(standby_id) == 0));
+}
+
+}  // namespace stackbond

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <variant>
+
+#include "gateway/shard/acquiring_role.h"
+#include "gateway/shard/holder_role.h"
+#include "gateway/shard/standby_role.h"
+
+namespace stackbond {
+
+// This gateway has no part in the shard.
+struct IdleRole {};
+
+// This gateway has handed the shard over, and the core may still send its packets here.
+struct ForwardingRole {
+  std::unique_ptr<StandbyLink> link;
+  TimePoint start_time;
+  // Another gateway may take over from then on, if the handover has not reached it.
+  TimePoint lease_deadline;
+  // When this gateway read its successor's commit.
+  TimePoint commit_time = no_deadline;
+};
+
+//   Idle        -> Standby     the placement asks for an offer, the record names this gateway, or the holder is silent
+//   Idle        -> Acquiring   the shard has no holder, or this gateway's earlier process held it
+//   Standby     -> Acquiring   a handover, or the holder's silence
+//   Acquiring   -> Holder      the commit has applied, the earlier leases have ended and the fence is current
+//   Holder      -> Forwarding  a handover
+//   Forwarding  -> Holder      the successor has aborted the handover
+//   any other   -> Idle        the record names another tenure, or the role's work is done
+using ShardRole = std::variant<IdleRole, StandbyRole, AcquiringRole, HolderRole, ForwardingRole>;
+
+// One gateway's part in one shard. The shard's ledger record names the holder and the standby. A *tenure* is one period
+// as the holder, named by a random number in that record.
+//
+// At most one gateway writes the shard's packets to the core. The holder writes only under a lease (shard_lease.h). Any
+// gateway may replace the record, and serves only after that lease has ended or its holder is known to have stopped.
+class Shard {
+ public:
+  enum class RoutePreference : uint8_t { none, backup, preferred };
+
+  // What this gateway should announce of the shard.
+  struct Announcement {
+    RoutePreference preference = RoutePreference::none;
+    bool has_standby_probe_route = false;
+
+    friend bool operator==(const Announcement&, const Announcement&) = default;
+  };
+
+  // The store must run no callback after the destruction of this object.
+  Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entry& placement);
+  Shard(const Shard&) = delete;
+  Shard& operator=(const Shard&) = delete;
+
+  void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
+  // These three return false if the stream should be closed.
+  bool handle_position_report(SecureStream& stream, const standby::PositionReport& report);
+  bool handle_loss_report(SecureStream& stream, const standby::LossReport& report);
+  bool handle_standby_message(StreamId stream_id, ByteView message);
+  void handle_returned_counts(const witness::Counts& counts);
+  void handle_stream_closed(StreamId stream_id);
+  void prepare_claim(BundleId bundle_id);
+  // Counts downstream packets that this host has dropped before the thread read them.
+  void count_dropped_packets(BundleId bundle_id, uint64_t count);
+  TimePoint poll();
+
+  [[nodiscard]] std::string_view get_role_name() const;
+  [[nodiscard]] bool is_serving() const { return has_role<HolderRole>(); }
+  [[nodiscard]] bool is_named_standby() const { return state_.is_named_standby(); }
+  [[nodiscard]] bool may_offer() const { return is_named_standby() || state_.offer_time != no_deadline; }
+  // Returns whether the fence has the shard's current state or a replica of it.
+  [[nodiscard]] bool has_current_fence() const;
+  [[nodiscard]] const EpochFence& get_fence() const { return state_.replicator.get_fence(); }
+  EpochFence& get_fence() { return state_.replicator.get_fence(); }
+  AccountStore& get_accounts() { return state_.accounts; }
+  void export_routed_prefixes(management::CachedRecord& cached) const {
+    if (state_.notices) state_.notices->export_routed_prefixes(cached);
+  }
+
+  [[nodiscard]] Announcement get_announcement() const;
+  // Returns whether the shard's prefixes have changed since the previous call.
+  bool take_prefix_change() { return state_.notices && state_.notices->take_route_change(context_.now); }
+  void append_routes(GatewayRoutes& routes) const;
+
+  // Returns false while this gateway has to serve the shard and does not yet.
+  [[nodiscard]] bool is_ready() const;
+  // Returns whether the shard's service does not depend on this gateway.
+  [[nodiscard]] bool is_released() const;
+  // Returns whether the shard is released, or has no other gateway to go to.
+  [[nodiscard]] bool is_drained() const;
+  // Returns whether the shard's traffic depends on this process until the other gateway has a ledger quorum.
+  [[nodiscard]] bool is_blocked_by_ledger() const;
+  // Returns whether this gateway's counts would survive it, or nobody can take them.
+  [[nodiscard]] bool is_saved() const;
+  void add_status(management::GatewayStatus& status) const;
+
+ private:
+  template <typename Role>
+  [[nodiscard]] bool has_role() const {
+    return std::holds_alternative<Role>(role_);
+  }
+
+  void follow_ledger();
+  void follow_votes();
+  void end_served_tenure();
+  void report_counts();
+  void request_lease();
+  void expire_routed_prefixes();
+  void check_sources();
+  [[nodiscard]] TimePoint plan_offer() const;
+  [[nodiscard]] TimePoint plan_acquisition() const;
+  [[nodiscard]] bool is_acquisition_due() const;
+  // Each returns its deadline, or nothing after it has replaced the role.
+  std::optional<TimePoint> poll_role(IdleRole& role);
+  std::optional<TimePoint> poll_role(StandbyRole& role);
+  std::optional<TimePoint> poll_role(AcquiringRole& role);
+  std::optional<TimePoint> poll_role(HolderRole& role);
+  std::optional<TimePoint> poll_role(ForwardingRole& role);
+  template <typename Role, typename... Arguments>
+  std::nullopt_t set_role(Arguments... arguments);
+  std::nullopt_t become_idle();
+  std::nullopt_t resume_tenure();
+
+  // Returns an address that the core should route to this gateway because of its role.
+  [[nodiscard]] std::optional<IpAddress> find_probe_address(size_t block_index) const;
+  [[nodiscard]] std::optional<IpAddress> find_route_probe_address(size_t block_index) const;
+  TimePoint update_probes();
+  void update_diversion();
+  void divert_packet(BundleId bundle_id, ByteView packet);
+  [[nodiscard]] StandbyLink* find_standby_link(StreamId stream_id) const;
+  [[nodiscard]] bool is_named_holder() const { return state_.record.get_holder_id() == state_.get_self_id(); }
+
+  ShardContext& context_;
+  ShardState state_;
+  ShardRole role_;
+  // The record's revision and the directory's version at which follow_ledger() last ran.
+  std::pair<Revision, uint64_t> followed_version_{-1, 0};
+  uint64_t followed_vote_version_ = 0;
+  // This gateway's latest tenure, until the record names another.
+  Incarnation served_tenure_{};
+  // The latest poll in which this gateway did not announce the shard.
+  TimePoint unannounced_time_ = distant_past;
+  TimePoint prefix_expiry_time_ = no_deadline;
+  bool is_diverting_ = false;
+  bool has_had_replica_ = false;
+};
+
+}  // namespace stackbond

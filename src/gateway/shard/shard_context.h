@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "gateway/forwarding/forwarder.h"
+#include "gateway/gateway.h"
+#include "gateway/path/service_health.h"
+#include "gateway/shard/shard_directory.h"
+#include "gateway/shard/witness_links.h"
+#include "wire/stream_acceptor.h"
+
+namespace stackbond {
+
+// What the shards of one gateway thread share.
+struct ShardContext {
+  const GatewayOptions& options;
+  Store& store;
+  StreamTransport& streams;
+  StreamAcceptor& acceptor;
+  RandomSource& random;
+  CorePort& core_port;
+  Counters<GatewayCounter> counters;
+  PacketCapture capture;
+  Forwarder forwarder{core_port, counters, capture, random};
+  ShardDirectory directory{store, options.gateway_id};
+  ServiceHealth health{streams};
+  absl::flat_hash_map<StreamId, OutgoingStream*> outgoing_streams;
+  WitnessLinks witnesses{*this};
+  // How many more notices the shards may handle in this poll.
+  size_t notice_budget = 0;
+  // In all PacketQueue objects.
+  size_t queued_bytes = 0;
+  // Without a path the thread remains the standby of this shard, whose probe address shows when the path returns.
+  ShardId trial_shard_id{};
+  // The host cannot announce IPv6 routes. The path probes are IPv4, so they do not show that.
+  bool lacks_ipv6 = false;
+  bool is_draining = false;
+  TimePoint drain_start_time = distant_past;
+  // The earliest start of the thread's next planned handover.
+  TimePoint next_handover_time = distant_past;
+  // The thread carries no more packets, and saves its accounts before it ends.
+  bool is_stopping = false;
+  // The first poll after the latest packet from the core, or no_deadline until that poll.
+  TimePoint last_core_packet_time = distant_past;
+  // The age of the oldest downstream packet that the thread has not read.
+  Duration core_lag{};
+  // The time of the current input or poll.
+  TimePoint now = distant_past;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,113 @@
+#include "gateway/shard/shard_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/keys.h"
+
+namespace stackbond {
+namespace {
+
+GatewayDescription parse_gateway_description(const std::string& value) {
+  ledger::GatewayRecord record;
+  if (!record.ParseFromString(value)) return {};
+  const SocketAddress trunk_address = SocketAddress::parse(record.trunk_address()).value_or(SocketAddress());
+  return {record.host().empty() ? trunk_address.address.to_string() : record.host(),
+          std::max(record.thread_count(), 1U)};
+}
+
+}  // namespace
+
+ShardDirectory::ShardDirectory(Store& store, GatewayId self_id) : self_id_(self_id) {
+  store.start_watch(std::string(group_prefix), [this](const WatchUpdate& update) { apply_group_update(update); });
+  store.start_watch(std::string(pool_prefix), [this](const WatchUpdate& update) { apply_pool_update(update); });
+}
+
+void ShardDirectory::apply_group_update(const WatchUpdate& update) {
+  const std::map<GatewayId, GatewayDescription> previous_gateways = gateways_;
+  const size_t previous_shard_count = shards_.size();
+  if (update.is_snapshot) {
+    gateways_.clear();
+    server_addresses_.clear();
+    active_server_ids_.clear();
+    is_drained_ = false;
+  }
+  for (const KeyValue& entry : update.entries) {
+    if (entry.key == make_drain_key(self_id_)) is_drained_ = entry.revision != 0;
+    const auto id = static_cast<uint16_t>(parse_key_id(entry.key).value_or(0));
+    if (id == 0) continue;
+    if (entry.key.starts_with(shard_prefix) && entry.revision != 0) shards_[ShardId{id}].record = entry;
+    if (entry.key.starts_with(member_prefix)) apply_member(static_cast<ServerId>(id), entry);
+    if (!entry.key.starts_with(gateway_prefix)) continue;
+    gateways_.erase(GatewayId{id});
+    if (entry.revision != 0) gateways_[GatewayId{id}] = parse_gateway_description(entry.value);
+  }
+  settings_.apply_update(group_prefix, update);
+  has_group_ = true;
+  if (gateways_ != previous_gateways || shards_.size() != previous_shard_count) update_placement();
+}
+
+void ShardDirectory::apply_member(ServerId server_id, const KeyValue& entry) {
+  server_addresses_.erase(server_id);
+  active_server_ids_.erase(server_id);
+  ledger::MemberRecord record;
+  if (!record.ParseFromString(entry.value) || record.has_left()) return;
+  if (const auto address = SocketAddress::parse(record.control_address())) server_addresses_[server_id] = *address;
+  if (server_addresses_.contains(server_id) && !record.is_evicted()) active_server_ids_.insert(server_id);
+}
+
+void ShardDirectory::apply_pool_update(const WatchUpdate& update) {
+  for (const KeyValue& entry : update.entries) {
+    ledger::PoolRecord pool;
+    if (pool.ParseFromString(entry.value) && !list_pool_blocks(pool).empty()) {
+      pools_[parse_key_id(entry.key).value_or(0)] = std::move(pool);
+    } else {
+      spdlog::error("ignoring a malformed pool record: key={}", entry.key);
+    }
+  }
+  settings_.apply_update(pool_prefix, update);
+  has_pools_ = true;
+  update_placement();
+}
+
+void ShardDirectory::update_placement() {
+  std::map<ShardId, GatewayId> home_ids;
+  for (auto& [shard_id, shard] : shards_) {
+    shard.blocks.clear();
+    home_ids[shard_id] = {};
+  }
+  for (const auto& [index, pool] : pools_) {
+    for (const PoolBlock& block : list_pool_blocks(pool)) {
+      shards_[block.shard_id].blocks.push_back(block);
+      GatewayId& home_id = home_ids[block.shard_id];
+      if (pool.gateway_id() != 0) home_id = static_cast<GatewayId>(pool.gateway_id());
+    }
+  }
+  for (auto& [shard_id, ranking] : rank_gateways(home_ids, gateways_)) {
+    shards_[shard_id].home_id = home_ids[shard_id];
+    shards_[shard_id].ranking = std::move(ranking);
+  }
+  ++version_;
+}
+
+bool ShardDirectory::share_host(GatewayId first_id, GatewayId second_id) const {
+  return is_registered(first_id) && is_registered(second_id) &&
+         gateways_.at(first_id).host == gateways_.at(second_id).host;
+}
+
+size_t ShardDirectory::get_rank(ShardId shard_id, GatewayId gateway_id) const {
+  const GatewayRanking& ranking = shards_.at(shard_id).ranking;
+  return static_cast<size_t>(std::ranges::find(ranking, gateway_id) - ranking.begin());
+}
+
+size_t ShardDirectory::get_standby_rank(ShardId shard_id, GatewayId holder_id, GatewayId gateway_id) const {
+  const GatewayRanking& ranking = shards_.at(shard_id).ranking;
+  if (!is_registered(gateway_id)) return ranking.size();
+  const std::pair own_order(share_host(holder_id, gateway_id), get_rank(shard_id, gateway_id));
+  size_t better_count = 0;
+  for (size_t rank = 0; rank < ranking.size(); ++rank) {
+    if (ranking[rank] != holder_id && std::pair(share_host(holder_id, ranking[rank]), rank) < own_order) ++better_count;
+  }
+  return better_count;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "gateway/shard/shard_placement.h"
+#include "ledger/settings_copy.h"
+#include "ledger/shard_layout.h"
+#include "ledger/store.h"
+
+namespace stackbond {
+
+// One gateway's copy of the ledger's servers, gateways, pools and shards, and the placement that follows from them.
+class ShardDirectory {
+ public:
+  struct Entry {
+    // In the order in which their pools were added.
+    std::vector<PoolBlock> blocks;
+    // The gateway that a pool names, or 0.
+    GatewayId home_id{};
+    GatewayRanking ranking;
+    // The ShardRecord. Its revision is 0 if the shard has never had a holder.
+    KeyValue record;
+  };
+
+  // The store must run no callback after the destruction of this object.
+  ShardDirectory(Store& store, GatewayId self_id);
+
+  [[nodiscard]] bool is_loaded() const { return has_group_ && has_pools_; }
+  // An entry is never removed.
+  [[nodiscard]] const std::map<ShardId, Entry>& get_shards() const { return shards_; }
+  // Rises with each change of the gateways, of the set of shards, or of their blocks.
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  [[nodiscard]] bool is_drained() const { return is_drained_; }
+  [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
+  [[nodiscard]] size_t get_pool_count() const { return pools_.size(); }
+  [[nodiscard]] bool is_registered(GatewayId gateway_id) const { return gateways_.contains(gateway_id); }
+  [[nodiscard]] bool share_host(GatewayId first_id, GatewayId second_id) const;
+  // Returns the control address of each server that has not left the group.
+  [[nodiscard]] const std::map<ServerId, SocketAddress>& get_server_addresses() const { return server_addresses_; }
+  // Returns those of them that are not evicted.
+  [[nodiscard]] const std::set<ServerId>& get_active_server_ids() const { return active_server_ids_; }
+
+  // Returns the index of `gateway_id` in the shard's ranking, or its size for an unknown gateway.
+  [[nodiscard]] size_t get_rank(ShardId shard_id, GatewayId gateway_id) const;
+  // Returns how many gateways would be a better standby for `holder_id`. Those of other hosts are better.
+  [[nodiscard]] size_t get_standby_rank(ShardId shard_id, GatewayId holder_id, GatewayId gateway_id) const;
+  [[nodiscard]] const SettingsCopy& get_settings() const { return settings_; }
+
+ private:
+  void apply_group_update(const WatchUpdate& update);
+  void apply_member(ServerId server_id, const KeyValue& entry);
+  void apply_pool_update(const WatchUpdate& update);
+  void update_placement();
+
+  GatewayId self_id_;
+  std::map<GatewayId, GatewayDescription> gateways_;
+  std::map<ServerId, SocketAddress> server_addresses_;
+  std::set<ServerId> active_server_ids_;
+  // By the index in the key. A pool is never removed or changed.
+  std::map<uint32_t, ledger::PoolRecord> pools_;
+  std::map<ShardId, Entry> shards_;
+  SettingsCopy settings_;
+  uint64_t version_ = 0;
+  bool has_group_ = false;
+  bool has_pools_ = false;
+  bool is_drained_ = false;
+};
+
+}  // namespace stackbond

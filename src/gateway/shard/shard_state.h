@@ -1,0 +1,103 @@
+#pragma once
+
+#include "gateway/counters/account_store.h"
+#include "gateway/forwarding/packet_queue.h"
+#include "gateway/shard/address_quarantine.h"
+#include "gateway/shard/notice_reader.h"
+#include "gateway/shard/position_reporter.h"
+#include "gateway/shard/shard_lease.h"
+
+namespace stackbond {
+
+// What one gateway keeps of a shard from one role to the next.
+struct ShardState {
+  [[nodiscard]] GatewayId get_self_id() const { return context.options.gateway_id; }
+  [[nodiscard]] bool is_named_standby() const { return record.get_standby_id() == get_self_id(); }
+  [[nodiscard]] bool is_unfit_standby() const {
+    return context.lacks_ipv6 || (context.health.has_lost_path() && id != context.trial_shard_id);
+  }
+  // Without the ledger, a standby learns of its removal only from a refusal.
+  [[nodiscard]] bool is_refused_without_ledger() const {
+    return !context.store.has_quorum() && last_refusal_time > last_grant_time;
+  }
+  [[nodiscard]] size_t get_named_standby_rank() const {
+    return record.get_record().is_standby_unfit() ? SIZE_MAX : get_standby_rank(record.get_standby_id());
+  }
+  // Returns when this gateway should offer to be the standby.
+  [[nodiscard]] TimePoint get_offer_time() const {
+    // The holder may read the offer and remove its standby for a gateway that cannot replicate.
+    if (context.witnesses.lacks_primary_key()) return no_deadline;
+    if (holder_silence_time == no_deadline || context.is_stopping)
+      return std::max(min_offer_time, get_planned_offer_time());
+    return std::max(min_offer_time, std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time()));
+  }
+  // An unfit gateway only fills a vacancy that no other has.
+  [[nodiscard]] TimePoint get_planned_offer_time() const {
+    // The offer of an earlier holder ends its successor's wait. After a handover nobody waits.
+    const auto is_own_lease = [this](const auto& lease) { return lease.holder_id() == to_underlying(get_self_id()); };
+    const bool is_lease_awaited = record.get_record().source() != ledger::ShardRecord::HANDOVER;
+    if (is_lease_awaited && std::ranges::any_of(record.get_record().earlier_leases(), is_own_lease)) return offer_time;
+    const bool is_any_offer_needed = record.get_standby_id() == GatewayId{} && record.get_record().is_standby_unfit();
+    if (is_any_offer_needed && !context.is_stopping) return offer_time;
+    if (context.is_draining || offer_time == no_deadline) return no_deadline;
+    if (!is_unfit_standby()) return offer_time;
+    return record.get_standby_id() == GatewayId{} ? offer_time + timing::stall_timeout : no_deadline;
+  }
+  // A draining gateway replaces a silent holder only after every other gateway could have.
+  [[nodiscard]] Duration get_drain_delay() const { return context.is_draining ? 2 * standby::lease_duration : 0s; }
+  [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const {
+    return context.directory.get_standby_rank(id, record.get_holder_id(), gateway_id);
+  }
+  // A commit's result can name a gateway whose registration the directory has not read yet.
+  [[nodiscard]] bool is_directory_current() const { return placement.record.revision >= record.get_revision(); }
+  [[nodiscard]] WitnessLinks::Vote get_vote(ServerId server_id) const {
+    return context.witnesses.get_vote(server_id, id, record.get_tenure());
+  }
+  // Returns how much longer than for a single route the core may take to follow a handover.
+  [[nodiscard]] Duration estimate_rerouting_time() const {
+    constexpr Duration time_per_prefix = 100us;
+    const auto count = static_cast<int64_t>(notices ? notices->get_routed_prefix_count() : 0);
+    return std::min<Duration>(count * time_per_prefix, standby::response_timeout);
+  }
+  void start_reading_notices() {
+    if (!notices) notices.emplace(context.store, id, placement.blocks);
+  }
+
+  ShardContext& context;
+  ShardId id{};
+  const ShardDirectory::Entry& placement;
+  Replicator& replicator = context.forwarder.get_replicator(id);
+  ShardRecordCopy record{context.store, id};
+  // When the record or the placement last changed.
+  TimePoint change_time = context.now;
+  // From when the placement and the record let this gateway offer to be the standby, and acquire the shard without
+  // the end of a lease. Either may be no_deadline.
+  TimePoint offer_time = no_deadline;
+  // The latest deadline of the unconfirmed writes of a lost tenure.
+  TimePoint min_offer_time = distant_past;
+  TimePoint acquisition_time = no_deadline;
+  // The tenure of whose state the fence has a complete copy, or 0.
+  Incarnation replicated_tenure{};
+  // The latest handover that this gateway has aborted.
+  struct AbortedHandover {
+    Incarnation proposed_tenure{};
+    Incarnation resumed_tenure{};
+  } aborted_handover;
+  // An earlier process of this gateway may have granted a lease just before this one started.
+  TimePoint last_grant_time = context.now;
+  // When the holder last refused an offer, and since when half of its voters have reported it as silent.
+  TimePoint last_refusal_time = distant_past;
+  TimePoint holder_silence_time = no_deadline;
+  // Until then, every packet from the core is counted or within an outage of the record. distant_past means unknown.
+  TimePoint accounted_time = distant_past;
+  std::optional<NoticeReader> notices;
+  LossReporter reporter{context, id};
+  PositionReporter position_reporter{context, id};
+  AccountStore accounts{context, id, reporter};
+  AddressQuarantine quarantine{context.store};
+  // The packets that the previous holder has forwarded are older than those that the core has sent here.
+  PacketQueue forwarded_packets{context, reporter, /*has_pending_packets=*/false};
+  PacketQueue core_packets{context, reporter, /*has_pending_packets=*/true};
+};
+
+}  // namespace stackbond

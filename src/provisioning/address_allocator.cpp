@@ -1,0 +1,267 @@
+#include "provisioning/address_allocator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "ledger/provisioning.pb.h"
+#include "provisioning/provisioning_keys.h"
+
+namespace stackbond {
+namespace {
+
+bool has_overlap(const Pool& pool, const PrefixRange& range) {
+  return PrefixRange(pool.ipv4_prefix).overlaps(range) ||
+         (pool.ipv6_prefix && PrefixRange(*pool.ipv6_prefix).overlaps(range));
+}
+
+std::string describe_holder(const KeyValue& entry) { return "the subscriber with id " + entry.value; }
+
+// Returns the text with which every address of the same /24 begins.
+std::string format_network(uint32_t ipv4_address) {
+  const std::string text = IpAddress::from_ipv4(ipv4_address).to_string();
+  return text.substr(0, text.rfind('.') + 1);
+}
+
+}  // namespace
+
+AddressAllocator::AddressAllocator(LedgerClient& client)
+    : client_(client),
+      group_prefixes_(client),
+      pools_(read_pools(client)),
+      stored_cursors_(client.read_keys({std::string(allocation_cursors_key)}).front()) {
+  const auto cursors = parse_ledger_record<provisioning::AllocationCursors>(stored_cursors_);
+  absl::flat_hash_map<uint32_t, const provisioning::BlockCursor*> cursors_by_address;
+  for (const provisioning::BlockCursor& cursor : cursors.blocks()) cursors_by_address[cursor.first_address()] = &cursor;
+  for (size_t pool_index = 0; pool_index < pools_.size(); ++pool_index) {
+    for (const PoolBlock& layout : list_blocks(pools_[pool_index])) {
+      Block& block = blocks_.emplace_back(Block{layout, pool_index, get_capacity(layout)});
+      const auto cursor = cursors_by_address.find(layout.ipv4_prefix.address.to_ipv4());
+      if (cursor == cursors_by_address.end()) continue;
+      block.next_offset = std::max(cursor->second->next_offset(), first_pool_offset);
+      block.max_event_time = cursor->second->max_event_time();
+      count_address(cursor->first, cursor->second->bound_count());
+    }
+  }
+  if (stored_cursors_.revision == 0) load_all_bindings();
+}
+
+void AddressAllocator::load_all_bindings() {
+  if (std::exchange(has_all_bindings_, true)) return;
+  load_addresses("");
+  if (!std::exchange(has_all_routes_, true)) load_routes({""});
+  shard_bound_counts_.clear();
+  for (Block& block : blocks_) block.bound_count = 0;
+  for (const auto& [address, holder] : bound_addresses_) count_address(address, 1);
+}
+
+void AddressAllocator::load_overlapping_routes(const std::vector<IpPrefix>& prefixes) {
+  // Each prefix costs some tens of reads.
+  constexpr size_t max_incremental_count = 32;
+  if (has_all_routes_) return;
+  has_all_routes_ = prefixes.size() > max_incremental_count;
+  if (has_all_routes_) return load_routes({""});
+  for (const IpPrefix& prefix : prefixes) {
+    if (loaded_prefixes_.insert(prefix.to_string()).second) load_routes(list_overlap_text_prefixes(prefix));
+  }
+}
+
+std::optional<AddressBinding> AddressAllocator::allocate_for_shard(ShardId shard_id) {
+  std::optional<AddressBinding> best_binding;
+  // The release time, and whether the address needs a host route.
+  std::pair best_rank(INT64_MAX, true);
+  for (const Block& block : blocks_) {
+    const bool needs_host_route = block.layout.shard_id != shard_id;
+    const std::pair min_rank(int64_t{0}, needs_host_route);
+    for (uint32_t index = 0; index < block.capacity && min_rank < best_rank; ++index) {
+      const AddressBinding binding = make_binding(block, first_pool_offset + index);
+      if (needs_host_route && !binding.is_portable) break;
+      const std::pair rank(find_release_time(binding).value_or(INT64_MAX), needs_host_route);
+      if (rank.first == INT64_MAX || rank >= best_rank) continue;
+      best_rank = rank;
+      best_binding = binding;
+    }
+  }
+  if (best_binding) propose_address(best_binding->addresses.ipv4_address, {});
+  return best_binding;
+}
+
+std::optional<AddressBinding> AddressAllocator::allocate_address(ShardId shard_id) {
+  if (shard_id != ShardId{}) return allocate_for_shard(shard_id);
+  for (; !is_full_; is_full_ = !rewind_cursors()) {
+    if (const std::optional<AddressBinding> binding = allocate_after_cursors()) return binding;
+  }
+  return std::nullopt;
+}
+
+bool AddressAllocator::rewind_cursors() {
+  load_all_bindings();
+  std::vector<int64_t> times;
+  for (const Block& block : blocks_) {
+    for (uint32_t index = 0; index < block.capacity; ++index) {
+      if (const auto time = find_release_time(make_binding(block, first_pool_offset + index))) times.push_back(*time);
+    }
+  }
+  if (times.empty()) return false;
+  std::ranges::sort(times);
+  for (Block& block : blocks_) {
+    block.next_offset = first_pool_offset;
+    block.max_event_time = times.front() == 0 ? 0 : times[(times.size() - 1) / 2];
+  }
+  return true;
+}
+
+std::optional<int64_t> AddressAllocator::find_release_time(const AddressBinding& binding) {
+  const uint32_t address = binding.addresses.ipv4_address;
+  load_network(address);
+  // A host may have joined the group with an address of an existing pool.
+  if (bound_addresses_.contains(address) || group_prefixes_.has_overlap(binding.addresses)) return std::nullopt;
+  // The first candidate is usually unused, which saves reading its neighbours' history.
+  if (examined_networks_.insert(address >> 8).second &&
+      client_.read_prefixes(binding_history_prefix, {IpAddress::from_ipv4(address).to_string() + "@"}).empty())
+    return 0;
+  const auto [times, is_new] = event_times_.try_emplace(address >> 8);
+  if (!is_new) return times->second[address];
+  const size_t start = binding_history_prefix.size();
+  for (const KeyValue& entry : client_.read_prefixes(binding_history_prefix, {format_network(address)})) {
+    if (const auto other = IpAddress::parse(entry.key.substr(start, entry.key.find('@') - start)))
+      times->second[other->to_ipv4()] = parse_ledger_record<provisioning::BindingEvent>(entry).time();
+  }
+  return times->second[address];
+}
+
+void AddressAllocator::load_network(uint32_t ipv4_address) {
+  if (!has_all_bindings_ && loaded_networks_.insert(ipv4_address >> 8).second)
+    load_addresses(format_network(ipv4_address));
+}
+
+std::optional<AddressBinding> AddressAllocator::allocate_after_cursors() {
+  const auto is_exhausted = [](const Block& block) { return block.next_offset - first_pool_offset >= block.capacity; };
+  while (true) {
+    const auto block = std::ranges::min_element(blocks_, {}, [&](const Block& candidate) {
+      return std::tuple(is_exhausted(candidate), candidate.max_event_time,
+                        shard_bound_counts_[candidate.layout.shard_id], candidate.bound_count);
+    });
+    if (block == blocks_.end() || is_exhausted(*block)) return std::nullopt;
+    while (!is_exhausted(*block)) {
+      const AddressBinding binding = make_binding(*block, block->next_offset++);
+      const std::optional<int64_t> release_time = find_release_time(binding);
+      if (!release_time || release_time > block->max_event_time) continue;
+      if (propose_address(binding.addresses.ipv4_address, {})) return binding;
+    }
+  }
+}
+
+AddressBinding AddressAllocator::make_binding(const Block& block, uint32_t offset) const {
+  const auto& [shard_id, ipv4_prefix, ipv6_prefix] = block.layout;
+  return {{ipv4_prefix.address.to_ipv4() + offset, ipv6_prefix ? PrefixRange(*ipv6_prefix).first + offset : 0},
+          shard_id,
+          pools_[block.pool_index].shard_count != 0};
+}
+
+AddressBinding AddressAllocator::describe_address(uint32_t ipv4_address) const {
+  for (const Block& block : blocks_) {
+    const uint32_t offset = ipv4_address - block.layout.ipv4_prefix.address.to_ipv4();
+    if (offset - first_pool_offset < block.capacity) return make_binding(block, offset);
+  }
+  throw std::runtime_error(fmt::format("the address {} is not a usable address of any pool",
+                                       IpAddress::from_ipv4(ipv4_address).to_string()));
+}
+
+void AddressAllocator::reserve_address(uint32_t ipv4_address, const std::string& holder) {
+  if (propose_address(ipv4_address, holder)) return;
+  throw std::runtime_error(fmt::format("the address {} is bound to {} or in its quarantine",
+                                       IpAddress::from_ipv4(ipv4_address).to_string(),
+                                       bound_addresses_.at(ipv4_address)));
+}
+
+void AddressAllocator::reserve_route(const IpPrefix& prefix, BundleId id, const std::string& holder) {
+  check_overlap(prefix, id);
+  routes_.emplace(prefix, Route{prefix, id, holder});
+}
+
+void AddressAllocator::check_overlap(const IpPrefix& prefix, BundleId id) {
+  group_prefixes_.reject_overlap(prefix);
+  const PrefixRange range(prefix);
+  for (const Pool& pool : pools_) {
+    if (!has_overlap(pool, range)) continue;
+    throw std::runtime_error(fmt::format("{} overlaps the pool {}{}", prefix.to_string(), pool.ipv4_prefix.to_string(),
+                                         pool.ipv6_prefix ? " and " + pool.ipv6_prefix->to_string() : ""));
+  }
+  load_overlapping_routes({prefix});
+  const auto check_route = [&](const Route& route) {
+    if (id != BundleId{} && route.id == id) return;
+    throw std::runtime_error(fmt::format("{} overlaps {}, which is routed to {} or in its quarantine",
+                                         prefix.to_string(), route.prefix.to_string(), route.holder));
+  };
+  // Routes of different subscribers are disjoint, and a subscriber has few. So an enclosing route is among the nearest
+  // lower ones that have one holder.
+  PrefixRange start = range;
+  start.size = 0;
+  const auto first_inner = routes_.lower_bound(start);
+  const auto nearest_lower = std::make_reverse_iterator(first_inner);
+  for (auto lower = nearest_lower; lower != routes_.rend() && lower->second.id == nearest_lower->second.id; ++lower) {
+    if (lower->first.overlaps(range)) check_route(lower->second);
+    if (lower->second.id == BundleId{}) break;
+  }
+  for (auto inner = first_inner; inner != routes_.end() && inner->first.overlaps(range); ++inner) {
+    check_route(inner->second);
+  }
+}
+
+void AddressAllocator::store_cursors() {
+  provisioning::AllocationCursors cursors;
+  for (const Block& block : blocks_) {
+    provisioning::BlockCursor& cursor = *cursors.add_blocks();
+    cursor.set_first_address(block.layout.ipv4_prefix.address.to_ipv4());
+    cursor.set_next_offset(block.next_offset);
+    cursor.set_max_event_time(block.max_event_time);
+    cursor.set_bound_count(block.bound_count);
+  }
+  const auto& [key, stored_value, revision] = stored_cursors_;
+  const std::string value = cursors.SerializeAsString();
+  if (value != stored_value) client_.commit_transactions({{{{key, revision}}, {{key, value}}}});
+}
+
+std::vector<PoolUsage> AddressAllocator::list_pool_usages() const {
+  std::vector<PoolUsage> usages(pools_.size());
+  for (const Block& block : blocks_) {
+    PoolUsage& usage = usages[block.pool_index];
+    usage = {pools_[block.pool_index], usage.bound_count + block.bound_count, usage.capacity + block.capacity};
+  }
+  return usages;
+}
+
+bool AddressAllocator::propose_address(uint32_t ipv4_address, const std::string& holder) {
+  load_network(ipv4_address);
+  if (!bound_addresses_.try_emplace(ipv4_address, holder).second) return false;
+  count_address(ipv4_address, 1);
+  return true;
+}
+
+void AddressAllocator::count_address(uint32_t ipv4_address, uint32_t count) {
+  auto block = std::ranges::upper_bound(
+      blocks_, ipv4_address, {}, [](const Block& candidate) { return candidate.layout.ipv4_prefix.address.to_ipv4(); });
+  if (block == blocks_.begin() || !(--block)->layout.contains(ipv4_address)) return;
+  block->bound_count += count;
+  shard_bound_counts_[block->layout.shard_id] += count;
+}
+
+void AddressAllocator::load_addresses(const std::string& text_prefix) {
+  for (const KeyValue& entry : client_.read_prefix(std::string(address_prefix) + text_prefix)) {
+    const auto address = IpAddress::parse(std::string_view(entry.key).substr(address_prefix.size()));
+    if (!address) throw std::runtime_error(fmt::format("ledger key {} does not end in an address", entry.key));
+    bound_addresses_.try_emplace(address->to_ipv4(), describe_holder(entry));
+  }
+}
+
+void AddressAllocator::load_routes(const std::vector<std::string>& text_prefixes) {
+  for (const KeyValue& entry : client_.read_prefixes(route_prefix, text_prefixes)) {
+    const auto prefix = IpPrefix::parse(std::string_view(entry.key).substr(route_prefix.size()));
+    if (!prefix) throw std::runtime_error(fmt::format("ledger key {} does not end in a prefix", entry.key));
+    validate_routed_prefix(*prefix);
+    routes_.emplace(*prefix, Route{*prefix, BundleId{parse_key_id(entry.value).value_or(0)}, describe_holder(entry)});
+  }
+}
+
+}  // namespace stackbond

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "provisioning/address_pools.h"
+#include "provisioning/group_prefixes.h"
+
+namespace stackbond {
+
+struct AddressBinding {
+  SubscriberAddresses addresses;
+  ShardId shard_id{};
+  // A subscriber of another shard may have the address. That shard then announces a host route.
+  bool is_portable = false;
+};
+
+// Proposes addresses and checks prefixes against the ledger and its own earlier proposals. The caller makes a proposal
+// a binding by creating its key. Conflicts throw std::runtime_error.
+//
+// It reads only the bindings near those that it examines. A cursor per block, stored in the ledger, says where to look
+// for a free address. It skips the addresses that the address history shows as used, until no others are left, so a
+// freed address is reused last. A wrong cursor costs time and never yields a wrong binding.
+class AddressAllocator {
+ public:
+  explicit AddressAllocator(LedgerClient& client);
+
+  // Reads every binding at once, which is quicker for many changes.
+  void load_all_bindings();
+  // Reads at once the routes that check_overlap() would read for each of `prefixes`.
+  void load_overlapping_routes(const std::vector<IpPrefix>& prefixes);
+  // Returns a free address of the shard with the fewest bindings, or nothing if all pools are full. Unless
+  // `shard_id` is 0, the address is portable or belongs to that shard.
+  std::optional<AddressBinding> allocate_address(ShardId shard_id);
+  // Returns what comes with `ipv4_address`, whether it is free or not.
+  [[nodiscard]] AddressBinding describe_address(uint32_t ipv4_address) const;
+  // `holder` is a subscriber's name for error messages. A subscriber's routed prefixes may overlap its earlier ones.
+  void reserve_address(uint32_t ipv4_address, const std::string& holder);
+  void reserve_route(const IpPrefix& prefix, BundleId id, const std::string& holder);
+  // Throws if `prefix` overlaps the group's own prefixes, a pool, or a route of another subscriber than `id`.
+  void check_overlap(const IpPrefix& prefix, BundleId id = {});
+  // Call it after committing the proposals. It does nothing if another process has stored its cursors meanwhile.
+  void store_cursors();
+
+  [[nodiscard]] const GroupPrefixes& get_group_prefixes() const { return group_prefixes_; }
+  // The counts are exact after load_all_bindings().
+  [[nodiscard]] std::vector<PoolUsage> list_pool_usages() const;
+
+ private:
+  struct Route {
+    IpPrefix prefix;
+    BundleId id{};
+    std::string holder;
+  };
+
+  struct Block {
+    PoolBlock layout;
+    size_t pool_index = 0;
+    uint32_t capacity = 0;
+    // Until the next load_all_bindings(), it includes addresses that were freed.
+    uint32_t bound_count = 0;
+    uint32_t next_offset = first_pool_offset;
+    // See provisioning::BlockCursor.
+    int64_t max_event_time = 0;
+  };
+
+  std::optional<AddressBinding> allocate_after_cursors();
+  // Ignores the cursors. Only a subscriber that has lost its address in a restore has a shard and needs an address.
+  std::optional<AddressBinding> allocate_for_shard(ShardId shard_id);
+  // Restarts the search among the half of the free addresses that were freed first. Returns false if none is free.
+  bool rewind_cursors();
+  // Returns the time of the address's latest event, 0 if it has none, and nothing unless the address is free.
+  std::optional<int64_t> find_release_time(const AddressBinding& binding);
+  void load_network(uint32_t ipv4_address);
+  [[nodiscard]] AddressBinding make_binding(const Block& block, uint32_t offset) const;
+  // Returns false if the address is bound or was proposed.
+  bool propose_address(uint32_t ipv4_address, const std::string& holder);
+  void count_address(uint32_t ipv4_address, uint32_t count);
+  void load_addresses(const std::string& text_prefix);
+  void load_routes(const std::vector<std::string>& text_prefixes);
+
+  LedgerClient& client_;
+  GroupPrefixes group_prefixes_;
+  std::vector<Pool> pools_;
+  // In the order of their addresses.
+  std::vector<Block> blocks_;
+  absl::flat_hash_map<ShardId, uint32_t> shard_bound_counts_;
+  KeyValue stored_cursors_;
+  // The holder of each address that was read or proposed.
+  absl::flat_hash_map<uint32_t, std::string> bound_addresses_;
+  std::map<PrefixRange, Route> routes_;
+  // The upper 24 bits of the addresses that were read.
+  absl::flat_hash_set<uint32_t> loaded_networks_;
+  // The prefixes whose overlapping routes were read.
+  absl::flat_hash_set<std::string> loaded_prefixes_;
+  bool has_all_routes_ = false;
+  bool has_all_bindings_ = false;
+  bool is_full_ = false;
+  // The upper 24 bits of the free addresses that find_release_time() has examined.
+  absl::flat_hash_set<uint32_t> examined_networks_;
+  // By the upper 24 bits of the addresses whose history was read, the time of each address's latest event.
+  absl::flat_hash_map<uint32_t, absl::flat_hash_map<uint32_t, int64_t>> event_times_;
+};
+
+}  // namespace stackbond

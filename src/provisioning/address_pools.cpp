@@ -1,0 +1,200 @@
+#include "provisioning/address_pools.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+#include <set>
+#include <thread>
+
+#include "crypto/keys.h"
+#include "ledger/keys.h"
+#include "provisioning/address_allocator.h"
+#include "provisioning/import_lock.h"
+#include "provisioning/provisioning_keys.h"
+
+namespace stackbond {
+namespace {
+
+// Six gateways with four threads each get an even load from so many shards, also after one has failed.
+constexpr uint32_t default_shard_count = 32;
+// Three addresses of each block are not used. The default keeps that below 5%.
+constexpr uint64_t min_block_size = 4;
+constexpr uint64_t min_default_block_size = 64;
+
+void validate_prefix(const IpPrefix& prefix, bool is_ipv4, int max_length) {
+  if (prefix.address.is_ipv4() != is_ipv4 || prefix.length < 8 || prefix.length > max_length) {
+    throw std::invalid_argument(fmt::format("{} is not an IPv{} prefix with a length from 8 to {}", prefix.to_string(),
+                                            is_ipv4 ? 4 : 6, max_length));
+  }
+  const PrefixRange range(prefix);
+  const bool has_interface_bits = !is_ipv4 && boost::endian::load_big_u64(&prefix.address.bytes[8]) != 0;
+  if (range.first % range.size != 0 || has_interface_bits) {
+    throw std::invalid_argument(fmt::format("{} has bits set after its prefix length", prefix.to_string()));
+  }
+}
+
+// Returns the number of pools, or nothing if `pool` exists.
+std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
+  AddressAllocator allocator(client);
+  const std::vector<PoolUsage> pools = allocator.list_pool_usages();
+  if (std::ranges::count(pools, pool, &PoolUsage::pool) > 0) return std::nullopt;
+  allocator.check_overlap(pool.ipv4_prefix);
+  if (pool.ipv6_prefix) allocator.check_overlap(*pool.ipv6_prefix);
+  return pools.size();
+}
+
+// Only a pool that a restore has lost has subscribers already. They keep their shards, and no gateway serves a shard
+// without a pool.
+void check_subscriber_shards(LedgerClient& client, const Pool& new_pool) {
+  std::vector<Pool> pools = read_pools(client);
+  pools.push_back(new_pool);
+  // 0 stands for no shard.
+  std::set<uint32_t> shard_ids{0};
+  for (const Pool& pool : pools) {
+    for (const PoolBlock& block : list_blocks(pool)) shard_ids.insert(to_underlying(block.shard_id));
+  }
+  const PoolBlock addresses{.ipv4_prefix = new_pool.ipv4_prefix};
+  std::set<IpAddress> reserved_addresses;
+  for (const PoolBlock& block : list_blocks(new_pool))
+    reserved_addresses.insert({block.get_holder_probe_address(), block.get_standby_probe_address()});
+  uint32_t highest_missing_id = 0;
+  for (const auto& [id, record] : client.list_bundles()) {
+    if (const IpAddress address = IpAddress::from_ipv4(record.ipv4_address()); reserved_addresses.contains(address)) {
+      throw std::runtime_error(
+          fmt::format("{} would reserve {}, which a subscriber has: use the pool's former --shards or --gateway",
+                      new_pool.ipv4_prefix.to_string(), address.to_string()));
+    }
+    if (addresses.contains(record.ipv4_address()) && !shard_ids.contains(record.gateway_id()))
+      highest_missing_id = std::max(highest_missing_id, record.gateway_id());
+  }
+  if (highest_missing_id == 0) return;
+  throw std::runtime_error(fmt::format(
+      "{} has subscribers in shard {}, which no pool would have: use the pool's former --shards or --gateway",
+      new_pool.ipv4_prefix.to_string(), highest_missing_id));
+}
+
+// Returns the lock's entry once its holder has released it, or has had it for the seconds that end its value.
+KeyValue wait_for_route_lock(LedgerClient& client) {
+  Revision revision = 0;
+  for (TimePoint end_time = distant_past;; std::this_thread::sleep_for(50ms)) {
+    KeyValue entry = client.read_keys({std::string(route_lock_key)}).front();
+    const size_t space_index = entry.value.find(' ');
+    int protection_s = 0;
+    if (space_index == std::string::npos || !absl::SimpleAtoi(entry.value.substr(space_index), &protection_s))
+      return entry;
+    if (std::exchange(revision, entry.revision) != entry.revision)
+      end_time = read_monotonic_clock() + std::chrono::seconds(protection_s);
+    if (read_monotonic_clock() >= end_time) return entry;
+  }
+}
+
+}  // namespace
+
+std::vector<PoolBlock> list_blocks(const Pool& pool) { return list_pool_blocks(make_pool_record(pool)); }
+
+uint32_t get_capacity(const PoolBlock& block) {
+  const uint64_t end_offset =
+      std::min(PrefixRange(block.ipv4_prefix).size - 1, count_pool_addresses(block.ipv4_prefix, block.ipv6_prefix));
+  return static_cast<uint32_t>(end_offset - first_pool_offset);
+}
+
+ledger::PoolRecord make_pool_record(const Pool& pool) {
+  ledger::PoolRecord record;
+  record.set_ipv4_prefix(pool.ipv4_prefix.to_string());
+  if (pool.ipv6_prefix) record.set_ipv6_prefix(pool.ipv6_prefix->to_string());
+  record.set_gateway_id(to_underlying(pool.gateway_id));
+  record.set_shard_count(pool.shard_count);
+  return record;
+}
+
+uint32_t choose_shard_count(const Pool& pool) {
+  const uint64_t block_count = count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix) / min_default_block_size;
+  return static_cast<uint32_t>(std::clamp<uint64_t>(block_count, 1, default_shard_count));
+}
+
+void validate_pool(const Pool& pool) {
+  validate_prefix(pool.ipv4_prefix, true, 30);
+  if (pool.ipv6_prefix) validate_prefix(*pool.ipv6_prefix, false, 62);
+  if (pool.gateway_id != GatewayId{}) {
+    if (pool.shard_count != 0) throw std::invalid_argument("a pool of one gateway cannot be divided among shards");
+    return;
+  }
+  const uint64_t limit =
+      std::min<uint64_t>(max_shard_count, count_pool_addresses(pool.ipv4_prefix, pool.ipv6_prefix) / min_block_size);
+  if (!std::has_single_bit(pool.shard_count) || pool.shard_count > limit) {
+    throw std::invalid_argument(fmt::format("the shard count of {} must be a power of two from 1 to {}, not {}",
+                                            pool.ipv4_prefix.to_string(), limit, pool.shard_count));
+  }
+}
+
+// Pool keys are consecutive, so creating the next one proves that no pool was added since the overlap check.
+void add_pool(LedgerClient& client, const Pool& pool) {
+  validate_pool(pool);
+  std::vector<std::string> details{"ipv4_prefix=" + pool.ipv4_prefix.to_string()};
+  if (pool.ipv6_prefix) details.push_back("ipv6_prefix=" + pool.ipv6_prefix->to_string());
+  for (int attempt_count = 0; check_new_pool(client, pool); ++attempt_count) {
+    if (attempt_count == 0) check_subscriber_shards(client, pool);
+    if (attempt_count > 0) ImportLock::wait_until_free(client);
+    const Transaction::Condition lock = take_route_lock(client, attempt_count);
+    const std::optional<size_t> pool_count = check_new_pool(client, pool);
+    if (!pool_count) return;
+    const std::string key = fmt::format("{}{}", pool_prefix, *pool_count);
+    const Transaction transaction{
+        .conditions = {{key, 0}, lock, ImportLock::make_free_condition()},
+        .writes = {{key, make_pool_record(pool).SerializeAsString()},
+                   make_audit_write(pool_subject, "add pool", details, client.create_stamp())}};
+    const bool is_applied = client.commit_transactions({transaction}).front().is_applied;
+    release_route_lock(client, lock, attempt_count);
+    if (is_applied) return;
+  }
+}
+
+std::vector<PoolUsage> list_pools(LedgerClient& client) {
+  AddressAllocator allocator(client);
+  allocator.load_all_bindings();
+  return allocator.list_pool_usages();
+}
+
+std::vector<Pool> read_pools(LedgerClient& client) {
+  std::vector<Pool> pools;
+  for (const KeyValue& entry : client.read_prefix(std::string(pool_prefix))) {
+    const auto record = parse_ledger_record<ledger::PoolRecord>(entry);
+    validate_pool(pools.emplace_back(Pool{IpPrefix::parse(record.ipv4_prefix()).value_or(IpPrefix{}),
+                                          IpPrefix::parse(record.ipv6_prefix()),
+                                          static_cast<GatewayId>(record.gateway_id()), record.shard_count()}));
+  }
+  std::ranges::sort(pools, {}, [](const Pool& pool) { return pool.ipv4_prefix.address; });
+  return pools;
+}
+
+uint64_t sum_pool_capacities(LedgerClient& client) {
+  uint64_t capacity = 0;
+  for (const Pool& pool : read_pools(client)) {
+    for (const PoolBlock& block : list_blocks(pool)) capacity += get_capacity(block);
+  }
+  return capacity;
+}
+
+void validate_routed_prefix(const IpPrefix& prefix) {
+  validate_prefix(prefix, prefix.address.is_ipv4(), prefix.address.is_ipv4() ? 32 : 64);
+}
+
+Transaction::Condition take_route_lock(LedgerClient& client, int attempt_count) {
+  const int protection_s = attempt_count == 0 ? 0 : 1 << std::min(attempt_count, 7);
+  // A random value lets a process recognize its own write after a lost response.
+  const std::string token = fmt::format("{} {}", SystemRandom().generate_uint64(), protection_s);
+  while (true) {
+    const KeyValue entry = wait_for_route_lock(client);
+    const TransactionResult result = client.commit_transactions({make_replacement(entry, token)}).front();
+    if (result.is_applied) return {entry.key, result.revision};
+    if (result.current.front().value == token) return {entry.key, result.current.front().revision};
+  }
+}
+
+void release_route_lock(LedgerClient& client, const Transaction::Condition& lock, int attempt_count) {
+  if (lock.revision != 0 && attempt_count > 0) client.commit_transactions({{{lock}, {{lock.key, ""}}}});
+}
+
+}  // namespace stackbond

@@ -1,0 +1,423 @@
+#include "provisioning/provisioning.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <span>
+
+#include "ledger/keys.h"
+#include "ledger/shard_notice.h"
+#include "provisioning/commit_window.h"
+#include "provisioning/error_list.h"
+#include "provisioning/import_lock.h"
+#include "provisioning/provisioning_keys.h"
+#include "provisioning/record_editor.h"
+#include "provisioning/record_origin.h"
+
+// Each operation reads the current state and commits conditionally on it. After a conflict it reads again, unless its
+// audit record shows that only the response to an earlier transmission was lost.
+
+namespace stackbond {
+namespace {
+
+// What the ledger holds for one name. The revisions are 0 if the name is unknown.
+struct StoredSubscriber {
+  Subscriber subscriber;
+  Revision name_revision = 0;
+  Revision bundle_revision = 0;
+
+  [[nodiscard]] bool is_active() const { return bundle_revision != 0 && !subscriber.record.is_removed(); }
+};
+
+uint32_t parse_identifier(const KeyValue& entry) {
+  uint32_t id = 0;
+  if (entry.revision != 0 && !absl::SimpleAtoi(entry.value, &id)) {
+    throw std::runtime_error(fmt::format("ledger key {} holds no identifier", entry.key));
+  }
+  return id;
+}
+
+std::vector<StoredSubscriber> read_subscribers(LedgerClient& client, const std::vector<std::string>& name_keys) {
+  std::vector<StoredSubscriber> subscribers;
+  std::vector<std::string> bundle_keys;
+  for (const KeyValue& entry : client.read_keys(name_keys)) {
+    const BundleId id{parse_identifier(entry)};
+    subscribers.push_back({.subscriber = {.id = id}, .name_revision = entry.revision});
+    if (entry.revision != 0) bundle_keys.push_back(make_bundle_key(id));
+  }
+  const std::vector<KeyValue> bundle_entries = client.read_keys(bundle_keys);
+  auto entry = bundle_entries.begin();
+  for (StoredSubscriber& stored : subscribers) {
+    if (stored.name_revision == 0) continue;
+    stored.subscriber.record = parse_ledger_record<ledger::BundleRecord>(*entry);
+    stored.bundle_revision = (entry++)->revision;
+  }
+  return subscribers;
+}
+
+StoredSubscriber read_subscriber(LedgerClient& client, const std::string& name) {
+  validate_subscriber_name(name);
+  return read_subscribers(client, {make_name_key(name)}).front();
+}
+
+// Returns the first of `count` consecutive identifiers. An ambiguous commit skips a range, which is harmless.
+uint32_t reserve_identifiers(LedgerClient& client, size_t count) {
+  KeyValue entry = client.read_keys({std::string(last_id_key)}).front();
+  while (true) {
+    const uint32_t last_id = parse_identifier(entry);
+    if (count > UINT32_MAX - last_id) throw std::runtime_error("the subscriber identifiers are exhausted");
+    const Transaction transaction{{{entry.key, entry.revision}}, {{entry.key, std::to_string(last_id + count)}}};
+    TransactionResult result = client.commit_transactions({transaction}).front();
+    if (result.is_applied) return last_id + 1;
+    entry = std::move(result.current.front());
+  }
+}
+
+void add_write(Transaction& transaction, const std::string& key, Revision expected_revision, std::string value) {
+  transaction.conditions.push_back({key, expected_revision});
+  transaction.writes.push_back({key, std::move(value)});
+}
+
+void add_history(Transaction& transaction, const Subscriber& subscriber, const ledger::BundleRecord& previous,
+                 const ChangeStamp& stamp) {
+  std::ranges::move(make_history_writes(subscriber.id, previous, subscriber.record, stamp),
+                    std::back_inserter(transaction.writes));
+}
+
+// One change, over as many attempts as it takes.
+struct Task {
+  const SubscriberChange* change;
+  Subscriber* result;
+  size_t index = 0;
+  // What the ledger held for the name at the start of the attempt. Only the name's revision if it is free.
+  StoredSubscriber stored;
+  BundleId reserved_id{};
+  // The bindings whose keys the transaction creates.
+  std::vector<std::string> new_bindings;
+  // See ChangeResult::errors.
+  std::string error;
+
+  [[nodiscard]] bool is_addition() const { return stored.bundle_revision == 0; }
+  [[nodiscard]] bool needs_identifier() const { return is_addition() && reserved_id == BundleId{}; }
+  [[nodiscard]] bool needs_route_lock() const { return std::ranges::any_of(new_bindings, is_routed_prefix); }
+  [[nodiscard]] bool changes_record() const {
+    return result->record.SerializeAsString() != stored.subscriber.record.SerializeAsString();
+  }
+  [[nodiscard]] bool may_invalidate_import() const {
+    const ledger::BundleRecord& previous = stored.subscriber.record;
+    return is_addition() || !new_bindings.empty() || result->record.public_key() != previous.public_key() ||
+           result->record.next_public_key() != previous.next_public_key();
+  }
+  [[nodiscard]] RecordEditor make_editor() {
+    return {*change, stored.subscriber.id, stored.subscriber.record, result->record, new_bindings};
+  }
+};
+
+void validate_changes(const std::vector<SubscriberChange>& changes) {
+  ErrorList errors;
+  absl::flat_hash_map<std::string, const SubscriberChange*> changes_by_name;
+  for (const SubscriberChange& change : changes) {
+    errors.run_check(change.origin, [&] {
+      validate_change(change);
+      const auto [first, is_new] = changes_by_name.try_emplace(change.name, &change);
+      if (is_new) return;
+      const std::string& origin = first->second->origin;
+      throw std::invalid_argument(
+          fmt::format("subscriber {} is listed twice{}{}", change.name, origin.empty() ? "" : ", first at ", origin));
+    });
+  }
+  errors.throw_if_any<std::invalid_argument>();
+}
+
+void read_stored_states(LedgerClient& client, std::vector<Task>& tasks) {
+  std::vector<std::string> name_keys;
+  name_keys.reserve(tasks.size());
+  for (const Task& task : tasks) name_keys.push_back(make_name_key(task.change->name));
+  auto task = tasks.begin();
+  for (StoredSubscriber& stored : read_subscribers(client, name_keys)) {
+    // An earlier attempt was applied, and the subscriber has been removed since. Its identifier stays used.
+    if (stored.subscriber.id == task->reserved_id) task->reserved_id = {};
+    (task++)->stored = stored.is_active() ? std::move(stored) : StoredSubscriber{.name_revision = stored.name_revision};
+  }
+}
+
+// Call it after read_stored_states(), so that a condition on a bundle's key also covers the state that was read.
+void drop_outdated_tasks(LedgerClient& client, std::vector<Task>& tasks, ChangeResult& result) {
+  std::vector<Transaction> checks;
+  for (const Task& task : tasks) {
+    if (!task.change->additions.conditions.empty()) checks.push_back({task.change->additions.conditions});
+  }
+  const std::vector<TransactionResult> results = client.commit_transactions(checks);
+  auto check = results.begin();
+  std::erase_if(tasks, [&](const Task& task) {
+    if (task.change->additions.conditions.empty() || (check++)->is_applied) return false;
+    result.outdated_indexes.push_back(task.index);
+    return true;
+  });
+}
+
+std::vector<IpPrefix> list_new_prefixes(const std::vector<Task>& tasks) {
+  std::vector<IpPrefix> prefixes;
+  for (const Task& task : tasks) {
+    for (const IpPrefix& prefix : task.change->routed_prefixes.value_or(std::vector<IpPrefix>())) {
+      if (std::ranges::count(task.stored.subscriber.record.routed_prefixes(), prefix.to_string()) == 0)
+        prefixes.push_back(prefix);
+    }
+  }
+  return prefixes;
+}
+
+// Stores the intended record in each task's result. Writes nothing.
+// Returns the allocator, unless no change needs one.
+std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<Task>& tasks) {
+  // Each further change may cost one small read.
+  constexpr int max_incremental_count = 256;
+  std::optional<AddressAllocator> allocator;
+  const auto binding_task_count = std::ranges::count_if(tasks, [](const Task& task) {
+    const auto& state = task.change->radius_state;
+    const bool has_coa = state && (state->has_coa() || task.stored.subscriber.record.radius_state().has_coa());
+    return task.change->ipv4_address || task.change->routed_prefixes || has_coa ||
+           task.stored.subscriber.record.ipv4_address() == 0;
+  });
+  if (binding_task_count > 0) allocator.emplace(client);
+  if (binding_task_count > max_incremental_count) allocator->load_all_bindings();
+  if (allocator) allocator->load_overlapping_routes(list_new_prefixes(tasks));
+  ErrorList errors;
+  const auto run_step = [&](Task& task, const auto& step) {
+    if (!task.change->radius_state) return errors.run_check(task.change->origin, step);
+    try {
+      if (task.error.empty()) step();
+    } catch (const LedgerTimeout&) {
+      throw;
+    } catch (const std::exception& error) {
+      task.error = error.what();
+      task.new_bindings.clear();
+    }
+  };
+  for (Task& task : tasks) {
+    *task.result = task.stored.subscriber;
+    task.new_bindings.clear();
+    task.error.clear();
+    run_step(task, [&] {
+      task.make_editor().apply_settings();
+      if (allocator) task.make_editor().apply_fixed_address(*allocator);
+    });
+  }
+  // Only now is it known which addresses are left.
+  for (Task& task : tasks) {
+    if (allocator) run_step(task, [&] { task.make_editor().apply_other_bindings(*allocator); });
+    if (task.changes_record()) clear_outdated_origins(task.result->record);
+  }
+  errors.throw_if_any<std::runtime_error>();
+  return allocator;
+}
+
+void assign_identifiers(LedgerClient& client, std::vector<Task>& tasks) {
+  const size_t count = std::ranges::count_if(tasks, &Task::needs_identifier);
+  uint32_t next_id = count > 0 ? reserve_identifiers(client, count) : 0;
+  for (Task& task : tasks) {
+    if (task.needs_identifier()) task.reserved_id = BundleId{next_id++};
+    if (task.is_addition()) task.result->id = task.reserved_id;
+  }
+}
+
+// Returns nothing if the ledger already holds the task's result.
+std::optional<Transaction> make_transaction(const Task& task, const Transaction::Condition& route_lock,
+                                            const ImportLock& import_lock, const ChangeStamp& stamp) {
+  Transaction transaction = task.change->additions;
+  std::string value = task.result->record.SerializeAsString();
+  if (value == task.stored.subscriber.record.SerializeAsString())
+    return transaction.writes.empty() ? std::nullopt : std::optional(std::move(transaction));
+  const std::string id_text = std::to_string(to_underlying(task.result->id));
+  if (task.is_addition()) add_write(transaction, make_name_key(task.change->name), task.stored.name_revision, id_text);
+  for (const std::string& binding : task.new_bindings) add_write(transaction, make_binding_key(binding), 0, id_text);
+  add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
+  transaction.writes.push_back(make_notice(task.result->id, task.result->record));
+  add_history(transaction, *task.result, task.stored.subscriber.record, stamp);
+  if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
+  if (!import_lock.is_held() && task.may_invalidate_import())
+    transaction.conditions.push_back(ImportLock::make_free_condition());
+  return transaction;
+}
+
+// Appends the tasks that need another attempt to `remaining`.
+void commit_chunk(LedgerClient& client, std::span<Task> tasks, const Transaction::Condition& route_lock,
+                  ImportLock& import_lock, ChangeResult& result, std::vector<Task>& remaining) {
+  import_lock.renew_lock();
+  const ChangeStamp stamp = client.create_stamp();
+  std::vector<Transaction> transactions;
+  std::vector<Task*> attempted;
+  for (Task& task : tasks) {
+    if (std::optional<Transaction> transaction = make_transaction(task, route_lock, import_lock, stamp)) {
+      transactions.push_back(std::move(*transaction));
+      attempted.push_back(&task);
+    }
+  }
+  const std::vector<TransactionResult> results = commit_in_window(client, std::move(transactions), stamp.time);
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index].is_applied) {
+      ++(attempted[index]->is_addition() ? result.added_count : result.changed_count);
+    } else {
+      remaining.push_back(std::move(*attempted[index]));
+    }
+  }
+}
+
+// Returns the tasks that need another attempt.
+std::vector<Task> commit_tasks(LedgerClient& client, std::span<Task> tasks, const Transaction::Condition& route_lock,
+                               ImportLock& import_lock, ChangeResult& result) {
+  // A chunk has one time in the history, so it must commit within a fraction of a second.
+  constexpr size_t max_chunk_size = 2048;
+  std::vector<Task> remaining;
+  for (size_t index = 0; index < tasks.size(); index += max_chunk_size)
+    commit_chunk(client, tasks.subspan(index, std::min(max_chunk_size, tasks.size() - index)), route_lock, import_lock,
+                 result, remaining);
+  return remaining;
+}
+
+// A row whose subscriber has been removed since an earlier attempt counts as applied before the removal.
+void drop_removed_rows(std::vector<Task>& tasks) {
+  std::erase_if(tasks, [](const Task& task) {
+    const bool has_existed = task.result->id != BundleId{} && task.result->id != task.reserved_id;
+    if (!task.change->is_imported || !task.is_addition() || !has_existed) return false;
+    // The planned record was not committed.
+    task.result->record.Clear();
+    task.result->record.set_is_removed(true);
+    return true;
+  });
+}
+
+bool needs_import_lock(const std::vector<Task>& tasks) {
+  return tasks.size() > 1 && tasks.front().change->is_imported && std::ranges::any_of(tasks, &Task::changes_record);
+}
+
+void run_tasks(LedgerClient& client, std::vector<Task> tasks, ImportLock& import_lock, ChangeResult& result) {
+  for (int attempt_count = 0; !tasks.empty();) {
+    if (!import_lock.is_held() && attempt_count > 0 && std::ranges::any_of(tasks, &Task::may_invalidate_import))
+      ImportLock::wait_until_free(client);
+    read_stored_states(client, tasks);
+    import_lock.renew_lock();
+    if (attempt_count > 0) drop_removed_rows(tasks);
+    drop_outdated_tasks(client, tasks, result);
+    std::optional<AddressAllocator> allocator = plan_records(client, tasks);
+    if (!import_lock.is_held() && needs_import_lock(tasks)) {
+      import_lock.acquire_lock();
+      continue;
+    }
+    if (allocator) close_abandoned_windows(client);
+    Transaction::Condition route_lock;
+    if (std::ranges::any_of(tasks, &Task::needs_route_lock)) {
+      import_lock.renew_lock();
+      route_lock = take_route_lock(client, attempt_count);
+      allocator.emplace(plan_records(client, tasks).value());
+    }
+    for (const Task& task : tasks) {
+      if (!task.error.empty()) result.errors[task.index] = task.error;
+    }
+    std::erase_if(tasks, [](const Task& task) { return !task.error.empty(); });
+    assign_identifiers(client, tasks);
+    const bool has_bindings = std::ranges::any_of(tasks, [](const Task& task) { return !task.new_bindings.empty(); });
+    tasks = commit_tasks(client, tasks, route_lock, import_lock, result);
+    release_route_lock(client, route_lock, attempt_count++);
+    // After a conflict, the next attempt examines the same addresses again.
+    if (has_bindings && tasks.empty()) allocator->store_cursors();
+  }
+}
+
+}  // namespace
+
+ChangeResult apply_changes(LedgerClient& client, const std::vector<SubscriberChange>& changes) {
+  validate_changes(changes);
+  ChangeResult result{std::vector<Subscriber>(changes.size())};
+  std::vector<Task> tasks;
+  tasks.reserve(changes.size());
+  for (const SubscriberChange& change : changes)
+    tasks.push_back({&change, &result.subscribers[tasks.size()], tasks.size()});
+  ImportLock import_lock(client);
+  try {
+    run_tasks(client, std::move(tasks), import_lock, result);
+  } catch (const LedgerTimeout&) {
+    throw;
+  } catch (const std::exception&) {
+    import_lock.release_lock();
+    throw;
+  }
+  import_lock.release_lock();
+  return result;
+}
+
+std::optional<Subscriber> find_subscriber(LedgerClient& client, const std::string& name) {
+  StoredSubscriber stored = read_subscriber(client, name);
+  return stored.bundle_revision != 0 ? std::optional(std::move(stored.subscriber)) : std::nullopt;
+}
+
+std::vector<Subscriber> list_subscribers(LedgerClient& client, const SubscriberPage& page) {
+  std::vector<Subscriber> subscribers;
+  const auto add_subscriber = [&](BundleId id, ledger::BundleRecord record) {
+    if (subscribers.size() < page.max_count && (page.includes_removed || !record.is_removed()))
+      subscribers.push_back({id, std::move(record)});
+  };
+  // Identifiers are consecutive, except for a large gap after a restore, so a small page is read by them.
+  constexpr size_t max_incremental_count = 10'000;
+  constexpr size_t keys_per_step = 256;
+  uint32_t previous_id = to_underlying(page.previous_id);
+  const uint32_t last_id = parse_identifier(client.read_keys({std::string(last_id_key)}).front());
+  for (bool is_dense = page.max_count <= max_incremental_count; is_dense;) {
+    if (previous_id >= last_id || subscribers.size() == page.max_count) return subscribers;
+    std::vector<std::string> keys;
+    while (previous_id < last_id && keys.size() < keys_per_step)
+      keys.push_back(make_bundle_key(BundleId{++previous_id}));
+    is_dense = false;
+    for (const KeyValue& entry : client.read_keys(keys)) {
+      if (entry.revision == 0) continue;
+      is_dense = true;
+      add_subscriber(BundleId{parse_key_id(entry.key).value()}, parse_ledger_record<ledger::BundleRecord>(entry));
+    }
+  }
+  for (auto& [id, record] : client.list_bundles()) {
+    if (to_underlying(id) > previous_id) add_subscriber(id, std::move(record));
+  }
+  return subscribers;
+}
+
+Subscriber remove_subscriber(LedgerClient& client, const std::string& name) {
+  auto [subscriber, name_revision, revision] = read_subscriber(client, name);
+  if (revision == 0) throw std::runtime_error(fmt::format("no subscriber is named {}", name));
+  ledger::BundleRecord& record = subscriber.record;
+  for (ledger::BundleRecord previous = record; mark_removed(record); previous = record) {
+    Transaction transaction;
+    add_write(transaction, make_bundle_key(subscriber.id), revision, record.SerializeAsString());
+    transaction.writes.push_back(make_notice(subscriber.id, record));
+    const ChangeStamp stamp = client.create_stamp();
+    add_history(transaction, subscriber, previous, stamp);
+    const TransactionResult result = commit_in_window(client, {transaction}, stamp.time).front();
+    if (result.is_applied) break;
+    record = parse_ledger_record<ledger::BundleRecord>(result.current.front());
+    revision = result.current.front().revision;
+  }
+  return subscriber;
+}
+
+void remove_server(LedgerClient& client, const std::string& name) {
+  // A server that has got a new id leaves an evicted record with its name, before or after its own.
+  bool is_member = false;
+  for (const KeyValue& entry : client.read_prefix(std::string(member_prefix))) {
+    const auto member = parse_ledger_record<ledger::MemberRecord>(entry);
+    if (member.name() != name) continue;
+    if (member.is_evicted()) {
+      const Transaction deletion{
+          {{entry.key, entry.revision}},
+          {{entry.key, std::nullopt}, {make_drain_key(ServerId(parse_key_id(entry.key).value_or(0))), std::nullopt}}};
+      const TransactionResult result = client.commit_transactions({deletion}).front();
+      if (result.is_applied || result.current.front().revision == 0) return;
+    }
+    is_member = true;
+  }
+  if (is_member) throw std::runtime_error(fmt::format("server {} is a member: stop it first", name));
+  throw std::runtime_error(fmt::format("no server is named {}", absl::CHexEscape(name)));
+}
+
+}  // namespace stackbond

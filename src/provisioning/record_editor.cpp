@@ -1,0 +1,177 @@
+#include "provisioning/record_editor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "ledger/subscriber_record.h"
+#include "provisioning/coa_override.h"
+
+namespace stackbond {
+namespace {
+
+// With the bindings that a removal adds, their deletion still fits into one ledger transaction.
+constexpr int max_quarantined_count = 64;
+
+std::string format_address(uint32_t ipv4_address) { return IpAddress::from_ipv4(ipv4_address).to_string(); }
+
+}  // namespace
+
+RecordEditor::RecordEditor(SubscriberChange change, BundleId id, const ledger::BundleRecord& stored_record,
+                           ledger::BundleRecord& record, std::vector<std::string>& new_bindings)
+    : change_(std::move(change)), id_(id), stored_record_(stored_record), record_(record), new_bindings_(new_bindings) {
+  if (change_.is_imported) omit_base_settings(stored_record_, change_);
+}
+
+void RecordEditor::apply_settings() {
+  apply_keys();
+  if (change_.radius_state) {
+    *record_.mutable_radius_state() = *change_.radius_state;
+    if (record_.radius_state().ByteSizeLong() == 0) record_.clear_radius_state();
+  } else if (record_.radius_state().has_coa()) {
+    end_overrides(change_, *record_.mutable_radius_state());
+  }
+  if (change_.enrolment) *record_.mutable_enrolment() = *change_.enrolment;
+  const uint32_t down_rate = change_.down_rate_kbps.value_or(record_.down_rate_kbps());
+  const uint32_t up_rate = change_.up_rate_kbps.value_or(record_.up_rate_kbps());
+  if (down_rate != record_.down_rate_kbps() || up_rate != record_.up_rate_kbps()) notify_owner();
+  record_.set_down_rate_kbps(down_rate);
+  record_.set_up_rate_kbps(up_rate);
+  const bool is_suspended = change_.is_suspended.value_or(record_.is_suspended());
+  if (is_suspended && !record_.is_suspended()) fence_owner(record_);
+  record_.set_is_suspended(is_suspended);
+  if (change_.ended_session_id == record_.session().id()) end_sessions(record_);
+}
+
+void RecordEditor::apply_keys() {
+  const std::string key = change_.public_key ? to_byte_string(*change_.public_key) : record_.public_key();
+  const std::string next_key = change_.next_public_key ? to_byte_string(*change_.next_public_key) : "";
+  if (id_ == BundleId{}) {
+    if (key.empty() && !change_.may_lack_key) {
+      throw std::runtime_error(fmt::format("no subscriber is named {}, and adding one needs {}", change_.name,
+                                           change_.enrolment ? "--add" : "a public key"));
+    }
+    record_.set_name(change_.name);
+  }
+  // An existing subscriber has no key either until its site has enrolled.
+  if (record_.public_key().empty()) {
+    record_.set_public_key(key);
+    if (key == record_.next_public_key()) record_.clear_next_public_key();
+  }
+  // After a rotation, a repeat of the change that started it names the retired key.
+  if (key != record_.public_key() && key != record_.next_public_key() && next_key != record_.public_key()) {
+    throw std::runtime_error(
+        fmt::format("subscriber {} exists with another public key; subscriber rotate-key changes it", change_.name));
+  }
+  if (next_key.empty()) return;
+  if (change_.revokes_current_key && next_key != record_.public_key()) {
+    record_.set_public_key(next_key);
+    end_sessions(record_);
+  }
+  const std::string accepted_key = next_key == record_.public_key() ? "" : next_key;
+  if (accepted_key != record_.next_public_key()) notify_owner();
+  record_.set_next_public_key(accepted_key);
+}
+
+void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
+  if (!change_.ipv4_address || *change_.ipv4_address == record_.ipv4_address()) return;
+  const AddressBinding binding = allocator.describe_address(*change_.ipv4_address);
+  const std::string text = format_address(*change_.ipv4_address);
+  // The bundle's fence and counters stay in its shard.
+  if (record_.gateway_id() != 0 && to_underlying(binding.shard_id) != record_.gateway_id() && !binding.is_portable) {
+    throw std::runtime_error(fmt::format(
+        "the address {} belongs to gateway {}, and subscriber {} to shard {}; remove it and add it again to move it",
+        text, to_underlying(binding.shard_id), change_.name, record_.gateway_id()));
+  }
+  allocator.get_group_prefixes().reject_overlap(binding.addresses);
+  if (!take_from_quarantine(text)) {
+    allocator.reserve_address(*change_.ipv4_address, change_.name);
+    new_bindings_.push_back(text);
+  }
+  if (record_.ipv4_address() != 0) {
+    add_to_quarantine(format_address(record_.ipv4_address()));
+    // A session's acceptance names its addresses.
+    end_sessions(record_);
+  }
+  set_address(binding);
+}
+
+void RecordEditor::apply_other_bindings(AddressAllocator& allocator) {
+  const auto shard_id = static_cast<ShardId>(record_.gateway_id());
+  if (const auto binding = record_.ipv4_address() == 0 ? allocator.allocate_address(shard_id) : std::nullopt) {
+    new_bindings_.push_back(format_address(binding->addresses.ipv4_address));
+    set_address(*binding);
+  }
+  if (change_.routed_prefixes || change_.radius_state) apply_routed_prefixes(allocator);
+}
+
+void RecordEditor::apply_routed_prefixes(AddressAllocator& allocator) {
+  if (change_.routed_prefixes) {
+    if (record_.ipv4_address() == 0 && !change_.routed_prefixes->empty()) {
+      throw std::runtime_error(
+          fmt::format("no pool has a free address for subscriber {}, and routed prefixes need one", change_.name));
+    }
+    record_.clear_routed_prefixes();
+    for (const IpPrefix& prefix : *change_.routed_prefixes) record_.add_routed_prefixes(prefix.to_string());
+  }
+  const std::vector<std::string> previous = list_held_prefixes(stored_record_);
+  const std::vector<std::string> current = list_held_prefixes(record_);
+  for (const std::string& text : current) {
+    if (std::ranges::count(previous, text) > 0) continue;
+    const IpPrefix prefix = parse_prefix(text);
+    allocator.get_group_prefixes().reject_overlap(prefix);
+    if (take_from_quarantine(text)) continue;
+    allocator.reserve_route(prefix, id_, change_.name);
+    new_bindings_.push_back(text);
+  }
+  for (const std::string& text : previous) {
+    if (std::ranges::count(current, text) == 0) add_to_quarantine(text);
+  }
+}
+
+void RecordEditor::set_address(const AddressBinding& binding) {
+  if (record_.gateway_id() == 0) record_.set_gateway_id(to_underlying(binding.shard_id));
+  record_.set_ipv4_address(binding.addresses.ipv4_address);
+  record_.set_ipv6_prefix(binding.addresses.ipv6_prefix);
+}
+
+bool RecordEditor::take_from_quarantine(const std::string& binding) {
+  const auto entry = std::ranges::find(record_.quarantined_bindings(), binding);
+  if (entry == record_.quarantined_bindings().end()) return false;
+  record_.mutable_quarantined_bindings()->erase(entry);
+  return true;
+}
+
+void RecordEditor::add_to_quarantine(const std::string& binding) {
+  if (record_.quarantined_bindings_size() >= max_quarantined_count) {
+    throw std::runtime_error(fmt::format("subscriber {} has {} bindings in quarantine; wait until it ends",
+                                         change_.name, max_quarantined_count));
+  }
+  record_.add_quarantined_bindings(binding);
+}
+
+void RecordEditor::notify_owner() { record_.set_has_unapplied_change(record_.owner_id() != 0); }
+
+std::vector<std::string> list_held_prefixes(const ledger::BundleRecord& record) {
+  std::vector<std::string> prefixes(record.routed_prefixes().begin(), record.routed_prefixes().end());
+  for (const std::string& prefix : record.radius_state().coa().base().routed_prefixes()) {
+    if (std::ranges::count(prefixes, prefix) == 0) prefixes.push_back(prefix);
+  }
+  return prefixes;
+}
+
+// A record that an earlier release has marked as removed still has its address.
+bool mark_removed(ledger::BundleRecord& record) {
+  if (record.is_removed() && record.ipv4_address() == 0) return false;
+  record.set_is_removed(true);
+  fence_owner(record);
+  if (record.ipv4_address() != 0) record.add_quarantined_bindings(format_address(record.ipv4_address()));
+  for (const std::string& prefix : list_held_prefixes(record)) record.add_quarantined_bindings(prefix);
+  if (record.has_radius_state()) record.mutable_radius_state()->clear_coa();
+  record.clear_ipv4_address();
+  record.clear_ipv6_prefix();
+  record.clear_routed_prefixes();
+  return true;
+}
+
+}  // namespace stackbond
