@@ -148,10 +148,6 @@ void BundleTable::request_poll(SlotIndex index) {
 }
 
 bool BundleTable::handle_message(ByteView message) {
-  if (const std::optional<trunk::WriteBound> bound = trunk::parse_write_bound(message)) {
-    if (const std::optional<SlotIndex> index = find_slot(bound->bundle_id)) handle_record(*index, *bound);
-    return true;
-  }
   const bool is_valid = trunk::GatewayRecords::parse_message(message, [this]<typename Record>(const Record& record) {
     const std::optional<SlotIndex> index = find_slot(record.bundle_id);
     if (!index) return;

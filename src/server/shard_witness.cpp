@@ -95,7 +95,7 @@ witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, 
     answer.votes.push_back({shard_id, shard.tenure, get_age(shard.grant_time), get_age(shard.earlier_grant_time),
                             shard.accounted_unix_ms});
   }
-  if (!refused_ids.empty()) answer.votes.push_back({witness::notice_request_id});
+  answer.needs_tenure_notice = !refused_ids.empty();
   return answer;
 }
 

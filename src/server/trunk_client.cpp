@@ -77,8 +77,7 @@ void TrunkSet::handle_stream_data(StreamId stream_id, ByteView data, TimePoint n
   }
   const auto handle_message = [&](ByteView message) {
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
-    const bool is_signal = signal && !trunk::parse_write_bound(message);
-    return is_signal ? handle_signal(*connection, *signal) : callbacks_.handle_message(message);
+    return signal ? handle_signal(*connection, *signal) : callbacks_.handle_message(message);
   };
   if (!connection->handle_data(data, now, std::ref(handle_message), callbacks_.allocate_buffer))
     return close_connection(*connection);

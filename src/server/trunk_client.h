@@ -23,7 +23,7 @@ class TrunkClient {
 
   // Only the gateway that has accepted the claim can use `record`, so it is never held.
   void send_write_bound(const trunk::WriteBound& record) {
-    if (state_ == State::open) connection_->send_message(trunk::encode_write_bound(record));
+    if (state_ == State::open) connection_->send_message(trunk::OwnerRecords::encode_message(record));
   }
 
   // Records wait during a handover, while the gateway is suspected, and then until it has the shard's lease. No gateway
@@ -81,7 +81,7 @@ class TrunkClient {
   int detached_tick_count_ = 0;
   // While `closed` or `opening`, until a search starts.
   int unconnected_tick_count_ = 0;
-  trunk::MessageWriter<trunk::OwnerRecords> held_writer_;
+  MessageWriter<trunk::OwnerRecords> held_writer_;
   HeldMessages held_messages_;
 };
 

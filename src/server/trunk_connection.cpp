@@ -31,7 +31,7 @@ bool TrunkConnection::handle_data(ByteView data, TimePoint now, const std::funct
   is_handling_data_ = true;
   const auto filter_message = [&](ByteView message) {
     const std::optional<trunk::Signal> signal = trunk::parse_signal(message);
-    if (signal && signal->kind == trunk::SignalKind::progress && !trunk::parse_write_bound(message)) {
+    if (signal && signal->kind == trunk::SignalKind::progress) {
       if (is_established_) silent_tick_count_ = 0;
       if (signal->token != trunk::Token{}) next_unleased_shard_ids_.insert(signal->shard_id);
       return true;

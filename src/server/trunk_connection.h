@@ -68,7 +68,7 @@ class TrunkConnection {
   StreamTransport& transport_;
   StreamId stream_id_;
   SecureStream stream_;
-  trunk::MessageWriter<trunk::OwnerRecords> writer_;
+  MessageWriter<trunk::OwnerRecords> writer_;
   // They wait for the gateway's hello.
   std::vector<Bytes> early_messages_;
   // The sizes of the gateway's messages of records, and how much of that the latest Credit has reported.

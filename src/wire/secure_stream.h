@@ -14,7 +14,7 @@ namespace stackbond {
 enum class StreamPurpose : uint8_t { trunk, management, standby, witness };
 
 // Covers the messages of every purpose. It rises when two releases can no longer read each other's.
-inline constexpr uint8_t stream_version = 3;
+inline constexpr uint8_t stream_version = 4;
 inline constexpr size_t max_stream_message_size = 1 << 20;
 
 // Authenticated, encrypted messages over one TCP connection between holders of the group key. Each side first sends a

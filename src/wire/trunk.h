@@ -1,13 +1,13 @@
 #pragma once
 
-// The records of a trunk between a worker and a gateway thread. A SecureStream message is a series of records, each an
-// 8-bit type followed by its fields. A message that starts with signal_type is one Signal. An empty message is a
+// The records of a trunk between a worker and a gateway thread. A SecureStream message is a series of records
+// (wire/record_list.h). A message that starts with signal_type is one Signal. An empty message is a
 // heartbeat. The gateway answers each one of the worker, which thereby measures the trunk's round trip.
 
 #include <variant>
 
 #include "base/timing.h"
-#include "wire/codec.h"
+#include "wire/record_list.h"
 #include "wire/secure_stream.h"
 #include "wire/trunk_account.h"
 
@@ -31,7 +31,6 @@ enum class Token : uint64_t {};
 //          over a path that drops large packets. With a token from the gateway, it asks the owner to send it again.
 // progress From the gateway: the owner's records arrive, while its heartbeat waits behind them. With a shard and
 //          the token of its attachment, it precedes the answer to a heartbeat while that shard's lease has expired.
-//          From either side, it can be the header of a WriteBound.
 // starved  Answers a heartbeat while the trunk is too slow to give each bundle's queue a turn.
 STACKBOND_NAMED_ENUM(SignalKind, open, resume, suspend, detach, close, padding, progress, starved);
 
@@ -66,19 +65,6 @@ struct WriteBound {
   uint32_t timeout_ms = 0;
   STACKBOND_FIELDS(bundle_id, epoch, bound, timeout_ms);
 };
-
-// Earlier releases ignore what follows a `progress` signal in its message.
-inline Bytes encode_write_bound(const WriteBound& record) {
-  Bytes message = encode_signal({SignalKind::progress});
-  std::ranges::copy(encode_to_bytes(record), std::back_inserter(message));
-  return message;
-}
-
-inline std::optional<WriteBound> parse_write_bound(ByteView message) {
-  const std::optional<Signal> signal = parse_signal(message);
-  if (!signal || signal->kind != SignalKind::progress) return std::nullopt;
-  return decode_from_bytes<WriteBound>(message.subspan(1 + get_encoded_size(*signal)));
-}
 
 struct Claim {
   BundleId bundle_id{};
@@ -123,7 +109,7 @@ struct Checkpoint {
   STACKBOND_FIELDS(bundle_id, epoch, queue_dropped_count, report, sent_bytes);
 };
 
-// The gateway repeats it during the term if the previous owner reports more bytes. Earlier releases ignore a repeat.
+// The gateway repeats it during the term if the previous owner reports more bytes.
 struct ClaimAccepted {
   BundleId bundle_id{};
   Term term;
@@ -171,81 +157,7 @@ struct Credit {
   STACKBOND_FIELDS(handled_bytes);
 };
 
-// The type of a record is its index in the list for its direction.
-template <typename... Records>
-struct RecordList {
-  template <typename Record>
-  static constexpr uint8_t get_type() {
-    constexpr std::array matches{std::is_same_v<Record, Records>...};
-    static_assert((std::is_same_v<Record, Records> || ...), "Record does not travel in this direction");
-    return static_cast<uint8_t>(std::ranges::find(matches, true) - matches.begin());
-  }
-
-  // Returns a message that consists of `record`.
-  template <typename Record>
-  static Bytes encode_message(const Record& record) {
-    Bytes message = encode_to_bytes(record);
-    message.insert(message.begin(), get_type<Record>());
-    return message;
-  }
-
-  // Calls `handle_record` for each record of `message`. Returns false at the first malformed one.
-  template <typename Handler>
-  static bool parse_message(ByteView message, Handler&& handle_record) {
-    ByteReader reader(message);
-    while (reader.get_remaining_size() > 0) {
-      const auto type = reader.read<uint8_t>();
-      if (!((type == get_type<Records>() && parse_record<Records>(reader, handle_record)) || ...)) return false;
-    }
-    return true;
-  }
-
- private:
-  template <typename Record, typename Handler>
-  static bool parse_record(ByteReader& reader, Handler& handle_record) {
-    Record record;
-    decode_value(reader, record);
-    if (reader.is_valid()) handle_record(record);
-    return reader.is_valid();
-  }
-};
-
-using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket, Credit>;
-using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation, Hold>;
-
-// Collects records into messages. `Stream` has send_message(ByteView), like SecureStream.
-template <typename Records>
-class MessageWriter {
- public:
-  template <typename Record, typename Stream>
-  void append_record(const Record& record, Stream& stream) {
-    const size_t record_size = 1 + get_encoded_size(record);
-    if (size_ + record_size > max_message_size) flush(stream);
-    if (size_ + record_size > buffer_.size()) buffer_.resize(size_ + record_size);
-    ByteWriter writer(MutableByteView(buffer_).subspan(size_));
-    writer.write(Records::template get_type<Record>());
-    encode_value(writer, record);
-    size_ += record_size;
-  }
-
-  [[nodiscard]] bool empty() const { return size_ == 0; }
-  // Totals over the life of the writer.
-  [[nodiscard]] uint64_t get_flushed_bytes() const { return flushed_bytes_; }
-  [[nodiscard]] uint64_t get_appended_bytes() const { return flushed_bytes_ + size_; }
-
-  template <typename Stream>
-  void flush(Stream& stream) {
-    flushed_bytes_ += size_;
-    if (size_ > 0) stream.send_message(ByteView(buffer_).first(std::exchange(size_, 0)));
-  }
-
- private:
-  // Small enough to stay in the L2 cache between encryption and the copy to the kernel.
-  static constexpr size_t max_message_size = size_t{60} << 10;
-
-  Bytes buffer_;
-  size_t size_ = 0;
-  uint64_t flushed_bytes_ = 0;
-};
+using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket, Credit, WriteBound>;
+using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation, Hold, WriteBound>;
 
 }  // namespace stackbond::trunk

@@ -45,10 +45,6 @@ struct Vote {
   STACKBOND_FIELDS(shard_id, tenure, grant_age, earlier_grant_age, accounted_unix_ms);
 };
 
-// No shard has this identifier. With a Vote for it, a witness that has refused a lease asks for a TenureNotice. Earlier
-// releases ignore that Vote, and would close the connection at a TenureNotice.
-inline constexpr ShardId notice_request_id{0};
-
 // A tenure that the gateway has read in the ledger, for a witness that cannot reach it.
 struct TenureNotice {
   ShardId shard_id{};
@@ -66,7 +62,9 @@ struct Answer {
   // For the shards of that Heartbeat whose record the witness has read, and for those whose holder has been silent for
   // timing::silence_timeout.
   std::vector<Vote> votes;
-  STACKBOND_FIELDS(send_time, votes);
+  // The witness has refused a lease, and asks for a TenureNotice.
+  bool needs_tenure_notice = false;
+  STACKBOND_FIELDS(send_time, votes, needs_tenure_notice);
 };
 
 struct BundleCount {
@@ -113,7 +111,7 @@ struct Counts {
   STACKBOND_FIELDS(shard_id, kind, source, version, counts);
 };
 
-using Records = trunk::RecordList<Heartbeat, Answer, Counts, TenureNotice>;
+using Records = RecordList<Heartbeat, Answer, Counts, TenureNotice>;
 
 // Keeps a message far below max_stream_message_size.
 inline constexpr size_t max_counts_per_record = 4096;

@@ -8,9 +8,10 @@
 
 namespace stackbond {
 
-// Expects that `message` has the bytes that release 15c68c6 produced for the line `name` of messages.txt.
-inline void expect_stored_message(const std::string& name, ByteView message) {
-  std::ifstream file(STACKBOND_SOURCE_DIRECTORY "/tests/compatibility/15c68c6/messages.txt");
+// Expects that `message` has the bytes of the line `name` in `path`, which is relative to this directory.
+inline void expect_stored_message(const std::string& name, ByteView message,
+                                  const std::string& path = "15c68c6/messages.txt") {
+  std::ifstream file(STACKBOND_SOURCE_DIRECTORY "/tests/compatibility/" + path);
   std::string stored_name;
   std::string stored_hex;
   while (file >> stored_name >> stored_hex && stored_name != name) {

@@ -118,11 +118,7 @@ FuzzTarget make_target(const char* name, Port port, void (FuzzedGroup::*inject_d
 template <typename Records, typename... Record>
 Bytes encode_records(const Record&... records) {
   Bytes message;
-  const auto append_record = [&]<typename Type>(const Type& record) {
-    message.push_back(Records::template get_type<Type>());
-    std::ranges::copy(encode_to_bytes(record), std::back_inserter(message));
-  };
-  (append_record(records), ...);
+  (std::ranges::copy(Records::encode_message(records), std::back_inserter(message)), ...);
   return message;
 }
 

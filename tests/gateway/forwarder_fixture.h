@@ -173,9 +173,8 @@ class ForwarderTest : public testing::Test {
                    random_,
                    {[](ShardId) {}, [this](ShardId id) { disconnected_ids_.push_back(id); },
                     [this](ByteView message) {
-                      return trunk::parse_write_bound(message) ||
-                             trunk::GatewayRecords::parse_message(
-                                 message, [this](const auto& record) { handle_record(record); });
+                      return trunk::GatewayRecords::parse_message(
+                          message, [this](const auto& record) { handle_record(record); });
                     }}};
 };
 

@@ -29,7 +29,7 @@ class TrunkPeer {
 
   template <typename... Records>
   Transcript send_records(const Records&... records) {
-    trunk::MessageWriter<trunk::OwnerRecords> writer;
+    MessageWriter<trunk::OwnerRecords> writer;
     (writer.append_record(records, client.get_stream()), ...);
     writer.flush(client.get_stream());
     return receive_records();
@@ -59,8 +59,9 @@ class TrunkPeer {
         continue;
       }
       if (message.empty()) transcript.emplace_back("heartbeat");
-      EXPECT_TRUE(trunk::GatewayRecords::parse_message(
-          message, [&](const auto& record) { transcript.push_back(describe_record(record)); }));
+      EXPECT_TRUE(trunk::GatewayRecords::parse_message(message, [&]<typename Record>(const Record& record) {
+        if constexpr (!std::is_same_v<Record, trunk::WriteBound>) transcript.push_back(describe_record(record));
+      }));
     }
     return transcript;
   }

@@ -81,8 +81,7 @@ bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, B
     stream.send_message(trunk::encode_signal({trunk::SignalKind::progress}));
   }
   if (const auto signal = trunk::parse_signal(message)) {
-    const std::optional<trunk::WriteBound> bound = trunk::parse_write_bound(message);
-    bound ? handle_write_bound(trunk, *bound) : dispatch_signal(trunk, *signal);
+    dispatch_signal(trunk, *signal);
     return true;
   }
   prefetch_record_bundles(trunk, message);

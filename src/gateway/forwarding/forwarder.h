@@ -203,7 +203,7 @@ class Forwarder {
 
   // forwarder_write_bounds.cpp
   void send_write_bound(const FencedBundle& bundle);
-  void handle_write_bound(const GatewayTrunk& trunk, const trunk::WriteBound& record);
+  void dispatch_record(GatewayTrunk& trunk, const trunk::WriteBound& record);
 
   // forwarder_signals.cpp
   void dispatch_signal(GatewayTrunk& trunk, const trunk::Signal& signal);

@@ -31,13 +31,6 @@ bool is_link_scope_packet(ByteView packet) {
 template <typename Record>
 constexpr bool is_upstream_packet = std::is_same_v<Record, trunk::UpstreamPacket>;
 
-template <typename Record>
-Bytes encode_owner_record(const Record& record) {
-  Bytes message = encode_to_bytes(record);
-  message.insert(message.begin(), trunk::OwnerRecords::get_type<Record>());
-  return message;
-}
-
 // A successor takes the maximum of its own total and the current owner's, so the owner's must include these bytes.
 void apply_final_bytes(FencedBundle& bundle, uint64_t total_bytes) {
   if (!bundle.record_final_bytes(total_bytes) || bundle.trunk == nullptr) return;
@@ -74,7 +67,7 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) 
   // The shard was closed after the owner had sent the claim.
   if (!shard.attachments.contains(trunk.stream_id)) return;
   if (!shard.deferred_messages.empty() || !can_handle_message(shard, /*is_upstream=*/false)) {
-    return defer_message(shard, trunk, encode_owner_record(claim));
+    return defer_message(shard, trunk, trunk::OwnerRecords::encode_message(claim));
   }
   handle_claim(shard, trunk, claim);
 }
@@ -89,7 +82,7 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const Record& record) {
   Shard& shard = get_shard(*bundle);
   if (!bundle->backlog && (!shard.deferred_messages.empty() || !can_handle_message(shard, is_upstream_packet<Record>)))
       [[unlikely]] {
-    return defer_message(shard, trunk, encode_owner_record(record));
+    return defer_message(shard, trunk, trunk::OwnerRecords::encode_message(record));
   }
   if (bundle->backlog || (is_upstream_packet<Record> && bundle->unsettled_count >= max_unsettled_count)) [[unlikely]] {
     get_or_create_backlog(*bundle).add_record(record);

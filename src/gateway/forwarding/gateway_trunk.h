@@ -40,7 +40,7 @@ struct GatewayTrunk {
 
   StreamId stream_id;
   SecureStream& stream;
-  trunk::MessageWriter<trunk::GatewayRecords> writer;
+  MessageWriter<trunk::GatewayRecords> writer;
   TrunkWindow window;
   // The bundles whose packets wait for the window, their number, and the cost of their flows.
   RoundRobin<BundleQueue> rotation;

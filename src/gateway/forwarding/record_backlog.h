@@ -17,19 +17,17 @@ class RecordBacklog : public ScheduledQueue {
     if (2 * read_offset_ >= buffer_.size()) {
       buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<ptrdiff_t>(std::exchange(read_offset_, 0)));
     }
-    const size_t size = 1 + get_encoded_size(record);
-    buffer_.resize(buffer_.size() + sizeof(uint32_t) + size);
-    ByteWriter writer(MutableByteView(buffer_).last(sizeof(uint32_t) + size));
-    writer.write(static_cast<uint32_t>(size));
-    writer.write(trunk::OwnerRecords::get_type<Record>());
-    encode_value(writer, record);
+    const size_t size = get_record_size(record);
+    buffer_.resize(buffer_.size() + size);
+    trunk::OwnerRecords::encode_record(record, MutableByteView(buffer_).last(size));
   }
 
   // Returns a message of one record, which is valid until the next add_record(). Requires !empty().
   ByteView take_message() {
     ByteReader reader(ByteView(buffer_).subspan(read_offset_));
-    const ByteView message = reader.read_bytes(reader.read<uint32_t>());
-    read_offset_ += sizeof(uint32_t) + message.size();
+    const ByteView message =
+        ByteView(buffer_).subspan(read_offset_, record_header_size + read_record(reader).fields.size());
+    read_offset_ += message.size();
     return message;
   }
 

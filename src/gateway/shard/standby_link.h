@@ -60,7 +60,7 @@ class StandbyLink {
   // Null after the connection has closed.
   SecureStream* stream_;
   GatewayId standby_id_;
-  trunk::MessageWriter<standby::HolderRecords> writer_;
+  MessageWriter<standby::HolderRecords> writer_;
   Phase phase_ = Phase::replicating;
   standby::Grant grant_;
   TimePoint start_time_;

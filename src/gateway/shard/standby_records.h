@@ -93,7 +93,6 @@ struct FinalPosition {
 };
 
 // The upstream positions at the end of `tenure`, from its replaced holder. The successor answers with an empty message.
-// An earlier release closes the connection.
 struct PositionReport {
   ShardId shard_id{};
   Incarnation tenure{};
@@ -174,14 +173,14 @@ struct ForwardingFinished {
 };
 
 // After a Handover: the successor will never serve the tenure that it has proposed, so the holder may resume its own.
-// The holder closes the connection. One that does not know this record does so too, and does not resume.
+// The holder closes the connection.
 struct HandoverAborted {
   STACKBOND_FIELDS();
 };
 
 using StandbyRecords =
-    trunk::RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished, HandoverAborted, PositionReport>;
+    RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished, HandoverAborted, PositionReport>;
 using HolderRecords =
-    trunk::RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished, SourceState>;
+    RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished, SourceState>;
 
 }  // namespace stackbond::standby

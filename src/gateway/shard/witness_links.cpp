@@ -143,7 +143,7 @@ void WitnessLinks::handle_answer(Link& link, const witness::Answer& answer) {
     if (held != held_shards_.end() && held->second.first.tenure == vote.tenure)
       link.granted_tenures[vote.shard_id] = vote.tenure;
   }
-  if (link.votes.erase(witness::notice_request_id) > 0) send_tenure_notices(link);
+  if (answer.needs_tenure_notice) send_tenure_notices(link);
 }
 
 // A witness without the ledger would otherwise go on voting for the previous holder.
