@@ -33,10 +33,14 @@ inline void add_simulation_commands(CLI::App& app, int& exit_status) {
   random->option_defaults()->always_capture_default();
   random->add_option("--seed", options->first_seed, "The first seed")->check(CLI::NonNegativeNumber);
   random->add_option("--count", options->count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
-  random->add_option("--seed-file", options->seed_path, "Run the seeds of this file, and accept its known failures")
-      ->check(CLI::ExistingFile)
-      ->excludes("--seed", "--count");
-  random->add_option("--jobs", options->job_count, "The number of parallel processes")->check(CLI::Range(1, 1024));
+  random->add_option("--jobs", options->limits.job_count, "The number of parallel processes")
+      ->check(CLI::Range(1, 1024));
+  random->add_option("--max-late-percent", options->max_late_percent, "The share of seeds that may miss a time limit")
+      ->check(CLI::Range(0.0, 100.0));
+  random
+      ->add_option("--max-miscounted-percent", options->max_miscounted_percent,
+                   "The share of seeds that may have a wrong counter")
+      ->check(CLI::Range(0.0, 100.0));
   random->callback([options, &exit_status] { exit_status = simulate_random_plans(*options); });
 
   for (CLI::App* command : {simulate, random}) {

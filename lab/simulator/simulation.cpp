@@ -138,7 +138,6 @@ Report Simulation::finish() {
   if (liveness_) {
     for (const std::string& failure : liveness_->finish()) report["failures"].push_back(failure);
   }
-  const size_t late_recovery_count = report["failures"].size();
   if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {
     report["failures"].push_back(fmt::format("a rolling_restart has {} processes left at the end of the run", count));
   }
@@ -146,7 +145,6 @@ Report Simulation::finish() {
       {"event_count", events_.get_event_count()},
       {"ledger_transaction_count", group_.infrastructure.ledger.get_transaction_count()},
       {"traffic_digest", fmt::format("{:016x}", group_.infrastructure.fabric.get_traffic_digest())}};
-  report["simulation"]["late_recoveries"] = late_recovery_count;
   return report;
 }
 

@@ -40,6 +40,8 @@ struct StreamEndpoint::Socket {
   uint64_t retransmission_count = 0;
   // The segments that were sent behind the lost one, or SIZE_MAX if no more may be sent.
   size_t later_segment_count = 0;
+  // The index of the last segment that was acknowledged selectively, or 0. Only a later one can reveal another loss.
+  size_t selective_acknowledgement_index = 0;
   TimePoint last_arrival;
 };
 
@@ -125,9 +127,10 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
   // The acknowledgement of a later segment reveals the loss after one round trip, as with RACK (RFC 8985).
   void transmit_later_segments(size_t side) {
     Socket& socket = sockets[side];
-    while (socket.later_segment_count < std::min(socket.window, std::max<size_t>(socket.segments.size(), 1)) - 1) {
+    const size_t window_end = socket.selective_acknowledgement_index + socket.window;
+    while (socket.later_segment_count < std::min(window_end, std::max<size_t>(socket.segments.size(), 1)) - 1) {
       if (draw_loss(side, socket.segments[++socket.later_segment_count].size()) || draw_loss(1 - side, 0)) continue;
-      socket.later_segment_count = SIZE_MAX;
+      socket.selective_acknowledgement_index = std::exchange(socket.later_segment_count, SIZE_MAX);
       retransmit_after(side, 2 * network_.fabric.draw_segment_delay(socket.host, sockets[1 - side].host),
                        std::max(socket.window / 2, min_recovery_window));
     }
@@ -137,6 +140,7 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
     Socket& socket = sockets[side];
     Bytes segment = std::move(socket.segments.front());
     socket.segments.pop_front();
+    if (socket.selective_acknowledgement_index > 0) --socket.selective_acknowledgement_index;
     socket.queued_size -= segment.size();
     socket.unread_size += segment.size();
     const int trip_count = std::exchange(is_established_, true) ? 1 : 3;
@@ -151,7 +155,7 @@ class StreamEndpoint::Connection : public std::enable_shared_from_this<Connectio
   void wait_for_timeout(size_t side, bool has_window) {
     Socket& socket = sockets[side];
     socket.is_waiting_for_timeout = true;
-    socket.later_segment_count = has_window ? 0 : SIZE_MAX;
+    socket.later_segment_count = has_window ? socket.selective_acknowledgement_index : SIZE_MAX;
     retransmit_after(side, socket.timeout, 1);
   }
 

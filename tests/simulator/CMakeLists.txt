@@ -3,8 +3,14 @@ math(EXPR seed_job_count "2 + ${core_count} / 4")
 
 stackbond_add_tests(simulator stackbond_simulator)
 
-add_test(NAME Simulator.PassesRandomSeeds COMMAND stackbond-lab simulate-random --jobs ${seed_job_count}
-  --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.toml)
+# Any change of the code changes which seeds miss a limit. The limits are therefore far enough above the measured rates
+# (docs/simulator.md) that chance does not reach them.
+set(seed_options --count 3000 --max-late-percent 0.9 --max-miscounted-percent 0.7)
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  set(seed_options --count 300 --max-late-percent 2.5 --max-miscounted-percent 2)
+endif()
+add_test(NAME Simulator.PassesRandomSeeds
+  COMMAND stackbond-lab simulate-random --seed 1 ${seed_options} --jobs ${seed_job_count})
 add_test(NAME Simulator.GivesTheSameResultInEveryProcess
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_runs.sh $<TARGET_FILE:stackbond-lab>)
 set_tests_properties(Simulator.PassesRandomSeeds Simulator.GivesTheSameResultInEveryProcess PROPERTIES LABELS simulator)

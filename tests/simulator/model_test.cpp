@@ -93,6 +93,16 @@ TEST_F(ModelTest, StreamStallsAtItsFirstSegmentAboveAMismatchedMtu) {
   EXPECT_EQ(received_size, 10000);
 }
 
+TEST_F(ModelTest, StreamBacksOffOnceEverySegmentBehindALostOneIsAcknowledged) {
+  const StreamId stream_id = client.connect_stream(get_trunk_address(0));
+  send_bytes(stream_id, 1);
+  world.fabric.set_filters({{{host}, {get_gateway_host(0)}, {.mtu_bytes = 1500}}});
+  send_bytes(stream_id, 8000);
+  for (int count = 0; count < 5; ++count) send_bytes(stream_id, 1);
+  run_for(10s);
+  EXPECT_THAT(client.get_retransmission_count(stream_id), testing::AllOf(testing::Gt(5), testing::Lt(25)));
+}
+
 TEST_F(ModelTest, StreamRepairsATailLossByTimeoutAndAnyOtherInARoundTrip) {
   const StreamId stream_id = client.connect_stream(get_trunk_address(0));
   const auto lose_segment = [&] {
