@@ -131,7 +131,20 @@ def send_traffic(group: StoredGroup) -> None:
     time.sleep(CHECKPOINT_DELAY_S)
 
 
+def restore_outdated_backup(group: StoredGroup) -> None:
+    """Leaves the records by which a later restore orders the settings from before and after this one."""
+    group.run_ctl("ledger backup outdated.backup")
+    group.run_ctl("subscriber set renumbered --up-mbps 3")
+    group.network.run_on_hosts(CORE_NAMES, "systemctl stop stackbond-ledger")
+    group.network.run_on_hosts(CORE_NAMES, "rm -r /var/lib/stackbond-ledger; systemctl start stackbond-ledger")
+    group.run_ctl("ledger restore outdated.backup")
+    group.network.run_on_hosts(SITE_NAMES + (SUSPENDED_SITE_NAME,), f"ping -c 3 -i 0.2 -w 60 {INTERNET_ADDRESS}")
+    group.run_ctl("subscriber set renumbered --down-mbps 30")
+
+
 def run_group(group: StoredGroup) -> None:
+    send_traffic(group)
+    restore_outdated_backup(group)
     send_traffic(group)
     group.run_ctl("history snapshot-usage")
     group.hosts[BILLING_NAME].run_script(COA_SCRIPT)
@@ -166,11 +179,11 @@ def store_group(group: StoredGroup, output_directory: Path) -> None:
     group.network.run_on_hosts(CORE_NAMES, "systemctl kill stackbond-server")
     group.network.run_on_hosts(GATEWAY_NAMES, "systemctl kill stackbond-gateway")
     paths = {name: "etc/stackbond etc/bird/bird.conf var/lib/stackbond-ledger" for name in CORE_NAMES}
-    paths[group.core.name] += " root/{group.toml,group/secrets,ledger.backup,radius.secret,used.token,unused.token}"
+    paths[group.core.name] += " root/{group.toml,group/secrets,*.backup,radius.secret,used.token,unused.token}"
     paths |= {name: "etc/stackbond var/lib/stackbond-agent" for name in SITE_NAMES + (SUSPENDED_SITE_NAME,)}
     paths[BILLING_NAME] = "etc/freeradius/3.0/{clients.conf,mods-config/files/authorize} root/radius.secret"
     for name, host_paths in paths.items():
-        group.hosts[name].run_script(f"tar --create --sparse --xz --file files.tar.xz --directory / {host_paths}")
+        group.hosts[name].run_script(f"cd /; tar --create --sparse --xz --file root/files.tar.xz {host_paths}")
         (output_directory / f"{name}.tar.xz").write_bytes((group.hosts[name].home / "files.tar.xz").read_bytes())
 
 
