@@ -182,6 +182,7 @@ class Gateway::Impl {
     record.set_trunk_address(options_.trunk_address.to_string());
     record.set_host(options_.host);
     record.set_thread_count(options_.thread_count);
+    record.set_max_subscribers(options_.max_bundle_count);
     for (const IpPrefix& prefix : options_.group_prefixes) record.add_group_prefixes(prefix.to_string());
     const std::string key = make_gateway_key(options_.gateway_id);
     const std::string value = record.SerializeAsString();

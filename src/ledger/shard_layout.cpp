@@ -27,7 +27,7 @@ uint64_t count_pool_addresses(const IpPrefix& ipv4_prefix, const std::optional<I
 std::vector<PoolBlock> list_pool_blocks(const ledger::PoolRecord& pool) {
   const std::optional<IpPrefix> ipv4_prefix = IpPrefix::parse(pool.ipv4_prefix());
   const std::optional<IpPrefix> ipv6_prefix = IpPrefix::parse(pool.ipv6_prefix());
-  if (!ipv4_prefix || !ipv4_prefix->address.is_ipv4()) return {};
+  if (pool.is_removed() || !ipv4_prefix || !ipv4_prefix->address.is_ipv4()) return {};
   if (pool.gateway_id() != 0) return {{static_cast<ShardId>(pool.gateway_id()), *ipv4_prefix, ipv6_prefix}};
 
   const uint64_t address_count = count_pool_addresses(*ipv4_prefix, ipv6_prefix);

@@ -14,6 +14,9 @@ namespace stackbond {
 inline constexpr uint32_t max_shard_count = 256;
 inline constexpr uint32_t max_gateway_thread_count = 64;
 inline constexpr uint16_t thread_port_offset = 100;
+// The default and the limit of a gateway's max_subscribers.
+inline constexpr uint32_t default_gateway_bundle_count = (1 << 19) - 1;
+inline constexpr uint32_t max_gateway_bundle_count = (1 << 22) - 1;
 
 // Returns where a gateway's thread accepts trunks and standbys.
 inline SocketAddress get_thread_address(const SocketAddress& trunk_address, uint32_t thread_index) {
@@ -40,7 +43,7 @@ struct PoolBlock {
 // Returns the number of IPv4 addresses that have a /64, or of all IPv4 addresses without an `ipv6_prefix`.
 uint64_t count_pool_addresses(const IpPrefix& ipv4_prefix, const std::optional<IpPrefix>& ipv6_prefix);
 
-// Returns the blocks in the order of their addresses, or none if `pool` is malformed.
+// Returns the blocks in the order of their addresses, or none if `pool` is removed or malformed.
 std::vector<PoolBlock> list_pool_blocks(const ledger::PoolRecord& pool);
 
 }  // namespace stackbond

@@ -27,6 +27,8 @@ std::string format_network(uint32_t ipv4_address) {
 
 AddressAllocator::AddressAllocator(LedgerClient& client)
     : client_(client),
+      pool_removal_revision_(client.read_keys({std::string(pool_removal_key)}).front().revision),
+      smallest_gateway_(find_smallest_gateway(client.list_gateways())),
       group_prefixes_(client),
       pools_(read_pools(client)),
       stored_cursors_(client.read_keys({std::string(allocation_cursors_key)}).front()) {
@@ -51,6 +53,7 @@ void AddressAllocator::load_all_bindings() {
   load_addresses("");
   if (!std::exchange(has_all_routes_, true)) load_routes({""});
   shard_bound_counts_.clear();
+  total_bound_count_ = 0;
   for (Block& block : blocks_) block.bound_count = 0;
   for (const auto& [address, holder] : bound_addresses_) count_address(address, 1);
 }
@@ -113,9 +116,10 @@ bool AddressAllocator::rewind_cursors() {
 
 std::optional<int64_t> AddressAllocator::find_release_time(const AddressBinding& binding) {
   const uint32_t address = binding.addresses.ipv4_address;
+  // A host may have joined the group with an address of an existing pool, or the plan may have dropped the pool.
+  if (!group_prefixes_.is_usable(binding.addresses)) return std::nullopt;
   load_network(address);
-  // A host may have joined the group with an address of an existing pool.
-  if (bound_addresses_.contains(address) || group_prefixes_.has_overlap(binding.addresses)) return std::nullopt;
+  if (bound_addresses_.contains(address)) return std::nullopt;
   // The first candidate is usually unused, which saves reading its neighbours' history.
   if (examined_networks_.insert(address >> 8).second &&
       client_.read_prefixes(binding_history_prefix, {IpAddress::from_ipv4(address).to_string() + "@"}).empty())
@@ -234,9 +238,25 @@ std::vector<PoolUsage> AddressAllocator::list_pool_usages() const {
 
 bool AddressAllocator::propose_address(uint32_t ipv4_address, const std::string& holder) {
   load_network(ipv4_address);
-  if (!bound_addresses_.try_emplace(ipv4_address, holder).second) return false;
+  if (bound_addresses_.contains(ipv4_address)) return false;
+  check_gateway_capacity();
+  bound_addresses_.emplace(ipv4_address, holder);
   count_address(ipv4_address, 1);
   return true;
+}
+
+// After failures, one gateway can hold every shard.
+void AddressAllocator::check_gateway_capacity() {
+  if (!smallest_gateway_ || total_bound_count_ < smallest_gateway_->max_subscribers()) return;
+  load_all_bindings();
+  if (total_bound_count_ < smallest_gateway_->max_subscribers()) return;
+  throw std::runtime_error(fmt::format(
+      "{} has room for {} subscribers, and as many addresses are bound: raise max_subscribers in gateway.toml",
+      smallest_gateway_->name(), smallest_gateway_->max_subscribers()));
+}
+
+Transaction::Condition AddressAllocator::make_pool_condition() const {
+  return {std::string(pool_removal_key), pool_removal_revision_};
 }
 
 void AddressAllocator::count_address(uint32_t ipv4_address, uint32_t count) {
@@ -244,6 +264,7 @@ void AddressAllocator::count_address(uint32_t ipv4_address, uint32_t count) {
       blocks_, ipv4_address, {}, [](const Block& candidate) { return candidate.layout.ipv4_prefix.address.to_ipv4(); });
   if (block == blocks_.begin() || !(--block)->layout.contains(ipv4_address)) return;
   block->bound_count += count;
+  total_bound_count_ += count;
   shard_bound_counts_[block->layout.shard_id] += count;
 }
 

@@ -47,6 +47,8 @@ class AddressAllocator {
   // Call it after committing the proposals. It does nothing if another process has stored its cursors meanwhile.
   void store_cursors();
 
+  // Returns the condition that no pool has been removed since the allocator read them.
+  [[nodiscard]] Transaction::Condition make_pool_condition() const;
   [[nodiscard]] const GroupPrefixes& get_group_prefixes() const { return group_prefixes_; }
   // The counts are exact after load_all_bindings().
   [[nodiscard]] std::vector<PoolUsage> list_pool_usages() const;
@@ -80,16 +82,20 @@ class AddressAllocator {
   [[nodiscard]] AddressBinding make_binding(const Block& block, uint32_t offset) const;
   // Returns false if the address is bound or was proposed.
   bool propose_address(uint32_t ipv4_address, const std::string& holder);
+  void check_gateway_capacity();
   void count_address(uint32_t ipv4_address, uint32_t count);
   void load_addresses(const std::string& text_prefix);
   void load_routes(const std::vector<std::string>& text_prefixes);
 
   LedgerClient& client_;
+  Revision pool_removal_revision_;
+  std::optional<ledger::GatewayRecord> smallest_gateway_;
   GroupPrefixes group_prefixes_;
   std::vector<Pool> pools_;
   // In the order of their addresses.
   std::vector<Block> blocks_;
   absl::flat_hash_map<ShardId, uint32_t> shard_bound_counts_;
+  uint64_t total_bound_count_ = 0;
   KeyValue stored_cursors_;
   // The holder of each address that was read or proposed.
   absl::flat_hash_map<uint32_t, std::string> bound_addresses_;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "crypto/keys.h"
+#include "ledger/bundle_state.h"
 #include "ledger/keys.h"
 #include "provisioning/address_allocator.h"
 #include "provisioning/import_lock.h"
@@ -35,14 +36,69 @@ void validate_prefix(const IpPrefix& prefix, bool is_ipv4, int max_length) {
   }
 }
 
-// Returns the number of pools, or nothing if `pool` exists.
+// Returns the number of pool keys, or nothing if `pool` exists.
 std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
+  const size_t key_count = client.read_prefix(std::string(pool_prefix)).size();
   AddressAllocator allocator(client);
   const std::vector<PoolUsage> pools = allocator.list_pool_usages();
   if (std::ranges::count(pools, pool, &PoolUsage::pool) > 0) return std::nullopt;
   allocator.check_overlap(pool.ipv4_prefix);
   if (pool.ipv6_prefix) allocator.check_overlap(*pool.ipv6_prefix);
-  return pools.size();
+  if (const std::optional<IpPrefix> prefix = find_unrouted_prefix(pool, client.subscriber_prefixes))
+    throw std::invalid_argument(describe_unrouted_prefix(*prefix));
+  return key_count;
+}
+
+// Includes 0, which stands for no shard.
+std::set<uint32_t> list_shard_ids(const std::vector<Pool>& pools) {
+  std::set<uint32_t> shard_ids{0};
+  for (const Pool& pool : pools) {
+    for (const PoolBlock& block : list_blocks(pool)) shard_ids.insert(to_underlying(block.shard_id));
+  }
+  return shard_ids;
+}
+
+void check_pool_is_unused(LedgerClient& client, const IpPrefix& ipv4_prefix) {
+  std::vector<Pool> other_pools;
+  for (const PoolUsage& usage : list_pools(client)) {
+    if (usage.pool.ipv4_prefix != ipv4_prefix) {
+      other_pools.push_back(usage.pool);
+    } else if (usage.bound_count > 0) {
+      throw std::runtime_error(
+          fmt::format("{} addresses of {} are bound or in quarantine: give their subscribers other addresses first",
+                      usage.bound_count, ipv4_prefix.to_string()));
+    }
+  }
+  const std::set<uint32_t> shard_ids = list_shard_ids(other_pools);
+  for (const auto& [id, record] : client.list_bundles()) {
+    if (count_bound_addresses(record) == 0 || shard_ids.contains(record.gateway_id())) continue;
+    throw std::runtime_error(
+        fmt::format("subscriber {} is in shard {}, which no other pool has: add a pool with as many shards first",
+                    record.name(), record.gateway_id()));
+  }
+}
+
+// `lock` keeps other commands from binding an address after the check. Does nothing if that lock or `entry` has
+// changed.
+void commit_pool_removal(LedgerClient& client, const KeyValue& entry, const IpPrefix& ipv4_prefix,
+                         const ImportLock& lock) {
+  check_pool_is_unused(client, ipv4_prefix);
+  auto record = parse_ledger_record<ledger::PoolRecord>(entry);
+  record.set_is_removed(true);
+  Transaction transaction = make_replacement(entry, record.SerializeAsString());
+  transaction.conditions.push_back(lock.make_held_condition());
+  transaction.writes.push_back({std::string(pool_removal_key), ipv4_prefix.to_string()});
+  transaction.writes.push_back(
+      make_audit_write(pool_subject, "remove pool", {"ipv4_prefix=" + ipv4_prefix.to_string()}, client.create_stamp()));
+  client.commit_transactions({transaction});
+}
+
+std::optional<KeyValue> find_pool_entry(LedgerClient& client, const IpPrefix& ipv4_prefix) {
+  for (const KeyValue& entry : client.read_prefix(std::string(pool_prefix))) {
+    const auto record = parse_ledger_record<ledger::PoolRecord>(entry);
+    if (!record.is_removed() && IpPrefix::parse(record.ipv4_prefix()) == ipv4_prefix) return entry;
+  }
+  return std::nullopt;
 }
 
 // Only a pool that a restore has lost has subscribers already. They keep their shards, and no gateway serves a shard
@@ -50,11 +106,7 @@ std::optional<size_t> check_new_pool(LedgerClient& client, const Pool& pool) {
 void check_subscriber_shards(LedgerClient& client, const Pool& new_pool) {
   std::vector<Pool> pools = read_pools(client);
   pools.push_back(new_pool);
-  // 0 stands for no shard.
-  std::set<uint32_t> shard_ids{0};
-  for (const Pool& pool : pools) {
-    for (const PoolBlock& block : list_blocks(pool)) shard_ids.insert(to_underlying(block.shard_id));
-  }
+  const std::set<uint32_t> shard_ids = list_shard_ids(pools);
   const PoolBlock addresses{.ipv4_prefix = new_pool.ipv4_prefix};
   std::set<IpAddress> reserved_addresses;
   for (const PoolBlock& block : list_blocks(new_pool))
@@ -151,6 +203,36 @@ void add_pool(LedgerClient& client, const Pool& pool) {
   }
 }
 
+void remove_pool(LedgerClient& client, const IpPrefix& ipv4_prefix) {
+  std::optional<KeyValue> entry = find_pool_entry(client, ipv4_prefix);
+  if (!entry) throw std::runtime_error(fmt::format("no pool has the IPv4 prefix {}", ipv4_prefix.to_string()));
+  // A refusal then leaves no lock behind.
+  check_pool_is_unused(client, ipv4_prefix);
+  for (; entry; entry = find_pool_entry(client, ipv4_prefix)) {
+    ImportLock lock(client);
+    lock.acquire_lock();
+    commit_pool_removal(client, *entry, ipv4_prefix, lock);
+    lock.release_lock();
+  }
+}
+
+std::optional<IpPrefix> find_unrouted_prefix(const Pool& pool, const std::vector<IpPrefix>& subscriber_prefixes) {
+  for (const PoolBlock& block : list_blocks(pool)) {
+    if (!is_routed(block.ipv4_prefix, subscriber_prefixes)) return pool.ipv4_prefix;
+    if (block.ipv6_prefix && !is_routed(*block.ipv6_prefix, subscriber_prefixes)) return pool.ipv6_prefix;
+  }
+  return std::nullopt;
+}
+
+std::optional<ledger::GatewayRecord> find_smallest_gateway(const std::map<GatewayId, ledger::GatewayRecord>& gateways) {
+  std::optional<ledger::GatewayRecord> smallest;
+  for (const auto& [id, record] : gateways) {
+    if (record.max_subscribers() != 0 && (!smallest || record.max_subscribers() < smallest->max_subscribers()))
+      smallest = record;
+  }
+  return smallest;
+}
+
 std::vector<PoolUsage> list_pools(LedgerClient& client) {
   AddressAllocator allocator(client);
   allocator.load_all_bindings();
@@ -161,6 +243,7 @@ std::vector<Pool> read_pools(LedgerClient& client) {
   std::vector<Pool> pools;
   for (const KeyValue& entry : client.read_prefix(std::string(pool_prefix))) {
     const auto record = parse_ledger_record<ledger::PoolRecord>(entry);
+    if (record.is_removed()) continue;
     validate_pool(pools.emplace_back(Pool{IpPrefix::parse(record.ipv4_prefix()).value_or(IpPrefix{}),
                                           IpPrefix::parse(record.ipv6_prefix()),
                                           static_cast<GatewayId>(record.gateway_id()), record.shard_count()}));
@@ -172,6 +255,7 @@ std::vector<Pool> read_pools(LedgerClient& client) {
 uint64_t sum_pool_capacities(LedgerClient& client) {
   uint64_t capacity = 0;
   for (const Pool& pool : read_pools(client)) {
+    if (find_unrouted_prefix(pool, client.subscriber_prefixes)) continue;
     for (const PoolBlock& block : list_blocks(pool)) capacity += get_capacity(block);
   }
   return capacity;

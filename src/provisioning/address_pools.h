@@ -42,8 +42,15 @@ ledger::PoolRecord make_pool_record(const Pool& pool);
 uint32_t choose_shard_count(const Pool& pool);
 // Throws std::invalid_argument unless `pool` keeps the limits above.
 void validate_pool(const Pool& pool);
-// Does nothing if the same pool exists. Rejects any other overlap with a pool, a routed prefix or GroupPrefixes.
+// Does nothing if the same pool exists. Rejects any other overlap with a pool, a routed prefix or GroupPrefixes, and a
+// pool that is not routed.
 void add_pool(LedgerClient& client, const Pool& pool);
+// Throws std::runtime_error if a subscriber has an address of the pool, or is in a shard that no other pool has.
+void remove_pool(LedgerClient& client, const IpPrefix& ipv4_prefix);
+// Returns a prefix of `pool` that has a block outside `subscriber_prefixes`.
+std::optional<IpPrefix> find_unrouted_prefix(const Pool& pool, const std::vector<IpPrefix>& subscriber_prefixes);
+// Returns the gateway with the lowest max_subscribers.
+std::optional<ledger::GatewayRecord> find_smallest_gateway(const std::map<GatewayId, ledger::GatewayRecord>& gateways);
 std::vector<PoolUsage> list_pools(LedgerClient& client);
 // Unlike list_pools(), these two read no binding.
 std::vector<Pool> read_pools(LedgerClient& client);

@@ -44,7 +44,7 @@ std::vector<IpPrefix> list_subscriber_prefixes(const SubscriberAddresses& addres
 
 }  // namespace
 
-GroupPrefixes::GroupPrefixes(LedgerClient& client) {
+GroupPrefixes::GroupPrefixes(LedgerClient& client) : subscriber_prefixes_(client.subscriber_prefixes) {
   for (const IpPrefix& prefix : list_own_prefixes(client)) {
     add_prefix(prefix, prefix == make_host_prefix(prefix.address)
                            ? "contains the group's own address " + prefix.address.to_string()
@@ -54,13 +54,19 @@ GroupPrefixes::GroupPrefixes(LedgerClient& client) {
     add_prefix(IpPrefix::parse(text).value(), fmt::format("overlaps {}, which has no routable unicast address", text));
 }
 
-bool GroupPrefixes::has_overlap(const SubscriberAddresses& addresses) const {
-  return std::ranges::any_of(list_subscriber_prefixes(addresses),
-                             [this](const IpPrefix& prefix) { return find_overlap(prefix) != nullptr; });
+bool GroupPrefixes::is_usable(const SubscriberAddresses& addresses) const {
+  return std::ranges::all_of(list_subscriber_prefixes(addresses), [this](const IpPrefix& prefix) {
+    return find_overlap(prefix) == nullptr && is_routed(prefix, subscriber_prefixes_);
+  });
 }
 
-void GroupPrefixes::reject_overlap(const SubscriberAddresses& addresses) const {
-  for (const IpPrefix& prefix : list_subscriber_prefixes(addresses)) reject_overlap(prefix);
+void GroupPrefixes::reject_unusable(const SubscriberAddresses& addresses) const {
+  for (const IpPrefix& prefix : list_subscriber_prefixes(addresses)) reject_unusable(prefix);
+}
+
+void GroupPrefixes::reject_unusable(const IpPrefix& prefix) const {
+  reject_overlap(prefix);
+  if (!is_routed(prefix, subscriber_prefixes_)) throw std::invalid_argument(describe_unrouted_prefix(prefix));
 }
 
 void GroupPrefixes::reject_overlap(const IpPrefix& prefix) const {
@@ -78,6 +84,21 @@ const GroupPrefixes::Entry* GroupPrefixes::find_overlap(const IpPrefix& prefix) 
   const PrefixRange range(prefix);
   const auto entry = std::ranges::find_if(entries_, [&](const Entry& other) { return other.range.overlaps(range); });
   return entry == entries_.end() ? nullptr : &*entry;
+}
+
+bool is_routed(const IpPrefix& prefix, const std::vector<IpPrefix>& subscriber_prefixes) {
+  const auto covers_prefix = [&](const IpPrefix& outer) {
+    return outer.address.is_ipv4() == prefix.address.is_ipv4() && outer.length <= prefix.length &&
+           truncate_prefix(prefix, outer.length) == outer;
+  };
+  return subscriber_prefixes.empty() || std::ranges::any_of(subscriber_prefixes, covers_prefix);
+}
+
+std::string describe_unrouted_prefix(const IpPrefix& prefix) {
+  return fmt::format(
+      "{} is outside subscriber_prefixes, so the routers would not route it: correct it, or add it to the plan and "
+      "install the files of `stackbondctl init`",
+      prefix.to_string());
 }
 
 void add_endpoint_prefix(const std::string& endpoint, std::vector<IpPrefix>& prefixes) {

@@ -8,15 +8,17 @@
 
 namespace stackbond {
 
-// The addresses that no subscriber may get, because the group needs them or no host can have them.
+// The addresses that no subscriber may get, because the group needs them, no host can have them or the core does not
+// route them.
 class GroupPrefixes {
  public:
   // Combines LedgerClient::group_prefixes with what the servers and the gateways have registered.
   explicit GroupPrefixes(LedgerClient& client);
 
-  [[nodiscard]] bool has_overlap(const SubscriberAddresses& addresses) const;
-  // Both throw std::invalid_argument, which names the overlap.
-  void reject_overlap(const SubscriberAddresses& addresses) const;
+  [[nodiscard]] bool is_usable(const SubscriberAddresses& addresses) const;
+  // These throw std::invalid_argument, which names the cause. The first two include the third.
+  void reject_unusable(const SubscriberAddresses& addresses) const;
+  void reject_unusable(const IpPrefix& prefix) const;
   void reject_overlap(const IpPrefix& prefix) const;
 
  private:
@@ -30,7 +32,13 @@ class GroupPrefixes {
   [[nodiscard]] const Entry* find_overlap(const IpPrefix& prefix) const;
 
   std::vector<Entry> entries_;
+  std::vector<IpPrefix> subscriber_prefixes_;
 };
+
+// Returns whether the routers accept a route for `prefix`; see LedgerClient::subscriber_prefixes.
+bool is_routed(const IpPrefix& prefix, const std::vector<IpPrefix>& subscriber_prefixes);
+// Returns the error message for a prefix that is not routed.
+std::string describe_unrouted_prefix(const IpPrefix& prefix);
 
 // Appends the address of "ADDRESS:PORT". A DNS name or an empty text adds nothing.
 void add_endpoint_prefix(const std::string& endpoint, std::vector<IpPrefix>& prefixes);

@@ -9,6 +9,8 @@ namespace stackbond {
 
 Transaction::Condition ImportLock::make_free_condition() { return {std::string(import_lock_key), 0}; }
 
+Transaction::Condition ImportLock::make_held_condition() const { return {std::string(import_lock_key), revision_}; }
+
 void ImportLock::wait_until_free(LedgerClient& client) {
   constexpr Duration renewal_timeout = 10s;
   Revision revision = 0;

@@ -16,6 +16,8 @@ class ImportLock {
   static void wait_until_free(LedgerClient& client);
 
   [[nodiscard]] bool is_held() const { return revision_ != 0; }
+  // Returns the condition that this process has held the lock since its latest renewal.
+  [[nodiscard]] Transaction::Condition make_held_condition() const;
   void acquire_lock();
   // These do nothing unless the lock is held. A renewal ends that state if another process has deleted the lock.
   void renew_lock();

@@ -70,6 +70,8 @@ class LedgerClient {
   std::function<ChangeStamp()> create_stamp = create_change_stamp;
   // The group's own addresses that this process knows from its configuration; see GroupPrefixes.
   std::vector<IpPrefix> group_prefixes;
+  // What the routers accept from the gateways. If it is empty, every prefix counts as routed.
+  std::vector<IpPrefix> subscriber_prefixes;
 
  private:
   Store& store_;

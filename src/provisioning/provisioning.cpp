@@ -97,6 +97,8 @@ struct Task {
   BundleId reserved_id{};
   // The bindings whose keys the transaction creates.
   std::vector<std::string> new_bindings;
+  // Set if `new_bindings` is not empty; see AddressAllocator::make_pool_condition().
+  std::optional<Transaction::Condition> pool_condition;
   // See ChangeResult::errors.
   std::string error;
 
@@ -209,6 +211,7 @@ std::optional<AddressAllocator> plan_records(LedgerClient& client, std::vector<T
   // Only now is it known which addresses are left.
   for (Task& task : tasks) {
     if (allocator) run_step(task, [&] { task.make_editor().apply_other_bindings(*allocator); });
+    task.pool_condition = task.new_bindings.empty() ? std::nullopt : std::optional(allocator->make_pool_condition());
     if (task.changes_record()) clear_outdated_origins(task.result->record);
   }
   errors.throw_if_any<std::runtime_error>();
@@ -237,6 +240,7 @@ std::optional<Transaction> make_transaction(const Task& task, const Transaction:
   add_write(transaction, make_bundle_key(task.result->id), task.stored.bundle_revision, std::move(value));
   transaction.writes.push_back(make_notice(task.result->id, task.result->record));
   add_history(transaction, *task.result, task.stored.subscriber.record, stamp);
+  if (task.pool_condition) transaction.conditions.push_back(*task.pool_condition);
   if (task.needs_route_lock()) transaction.conditions.push_back(route_lock);
   if (!import_lock.is_held() && task.may_invalidate_import())
     transaction.conditions.push_back(ImportLock::make_free_condition());

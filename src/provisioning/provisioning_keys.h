@@ -18,6 +18,8 @@ inline constexpr std::string_view last_id_key = "/stackbond/v1/provisioning/last
 inline constexpr std::string_view route_lock_key = "/stackbond/v1/provisioning/route_lock";
 // Exists while an import writes; see ImportLock.
 inline constexpr std::string_view import_lock_key = "/stackbond/v1/provisioning/import_lock";
+// Only its revision matters; see AddressAllocator::make_pool_condition().
+inline constexpr std::string_view pool_removal_key = "/stackbond/v1/provisioning/pool_removal";
 // Holds AllocationCursors. Without it, the next binding reads all others.
 inline constexpr std::string_view allocation_cursors_key = "/stackbond/v1/provisioning/cursors";
 // Followed by a name. Each holds a subscriber's identifier in decimal.

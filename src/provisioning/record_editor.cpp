@@ -83,7 +83,7 @@ void RecordEditor::apply_fixed_address(AddressAllocator& allocator) {
         "the address {} belongs to gateway {}, and subscriber {} to shard {}; remove it and add it again to move it",
         text, to_underlying(binding.shard_id), change_.name, record_.gateway_id()));
   }
-  allocator.get_group_prefixes().reject_overlap(binding.addresses);
+  allocator.get_group_prefixes().reject_unusable(binding.addresses);
   if (!take_from_quarantine(text)) {
     allocator.reserve_address(*change_.ipv4_address, change_.name);
     new_bindings_.push_back(text);
@@ -119,7 +119,7 @@ void RecordEditor::apply_routed_prefixes(AddressAllocator& allocator) {
   for (const std::string& text : current) {
     if (std::ranges::count(previous, text) > 0) continue;
     const IpPrefix prefix = parse_prefix(text);
-    allocator.get_group_prefixes().reject_overlap(prefix);
+    allocator.get_group_prefixes().reject_unusable(prefix);
     if (take_from_quarantine(text)) continue;
     allocator.reserve_route(prefix, id_, change_.name);
     new_bindings_.push_back(text);

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "gateway/daemon/core_maps.h"
 #include "lab/deployment/process.h"
+#include "ledger/shard_layout.h"
 #include "net/native_address.h"
 #include "net/socket_calls.h"
 #include "net/udp_sender.h"
@@ -128,7 +129,8 @@ TEST_P(RoutedPortTest, SteersEachDestinationToItsThreadUntilItIsRemoved) {
 TEST_P(RoutedPortTest, TellsApartAddressesThatPreferTheSameSlot) {
   const uint32_t first_address = parse_address("100.64.0.2:7").address.to_ipv4();
   uint32_t address = first_address + 1;
-  while (get_address_slot_index(address) != get_address_slot_index(first_address)) ++address;
+  constexpr uint32_t slot_count = default_gateway_bundle_count + 1;
+  while (get_address_slot_index(address, slot_count) != get_address_slot_index(first_address, slot_count)) ++address;
   const IpPrefix prefix{IpAddress::from_ipv4(address), 32};
   // Both hosts route it like the pool.
   for (const lab::NetworkNamespace* host : {&router_, &gateway_}) {

@@ -379,6 +379,81 @@ TEST_F(Provisioning, ReleasesAndAvoidsTheAddressesOfAHostThatJoinsLater) {
   }
 }
 
+TEST_F(Provisioning, RefusesWhatTheRoutersWouldNotRoute) {
+  add_pool(client_, make_pool("100.46.0.0/24"));
+  client_.subscriber_prefixes = parse_prefix_list("100.64.0.0/17 100.64.128.0/17 203.0.113.0/24 2001:db8::/32");
+  const auto is_unrouted = [](const char* text) {
+    return HasSubstr(text + std::string(" is outside subscriber_prefixes"));
+  };
+  EXPECT_THAT([&] { add_pool(client_, make_pool("100.65.0.0/24")); },
+              ThrowsMessage<std::invalid_argument>(is_unrouted("100.65.0.0/24")));
+  EXPECT_THAT([&] { add_pool(client_, make_pool("100.64.0.0/24", 1, "2001:db9::/48")); },
+              ThrowsMessage<std::invalid_argument>(is_unrouted("2001:db9::/48")));
+  // One shard announces the whole pool, and two announce its halves.
+  EXPECT_THROW(add_pool(client_, make_pool("100.64.0.0/16")), std::invalid_argument);
+  add_pool(client_, {.ipv4_prefix = parse_prefix("100.64.0.0/16"), .shard_count = 2});
+  EXPECT_THAT(add_names({"a", "b", "c"}), testing::Each(HasSubstr(" 100.64.")));
+  for (const char* text : {"198.18.5.0/29", "203.0.112.0/23", "2001:db9::/56"}) {
+    EXPECT_THAT([&] { apply_changes(client_, {{.name = "a", .routed_prefixes = parse_prefix_list(text)}}); },
+                ThrowsMessage<std::runtime_error>(is_unrouted(text)));
+  }
+  EXPECT_THAT([&] { apply_changes(client_, {{.name = "a", .ipv4_address = 0x642e0005}}); },
+              ThrowsMessage<std::runtime_error>(is_unrouted("100.46.0.5/32")));
+  EXPECT_NO_THROW(apply_changes(client_, {{.name = "a", .routed_prefixes = parse_prefix_list("203.0.113.0/24")}}));
+}
+
+TEST_F(Provisioning, RemovesOnlyAnUnusedPool) {
+  add_pool(client_, make_pool("10.0.0.0/24", 1));
+  add_names({"a"});
+  add_pool(client_, make_pool("10.1.0.0/24", 2));
+  EXPECT_THAT([&] { remove_pool(client_, parse_prefix("10.0.0.0/24")); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("1 addresses of 10.0.0.0/24 are bound")));
+  remove_pool(client_, parse_prefix("10.1.0.0/24"));
+  EXPECT_THAT([&] { remove_pool(client_, parse_prefix("10.1.0.0/24")); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("no pool has")));
+  EXPECT_THAT(add_names({"b"}), ElementsAre("2 10.0.0.3 1"));
+  add_pool(client_, make_pool("10.1.0.0/25", 3));
+  EXPECT_THAT(read_pools(client_), ElementsAre(make_pool("10.0.0.0/24", 1), make_pool("10.1.0.0/25", 3)));
+}
+
+TEST_F(Provisioning, BindsNoAddressOfAPoolThatIsRemovedMeanwhile) {
+  // The removal comes after each step of the addition in turn.
+  for (int removal_step = 0, step = 1; removal_step < step; ++removal_step) {
+    MemoryStore store;
+    LedgerClient remover(store, [&](const std::function<bool()>&) { store.run_callbacks(); });
+    add_pool(remover, make_pool("10.0.0.0/24"));
+    step = 0;
+    LedgerClient adder(store, [&](const std::function<bool()>&) {
+      store.run_callbacks();
+      if (step++ != removal_step) return;
+      try {
+        remove_pool(remover, parse_prefix("10.0.0.0/24"));
+      } catch (const std::runtime_error& error) {
+        EXPECT_THAT(error.what(), HasSubstr("are bound"));
+      }
+    });
+    const bool is_bound = add_subscribers(adder, {{"a", Key{1}}}).front().record.ipv4_address() != 0;
+    EXPECT_EQ(read_pools(remover).size(), is_bound ? 1 : 0) << removal_step;
+  }
+}
+
+TEST_F(Provisioning, RefusesMoreSubscribersThanAGatewayHasRoomFor) {
+  add_pool(client_, make_pool("10.0.0.0/24"));
+  for (const uint16_t id : {1, 2}) {
+    ledger::GatewayRecord gateway;
+    gateway.set_name(fmt::format("gateway-{}", id));
+    gateway.set_max_subscribers(5 - id);
+    store_.write_key(make_gateway_key(GatewayId{id}), gateway.SerializeAsString());
+  }
+  add_names({"a", "b"});
+  EXPECT_THAT(
+      [&] {
+        add_names({"c", "d"});
+      },
+      ThrowsMessage<std::runtime_error>(HasSubstr("gateway-2 has room for 3 subscribers")));
+  EXPECT_THAT(add_names({"c"}), ElementsAre("3 10.0.0.4 1"));
+}
+
 TEST_F(Provisioning, RejectsInvalidNames) {
   for (const std::string& name :
        std::vector<std::string>{"", "-a", "a/b", "a b", "a\n", {'a', '\0'}, "\xc3\xa9", std::string(65, 'a')}) {

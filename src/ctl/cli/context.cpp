@@ -5,6 +5,18 @@
 #include "provisioning/group_prefixes.h"
 
 namespace stackbond::ctl {
+namespace {
+
+std::vector<IpPrefix> read_optional_prefixes(const ConfigValue& root, const char* key) {
+  constexpr size_t max_prefix_count = 65536;
+  std::vector<IpPrefix> prefixes;
+  if (const auto array = root.find(key)) {
+    for (const ConfigValue& value : array->to_array(0, max_prefix_count)) prefixes.push_back(read_route_prefix(value));
+  }
+  return prefixes;
+}
+
+}  // namespace
 
 Config read_config(const std::filesystem::path& path) {
   const ConfigFile file(path);
@@ -20,11 +32,8 @@ Config read_config(const std::filesystem::path& path) {
       url->throw_error(error.what());
     }
   }
-  if (const auto prefixes = root.find("group_prefixes")) {
-    constexpr size_t max_group_prefix_count = 65536;
-    for (const ConfigValue& value : prefixes->to_array(0, max_group_prefix_count))
-      config.group_prefixes.push_back(read_route_prefix(value));
-  }
+  config.group_prefixes = read_optional_prefixes(root, "group_prefixes");
+  config.subscriber_prefixes = read_optional_prefixes(root, "subscriber_prefixes");
   if (const auto agent = root.find("agent")) {
     config.agent_server = agent->get("server").to_host_and_port();
     const ConfigValue public_key = agent->get("group_public_key");
@@ -52,6 +61,7 @@ Context::Context(const Config& config, Duration ledger_timeout, Duration process
       ledger_options(config.ledger),
       store(config.ledger),
       ledger(store, ledger_timeout) {
+  ledger.subscriber_prefixes = config.subscriber_prefixes;
   ledger.group_prefixes = config.group_prefixes;
   for (const std::string& endpoint : config.ledger.endpoints) add_endpoint_prefix(endpoint, ledger.group_prefixes);
   if (agent_server) add_endpoint_prefix(agent_server->to_string(), ledger.group_prefixes);

@@ -24,6 +24,7 @@ struct Config {
   std::optional<Key> group_public_key;
   // No subscriber may get these, nor the addresses above.
   std::vector<IpPrefix> group_prefixes;
+  std::vector<IpPrefix> subscriber_prefixes;
   // Has the history of the channels.
   PrometheusClient prometheus{"http://127.0.0.1:9090"};
 };

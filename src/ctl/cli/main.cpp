@@ -157,6 +157,10 @@ class CommandLine {
     add->add_option("--gateway", gateway_id_, "Keep the pool whole, at the gateway with this id while it runs")
         ->check(CLI::Range(1, 65535))
         ->excludes("--shards");
+    add_command(group, "remove", "Remove a pool that has no subscriber",
+                [this] { return run_pool_remove(connect_to_group().ledger, ipv4_prefix_); })
+        ->add_option("PREFIX", ipv4_prefix_, "The pool's IPv4 prefix")
+        ->required();
     add_command(group, "list", "List the pools", [this] { return run_pool_list(connect_to_group().ledger); });
   }
 

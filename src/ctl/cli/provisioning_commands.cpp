@@ -58,6 +58,11 @@ Report run_pool_add(Context& context, const Pool& pool) {
   return report;
 }
 
+Report run_pool_remove(LedgerClient& client, const std::string& ipv4_prefix) {
+  remove_pool(client, parse_prefix(ipv4_prefix));
+  return run_pool_list(client);
+}
+
 Report run_pool_list(LedgerClient& client) {
   Json rows = Json::array();
   for (const auto& [pool, bound_count, capacity] : list_pools(client)) {

@@ -26,6 +26,7 @@ void warn_of_unknown_gateways(LedgerClient& client, const std::map<GatewayId, le
 Report run_key_generate(const std::filesystem::path& path);
 Report run_key_public(const std::filesystem::path& path);
 Report run_pool_add(Context& context, const Pool& pool);
+Report run_pool_remove(LedgerClient& client, const std::string& ipv4_prefix);
 Report run_pool_list(LedgerClient& client);
 Report run_server_remove(LedgerClient& client, const std::string& name);
 

@@ -1,5 +1,6 @@
 #include "ctl/setup/group_files.h"
 
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "ctl/setup/certificates.h"
 #include "ctl/setup/group_ports.h"
 #include "ctl/setup/routing_files.h"
+#include "ledger/shard_layout.h"
 #include "net/files.h"
 
 namespace stackbond {
@@ -107,6 +109,17 @@ std::string format_core_port(const GroupPlan& plan, const HostPlan& host) {
   return fmt::format("kind = \"ip\"\nrouters = {}\n", format_string_array(host.links, format_router));
 }
 
+// Each subscriber has one IPv4 address of subscriber_prefixes.
+std::string format_max_subscribers(const GroupPlan& plan) {
+  uint64_t address_count = 0;
+  for (const IpPrefix& prefix : plan.subscriber_prefixes) {
+    if (prefix.address.is_ipv4()) address_count += count_pool_addresses(prefix, std::nullopt);
+  }
+  if (address_count <= default_gateway_bundle_count + 1 || absl::StrContains(plan.gateway_settings, "max_subscribers"))
+    return "";
+  return fmt::format("max_subscribers = {}\n", std::min<uint64_t>(address_count - 1, max_gateway_bundle_count));
+}
+
 std::string format_gateway_config(const GroupPlan& plan, const HostPlan& host) {
   const std::string private_prefixes =
       plan.private_prefixes.empty()
@@ -117,13 +130,14 @@ name = "{}{}"
 host = "{}"
 group_key_file = "group.key"
 trunk_address = "{}"
-{}{}{}
+{}{}{}{}
 [core_port]
 {}
 {})",
                      host.id, host.name, host.is_server ? "-gateway" : "", host.name, format_address(host, trunk_port),
-                     private_prefixes, format_announcement(plan, "sbgateway0"), plan.gateway_settings,
-                     format_core_port(plan, host), format_monitoring_table(host, gateway_monitoring_port));
+                     private_prefixes, format_announcement(plan, "sbgateway0"), format_max_subscribers(plan),
+                     plan.gateway_settings, format_core_port(plan, host),
+                     format_monitoring_table(host, gateway_monitoring_port));
 }
 
 // The device and its routes end with the gateway. The blackhole routes then keep packets from returning to the router.
@@ -156,12 +170,14 @@ std::vector<IpPrefix> list_planned_prefixes(const GroupPlan& plan) {
 std::string format_ctl_config(const GroupPlan& plan, const Key& identity_key) {
   return fmt::format(R"(group_key_file = "group.key"
 group_prefixes = {}
+subscriber_prefixes = {}
 
 [agent]
 server = "{}"
 group_public_key = "{}"
 )",
                      format_string_array(list_planned_prefixes(plan), &IpPrefix::to_string),
+                     format_string_array(plan.subscriber_prefixes, &IpPrefix::to_string),
                      plan.published_address.to_string(),
                      encode_key(KeyPair::from_private_key(identity_key).public_key));
 }

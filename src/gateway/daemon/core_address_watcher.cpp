@@ -24,11 +24,26 @@ CoreAddressWatcher::CoreAddressWatcher(CorePortSet& ports, Store& store) : ports
   watch_records<ledger::GatewayRecord>(store, gateway_prefix, [this](const ledger::GatewayRecord& record) {
     add_group_address(record.trunk_address());
   });
-  watch_records<ledger::PoolRecord>(store, pool_prefix, [this](const ledger::PoolRecord& record) {
-    for (const std::string& text : {record.ipv4_prefix(), record.ipv6_prefix()}) {
-      if (const auto prefix = IpPrefix::parse(text)) ports_.add_pool(*prefix);
+  store.start_watch(std::string(pool_prefix), [this](const WatchUpdate& update) { apply_pool_update(update); });
+}
+
+// A removed pool keeps its key, and a later pool can have the same prefix.
+void CoreAddressWatcher::apply_pool_update(const WatchUpdate& update) {
+  for (const KeyValue& entry : update.entries) {
+    ledger::PoolRecord record;
+    if (!record.ParseFromString(entry.value)) continue;
+    const std::vector<IpPrefix> previous_prefixes = std::exchange(pool_prefixes_[entry.key], {});
+    if (record.is_removed()) {
+      for (const IpPrefix& prefix : previous_prefixes) ports_.remove_pool(prefix);
+      continue;
     }
-  });
+    for (const std::string& text : {record.ipv4_prefix(), record.ipv6_prefix()}) {
+      if (const auto prefix = IpPrefix::parse(text)) pool_prefixes_[entry.key].push_back(*prefix);
+    }
+  }
+  for (const auto& [key, prefixes] : pool_prefixes_) {
+    for (const IpPrefix& prefix : prefixes) ports_.add_pool(prefix);
+  }
 }
 
 void CoreAddressWatcher::add_group_address(const std::string& socket_address) {

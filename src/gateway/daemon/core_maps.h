@@ -8,9 +8,8 @@
 
 enum {
   max_core_thread_count = 64,
-  // Slot 0 is not a bundle's: it stands for the pools' unassigned addresses.
-  core_slot_count = 1 << 19,
-  max_core_prefix_count = 1 << 18,
+  // The number of slots is a power of two. Slot 0 is not a bundle's: it stands for the pools' unassigned addresses.
+  max_core_slot_count = 1 << 22,
   max_core_reserved_count = 1 << 16,
   core_probe_port = 4707,
 };
@@ -39,8 +38,9 @@ struct __attribute__((aligned(64))) core_slot {
 };
 
 // Neighbouring addresses get neighbouring slots. `address` is in host byte order.
-static inline __attribute__((always_inline)) __u32 get_address_slot_index(__u32 address) {
-  return (address + ((address >> 10) * 0x9e3779b1U >> 13)) % core_slot_count;
+static inline __attribute__((always_inline)) __u32 get_address_slot_index(__u32 address, __u32 slot_count) {
+  const __u32 block_hash = (address >> 10) * 0x9e3779b1U;
+  return (address + (__u32)((__u64)block_hash * slot_count >> 32)) & (slot_count - 1);
 }
 
 // A Geneve datagram's transmit time is its deadline divided by this. It is thus in the past, and no qdisc waits for it.
@@ -63,7 +63,7 @@ struct core_thread {
   __u64 rejected_count;
   __u64 has_drops;
   // One bit for each slot whose counts may not be 0.
-  __u64 dropping_slots[core_slot_count / 64 + 6];
+  __u64 dropping_slots[max_core_slot_count / 64 + 6];
 };
 
 // Precedes each IP packet in a ring.

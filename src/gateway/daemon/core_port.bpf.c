@@ -42,6 +42,7 @@ enum { outer_ecn_mask = 3, flag_lookup_only = 4, flag_may_lack_checksum = 8 };
 // The gateway sets these before it loads the programs.
 const volatile __u32 thread_count = 1;
 const volatile __u32 ring_size = 0;
+const volatile __u32 slot_count = 1;
 // Thread I has the token first_probe_token + I.
 const volatile __u64 first_probe_token = 0;
 // An IPv4 address is in the first word.
@@ -69,7 +70,6 @@ struct {
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __uint(map_flags, BPF_F_MMAPABLE);
-  __uint(max_entries, core_slot_count);
   __type(key, __u32);
   __type(value, struct core_slot);
 } slots SEC(".maps");
@@ -78,16 +78,15 @@ struct {
 struct {
   __uint(type, BPF_MAP_TYPE_HASH);
   __uint(map_flags, BPF_F_NO_PREALLOC);
-  __uint(max_entries, 2 * core_slot_count);
   __type(key, __be64);
   __type(value, __u32);
 } addresses SEC(".maps");
 
-// The slot of each shorter prefix: routed prefixes, and the pools with slot 0.
+// The slot of each shorter prefix: routed prefixes, and the pools with slot 0. It also has what `addresses` has no room
+// for.
 struct {
   __uint(type, BPF_MAP_TYPE_LPM_TRIE);
   __uint(map_flags, BPF_F_NO_PREALLOC);
-  __uint(max_entries, max_core_prefix_count);
   __uint(key_size, sizeof(struct prefix_key));
   __uint(value_size, sizeof(__u32));
 } prefixes SEC(".maps");
@@ -137,7 +136,7 @@ static __always_inline void count_drops(__u32 slot_index, struct core_slot* slot
   __sync_fetch_and_add(&slot->drop_counts, (__u64)overflow_count << 32 | flood_count);
   __u64 word_index = slot_index / 64;
   barrier_var(word_index);
-  if (!thread || word_index >= core_slot_count / 64) return;
+  if (!thread || word_index >= max_core_slot_count / 64) return;
   const __u64 bit = 1ULL << slot_index % 64;
   if (*(volatile __u64*)&thread->dropping_slots[word_index] & bit) return;
   __sync_fetch_and_or(&thread->dropping_slots[word_index], bit);
@@ -197,7 +196,7 @@ static const __u64 no_slot_index = 1ULL << 32;
 
 static __always_inline __u64 find_slot_index(const struct prefix_key* key) {
   const __u64 address = bpf_be64_to_cpu(key->address);
-  const __u32 slot_index = get_address_slot_index(address);
+  const __u32 slot_index = get_address_slot_index(address, slot_count);
   const struct core_slot* slot = find_element(&slots, slot_index);
   if (slot && slot->ipv4_address != 0 && address == (ipv4_key_prefix | slot->ipv4_address)) return slot_index;
   const __u32* entry = bpf_map_lookup_elem(&addresses, &key->address);

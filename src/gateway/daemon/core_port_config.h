@@ -31,6 +31,8 @@ struct CorePortConfig {
   std::vector<std::string> private_hosts;
   // For each thread: 200 ms at 4 Gbit/s.
   uint32_t ring_size = 128 << 20;
+  // See ledger::GatewayRecord::max_subscribers.
+  uint32_t max_bundle_count = 0;
 };
 
 }  // namespace stackbond

@@ -51,7 +51,7 @@ IpAddress get_geneve_peer(const CorePortConfig& config) {
 
 struct CorePortSet::State {
   State(const CorePortConfig& config, size_t thread_count)
-      : programs(thread_count, config.ring_size, get_geneve_peer(config)),
+      : programs(thread_count, config.ring_size, config.max_bundle_count, get_geneve_peer(config)),
         destinations(programs, thread_count),
         link(std::visit([&](const auto& value) { return open_core_link(value, programs, thread_count); },
                         config.link)) {}
@@ -322,6 +322,8 @@ CorePortSet::~CorePortSet() = default;
 CoreInterface& CorePortSet::get_port(size_t thread_index) { return *state_->ports.at(thread_index); }
 
 void CorePortSet::add_pool(const IpPrefix& prefix) { state_->destinations.add_pool(prefix); }
+
+void CorePortSet::remove_pool(const IpPrefix& prefix) { state_->destinations.remove_pool(prefix); }
 
 void CorePortSet::add_group_addresses(std::span<const IpAddress> addresses) {
   state_->update_policy(

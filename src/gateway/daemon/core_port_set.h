@@ -21,6 +21,7 @@ class CorePortSet {
 
   // The host does not receive the packets for a pool, even for an address that no bundle has, unless it is reserved.
   void add_pool(const IpPrefix& prefix);
+  void remove_pool(const IpPrefix& prefix);
   // A host may keep its ports open after it has left the group, so no address is removed.
   void add_group_addresses(std::span<const IpAddress> addresses);
   void add_published_address(const IpAddress& address);

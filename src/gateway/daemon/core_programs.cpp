@@ -6,9 +6,11 @@
 #include <sys/socket.h>
 
 #include <atomic>
+#include <bit>
 #include <fstream>
 
 #include "crypto/keys.h"
+#include "ledger/shard_layout.h"
 #include "wire/path_probe.h"
 
 namespace stackbond {
@@ -16,6 +18,15 @@ namespace {
 
 static_assert(core_probe_port == path_probe_port);
 static_assert(sizeof(core_thread) % 64 == 0 && sizeof(core_slot) == 64 && sizeof(ring_record) == 8);
+
+static_assert(max_core_slot_count == max_gateway_bundle_count + 1);
+
+// A table that is mostly free lets nearly every IPv4 address have the slot that it prefers.
+constexpr uint32_t min_slot_count = default_gateway_bundle_count + 1;
+// An IPv4 address and an IPv6 /64.
+constexpr uint32_t addresses_per_slot = 2;
+// Covers a subscriber's routed prefixes. The trie allocates only its entries.
+constexpr uint32_t prefixes_per_slot = 32;
 
 prefix_key make_prefix_key(const IpPrefix& prefix) {
   const IpAddress& address = prefix.address;
@@ -40,8 +51,10 @@ uint64_t to_kernel_time(TimePoint time, std::chrono::nanoseconds clock_offset) {
 
 }  // namespace
 
-CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer)
-    : first_probe_token_(SystemRandom().generate_uint64()),
+CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, uint32_t max_bundle_count,
+                           const IpAddress& geneve_peer)
+    : slot_count_(std::bit_ceil(std::max(max_bundle_count + 1, min_slot_count))),
+      first_probe_token_(SystemRandom().generate_uint64()),
       clock_offset_(read_clock_offset()),
       object_(core_port_bpf__open(), core_port_bpf__destroy) {
   if (!object_) throw_system_error("cannot open the BPF programs");
@@ -52,6 +65,10 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddr
   }
   object_->rodata->thread_count = static_cast<uint32_t>(thread_count);
   object_->rodata->ring_size = ring_size;
+  object_->rodata->slot_count = slot_count_;
+  bpf_map__set_max_entries(object_->maps.slots, slot_count_);
+  bpf_map__set_max_entries(object_->maps.addresses, addresses_per_slot * slot_count_);
+  bpf_map__set_max_entries(object_->maps.prefixes, prefixes_per_slot * slot_count_);
   object_->rodata->first_probe_token = first_probe_token_;
   std::memcpy(object_->rodata->geneve_peer, geneve_peer.get_bytes().data(), geneve_peer.get_bytes().size());
   bpf_map__set_max_entries(object_->maps.threads, static_cast<uint32_t>(thread_count));
@@ -69,7 +86,7 @@ CorePrograms::CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddr
   }
   constexpr int protection = PROT_READ | PROT_WRITE;
   threads_ = map_bpf_memory(bpf_map__fd(object_->maps.threads), 0, thread_count * sizeof(core_thread), protection);
-  slots_ = map_bpf_memory(bpf_map__fd(object_->maps.slots), 0, core_slot_count * sizeof(core_slot), protection);
+  slots_ = map_bpf_memory(bpf_map__fd(object_->maps.slots), 0, slot_count_ * sizeof(core_slot), protection);
 }
 
 int CorePrograms::get_program_descriptor(CoreProgram program) const {
@@ -102,18 +119,16 @@ uint64_t CorePrograms::encode_transmit_time(size_t thread_index, TimePoint deadl
 bool CorePrograms::set_slot_index(const IpPrefix& prefix, uint32_t slot_index) const {
   const prefix_key key = make_prefix_key(prefix);
   const uint64_t address = key.address;
-  return (key.length == 64 ? bpf_map_update_elem(bpf_map__fd(object_->maps.addresses), &address, &slot_index, BPF_ANY)
-                           : bpf_map_update_elem(bpf_map__fd(object_->maps.prefixes), &key, &slot_index, BPF_ANY)) == 0;
+  return (key.length == 64 &&
+          bpf_map_update_elem(bpf_map__fd(object_->maps.addresses), &address, &slot_index, BPF_ANY) == 0) ||
+         bpf_map_update_elem(bpf_map__fd(object_->maps.prefixes), &key, &slot_index, BPF_ANY) == 0;
 }
 
 void CorePrograms::erase_prefix(const IpPrefix& prefix) const {
   const prefix_key key = make_prefix_key(prefix);
   const uint64_t address = key.address;
-  if (key.length == 64) {
-    bpf_map_delete_elem(bpf_map__fd(object_->maps.addresses), &address);
-  } else {
-    bpf_map_delete_elem(bpf_map__fd(object_->maps.prefixes), &key);
-  }
+  if (key.length == 64) bpf_map_delete_elem(bpf_map__fd(object_->maps.addresses), &address);
+  bpf_map_delete_elem(bpf_map__fd(object_->maps.prefixes), &key);
 }
 
 void CorePrograms::set_reserved(const IpAddress& address, bool is_reserved) const {

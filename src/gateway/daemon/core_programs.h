@@ -29,8 +29,9 @@ class CorePrograms {
  public:
   static constexpr uint32_t probe_ring_size = 2 << 20;
 
-  // `ring_size` is a power of two of at least 128 KiB. Throws std::system_error.
-  CorePrograms(size_t thread_count, uint32_t ring_size, const IpAddress& geneve_peer);
+  // `ring_size` is a power of two of at least 128 KiB. There are slots for at least `max_bundle_count` bundles. Throws
+  // std::system_error.
+  CorePrograms(size_t thread_count, uint32_t ring_size, uint32_t max_bundle_count, const IpAddress& geneve_peer);
 
   [[nodiscard]] int get_program_descriptor(CoreProgram program) const;
   [[nodiscard]] int get_ring_descriptor(size_t thread_index) const { return rings_.at(thread_index).get(); }
@@ -39,6 +40,7 @@ class CorePrograms {
   }
   [[nodiscard]] uint64_t get_probe_token(size_t thread_index) const { return first_probe_token_ + thread_index; }
   [[nodiscard]] core_thread& get_thread(size_t index) const { return static_cast<core_thread*>(threads_.get())[index]; }
+  [[nodiscard]] uint32_t get_slot_count() const { return slot_count_; }
   [[nodiscard]] core_slot& get_slot(size_t index) const { return static_cast<core_slot*>(slots_.get())[index]; }
 
   // Subjects what the socket sends to the thread's deadline, which starts in the past. Throws std::system_error.
@@ -56,6 +58,7 @@ class CorePrograms {
   void set_segmentation_interface(unsigned interface_index) const;
 
  private:
+  uint32_t slot_count_;
   uint64_t first_probe_token_;
   // What this process's time namespace adds to the kernel's monotonic clock.
   std::chrono::nanoseconds clock_offset_;

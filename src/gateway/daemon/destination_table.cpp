@@ -13,8 +13,7 @@ void set_slot_rate(core_slot& slot, uint32_t packet_rate) {
 }
 
 void log_full_table(const IpPrefix& prefix) {
-  spdlog::error("the core port drops the packets for {}: a gateway serves at most {} bundles and {} routed prefixes",
-                prefix.to_string(), core_slot_count - 1, int{max_core_prefix_count});
+  spdlog::error("the core port drops the packets for {}: its table is full; raise max_subscribers", prefix.to_string());
 }
 
 }  // namespace
@@ -29,20 +28,29 @@ void DestinationTable::add_pool(const IpPrefix& prefix) {
   }
 }
 
+void DestinationTable::remove_pool(const IpPrefix& prefix) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = slot_indexes_.find({prefix.address, prefix.length});
+  if (entry == slot_indexes_.end() || entry->second != 0) return;
+  programs_.erase_prefix(prefix);
+  slot_indexes_.erase(entry);
+}
+
 uint32_t DestinationTable::find_free_slot(const IpAddress& address) const {
   // An odd step visits every slot.
   constexpr uint32_t step = 0x4f1bd;
-  if (used_slot_count_ == core_slot_count) return 0;
-  uint32_t index =
-      get_address_slot_index(address.is_ipv4() ? address.to_ipv4() : static_cast<uint32_t>(address.get_word(0)));
-  while (index == 0 || programs_.get_slot(index).bundle_id != 0) index = (index + step) % core_slot_count;
+  const uint32_t slot_count = programs_.get_slot_count();
+  if (used_slot_count_ == slot_count) return 0;
+  uint32_t index = get_address_slot_index(
+      address.is_ipv4() ? address.to_ipv4() : static_cast<uint32_t>(address.get_word(0)), slot_count);
+  while (index == 0 || programs_.get_slot(index).bundle_id != 0) index = (index + step) % slot_count;
   return index;
 }
 
 void DestinationTable::set_slot_address(uint32_t slot_index, const IpPrefix& prefix, bool is_assigned) const {
   const uint32_t address = prefix.address.to_ipv4();
   if (slot_index == 0 || !prefix.address.is_ipv4() || prefix.length != 32 ||
-      get_address_slot_index(address) != slot_index)
+      get_address_slot_index(address, programs_.get_slot_count()) != slot_index)
     return;
   std::atomic_ref(programs_.get_slot(slot_index).ipv4_address).store(is_assigned ? address : 0);
 }
@@ -113,7 +121,7 @@ void DestinationTable::take_drops(size_t thread_index, const std::function<void(
   core_thread& thread = programs_.get_thread(thread_index);
   if (std::atomic_ref(thread.has_drops).exchange(0) != 0) {
     const std::scoped_lock lock(mutex_);
-    for (uint32_t word_index = 0; word_index < core_slot_count / 64; ++word_index) {
+    for (uint32_t word_index = 0; word_index < programs_.get_slot_count() / 64; ++word_index) {
       const std::atomic_ref word(thread.dropping_slots[word_index]);
       if (word.load(std::memory_order_relaxed) == 0) continue;
       for (uint64_t bits = word.exchange(0); bits != 0; bits &= bits - 1) {

@@ -15,8 +15,9 @@ class DestinationTable {
  public:
   DestinationTable(const CorePrograms& programs, size_t thread_count);
 
-  // The kernel drops what is in a pool and belongs to no bundle. Pools are never removed.
+  // The kernel drops what is in a pool and belongs to no bundle.
   void add_pool(const IpPrefix& prefix);
+  void remove_pool(const IpPrefix& prefix);
 
   void add_destination(size_t thread_index, const IpPrefix& prefix, BundleId bundle_id);
   void remove_destination(size_t thread_index, const IpPrefix& prefix, BundleId bundle_id);

@@ -107,6 +107,9 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   // Each thread is a client, and a takeover starts twice as long after a failure as an eviction does.
   config.ledger.probe_interval *= 2;
   config.core_port = read_core_port(root, config);
+  if (const auto value = root.find("max_subscribers"))
+    config.options.max_bundle_count = value->to_integer<uint32_t>(1, max_gateway_bundle_count);
+  config.core_port.max_bundle_count = config.options.max_bundle_count;
   config.options.group_prefixes = list_group_prefixes(config.core_port);
   if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
   config.monitoring = read_monitoring_config(root);

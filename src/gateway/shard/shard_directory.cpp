@@ -58,7 +58,7 @@ void ShardDirectory::apply_member(ServerId server_id, const KeyValue& entry) {
 void ShardDirectory::apply_pool_update(const WatchUpdate& update) {
   for (const KeyValue& entry : update.entries) {
     ledger::PoolRecord pool;
-    if (pool.ParseFromString(entry.value) && !list_pool_blocks(pool).empty()) {
+    if (pool.ParseFromString(entry.value) && (pool.is_removed() || !list_pool_blocks(pool).empty())) {
       pools_[parse_key_id(entry.key).value_or(0)] = std::move(pool);
     } else {
       spdlog::error("ignoring a malformed pool record: key={}", entry.key);
