@@ -1,9 +1,9 @@
 #!/usr/bin/python3 -B
 """GATEWAY-2, BRIEF-9: an unused pool that the routers do not accept yet must not stop the sites of another pool.
 
-The group starts with a /24, which gets 4 shards. The operator adds a /16, which gets 32, before subscriber_prefixes
-covers it. No subscriber has an address in it. The gateways are restarted in turn, and then one crashes. With
---control, subscriber_prefixes covers the new pool.
+The group starts with a /24, which gets 4 shards. The operator adds a /16, which gets 32, before the routers' and hosts'
+BGP filters cover it: only ctl.toml is up to date. No subscriber has an address in it.
+The gateways are restarted in turn, and then one crashes. With --control, the filters cover the new pool.
 """
 
 import signal
@@ -21,9 +21,12 @@ def check_promise() -> tuple[bool, str]:
     names = [f"site-{index}" for index in range(4)]
     for name in names:
         deployment.add_site(name)
-    result = deployment.try_ctl(f"pool add 100.{64 if IS_CONTROL else 65}.0.0/16")
+    config_path = deployment.get_directory(deployment.ctl_host) / "ctl.toml"
+    key = "subscriber_prefixes = ["
+    config_path.write_text(config_path.read_text().replace(key, key + '"100.65.0.0/16", '))
+    deployment.run_ctl(f"pool add 100.{64 if IS_CONTROL else 65}.0.0/16")
     time.sleep(6)
-    log_message(f"pool add: {result.returncode} {result.stderr!r}; status: {deployment.try_ctl('status').stderr!r}")
+    log_message(f"status: {deployment.try_ctl('status').stderr!r}")
     for host in CORE_NAMES:
         deployment.stop_service(host, "gateway")
         deployment.start_service(host, "gateway")
