@@ -79,17 +79,12 @@ class GatewayTrafficTest(GatewayTest):
         self.assertRegex(metrics, r"\nstackbond_\w*private_destination\S* [1-9]")
 
     def check_routed_prefixes(self) -> None:
-        """Expects both methods of subscribers.md to work: 198.18.0.0/28 is outside subscriber_prefixes."""
-        self.run_ctl("subscriber set farm --routed-prefixes 203.0.113.0/28,2001:db8:101::/56,198.18.0.0/28")
-        self.network.run_on_hosts(ROUTER_ADDRESSES, f"""
-            echo 'protocol static {{ ipv4; route 198.18.0.0/28 recursive {self.list_addresses("farm")[0]}; }}' \\
-              >> /etc/bird/bird.conf
-            birdc configure""")
-        self.internet.run_script("ip route add 198.18.0.0/28 via 172.16.254.2")
+        result = self.core.try_script("stackbondctl subscriber set farm --routed-prefixes 198.18.0.0/28")
+        self.assertIn("198.18.0.0/28 is outside subscriber_prefixes", result.stderr)
+        self.run_ctl("subscriber set farm --routed-prefixes 203.0.113.0/28,2001:db8:101::/56")
         for address, peer, peer_address in (("203.0.113.1", self.internet, INTERNET_ADDRESS),
                                             ("203.0.113.2", self.hosts["site-2"], self.list_addresses("mill")[0]),
-                                            ("2001:db8:101::1", self.internet, INTERNET_IPV6_ADDRESS),
-                                            ("198.18.0.1", self.internet, INTERNET_ADDRESS)):
+                                            ("2001:db8:101::1", self.internet, INTERNET_IPV6_ADDRESS)):
             self.site.run_script(f"ip address add {address} dev lo")
             peer.run_script(f"ping -c 1 -i 0.1 -w 30 {address}")
             self.open_stream(peer, peer_address, self.site, address)
