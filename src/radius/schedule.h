@@ -4,11 +4,9 @@
 
 #include <set>
 
-#include "ctl/cli/subscriber_usage.h"
+#include "provisioning/usage_query.h"
 
 namespace stackbond::radius {
-
-using ctl::BundleRecords;
 
 // Returns the identifier of the site's session, or 0 while it is offline. A change of owner keeps it.
 uint64_t get_online_session_id(const ledger::BundleRecord& record);

@@ -3,10 +3,10 @@
 #include <thread>
 
 #include "base/host_prefix.h"
-#include "ctl/cli/clock_query.h"
 #include "ctl/cli/ledger_mirror.h"
 #include "net/group_key_watcher.h"
 #include "net/service_notifier.h"
+#include "provisioning/clock_query.h"
 #include "provisioning/radius_records.h"
 #include "radius/accountant.h"
 #include "radius/authorizer.h"
@@ -137,7 +137,9 @@ class Leader {
     TimePoint last_error_time = distant_past;
     const auto query_usage = [&](const BundleRecords& records, const std::set<BundleId>& periodic_ids) {
       std::vector<std::string> errors;
-      UsageMap totals = ctl::query_usage(connection, mirror_.get_layout().group, records, errors, periodic_ids);
+      UsageMap totals = stackbond::query_usage(connection.ledger, connection, mirror_.get_layout().group, records,
+                                               errors, periodic_ids)
+                            .totals;
       if (!errors.empty()) {
         last_error_time = read_monotonic_clock();
         environment_.status.set_problem("usage", "RADIUS accounting is delayed: " + errors.front());
@@ -172,7 +174,7 @@ void store_status(const Environment& environment, LedgerClient& ledger, bool is_
 void correct_clock(Environment& environment, Connection& connection) {
   const WallTime local_time = read_wall_clock();
   const TimePoint now = read_monotonic_clock();
-  environment.clock.apply_measurement(ctl::query_group_clock(connection), local_time, now);
+  environment.clock.apply_measurement(query_group_clock(connection.ledger, connection), local_time, now);
 }
 
 // It has its own thread, because a server that does not answer must not delay the renewal of the lease.

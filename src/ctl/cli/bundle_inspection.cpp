@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "ctl/cli/diagnosis.h"
-#include "ctl/cli/saved_counters.h"
+#include "provisioning/saved_counters.h"
 
 namespace stackbond::ctl {
 namespace {

@@ -52,12 +52,11 @@ Config read_config(const std::filesystem::path& path) {
 }
 
 Context::Context(const Config& config, Duration ledger_timeout, Duration process_timeout)
-    : group_key(config.group_key),
+    : QueryOptions{config.group_key, process_timeout},
       group_key_path(config.group_key_path),
       agent_server(config.agent_server),
       group_public_key(config.group_public_key),
       prometheus(config.prometheus),
-      query_timeout(process_timeout),
       ledger_options(config.ledger),
       store(config.ledger),
       ledger(store, ledger_timeout) {

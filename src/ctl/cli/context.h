@@ -10,6 +10,7 @@
 #include "ledger/etcd/etcd_store.h"
 #include "monitoring/prometheus_client.h"
 #include "provisioning/ledger_client.h"
+#include "provisioning/process_query.h"
 
 namespace stackbond::ctl {
 
@@ -33,17 +34,14 @@ struct Config {
 Config read_config(const std::filesystem::path& path);
 
 // What a command needs to reach the group.
-struct Context {
+struct Context : QueryOptions {
   Context(const Config& config, Duration ledger_timeout, Duration process_timeout);
 
-  GroupKeyring group_key;
   // A command that runs until it is stopped must follow this file with a GroupKeyWatcher.
   std::filesystem::path group_key_path;
   std::optional<HostAndPort> agent_server;
   std::optional<Key> group_public_key;
   PrometheusClient prometheus;
-  // For one request to a server or a gateway.
-  Duration query_timeout;
   EtcdOptions ledger_options;
   EtcdStore store;
   LedgerClient ledger;

@@ -4,13 +4,13 @@
 #include <mutex>
 #include <thread>
 
-#include "ctl/cli/clock_query.h"
 #include "ctl/cli/holder_retry.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/provisioning_commands.h"
 #include "ledger/bundle_state.h"
 #include "ledger/etcd/stale_store.h"
 #include "ledger/keys.h"
+#include "provisioning/clock_query.h"
 
 namespace stackbond::ctl {
 namespace {

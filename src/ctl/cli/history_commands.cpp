@@ -4,8 +4,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "ctl/cli/clock_query.h"
 #include "ctl/cli/subscriber_usage.h"
+#include "provisioning/clock_query.h"
 #include "provisioning/history.h"
 #include "provisioning/subscriber_change.h"
 
@@ -102,7 +102,7 @@ Report run_history_list(LedgerClient& client, const std::string& name, std::opti
 }
 
 Report run_history_prune(Context& context, std::optional<uint32_t> new_day_count) {
-  const size_t count = prune_history(context.ledger, new_day_count, query_group_clock(context));
+  const size_t count = prune_history(context.ledger, new_day_count, query_group_clock(context.ledger, context));
   const uint32_t day_count = read_history_retention(context.ledger).day_count();
   return {{{"deleted", count}, {"retention_days", day_count}},
           fmt::format("deleted {} records; the retention is {} days\n", count, day_count)};

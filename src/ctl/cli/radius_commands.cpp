@@ -2,17 +2,17 @@
 
 #include <fmt/ranges.h>
 
-#include "ctl/cli/clock_query.h"
 #include "ctl/cli/group_view.h"
 #include "ctl/cli/inspection_commands.h"
 #include "ledger/keys.h"
+#include "provisioning/clock_query.h"
 #include "provisioning/radius_records.h"
 
 namespace stackbond::ctl {
 namespace {
 
 Report run_radius_status(Context& context) {
-  const GroupClock clock = query_group_clock(context);
+  const GroupClock clock = query_group_clock(context.ledger, context);
   const Json rows = describe_radius_instances(read_radius_instances(context.ledger), read_wall_clock(), clock);
   Report report{{{"instances", rows}},
                 format_table(rows, {"name", "state", "answered", "unanswered", "invalid", "coa_ack", "coa_nak"})};

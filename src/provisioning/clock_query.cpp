@@ -1,13 +1,13 @@
-#include "ctl/cli/clock_query.h"
+#include "provisioning/clock_query.h"
 
-namespace stackbond::ctl {
+namespace stackbond {
 
-GroupClock query_group_clock(Context& context) {
-  const std::vector<QueryTarget> targets = GroupView(context.ledger).list_server_targets();
-  // An offset is too high by its server's response time, which context.query_timeout bounds.
-  const WallTime request_time = context.ledger.create_stamp().time;
+GroupClock query_group_clock(LedgerClient& client, const QueryOptions& options) {
+  const std::vector<QueryTarget> targets = GroupRecords(client).list_server_targets();
+  // An offset is too high by its server's response time, which options.query_timeout bounds.
+  const WallTime request_time = client.create_stamp().time;
   std::vector<std::string> ignored_warnings;
-  return compare_server_clocks(targets, query_targets(context, targets, {}, ignored_warnings), request_time);
+  return compare_server_clocks(targets, query_targets(options, targets, {}, ignored_warnings), request_time);
 }
 
 GroupClock compare_server_clocks(const std::vector<QueryTarget>& targets,
@@ -22,4 +22,4 @@ GroupClock compare_server_clocks(const std::vector<QueryTarget>& targets,
   return estimate_group_clock(std::move(offsets));
 }
 
-}  // namespace stackbond::ctl
+}  // namespace stackbond

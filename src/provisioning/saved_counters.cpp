@@ -1,8 +1,8 @@
-#include "ctl/cli/saved_counters.h"
+#include "provisioning/saved_counters.h"
 
 #include <thread>
 
-namespace stackbond::ctl {
+namespace stackbond {
 namespace {
 
 constexpr Duration save_poll_interval = 10ms;
@@ -16,10 +16,10 @@ void confirm_saved_usage(const management::BundleCounters& later, management::Bu
     counters = std::move(confirmed);
 }
 
-management::Response read_saved_counters(const Context& context, const SocketAddress& address,
+management::Response read_saved_counters(const QueryOptions& options, const SocketAddress& address,
                                          const std::vector<BundleId>& bundle_ids, TimePoint deadline) {
   const auto query_counters = [&](const std::vector<BundleId>& ids, bool saves_usage) {
-    return query_management(address, context.group_key, ids, context.query_timeout, saves_usage);
+    return query_management(address, options.group_key, ids, options.query_timeout, saves_usage);
   };
   management::Response response = query_counters(bundle_ids, /*saves_usage=*/true);
   const auto wait_for_retry = [&] {
@@ -54,11 +54,11 @@ management::Response read_saved_counters(const Context& context, const SocketAdd
 
 }  // namespace
 
-OptionalResponse query_saved_counters(const Context& context, const QueryTarget& gateway,
+OptionalResponse query_saved_counters(const QueryOptions& options, const QueryTarget& gateway,
                                       const std::vector<BundleId>& bundle_ids, Duration timeout,
                                       std::vector<std::string>& warnings) {
   const auto query_address = [&](const SocketAddress& address) {
-    return read_saved_counters(context, address, bundle_ids, read_monotonic_clock() + timeout);
+    return read_saved_counters(options, address, bundle_ids, read_monotonic_clock() + timeout);
   };
   return query_concurrently({gateway}, query_address, warnings).front();
 }
@@ -74,4 +74,4 @@ provisioning::UsageTotals get_saved_usage(const management::BundleCounters& coun
   return usage;
 }
 
-}  // namespace stackbond::ctl
+}  // namespace stackbond
