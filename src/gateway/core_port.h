@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "base/address.h"
@@ -75,6 +76,10 @@ class CorePort {
   // A secret that identifies the probes of this port.
   [[nodiscard]] virtual uint64_t get_probe_token() const { return 0; }
   [[nodiscard]] virtual uint32_t get_router_count() const { return 1; }
+  // Returns this host's address on its link to the router, if the router can send packets for it back to this port.
+  [[nodiscard]] virtual std::optional<IpAddress> find_link_address(uint32_t /*router_index*/, bool /*is_ipv4*/) const {
+    return std::nullopt;
+  }
   // Returns whether BIRD's latest IPv4 default route uses only other routers. The router has failed, or is a backup.
   [[nodiscard]] virtual bool lacks_default_route(uint32_t /*router_index*/) const { return false; }
   // Returns whether this host has a BGP session with another router, and not even a TCP connection for one with this.

@@ -48,7 +48,7 @@ class Gateway::Impl {
 
   void set_core_lag(Duration lag) { context_.core_lag = lag; }
 
-  void set_lacks_ipv6(bool lacks_ipv6) { context_.lacks_ipv6 = lacks_ipv6; }
+  void set_lacks_ipv6(bool lacks_ipv6) { context_.path.set_lacks_ipv6(lacks_ipv6); }
 
   void handle_stream_data(StreamId stream_id, ByteView data, TimePoint now) {
     set_time(now);
@@ -81,7 +81,9 @@ class Gateway::Impl {
     }
     create_shards();
     context_.notice_budget = max_notices_per_poll;
-    if (context_.health.is_path_down()) select_trial_shard();
+    for (const ForeignProbe& probe : context_.path.take_foreign_probes()) {
+      if (shards_.contains(probe.shard_id)) shards_.at(probe.shard_id).forward_probe(probe);
+    }
     TimePoint deadline = std::min(acceptor_.poll(now), now + timing::heartbeat_interval);
     for (auto& [shard_id, shard] : shards_) {
       deadline = std::min(deadline, shard.poll());
@@ -146,14 +148,6 @@ class Gateway::Impl {
       if (get_thread_index(shard_id, options_.thread_count) != options_.thread_index) continue;
       shards_.try_emplace(shard_id, context_, shard_id, placement);
     }
-  }
-
-  void select_trial_shard() {
-    const auto best = std::ranges::max_element(shards_, {}, [this](const auto& entry) {
-      const Shard& shard = entry.second;
-      return std::tuple(shard.is_named_standby(), shard.may_offer(), entry.first == context_.trial_shard_id);
-    });
-    if (best != shards_.end()) context_.trial_shard_id = best->first;
   }
 
   void poll_shutdown() {

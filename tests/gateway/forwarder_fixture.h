@@ -61,7 +61,8 @@ class ForwarderTest : public testing::Test {
   ForwarderTest() {
     for (const ShardId shard_id : {first_shard, second_shard}) {
       forwarder_.open_shard(shard_id, now_);
-      forwarder_.set_probe_address(shard_id, IpAddress::from_ipv4(0x64410000 + to_underlying(shard_id)));
+      const IpPrefix prefix{IpAddress::from_ipv4(0x64410000 + 256 * to_underlying(shard_id)), 24};
+      forwarder_.get_path_monitor().set_shard(shard_id, {{shard_id, prefix}}, {.blocks = BlockProbing::held});
       trunks_.set_address(shard_id, *SocketAddress::parse("10.0.0.1:4703"));
     }
     run_for(2s);

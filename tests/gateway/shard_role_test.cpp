@@ -636,7 +636,7 @@ TEST(ShardGroupTest, AddedGatewaysGetTheirShareAndAFailureSpreadsOverAllSurvivor
               UnorderedElementsAre(Pair(testing::Ne(1), 5), Pair(testing::Ne(1), 5), Pair(testing::Ne(1), 6)));
 }
 
-TEST(ShardGroupTest, GatewayWithoutACorePathStandsByForOneShardUntilThePathReturns) {
+TEST(ShardGroupTest, GatewayWithoutACorePathHasNoRoleUntilThePathReturns) {
   GatewayGroup group;
   group.add_pool("100.64.0.0/16", 0, 8);
   GatewayGroup::Node& first = group.start_gateway(1);
@@ -645,13 +645,7 @@ TEST(ShardGroupTest, GatewayWithoutACorePathStandsByForOneShardUntilThePathRetur
   const std::map<uint32_t, int> initial_counts = count_shards_by_holder(group, 8);
   first.has_core_link = false;
   group.run_for(3s);
-  std::multiset<uint32_t> standby_ids;
-  for (uint16_t id = 1; id <= 8; ++id) standby_ids.insert(group.read_shard(id).standby_id());
-  EXPECT_EQ(standby_ids.count(0), 0);
-  EXPECT_EQ(standby_ids.count(1), 1);
-  group.take_transcript();
-  group.run_for(10s);
-  EXPECT_THAT(group.take_transcript(), IsEmpty());
+  EXPECT_THAT(count_shards_by_holder(group, 8), testing::Not(testing::Contains(testing::Key(1))));
   first.has_core_link = true;
   group.run_for(5s);
   EXPECT_EQ(count_shards_by_holder(group, 8), initial_counts);

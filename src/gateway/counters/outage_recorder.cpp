@@ -103,12 +103,12 @@ void OutageRecorder::commit_outages() {
 void OutageRecorder::finish_takeover_outage() {
   ShardContext& context = shard_.context;
   // A route that worked earlier may have failed since.
-  if (!context.health.has_stable_path()) {
+  if (context.path.get_stable_quality() == PathQuality::none) {
     takeover_time_ = context.now;
     return;
   }
   const TimePoint deadline = takeover_time_ + max_route_delay;
-  const TimePoint end_time = context.forwarder.get_path_monitor().find_route_change_time(shard_.id).value_or(deadline);
+  const TimePoint end_time = std::max(min_end_time_, context.path.find_route_change_time(shard_.id).value_or(deadline));
   if (context.now < end_time) return;
   const int64_t start_unix_ms = find_takeover_outage_start();
   if (start_unix_ms == 0 && context.now < takeover_time_ + max_vote_delay) return;

@@ -17,7 +17,7 @@ class OutageRecorder {
 
   // The previous holder has failed at ShardState::accounted_time.
   void start_takeover_outage() {
-    takeover_time_ = shard_.context.now;
+    takeover_time_ = min_end_time_ = shard_.context.now;
     has_takeover_outage_ = true;
   }
   // Collects outages, and advances ShardState::accounted_time. Packets may still end at a holder that `is_forwarding`.
@@ -41,6 +41,7 @@ class OutageRecorder {
   TimePoint start_time_;
   // It is no_deadline once the route has changed.
   TimePoint takeover_time_ = no_deadline;
+  TimePoint min_end_time_ = distant_past;
   bool has_takeover_outage_;
   // Until it has been extended.
   std::optional<ledger::ShardOutage> takeover_outage_;

@@ -51,7 +51,6 @@ void Forwarder::close_shard(ShardId shard_id) {
   shard.state = ShardState::closed;
   shard.open_time = distant_past;
   shard.suspension_deadline = no_deadline;
-  shard.probe_address.reset();
   shard.suspended_terms.clear();
   shard.write_bounds = {};
 }
@@ -181,7 +180,6 @@ TimePoint Forwarder::poll(TimePoint now) {
   for (Shard& shard : shards_) poll_shard(shard);
   const TimePoint backlog_time = drain_backlogs();
   upstream_.write_batch();
-  select_probe_address();
   const TimePoint probe_time = path_.poll(now);
   upstream_.settle_entries();
   for (Shard& shard : shards_) accept_pending_claims(shard);
@@ -204,13 +202,6 @@ void Forwarder::poll_shard(Shard& shard) {
   for (const auto& [stream_id, signal] : std::exchange(shard.waiting_signals, {})) {
     dispatch_signal(trunks_.at(stream_id), signal);
   }
-}
-
-void Forwarder::select_probe_address() {
-  const auto shard = std::ranges::min_element(shards_, {}, [](const Shard& candidate) {
-    return std::tuple(!candidate.probe_address, candidate.state, candidate.open_time);
-  });
-  if (shard != shards_.end()) path_.set_address(shard->probe_address, shard->fence.get_shard_id());
 }
 
 TimePoint Forwarder::flush_trunks() {

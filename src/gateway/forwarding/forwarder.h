@@ -88,11 +88,6 @@ class Forwarder {
   // Writes to the core and to the trunks. Call it after the functions above.
   TimePoint poll(TimePoint now);
 
-  // Offers an address that the core routes to this gateway because of the shard, until close_shard(). The thread probes
-  // one address: that of its oldest open shard if it has one.
-  void set_probe_address(ShardId shard_id, std::optional<IpAddress> address) {
-    get_shard(shard_id).probe_address = address;
-  }
   PathMonitor& get_path_monitor() { return path_; }
   [[nodiscard]] TimePoint get_last_probe_return_time() const { return path_.get_last_return_time(); }
   [[nodiscard]] TimePoint get_last_trunk_message_time() const { return last_trunk_message_time_; }
@@ -104,7 +99,6 @@ class Forwarder {
   void fill_status(management::GatewayStatus& status) const;
 
  private:
-  // In the order of preference for the probe address.
   enum class ShardState : uint8_t { open, closed, suspending };
   enum class AttachmentState : uint8_t { open, suspending, suspended };
 
@@ -134,7 +128,6 @@ class Forwarder {
     TimePoint lease_deadline = no_deadline;
     TimePoint open_time = distant_past;
     TimePoint suspension_deadline = no_deadline;
-    std::optional<IpAddress> probe_address;
     // When a poll first found the lease expired, or no_deadline.
     TimePoint lease_loss_time = no_deadline;
     std::deque<DeferredMessage> deferred_messages;
@@ -159,7 +152,6 @@ class Forwarder {
   [[nodiscard]] bool has_lost_core() const {
     return path_.has_failed() && path_failure_time_ <= now_ - timing::resume_limit;
   }
-  void select_probe_address();
   TimePoint flush_trunks();
 
   // forwarder_records.cpp

@@ -28,6 +28,16 @@ bool has_better_router(const CorePort& core_port, const RouterProbes& link_probe
 
 }  // namespace
 
+std::vector<IpPrefix> list_standby_probe_prefixes(const std::vector<PoolBlock>& blocks) {
+  std::vector<IpPrefix> prefixes;
+  for (const PoolBlock& block : blocks) prefixes.push_back({block.get_standby_probe_address(), 32});
+  return prefixes;
+}
+
+void PathMonitor::fill_status(ShardId /*shard_id*/, management::ShardStatus& status) const {
+  status.set_is_core_path_down(is_down());
+}
+
 void PathMonitor::set_address(const std::optional<IpAddress>& address, ShardId shard_id) {
   if (address) {
     target_ = {.address = *address, .shard_id = to_underlying(shard_id)};
@@ -95,7 +105,47 @@ uint64_t PathMonitor::request_probe(TimePoint deadline) {
   return get_next_number();
 }
 
+void PathMonitor::set_shard(ShardId shard_id, const std::vector<PoolBlock>& blocks, ShardProbing probing) {
+  const auto find_address = [&](size_t index) -> std::optional<IpAddress> {
+    if (index >= blocks.size()) return std::nullopt;
+    if (probing.blocks == BlockProbing::held) return blocks[index].get_holder_probe_address();
+    return probing.has_standby_route ? std::optional(blocks[index].get_standby_probe_address()) : std::nullopt;
+  };
+  if (blocks.size() > 1) fallback_probes_.update_addresses(shard_id, find_address);
+  const size_t index = fallback_probes_.get_block_index(blocks.size());
+  ShardAddresses& shard = shards_[shard_id];
+  shard.address = find_address(index);
+  shard.hold_time = probing.blocks == BlockProbing::held ? std::min(shard.hold_time, now_) : no_deadline;
+  shard.route_address.reset();
+  if (probing.blocks == BlockProbing::none || blocks.empty()) return;
+  if (probing.blocks == BlockProbing::watched || shard.hold_time > now_ - 2 * timing::resume_limit)
+    shard.route_address = blocks[index].get_holder_probe_address();
+}
+
+RouteReturns PathMonitor::get_route_returns(ShardId shard_id, uint32_t router_index) const {
+  const auto entry = route_probes_.find(shard_id);
+  return entry != route_probes_.end() ? entry->second.rounds.get_returns(router_index) : RouteReturns();
+}
+
 TimePoint PathMonitor::poll(TimePoint now) {
+  if (now - std::exchange(now_, now) > 3 * timing::heartbeat_interval) stall_end_time_ = now;
+  const TimePoint route_time = poll_shards(now);
+  if (!target_) address_time_ = now;
+  const TimePoint deadline = std::min(route_time, poll_address(now));
+  stable_time_ = now - last_return_time_ < 2 * timing::heartbeat_interval ? std::min(stable_time_, now) : no_deadline;
+  return deadline;
+}
+
+TimePoint PathMonitor::poll_shards(TimePoint now) {
+  TimePoint deadline = no_deadline;
+  for (const auto& [id, shard] : shards_) deadline = std::min(deadline, probe_route(id, shard.route_address, now));
+  const auto best = std::ranges::min_element(
+      shards_, {}, [](const auto& entry) { return std::pair(!entry.second.address, entry.second.hold_time); });
+  if (best != shards_.end()) set_address(best->second.address, best->first);
+  return deadline;
+}
+
+TimePoint PathMonitor::poll_address(TimePoint now) {
   if (std::exchange(had_address_, target_.has_value()) && !target_) withdrawal_time_ = now;
   withdrawal_time_ = std::min(withdrawal_time_, now);
   if (!target_) return no_deadline;

@@ -8,10 +8,16 @@
 #include "base/timing.h"
 #include "gateway/core_port.h"
 #include "gateway/path/fallback_probes.h"
+#include "gateway/path/path_state.h"
 #include "gateway/path/router_probes.h"
 #include "gateway/path/source_probes.h"
+#include "ledger/shard_layout.h"
+#include "wire/management.pb.h"
 
 namespace stackbond {
+
+// Returns the routes that only the standby of a shard with `blocks` announces, for its probes.
+std::vector<IpPrefix> list_standby_probe_prefixes(const std::vector<PoolBlock>& blocks);
 
 // Proves that what one thread writes reaches the core. It writes probes to an address that the core routes back, which
 // tests the write, the link, the route and its announcement at once. Without an address it proves nothing.
@@ -31,6 +37,30 @@ class PathMonitor {
       : core_port_(core_port),
         link_probes_(core_port.get_router_count(), switch_interval_count),
         first_link_number_(random.generate_uint64() / 2) {}
+
+  // Call it in each poll.
+  void set_shard(ShardId shard_id, const std::vector<PoolBlock>& blocks, ShardProbing probing);
+  // The first ignores a silence of up to progress_timeout, and the last one of up to stall_timeout. The second requires
+  // that the probes have returned for progress_timeout.
+  [[nodiscard]] PathQuality get_quality() const { return to_quality(measure_silence() <= timing::progress_timeout); }
+  [[nodiscard]] PathQuality get_stable_quality() const {
+    return to_quality(stable_time_ <= now_ - timing::progress_timeout);
+  }
+  [[nodiscard]] PathQuality get_lasting_quality() const {
+    const bool holds_shard =
+        std::ranges::any_of(shards_, [](const auto& entry) { return entry.second.hold_time != no_deadline; });
+    return to_quality(measure_silence() <= (holds_shard ? timing::stall_timeout : 2500ms) ||
+                      (!target_ && withdrawal_time_ < now_ - 2 * timing::stall_timeout) ||
+                      (target_ && address_time_ > now_ - timing::stall_timeout));
+  }
+  [[nodiscard]] bool is_down() const { return get_quality() == PathQuality::none; }
+  [[nodiscard]] RouteReturns get_route_returns(ShardId shard_id, uint32_t router_index) const;
+  // Pass each to the gateway to which this one forwards the shard's packets, if there is one.
+  std::vector<ForeignProbe> take_foreign_probes() { return {}; }
+  void handle_forwarded_probe(const ForeignProbe& /*probe*/) {}
+  void fill_status(ShardId shard_id, management::ShardStatus& status) const;
+  void set_lacks_ipv6(bool lacks_ipv6) { lacks_ipv6_ = lacks_ipv6; }
+  [[nodiscard]] bool lacks_ipv6() const { return lacks_ipv6_; }
 
   // Probes also go to the last address that worked, until one for `address` has returned.
   void set_address(const std::optional<IpAddress>& address, ShardId shard_id);
@@ -104,12 +134,31 @@ class PathMonitor {
   };
 
   [[nodiscard]] uint64_t get_next_number() const { return first_number_ + probes_.size(); }
+  [[nodiscard]] Duration measure_silence() const { return now_ - std::max(last_return_time_, stall_end_time_); }
+  [[nodiscard]] PathQuality to_quality(bool has_ipv4) const {
+    if (!has_ipv4) return PathQuality::none;
+    return lacks_ipv6_ ? PathQuality::degraded : PathQuality::full;
+  }
+  TimePoint poll_shards(TimePoint now);
+  TimePoint poll_address(TimePoint now);
   void handle_interval(TimePoint now);
   void write_source_probes(TimePoint now);
   void declare_losses(TimePoint sent_before);
   void write_probe(uint64_t number, uint32_t path_index, TimePoint deadline = no_deadline);
 
+  struct ShardAddresses {
+    std::optional<IpAddress> address;
+    std::optional<IpAddress> route_address;
+    TimePoint hold_time = no_deadline;
+  };
+
   CorePort& core_port_;
+  std::map<ShardId, ShardAddresses> shards_;
+  bool lacks_ipv6_ = false;
+  TimePoint now_ = distant_past;
+  TimePoint stall_end_time_ = distant_past;
+  TimePoint stable_time_ = no_deadline;
+  TimePoint address_time_ = distant_past;
   // The address and the shard of the next probes, and of the last ones that returned.
   std::optional<PathProbe> target_;
   std::optional<PathProbe> proven_target_;

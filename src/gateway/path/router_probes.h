@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "gateway/path/path_state.h"
 
 namespace stackbond {
 
@@ -36,6 +37,10 @@ class RouterProbes {
   [[nodiscard]] const std::deque<Gap>& get_gaps() const { return gaps_; }
   [[nodiscard]] bool is_working(uint32_t router_index) const {
     return routers_[router_index].recovery_time != distant_past;
+  }
+  [[nodiscard]] RouteReturns get_returns(uint32_t router_index) const {
+    const Router& router = routers_[router_index];
+    return {is_working(router_index) ? router.recovery_time : no_deadline, router.send_time};
   }
   [[nodiscard]] size_t count_working_routers() const;
   // Returns since when every working router has returned all probes, or distant_past if none works.

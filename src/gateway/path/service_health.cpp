@@ -11,7 +11,6 @@ namespace {
 constexpr Duration min_stall_duration = 3 * timing::heartbeat_interval;
 // The route watchdog's timeout is one lease, and starts at its last heartbeat before the stall.
 constexpr Duration min_watchdog_stall_duration = standby::lease_duration - min_stall_duration;
-constexpr Duration max_probe_gap = 2 * timing::heartbeat_interval;
 constexpr Duration late_heartbeat_gap = standby::response_timeout;
 constexpr Duration lateness_window = timing::stall_timeout;
 constexpr Duration trunk_count_interval = timing::heartbeat_interval / 2;
@@ -19,8 +18,6 @@ constexpr Duration min_hold_down_duration = timing::resume_limit;
 constexpr Duration max_hold_down_duration = 64 * min_hold_down_duration;
 
 static_assert(2 * trunk::heartbeat_interval < late_heartbeat_gap, "a working trunk must not count as late");
-static_assert(max_probe_gap + 2 * standby::heartbeat_interval < timing::progress_timeout,
-              "a grant must report a router's failure before the holder reacts to it");
 
 }  // namespace
 
@@ -33,7 +30,6 @@ void ServiceHealth::set_time(TimePoint now) {
 void ServiceHealth::update(TimePoint last_probe_return_time, bool has_quorum) {
   if (!has_quorum) last_no_quorum_time_ = now_;
   last_probe_return_time_ = last_probe_return_time;
-  path_start_time_ = now_ - last_probe_return_time < max_probe_gap ? std::min(path_start_time_, now_) : no_deadline;
   if (now_ < next_count_time_) return;
   next_count_time_ = now_ + trunk_count_interval;
   working_trunk_count_ = 0;
@@ -90,10 +86,6 @@ void ServiceHealth::start_hold_down() {
       is_repeated ? std::min(2 * hold_down_duration_, max_hold_down_duration) : min_hold_down_duration;
   hold_down_end_time_ = now_ + hold_down_duration_;
 }
-
-bool ServiceHealth::is_path_down() const { return measure_silence(last_probe_return_time_) > timing::progress_timeout; }
-
-bool ServiceHealth::has_stable_path() const { return path_start_time_ <= now_ - timing::progress_timeout; }
 
 bool ServiceHealth::has_late_trunk() const { return now_ - late_time_ < lateness_window; }
 

@@ -9,7 +9,7 @@
 
 namespace stackbond {
 
-// Whether one gateway thread makes progress towards the core and the servers. A holder compares its own health with its
+// Whether one gateway thread makes progress towards the servers. A holder compares its own health with its
 // standby's, so a fault that affects both moves no shard.
 class ServiceHealth {
  public:
@@ -36,15 +36,10 @@ class ServiceHealth {
   [[nodiscard]] TimePoint get_stale_packet_time() const { return stall_end_time_ + timing::heartbeat_interval; }
   // The same for the last stall that was long enough for the watchdog to withdraw the routes.
   [[nodiscard]] TimePoint get_rerouted_packet_time() const { return rerouted_packet_time_; }
-  // A shorter stall can end the BGP sessions. They stay down for longer than is_path_down() needs.
+  // A shorter stall can end the BGP sessions. They stay down for longer than PathMonitor::is_down() needs.
   [[nodiscard]] bool has_path_after_stall() const { return last_probe_return_time_ > get_stale_packet_time(); }
   [[nodiscard]] TimePoint get_last_no_quorum_time() const { return last_no_quorum_time_; }
 
-  [[nodiscard]] bool is_path_down() const;
-  // Returns whether it has been down for longer than a router takes to fail over.
-  [[nodiscard]] bool has_lost_path() const { return measure_silence(last_probe_return_time_) > timing::stall_timeout; }
-  // Returns whether the probes have returned for as long as is_path_down() needs.
-  [[nodiscard]] bool has_stable_path() const;
   // Returns the number of trunks that are not silent, and that loss has not delayed recently.
   [[nodiscard]] uint32_t get_working_trunk_count() const { return working_trunk_count_; }
   // Returns its minimum over the last seconds. After a fault of the servers, trunks recover at different times.
@@ -69,8 +64,6 @@ class ServiceHealth {
   TimePoint rerouted_packet_time_ = distant_past;
   TimePoint last_no_quorum_time_ = distant_past;
   TimePoint last_probe_return_time_ = distant_past;
-  // Since when probes have returned without a gap, or no_deadline.
-  TimePoint path_start_time_ = no_deadline;
   std::map<StreamId, Trunk> trunks_;
   // The latest late_time.
   TimePoint late_time_ = distant_past;

@@ -20,7 +20,8 @@ HolderLink::HolderLink(ShardState& shard, const SocketAddress& address)
     : shard_(shard),
       tenure_(shard.record.get_tenure()),
       stream_(shard.context, address, StreamPurpose::standby,
-              standby::StandbyRecords::encode_message(standby::Offer{shard.id, shard.get_self_id(), tenure_}),
+              standby::StandbyRecords::encode_message(
+                  standby::Offer{shard.id, shard.get_self_id(), tenure_, shard.context.path.get_lasting_quality()}),
               [this](ByteView message) { return handle_message(message); }),
       heartbeat_time_(shard.context.now) {}
 
@@ -41,18 +42,18 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;
   shard_.replicator.get_fence().set_unattributed_count(heartbeat.unattributed_count);
-  const bool may_lose_path = shard_.context.forwarder.get_path_monitor().may_use_withdrawn_route(context.now);
+  const bool may_lose_path = shard_.context.path.may_use_withdrawn_route(context.now);
   stream_.send_message(standby::StandbyRecords::encode_message(
       standby::Grant{.send_time = heartbeat.send_time,
                      .record_revision = may_lose_path ? 0 : static_cast<uint64_t>(confirmed_revision_),
                      .has_complete_replica = heartbeat.is_replica_complete && shard_.notices->is_loaded(),
                      .has_quorum = context.store.has_quorum() && !shard_.record.is_committing(),
                      .is_draining = context.is_draining,
-                     .is_unfit = shard_.is_unfit_standby(),
-                     .has_stable_path = context.health.has_stable_path(),
+                     .lasting_path_quality = context.path.get_lasting_quality(),
+                     .stable_path_quality = context.path.get_stable_quality(),
                      .working_trunk_count = context.health.get_working_trunk_count(),
                      .steady_trunk_count = context.health.get_steady_trunk_count(),
-                     .is_held_down = context.health.is_held_down() || context.lacks_ipv6}));
+                     .is_held_down = context.health.is_held_down()}));
 }
 
 // TCP may have retransmitted the heartbeat. The recent one with the least delay gives the offset between the clocks.
@@ -94,6 +95,10 @@ void HolderLink::handle_record(const standby::ForwardedPacket& record) {
   shard_.forwarded_packets.add_packet(record.bundle_id, record.packet);
 }
 
+void HolderLink::handle_record(const standby::ForwardedProbe& record) {
+  shard_.context.path.handle_forwarded_probe({shard_.id, record.token, record.number});
+}
+
 void HolderLink::handle_record(const standby::ForwardingFinished& record) {
   if (!is_aborted()) set_phase(Phase::finished);
   stream_.send_message(standby::StandbyRecords::encode_message(record));
@@ -112,7 +117,7 @@ void HolderLink::set_phase(Phase phase) {
 // The previous holder must forward until the last router has followed, which the route probes show.
 bool HolderLink::detect_route_change(bool is_committed) {
   const TimePoint now = shard_.context.now;
-  if (shard_.context.forwarder.get_path_monitor().has_route_converged(shard_.id)) last_router_deadline_ = distant_past;
+  if (shard_.context.path.has_route_converged(shard_.id)) last_router_deadline_ = distant_past;
   if (shard_.core_packets.get_last_arrival_time() < phase_time_) return false;
   // During a slow commit the previous holder's lease ends, and with it its preference. An abort needs the connection.
   if (!is_committed && now >= phase_time_ + timing::progress_timeout) return false;
@@ -135,7 +140,7 @@ TimePoint HolderLink::poll() {
   confirm_revision();
   const bool is_committed = shard_.record.get_holder_id() == shard_.get_self_id();
   // Without a core path the route cannot change, and the previous holder is needed as a standby.
-  const bool has_lost_path = is_committed && shard_.context.health.is_path_down();
+  const bool has_lost_path = is_committed && shard_.context.path.is_down();
   if (phase_ == Phase::handed_over && (detect_route_change(is_committed) || has_lost_path)) {
     set_phase(Phase::route_changed);
     stream_.send_message(standby::StandbyRecords::encode_message(standby::RouteChanged{}));

@@ -49,6 +49,7 @@ class HolderLink {
   void handle_record(const standby::SourceState& state) { shard_.reporter.import_source(state); }
   void handle_record(const standby::Handover& handover);
   void handle_record(const standby::ForwardedPacket& record);
+  void handle_record(const standby::ForwardedProbe& record);
   void handle_record(const standby::ForwardingFinished& record);
   void update_heartbeat_time(const standby::Heartbeat& heartbeat);
   void confirm_revision();

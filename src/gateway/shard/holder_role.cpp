@@ -210,7 +210,8 @@ TimePoint HolderRole::poll() {
       start_handover(reason, 0s);
     } else if (prepare_planned_handover()) {
       const char* const planned_reason = context_.is_draining ? "drain" : "placement";
-      start_handover(context_.lacks_ipv6 ? "IPv6 disabled" : planned_reason, planned_suspension_timeout);
+      start_handover(has_standby_with_better_path() ? "core path degraded" : planned_reason,
+                     planned_suspension_timeout);
     }
   }
   update_lease();
@@ -237,7 +238,7 @@ TimePoint HolderRole::release_queued_packets() {
   // The core may have returned to the previous holder during a stall of this thread.
   if (predecessor_) shard_.core_packets.drop_packets_before(context_.health.get_rerouted_packet_time());
   // Or because this gateway's path has failed. The packets that it then forwards are the newer ones.
-  if (predecessor_ && context_.health.is_path_down()) shard_.core_packets.drop_packets_before(no_deadline);
+  if (predecessor_ && context_.path.is_down()) shard_.core_packets.drop_packets_before(no_deadline);
   if (context_.forwarder.has_unresumed_trunk(shard_.id) && context_.now < start_time_ + resumption_timeout) {
     return std::min(deadline, start_time_ + resumption_timeout);
   }
@@ -269,7 +270,7 @@ bool HolderRole::has_queued_packets() const {
 
 void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer) {
   const GatewayId standby_id = shard_.record.get_standby_id();
-  const size_t rank = get_standby_rank(offer.gateway_id);
+  const size_t rank = get_standby_rank(offer.gateway_id, offer.path_quality);
   const bool is_current = offer.tenure == tenure_ && !is_suspending();
   // Its silence lets the sender take the shard over.
   if (offer.gateway_id != standby_id && is_isolated()) return;
@@ -287,11 +288,17 @@ void HolderRole::handle_offer(StreamId stream_id, SecureStream& stream, const st
 }
 
 size_t HolderRole::get_standby_rank(GatewayId gateway_id) const {
-  if (link_ && link_->get_standby_id() == gateway_id && (link_->get_grant().is_unfit || needs_other_standby()))
-    return SIZE_MAX;
+  if (!link_ || link_->get_standby_id() != gateway_id) return get_standby_rank(gateway_id, PathQuality::full);
+  return needs_other_standby() ? SIZE_MAX : get_standby_rank(gateway_id, link_->get_grant().lasting_path_quality);
+}
+
+size_t HolderRole::get_standby_rank(GatewayId gateway_id, PathQuality path_quality) const {
+  if (path_quality == PathQuality::none) return SIZE_MAX;
+  const size_t gateway_count = context_.directory.get_gateway_count();
   const bool is_suspected =
       gateway_id == removed_standby_id_ && context_.now < removal_time_ + standby_penalty_duration;
-  return is_suspected ? context_.directory.get_gateway_count() : shard_.get_standby_rank(gateway_id);
+  const size_t rank = is_suspected ? gateway_count : shard_.get_standby_rank(gateway_id);
+  return path_quality == PathQuality::full ? rank : gateway_count + 1 + rank;
 }
 
 void HolderRole::close_link() {
@@ -310,15 +317,14 @@ bool HolderRole::has_working_standby() const { return has_responsive_standby() &
 
 bool HolderRole::needs_other_standby() const {
   const Duration duration = context_.health.measure_silence(capable_standby_time_);
-  if (context_.health.is_path_down() || (link_ && !link_->get_grant().has_quorum))
-    return duration >= standby_trial_duration;
+  if (context_.path.is_down() || (link_ && !link_->get_grant().has_quorum)) return duration >= standby_trial_duration;
   return context_.is_draining && duration >= planned_path_trial_duration;
 }
 
 // Only as the standby does a drained gateway have a probe address, which shows whether it has a core path.
 bool HolderRole::accepts_draining_standby() const {
-  return context_.health.has_lost_path() && !context_.is_draining && context_.now >= next_trial_time_ &&
-         context_.directory.get_gateway_count() > 1;
+  return context_.path.get_lasting_quality() == PathQuality::none && !context_.is_draining &&
+         context_.now >= next_trial_time_ && context_.directory.get_gateway_count() > 1;
 }
 
 bool HolderRole::is_unreachable() const {
@@ -333,7 +339,7 @@ bool HolderRole::is_unreachable() const {
 void HolderRole::update_standby() {
   if (has_working_standby()) working_standby_time_ = context_.now;
   if (!link_ || link_->get_standby_id() != shard_.record.get_standby_id() || !context_.store.has_quorum() ||
-      (link_->get_grant().has_stable_path && link_->get_grant().has_quorum)) {
+      (link_->get_grant().has_stable_path() && link_->get_grant().has_quorum)) {
     capable_standby_time_ = context_.now;
   }
   if (granting_standby_id_ != shard_.record.get_standby_id() && is_isolated()) close_link();
@@ -362,9 +368,10 @@ void HolderRole::record_standby_removal() {
 void HolderRole::record_standby_fitness() {
   const bool is_vacant = !shard_.record.may_have_standby();
   if (!(is_vacant || has_responsive_standby()) || !context_.store.has_quorum()) return;
-  const bool is_unfit =
-      is_vacant ? accepts_draining_standby()
-                : needs_other_standby() || (link_->get_grant().is_unfit && context_.health.has_stable_path());
+  const bool is_unfit = is_vacant
+                            ? accepts_draining_standby()
+                            : needs_other_standby() || (link_->get_grant().lasting_path_quality < PathQuality::full &&
+                                                        context_.path.get_stable_quality() > PathQuality::none);
   if (is_unfit == shard_.record.get_record().is_standby_unfit()) return;
   ledger::ShardRecord record = shard_.record.get_record();
   record.set_is_standby_unfit(is_unfit);
@@ -423,8 +430,8 @@ const char* HolderRole::detect_failure() {
   if (!has_ready_successor() || !(has_responsive_standby() || health.has_late_trunk())) return nullptr;
   const standby::Grant& standby = link_->get_grant();
   const bool has_trunks = standby.working_trunk_count > 0 || health.get_working_trunk_count() == 0;
-  if (health.is_path_down() && standby.has_stable_path && has_trunks) return "core path down";
-  const bool has_path = standby.has_stable_path || health.is_path_down();
+  if (context_.path.is_down() && standby.has_stable_path() && has_trunks) return "core path down";
+  const bool has_path = standby.has_stable_path() || context_.path.is_down();
   const Duration duration = context_.now - std::max(adequate_trunks_time_, health.get_stall_end_time());
   if (!has_path || duration < trunk_comparison_time || (standby.is_held_down && health.get_working_trunk_count() > 0)) {
     return nullptr;
@@ -433,22 +440,28 @@ const char* HolderRole::detect_failure() {
   return "trunks silent or late";
 }
 
+bool HolderRole::has_standby_with_better_path() const {
+  return context_.path.get_quality() == PathQuality::degraded &&
+         link_->get_grant().stable_path_quality == PathQuality::full;
+}
+
 bool HolderRole::prepare_planned_handover() {
   if (!has_ready_successor() || !has_working_standby() || link_->get_standby_id() != shard_.record.get_standby_id() ||
       has_queued_packets() || shard_.record.is_committing() || !context_.store.has_quorum()) {
     return false;
   }
   const standby::Grant& standby = link_->get_grant();
-  if (!standby.has_stable_path && !context_.health.is_path_down()) return false;
+  if (!standby.has_stable_path() && !context_.path.is_down()) return false;
   if (poor_standby_trunks_time_ == context_.now) return false;
   const ShardDirectory& directory = context_.directory;
   const bool is_return_due =
-      !standby.is_held_down &&
+      !standby.is_held_down && standby.stable_path_quality >= context_.path.get_quality() &&
       context_.now - std::max(link_->get_responsive_time(), poor_standby_trunks_time_) >= return_delay &&
       directory.get_rank(shard_.id, link_->get_standby_id()) < directory.get_rank(shard_.id, shard_.get_self_id());
-  // The core already sends the shard's IPv6 packets to the standby, so this handover does not wait for other shards.
-  const bool restores_ipv6 = context_.lacks_ipv6 && !standby.is_unfit;
-  if (!restores_ipv6 && ((!context_.is_draining && !is_return_due) || context_.now < schedule_handover())) return false;
+  // Packets are being lost on a degraded path, so that handover does not wait for other shards.
+  if (!has_standby_with_better_path() &&
+      ((!context_.is_draining && !is_return_due) || context_.now < schedule_handover()))
+    return false;
   if (context_.now - test_commit_time_ < max_test_commit_age) {
     return standby.record_revision >= static_cast<uint64_t>(shard_.record.get_revision());
   }

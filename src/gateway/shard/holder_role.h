@@ -23,9 +23,6 @@ class HolderRole {
   [[nodiscard]] Incarnation get_tenure() const { return tenure_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] TimePoint get_lease_deadline() const;
-  [[nodiscard]] bool is_awaiting_route() const {
-    return (predecessor_ && predecessor_->is_awaiting_routers()) || outages_.is_awaiting_route();
-  }
   [[nodiscard]] bool may_be_replaced() const;
   [[nodiscard]] bool may_forward_downstream() const;
   // Returns whether no trunk and no standby reaches this holder, although it reaches servers and the ledger.
@@ -63,6 +60,7 @@ class HolderRole {
   [[nodiscard]] bool should_remove_standby() const;
   [[nodiscard]] bool should_add_standby() const;
   [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id) const;
+  [[nodiscard]] size_t get_standby_rank(GatewayId gateway_id, PathQuality path_quality) const;
   void close_link();
   [[nodiscard]] bool has_responsive_quorum() const;
   [[nodiscard]] bool has_standby_vote() const;
@@ -71,6 +69,7 @@ class HolderRole {
   [[nodiscard]] bool has_responsive_standby() const;
   [[nodiscard]] bool has_working_standby() const;
   [[nodiscard]] bool has_ready_successor() const;
+  [[nodiscard]] bool has_standby_with_better_path() const;
   // Returns why the standby would serve the shard better, or null.
   const char* detect_failure();
   // Returns whether a planned handover should start now.

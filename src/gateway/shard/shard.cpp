@@ -45,14 +45,14 @@ TimePoint Shard::poll() {
   expire_routed_prefixes();
   if (get_announcement().preference == RoutePreference::none) unannounced_time_ = context_.now;
   // The routers may have lost this gateway's routes, and get them back one by one.
-  const TimePoint return_time = context_.forwarder.get_path_monitor().get_any_router_return_time();
+  const TimePoint return_time = context_.path.get_any_router_return_time();
   if (is_serving() && return_time < context_.now - timing::progress_timeout) check_sources();
   report_counts();
   request_lease();
   update_diversion();
-  const TimePoint probe_time = update_probes();
+  update_probes();
   const TimePoint report_time = state_.position_reporter.send_positions(state_.record);
-  return has_unread_notices ? context_.now + 1us : std::min({*deadline, probe_time, report_time});
+  return has_unread_notices ? context_.now + 1us : std::min(*deadline, report_time);
 }
 
 void Shard::follow_ledger() {
@@ -123,7 +123,7 @@ void Shard::expire_routed_prefixes() {
 }
 
 void Shard::check_sources() {
-  PathMonitor& path = context_.forwarder.get_path_monitor();
+  PathMonitor& path = context_.path;
   if (path.has_unproven_sources(state_.id)) return;
   GatewayRoutes routes;
   append_routes(routes);
@@ -133,7 +133,9 @@ void Shard::check_sources() {
 TimePoint Shard::plan_offer() const {
   if (state_.record.get_revision() == 0 || is_named_holder()) return no_deadline;
   const size_t rank = state_.get_standby_rank(state_.get_self_id());
-  if (state_.record.get_standby_id() != GatewayId{} && rank >= state_.get_named_standby_rank()) return no_deadline;
+  const bool has_fit_standby =
+      state_.record.get_standby_id() != GatewayId{} && !state_.record.get_record().is_standby_unfit();
+  if (has_fit_standby && !state_.outranks_named_standby()) return no_deadline;
   return context_.now + static_cast<int>(rank) * offer_interval;
 }
 
@@ -365,7 +367,7 @@ void Shard::append_routes(GatewayRoutes& routes) const {
   const auto [preference, has_standby_probe_route] = get_announcement();
   const std::vector<PoolBlock>& blocks = state_.placement.blocks;
   if (has_standby_probe_route) {
-    for (const PoolBlock& block : blocks) routes.backup.push_back({block.get_standby_probe_address(), 32});
+    for (const IpPrefix& prefix : list_standby_probe_prefixes(blocks)) routes.backup.push_back(prefix);
   }
   if (preference == RoutePreference::none) return;
   std::vector<IpPrefix>& prefixes = preference == RoutePreference::preferred ? routes.preferred : routes.backup;
@@ -376,39 +378,24 @@ void Shard::append_routes(GatewayRoutes& routes) const {
   if (state_.notices) state_.notices->append_subscriber_routes(preference == RoutePreference::preferred, prefixes);
 }
 
-TimePoint Shard::update_probes() {
-  PathMonitor& path = context_.forwarder.get_path_monitor();
-  FallbackProbes& fallback_probes = path.get_fallback_probes();
-  if (context_.directory.get_pool_count() > 1)
-    fallback_probes.update_addresses(state_.id, [this](size_t index) { return find_probe_address(index); });
-  const size_t block_index = fallback_probes.get_block_index(state_.placement.blocks.size());
-  context_.forwarder.set_probe_address(state_.id, find_probe_address(block_index));
-  return path.probe_route(state_.id, find_route_probe_address(block_index), context_.now);
-}
-
-std::optional<IpAddress> Shard::find_probe_address(size_t block_index) const {
-  if (block_index >= state_.placement.blocks.size()) return std::nullopt;
-  const PoolBlock& block = state_.placement.blocks[block_index];
-  const Announcement announcement = get_announcement();
-  if (is_serving() && announcement.preference == RoutePreference::preferred) return block.get_holder_probe_address();
-  if (announcement.has_standby_probe_route) return block.get_standby_probe_address();
-  return is_serving() ? std::optional(block.get_holder_probe_address()) : std::nullopt;
+void Shard::update_probes() {
+  context_.path.set_shard(state_.id, state_.placement.blocks,
+                          {get_announcement().has_standby_probe_route, select_block_probing()});
 }
 
 // The core turns to the standby before its takeover, so the probes start at the first sign of the holder's failure.
-std::optional<IpAddress> Shard::find_route_probe_address(size_t block_index) const {
-  bool is_awaiting_route = false;
-  if (const auto* holder = std::get_if<HolderRole>(&role_)) {
-    is_awaiting_route = holder->is_awaiting_route();
-  } else if (const auto* acquiring = std::get_if<AcquiringRole>(&role_)) {
-    is_awaiting_route = acquiring->has_outage() && state_.replicated_tenure != Incarnation{};
-  } else if (has_role<StandbyRole>() && get_announcement().preference != RoutePreference::none) {
-    const TimePoint recent_time = context_.now - 2 * standby::heartbeat_interval;
-    is_awaiting_route =
-        state_.last_grant_time < recent_time || state_.core_packets.get_last_arrival_time() > recent_time;
-  }
-  if (!is_awaiting_route || block_index >= state_.placement.blocks.size()) return std::nullopt;
-  return state_.placement.blocks[block_index].get_holder_probe_address();
+BlockProbing Shard::select_block_probing() const {
+  if (is_serving()) return BlockProbing::held;
+  if (get_announcement().preference == RoutePreference::none) return BlockProbing::none;
+  const TimePoint recent_time = context_.now - 2 * standby::heartbeat_interval;
+  const bool is_holder_suspected =
+      state_.last_grant_time < recent_time || state_.core_packets.get_last_arrival_time() > recent_time;
+  const bool is_successor = has_role<AcquiringRole>() || (has_role<StandbyRole>() && is_holder_suspected);
+  return is_successor ? BlockProbing::watched : BlockProbing::none;
+}
+
+void Shard::forward_probe(const ForeignProbe& probe) {
+  if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) forwarding->link->forward_probe(probe);
 }
 
 bool Shard::is_ready() const {
@@ -459,7 +446,7 @@ void Shard::add_status(management::GatewayStatus& status) const {
   shard.set_is_takeover_allowed(state_.record.get_record().is_takeover_allowed());
   shard.set_unattributed_packets(get_fence().get_unattributed_count());
   shard.set_is_standby_on_same_host(directory.share_host(state_.get_self_id(), standby_id));
-  shard.set_is_core_path_down(context_.health.is_path_down());
+  context_.path.fill_status(state_.id, shard);
   shard.set_has_preferred_gateways(directory.get_rank(state_.id, state_.get_self_id()) == 0 &&
                                    (directory.get_gateway_count() == 1 || state_.get_standby_rank(standby_id) == 0));
 }

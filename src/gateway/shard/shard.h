@@ -59,6 +59,7 @@ class Shard {
   bool handle_standby_message(StreamId stream_id, ByteView message);
   void handle_returned_counts(const witness::Counts& counts);
   void handle_stream_closed(StreamId stream_id);
+  void forward_probe(const ForeignProbe& probe);
   void prepare_claim(BundleId bundle_id);
   // Counts downstream packets that this host has dropped before the thread read them.
   void count_dropped_packets(BundleId bundle_id, uint64_t count);
@@ -121,10 +122,8 @@ class Shard {
   std::nullopt_t become_idle();
   std::nullopt_t resume_tenure();
 
-  // Returns an address that the core should route to this gateway because of its role.
-  [[nodiscard]] std::optional<IpAddress> find_probe_address(size_t block_index) const;
-  [[nodiscard]] std::optional<IpAddress> find_route_probe_address(size_t block_index) const;
-  TimePoint update_probes();
+  [[nodiscard]] BlockProbing select_block_probing() const;
+  void update_probes();
   void update_diversion();
   void divert_packet(BundleId bundle_id, ByteView packet);
   [[nodiscard]] StandbyLink* find_standby_link(StreamId stream_id) const;

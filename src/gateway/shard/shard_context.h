@@ -22,6 +22,7 @@ struct ShardContext {
   Counters<GatewayCounter> counters;
   PacketCapture capture;
   Forwarder forwarder{core_port, counters, capture, random};
+  PathMonitor& path = forwarder.get_path_monitor();
   ShardDirectory directory{store, options.gateway_id};
   ServiceHealth health{streams};
   absl::flat_hash_map<StreamId, OutgoingStream*> outgoing_streams;
@@ -30,10 +31,6 @@ struct ShardContext {
   size_t notice_budget = 0;
   // In all PacketQueue objects.
   size_t queued_bytes = 0;
-  // Without a path the thread remains the standby of this shard, whose probe address shows when the path returns.
-  ShardId trial_shard_id{};
-  // The host cannot announce IPv6 routes. The path probes are IPv4, so they do not show that.
-  bool lacks_ipv6 = false;
   bool is_draining = false;
   TimePoint drain_start_time = distant_past;
   // The earliest start of the thread's next planned handover.

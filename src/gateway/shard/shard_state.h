@@ -13,15 +13,12 @@ namespace stackbond {
 struct ShardState {
   [[nodiscard]] GatewayId get_self_id() const { return context.options.gateway_id; }
   [[nodiscard]] bool is_named_standby() const { return record.get_standby_id() == get_self_id(); }
-  [[nodiscard]] bool is_unfit_standby() const {
-    return context.lacks_ipv6 || (context.health.has_lost_path() && id != context.trial_shard_id);
-  }
   // Without the ledger, a standby learns of its removal only from a refusal.
   [[nodiscard]] bool is_refused_without_ledger() const {
     return !context.store.has_quorum() && last_refusal_time > last_grant_time;
   }
-  [[nodiscard]] size_t get_named_standby_rank() const {
-    return record.get_record().is_standby_unfit() ? SIZE_MAX : get_standby_rank(record.get_standby_id());
+  [[nodiscard]] bool outranks_named_standby() const {
+    return get_standby_rank(get_self_id()) < get_standby_rank(record.get_standby_id());
   }
   // Returns when this gateway should offer to be the standby.
   [[nodiscard]] TimePoint get_offer_time() const {
@@ -31,7 +28,7 @@ struct ShardState {
       return std::max(min_offer_time, get_planned_offer_time());
     return std::max(min_offer_time, std::min(holder_silence_time + get_drain_delay(), get_planned_offer_time()));
   }
-  // An unfit gateway only fills a vacancy that no other has.
+  // A gateway without a path only fills a vacancy that no other has. One with a degraded path displaces no fit standby.
   [[nodiscard]] TimePoint get_planned_offer_time() const {
     // The offer of an earlier holder ends its successor's wait. After a handover nobody waits.
     const auto is_own_lease = [this](const auto& lease) { return lease.holder_id() == to_underlying(get_self_id()); };
@@ -40,8 +37,11 @@ struct ShardState {
     const bool is_any_offer_needed = record.get_standby_id() == GatewayId{} && record.get_record().is_standby_unfit();
     if (is_any_offer_needed && !context.is_stopping) return offer_time;
     if (context.is_draining || offer_time == no_deadline) return no_deadline;
-    if (!is_unfit_standby()) return offer_time;
-    return record.get_standby_id() == GatewayId{} ? offer_time + timing::stall_timeout : no_deadline;
+    const PathQuality quality = context.path.get_lasting_quality();
+    if (quality == PathQuality::full) return offer_time;
+    const bool is_vacant = record.get_standby_id() == GatewayId{};
+    if (quality == PathQuality::none) return is_vacant ? offer_time + timing::stall_timeout : no_deadline;
+    return is_vacant || (record.get_record().is_standby_unfit() && outranks_named_standby()) ? offer_time : no_deadline;
   }
   // A draining gateway replaces a silent holder only after every other gateway could have.
   [[nodiscard]] Duration get_drain_delay() const { return context.is_draining ? 2 * standby::lease_duration : 0s; }

@@ -103,7 +103,7 @@ void StandbyLink::send_bundles(size_t max_count) {
 void StandbyLink::hand_over() {
   standby::Handover handover = context_.forwarder.finish_suspension(shard_.id);
   const TimePoint probe_time = context_.forwarder.get_last_probe_return_time();
-  was_path_down_ = context_.health.is_path_down();
+  was_path_down_ = context_.path.is_down();
   if (was_path_down_ && probe_time != distant_past) {
     handover.core_silence_duration = (context_.now - std::max(probe_time, context_.last_core_packet_time)).count();
   }
@@ -129,6 +129,11 @@ void StandbyLink::forward_packet(BundleId bundle_id, ByteView packet) {
   writer_.append_record(standby::ForwardedPacket{bundle_id, packet}, *stream_);
 }
 
+void StandbyLink::forward_probe(const ForeignProbe& probe) {
+  if (is_closed() || phase_ != Phase::forwarding) return;
+  writer_.append_record(standby::ForwardedProbe{probe.token, probe.number}, *stream_);
+}
+
 void StandbyLink::restart_idle_timeout() {
   if (route_change_time_ == no_deadline) last_activity_time_ = context_.now;
 }
@@ -147,7 +152,7 @@ TimePoint StandbyLink::poll_forwarding() {
   const TimePoint end_time = deadline + std::min(context_.core_lag, max_forwarding_lag);
   if (context_.now < end_time) return std::min(end_time, next_heartbeat_time_);
   // Only the probes of the thread's other shards test the link meanwhile.
-  if (!was_path_down_ && (context_.forwarder.get_path_monitor().has_interruption_since(shard_.accounted_time) ||
+  if (!was_path_down_ && (context_.path.has_interruption_since(shard_.accounted_time) ||
                           context_.core_port.read_carrier_loss_time() > shard_.accounted_time)) {
     writer_.append_record(standby::Refusal{}, *stream_);
   } else {

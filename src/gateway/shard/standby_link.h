@@ -21,6 +21,7 @@ class StandbyLink {
   // Sends the shard's last state and its queued packets, and closes the shard at the forwarder.
   void hand_over();
   void forward_packet(BundleId bundle_id, ByteView packet);
+  void forward_probe(const ForeignProbe& probe);
   // Call this until the standby's commit is known, because the core's route cannot change earlier.
   void restart_idle_timeout();
 

@@ -4,6 +4,7 @@
 // gateway connects, and starts with an Offer, a LossReport or a PositionReport.
 
 #include "base/timing.h"
+#include "gateway/path/path_state.h"
 #include "wire/witness.h"
 
 namespace stackbond::standby {
@@ -42,10 +43,12 @@ struct Offer {
   ShardId shard_id{};
   GatewayId gateway_id{};
   Incarnation tenure{};
-  STACKBOND_FIELDS(shard_id, gateway_id, tenure);
+  // PathMonitor::get_lasting_quality().
+  PathQuality path_quality{};
+  STACKBOND_FIELDS(shard_id, gateway_id, tenure, path_quality);
 };
 
-// The standby's vote for a lease. The last four fields are its ServiceHealth.
+// The standby's vote for a lease. The last five fields are from its PathMonitor and its ServiceHealth.
 struct Grant {
   // That of the answered Heartbeat.
   uint64_t send_time = 0;
@@ -55,13 +58,15 @@ struct Grant {
   bool has_complete_replica = false;
   bool has_quorum = false;
   bool is_draining = false;
-  bool is_unfit = false;
-  bool has_stable_path = false;
+  PathQuality lasting_path_quality = PathQuality::full;
+  PathQuality stable_path_quality{};
   uint32_t working_trunk_count = 0;
   uint32_t steady_trunk_count = 0;
   bool is_held_down = false;
-  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_draining, is_unfit, has_stable_path,
-                   working_trunk_count, steady_trunk_count, is_held_down);
+  STACKBOND_FIELDS(send_time, record_revision, has_complete_replica, has_quorum, is_draining, lasting_path_quality,
+                   stable_path_quality, working_trunk_count, steady_trunk_count, is_held_down);
+
+  [[nodiscard]] bool has_stable_path() const { return stable_path_quality != PathQuality::none; }
 };
 
 // After a Handover: the core has started to send the shard's packets to the standby.
@@ -167,6 +172,13 @@ struct ForwardedPacket {
   STACKBOND_FIELDS(bundle_id, packet);
 };
 
+// After a Handover: a probe of the successor that reached the previous holder.
+struct ForwardedProbe {
+  uint64_t token = 0;
+  uint64_t number = 0;
+  STACKBOND_FIELDS(token, number);
+};
+
 // The successor repeats it, which confirms every ForwardedPacket.
 struct ForwardingFinished {
   STACKBOND_FIELDS();
@@ -180,7 +192,7 @@ struct HandoverAborted {
 
 using StandbyRecords =
     RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished, HandoverAborted, PositionReport>;
-using HolderRecords =
-    RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished, SourceState>;
+using HolderRecords = RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished,
+                                 SourceState, ForwardedProbe>;
 
 }  // namespace stackbond::standby
