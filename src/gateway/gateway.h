@@ -33,14 +33,29 @@ struct GatewayOptions {
   // See ledger::GatewayRecord.
   std::vector<IpPrefix> group_prefixes;
   uint32_t max_bundle_count = default_gateway_bundle_count;
-  // Only reports use it.
+  // Only reports and takeover numbers use it.
   std::function<int64_t(TimePoint)> convert_to_unix_ms = [](TimePoint time) { return time.time_since_epoch() / 1ms; };
 };
 
-// The prefixes that the core should send to a gateway. It should use a backup route only if no gateway prefers itself.
+// A prefix of a shard, and the takeover number of the tenure for which the gateway announces it.
+struct RankedRoute : IpPrefix {
+  uint32_t takeover_number = 0;
+
+  friend bool operator==(const RankedRoute&, const RankedRoute&) = default;
+};
+
+inline constexpr uint32_t max_takeover_number = (1U << 31) - (1U << 20);
+
+// The core must use the route with the highest rank: any preferred route before a backup route, and then the latest
+// tenure's.
+constexpr uint32_t get_route_rank(const RankedRoute& route, bool is_preferred) {
+  return route.takeover_number + (is_preferred ? 1U << 31 : 0);
+}
+
+// The prefixes that the core should send to a gateway.
 struct GatewayRoutes {
-  std::vector<IpPrefix> preferred;
-  std::vector<IpPrefix> backup;
+  std::vector<RankedRoute> preferred;
+  std::vector<RankedRoute> backup;
 
   friend bool operator==(const GatewayRoutes&, const GatewayRoutes&) = default;
 };

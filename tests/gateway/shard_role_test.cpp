@@ -22,7 +22,7 @@ ledger::BundleRecord make_subscriber(uint32_t ipv4_address, uint32_t shard_id = 
   return record;
 }
 
-std::vector<std::string> format_prefixes(const std::vector<IpPrefix>& prefixes) {
+std::vector<std::string> format_prefixes(const std::vector<RankedRoute>& prefixes) {
   std::vector<std::string> texts;
   std::ranges::transform(prefixes, std::back_inserter(texts), &IpPrefix::to_string);
   return texts;
@@ -261,6 +261,32 @@ TEST_F(ShardRoleTest, HolderAndStandbyAnnounceEveryPrefixWithTheirPreference) {
   EXPECT_THAT(second.routes.preferred, IsEmpty());
   EXPECT_THAT(format_prefixes(second.routes.backup),
               UnorderedElementsAre("100.64.0.0/12", "203.0.113.0/28", "100.96.0.5/32", "100.79.255.255/32"));
+}
+
+TEST_F(ShardRoleTest, SuccessorsRoutesOutrankThoseOfItsPredecessor) {
+  const uint32_t first_rank = get_route_rank(first.routes.preferred.at(0), /*is_preferred=*/true);
+  EXPECT_LT(get_route_rank(second.routes.backup.back(), /*is_preferred=*/false), first_rank);
+  first.is_paused = true;
+  measure_until_serving(second);
+  EXPECT_GT(get_route_rank(second.routes.preferred.at(0), /*is_preferred=*/true), first_rank);
+}
+
+TEST(TakeoverNumberTest, RisesAfterTheRestoreOfAnOldRecord) {
+  GatewayGroup group;
+  group.now = TimePoint(1'800'000'000s);
+  group.add_pool("100.64.0.0/12", 1);
+  const auto run_gateway = [&] {
+    GatewayGroup::Node& node = group.start_gateway(1);
+    group.run_for(1400ms);
+    node.gateway.reset();
+    return node.routes.preferred.at(0).takeover_number;
+  };
+  run_gateway();
+  const ledger::ShardRecord old_record = group.read_shard();
+  run_gateway();
+  const uint32_t latest_number = run_gateway();
+  group.store.write_key(make_shard_key(ShardId{1}), old_record.SerializeAsString());
+  EXPECT_GT(run_gateway(), latest_number);
 }
 
 TEST_F(ShardRoleTest, HolderLosesItsPreferenceWithItsLease) {

@@ -112,21 +112,22 @@ class GatewayDaemon {
     if (!announcer_) return next_check_time_;
     // The leases may have ended during the stall, and restored routes would compete with those of the successors.
     if (has_stale_routes) return now + 1ms;
-    const TimePoint deadline = announcer_->update(routes_.preferred, now, routes_.backup);
+    const TimePoint deadline = announcer_->update(preferred_prefixes_, now, backup_prefixes_);
     for (const ThreadSlot& slot : threads_) slot.thread->set_lacks_ipv6(announcer_->lacks_ipv6());
     return std::min(next_check_time_, deadline);
   }
 
   void merge_routes() {
-    routes_ = {};
+    preferred_prefixes_.clear();
+    backup_prefixes_.clear();
     for (const ThreadSlot& slot : threads_) {
       if (slot.is_stalled()) continue;
-      append_routes(slot.routes.preferred, routes_.preferred);
-      append_routes(slot.routes.backup, routes_.backup);
+      append_routes(slot.routes.preferred, preferred_prefixes_);
+      append_routes(slot.routes.backup, backup_prefixes_);
     }
   }
 
-  void append_routes(const std::vector<IpPrefix>& prefixes, std::vector<IpPrefix>& output) {
+  void append_routes(const std::vector<RankedRoute>& prefixes, std::vector<IpPrefix>& output) {
     for (const IpPrefix& prefix : prefixes) {
       if (policy_->may_announce(prefix)) {
         output.push_back(prefix);
@@ -138,7 +139,8 @@ class GatewayDaemon {
 
   // Null without announce_device.
   std::unique_ptr<RouteAnnouncer> announcer_;
-  GatewayRoutes routes_;
+  std::vector<IpPrefix> preferred_prefixes_;
+  std::vector<IpPrefix> backup_prefixes_;
   std::shared_ptr<const AddressPolicy> policy_;
   // Each is logged once.
   std::set<std::string> rejected_prefixes_;

@@ -40,6 +40,15 @@ void list_earlier_leases(const ShardState& shard, ledger::ShardRecord& record) {
   }
 }
 
+// The number is at least the seconds since 2026, so a restore of an old record cannot lower it. A wrong clock can use
+// up only half of the range.
+uint32_t select_takeover_number(uint32_t previous_number, int64_t unix_ms) {
+  constexpr int64_t start_of_2026 = 1'767'225'600;
+  const int64_t clock_number = std::min<int64_t>(unix_ms / 1000 - start_of_2026, max_takeover_number / 2);
+  return static_cast<uint32_t>(
+      std::min<int64_t>(std::max(int64_t{previous_number} + 1, clock_number), max_takeover_number));
+}
+
 }  // namespace
 
 AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> predecessor)
@@ -71,6 +80,8 @@ void AcquiringRole::propose_tenure() {
   record.set_trunk_address(options.get_own_address().to_string());
   record.set_is_takeover_allowed(true);
   record.set_source(source_);
+  record.set_takeover_number(select_takeover_number(shard_.record.get_record().takeover_number(),
+                                                    options.convert_to_unix_ms(shard_.context.now)));
   record.set_first_tenure(predecessor_ ? shard_.record.get_record().first_tenure() : record.tenure());
   const ledger::ShardRecord& previous = shard_.record.get_record();
   *record.mutable_outages() = previous.outages();

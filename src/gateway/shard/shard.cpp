@@ -125,9 +125,7 @@ void Shard::expire_routed_prefixes() {
 void Shard::check_sources() {
   PathMonitor& path = context_.path;
   if (path.has_unproven_sources(state_.id)) return;
-  GatewayRoutes routes;
-  append_routes(routes);
-  path.probe_sources(state_.id, routes.preferred.empty() ? routes.backup : routes.preferred);
+  path.probe_sources(state_.id, list_prefixes(get_announcement().preference));
 }
 
 TimePoint Shard::plan_offer() const {
@@ -217,6 +215,7 @@ std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
   if (!role.is_ready()) return deadline;
   spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
   served_tenure_ = role.get_tenure();
+  served_takeover_number_ = state_.record.get_record().takeover_number();
   const bool has_outage = role.has_outage();
   set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_previous_holder_id(), has_outage);
   if (unannounced_time_ > context_.now - timing::resume_limit) check_sources();
@@ -339,8 +338,15 @@ bool Shard::has_current_fence() const {
   return !has_role<IdleRole>() && state_.replicated_tenure == state_.record.get_tenure();
 }
 
-// A gateway that may have been replaced without knowing it leaves the preference to its successor.
 Shard::Announcement Shard::get_announcement() const {
+  Announcement announcement = select_preference();
+  announcement.takeover_number =
+      has_role<ForwardingRole>() ? served_takeover_number_ : state_.record.get_record().takeover_number();
+  return announcement;
+}
+
+// A gateway that may have been replaced without knowing it leaves the preference to its successor.
+Shard::Announcement Shard::select_preference() const {
   using enum RoutePreference;
   const TimePoint now = context_.now;
   if (const auto* holder = std::get_if<HolderRole>(&role_)) {
@@ -364,18 +370,24 @@ Shard::Announcement Shard::get_announcement() const {
 }
 
 void Shard::append_routes(GatewayRoutes& routes) const {
-  const auto [preference, has_standby_probe_route] = get_announcement();
-  const std::vector<PoolBlock>& blocks = state_.placement.blocks;
+  const auto [preference, has_standby_probe_route, takeover_number] = get_announcement();
   if (has_standby_probe_route) {
-    for (const IpPrefix& prefix : list_standby_probe_prefixes(blocks)) routes.backup.push_back(prefix);
+    for (const IpPrefix& prefix : list_standby_probe_prefixes(state_.placement.blocks))
+      routes.backup.push_back({prefix, takeover_number});
   }
-  if (preference == RoutePreference::none) return;
-  std::vector<IpPrefix>& prefixes = preference == RoutePreference::preferred ? routes.preferred : routes.backup;
-  for (const PoolBlock& block : blocks) {
+  std::vector<RankedRoute>& output = preference == RoutePreference::preferred ? routes.preferred : routes.backup;
+  for (const IpPrefix& prefix : list_prefixes(preference)) output.push_back({prefix, takeover_number});
+}
+
+std::vector<IpPrefix> Shard::list_prefixes(RoutePreference preference) const {
+  std::vector<IpPrefix> prefixes;
+  if (preference == RoutePreference::none) return prefixes;
+  for (const PoolBlock& block : state_.placement.blocks) {
     prefixes.push_back(block.ipv4_prefix);
     if (block.ipv6_prefix) prefixes.push_back(*block.ipv6_prefix);
   }
   if (state_.notices) state_.notices->append_subscriber_routes(preference == RoutePreference::preferred, prefixes);
+  return prefixes;
 }
 
 void Shard::update_probes() {
@@ -441,6 +453,7 @@ void Shard::add_status(management::GatewayStatus& status) const {
   management::ShardStatus& shard = *status.add_shards();
   shard.set_shard_id(to_underlying(state_.id));
   shard.set_tenure(to_underlying(served_tenure_));
+  shard.set_takeover_number(served_takeover_number_);
   shard.set_standby_id(to_underlying(standby_id));
   *shard.mutable_witness_ids() = state_.record.get_record().witness_ids();
   shard.set_is_takeover_allowed(state_.record.get_record().is_takeover_allowed());

@@ -43,6 +43,7 @@ class Shard {
   struct Announcement {
     RoutePreference preference = RoutePreference::none;
     bool has_standby_probe_route = false;
+    uint32_t takeover_number = 0;
 
     friend bool operator==(const Announcement&, const Announcement&) = default;
   };
@@ -122,6 +123,8 @@ class Shard {
   std::nullopt_t become_idle();
   std::nullopt_t resume_tenure();
 
+  [[nodiscard]] Announcement select_preference() const;
+  [[nodiscard]] std::vector<IpPrefix> list_prefixes(RoutePreference preference) const;
   [[nodiscard]] BlockProbing select_block_probing() const;
   void update_probes();
   void update_diversion();
@@ -137,6 +140,7 @@ class Shard {
   uint64_t followed_vote_version_ = 0;
   // This gateway's latest tenure, until the record names another.
   Incarnation served_tenure_{};
+  uint32_t served_takeover_number_ = 0;
   // The latest poll in which this gateway did not announce the shard.
   TimePoint unannounced_time_ = distant_past;
   TimePoint prefix_expiry_time_ = no_deadline;
