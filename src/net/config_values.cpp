@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
+#include <sys/utsname.h>
+
 #include "base/bounded_file.h"
 
 namespace stackbond {
@@ -71,6 +73,13 @@ std::string read_process_name(const ConfigValue& value) {
     value.throw_error(fmt::format("expected 1 to {} characters, got {}", max_size, name.size()));
   }
   return name;
+}
+
+std::string read_host_setting(const ConfigValue& root) {
+  if (const std::optional<ConfigValue> host = root.find("host")) return read_process_name(*host);
+  utsname names{};
+  uname(&names);
+  return names.nodename;
 }
 
 }  // namespace stackbond

@@ -30,5 +30,7 @@ std::string read_interface_name(const ConfigValue& value);
 
 // Reads the name of a server or a gateway.
 std::string read_process_name(const ConfigValue& value);
+// Reads the key `host` of `root`, whose default is the kernel's host name.
+std::string read_host_setting(const ConfigValue& root);
 
 }  // namespace stackbond

@@ -14,6 +14,7 @@ namespace stackbond {
 inline std::optional<std::string_view> find_unreadiness_cause(const management::ServerStatus& status) {
   if (!status.is_healthy()) return "has a worker that makes no progress";
   if (status.is_draining()) return "is draining";
+  if (status.has_tunnel_loss()) return "loses over 25% of its datagrams to or from the other servers; check its link";
   if (status.is_demoted()) return "is demoted, because its bundles made no progress and moved to other servers";
   if (!status.has_quorum()) return "does not reach the ledger, or the ledger has no quorum";
   if (!status.is_member()) return "is not a member of the group yet";

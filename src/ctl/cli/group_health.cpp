@@ -197,6 +197,15 @@ Json count_bundles(const GroupObservation& observation) {
   return counts;
 }
 
+// One host's failure can lose packets and billed bytes of a bundle whose owner and holder it both runs.
+uint64_t count_colocated_bundles(const Json& servers) {
+  uint64_t count = 0;
+  for (const Json& server : servers) {
+    if (const Json value = server.value("colocated_bundles", Json()); value.is_number()) count += value.get<uint64_t>();
+  }
+  return count;
+}
+
 void assess_capacity(const Json& health, ProblemList& problems) {
   if (health["addresses"]["bound"] >= health["addresses"]["capacity"]) {
     problems.add_problem(ProblemCode::no_free_address, "", "no pool has a free address");
@@ -253,6 +262,7 @@ Json assess_group(const GroupObservation& observation) {
   health["ledger"] = assess_ledger(observation, problems);
   health["radius"] = assess_radius(observation, problems);
   health["bundles"] = count_bundles(observation);
+  health["colocated_bundles"] = count_colocated_bundles(observation.servers);
   health["addresses"] = {{"bound", observation.census.bound_address_count},
                          {"capacity", observation.layout.address_capacity}};
   uint64_t bundle_count = 0;

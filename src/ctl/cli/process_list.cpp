@@ -42,6 +42,7 @@ Json describe_server(ServerId id, const ledger::MemberRecord& member, const Opti
             {"max_bundles", response ? status.max_bundles() : member.max_bundles()}};
   json["cause"] = find_cause(json, find_unreadiness_cause(status), errors);
   json.update(mask_unknown_values({{"bundles", status.bundle_count()},
+                                   {"colocated_bundles", status.colocated_bundle_count()},
                                    {"max_new_bundles", status.max_new_bundles()},
                                    {"utilization_percent", 100 * status.utilization()},
                                    {"channels", status.channel_count()},

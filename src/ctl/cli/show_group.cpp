@@ -47,6 +47,8 @@ Report run_show_status(Context& context) {
             : "no ledger member answers, so the servers and gateways are unknown");
   }
   if (report.json.contains("bundles")) report.text = format_status(report.json);
+  if (const auto count = report.json.value("colocated_bundles", uint64_t{0}); count > 0)
+    report.text += fmt::format("placement: {} bundles have their owner and their holder on one host\n", count);
   if (const Json radius = report.json.value("radius", Json()); !radius.is_null() && radius["total"] > 0)
     report.text += fmt::format("radius:    {} of {} ready\n", radius["ready"].dump(), radius["total"].dump());
   for (const Json& problem : report.json["problems"]) report.warnings.push_back(problem["message"]);

@@ -1,7 +1,6 @@
 #include "gateway/daemon/gateway_config.h"
 
 #include <fmt/core.h>
-#include <sys/utsname.h>
 
 #include <algorithm>
 
@@ -74,12 +73,6 @@ std::vector<IpPrefix> list_group_prefixes(const CorePortConfig& config) {
   return prefixes;
 }
 
-std::string read_host_name() {
-  utsname names{};
-  uname(&names);
-  return names.nodename;
-}
-
 uint32_t read_thread_count(const ConfigValue& value, const GatewayOptions& options) {
   const auto count = value.to_integer<uint32_t>(1, max_gateway_thread_count);
   const uint32_t last_port = options.trunk_address.port + thread_port_offset + count - 1;
@@ -100,8 +93,7 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.options.group_key = read_configured_keyring(root.get("group_key_file"));
   config.group_key_path = root.get("group_key_file").to_path();
   config.options.trunk_address = read_specific_address(root.get("trunk_address"));
-  const std::optional<ConfigValue> host = root.find("host");
-  config.options.host = host ? read_process_name(*host) : read_host_name();
+  config.options.host = read_host_setting(root);
   if (const auto value = root.find("threads")) config.options.thread_count = read_thread_count(*value, config.options);
   config.ledger = read_etcd_options(root.get("ledger"));
   // Each thread is a client, and a takeover starts twice as long after a failure as an eviction does.
