@@ -37,7 +37,7 @@ create_packages = cpack --config $(1)/CPackConfig.cmake -B $(1)/packages && mkdi
 
 .PHONY: build install package agent agent-arm64 agent-static demo bench test lint format test-release test-sanitized test-threads \
   test-arm64 fuzz check-release check-sanitized check-release-real-time check-sanitized-real-time configure-release \
-  configure-arm64 test-shared-files test-virtual-machines clean
+  configure-arm64 test-shared-files test-long test-virtual-machines earlier-releases clean
 
 build: configure-release
 	cmake --build build/release --parallel $(JOBS) --target $(PROGRAMS)
@@ -89,8 +89,8 @@ bench: build
 	$(SUDO) bench/data_paths.py $(SCENARIO_DIRECTORY)/efficiency.toml
 
 test:
-	tools/install_packages.sh agent build demo lint package test
-	$(MAKE) $(STAGE_OPTIONS) lint check-sanitized check-release
+	tools/install_packages.sh agent build demo lint package releases test
+	$(MAKE) $(STAGE_OPTIONS) check-release check-sanitized lint earlier-releases
 	$(MAKE) check-sanitized-real-time
 	$(MAKE) check-release-real-time
 
@@ -110,7 +110,7 @@ format:
 	tools/install_packages.sh lint
 	@clang-format -i $(SOURCES)
 
-test-release: check-release
+test-release: check-release earlier-releases
 	$(MAKE) check-release-real-time
 
 test-sanitized: check-sanitized
@@ -121,6 +121,18 @@ check-release: configure-release
 	cmake --build build/release --parallel $(JOBS)
 	$(CTEST) --test-dir build/release --label-exclude '$(REAL_TIME_LABELS)|faults' --parallel $(JOBS) \
 	  --exclude-regex '$(SHARED_FILE_TESTS)'
+
+# The programs that the compatibility tests run beside this build's. They come from the repository's history.
+earlier-releases:
+	tools/install_packages.sh agent build releases
+	tools/build_release.sh eae0d1e all build/releases/eae0d1e $(JOBS)
+	for commit in 15c68c6 91e54e1; do tools/build_release.sh $$commit agent build/releases/$$commit $(JOBS) || exit; done
+
+# The fault tests that `make test` leaves out.
+test-long: configure-release earlier-releases
+	tools/install_packages.sh demo package test
+	cmake --build build/release --parallel $(JOBS) --target $(PROGRAMS)
+	$(CTEST) --test-dir build/release --label-regex '^long_faults' --parallel $(JOBS)
 
 # check-release has built the packages that the installation tests use.
 check-release-real-time:
