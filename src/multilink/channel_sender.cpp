@@ -243,14 +243,18 @@ void ChannelSender::handle_result(const SentDatagram& datagram, bool is_delivere
   }
   (is_delivered ? sample_.delivered_bytes : sample_.lost_bytes) += wire_size;
   if (datagram.is_limited) sample_.limited_bytes += wire_size;
-  loss_fraction_ += ((is_delivered ? 0.0 : 1.0) - loss_fraction_) / 128;
+  loss_fraction_ += ((is_delivered ? 0.0 : 1.0) - loss_fraction_) / loss_memory_count;
+  if (loss_sample_count_ < loss_memory_count) ++loss_sample_count_;
   // Keeps the average out of the subnormal range, where arithmetic is slow.
   if (loss_fraction_ < 1e-6) loss_fraction_ = 0;
 }
 
 void ChannelSender::handle_arrival(const SentDatagram& datagram, TimePoint arrival_time, TimePoint now) {
   const Duration delay = arrival_time - datagram.send_time;
-  if (now - last_sample_time_ > queue_half_life) loss_fraction_ = get_recent_loss_fraction(now);
+  if (now - last_sample_time_ > queue_half_life) {
+    loss_fraction_ = get_recent_loss_fraction(now);
+    loss_sample_count_ = 0;
+  }
   last_sample_time_ = now;
   // The datagrams that a stall held back say nothing about the delay after it.
   if (!is_stalled_ || datagram.is_probe || !is_confirmed()) forward_delay_.add_sample(delay);

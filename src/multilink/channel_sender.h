@@ -88,8 +88,14 @@ class ChannelSender {
   [[nodiscard]] size_t get_max_datagram_size() const { return mtu_prober_.get_max_size(); }
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
   [[nodiscard]] double get_loss_fraction() const { return loss_fraction_; }
+  // Returns when get_loss_fraction() was last a measurement, or distant_past.
+  [[nodiscard]] TimePoint get_loss_time() const {
+    return loss_sample_count_ == loss_memory_count ? last_sample_time_ : distant_past;
+  }
 
  private:
+  static constexpr uint8_t loss_memory_count = 128;
+
   [[nodiscard]] size_t get_window(TimePoint now) const;
   [[nodiscard]] Duration get_forward_delay(TimePoint now) const;
   // Falls while the channel is unused.
@@ -118,6 +124,8 @@ class ChannelSender {
   Duration reorder_delay_{};
   double loss_fraction_ = 0;
   uint64_t lost_count_ = 0;
+  // The results in loss_fraction_ since it last decayed, up to loss_memory_count.
+  uint8_t loss_sample_count_ = 0;
   bool is_stalled_ = false;
   bool is_waiting_ = false;
   bool is_replaceable_ = false;

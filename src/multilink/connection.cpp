@@ -453,6 +453,7 @@ ChannelStatus Connection::get_channel_status(ChannelIndex index) const {
           .sent_datagrams = channel->sent_datagrams,
           .lost_datagrams = channel->sender.get_lost_count(),
           .loss_fraction = channel->sender.get_loss_fraction(),
+          .loss_time = channel->sender.get_loss_time(),
           .own_sent_bytes = channel->sent_bytes - channel->reported_sent_bytes,
           .own_received_bytes = channel->received_bytes - channel->reported_received_bytes,
           .is_confirmed = channel->is_active() && channel->sender.is_confirmed() && !channel->sender.is_stalled(),

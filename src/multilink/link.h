@@ -36,8 +36,9 @@ struct ChannelStatus {
   uint64_t received_bytes = 0;
   uint64_t sent_datagrams = 0;
   uint64_t lost_datagrams = 0;
-  // Of about the last 128 datagrams sent.
+  // Of about the last 128 datagrams sent before `loss_time`, which is distant_past if there were too few.
   double loss_fraction = 0;
+  TimePoint loss_time = distant_past;
   // Like sent_bytes and received_bytes, but only what this link has counted itself.
   uint64_t own_sent_bytes = 0;
   uint64_t own_received_bytes = 0;

@@ -42,7 +42,7 @@ void describe_measurements(const ChannelStatus& status, const ChannelRateMeter::
   channel.set_sent_datagrams(status.sent_datagrams);
   channel.set_lost_datagrams(status.lost_datagrams);
   channel.set_is_slow(status.is_slow);
-  channel.set_loss_fraction(rates.loss_fraction);
+  if (rates.loss_fraction) channel.set_loss_fraction(*rates.loss_fraction);
   channel.set_sent_bits_per_second(rates.sent_bits_per_second);
   channel.set_received_bits_per_second(rates.received_bits_per_second);
   channel.set_peak_bits_per_second(rates.peak_bits_per_second);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cmath>
+#include <optional>
 #include <utility>
 
 #include "multilink/connection.h"
@@ -17,8 +18,8 @@ class ChannelRateMeter {
     uint64_t received_bits_per_second = 0;
     uint64_t peak_bits_per_second = 0;
     Duration peak_age{};
-    // Of the downstream datagrams of about the last 10 s.
-    double loss_fraction = 0;
+    // Of the downstream datagrams of about the last 10 s, unless those are too few.
+    std::optional<double> loss_fraction;
   };
 
   // For a new link, whose counters are 0.
@@ -49,7 +50,9 @@ class ChannelRateMeter {
     return {compute_rate(status.own_sent_bytes, sample.sent_bytes[index]),
             compute_rate(status.own_received_bytes, sample.received_bytes[index]),
             uint64_t{peaks_[index].kilobits_per_second} * 1000, now - start_time_ - peaks_[index].time,
-            std::min(losses.lost_count / std::max(losses.sent_count, min_loss_sample_count), 1.0F)};
+            losses.sent_count < min_loss_sample_count
+                ? std::nullopt
+                : std::optional<double>(std::min(losses.lost_count / losses.sent_count, 1.0F))};
   }
 
  private:

@@ -51,7 +51,7 @@ class Lab:
     def find_standby_index(self, bundle: Json) -> int:
         """Raises StopIteration if the bundle's shard has no standby."""
         return next(int(row["name"].split("-")[1]) for row in self.run_operation("show", "gateways")["gateways"]
-                    if bundle["gateway_id"] in row["standby_for"])
+                    if bundle["shard_id"] in row["standby_for"])
 
     def apply_faults(self, *faults: Json) -> None:
         path = self.state_directory / f"faults-{time.monotonic_ns()}.toml"

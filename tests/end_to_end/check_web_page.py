@@ -170,7 +170,7 @@ def check_outages(page: Page, lab: Lab) -> None:
 
         lab.apply_fault("kind = 'ledger_stop'")
         page.wait_for_text("#problems li", "the ledger is unreachable")
-        page.wait_for_text("#freshness li", "Owners and bundle states are from the ledger of")
+        page.wait_for_text("#freshness li", "and the other grey values are from the ledger of")
 
 
 def check_history(page: Page, lab: Lab) -> None:

@@ -20,7 +20,7 @@ def check_promise():
     for crash_time_s in (1.2, 1.7, 2.2):
         time.sleep(4)
         lab.wait_for_standbys()
-        shard_id = lab.read_bundle(0)["gateway_id"]
+        shard_id = lab.read_bundle(0)["shard_id"]
         standby_index = next(
             int(row["name"].split("-")[1])
             for row in lab.run_ctl("show", "gateways")["gateways"]

@@ -29,7 +29,7 @@ def check_promise():
     deployment.run_ctl(f"ledger backup {WORK_DIRECTORY}/backup")
     address = deployment.add_site("site-0", "--address 100.64.3.9")[0]
     holder = deployment.get_holder("site-0")
-    shard_id = deployment.query_ctl("show bundle site-0")["gateway_id"]
+    shard_id = deployment.query_ctl("show bundle site-0")["shard_id"]
     other_host = next(name for name, (_, shard_ids) in deployment.read_placement().items() if shard_id in shard_ids)
     deployment.ctl_host = next(name for name in CORE_NAMES if name not in (holder, other_host))
     # This moves the bundle to the holder's host.

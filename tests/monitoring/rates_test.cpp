@@ -38,12 +38,12 @@ TEST(ChannelRateMeter, AveragesTheLossOverSecondsAndForgetsIt) {
       link.status.lost_datagrams += lost_per_second;
       meter.sample_counters(link, now += 1s);
     }
-    return meter.compute_rates(0, link.status, now).loss_fraction;
+    return meter.compute_rates(0, link.status, now).loss_fraction.value();
   };
   EXPECT_NEAR(send_datagrams(20, 6), 0.003, 0.0001);
   EXPECT_LT(send_datagrams(1, 40), 0.01);
   EXPECT_GT(send_datagrams(2, 400), 0.03);
-  EXPECT_LT(meter.compute_rates(0, link.status, now + 120s).loss_fraction, 0.001);
+  EXPECT_EQ(meter.compute_rates(0, link.status, now + 120s).loss_fraction, std::nullopt);
 }
 
 }  // namespace

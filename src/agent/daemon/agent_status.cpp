@@ -34,7 +34,8 @@ void update_failure(const Uplink& uplink, const ChannelStatus& status, std::opti
 }
 
 Json describe_channel(size_t index, const UplinkConfig& config, const Uplink& uplink, const ChannelStatus& status,
-                      const UplinkFailure& failure) {
+                      const UplinkFailure& failure, TimePoint now) {
+  constexpr Duration max_loss_age = 10s;
   return {{"index", index},
           {"uplink", get_uplink_name(config)},
           {"state", uplink.is_available() ? get_name(status.state) : "unavailable"},
@@ -42,7 +43,7 @@ Json describe_channel(size_t index, const UplinkConfig& config, const Uplink& up
           {"error", failure.kind == ChannelFailure::none ? Json() : Json(failure.message)},
           {"rtt_ms", to_milliseconds(status.rtt)},
           {"rate_mbps", static_cast<double>(status.rate_bits_per_second) / 1e6},
-          {"loss_percent", 100 * status.loss_fraction},
+          {"loss_percent", status.loss_time > now - max_loss_age ? Json(100 * status.loss_fraction) : Json()},
           {"max_datagram_size", status.max_datagram_size},
           {"sent_bytes", status.sent_bytes},
           {"received_bytes", status.received_bytes}};
@@ -69,8 +70,8 @@ std::string format_agent_status(const AgentConfig& config, const Agent& agent, c
   for (size_t index = 0; index < uplinks.size(); ++index) {
     const ChannelStatus status = agent.get_channel_status(static_cast<ChannelIndex>(index));
     up_count += status.state == ChannelState::up;
-    channels.push_back(
-        describe_channel(index, config.uplinks[index], uplinks[index], status, session.channel_failures.at(index)));
+    channels.push_back(describe_channel(index, config.uplinks[index], uplinks[index], status,
+                                        session.channel_failures.at(index), read_monotonic_clock()));
   }
   Json addresses = Json::array();
   for (const IpPrefix& address : session.addresses) addresses.push_back(address.to_string());

@@ -53,10 +53,11 @@ std::string format_text(const Json& status) {
   text += fmt::format("  {:<6} {:<16} {:<12} {:<9} {:>7} {:>8} {:>13}\n", "INDEX", "UPLINK", "STATE", "TRANSPORT",
                       "RTT_MS", "UP_MBPS", "LOSS_PERCENT");
   for (const Json& channel : status.at("channels")) {
-    text += fmt::format("  {:<6} {:<16} {:<12} {:<9} {:>7.1f} {:>8.1f} {:>13.1f}", get_text(channel, "index"),
+    const Json& loss_percent = channel.at("loss_percent");
+    text += fmt::format("  {:<6} {:<16} {:<12} {:<9} {:>7.1f} {:>8.1f} {:>13}", get_text(channel, "index"),
                         get_text(channel, "uplink"), get_text(channel, "state"), get_text(channel, "transport"),
                         channel.at("rtt_ms").get<double>(), channel.at("rate_mbps").get<double>(),
-                        channel.at("loss_percent").get<double>());
+                        loss_percent.is_null() ? "-" : fmt::format("{:.1f}", loss_percent.get<double>()));
     text += channel.at("error").is_null() ? "\n" : fmt::format("  {}\n", get_text(channel, "error"));
   }
   return text;

@@ -50,6 +50,9 @@ class HistoryQuery {
   absl::Duration step_;
 };
 
+// In datagrams per second. An idle channel sends fewer, and nothing measures their loss.
+constexpr int min_loss_datagram_rate = 10;
+
 struct HistoryQuantity {
   const char* key;
   const char* title;
@@ -68,8 +71,9 @@ constexpr std::array history_quantities{
     HistoryQuantity{"rtt_ms", "round trip, ms",
                     [](const HistoryQuery& query) { return "1e3 * " + query.make_mean("rtt_seconds"); }},
     HistoryQuantity{"loss_percent", "loss, %", [](const HistoryQuery& query) {
-                      return fmt::format("clamp_max(100 * {} / {}, 100)", query.make_rate("lost_datagrams_total"),
-                                         query.make_rate("down_datagrams_total"));
+                      return fmt::format("clamp_max(100 * {} / ({} >= {}), 100)",
+                                         query.make_rate("lost_datagrams_total"),
+                                         query.make_rate("down_datagrams_total"), min_loss_datagram_rate);
                     }}};
 
 absl::Time parse_history_time(std::string_view name, const std::string& text, absl::Time now) {

@@ -29,6 +29,7 @@ Json describe_subscriber(const Subscriber& subscriber) {
           {"id", to_underlying(subscriber.id)},
           {"address", is_bound ? Json(IpAddress::from_ipv4(record.ipv4_address()).to_string()) : Json()},
           {"ipv6_prefix", record.ipv6_prefix() != 0 ? Json(ipv6_prefix.to_string()) : Json()},
+          {"shard_id", is_bound ? Json(record.gateway_id()) : Json()},
           {"gateway_id", is_bound ? Json(record.gateway_id()) : Json()}};
 }
 

@@ -16,7 +16,8 @@ namespace stackbond::ctl {
 Pool parse_pool(const std::string& ipv4_prefix, const std::string& ipv6_prefix, GatewayId gateway_id,
                 uint32_t shard_count);
 
-// Returns the keys "name", "id", "address", "ipv6_prefix" and "gateway_id".
+// Returns the keys "name", "id", "address", "ipv6_prefix" and "shard_id". "gateway_id" is a deprecated name of the
+// last.
 Json describe_subscriber(const Subscriber& subscriber);
 
 // Adds a warning for each pool whose gateway is not among the registered `gateways`.

@@ -63,7 +63,7 @@ Report make_subscriber_report(const std::vector<Subscriber>& subscribers) {
   }
   for (size_t index = 0; index < rows.size(); ++index) rows[index]["notes"] = format_notes(subscribers[index].record);
   report.text =
-      format_table(rows, {"name", "id", "address", "ipv6_prefix", "gateway_id", "down_mbps", "up_mbps", "notes"});
+      format_table(rows, {"name", "id", "address", "ipv6_prefix", "shard_id", "down_mbps", "up_mbps", "notes"});
   return report;
 }
 

@@ -44,10 +44,17 @@ function createTile(label, value, detail) {
                        createElement("small", "", detail));
 }
 
+// The element turns grey while the copy of the ledger is old.
+function markAsFromLedger(element) {
+  element.classList.add("from-ledger");
+  return element;
+}
+
 const textColumn = (title, key) => ({title, render: row => row[key] ?? "–"});
 const countColumn = (title, key) => ({title, className: "number", render: row => formatNumber(row[key]?.length)});
 const numberColumn = (title, key, digitCount) => ({title, className: "number", render: row => formatNumber(row[key], digitCount)});
 const STATE_COLUMN = {title: "State", render: row => createState(row.state)};
+const LEDGER_STATE_COLUMN = {...STATE_COLUMN, className: "from-ledger"};
 const OWNER_COLUMN = {...textColumn("Owner", "owner"), className: "from-ledger"};
 const SUBSCRIBER_COLUMN = {
   title: "Subscriber",
@@ -82,7 +89,7 @@ function renderWarnings() {
   const ledgerAge = health?.ledger.data_age_s ?? null;
   document.body.classList.toggle("stale-ledger", ledgerAge !== null);
   if (ledgerAge !== null) {
-    items.push({className: "warning", message: `Owners and bundle states are from the ledger of ${formatAge(ledgerAge)}.`});
+    items.push({className: "warning", message: `Owners, bundle states and the other grey values are from the ledger of ${formatAge(ledgerAge)}.`});
   }
   updateList("freshness", items);
 }
@@ -91,16 +98,20 @@ function renderHealth(newHealth) {
   health = newHealth;
   const {bundles, capacity, servers, gateways, shards, ledger} = health;
   updateList("problems", health.problems.map(({severity, message}) => ({className: severity, message})));
+  const ledgerTile = createTile("Ledger members", `${ledger.ready} of ${ledger.total}`, `${ledger.tolerated_failures} more may fail`);
   // Without any answer from the ledger, the group is unknown.
-  if (bundles === undefined) return;
-  const otherStates = ["unknown", "orphaned", "offline"].filter(state => state !== "unknown" || bundles.unknown > 0);
-  updateChildren(getElement("health-tiles"),
+  if (bundles === undefined) {
+    const labels = ["Active bundles", "Spare capacity", "Servers ready", "Gateways ready"];
+    return updateChildren(getElement("health-tiles"), ...labels.map(label => createTile(label, "unknown", "")), ledgerTile);
+  }
+  const otherStates = [...["unknown", "disconnected"].filter(state => bundles[state] > 0), "orphaned", "offline"];
+  const groupTiles = [
     createTile("Active bundles", bundles.active === 0 && bundles.unknown > 0 ? "unknown" : formatNumber(bundles.active),
                otherStates.map(state => `${formatNumber(bundles[state])} ${state}`).join(", ")),
     createTile("Spare capacity", formatNumber(capacity.spare_bundles), "further bundles"),
     createTile("Servers ready", `${servers.ready} of ${servers.total}`, `${capacity.tolerated_server_failures} more may fail`),
-    createTile("Gateways ready", `${gateways.ready} of ${gateways.total}`, `${shards.served} of ${shards.total} shards served`),
-    createTile("Ledger members", `${ledger.ready} of ${ledger.total}`, `${ledger.tolerated_failures} more may fail`));
+    createTile("Gateways ready", `${gateways.ready} of ${gateways.total}`, `${shards.served} of ${shards.total} shards served`)];
+  updateChildren(getElement("health-tiles"), ...groupTiles.map(markAsFromLedger), ledgerTile);
 }
 
 function renderOverview(overview, plot) {
@@ -113,12 +124,12 @@ function renderOverview(overview, plot) {
                coverage ?? `${formatNumber(total.dropped_pps)} dropped in queues`));
   plot.addSamples([{index: 0, label: "downstream", value: total.down_mbps}, {index: 1, label: "upstream", value: total.up_mbps}]);
   updateTable("servers", overview.servers, [
-    textColumn("Name", "name"), STATE_COLUMN, {title: "Owned bundles", render: createOwnershipBar},
+    textColumn("Name", "name"), LEDGER_STATE_COLUMN, {title: "Owned bundles", render: createOwnershipBar},
     numberColumn("Channels", "channels"), numberColumn("Load %", "utilization_percent"), ...RATE_COLUMNS], getId);
   updateTable("busiest", overview.bundles, [SUBSCRIBER_COLUMN, OWNER_COLUMN, ...RATE_COLUMNS], getId);
   updateTable("gateways", overview.gateways, [
-    textColumn("Name", "name"), STATE_COLUMN, countColumn("Shards", "shards"), countColumn("Standby for", "standby_for"),
-    numberColumn("Bundles", "bundles")], getId);
+    textColumn("Name", "name"), STATE_COLUMN, countColumn("Shards", "shards"),
+    {...countColumn("Standby for", "standby_for"), className: "number from-ledger"}, numberColumn("Bundles", "bundles")], getId);
 }
 
 function createLossTile(label, counters) {
@@ -136,14 +147,16 @@ const formatChannel = channel => channel.interface ?? `channel ${channel.index}`
 
 function renderBundle(bundle, plots) {
   currentChannels = bundle.channels;
-  const formatPlan = mbps => mbps === null ? "no rate plan" : `plan: ${formatRate(mbps)}`;
+  // A plan is a whole number of kbit/s.
+  const formatPlan = mbps => createElement(
+    "span", "from-ledger", mbps === null ? "no rate plan" : `plan: ${mbps.toLocaleString("en", {maximumFractionDigits: 3})} Mbit/s`);
   updateChildren(getElement("bundle-title"), bundle.name, createElement("span", "from-ledger", createState(bundle.state)));
   updateChildren(getElement("bundle-summary"), [`id ${bundle.id}`, bundle.address, bundle.ipv6_prefix].filter(Boolean).join(" · "));
   updateList("diagnosis", bundle.diagnosis);
   updateChildren(getElement("bundle-tiles"),
     createTile("Downstream", formatRate(bundle.traffic?.down_mbps), formatPlan(bundle.rate_plan.down_mbps)),
     createTile("Upstream", formatRate(bundle.traffic?.up_mbps), formatPlan(bundle.rate_plan.up_mbps)),
-    createTile("Owner", bundle.owner ?? "–", `epoch ${bundle.epoch}, through ${bundle.gateway ?? "no gateway"}`),
+    markAsFromLedger(createTile("Owner", bundle.owner ?? "–", `epoch ${bundle.epoch}, through ${bundle.gateway ?? "no gateway"}`)),
     createLossTile("Packets lost down", bundle.down), createLossTile("Packets lost up", bundle.up));
   for (const [key, plot] of plots) {
     plot.addSamples(bundle.channels.map(channel =>
@@ -183,7 +196,7 @@ function renderSearch(text, {match_count: matchCount, bundles}) {
   const cutText = bundles.length < matchCount ? `. Only the best ${bundles.length} are listed.` : "";
   updateChildren(getElement("search-title"), `Subscribers that match “${text}”: ${formatNumber(matchCount)}${cutText}`);
   updateTable("search-results", bundles, [
-    SUBSCRIBER_COLUMN, {...STATE_COLUMN, className: "from-ledger"}, OWNER_COLUMN, textColumn("Address", "address"),
+    SUBSCRIBER_COLUMN, STATE_COLUMN, textColumn("Owner", "owner"), textColumn("Address", "address"),
     textColumn("IPv6 prefix", "ipv6_prefix"), {title: "Routed prefixes", render: row => row.routed_prefixes.join(", ") || "–"}], getId);
 }
 
