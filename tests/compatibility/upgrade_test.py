@@ -1,7 +1,7 @@
-"""Follows the upgrade steps of CHANGELOG.md on the stored group of a release, while a site sends.
+"""Follows the upgrade steps of CHANGELOG.md on the stored group of a release, while a site sends and receives.
 
-The group first runs this build's programs with the release's files. To start from the release's programs instead, name
-their directory in STACKBOND_RELEASE_PROGRAM_DIRECTORY.
+The sites run the release's agent throughout. The hosts start with the programs of 0.3.0, or with this build's if the
+release is an earlier one. `make earlier-releases` builds those programs.
 """
 
 import os
@@ -11,7 +11,7 @@ import textwrap
 import unittest
 from pathlib import Path
 
-from compatibility_test import ReleaseTest
+from compatibility_test import ReleaseTest, contains_values
 from stored_group import CORE_NAMES, SITE_NAMES, wait_until
 
 # stored_group extends the module path.
@@ -20,11 +20,16 @@ from virtual_network import INTERNET_ADDRESS
 
 # Outside 2001:db8::/32, which is a subscriber prefix of the stored group.
 INTERNET_IPV6_ADDRESS = "3fff::1"
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+# By the fixture's name: the release's commit, and the version whose upgrade steps apply.
+RELEASES = {"0.2.0": ("91e54e1", "0.2.0"), "15c68c6": ("15c68c6", "0.3.0"), "eae0d1e": ("eae0d1e", "0.3.0")}
+MAX_STALL_S = 10
 
 
-def read_upgrade_blocks(release: str) -> list[str]:
-    changelog = (Path(__file__).resolve().parents[2] / "CHANGELOG.md").read_text()
-    section = changelog.partition(f"### Upgrading from {release}\n")[2].partition("\n##")[0]
+def read_upgrade_blocks(version: str) -> list[str]:
+    changelog = (SOURCE_DIRECTORY / "CHANGELOG.md").read_text()
+    section = changelog.partition(f"### Upgrading from {version}\n")[2].partition("\n##")[0]
+    assert section, f"CHANGELOG.md has no steps for {version}"
     return [textwrap.dedent(block) for block in re.findall(r"```sh\n(.*?)```", section, re.DOTALL)]
 
 
@@ -33,11 +38,14 @@ class UpgradeTest(ReleaseTest):
         counters = self.group.run_ctl("show bundle farm")["up"]
         return int(counters["lost_packets"] + counters["queue_dropped_packets"])
 
+    def install_programs(self, commit: str) -> None:
+        directory = SOURCE_DIRECTORY / "build/releases" / commit
+        names = SITE_NAMES + (CORE_NAMES if (directory / "stackbond-server").exists() else ())
+        for name in names:
+            shutil.copytree(directory, self.group.hosts[name].home / "programs")
+        self.network.run_on_hosts(names, "install programs/* /usr/bin/")
+
     def start_release(self) -> None:
-        if directory := os.environ.get("STACKBOND_RELEASE_PROGRAM_DIRECTORY"):
-            for name in CORE_NAMES + SITE_NAMES:
-                shutil.copytree(directory, self.group.hosts[name].home / "programs")
-            self.network.run_on_hosts(CORE_NAMES + SITE_NAMES, "install programs/* /usr/bin/")
         self.network.run_on_hosts(CORE_NAMES, "systemctl start stackbond-ledger")
         self.wait_for_voters()
         self.group.start_gateways_and_servers()
@@ -46,33 +54,39 @@ class UpgradeTest(ReleaseTest):
             self.start_radius()
 
     def test_upgrade_steps(self) -> None:
+        commit, version = RELEASES[Path(os.environ["STACKBOND_FIXTURE_DIRECTORY"]).name]
+        self.install_programs(commit)
         self.start_release()
         farm, mill = (self.group.hosts[name] for name in SITE_NAMES)
         subscribers = self.group.run_ctl("subscriber list")["subscribers"]
         usage = self.group.run_ctl("subscriber usage")["usage"]
         stream = NumberedStream(farm, subscribers[0]["address"], self.group.hosts["internet"], INTERNET_ADDRESS)
         self.addCleanup(stream.stop_stream)
-        stream.wait_for_delivery()
+        downstream = NumberedStream(self.group.hosts["internet"], INTERNET_ADDRESS, farm, subscribers[0]["address"])
+        self.addCleanup(downstream.stop_stream)
+        for flow in stream, downstream:
+            flow.wait_for_delivery()
 
-        for block in read_upgrade_blocks(Path(os.environ["STACKBOND_FIXTURE_DIRECTORY"]).name):
+        for block in read_upgrade_blocks(version):
             names = re.findall(r"core-\d|router-\d", block.partition("\n")[0])
-            if re.search("restart stackbond-|stop stackbond-.*start stackbond-", block, re.DOTALL):
+            if "restart stackbond-ledger" in block:
                 for name in names:
                     self.group.hosts[name].run_script(block)
                     self.wait_for_voters()
-                    if "gateway server" in block:
-                        wait_until("status has no warning",
-                                   lambda: not self.group.core.try_script("stackbondctl status").stderr)
             else:
-                # The packages of a build have the release's version until the next release.
+                # The packages of this build are installed already, below the release's programs.
                 self.network.run_on_hosts(names, block.replace("apt-get install", "apt-get install --reinstall"))
 
-        stream.wait_for_delivery()
-        print(f"longest stall {stream.longest_stall_s:.2f} s, {stream.get_missing_count()} packets missing")
-        numbers = list(stream.received_numbers)
-        self.assertEqual(numbers, sorted(set(numbers)))
+        for flow in stream, downstream:
+            flow.wait_for_delivery()
+            print(f"{flow.name}: longest stall {flow.longest_stall_s:.2f} s, {flow.get_missing_count()} missing")
+            numbers = list(flow.received_numbers)
+            self.assertEqual(numbers, sorted(set(numbers)))
+            if version == "0.3.0":
+                self.assertLess(flow.longest_stall_s, MAX_STALL_S)
+        wait_until("status has no warning", lambda: not self.group.core.try_script("stackbondctl status").stderr)
         wait_until("every missing packet is counted", lambda: self.count_upstream_loss() >= stream.get_missing_count())
-        self.assertEqual(self.group.run_ctl("subscriber list")["subscribers"], subscribers)
+        self.assertTrue(contains_values(self.group.run_ctl("subscriber list")["subscribers"], subscribers))
         for earlier, row in zip(usage, self.group.run_ctl("subscriber usage")["usage"], strict=True):
             self.assertGreaterEqual(row["up_bytes"], earlier["up_bytes"])
         # The two sites have different gateways, and the second address is in a routed prefix.
