@@ -69,10 +69,14 @@ class WatchSetTest : public testing::Test {
     LedgerClient(store_, 30s).commit_transactions(transactions);
   }
 
-  void compact_history() {
+  Revision write_unwatched_key() {
     const std::string key = "/unwatched";
-    const Revision revision =
-        LedgerClient(store_, 30s).commit_transactions({{{{key, 0}}, {{key, ""}}}}).front().revision;
+    return LedgerClient(store_, 30s).commit_transactions({{{{key, 0}}, {{key, ""}}}}).front().revision;
+  }
+
+  void compact_history() { compact_until(write_unwatched_key()); }
+
+  void compact_until(Revision revision) {
     ASSERT_EQ(cluster_.run_etcdctl(0, fmt::format("compact {}", revision)).exit_status, 0);
   }
 
@@ -92,6 +96,35 @@ TEST_F(WatchSetTest, MissesNoKeyThatWasCompactedWhileTheProcessWasPaused) {
   compact_history();
   watcher_.advance_clock(std::chrono::minutes(5));
   expect_all_keys();
+}
+
+TEST_F(WatchSetTest, MissesNoKeyThatWasCompactedInAShortPause) {
+  for (const size_t value_size : {20'000, 1, 1, 1}) write_keys(value_size);
+  compact_history();
+  expect_all_keys();
+}
+
+TEST_F(WatchSetTest, MissesNoKeyThatWasCompactedInAShortDisconnection) {
+  cluster_.kill_member(0);
+  cluster_.start_member(0);
+  write_keys(1);
+  compact_history();
+  expect_all_keys();
+}
+
+TEST_F(WatchSetTest, ReadsNoSnapshotAfterTheCompactionOfOldHistory) {
+  const auto run_checks = [&](int count) {
+    for (; count > 0; --count) {
+      watcher_.advance_clock(CompactionGuard::check_interval);
+      watcher_.run_until([end = read_monotonic_clock() + 50ms] { return read_monotonic_clock() >= end; });
+    }
+  };
+  const Revision revision = write_unwatched_key();
+  // Five minutes, as in the automatic compaction.
+  run_checks(120);
+  compact_until(revision);
+  run_checks(10);
+  EXPECT_EQ(watcher_.snapshot_count, watch_count);
 }
 
 TEST_F(WatchSetTest, MissesNoKeyAfterAReconnectionOfWatchesThatWereIdleSinceACompaction) {

@@ -1,5 +1,7 @@
 #include "ledger/etcd/watch_set.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 namespace stackbond::etcd {
@@ -8,9 +10,9 @@ namespace {
 // To replay a watch, etcd decodes every change of every key since the start revision while it blocks writes. A watch
 // whose last change is older than this reads a new snapshot instead.
 constexpr Revision max_replay_revision_count = 1000;
-// etcd before 3.4.31 and 3.5.13 skips the compacted events of a watch without a notice if the stream is full. So no
-// watch continues from a revision that it reported longer ago than this, which is well within the retention.
-constexpr Duration max_replay_age = std::chrono::minutes(1);
+// A watch whose last change is older than this also reads a snapshot. The automatic compaction may have passed its
+// revision, and the CompactionGuard would then restart all watches.
+constexpr Duration max_replay_age = CompactionGuard::max_watch_delay;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ WatchSet::WatchSet(RpcLoop& loop, MemberSelector& selector, UpdateHandler handle
     : loop_(loop),
       selector_(selector),
       handle_update_(std::move(handle_update)),
-      snapshot_reader_(loop, selector, std::bind_front(&WatchSet::handle_snapshot, this)) {}
+      snapshot_reader_(loop, selector, std::bind_front(&WatchSet::handle_snapshot, this)),
+      compaction_guard_(loop, selector, std::bind_front(&WatchSet::restart_watches, this)) {}
 
 void WatchSet::start_watch(WatchId watch_id, std::string prefix) {
   watches_[watch_id].prefix = std::move(prefix);
@@ -34,13 +37,14 @@ void WatchSet::cancel_watch(WatchId watch_id) {
 }
 
 TimePoint WatchSet::poll(TimePoint now) {
-  const bool was_paused = now - std::exchange(last_poll_time_, now) > max_replay_age;
-  if (stream_ && (was_paused || stream_channel_ != selector_.get_channel())) close_stream();
+  last_poll_time_ = now;
+  if (stream_ && stream_channel_ != selector_.get_channel()) close_stream();
   if (!stream_ && !watches_.empty() && selector_.is_healthy()) {
     if (now < backoff_.get_retry_time()) return backoff_.get_retry_time();
     open_stream();
   }
-  return snapshot_reader_.poll(now);
+  const TimePoint check_time = stream_ ? compaction_guard_.poll(now) : no_deadline;
+  return std::min(check_time, snapshot_reader_.poll(now));
 }
 
 void WatchSet::open_stream() {
@@ -53,8 +57,15 @@ void WatchSet::open_stream() {
     if (replay_count < 0 || replay_count > max_replay_revision_count ||
         last_poll_time_ - watch.report_time > max_replay_age)
       watch.revision = 0;
+    if (watch.revision != 0) compaction_guard_.require_revision(watch.revision);
     subscribe_watch(watch_id);
   }
+}
+
+void WatchSet::restart_watches() {
+  spdlog::info("the ledger's recent history was compacted; reading the watched keys again");
+  for (auto& [watch_id, watch] : watches_) watch.revision = 0;
+  close_stream();
 }
 
 void WatchSet::close_stream() {
@@ -62,6 +73,7 @@ void WatchSet::close_stream() {
   stream_channel_.reset();
   subscriptions_.clear();
   snapshot_reader_.cancel_all();
+  compaction_guard_.cancel_check();
 }
 
 void WatchSet::subscribe_watch(WatchId watch_id) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "ledger/etcd/compaction_guard.h"
 #include "ledger/etcd/member_selector.h"
 #include "ledger/etcd/snapshot_reader.h"
 #include "ledger/etcd/watch_stream.h"
@@ -41,6 +42,7 @@ class WatchSet {
 
   void open_stream();
   void close_stream();
+  void restart_watches();
   void subscribe_watch(WatchId watch_id);
   void handle_response(etcdserverpb::WatchResponse& response);
   void handle_close(const grpc::Status& status);
@@ -51,6 +53,7 @@ class WatchSet {
   MemberSelector& selector_;
   UpdateHandler handle_update_;
   SnapshotReader snapshot_reader_;
+  CompactionGuard compaction_guard_;
   std::map<WatchId, Watch> watches_;
   std::map<int64_t, WatchId> subscriptions_;
   int64_t last_subscription_id_ = 0;
