@@ -12,6 +12,14 @@ namespace {
 constexpr Duration exit_check_interval = 5ms;
 constexpr Duration restart_check_interval = 50ms;
 
+template <typename Id, typename Record>
+std::map<Id, Record> read_records(const LedgerModel& ledger, std::string_view prefix) {
+  std::map<Id, Record> records;
+  for (const KeyValue& entry : ledger.read_prefix(prefix))
+    STACKBOND_CHECK(records[static_cast<Id>(parse_key_id(entry.key).value())].ParseFromString(entry.value));
+  return records;
+}
+
 }  // namespace
 
 MaintenanceModel::MaintenanceModel(const Scenario& scenario, VirtualGroup& group, TimePoint origin,
@@ -31,15 +39,20 @@ MaintenanceModel::MaintenanceModel(const Scenario& scenario, VirtualGroup& group
 
 void MaintenanceModel::start_rebalance() {
   LedgerModel& ledger = group_.infrastructure.ledger;
-  const std::vector<size_t> bundle_counts = group_.count_bundles();
+  std::map<uint32_t, std::map<ShardId, uint32_t>> bundle_counts;
+  for (const auto& [bundle_id, record] : read_records<BundleId, ledger::BundleRecord>(ledger, bundle_prefix))
+    ++bundle_counts[record.owner_id()][ShardId(record.gateway_id())];
   std::vector<ServerLoad> loads;
-  for (size_t index = 0; index < bundle_counts.size(); ++index) {
+  for (size_t index = 0; index < group_.servers.size(); ++index) {
     ServerLoad load{.server_id = static_cast<ServerId>(index + 1),
-                    .bundle_count = static_cast<uint32_t>(bundle_counts[index])};
+                    .bundle_counts = bundle_counts[static_cast<uint32_t>(index + 1)]};
     STACKBOND_CHECK(load.member.ParseFromString(ledger.read_key(make_member_key(load.server_id)).value));
     if (!load.member.is_evicted() && !group_.servers[index].is_draining()) loads.push_back(std::move(load));
   }
-  ledger.apply_transaction({.writes = {{std::string(rebalance_key), plan_rebalance(loads).SerializeAsString()}}});
+  const auto shards = locate_shards(read_records<ShardId, ledger::ShardRecord>(ledger, shard_prefix),
+                                    read_records<GatewayId, ledger::GatewayRecord>(ledger, gateway_prefix));
+  ledger.apply_transaction(
+      {.writes = {{std::string(rebalance_key), plan_rebalance(loads, shards).SerializeAsString()}}});
 }
 
 void MaintenanceModel::start_shutdown() {

@@ -16,6 +16,11 @@ constexpr std::string_view drain_lock_key = "/stackbond/v1/provisioning/drain_lo
 
 struct Share {
   const ServerLoad* server = nullptr;
+  uint32_t seed = 0;
+  Location location;
+  // By shard: the bundles that no transfer takes yet.
+  std::map<ShardId, uint32_t> movable_counts;
+  int64_t bundle_count = 0;
   uint64_t capacity = 0;
   // The bundles above the server's share, or below it if negative.
   int64_t surplus = 0;
@@ -35,7 +40,7 @@ uint64_t divide_bundles(std::vector<Share>& shares, uint64_t bundle_count) {
   for (Share& share : shares) {
     const uint64_t weighted_count = bundle_count * share.server->member.max_bundles();
     const uint64_t count = std::min(share.capacity, weighted_count / total_weight);
-    share.surplus = int64_t{share.server->bundle_count} - static_cast<int64_t>(count);
+    share.surplus = share.bundle_count - static_cast<int64_t>(count);
     share.is_rounded_down = weighted_count % total_weight != 0;
     remainder -= count;
   }
@@ -44,7 +49,7 @@ uint64_t divide_bundles(std::vector<Share>& shares, uint64_t bundle_count) {
                            [](const Share& share) { return std::pair(share.is_rounded_down, share.surplus); });
   for (size_t index = 0; remainder > 0; index = (index + 1) % shares.size()) {
     Share& share = shares[index];
-    if (int64_t{share.server->bundle_count} - share.surplus == static_cast<int64_t>(share.capacity)) continue;
+    if (share.bundle_count - share.surplus == static_cast<int64_t>(share.capacity)) continue;
     --share.surplus;
     --remainder;
   }
@@ -58,8 +63,10 @@ std::vector<Share> compute_shares(const std::vector<ServerLoad>& servers, size_t
   for (const ServerLoad& server : servers) {
     const auto seed = SeedBid::parse(server.member.seed_bid()).value_or(SeedBid()).get_value();
     if (!seed || server.member.max_bundles() == 0) continue;
-    shares_by_seed[*seed].push_back({&server});
-    bundle_count += server.bundle_count;
+    Share& share =
+        shares_by_seed[*seed].emplace_back(Share{&server, *seed, get_location(server.member), server.bundle_counts});
+    for (const auto& [shard_id, count] : server.bundle_counts) share.bundle_count += count;
+    bundle_count += share.bundle_count;
     ++bidder_count;
   }
   std::vector<Share> all_shares;
@@ -69,6 +76,28 @@ std::vector<Share> compute_shares(const std::vector<ServerLoad>& servers, size_t
     all_shares.insert(all_shares.end(), shares.begin(), shares.end());
   }
   return all_shares;
+}
+
+bool has_separate_server(const std::vector<Share>& shares, const Share& owner) {
+  return std::ranges::any_of(shares, [&](const Share& other) {
+    return other.seed >= owner.seed && !is_same_host(other.location, owner.location);
+  });
+}
+
+// Takes up to `max_count` of the bundles of `source` in the order of its BundleMover, and returns their number.
+int64_t take_bundles(Share& source, const Share& destination, int64_t max_count, bool avoids_holder,
+                     const std::map<ShardId, ShardLocations>& shards) {
+  int64_t taken_count = 0;
+  for (const Separation separation : {Separation::other_host, Separation::standby_host, Separation::holder_host}) {
+    if (separation == Separation::holder_host && avoids_holder) break;
+    for (auto& [shard_id, count] : source.movable_counts) {
+      if (get_separation(destination.location, find_shard_locations(shards, shard_id)) != separation) continue;
+      const auto shard_count = static_cast<uint32_t>(std::min<int64_t>(count, max_count - taken_count));
+      count -= shard_count;
+      taken_count += shard_count;
+    }
+  }
+  return taken_count;
 }
 
 void write_key(LedgerClient& client, const std::string& key, const std::optional<std::string>& value) {
@@ -110,13 +139,17 @@ std::set<std::string> list_drain_keys(LedgerClient& client) {
   return keys;
 }
 
-ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers, size_t absent_bidder_count) {
+ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers,
+                                       const std::map<ShardId, ShardLocations>& shards, size_t absent_bidder_count) {
   std::vector<Share> shares = compute_shares(servers, absent_bidder_count);
   ledger::RebalanceRecord record;
   for (Share& source : shares) {
     for (Share& destination : shares) {
-      const int64_t count = std::min(source.surplus, -destination.surplus);
-      if (count <= 0) continue;
+      const int64_t max_count = std::min(source.surplus, -destination.surplus);
+      if (max_count <= 0) continue;
+      const int64_t count =
+          take_bundles(source, destination, max_count, has_separate_server(shares, destination), shards);
+      if (count == 0) continue;
       source.surplus -= count;
       destination.surplus += count;
       ledger::RebalanceRecord::Transfer& transfer = *record.add_transfers();

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "group/owner_placement.h"
 #include "provisioning/ledger_client.h"
 
 namespace stackbond {
@@ -14,13 +15,15 @@ namespace stackbond {
 struct ServerLoad {
   ServerId server_id{};
   ledger::MemberRecord member;
-  uint32_t bundle_count = 0;
+  // By shard.
+  std::map<ShardId, uint32_t> bundle_counts;
 };
 
-// Returns the fewest moves after which the bundles are where auctions would put them: on the servers with the highest
-// seed bid, in proportion to max_bundles, and outside the reserve for orphans. That reserve also depends on the
-// `absent_bidder_count` members that are not ready.
-ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers, size_t absent_bidder_count = 0);
+// Returns the fewest moves after which the bundles are on the servers with the highest seed bid, in proportion to
+// max_bundles, and outside the reserve for orphans. That reserve also depends on the `absent_bidder_count` members that
+// are not ready. It leaves out the moves to a holder's host that a separation would undo.
+ledger::RebalanceRecord plan_rebalance(const std::vector<ServerLoad>& servers,
+                                       const std::map<ShardId, ShardLocations>& shards, size_t absent_bidder_count = 0);
 
 // These throw like LedgerClient.
 //

@@ -11,6 +11,20 @@ namespace {
 constexpr double local_channel_bonus = 0.01;
 // CPU or buffer utilization limits the headroom only above 75%, or sooner on a nearly empty server.
 constexpr double utilization_weight = 4;
+constexpr double busy_utilization_percent = 100 - 100 / utilization_weight;
+
+bool lists_shard(const google::protobuf::RepeatedField<uint32_t>& shard_ids, ShardId shard_id) {
+  return std::ranges::count(shard_ids, to_underlying(shard_id)) > 0;
+}
+
+// A bundle that has service moves only to a server at which it keeps it.
+bool is_excluded(ServerId server_id, const control::Bid& bid, const AuctionCriteria& criteria) {
+  if (server_id == criteria.owner_id || bid.seed() < criteria.min_seed) return true;
+  if (criteria.required_id != no_server && server_id != criteria.required_id) return true;
+  if (criteria.is_planned() && bid.is_demoted()) return true;
+  return criteria.kind == AuctionKind::separation && (bid.is_overloaded() || bid.was_recently_evicted() ||
+                                                      lists_shard(bid.unsteady_shard_ids(), criteria.shard_id));
+}
 
 }  // namespace
 
@@ -21,8 +35,7 @@ uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count) {
 
 bool BidBook::ensure_fresh_bids(const AuctionCriteria& criteria) {
   if (context_.now >= round_deadline_) close_round();
-  const TimePoint expiry_time =
-      close_time_ + (criteria.kind == AuctionKind::planned_move ? bid_lifetime : long_bid_lifetime);
+  const TimePoint expiry_time = close_time_ + (criteria.is_planned() ? bid_lifetime : long_bid_lifetime);
   if (context_.now >= expiry_time && round_deadline_ == no_deadline) open_round();
   // Bids serve while the next round is open, so that in a storm no join waits for a round.
   bool is_fresh = context_.now < expiry_time + round_timeout;
@@ -98,34 +111,38 @@ std::variant<ServerId, RefusalReason> BidBook::select_winner(const AuctionCriter
                                                              std::span<const ServerId> declined_ids, bool is_fallback) {
   // server_full has a long retry delay, so it requires that no bidder has a slot, not even one that cannot bid yet.
   RefusalReason reason = bids_.empty() ? RefusalReason::timeout : RefusalReason::server_full;
-  std::optional<std::tuple<bool, bool, uint32_t, double, ServerId>> best;
+  const ShardLocations& shard = directory_.get_shard_locations(criteria.shard_id);
   ranking_ = {};
   for (const auto& [server_id, entry] : bids_) {
     const control::Bid& bid = entry.bid;
-    if (server_id == criteria.owner_id || (criteria.required_id != no_server && server_id != criteria.required_id) ||
-        (criteria.kind == AuctionKind::planned_move && bid.is_demoted())) {
-      continue;
-    }
+    if (is_excluded(server_id, bid, criteria)) continue;
     const uint32_t max_bundles = is_fallback ? bid.max_fallback_bundles() : bid.max_bundles();
     const uint32_t limit = criteria.kind == AuctionKind::join ? get_admission_limit(server_id) : max_bundles;
     if (bid.bundle_count() + entry.award_count >= limit) continue;
-    if (std::ranges::count(bid.shard_ids(), to_underlying(criteria.shard_id)) == 0 ||
+    if (!lists_shard(bid.shard_ids(), criteria.shard_id) ||
         !directory_.is_active(server_id, Incarnation{bid.incarnation()})) {
       if (reason == RefusalReason::server_full) reason = RefusalReason::no_gateway;
     } else if (std::ranges::count(declined_ids, server_id) > 0) {
       reason = RefusalReason::timeout;
     } else {
       const auto channel_count = static_cast<double>(std::ranges::count(criteria.ingress_ids, server_id));
-      const double headroom = compute_headroom(entry, max_bundles, criteria.kind) + local_channel_bonus * channel_count;
-      // The ingress server of a stall report is the only server that the site is known to reach.
-      const bool is_proven = criteria.kind == AuctionKind::stall && channel_count > 0;
-      best = std::max(best, std::optional(std::tuple(!bid.is_demoted(), is_proven, bid.seed(), headroom, server_id)));
-      ranking_.add_bid({server_id, static_cast<uint16_t>(bid.seed()), static_cast<float>(headroom)});
+      const OwnerRank rank =
+          rank_owner({.location = directory_.find_member(server_id)->location,
+                      .seed = bid.seed(),
+                      .headroom = compute_headroom(entry, max_bundles, criteria.is_planned()) +
+                                  local_channel_bonus * channel_count,
+                      .is_demoted = bid.is_demoted(),
+                      .is_busy = bid.utilization_percent() > busy_utilization_percent,
+                      // The ingress server of a stall report is the only server that the site is known to reach.
+                      .is_proven = criteria.kind == AuctionKind::stall && channel_count > 0},
+                     shard);
+      if (rank.avoids_holder || criteria.kind != AuctionKind::separation) ranking_.add_bid({rank, server_id});
     }
   }
-  if (!best) return reason;
-  ++bids_[std::get<ServerId>(*best)].award_count;
-  return std::get<ServerId>(*best);
+  if (ranking_.bids.empty()) return reason;
+  const ServerId winner_id = ranking_.bids.front().server_id;
+  ++bids_[winner_id].award_count;
+  return winner_id;
 }
 
 // The bundles must fit into the group without its largest server. An evicted or drained server counts as capacity,
@@ -161,10 +178,10 @@ uint32_t BidBook::get_admission_limit(ServerId server_id) {
   return admission_limits_[server_id];
 }
 
-double BidBook::compute_headroom(const Entry& entry, uint32_t max_bundles, AuctionKind kind) const {
+double BidBook::compute_headroom(const Entry& entry, uint32_t max_bundles, bool is_planned) const {
   // The other coordinators see the same bids, so each own award stands for one by each of them.
-  const auto auctioneer_count = static_cast<double>(
-      kind == AuctionKind::planned_move ? 1 : std::min(directory_.get_active_ids().size(), max_round_size));
+  const auto auctioneer_count =
+      static_cast<double>(is_planned ? 1 : std::min(directory_.get_active_ids().size(), max_round_size));
   const double slot_headroom = 1 - static_cast<double>(entry.bid.bundle_count()) / max_bundles;
   const double load_headroom = utilization_weight * (1 - entry.bid.utilization_percent() / 100.0);
   return std::min(slot_headroom, load_headroom) - entry.award_count * auctioneer_count / max_bundles;

@@ -19,7 +19,8 @@ uint32_t get_max_new_bundles(uint32_t max_bundles, size_t bidder_count);
 //   orphan        Its owner was evicted or has restarted.
 //   stall         Its owner is a member, and its packets make no progress.
 //   planned_move  Its owner is the auctioneer, in a drain or a rebalance.
-STACKBOND_NAMED_ENUM(AuctionKind, join, resumption, orphan, stall, planned_move);
+//   separation    Its owner is the auctioneer, and runs on the host of its holder.
+STACKBOND_NAMED_ENUM(AuctionKind, join, resumption, orphan, stall, planned_move, separation);
 
 struct AuctionCriteria {
   AuctionKind kind{};
@@ -30,6 +31,10 @@ struct AuctionCriteria {
   ServerId owner_id{};
   // If set, no other server can win.
   ServerId required_id{};
+  // No server of a lower seed can win.
+  uint32_t min_seed = 0;
+
+  [[nodiscard]] bool is_planned() const { return kind == AuctionKind::planned_move || kind == AuctionKind::separation; }
 };
 
 // Collects bids in rounds and selects winners. A bid describes the server and not a bundle, so one round serves every
@@ -80,7 +85,7 @@ class BidBook {
   void request_bid(ServerId server_id);
   void close_round();
   [[nodiscard]] std::vector<ServerId> sample_members() const;
-  [[nodiscard]] double compute_headroom(const Entry& entry, uint32_t max_bundles, AuctionKind kind) const;
+  [[nodiscard]] double compute_headroom(const Entry& entry, uint32_t max_bundles, bool is_planned) const;
 
   ControlContext& context_;
   const Directory& directory_;

@@ -43,6 +43,7 @@ void Directory::handle_update(const WatchUpdate& update) {
     rebalance_ = {};
     outage_policy_.reset();
     shard_addresses_.clear();
+    shard_records_.clear();
     gateway_records_.clear();
   }
   settings_.apply_update(group_prefix, update);
@@ -52,11 +53,12 @@ void Directory::handle_update(const WatchUpdate& update) {
     const auto id = parse_key_id(entry.key);
     if (id && entry.key.starts_with(member_prefix)) apply_member(ServerId(*id), entry);
     if (id && entry.key.starts_with(shard_prefix)) apply_shard(ShardId(*id), entry);
-    if (entry.key.starts_with(gateway_prefix) &&
-        (entry.revision == 0 || !gateway_records_[entry.key].ParseFromString(entry.value))) {
-      gateway_records_.erase(entry.key);
+    if (id && entry.key.starts_with(gateway_prefix) &&
+        (entry.revision == 0 || !gateway_records_[GatewayId(*id)].ParseFromString(entry.value))) {
+      gateway_records_.erase(GatewayId(*id));
     }
   }
+  shard_locations_ = locate_shards(shard_records_, gateway_records_);
   active_ids_.clear();
   bidder_count_ = 0;
   for (const auto& [server_id, member] : members_) {
@@ -67,9 +69,13 @@ void Directory::handle_update(const WatchUpdate& update) {
   has_changed_ = true;
 }
 
+const ShardLocations& Directory::get_shard_locations(ShardId shard_id) const {
+  return find_shard_locations(shard_locations_, shard_id);
+}
+
 std::set<SocketAddress> Directory::list_gateway_threads() const {
   std::set<SocketAddress> addresses;
-  for (const auto& [key, record] : gateway_records_) {
+  for (const auto& [gateway_id, record] : gateway_records_) {
     const std::optional<SocketAddress> address = SocketAddress::parse(record.trunk_address());
     const uint32_t thread_count = address ? std::clamp(record.thread_count(), 1U, max_gateway_thread_count) : 0;
     for (uint32_t index = 0; index < thread_count; ++index) addresses.insert(get_thread_address(*address, index));
@@ -102,11 +108,14 @@ void Directory::apply_member(ServerId server_id, const KeyValue& entry) {
     return;
   }
   const auto seed = SeedBid::parse(record.seed_bid()).value_or(SeedBid()).get_value();
-  members_[server_id] = {std::move(record), entry.revision, *control_address, *tunnel_address, seed};
+  Location location = get_location(record);
+  members_[server_id] = {std::move(record), entry.revision, *control_address,
+                         *tunnel_address,   seed,           std::move(location)};
 }
 
 void Directory::apply_shard(ShardId shard_id, const KeyValue& entry) {
   shard_addresses_.erase(shard_id);
+  shard_records_.erase(shard_id);
   if (entry.revision == 0) return;
   ledger::ShardRecord record;
   const auto address =
@@ -116,6 +125,7 @@ void Directory::apply_shard(ShardId shard_id, const KeyValue& entry) {
     return;
   }
   shard_addresses_[shard_id] = *address;
+  shard_records_[shard_id] = std::move(record);
 }
 
 }  // namespace stackbond

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "group/control_context.h"
+#include "group/owner_placement.h"
 #include "ledger/records.pb.h"
 #include "ledger/settings_copy.h"
 #include "wire/outage_policy.h"
@@ -19,6 +20,7 @@ struct Member {
   SocketAddress tunnel_address;
   // Nothing for a forward-only server.
   std::optional<uint32_t> seed;
+  Location location;
 
   [[nodiscard]] bool is_active() const { return !record.is_evicted(); }
   [[nodiscard]] Incarnation get_incarnation() const { return Incarnation{record.incarnation()}; }
@@ -45,6 +47,7 @@ class Directory {
   [[nodiscard]] const std::vector<ServerId>& get_active_ids() const { return active_ids_; }
   // Returns the trunk address of each shard's holder.
   [[nodiscard]] const std::map<ShardId, SocketAddress>& get_shard_addresses() const { return shard_addresses_; }
+  [[nodiscard]] const ShardLocations& get_shard_locations(ShardId shard_id) const;
   // Returns the address of each thread of each registered gateway.
   [[nodiscard]] std::set<SocketAddress> list_gateway_threads() const;
   // Returns the number of members, evicted or not, that are not forward-only.
@@ -75,8 +78,10 @@ class Directory {
   std::map<ServerId, Member> members_;
   std::vector<ServerId> active_ids_;
   std::map<ShardId, SocketAddress> shard_addresses_;
-  // By ledger key.
-  std::map<std::string, ledger::GatewayRecord> gateway_records_;
+  std::map<ShardId, ledger::ShardRecord> shard_records_;
+  std::map<GatewayId, ledger::GatewayRecord> gateway_records_;
+  // Derived from the two maps above.
+  std::map<ShardId, ShardLocations> shard_locations_;
   std::set<ServerId> drained_ids_;
   Rebalance rebalance_;
   SettingsCopy settings_;

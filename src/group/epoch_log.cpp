@@ -18,8 +18,8 @@ void describe_ranking(const BidRanking& ranking, management::EpochChange& output
   for (const BidRanking::Bid& bid : ranking.bids) {
     management::AuctionBid& described = *output.add_bids();
     described.set_server_id(to_underlying(bid.server_id));
-    described.set_seed(bid.seed);
-    described.set_headroom(bid.headroom);
+    described.set_seed(bid.rank.seed);
+    described.set_headroom(static_cast<float>(bid.rank.headroom));
   }
 }
 
@@ -42,13 +42,12 @@ std::optional<EpochReason> classify_epoch_change(const ledger::BundleRecord& pre
 }
 
 void BidRanking::add_bid(const Bid& bid) {
-  const auto get_rank = [](const Bid& other) { return std::tuple(other.seed, other.headroom, other.server_id); };
   ++eligible_count;
   if (bids.size() == bids.capacity()) {
-    if (get_rank(bid) < get_rank(bids.back())) return;
+    if (bid < bids.back()) return;
     bids.pop_back();
   }
-  bids.insert(std::ranges::upper_bound(bids, get_rank(bid), std::greater(), get_rank), bid);
+  bids.insert(std::ranges::upper_bound(bids, bid, std::greater()), bid);
 }
 
 void EpochLog::record_change(const Change& change, bool is_counted) {

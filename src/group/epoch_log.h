@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "group/owner_placement.h"
 #include "ledger/records.pb.h"
 #include "ledger/store.h"
 
@@ -29,9 +30,10 @@ std::optional<EpochReason> classify_epoch_change(const ledger::BundleRecord& pre
 // The best bids of one auction.
 struct BidRanking {
   struct Bid {
+    OwnerRank rank;
     ServerId server_id{};
-    uint16_t seed = 0;
-    float headroom = 0;
+
+    friend auto operator<=>(const Bid&, const Bid&) = default;
   };
 
   void add_bid(const Bid& bid);

@@ -68,6 +68,10 @@ bool Membership::is_established() const {
   return is_member() && context_.now - registration_time_ >= initial_bid_delay;
 }
 
+bool Membership::was_recently_evicted() const {
+  return hold_down_ > Duration::zero() && context_.now - registration_time_ < stable_membership_time;
+}
+
 Incarnation Membership::get_incarnation() const {
   return Incarnation{is_member() || is_registering_ ? record_.incarnation() : 0};
 }

@@ -24,6 +24,8 @@ class Membership {
   [[nodiscard]] bool is_member() const { return revision_.has_value(); }
   // False for a short time after registration, in which the monitors evict a member that they cannot reach.
   [[nodiscard]] bool is_established() const;
+  // Returns whether this process has been evicted, and its present membership is not yet stable.
+  [[nodiscard]] bool was_recently_evicted() const;
   // Returns the incarnation that is registered or being registered, or 0.
   [[nodiscard]] Incarnation get_incarnation() const;
   // Requires is_member(). A transaction with this condition fails once the server is evicted.

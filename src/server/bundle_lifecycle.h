@@ -88,7 +88,10 @@ class BundleLifecycle {
   using State = std::variant<Awarded, Claiming, Serving, Moving, Releasing, Fenced, Ended>;
 
   BundleLifecycle(LifecycleEnvironment& environment, BundleId bundle_id, VersionedRecord versioned)
-      : environment_(environment), id_(bundle_id), versioned_(std::move(versioned)) {}
+      : environment_(environment),
+        id_(bundle_id),
+        award_time_(environment.context.now),
+        versioned_(std::move(versioned)) {}
 
   // Starts the first commit, or ends the lifecycle if the bundle would have no session. `request` is the award's.
   void accept_award(ServerId auctioneer_id, const control::Award& award, const std::optional<SiteRequest>& request);
@@ -99,6 +102,8 @@ class BundleLifecycle {
     return std::holds_alternative<Alternative>(state_);
   }
   [[nodiscard]] const VersionedRecord& get_record() const { return versioned_; }
+  [[nodiscard]] ShardId get_shard_id() const { return ShardId(versioned_.record.gateway_id()); }
+  [[nodiscard]] TimePoint get_award_time() const { return award_time_; }
   // Returns the epoch that the worker has, or 0.
   [[nodiscard]] Epoch get_installed_epoch() const { return installed_epoch_; }
   // Returns 0 if no commit is in flight.
@@ -150,6 +155,7 @@ class BundleLifecycle {
 
   LifecycleEnvironment& environment_;
   BundleId id_;
+  TimePoint award_time_;
   VersionedRecord versioned_;
   State state_ = Awarded{};
   Epoch installed_epoch_{};

@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/demotion.h"
+
 namespace stackbond {
 namespace {
 
-// At most 500 moves start per second and worker. Each new term makes a site probe all of its channels, and one server
-// may receive all of the bundles.
+// At most 500 moves start per second and worker, or 100 separations per second. Each new term makes a site probe all of
+// its channels, and one server may receive all of the bundles.
 constexpr Duration tick_interval = 10ms;
 constexpr size_t max_start_count_per_tick = 5;
 constexpr size_t max_move_count = 512;
@@ -16,14 +18,31 @@ constexpr Duration flush_report_timeout = 2500ms;
 constexpr int max_award_count = 3;
 // A cancelled move has stalled its bundle in vain, so the next ones wait.
 constexpr Duration retry_delay = timing::commit_timeout;
+constexpr Duration max_separation_backoff = 64 * retry_delay;
+// From a shard's arrival, in which its owners resume and a failed host's orphans are committed, and from an auction
+// without a winner.
+constexpr Duration separation_delay = timing::stall_timeout;
+constexpr Duration separation_pass_interval = separation_delay / 4;
 
 }  // namespace
 
+BundleMover::BundleMover(const Components& components, CommandSink post_command)
+    : options_(components.options),
+      context_(components.context),
+      directory_(components.directory),
+      ownership_(components.ownership),
+      health_(components.health),
+      trunks_(components.trunks),
+      post_command_(std::move(post_command)),
+      environment_{components.context, components.directory, components.messenger} {}
+
 void BundleMover::handle_directory_change(Incarnation own_incarnation) {
   for (auto& [bundle_id, move] : moves_) move.auction.handle_directory_change();
+  update_local_shards();
   const Rebalance& rebalance = directory_.get_rebalance();
   if (std::exchange(rebalance_revision_, rebalance.revision) == rebalance.revision) return;
   transfers_.clear();
+  candidates_.clear();
   for (const ledger::RebalanceRecord::Transfer& transfer : rebalance.record.transfers()) {
     if (ServerId(transfer.source_id()) == context_.self_id &&
         Incarnation{transfer.source_incarnation()} == own_incarnation && transfer.bundle_count() > 0) {
@@ -53,43 +72,127 @@ TimePoint BundleMover::poll(bool is_draining) {
       ++entry;
       continue;
     }
-    if (bundle != nullptr) cancel_move(bundle_id);
+    if (bundle != nullptr) {
+      cancel_move(bundle_id);
+    } else {
+      separation_backoff_ = {};
+    }
     entry = moves_.erase(entry);
   }
   const TimePoint deadline = start_moves(is_draining);
   return moves_.empty() ? deadline : context_.now + tick_interval;
 }
 
+void BundleMover::fill_status(management::ServerStatus& status) const {
+  bool has_pending_separation = false;
+  for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
+    ++(*status.mutable_bundle_counts_by_shard())[to_underlying(bundle.get_shard_id())];
+    const auto shard = local_shards_.find(bundle.get_shard_id());
+    if (shard == local_shards_.end()) continue;
+    status.set_colocated_bundle_count(status.colocated_bundle_count() + 1);
+    has_pending_separation = has_pending_separation || (!shard->second.lacks_winner && !is_held_after_stall(bundle));
+  }
+  status.set_is_moving_bundles(has_pending_separation || !moves_.empty());
+}
+
+void BundleMover::update_local_shards() {
+  const auto previous_shards = std::exchange(local_shards_, {});
+  const Member* self = directory_.find_member(context_.self_id);
+  if (self == nullptr) return;
+  for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
+    if (get_separation(self->location, directory_.get_shard_locations(shard_id)) != Separation::holder_host) continue;
+    const auto previous = previous_shards.find(shard_id);
+    local_shards_[shard_id] =
+        previous != previous_shards.end() ? previous->second : LocalShard{context_.now + separation_delay};
+  }
+}
+
 TimePoint BundleMover::start_moves(bool is_draining) {
   if (is_draining || ownership_.get_bundle_count() == 0) transfers_.clear();
-  if (ownership_.get_bundle_count() == 0 || (!is_draining && transfers_.empty())) return no_deadline;
+  const Purpose purpose = is_draining ? Purpose::drain : transfers_.empty() ? Purpose::separation : Purpose::rebalance;
+  if (std::exchange(purpose_, purpose) != purpose) candidates_.clear();
+  if (ownership_.get_bundle_count() == 0 || (purpose == Purpose::separation && local_shards_.empty()))
+    return no_deadline;
   if (context_.now < next_start_time_) return next_start_time_;
-  const AuctionCriteria criteria{.kind = AuctionKind::planned_move,
-                                 .owner_id = context_.self_id,
-                                 .required_id = is_draining ? no_server : transfers_.front().destination_id};
+  if (candidates_.empty() && purpose == Purpose::separation) {
+    if (context_.now < next_separation_time_) return next_separation_time_;
+    next_separation_time_ = context_.now + separation_pass_interval;
+  }
+  if (candidates_.empty()) list_candidates();
+  if (candidates_.empty() && purpose == Purpose::separation) return next_separation_time_;
+  const AuctionCriteria criteria = make_criteria();
   if (!environment_.bid_book.ensure_fresh_bids(criteria)) return environment_.bid_book.get_round_deadline();
-  for (size_t count = 0; count < max_start_count_per_tick * worker_count_ && moves_.size() < max_move_count; ++count) {
-    last_candidate_id_ = ownership_.get_next_bundle_id(last_candidate_id_);
-    if (try_start_move(last_candidate_id_, criteria) && !is_draining && --transfers_.front().remaining_count == 0) {
+  const size_t max_count = purpose == Purpose::separation ? 1 : max_start_count_per_tick * options_.worker_count;
+  for (size_t count = 0; count < max_count && moves_.size() < max_move_count && !candidates_.empty(); ++count) {
+    const Candidate candidate = candidates_.front();
+    candidates_.pop_front();
+    if (try_start_move(candidate, criteria) && purpose == Purpose::rebalance &&
+        --transfers_.front().remaining_count == 0) {
       transfers_.pop_front();
-      break;
+      candidates_.clear();
     }
   }
   // A destination that takes nothing must not block the others.
-  if (moves_.empty() && !transfers_.empty()) std::rotate(transfers_.begin(), transfers_.begin() + 1, transfers_.end());
+  if (moves_.empty() && candidates_.empty() && !transfers_.empty())
+    std::rotate(transfers_.begin(), transfers_.begin() + 1, transfers_.end());
   return next_start_time_ = context_.now + tick_interval;
 }
 
-bool BundleMover::try_start_move(BundleId bundle_id, AuctionCriteria criteria) {
-  const BundleLifecycle& bundle = *ownership_.find_bundle(bundle_id);
-  if (moves_.contains(bundle_id) || !bundle.is_settled()) return false;
-  criteria.shard_id = ShardId(bundle.get_record().record.gateway_id());
-  Auction auction(environment_, bundle_id, max_award_count);
-  auction.select_winner(criteria);
+void BundleMover::list_candidates() {
+  for (const auto& [bundle_id, bundle] : ownership_.get_bundles()) {
+    if (!moves_.contains(bundle_id) && (purpose_ != Purpose::separation || is_separation_due(bundle)))
+      candidates_.push_back({bundle_id, bundle.get_shard_id()});
+  }
+  if (purpose_ != Purpose::rebalance) return;
+  const Member* destination = directory_.find_member(transfers_.front().destination_id);
+  if (destination == nullptr) return candidates_.clear();
+  // plan_rebalance() relies on this order.
+  std::ranges::stable_sort(candidates_, {}, [&](const Candidate& candidate) {
+    const Separation separation =
+        get_separation(destination->location, directory_.get_shard_locations(candidate.shard_id));
+    return std::pair(-static_cast<int>(separation), candidate.shard_id);
+  });
+}
+
+// Under overload a move only adds load.
+bool BundleMover::is_separation_due(const BundleLifecycle& bundle) const {
+  const auto shard = local_shards_.find(bundle.get_shard_id());
+  return shard != local_shards_.end() && context_.now >= shard->second.due_time && trunks_.is_steady(shard->first) &&
+         !health_.is_overloaded(context_.now) && !is_held_after_stall(bundle);
+}
+
+// This server may be the only one at which the bundle makes progress.
+bool BundleMover::is_held_after_stall(const BundleLifecycle& bundle) const {
+  return bundle.get_record().record.is_stall_move() &&
+         context_.now - bundle.get_award_time() < Demotion::max_demotion_time;
+}
+
+AuctionCriteria BundleMover::make_criteria() const {
+  AuctionCriteria criteria{.kind = AuctionKind::planned_move, .owner_id = context_.self_id};
+  if (purpose_ == Purpose::rebalance) criteria.required_id = transfers_.front().destination_id;
+  if (purpose_ == Purpose::separation) {
+    criteria.kind = AuctionKind::separation;
+    criteria.min_seed = options_.seed_bid.get_value().value_or(0);
+  }
+  return criteria;
+}
+
+bool BundleMover::try_start_move(Candidate candidate, AuctionCriteria criteria) {
+  const BundleLifecycle* bundle = ownership_.find_bundle(candidate.bundle_id);
+  if (bundle == nullptr || !bundle->is_settled()) return false;
+  if (purpose_ == Purpose::separation && !is_separation_due(*bundle)) return false;
+  criteria.shard_id = bundle->get_shard_id();
+  Auction auction(environment_, candidate.bundle_id, max_award_count);
+  const bool lacks_winner = auction.select_winner(criteria).has_value();
+  if (purpose_ == Purpose::separation) {
+    local_shards_.at(criteria.shard_id) = {context_.now + (lacks_winner ? separation_delay : Duration{}), lacks_winner};
+  }
+  // The same bids give the same result for the shard's other bundles.
+  if (lacks_winner) std::erase_if(candidates_, [&](Candidate other) { return other.shard_id == criteria.shard_id; });
   if (auction.get_state() != AuctionState::reserved) return false;
-  moves_.emplace(bundle_id, Move{std::move(auction), std::move(criteria), bundle.get_installed_epoch(), std::nullopt,
-                                 context_.now + flush_report_timeout});
-  post_command_(bundle_id, MoveBundle{bundle_id});
+  moves_.emplace(candidate.bundle_id, Move{std::move(auction), std::move(criteria), bundle->get_installed_epoch(),
+                                           std::nullopt, context_.now + flush_report_timeout});
+  post_command_(candidate.bundle_id, MoveBundle{candidate.bundle_id});
   return true;
 }
 
@@ -109,6 +212,12 @@ void BundleMover::cancel_move(BundleId bundle_id) {
   spdlog::debug("cancelled a planned move: bundle_id={}", to_underlying(bundle_id));
   ownership_.cancel_move(bundle_id);
   next_start_time_ = context_.now + retry_delay;
+  if (purpose_ != Purpose::separation) return;
+  candidates_.clear();
+  // The moves of one pass fail together, and count once.
+  if (next_separation_time_ > context_.now + separation_pass_interval) return;
+  separation_backoff_ = std::clamp(2 * separation_backoff_, 2 * retry_delay, max_separation_backoff);
+  next_separation_time_ = context_.now + separation_backoff_;
 }
 
 }  // namespace stackbond

@@ -4,31 +4,43 @@
 #include <map>
 
 #include "group/auction.h"
+#include "server/health_monitor.h"
 #include "server/ownership.h"
+#include "server/trunk_monitor.h"
 
 namespace stackbond {
 
-// The planned moves of this server's bundles: all of them while it is draining, and its share of a rebalance. For each,
-// the worker flushes the bundle, and this server then awards it to a bidder, which commits and claims it like an
-// orphan. The award only proposes, so a move that races with a failure is as safe as two auctions for one bundle.
+// The planned moves of this server's bundles. For each, the worker flushes the bundle, and this server then awards it
+// to a bidder, which commits and claims it like an orphan. The award only proposes, so a move that races with a failure
+// is as safe as two auctions for one bundle.
 class BundleMover {
  public:
-  BundleMover(ControlContext& context, const Directory& directory, Messenger& messenger, Ownership& ownership,
-              uint16_t worker_count, CommandSink post_command)
-      : context_(context),
-        directory_(directory),
-        ownership_(ownership),
-        worker_count_(worker_count),
-        post_command_(std::move(post_command)),
-        environment_{context, directory, messenger} {}
+  struct Components {
+    const ServerOptions& options;
+    ControlContext& context;
+    const Directory& directory;
+    Messenger& messenger;
+    Ownership& ownership;
+    const HealthMonitor& health;
+    const TrunkMonitor& trunks;
+  };
+
+  BundleMover(const Components& components, CommandSink post_command);
 
   void handle_directory_change(Incarnation own_incarnation);
   void handle_bid(ServerId sender, const control::Bid& bid) { environment_.bid_book.handle_bid(sender, bid); }
   void handle_award_response(ServerId sender, const control::AwardResponse& response);
   void handle_event(BundleFlushed event);
   TimePoint poll(bool is_draining);
+  void fill_status(management::ServerStatus& status) const;
 
  private:
+  // In descending order of priority:
+  //   drain       All bundles move.
+  //   rebalance   The first of transfers_ is served.
+  //   separation  The bundles move whose holder runs on this host.
+  enum class Purpose { drain, rebalance, separation };
+
   struct Move {
     // Its winner stays reserved during the flush, so a bundle without a bidder is not disturbed.
     Auction auction;
@@ -45,24 +57,49 @@ class BundleMover {
     uint32_t remaining_count = 0;
   };
 
+  struct Candidate {
+    BundleId bundle_id{};
+    ShardId shard_id{};
+  };
+
+  struct LocalShard {
+    // No separation starts earlier.
+    TimePoint due_time;
+    // The latest auction for one of its bundles had no winner.
+    bool lacks_winner = false;
+  };
+
+  void update_local_shards();
   TimePoint start_moves(bool is_draining);
-  bool try_start_move(BundleId bundle_id, AuctionCriteria criteria);
+  void list_candidates();
+  [[nodiscard]] bool is_separation_due(const BundleLifecycle& bundle) const;
+  [[nodiscard]] bool is_held_after_stall(const BundleLifecycle& bundle) const;
+  [[nodiscard]] AuctionCriteria make_criteria() const;
+  bool try_start_move(Candidate candidate, AuctionCriteria criteria);
   // Returns false if the move must be cancelled.
   bool advance_move(const BundleLifecycle& bundle, Move& move);
   void cancel_move(BundleId bundle_id);
 
+  const ServerOptions& options_;
   ControlContext& context_;
   const Directory& directory_;
   Ownership& ownership_;
-  uint16_t worker_count_;
+  const HealthMonitor& health_;
+  const TrunkMonitor& trunks_;
   CommandSink post_command_;
   AuctionEnvironment environment_;
   std::map<BundleId, Move> moves_;
   std::deque<Transfer> transfers_;
   Revision rebalance_revision_ = 0;
-  // The bundles take turns in identifier order.
-  BundleId last_candidate_id_{};
+  // The shards whose holders run on this host.
+  std::map<ShardId, LocalShard> local_shards_;
+  Purpose purpose_ = Purpose::separation;
+  // The bundles that are left of one pass for purpose_.
+  std::deque<Candidate> candidates_;
   TimePoint next_start_time_ = distant_past;
+  // When the next pass for separations may begin, and how far the latest cancelled move has postponed it.
+  TimePoint next_separation_time_ = distant_past;
+  Duration separation_backoff_{};
 };
 
 }  // namespace stackbond

@@ -23,6 +23,7 @@ namespace {
 ledger::MemberRecord make_member_record(const ServerOptions& options) {
   ledger::MemberRecord record;
   record.set_name(options.name);
+  record.set_host(options.host);
   record.set_control_address(options.control_address.to_string());
   record.set_tunnel_address(options.tunnel_address.to_string());
   for (const SocketAddress& address : options.published_addresses) record.add_published_addresses(address.to_string());
@@ -68,13 +69,13 @@ class ControlPlane::Impl {
         router_(context_, directory_, cache_, messenger_, handshaker_, ownership_, coordinator_),
         join_tracker_(context_, messenger_, handshaker_),
         change_notifier_(context_, directory_, cache_, messenger_),
-        mover_(
-            context_, directory_, messenger_, ownership_, options.worker_count,
-            [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
         drain_(context_, directory_, membership_),
         health_(options),
         trunks_(context_, directory_, cache_, messenger_, ownership_),
         demotion_(context_),
+        mover_(
+            {options, context_, directory_, messenger_, ownership_, health_, trunks_},
+            [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
         queries_(
             options, environment.management_streams, context_, cache_,
             [this](management::ServerStatus& status) { fill_status(status); }, post_command_) {
@@ -256,6 +257,7 @@ class ControlPlane::Impl {
     bid.set_bundle_count(ownership_.get_bundle_count());
     bid.set_utilization_percent(static_cast<uint32_t>(100 * health_.get_utilization()));
     bid.set_is_demoted(demotion_.is_demoted());
+    bid.set_was_recently_evicted(membership_.was_recently_evicted());
     bid.set_is_overloaded(health_.is_overloaded(context_.now));
     for (const auto& [shard_id, address] : directory_.get_shard_addresses()) {
       if (!trunks_.is_steady(shard_id)) bid.add_unsteady_shard_ids(to_underlying(shard_id));
@@ -283,6 +285,7 @@ class ControlPlane::Impl {
     health_.handle_worker_status(worker_index, std::move(status), context_.now);
     ownership_.set_reachable_shards(health_.get_reachable_shards());
     trunks_.handle_status(health_);
+    demotion_.handle_tunnel_loss(health_.has_tunnel_loss());
   }
 
   void handle_event(uint16_t /*worker_index*/, const SiteRequestReceived& event) {
@@ -340,6 +343,7 @@ class ControlPlane::Impl {
     status.set_is_healthy(health_.is_healthy(context_.now));
     status.set_utilization(health_.get_utilization());
     health_.fill_status(status);
+    mover_.fill_status(status);
     context_.counters.add_to_map(*status.mutable_counters());
     context_.drops.add_to_map(*status.mutable_dropped_datagrams());
     handshaker_.get_refusal_counters().add_to_map(*status.mutable_refusals());
@@ -362,11 +366,11 @@ class ControlPlane::Impl {
   RequestRouter router_;
   JoinTracker join_tracker_;
   ChangeNotifier change_notifier_;
-  BundleMover mover_;
   DrainController drain_;
   HealthMonitor health_;
   TrunkMonitor trunks_;
   Demotion demotion_;
+  BundleMover mover_;
   LedgerIsolation ledger_isolation_;
   QueryService queries_;
   TokenBucket log_budget_{100ms, 50};

@@ -10,10 +10,6 @@ namespace {
 // One subscriber's reports never demote a server.
 constexpr size_t min_lost_bundle_count = 2;
 constexpr Duration loss_window = 10 * timing::stall_timeout;
-// A server whose fault persists stalls the bundles that it wins after each hold-down, so the hold-down doubles if a
-// demotion follows the previous one within the maximum.
-constexpr Duration min_demotion_time = 5 * timing::stall_timeout;
-constexpr Duration max_demotion_time = 64 * min_demotion_time;
 
 }  // namespace
 
@@ -26,13 +22,32 @@ void Demotion::handle_lost_bundle(BundleId bundle_id, size_t owned_count) {
   }
   lost_ids_.insert(bundle_id);
   if (lost_ids_.size() < std::max(min_lost_bundle_count, owned_count)) return;
-  const bool is_repeated = now - end_time_ < max_demotion_time;
-  hold_down_ = is_repeated ? std::min(2 * hold_down_, max_demotion_time) : min_demotion_time;
-  end_time_ = now + hold_down_;
-  ++context_.counters[ControlCounter::own_demotions];
+  start_hold_down();
   spdlog::warn("this server is demoted, because its bundles made no progress and moved: lost_bundles={} hold_down_s={}",
                lost_ids_.size(), hold_down_ / 1s);
   lost_ids_.clear();
+}
+
+void Demotion::handle_tunnel_loss(bool has_loss) {
+  const bool is_change = std::exchange(has_tunnel_loss_, has_loss) != has_loss;
+  if (has_loss) {
+    if (!is_demoted()) start_hold_down();
+    end_time_ = context_.now + hold_down_;
+    is_loss_measured_ = true;
+  }
+  if (!is_change) return;
+  spdlog::warn("{}: hold_down_s={}",
+               has_loss ? "this server is demoted, because its tunnels lose datagrams while those of its peers do not"
+                        : "the loss of this server's tunnels has ended",
+               hold_down_ / 1s);
+}
+
+void Demotion::start_hold_down() {
+  const bool is_repeated = context_.now - end_time_ < max_demotion_time;
+  hold_down_ = is_repeated ? std::min(2 * hold_down_, max_demotion_time) : min_demotion_time;
+  end_time_ = context_.now + hold_down_;
+  is_loss_measured_ = false;
+  ++context_.counters[ControlCounter::own_demotions];
 }
 
 void Demotion::handle_peer_heartbeat(ServerId sender, const control::HeartbeatResponse& response) {
@@ -41,7 +56,8 @@ void Demotion::handle_peer_heartbeat(ServerId sender, const control::HeartbeatRe
                 [this](const auto& entry) { return context_.now - entry.second.report_time >= timing::stall_timeout; });
 }
 
-// The channels must not go to a minority of the servers, or to peers that drop what the sites send.
+// The channels must not go to a minority of the servers, or to peers that drop what the sites send. Lost bundles can
+// have that cause, and measured loss cannot.
 bool Demotion::must_yield_channels() const {
   if (!is_demoted()) return false;
   size_t available_count = 0;
@@ -51,7 +67,7 @@ bool Demotion::must_yield_channels() const {
     ++available_count;
     has_other_ingress = has_other_ingress || peer.has_ingress_traffic;
   }
-  return has_other_ingress && 2 * available_count >= peers_.size();
+  return (has_other_ingress || is_loss_measured_) && 2 * available_count >= peers_.size();
 }
 
 }  // namespace stackbond

@@ -5,16 +5,11 @@
 #include "base/timing.h"
 
 namespace stackbond {
-namespace {
-
-constexpr double overload_cpu_utilization = 0.9;
-
-}  // namespace
 
 void HealthMonitor::handle_worker_status(uint16_t worker_index, WorkerStatus status, TimePoint now) {
   constexpr WorkerCounter counter = WorkerCounter::site_datagrams_received;
   if (status.counters[counter] != workers_.at(worker_index).status.counters[counter]) last_ingress_time_ = now;
-  if (status.cpu_utilization >= overload_cpu_utilization) last_overload_time_ = now;
+  if (status.is_overloaded()) last_overload_time_ = now;
   workers_.at(worker_index) = {std::move(status), now};
   reachable_shards_.clear();
   for (const ShardId shard_id : workers_[0].status.reachable_shards) {
@@ -77,6 +72,7 @@ uint64_t HealthMonitor::get_ingress_datagram_count() const {
 
 void HealthMonitor::fill_status(management::ServerStatus& status) const {
   status.set_max_buffer_bytes(options_.max_buffer_bytes);
+  status.set_has_tunnel_loss(has_tunnel_loss());
   status.set_max_channels(options_.max_channels);
   status.set_channel_count(static_cast<uint32_t>(get_channel_count()));
   for (const WorkerState& worker : workers_) {

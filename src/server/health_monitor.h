@@ -28,6 +28,7 @@ class HealthMonitor {
   [[nodiscard]] double get_utilization() const;
   // Returns whether a worker has recently been short of CPU time.
   [[nodiscard]] bool is_overloaded(TimePoint now) const;
+  [[nodiscard]] bool has_tunnel_loss() const { return workers_.front().status.has_tunnel_loss; }
   // Returns when a worker last reported a new datagram from a site.
   [[nodiscard]] TimePoint get_last_ingress_time() const { return last_ingress_time_; }
   [[nodiscard]] size_t get_channel_count() const;

@@ -40,11 +40,6 @@ void Ownership::visit_records(
     visit_record(bundle_id, bundle.get_record().record, bundle.get_record().revision);
 }
 
-BundleId Ownership::get_next_bundle_id(BundleId bundle_id) const {
-  const auto entry = bundles_.upper_bound(bundle_id);
-  return (entry == bundles_.end() ? bundles_.begin() : entry)->first;
-}
-
 void Ownership::handle_award(ServerId auctioneer_id, const control::Award& award, const control::Bid& bid,
                              const std::optional<SiteRequest>& request) {
   const bool is_accepted = accept_award(auctioneer_id, award, bid, request);

@@ -20,8 +20,6 @@ class Ownership {
   [[nodiscard]] const std::map<BundleId, BundleLifecycle>& get_bundles() const { return bundles_; }
   [[nodiscard]] const BundleLifecycle* find_bundle(BundleId bundle_id) const;
   void visit_records(const std::function<void(BundleId, const ledger::BundleRecord&, Revision)>& visit_record) const;
-  // Returns the first bundle after `bundle_id` in cyclic order. Requires get_bundle_count() > 0.
-  [[nodiscard]] BundleId get_next_bundle_id(BundleId bundle_id) const;
 
   // `bid` is what this server would bid now. `request` is the award's join request, if it has one.
   void handle_award(ServerId auctioneer_id, const control::Award& award, const control::Bid& bid,

@@ -14,6 +14,8 @@ namespace stackbond {
 struct ServerOptions {
   ServerId server_id{};
   std::string name;
+  // As in GatewayOptions.
+  std::string host;
   GroupKeyring group_key;
   // The Noise static key, which every server of the group has.
   KeyPair identity;

@@ -20,19 +20,23 @@ SiteTransport::SiteTransport(const ServerOptions& options, uint16_t worker_index
       max_payload_size_(get_udp_payload_size(options.tunnel_address.address, options.fabric_mtu) -
                         peer_envelope_overhead),
       queued_tunnels_(tunnel_coalescing),
+      loss_monitor_(options.server_id),
       discard_buffer_(max_channel_datagram_size) {}
 
 void SiteTransport::set_routes(const RoutingTable& table) {
   queued_tunnels_.write_all([this](Tunnel* tunnel) { flush_queued_tunnel(*tunnel); });
   peers_.clear();
+  std::vector<ServerId> active_ids;
   for (const auto& [server_id, route] : table.peers) {
     if (server_id == options_.server_id) continue;
     Peer& peer = peers_[server_id];
     peer.is_active = route.is_active;
+    if (route.is_active) active_ids.push_back(server_id);
     for (uint16_t index = 0; index < route.worker_count; ++index) {
       peer.tunnels.push_back({{server_id, index}, route.tunnel_address});
     }
   }
+  loss_monitor_.select_peers(active_ids);
 }
 
 bool SiteTransport::is_active_peer(ServerId server_id) const {
@@ -98,36 +102,61 @@ MutableByteView SiteTransport::append_record(ServerId destination, BundleId bund
   return reserve_tunnel_record(writer, kind, path, datagram_size);
 }
 
+template <typename Message>
+void SiteTransport::send_message(Tunnel& tunnel, const Message& message) {
+  std::array<uint8_t, sizeof(Message)> buffer{};
+  ByteWriter writer(buffer);
+  encode_value(writer, message);
+  send_payload(tunnel, ByteView(buffer).first(get_encoded_size(message)));
+}
+
 TimePoint SiteTransport::flush(TimePoint now) {
-  return queued_tunnels_.write_due(
+  if (now >= loss_monitor_.get_probe_time()) {
+    const TunnelProbe probe = loss_monitor_.start_probe(now);
+    for (const auto& peer : loss_monitor_.get_peers()) send_message(peers_.at(peer.server_id).tunnels.front(), probe);
+  }
+  const TimePoint write_time = queued_tunnels_.write_due(
       now, [this](const Tunnel* tunnel) { return tunnel->size > max_payload_size_ / 2; },
       [&](Tunnel* tunnel) {
         flush_queued_tunnel(*tunnel);
         if (tunnel->size_monitor.is_query_due(now)) send_size_query(*tunnel, now);
       });
+  return std::min(write_time, loss_monitor_.get_probe_time());
 }
 
-std::variant<PeerEnvelope::Message, DropReason> SiteTransport::open_tunnel_datagram(ByteView datagram) {
+std::variant<PeerEnvelope::Message, DropReason> SiteTransport::open_tunnel_datagram(ByteView datagram, TimePoint now) {
   auto opened = envelope_.open(datagram);
-  const auto* message = std::get_if<PeerEnvelope::Message>(&opened);
-  const auto entry = message == nullptr ? peers_.end() : peers_.find(message->sender);
+  auto* message = std::get_if<PeerEnvelope::Message>(&opened);
+  if (message == nullptr || message->payload.empty()) return opened;
+  const ByteView payload = message->payload;
+  if (payload.front() == TunnelSizeReport::type_byte || payload.front() == TunnelProbe::type_byte)
+    message->payload = {};
+  const auto entry = peers_.find(message->sender);
   if (entry == peers_.end() || message->sender_worker_index >= entry->second.tunnels.size()) return opened;
   Tunnel& tunnel = entry->second.tunnels[message->sender_worker_index];
-  tunnel.size_monitor.record_received_size(message->payload.size());
-  if (message->payload.size() == TunnelSizeReport::encoded_size) handle_size_report(tunnel, message->payload);
+  tunnel.size_monitor.record_received_size(payload.size());
+  if (payload.front() == TunnelSizeReport::type_byte) handle_size_report(tunnel, payload);
+  if (payload.front() == TunnelProbe::type_byte) handle_probe(tunnel, payload, now);
   return opened;
 }
 
 void SiteTransport::handle_size_report(Tunnel& tunnel, ByteView payload) {
   const auto report = decode_from_bytes<TunnelSizeReport>(payload);
-  if (!report || report->marker != tunnel_padding_byte) return;
+  if (!report) return;
   if (report->is_answer) return tunnel.size_monitor.handle_answer(*report);
-  send_payload(tunnel, encode_to_bytes(tunnel.size_monitor.answer_query(*report)));
+  send_message(tunnel, tunnel.size_monitor.answer_query(*report));
+}
+
+void SiteTransport::handle_probe(Tunnel& tunnel, ByteView payload, TimePoint now) {
+  const auto probe = decode_from_bytes<TunnelProbe>(payload);
+  if (!probe) return;
+  if (probe->is_answer) return loss_monitor_.handle_answer(tunnel.destination.server_id, *probe);
+  send_message(tunnel, loss_monitor_.answer_probe(tunnel.destination.server_id, *probe, now));
 }
 
 void SiteTransport::send_size_query(Tunnel& tunnel, TimePoint now) {
   if (tunnel.size_monitor.is_limited()) send_payload(tunnel, Bytes(max_payload_size_, tunnel_padding_byte));
-  send_payload(tunnel, encode_to_bytes(tunnel.size_monitor.start_query(now)));
+  send_message(tunnel, tunnel.size_monitor.start_query(now));
 }
 
 void SiteTransport::flush_queued_tunnel(Tunnel& tunnel) {

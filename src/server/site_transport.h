@@ -7,6 +7,7 @@
 
 #include "base/write_coalescer.h"
 #include "server/server_options.h"
+#include "server/tunnel_loss_monitor.h"
 #include "server/tunnel_size_monitor.h"
 #include "server/worker_messages.h"
 #include "wire/peer_envelope.h"
@@ -44,10 +45,12 @@ class SiteTransport {
   // Sends a datagram for which this server is the ingress.
   void send_from_ingress(const DatagramPath& path, ByteView datagram);
   void send_record(ServerId destination, BundleId bundle_id, const TunnelRecord& record);
-  // Handles a TunnelSizeReport itself. The caller skips it as padding.
-  std::variant<PeerEnvelope::Message, DropReason> open_tunnel_datagram(ByteView datagram);
-  // Seals and sends the partly filled tunnel datagrams that are due. Returns when the next one is.
+  // Handles a TunnelSizeReport or a TunnelProbe itself, and then returns an empty payload.
+  std::variant<PeerEnvelope::Message, DropReason> open_tunnel_datagram(ByteView datagram, TimePoint now);
+  // Seals and sends the probes and the partly filled tunnel datagrams that are due. Returns when the next one is.
   TimePoint flush(TimePoint now);
+  // Only the first worker uses it, because the tunnels of all workers have the same addresses and ports.
+  [[nodiscard]] TunnelLossMonitor& get_loss_monitor() { return loss_monitor_; }
 
  private:
   struct Tunnel {
@@ -68,7 +71,10 @@ class SiteTransport {
   MutableByteView append_record(ServerId destination, BundleId bundle_id, TunnelRecordKind kind,
                                 const DatagramPath& path, size_t datagram_size);
   void handle_size_report(Tunnel& tunnel, ByteView payload);
+  void handle_probe(Tunnel& tunnel, ByteView payload, TimePoint now);
   void send_size_query(Tunnel& tunnel, TimePoint now);
+  template <typename Message>
+  void send_message(Tunnel& tunnel, const Message& message);
   void send_payload(Tunnel& tunnel, ByteView payload);
   void flush_tunnel(Tunnel& tunnel);
   void flush_queued_tunnel(Tunnel& tunnel);
@@ -81,6 +87,7 @@ class SiteTransport {
   size_t max_payload_size_;
   absl::flat_hash_map<ServerId, Peer> peers_;
   WriteCoalescer<Tunnel*> queued_tunnels_;
+  TunnelLossMonitor loss_monitor_;
   // Receives the datagrams for servers that are not in the routing table.
   Bytes discard_buffer_;
 };

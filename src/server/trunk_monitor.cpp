@@ -36,6 +36,7 @@ void TrunkMonitor::handle_status(const HealthMonitor& health) {
     const bool is_working = working_ids.contains(shard_id);
     const Duration change = is_working ? -elapsed / stalled_time_decay_divisor : elapsed;
     trunk.stalled_time = std::clamp(trunk.stalled_time + change, Duration::zero(), limit);
+    if (health.has_tunnel_loss()) stalled_ids.insert(shard_id);
     if (is_working) continue;
     trunk.last_failure_time = now;
     if (trunk.stalled_time == limit && now - trunk.peer_report_time < peer_report_lifetime)
@@ -82,7 +83,7 @@ void TrunkMonitor::send_reports(const std::set<ShardId>& stalled_ids) {
     send_report(bundle_id, bundle.get_installed_epoch(), is_repeat);
   }
   if (!is_repeat && bundle_count > 0)
-    spdlog::warn("trunks make no progress while those of other servers do: stalled_bundles={}", bundle_count);
+    spdlog::warn("trunks or tunnels fail while those of other servers work: stalled_bundles={}", bundle_count);
 }
 
 }  // namespace stackbond

@@ -10,8 +10,8 @@
 
 namespace stackbond {
 
-// Reports this server's bundles as stalled while their trunk makes no progress and the peers' trunks do. Their sites
-// cannot report that, because the worker still answers their keepalives.
+// Reports this server's bundles as stalled while their trunk makes no progress and the peers' trunks do, or while its
+// tunnels lose datagrams. Their sites cannot report that, because the worker still answers their keepalives.
 class TrunkMonitor {
  public:
   TrunkMonitor(ControlContext& context, const Directory& directory, const PartitionCache& cache, Messenger& messenger,

@@ -27,7 +27,7 @@ class TunnelSizeMonitor {
     next_query_time_ = now + (is_limited() ? limited_query_interval : query_interval);
     return {.sent_size = std::exchange(sent_size_, 0)};
   }
-  // A lost query or answer proves nothing, so neither a late peer nor an older one limits the tunnel.
+  // A lost query or answer proves nothing, so a late peer does not limit the tunnel.
   void handle_answer(const TunnelSizeReport& answer) {
     if (answer.received_size < answer.sent_size) {
       failure_count_ = std::min(failure_count_ + 1, max_failure_count);

@@ -11,7 +11,8 @@
 namespace stackbond {
 namespace {
 
-constexpr Duration status_interval = 50ms;
+constexpr Duration status_interval = timing::heartbeat_interval;
+static_assert(status_interval == TunnelLossMonitor::round_interval);
 // A channel's data for a stale term reaches the control thread at most this often.
 constexpr Duration stale_data_interval = 20ms;
 constexpr size_t stale_data_filter_size = 4096;
@@ -23,6 +24,7 @@ class Worker::Impl {
  public:
   Impl(const ServerOptions& options, uint16_t worker_index, WorkerEnvironment environment)
       : options_(options),
+        worker_index_(worker_index),
         environment_(std::move(environment)),
         control_queue_(environment_.post_event, environment_.get_event_backlog),
         pool_(options.max_buffer_bytes / options.worker_count),
@@ -59,7 +61,7 @@ class Worker::Impl {
   }
 
   void handle_tunnel_datagram(ByteView datagram, TimePoint now) {
-    const auto opened = transport_.open_tunnel_datagram(datagram);
+    const auto opened = transport_.open_tunnel_datagram(datagram, now);
     const auto* message = std::get_if<PeerEnvelope::Message>(&opened);
     if (message == nullptr) return count_drop(std::get<DropReason>(opened));
     for (ByteReader reader(message->payload); reader.get_remaining_size() > 0;) {
@@ -118,8 +120,8 @@ class Worker::Impl {
   TimePoint poll(TimePoint now) {
     handle_forwarded_batch(now);
     const TimePoint deadline = bundles_.poll(now);
-    const TimePoint flush_time = transport_.flush(now);
     if (now >= next_status_time_) post_status(now);
+    const TimePoint flush_time = transport_.flush(now);
     return std::min({deadline, flush_time, next_status_time_});
   }
 
@@ -290,12 +292,21 @@ class Worker::Impl {
     status_.buffer_bytes = pool_.get_used_bytes();
     status_.peak_buffer_bytes = pool_.get_peak_bytes();
     status_.channel_count = ingress_.size();
+    if (worker_index_ == 0) measure_tunnel_loss(now);
     control_queue_.post_event(status_);
+  }
+
+  void measure_tunnel_loss(TimePoint now) {
+    const uint32_t drop_count = environment_.read_tunnel_drop_count();
+    const bool has_dropped = std::exchange(tunnel_drop_count_, drop_count) != drop_count;
+    transport_.get_loss_monitor().finish_round(has_dropped || status_.is_overloaded(), now);
+    status_.has_tunnel_loss = transport_.get_loss_monitor().has_loss();
   }
 
   void count_drop(DropReason reason) { ++status_.drops[reason]; }
 
   const ServerOptions& options_;
+  uint16_t worker_index_;
   WorkerEnvironment environment_;
   ControlQueue control_queue_;
   WorkerStatus status_;
@@ -307,6 +318,7 @@ class Worker::Impl {
   ForwardedBatch forwarded_;
   std::vector<StaleDataEntry> stale_data_filter_;
   TimePoint next_status_time_ = distant_past;
+  uint32_t tunnel_drop_count_ = 0;
 };
 
 Worker::Worker(const ServerOptions& options, uint16_t worker_index, WorkerEnvironment environment)

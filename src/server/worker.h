@@ -24,6 +24,8 @@ struct WorkerEnvironment {
   std::function<void(WorkerEvent)> post_event;
   // Returns the number of posted events that the control thread has not handled. The worker uses it to shed load.
   std::function<size_t()> get_event_backlog;
+  // Returns the number of datagrams for which the receive buffer of the worker's tunnel socket had no room.
+  std::function<uint32_t()> read_tunnel_drop_count = [] { return 0; };
 };
 
 // The data plane of one thread. It forwards and owns the bundles whose identifier modulo the worker count is its index.

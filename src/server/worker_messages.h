@@ -102,11 +102,15 @@ STACKBOND_NAMED_ENUM(WorkerCounter, site_datagrams_received, datagrams_forwarded
 
 // Sent periodically. It also proves that the worker makes progress.
 struct WorkerStatus {
+  [[nodiscard]] bool is_overloaded() const { return cpu_utilization >= 0.9; }
+
   std::vector<ShardId> reachable_shards;
   // Their trunks delay packets by over timing::progress_timeout.
   std::vector<ShardId> late_shards;
   // Their holders report an expired lease.
   std::vector<ShardId> unleased_shards;
+  // See TunnelLossMonitor. Only the first worker sets it.
+  bool has_tunnel_loss = false;
   double cpu_utilization = 0;
   size_t buffer_bytes = 0;
   size_t peak_buffer_bytes = 0;

@@ -26,16 +26,30 @@ struct TunnelRecord {
   STACKBOND_FIELDS(kind, path, datagram);
 };
 
-// The whole payload of a tunnel datagram. An older server takes it for padding.
+// Each of these two is the whole payload of a tunnel datagram. Its first byte is no TunnelRecordKind.
 struct TunnelSizeReport {
-  static constexpr size_t encoded_size = 6;
+  static constexpr uint8_t type_byte = 0xfe;
 
-  uint8_t marker = tunnel_padding_byte;
+  uint8_t type = type_byte;
   bool is_answer = false;
   // The largest payload that the querying worker has sent since its previous query, and the largest that has arrived.
   uint16_t sent_size = 0;
   uint16_t received_size = 0;
-  STACKBOND_FIELDS(marker, is_answer, sent_size, received_size);
+  STACKBOND_FIELDS(type, is_answer, sent_size, received_size);
+};
+
+// Between the first workers of two servers. See TunnelLossMonitor.
+struct TunnelProbe {
+  static constexpr uint8_t type_byte = 0xfd;
+
+  uint8_t type = type_byte;
+  bool is_answer = false;
+  uint64_t number = 0;
+  // The sender has seen loss, and needs has_lossless_tunnels.
+  bool requests_measurement = false;
+  // In an answer: the sender has just measured no loss to most of its other peers.
+  bool has_lossless_tunnels = false;
+  STACKBOND_FIELDS(type, is_answer, number, requests_measurement, has_lossless_tunnels);
 };
 
 // Encodes a TunnelRecord up to its datagram, and returns the `datagram_size` bytes that the caller must fill.

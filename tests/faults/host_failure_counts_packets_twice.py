@@ -8,6 +8,7 @@ The script stops at the first excess. --control kills only that host's gateway.
 import signal
 import time
 
+from fixture.ledger_filter import select_owner_and_holder
 from fixture.recorded_group import Deployment, record_trigger, sum_packet_counters
 from fixture.runner import IS_CONTROL, run_test
 
@@ -29,8 +30,8 @@ def check_promise():
 
     for round_index in range(ROUND_COUNT):
         group.wait_for_standbys()
+        host, _ = select_owner_and_holder(group)
         placements = [(group.get_owner_host(index), group.get_holder_host(index)) for index in range(SITE_COUNT)]
-        host = max(group.hosts, key=lambda name: placements.count((name, name)))
         streams, _, counter_rows = record_trigger(group, flows, lambda: fail_host(host), 2.3, tail_s=6)
         excess_count = 0
         for index, (stream, counters) in enumerate(zip(streams, counter_rows)):

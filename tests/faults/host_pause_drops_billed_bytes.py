@@ -8,6 +8,7 @@ first shortfall. --control pauses only the server.
 import signal
 import time
 
+from fixture.ledger_filter import select_owner_and_holder
 from fixture.recorded_group import Deployment, record_trigger
 from fixture.runner import IS_CONTROL, Expected, format_result, run_test
 
@@ -27,7 +28,9 @@ def pause_services(group, host):
 def check_promise():
     group = Deployment(SITE_COUNT)
     flows = [group.create_flow(index, "down", 100, (1000,)) for index in range(SITE_COUNT)]
-    for host in group.hosts:
+    for _ in group.hosts:
+        group.wait_for_standbys()
+        host, _ = select_owner_and_holder(group)
         streams, _, counters = record_trigger(group, flows, lambda: pause_services(group, host), 1.3, 5)
         byte_counts = [stream.sum_received_bytes() - row["bytes"] for stream, row in zip(streams, counters)]
         print(f"received minus billed bytes after the pause of {host}: {byte_counts}")

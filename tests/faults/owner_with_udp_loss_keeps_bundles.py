@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""TIME-3: if the owner fails in part, the bundle resumes within 2 s.
+"""TIME-3: if the owner fails in part, the bundle resumes within 2 s, and `status` names a lossy server.
 
 The owner's host drops 70% of the UDP datagrams that arrive on its channel and tunnel ports, for 12 s. Its TCP
 connections and the other two servers work. With --control, it drops all of those datagrams.
@@ -7,7 +7,7 @@ connections and the other two servers work. With --control, it drops all of thos
 
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import Group, Stream, finish_streams
 from fixture.system import run_command
 
@@ -27,11 +27,14 @@ def check_resumption():
     )
     time.sleep(12)
     print("owners:", [site.get_bundle()["owner"] for site in sites])
-    print(group.try_ctl("status").stdout)
+    status = group.try_ctl("status")
+    print(status.stdout, status.stderr)
+    is_named = f"{owner.name} loses over 25% of its datagrams" in status.stdout + status.stderr
     results = [(result["missing"], result["max_delay_ms"]) for result in finish_streams(streams, settle_s=5)]
-    return all(missing_count == 0 and delay_ms <= 2000 for missing_count, delay_ms in results), format_result(
-        "no missing upstream packet, and delays of at most 2000 ms", results
+    has_resumed = all(missing_count == 0 and delay_ms <= 2000 for missing_count, delay_ms in results)
+    return has_resumed and (is_named or IS_CONTROL), format_result(
+        "no missing upstream packet, delays of at most 2000 ms, and the server in `status`", (results, is_named)
     )
 
 
-run_test(check_resumption, Expected.FAILURE)
+run_test(check_resumption)

@@ -7,9 +7,9 @@
 import signal
 import time
 
+from fixture.ledger_filter import select_owner_and_holder
 from fixture.recorded_group import Deployment, Recorder
 from fixture.runner import IS_CONTROL, Expected, run_test
-from fixture.system import SetupError
 
 SITE_COUNT = 12
 OUTAGE_S = 10
@@ -18,11 +18,7 @@ OUTAGE_S = 10
 def check_promise():
     group = Deployment(SITE_COUNT)
     time.sleep(2)
-    site_index = next(
-        (index for index in range(SITE_COUNT) if group.get_owner_host(index) == group.get_holder_host(index)), None
-    )
-    if site_index is None:
-        raise SetupError("no site has its owner and its holder on one host")
+    _, site_index = select_owner_and_holder(group)
     first_host, second_host = (host for host in group.hosts if host != group.get_owner_host(site_index))
     recorder = Recorder([group.create_flow(site_index, direction, 50, (200,)) for direction in ("up", "down")])
     time.sleep(2)

@@ -8,9 +8,10 @@ Case 1 powers off the host that is both the owner and the holder. Case 2 powers 
 import json
 import time
 
+from fixture.ledger_filter import select_owner_and_holder
 from fixture.recorded_group import Deployment, Recorder
 from fixture.runner import IS_CONTROL, run_test
-from fixture.system import SetupError, wait_until
+from fixture.system import wait_until
 
 SITE_COUNT = 12
 
@@ -18,11 +19,7 @@ SITE_COUNT = 12
 def check_promise():
     group = Deployment(SITE_COUNT)
     time.sleep(2)
-    site_index = next(
-        (index for index in range(SITE_COUNT) if group.get_owner_host(index) == group.get_holder_host(index)), None
-    )
-    if site_index is None:
-        raise SetupError("no site has its owner and its holder on one host")
+    _, site_index = select_owner_and_holder(group)
 
     def read_up_counters():
         process = group.try_ctl("show", "bundle", f"site-{site_index}")

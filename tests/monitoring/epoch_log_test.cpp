@@ -37,7 +37,7 @@ TEST(EpochLog, DerivesTheReasonFromTwoRecords) {
 TEST(EpochLog, KeepsTheBestBidsAndDiscardsTheOldestChanges) {
   BidRanking ranking;
   for (uint16_t id = 1; id <= 6; ++id)
-    ranking.add_bid({ServerId{id}, static_cast<uint16_t>(id == 2 ? 60 : 50), 0.1F * id});
+    ranking.add_bid({{.seed = id == 2 ? 60U : 50U, .headroom = 0.1 * id}, ServerId{id}});
   EpochLog log;
   log.record_auction(BundleId{7}, Epoch{1}, ranking);
   log.record_change({BundleId{7}, Epoch{1}, ServerId{2}, no_server, EpochReason::join, TimePoint(1s)}, true);

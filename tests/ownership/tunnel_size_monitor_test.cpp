@@ -34,8 +34,7 @@ TEST_F(TunnelSizeMonitorTest, OnlyALargeDatagramCausesAQuery) {
   sender.record_sent_size(TunnelSizeMonitor::safe_size);
   EXPECT_FALSE(sender.is_query_due({}));
   sender.record_sent_size(TunnelSizeMonitor::safe_size + 1);
-  ASSERT_TRUE(sender.is_query_due({}));
-  EXPECT_EQ(encode_to_bytes(sender.start_query({})).size(), TunnelSizeReport::encoded_size);
+  EXPECT_TRUE(sender.is_query_due({}));
 }
 
 }  // namespace

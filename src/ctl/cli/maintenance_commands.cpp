@@ -126,6 +126,17 @@ void apply_rebalance(Context& context, const ledger::RebalanceRecord& record, ui
                   to_seconds(progress_timeout), std::min(remaining_count, move_count), move_count));
 }
 
+// A separation in progress would make the plan of a rebalance obsolete.
+void wait_for_separations(const Context& context, const Members& members) {
+  wait_for_moves([&] {
+    std::vector<std::string> warnings;
+    uint64_t count = 0;
+    for (const auto& [server_id, status] : query_servers(context, members, warnings))
+      count += status.is_moving_bundles() ? status.colocated_bundle_count() : 0;
+    return count;
+  });
+}
+
 }  // namespace
 
 Report run_drain(Context& context, const std::string& name, DrainOptions options) {
@@ -161,7 +172,9 @@ Report run_undrain(Context& context, const std::string& name) {
 }
 
 Report run_rebalance(Context& context, bool is_dry_run) {
-  const Members members = context.ledger.list_members();
+  if (!is_dry_run) wait_for_separations(context, context.ledger.list_members());
+  const GroupView group(context.ledger);
+  const Members& members = group.members;
   Report report;
   const Statuses statuses = query_servers(context, members, report.warnings);
   std::vector<ServerLoad> loads;
@@ -172,12 +185,15 @@ Report run_rebalance(Context& context, bool is_dry_run) {
       if (member.seed_bid() != "forward-only") ++absent_bidder_count;
       continue;
     }
-    loads.push_back({server_id, member, entry->second.bundle_count()});
+    loads.push_back({server_id, member});
+    for (const auto& [shard_id, count] : entry->second.bundle_counts_by_shard())
+      loads.back().bundle_counts[static_cast<ShardId>(shard_id)] = count;
     // A reload does not change the member record.
     loads.back().member.set_max_bundles(entry->second.max_bundles());
     loads.back().member.set_seed_bid(entry->second.seed_bid());
   }
-  const ledger::RebalanceRecord record = plan_rebalance(loads, absent_bidder_count);
+  const ledger::RebalanceRecord record =
+      plan_rebalance(loads, locate_shards(group.shards, group.gateways), absent_bidder_count);
   Json rows = Json::array();
   uint64_t move_count = 0;
   for (const ledger::RebalanceRecord::Transfer& transfer : record.transfers()) {

@@ -41,10 +41,8 @@ bool WorkerEndpoint::read_datagrams() {
 }
 
 void WorkerEndpoint::flush(TimePoint now) {
-  if (drop_log_.start_interval(now)) {
-    drop_log_.log_new_drops(get_local_address(), ring_ ? ring_->get_drop_count() : socket_.get_receive_drop_count(),
-                            sender_.get_counters());
-  }
+  if (drop_log_.start_interval(now))
+    drop_log_.log_new_drops(get_local_address(), read_drop_count(), sender_.get_counters());
   sender_.flush();
 }
 

@@ -23,6 +23,9 @@ class WorkerEndpoint {
   [[nodiscard]] const SocketAddress& get_local_address() const { return socket_.get_local_address(); }
   [[nodiscard]] int get_descriptor() const { return ring_ ? ring_->get_descriptor() : socket_.get_descriptor(); }
   [[nodiscard]] UdpSender& get_sender() { return sender_; }
+  [[nodiscard]] uint32_t read_drop_count() const {
+    return ring_ ? ring_->get_drop_count() : socket_.get_receive_drop_count();
+  }
 
   // Returns whether it has left datagrams unread.
   bool read_datagrams();

@@ -74,7 +74,8 @@ WorkerThread::WorkerThread(const ServerOptions& options, uint16_t worker_index, 
                .random = random_,
                .channel_quota = channel_quota,
                .post_event = [this](WorkerEvent event) { events_.push(std::move(event)); },
-               .get_event_backlog = [this] { return events_.get_backlog_size(); }}) {
+               .get_event_backlog = [this] { return events_.get_backlog_size(); },
+               .read_tunnel_drop_count = [this] { return tunnel_endpoint_.read_drop_count(); }}) {
   for (UdpSocket& socket : sockets.site_sockets) {
     site_endpoints_.emplace_back(std::move(socket), UdpSenderOptions{.frame_socket = frame_socket_.get()}, receiver_,
                                  std::bind_front(&WorkerThread::handle_site_datagrams, this));

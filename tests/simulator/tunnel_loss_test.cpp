@@ -1,0 +1,66 @@
+// The bundles leave a server whose link loses datagrams. journal/tunnel_loss.md has the design.
+
+#include "tests/simulator/test_plan.h"
+
+namespace stackbond::lab {
+namespace {
+
+constexpr size_t lossy_site_count = 4;
+constexpr Duration loss_duration = 3s;
+
+struct LossCase {
+  SimulationPlan plan;
+  Duration start{};
+};
+
+// Server 0 owns all bundles. Only UDP of the channels and the tunnels is lost, so its heartbeats and trunks work.
+LossCase draw_loss_case(uint64_t seed, double min_percent, double max_percent, FilterScope scope) {
+  RandomStream random(seed);
+  LossCase result{make_test_plan(3 + random.draw_index(5), lossy_site_count, 14s), 1500ms + random.draw_duration(1s)};
+  SimulationPlan& plan = result.plan;
+  plan.scenario.seed = seed;
+  plan.scenario.stall_limit = 2s;
+  plan.scenario.servers.worker_count = 1 + random.draw_index(2);
+  prefer_first_server(plan);
+  Fault& fault = add_fault(plan, FaultKind::fabric_loss, result.start, loss_duration, {0});
+  fault.filter_scope = scope;
+  fault.direction = static_cast<FaultDirection>(random.draw_index(enumerator_count<FaultDirection>));
+  fault.drop_rule = {.loss_percent = min_percent + (max_percent - min_percent) * random.draw_uniform(),
+                     .ports = {published_port, tunnel_port},
+                     .protocol = TransportProtocol::udp};
+  return result;
+}
+
+class TunnelLossTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(TunnelLossTest, BundlesLeaveALossyServerWithinTwoSeconds) {
+  const auto [plan, start] = draw_loss_case(GetParam(), 45, 80, FilterScope::servers);
+  SCOPED_TRACE(describe_plan(plan));
+  Simulation simulation(plan);
+  const auto query_status = [&] { return simulation.query_process(get_server_host(0)).value().server(); };
+
+  simulation.run_until(start + 2s);
+  EXPECT_EQ(simulation.get_group().count_bundles()[0], 0);
+  EXPECT_EQ(simulation.get_group().servers[0].get_route_state(), RouteState::backup);
+  EXPECT_TRUE(query_status().has_tunnel_loss());
+  simulation.run_until(start + loss_duration + 7s);
+  EXPECT_FALSE(query_status().has_tunnel_loss());
+  EXPECT_FALSE(query_status().is_demoted());
+  const Report report = finish_and_expect_pass(simulation);
+  EXPECT_EQ(report["server_counters"]["own_demotions"], 1);
+  EXPECT_EQ(report["sites"]["owner_changes"], lossy_site_count);
+}
+
+TEST_P(TunnelLossTest, LossOfTheWholeFabricDemotesNobody) {
+  const SimulationPlan plan = draw_loss_case(GetParam(), 2, 35, FilterScope::fabric).plan;
+  SCOPED_TRACE(describe_plan(plan));
+  const Report report = run_and_expect_pass(plan);
+  EXPECT_EQ(report["server_counters"]["own_demotions"], 0);
+  EXPECT_EQ(report["sites"]["owner_changes"], 0);
+  EXPECT_EQ(report["eviction_count"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TunnelLossTest, testing::Range<uint64_t>(1, 13));
+
+}  // namespace
+}  // namespace stackbond::lab
