@@ -84,6 +84,11 @@ groups:
         for: 5m
         annotations: *problem
 
+      - alert: StackbondBgpSession
+        expr: max without (message) (stackbond_problem{code="bgp_session"})
+        for: 1m
+        annotations: *problem
+
       - alert: StackbondRadius
         expr: max without (message) (stackbond_problem{code="radius"})
         for: 5m

@@ -35,6 +35,8 @@ struct GatewayOptions {
   uint32_t max_bundle_count = default_gateway_bundle_count;
   // Only reports and takeover numbers use it.
   std::function<int64_t(TimePoint)> convert_to_unix_ms = [](TimePoint time) { return time.time_since_epoch() / 1ms; };
+  // Adds what only the daemon knows. The first thread calls it.
+  std::function<void(management::GatewayStatus&)> fill_host_status = [](management::GatewayStatus&) {};
 };
 
 // A prefix of a shard, and the takeover number of the tenure for which the gateway announces it.

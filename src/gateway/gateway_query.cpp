@@ -11,6 +11,7 @@ void extend_status(const ShardContext& context, const std::map<ShardId, Shard>& 
                    management::GatewayStatus& status) {
   status.set_gateway_id(to_underlying(context.options.gateway_id));
   (*status.mutable_thread_addresses())[context.options.thread_index] = context.options.get_own_address().to_string();
+  if (context.options.thread_index == 0) context.options.fill_host_status(status);
   if (!context.directory.is_loaded()) status.set_is_ready(false);
   if (!context.store.has_quorum()) status.set_lacks_quorum(true);
   if (context.health.get_working_trunk_count() == 0) status.set_lacks_trunks(true);

@@ -1,8 +1,11 @@
 #include "net/netlink.h"
 
+#include <linux/ethtool.h>
 #include <linux/neighbour.h>
 #include <linux/pkt_sched.h>
+#include <linux/sockios.h>
 #include <net/if.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -17,8 +20,7 @@ namespace {
 constexpr unsigned routing_groups =
     RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1);
 
-// These drop at the head of a queue. `cake` does too, but it is also a shaper.
-constexpr std::array<std::string_view, 5> silent_qdisc_kinds{"fq_codel", "codel", "sfq", "hhf", "pfifo_head_drop"};
+std::string read_string_attribute(ByteView attribute) { return {attribute.begin(), std::ranges::find(attribute, 0)}; }
 
 template <typename Header>
 NetlinkRequest make_request(uint16_t type, const Header& header) {
@@ -35,6 +37,49 @@ bool is_already_applied(uint16_t request_type, int error_number) {
 }
 
 }  // namespace
+
+std::vector<NetworkDevice> list_network_devices() {
+  const NetlinkRequest request(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{});
+  mnl_attr_put_u32(request.get_message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
+  std::vector<NetworkDevice> devices;
+  read_netlink_dump(NETLINK_ROUTE, request, "cannot list the devices", [&](const nlmsghdr* message) {
+    const auto find_link_attribute = [message](uint16_t type) { return find_attribute<ifinfomsg>(message, type); };
+    NetworkDevice device{static_cast<unsigned>(get_header<ifinfomsg>(message).ifi_index),
+                         read_string_attribute(find_link_attribute(IFLA_IFNAME)),
+                         read_string_attribute(find_attribute(find_link_attribute(IFLA_LINKINFO), IFLA_INFO_KIND))};
+    // For one end of a pair, IFLA_LINK is the other end.
+    if (find_link_attribute(IFLA_LINK_NETNSID).empty() && device.kind != "veth" && device.kind != "netkit")
+      read_attribute(find_link_attribute(IFLA_LINK), device.lower_index);
+    read_attribute(find_link_attribute(IFLA_MASTER), device.master_index);
+    devices.push_back(std::move(device));
+  });
+  return devices;
+}
+
+std::vector<Qdisc> list_qdiscs() {
+  const NetlinkRequest request(RTM_GETQDISC, NLM_F_DUMP, tcmsg{});
+  std::vector<Qdisc> qdiscs;
+  read_netlink_dump(NETLINK_ROUTE, request, "cannot list the qdiscs", [&](const nlmsghdr* message) {
+    const auto& header = get_header<tcmsg>(message);
+    qdiscs.push_back({static_cast<unsigned>(header.tcm_ifindex), header.tcm_parent, header.tcm_handle,
+                      read_string_attribute(find_attribute<tcmsg>(message, TCA_KIND))});
+  });
+  return qdiscs;
+}
+
+bool disable_lro(const std::string& device_name) {
+  const FileDescriptor descriptor(
+      check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  ethtool_value flags{.cmd = ETHTOOL_GFLAGS};
+  ifreq request{};
+  device_name.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = reinterpret_cast<char*>(&flags);
+  check_system_call(ioctl(descriptor.get(), SIOCETHTOOL, &request), "cannot read the offloads of " + device_name);
+  if ((flags.data & ETH_FLAG_LRO) == 0) return false;
+  flags = {.cmd = ETHTOOL_SFLAGS, .data = flags.data & ~uint32_t{ETH_FLAG_LRO}};
+  check_system_call(ioctl(descriptor.get(), SIOCETHTOOL, &request), "cannot turn off LRO of " + device_name);
+  return true;
+}
 
 Netlink::Netlink(uint8_t table_id, uint32_t ipv4_next_hop)
     : socket_(open_netlink_socket(0, 0)), table_id_(table_id), ipv4_next_hop_(ipv4_next_hop) {}
@@ -59,41 +104,13 @@ void Netlink::disable_link_local_address(unsigned interface_index) {
   send_request(message, "cannot disable the IPv6 link-local address");
 }
 
-void Netlink::remove_queue(unsigned interface_index) { replace_qdisc(interface_index, {TC_H_ROOT, 0, "noqueue"}); }
+void Netlink::remove_queue(unsigned interface_index) { replace_qdisc({interface_index, TC_H_ROOT, 0, "noqueue"}); }
 
-std::string Netlink::enforce_tail_drop(unsigned interface_index) {
-  const auto drops_silently = [](const Qdisc& qdisc) { return std::ranges::count(silent_qdisc_kinds, qdisc.kind) > 0; };
-  std::vector<Qdisc> qdiscs = list_qdiscs(interface_index);
-  const auto first = std::ranges::find_if(qdiscs, drops_silently);
-  if (first == qdiscs.end()) return "";
-  std::string kind = first->kind;
-  // The queues of the kernel's default `mq` cannot be addressed, because it has no handle.
-  if (TC_H_MAJ(first->parent) == 0) {
-    replace_qdisc(interface_index, {TC_H_ROOT, TC_H_MAKE(1U << 16, 0), "mq"});
-    qdiscs = list_qdiscs(interface_index);
-  }
-  for (const Qdisc& qdisc : qdiscs) {
-    if (drops_silently(qdisc)) replace_qdisc(interface_index, {qdisc.parent, 0, "pfifo_fast"});
-  }
-  return kind;
-}
-
-std::vector<Netlink::Qdisc> Netlink::list_qdiscs(unsigned interface_index) {
-  const NetlinkRequest request(RTM_GETQDISC, NLM_F_DUMP, tcmsg{.tcm_ifindex = static_cast<int>(interface_index)});
-  std::vector<Qdisc> qdiscs;
-  read_netlink_dump(NETLINK_ROUTE, request, "cannot list the qdiscs", [&](const nlmsghdr* message) {
-    const auto& header = get_header<tcmsg>(message);
-    const ByteView kind = find_attribute<tcmsg>(message, TCA_KIND);
-    if (header.tcm_ifindex != static_cast<int>(interface_index) || kind.empty()) return;
-    qdiscs.push_back({header.tcm_parent, header.tcm_handle, std::string(kind.begin(), kind.end() - 1)});
-  });
-  return qdiscs;
-}
-
-void Netlink::replace_qdisc(unsigned interface_index, const Qdisc& qdisc) {
-  const NetlinkRequest request(
-      RTM_NEWQDISC, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE,
-      tcmsg{.tcm_ifindex = static_cast<int>(interface_index), .tcm_handle = qdisc.handle, .tcm_parent = qdisc.parent});
+void Netlink::replace_qdisc(const Qdisc& qdisc) {
+  const NetlinkRequest request(RTM_NEWQDISC, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE,
+                               tcmsg{.tcm_ifindex = static_cast<int>(qdisc.interface_index),
+                                     .tcm_handle = qdisc.handle,
+                                     .tcm_parent = qdisc.parent});
   mnl_attr_put_strz(request.get_message(), TCA_KIND, qdisc.kind.c_str());
   send_request(request.get_message(), "cannot set the qdisc " + qdisc.kind);
 }
@@ -136,17 +153,13 @@ void Netlink::remove_address(unsigned interface_index, const IpPrefix& address) 
   change_address(RTM_DELADDR, interface_index, address, "cannot remove the address " + address.to_string());
 }
 
-void Netlink::add_route(unsigned interface_index, const IpPrefix& destination) {
-  add_route_with_source(interface_index, destination, std::nullopt);
+void Netlink::add_route_with_metric(unsigned interface_index, const IpPrefix& destination, uint32_t metric) {
+  change_route(RTM_NEWROUTE, interface_index, destination, metric, "cannot add the route " + destination.to_string());
 }
 
-void Netlink::add_route_with_source(unsigned interface_index, const IpPrefix& destination,
-                                    const std::optional<IpAddress>& source) {
-  change_route(RTM_NEWROUTE, interface_index, destination, "cannot add the route " + destination.to_string(), source);
-}
-
-void Netlink::remove_route(unsigned interface_index, const IpPrefix& destination) {
-  change_route(RTM_DELROUTE, interface_index, destination, "cannot remove the route " + destination.to_string());
+void Netlink::remove_route_with_metric(unsigned interface_index, const IpPrefix& destination, uint32_t metric) {
+  change_route(RTM_DELROUTE, interface_index, destination, metric,
+               "cannot remove the route " + destination.to_string());
 }
 
 void Netlink::change_address(uint16_t type, unsigned interface_index, const IpPrefix& address,
@@ -161,8 +174,8 @@ void Netlink::change_address(uint16_t type, unsigned interface_index, const IpPr
   send_request(request.get_message(), action);
 }
 
-void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination,
-                           std::string_view action, const std::optional<IpAddress>& source) {
+void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination, uint32_t metric,
+                           std::string_view action) {
   const bool has_next_hop = destination.address.is_ipv4() && ipv4_next_hop_ != 0;
   NetlinkRequest request =
       make_request(type, rtmsg{.rtm_family = static_cast<uint8_t>(get_address_family(destination.address)),
@@ -173,11 +186,10 @@ void Netlink::change_route(uint16_t type, unsigned interface_index, const IpPref
                                .rtm_type = RTN_UNICAST,
                                .rtm_flags = has_next_hop ? RTNH_F_ONLINK : 0U});
   if (has_next_hop) request.add_address(RTA_GATEWAY, IpAddress::from_ipv4(ipv4_next_hop_));
-  if (source) request.add_address(RTA_PREFSRC, *source);
   request.add_address(RTA_DST, destination.address);
   mnl_attr_put_u32(request.get_message(), RTA_OIF, interface_index);
-  // The lowest metric of each family: IPv6 replaces 0 with 1024.
-  mnl_attr_put_u32(request.get_message(), RTA_PRIORITY, destination.address.is_ipv4() ? 0 : 1);
+  // IPv6 replaces 0 with 1024.
+  mnl_attr_put_u32(request.get_message(), RTA_PRIORITY, std::max(metric, destination.address.is_ipv4() ? 0U : 1U));
   send_request(request.get_message(), action);
 }
 

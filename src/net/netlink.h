@@ -16,6 +16,30 @@ namespace stackbond {
 
 using NetlinkSocket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
 
+struct Qdisc {
+  unsigned interface_index = 0;
+  uint32_t parent = 0;
+  uint32_t handle = 0;
+  std::string kind;
+};
+
+struct NetworkDevice {
+  unsigned index = 0;
+  std::string name;
+  // Such as "vlan" or "bond". Empty for a network card.
+  std::string kind;
+  // The device of this namespace through which it sends, and the bond or bridge that it is a member of. 0 means none.
+  unsigned lower_index = 0;
+  unsigned master_index = 0;
+};
+
+// These two list those of the calling thread's network namespace, and throw std::system_error.
+std::vector<NetworkDevice> list_network_devices();
+std::vector<Qdisc> list_qdiscs();
+
+// Turns large receive offload off, and returns whether it was on. Throws std::system_error.
+bool disable_lro(const std::string& device_name);
+
 // Configures interfaces in the network namespace of the constructing thread. Every function throws std::system_error.
 // Adding what exists, or removing what does not, succeeds.
 class Netlink {
@@ -32,9 +56,7 @@ class Netlink {
   // Replaces the root qdisc with `noqueue`, so that each packet is transmitted at once on its sender's CPU.
   void remove_queue(unsigned interface_index);
 
-  // Replaces each qdisc of the interface that drops packets after it has accepted them with `pfifo_fast`, whose drops
-  // the sender sees. A shaper above it stays. Returns the kind of one that it has replaced, or an empty string.
-  std::string enforce_tail_drop(unsigned interface_index);
+  void replace_qdisc(const Qdisc& qdisc);
 
   // Removes the interface's neighbours that are being resolved, which drops the packets that wait for them.
   void remove_unresolved_neighbours(unsigned interface_index);
@@ -42,25 +64,17 @@ class Netlink {
   void add_address(unsigned interface_index, const IpPrefix& address);
   void remove_address(unsigned interface_index, const IpPrefix& address);
 
-  // The route takes precedence over other routes of the table to the same destination, which stay in place.
-  void add_route(unsigned interface_index, const IpPrefix& destination);
-  // It fails with EINVAL unless the host has the preferred `source`.
-  void add_route_with_source(unsigned interface_index, const IpPrefix& destination,
-                             const std::optional<IpAddress>& source);
-  void remove_route(unsigned interface_index, const IpPrefix& destination);
+  // The route takes precedence over the table's other routes with that destination and metric, which stay in place.
+  void add_route_with_metric(unsigned interface_index, const IpPrefix& destination, uint32_t metric);
+  void remove_route_with_metric(unsigned interface_index, const IpPrefix& destination, uint32_t metric);
+  // These two use the lowest metric.
+  void add_route(unsigned index, const IpPrefix& destination) { add_route_with_metric(index, destination, 0); }
+  void remove_route(unsigned index, const IpPrefix& destination) { remove_route_with_metric(index, destination, 0); }
 
  private:
-  struct Qdisc {
-    uint32_t parent = 0;
-    uint32_t handle = 0;
-    std::string kind;
-  };
-
-  std::vector<Qdisc> list_qdiscs(unsigned interface_index);
-  void replace_qdisc(unsigned interface_index, const Qdisc& qdisc);
   void change_address(uint16_t type, unsigned interface_index, const IpPrefix& address, std::string_view action);
-  void change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination, std::string_view action,
-                    const std::optional<IpAddress>& source = {});
+  void change_route(uint16_t type, unsigned interface_index, const IpPrefix& destination, uint32_t metric,
+                    std::string_view action);
   void send_request(nlmsghdr* message, std::string_view action);
 
   NetlinkSocket socket_;

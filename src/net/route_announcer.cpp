@@ -21,7 +21,7 @@ namespace stackbond {
 namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
-constexpr Duration ipv6_test_interval = 5s;
+constexpr Duration ipv6_test_interval = 500ms;
 
 // The daemon may only be waiting for the RTNL lock in a route change. The withdrawal would need that lock too, and
 // would take effect just as the daemon continues.
@@ -58,11 +58,15 @@ bool has_heartbeat_after_rtnl_wait(pollfd input, ifreq request) {
   }
 }
 
-std::vector<IpPrefix> subtract_prefixes(std::vector<IpPrefix> prefixes, const std::vector<IpPrefix>& others) {
-  std::set<std::pair<IpAddress, uint8_t>> other_keys;
-  for (const IpPrefix& other : others) other_keys.emplace(other.address, other.length);
-  std::erase_if(prefixes, [&](const IpPrefix& prefix) { return other_keys.contains({prefix.address, prefix.length}); });
-  return prefixes;
+std::vector<AnnouncedRoute> subtract_routes(std::vector<AnnouncedRoute> routes,
+                                            const std::vector<AnnouncedRoute>& others) {
+  const auto get_key = [](const AnnouncedRoute& route) {
+    return std::tuple(route.prefix.address, route.prefix.length, route.metric);
+  };
+  std::set<std::tuple<IpAddress, uint8_t, uint32_t>> other_keys;
+  for (const AnnouncedRoute& other : others) other_keys.insert(get_key(other));
+  std::erase_if(routes, [&](const AnnouncedRoute& route) { return other_keys.contains(get_key(route)); });
+  return routes;
 }
 
 // Passes only the device's link changes and the removals of its announced routes, so that other routes cannot overflow
@@ -93,29 +97,21 @@ void filter_notifications(int descriptor, unsigned interface_index) {
                     "cannot filter the route notifications");
 }
 
-// Returns false if `prefix` is IPv6 and the device has IPv6 disabled. Resets `ipv6_source` if the host has lost it.
-bool try_add_route(Netlink& netlink, unsigned interface_index, const IpPrefix& prefix,
-                   std::optional<IpAddress>& ipv6_source) {
-  const bool is_ipv6 = !prefix.address.is_ipv4();
-  while (true) {
-    try {
-      netlink.add_route_with_source(interface_index, prefix, is_ipv6 ? ipv6_source : std::nullopt);
-      return true;
-    } catch (const std::system_error& error) {
-      if (is_ipv6 && error.code() == std::errc::permission_denied) return false;
-      if (!is_ipv6 || !ipv6_source || error.code() != std::errc::invalid_argument) throw;
-      ipv6_source.reset();
-    }
+// Returns false if `route` is IPv6 and the device has IPv6 disabled.
+bool try_add_route(Netlink& netlink, unsigned interface_index, const AnnouncedRoute& route) {
+  try {
+    netlink.add_route_with_metric(interface_index, route.prefix, route.metric);
+    return true;
+  } catch (const std::system_error& error) {
+    if (!route.prefix.address.is_ipv4() && error.code() == std::errc::permission_denied) return false;
+    throw;
   }
 }
 
 }  // namespace
 
-RouteAnnouncer::RouteAnnouncer(std::string device_name, const IpAddress& local_address)
-    : device_name_(std::move(device_name)),
-      device_(device_name_),
-      next_hop_selector_(local_address),
-      notification_socket_(nullptr, mnl_socket_close) {
+RouteAnnouncer::RouteAnnouncer(std::string device_name)
+    : device_name_(std::move(device_name)), device_(device_name_), notification_socket_(nullptr, mnl_socket_close) {
   device_.bring_up(/*queue_length=*/1);
   notification_socket_ = open_netlink_socket(SOCK_NONBLOCK, RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE);
   filter_notifications(mnl_socket_get_fd(notification_socket_.get()), device_.get_interface_index());
@@ -138,29 +134,26 @@ void RouteAnnouncer::start_watchdog() {
   if (watchdog_id_ == 0) run_watchdog(child_socket.get(), device_down_request);
 }
 
-TimePoint RouteAnnouncer::update(const std::vector<IpPrefix>& prefixes, TimePoint now,
-                                 const std::vector<IpPrefix>& backup_prefixes) {
+TimePoint RouteAnnouncer::update(const std::vector<AnnouncedRoute>& routes, TimePoint now,
+                                 const std::vector<AnnouncedRoute>& backup_routes) {
   bool is_restoring = false;
-  std::optional<IpAddress> next_hop = ipv6_next_hop_;
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = now + heartbeat_interval;
     send_heartbeat();
     read_notifications(0);
     is_restoring = std::exchange(may_lack_routes_, false);
+    if (is_restoring && !loss_time_) loss_time_ = check_time_;
+    check_time_ = now;
     if (is_restoring) device_.bring_up(/*queue_length=*/1);
-    next_hop = next_hop_selector_.find_global_address(ipv6_next_hop_, now);
   }
-  if (!is_restoring && next_hop == ipv6_next_hop_ && now < retry_time_ && prefixes == table_.prefixes &&
-      backup_prefixes == backup_table_.prefixes)
+  if (!is_restoring && now < retry_time_ && routes == table_.routes && backup_routes == backup_table_.routes)
     return next_heartbeat_time_;
   try {
     if (now >= retry_time_ && retry_ipv6(now)) is_restoring = true;
-    if (std::exchange(ipv6_next_hop_, next_hop) != next_hop) replace_ipv6_routes();
-    // A prefix that changes its table stays announced.
-    add_routes(table_, prefixes, is_restoring);
-    add_routes(backup_table_, backup_prefixes, is_restoring);
-    remove_other_routes(table_, prefixes);
-    remove_other_routes(backup_table_, backup_prefixes);
+    add_routes(table_, routes, is_restoring);
+    add_routes(backup_table_, backup_routes, is_restoring);
+    remove_other_routes(table_, routes);
+    remove_other_routes(backup_table_, backup_routes);
   } catch (const std::system_error& error) {
     // The device has just gone down. The next heartbeat reads that notification.
     if (error.code() != std::errc::network_down) throw;
@@ -206,46 +199,34 @@ bool RouteAnnouncer::retry_ipv6(TimePoint now) {
   retry_time_ = now + ipv6_test_interval;
   const IpPrefix prefix = IpPrefix::parse("fe80::1/128").value();
   Netlink netlink;
-  if (!try_add_route(netlink, device_.get_interface_index(), prefix, ipv6_next_hop_)) return false;
+  if (!try_add_route(netlink, device_.get_interface_index(), {prefix})) return false;
   netlink.remove_route(device_.get_interface_index(), prefix);
   retry_time_ = no_deadline;
   return true;
 }
 
-// NLM_F_REPLACE could replace the route of another process of this host.
-void RouteAnnouncer::replace_ipv6_routes() {
-  for (Table* table : {&table_, &backup_table_}) {
-    for (const IpPrefix& prefix : table->prefixes) {
-      if (prefix.address.is_ipv4()) continue;
-      table->netlink.remove_route(device_.get_interface_index(), prefix);
-      read_notifications(1);
-      add_routes(*table, {prefix}, /*is_restoring=*/true);
-    }
-  }
-}
-
-void RouteAnnouncer::add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring) {
-  for (const IpPrefix& prefix : is_restoring ? prefixes : subtract_prefixes(prefixes, table.prefixes)) {
+void RouteAnnouncer::add_routes(Table& table, const std::vector<AnnouncedRoute>& routes, bool is_restoring) {
+  for (const AnnouncedRoute& route : is_restoring ? routes : subtract_routes(routes, table.routes)) {
     extend_watchdog();
-    if (!try_add_route(table.netlink, device_.get_interface_index(), prefix, ipv6_next_hop_)) {
+    if (!try_add_route(table.netlink, device_.get_interface_index(), route)) {
       if (lacks_ipv6()) continue;
       retry_time_ = next_heartbeat_time_ + ipv6_test_interval;
       spdlog::warn("cannot announce IPv6 routes, because IPv6 is disabled: device={}", device_name_);
       continue;
     }
     read_notifications(0);
-    spdlog::info("announced a route: prefix={} table={}", prefix.to_string(), table.id);
+    spdlog::info("announced a route: prefix={} table={} metric={}", route.prefix.to_string(), table.id, route.metric);
   }
 }
 
-void RouteAnnouncer::remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes) {
-  for (const IpPrefix& prefix : subtract_prefixes(table.prefixes, prefixes)) {
+void RouteAnnouncer::remove_other_routes(Table& table, const std::vector<AnnouncedRoute>& routes) {
+  for (const AnnouncedRoute& route : subtract_routes(table.routes, routes)) {
     extend_watchdog();
-    table.netlink.remove_route(device_.get_interface_index(), prefix);
+    table.netlink.remove_route_with_metric(device_.get_interface_index(), route.prefix, route.metric);
     read_notifications(1);
-    spdlog::info("withdrew a route: prefix={} table={}", prefix.to_string(), table.id);
+    spdlog::info("withdrew a route: prefix={} table={} metric={}", route.prefix.to_string(), table.id, route.metric);
   }
-  table.prefixes = prefixes;
+  table.routes = routes;
 }
 
 }  // namespace stackbond

@@ -6,10 +6,17 @@
 
 #include "base/time.h"
 #include "net/netlink.h"
-#include "net/next_hop_selector.h"
 #include "net/tun_device.h"
 
 namespace stackbond {
+
+struct AnnouncedRoute {
+  IpPrefix prefix;
+  // The routing daemon announces it as the MED, so the routers prefer a lower one. At least 1.
+  uint32_t metric = 1;
+
+  friend bool operator==(const AnnouncedRoute&, const AnnouncedRoute&) = default;
+};
 
 // Tells a routing daemon which prefixes this process serves, as routes in a kernel table that forwards no packet
 // (docs/routing.md). The routes belong to a TUN device, so the kernel removes them when the process ends. A watchdog
@@ -23,20 +30,20 @@ class RouteAnnouncer {
   static constexpr Duration watchdog_timeout = 500ms;
 
   // Forks the watchdog, so construct it before the process has allocated much memory. Throws std::system_error.
-  // While BIRD may know no link-local address of the interface of `local_address`, the IPv6 routes have a global one
-  // as their preferred source, which BIRD announces as the next hop.
-  explicit RouteAnnouncer(std::string device_name, const IpAddress& local_address = {});
+  explicit RouteAnnouncer(std::string device_name);
   RouteAnnouncer(const RouteAnnouncer&) = delete;
   RouteAnnouncer& operator=(const RouteAnnouncer&) = delete;
   ~RouteAnnouncer();
 
-  // Announces exactly these prefixes, and returns the deadline of the next call. A call that changes nothing is cheap.
-  // Throws std::system_error, also if the watchdog has ended.
-  TimePoint update(const std::vector<IpPrefix>& prefixes, TimePoint now,
-                   const std::vector<IpPrefix>& backup_prefixes = {});
+  // Announces exactly these routes, and returns the deadline of the next call. A prefix whose metric or table changes
+  // stays announced. A call that changes nothing is cheap. Throws std::system_error, also if the watchdog has ended.
+  TimePoint update(const std::vector<AnnouncedRoute>& routes, TimePoint now,
+                   const std::vector<AnnouncedRoute>& backup_routes = {});
   // Returns whether the kernel has refused a route because IPv6 is disabled, and has not been seen to accept one since.
   // That does not depend on the current prefixes.
   [[nodiscard]] bool lacks_ipv6() const { return retry_time_ != no_deadline; }
+  // If update() has restored routes since the previous call, returns the latest time at which none was missing.
+  std::optional<TimePoint> take_route_loss() { return std::exchange(loss_time_, std::nullopt); }
 
  private:
   // The dummy address of RFC 7600. Linux reports that a device is down before it removes its IPv4 routes, and does not
@@ -46,7 +53,7 @@ class RouteAnnouncer {
   struct Table {
     uint8_t id = 0;
     Netlink netlink{id, ipv4_next_hop};
-    std::vector<IpPrefix> prefixes;
+    std::vector<AnnouncedRoute> routes;
   };
 
   void start_watchdog();
@@ -56,16 +63,16 @@ class RouteAnnouncer {
   void read_notifications(int own_removal_count);
   // Returns whether the device accepts IPv6 routes again.
   bool retry_ipv6(TimePoint now);
-  void replace_ipv6_routes();
-  void add_routes(Table& table, const std::vector<IpPrefix>& prefixes, bool is_restoring);
-  void remove_other_routes(Table& table, const std::vector<IpPrefix>& prefixes);
+  void add_routes(Table& table, const std::vector<AnnouncedRoute>& routes, bool is_restoring);
+  void remove_other_routes(Table& table, const std::vector<AnnouncedRoute>& routes);
 
   std::string device_name_;
   TunDevice device_;
-  NextHopSelector next_hop_selector_;
-  std::optional<IpAddress> ipv6_next_hop_;
   NetlinkSocket notification_socket_;
   bool may_lack_routes_ = false;
+  // When the notifications were last read.
+  std::optional<TimePoint> check_time_;
+  std::optional<TimePoint> loss_time_;
   // When to test whether IPv6 is enabled again.
   TimePoint retry_time_ = no_deadline;
   Table table_{routing_table_id};

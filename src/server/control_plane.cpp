@@ -78,7 +78,11 @@ class ControlPlane::Impl {
             [this](BundleId bundle_id, WorkerCommand command) { post_bundle_command(bundle_id, std::move(command)); }),
         queries_(
             options, environment.management_streams, context_, cache_,
-            [this](management::ServerStatus& status) { fill_status(status); }, post_command_) {
+            [this, fill_host_status = environment.fill_host_status](management::ServerStatus& status) {
+              fill_host_status(status);
+              fill_status(status);
+            },
+            post_command_) {
     queries_.set_record_source(
         std::bind_front(export_records, std::cref(directory_), std::cref(cache_), std::cref(ownership_)));
     queries_.set_bundle_source([this](management::Response& response) {

@@ -27,6 +27,8 @@ struct ControlEnvironment {
   std::function<void(uint16_t worker_index, WorkerCommand)> post_command;
   // Only for the expiry and the audit record of an enrolment.
   std::function<WallTime()> read_wall_clock = stackbond::read_wall_clock;
+  // Adds what only the daemon knows.
+  std::function<void(management::ServerStatus&)> fill_host_status = [](management::ServerStatus&) {};
 };
 
 // The control thread of a server: membership, auctions, ledger commits, handshakes and management queries.

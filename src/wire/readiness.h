@@ -24,6 +24,7 @@ inline std::optional<std::string_view> find_unreadiness_cause(const management::
 
 inline std::optional<std::string_view> find_unreadiness_cause(const management::GatewayStatus& status) {
   if (status.is_draining()) return "is draining";
+  if (!status.silent_drop_cause().empty()) return status.silent_drop_cause();
   if (!status.is_ready()) return "does not serve its shards yet";
   if (status.is_core_path_down()) return "has got none of its latest path probes back from the core";
   if (status.lacks_quorum()) return "does not reach the ledger, or the ledger has no quorum";

@@ -51,6 +51,15 @@ class ReleaseTest(unittest.TestCase):
         wait_until("every ledger member votes",
                    lambda: {row["state"] for row in self.group.run_ctl("ledger status")["members"]} == {"voter"})
 
+    def add_plan_keys(self) -> None:
+        """No stored plan has an IPv6 prefix in private_prefixes, so `init` must name the keys that it needs."""
+        error = self.group.core.try_script("stackbondctl init group.toml --output-directory group").stderr
+        self.assertRegex(error, "private_prefixes is missing|bgp.router_ipv6_address, ipv6_address of core-1")
+        self.group.core.run_script(r"""
+            sed -Ei -e '/^private_prefixes/d; 1a private_prefixes = ["10.0.0.0/24", "fd00::/64"]' \
+              -e 's/router_as/router_ipv6_address = "fd00::254", &/' \
+              -e 's/"10.0.0.([0-9])", roles/"10.0.0.\1", ipv6_address = "fd00::\1", roles/' group.toml""")
+
     def test_ledger_disks(self) -> None:
         if self.has_history:
             self.check_agent_state_files()
@@ -60,6 +69,7 @@ class ReleaseTest(unittest.TestCase):
         if self.has_history:
             self.check_accounting_stops()
         self.network.run_on_hosts(CORE_NAMES, "test ! -e /var/lib/stackbond-ledger/replaced-*")
+        self.add_plan_keys()
         self.group.core.run_script("""
             stackbondctl init group.toml --output-directory group
             for key in group identity; do cmp {group/hosts/core-1,/etc/stackbond}/$key.key; done""")

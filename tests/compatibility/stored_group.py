@@ -44,7 +44,7 @@ class StoredGroup:
 
     def add_radius_hosts(self) -> None:
         self.hosts[RADIUS_NAME].run_script("apt-get install --yes ./stackbond-radius_*.deb")
-        # The stand-in for systemctl has no optional files, no supplementary groups, and only stackbond's notifications.
+        # The stand-in for systemctl has no optional files, and only stackbond's notifications.
         self.network.add_core_host(BILLING_NAME).run_script(
             "sed -Ei '/^(EnvironmentFile|User|Type)=/d' /lib/systemd/system/freeradius.service")
 

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <map>
 
+#include "ctl/setup/bird_config.h"
 #include "ctl/setup/routing_files.h"
 #include "lab/deployment/address_plan.h"
 #include "lab/deployment/files.h"
@@ -22,7 +23,7 @@ class RoutingTest : public LabTest {
     const nlohmann::json topology = read_topology();
     router_namespace_ = topology.at("router").at("namespace");
     const IpAddress router_address = sites_host.get_address();
-    const BgpPlan bgp{{router_address}, 64601, 64600};
+    const BgpPlan bgp{{{router_address}}, 64601, 64600};
     GroupPlan plan{.bgp = bgp};
     for (size_t index = 0; index < server_count; ++index) {
       const FabricHost host = get_server_host(index);

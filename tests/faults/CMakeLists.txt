@@ -9,7 +9,7 @@ foreach(script ${scripts})
     set(label long_faults)
   endif()
   # These fixtures run several hosts with BFD, or record traffic.
-  file(STRINGS ${script} busy_imports REGEX "^from fixture.(recorded|routed|server)_group")
+  file(STRINGS ${script} busy_imports REGEX "^from fixture.(recorded|routed|server|small|stacked)_group")
   set(processor_count 2)
   if(busy_imports)
     set(processor_count 3)
@@ -28,3 +28,10 @@ set_tests_properties(Faults.rtnl_wait_withdraws_routes PROPERTIES RUN_SERIAL ON)
 # These check the delay and the loss of a handover. Its route changes would wait for that lock while other tests create
 # and delete namespaces.
 set_tests_properties(Faults.drain_reorders_packets Faults.reboot_stalls_traffic PROPERTIES RUN_SERIAL ON)
+# These also run with FRR as the routers.
+foreach(name routers_loop_packets_in_handover slow_bfd_prolongs_takeover status_hides_router_sessions)
+  add_test(NAME Faults.${name}.frr COMMAND /usr/bin/python3 -B tests/faults/${name}.py --compare
+    WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(Faults.${name}.frr PROPERTIES LABELS faults PROCESSORS 3 PROCESSOR_AFFINITY ON
+    ENVIRONMENT "BIN=${PROJECT_BINARY_DIR}/bin;ROUTER_DAEMON=frr")
+endforeach()

@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
 """SEC-14: only port 4700 is public, also on a host that is added as docs/operations.md says.
 
-The plan omits the optional private_prefixes. With --control, the routers also load the new filter.nft, which the
+The plan's private_prefixes is empty. With --control, the routers also load the new filter.nft, which the
 procedure does not mention.
 """
 
@@ -20,10 +20,10 @@ def can_connect(address: str, port: int) -> bool:
 
 
 def check_promise() -> tuple[bool, str]:
-    deployment = Deployment("".join(line for line in PLAN.splitlines(True) if "private_prefixes" not in line))
+    deployment = Deployment(PLAN.replace('["10.0.0.0/24", "fd00::/64"]', "[]"))
     deployment.start_group("100.64.0.0/16 --shards 8")
     run_command("ip route add 10.0.0.0/24 via 172.16.254.2", "internet")
-    row = '  { id = 4, name = "core-4", address = "10.0.0.4", roles = ["server", "gateway"] },\n'
+    row = '{ id = 4, name = "core-4", address = "10.0.0.4", ipv6_address = "fd00::4", roles = ["server", "gateway"] }'
     deployment.plan = deployment.plan.removesuffix("]\n") + row + "]\n"
     deployment.core_names.append("core-4")
     deployment.add_host("core-4")

@@ -20,7 +20,7 @@ from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.server_group import open_tun
 from fixture.system import SetupError, open_udp_socket, run_command
 
-GENEVE_PLAN = PLAN.replace('["10.0.0.253", "10.0.0.254"]', '"10.0.0.254"').replace(
+GENEVE_PLAN = PLAN.replace('"10.0.0.253", ', "").replace('"fd00::253", ', "").replace(
     "hosts = [", 'geneve_device = "eth0"\nhosts = ['
 )
 GENEVE_PORT = 6081

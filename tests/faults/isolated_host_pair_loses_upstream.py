@@ -8,29 +8,13 @@ quorum are among the other three. --control also cuts the two hosts off from eac
 
 import time
 
-from fixture.recorded_group import Deployment, record_trigger
+from fixture.recorded_group import record_trigger
 from fixture.runner import IS_CONTROL, format_result, run_test
+from fixture.separate_links import SeparateLinkDeployment
 from fixture.system import run_command, wait_until
 
 # The shard of the pool's first address.
 SHARD_ID = 1
-
-
-class SeparateLinkDeployment(Deployment):
-    private_prefix = "10.0.0.0/15"
-
-    def format_links(self, host_index):
-        return f', links = [{{ address = "10.1.{host_index}.1", router_address = "10.1.{host_index}.0" }}]'
-
-    def create_network(self, site_count):
-        super().create_network(site_count)
-        run_command("ip link add rack up type bridge mcast_snooping 0", "switch")
-        for index, host in enumerate(self.hosts):
-            run_command(
-                f"ip link add {host} up type veth peer eth1 netns {host}; ip address add 10.1.{index}.0/31 dev {host}",
-                "router-1",
-            )
-            run_command(f"ip link set eth1 up; ip address add 10.1.{index}.1/31 dev eth1", host)
 
 
 def select_peer(group, host):
@@ -50,6 +34,7 @@ def select_peer(group, host):
 def check_promise():
     settings = 'server_settings = "workers = 1"\ngateway_settings = "threads = 1"'
     group = SeparateLinkDeployment(1, host_count=5, router_count=1, settings=settings)
+    run_command("ip link add rack up type bridge mcast_snooping 0", "switch")
     time.sleep(5)
     host = group.get_holder_host(0)
     # The highest seed bid makes that host the owner.

@@ -8,30 +8,10 @@ The flows start when the shard is back at that holder. --control leaves the link
 
 import time
 
-from fixture.recorded_group import Deployment, Recorder
+from fixture.recorded_group import Recorder
 from fixture.runner import IS_CONTROL, format_result, run_test
+from fixture.separate_links import SeparateLinkDeployment
 from fixture.system import run_command, wait_until
-
-
-class SeparateLinkDeployment(Deployment):
-    private_prefix = "10.0.0.0/15"
-
-    def format_links(self, host_index):
-        return f', links = [{{ address = "10.1.{host_index}.1", router_address = "10.1.{host_index}.0" }}]'
-
-    def create_network(self, site_count):
-        super().create_network(site_count)
-        for index, host in enumerate(self.hosts):
-            run_command(
-                f"ip link add {host} up type veth peer eth1 netns {host}; ip address add 10.1.{index}.0/31 dev {host}; "
-                f"ip address add fd01:{index}::2/64 dev {host}",
-                "router-1",
-            )
-            run_command(
-                f"ip link set eth1 up; ip address add 10.1.{index}.1/31 dev eth1; "
-                f"ip address add fd01:{index}::1/64 dev eth1 nodad",
-                host,
-            )
 
 
 def check_promise():

@@ -9,7 +9,7 @@ import time
 
 from fixture.missing_link_local import restart_holder_service
 from fixture.recorded_group import Deployment, record_trigger
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.system import run_command
 
 ADDRESS = "2001:db8:9999::5"
@@ -35,4 +35,4 @@ def check_promise():
     )
 
 
-run_test(check_promise, Expected.FAILURE)
+run_test(check_promise)

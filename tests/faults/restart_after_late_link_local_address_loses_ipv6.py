@@ -6,6 +6,6 @@ original link-local address.
 """
 
 from fixture.missing_link_local import check_downstream_ipv6
-from fixture.runner import IS_CONTROL, Expected, run_test
+from fixture.runner import IS_CONTROL, run_test
 
-run_test(lambda: check_downstream_ipv6(IS_CONTROL, "fe80::99/64", restarts_gateway=True), Expected.FAILURE)
+run_test(lambda: check_downstream_ipv6(IS_CONTROL, "fe80::99/64", restarts_gateway=True))

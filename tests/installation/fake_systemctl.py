@@ -37,8 +37,9 @@ class Service:
             return words
         names = " ".join(self.settings["AmbientCapabilities"]).lower().replace("cap_", "+").split()
         capabilities = ",".join(["-all", *names])
+        groups = ",".join(self.settings["Group"] + self.settings["SupplementaryGroups"])
         return ["setpriv", f"--reuid={self.settings['User'][0]}", f"--regid={self.settings['Group'][0]}",
-                "--clear-groups", "--no-new-privs", f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}",
+                f"--groups={groups}", "--no-new-privs", f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}",
                 f"--bounding-set={capabilities}", *words]
 
     def run_commands(self, key: str) -> None:

@@ -113,7 +113,8 @@ class GatewayFailureTest(GatewayTest):
                 for host_name, interface, number in (router_name, name, 0), (name, router_name, 1):
                     self.hosts[host_name].run_script(f"""ip address add {ipv4_network}{number}/31 dev {interface}
                                                          ip address add {ipv6_network}1{number}/64 dev {interface}""")
-                links.append(f'{{ address = "{ipv4_network}1", router_address = "{ipv4_network}0" }}')
+                links.append(f'{{ address = "{ipv4_network}1", router_address = "{ipv4_network}0", '
+                             f'ipv6_address = "{ipv6_network}11", router_ipv6_address = "{ipv6_network}10" }}')
             plan_block = plan_block.replace(f'"{name}",', f'"{name}", links = [{", ".join(links)}],')
         self.deploy_group(plan_block)
         self.wait_for_placement(3)

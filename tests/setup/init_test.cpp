@@ -11,17 +11,24 @@
 namespace stackbond {
 namespace {
 
+using testing::AllOf;
 using testing::HasSubstr;
+using testing::Not;
 using testing::ThrowsMessage;
 
 class InitTest : public testing::Test {
  protected:
   // Runs `init` on the example plan with `old_text` replaced.
   void run_init(const std::string& old_text = {}, const std::string& new_text = {}) const {
-    const std::string plan = read_whole_file(STACKBOND_SOURCE_DIRECTORY "/packaging/examples/group.toml");
-    write_group_files(read_group_plan(ConfigFile("plan.toml", absl::StrReplaceAll(plan, {{old_text, new_text}}))),
-                      directory_.get_path());
+    write_group_files(read_plan({{old_text, new_text}}), directory_.get_path());
   }
+
+  static GroupPlan read_plan(const std::vector<std::pair<std::string, std::string>>& replacements) {
+    const std::string plan = read_whole_file(STACKBOND_SOURCE_DIRECTORY "/packaging/examples/group.toml");
+    return read_group_plan(ConfigFile("plan.toml", absl::StrReplaceAll(plan, replacements)));
+  }
+
+  [[nodiscard]] std::string read_file(const std::string& path) const { return read_whole_file(directory_ / path); }
 
   [[nodiscard]] ServerConfig read_server(const std::string& host) const {
     return read_server_config(ConfigFile(directory_ / "hosts" / host / "server.toml"));
@@ -89,7 +96,10 @@ TEST_F(InitTest, WritesThePlainIpPortUnlessGeneveIsNamed) {
   EXPECT_THAT(read_core_port("core-1").private_prefixes,
               testing::IsSupersetOf({IpPrefix::parse("10.0.0.0/24").value(), IpPrefix::parse("fd00::/64").value()}));
 
-  run_init(R"(bgp = { router_address = ["10.0.0.253", )", "geneve_device = 'eth0'\nbgp = { router_address = [");
+  write_group_files(
+      read_plan(
+          {{R"("10.0.0.253", )", ""}, {R"("fd00::253", )", ""}, {"hosts = [", "geneve_device = 'eth0'\nhosts = ["}}),
+      directory_.get_path());
   const auto geneve = std::get<GeneveLinkConfig>(read_core_port("core-2").link);
   EXPECT_EQ(geneve.local_address.to_string(), "10.0.0.2:6081");
   EXPECT_EQ(geneve.remote_address.address, router);
@@ -97,32 +107,54 @@ TEST_F(InitTest, WritesThePlainIpPortUnlessGeneveIsNamed) {
 }
 
 TEST_F(InitTest, UsesAHostsOwnLinksAtBothEnds) {
-  run_init(R"("10.0.0.2", )", R"("10.0.0.2", links = [{ address = "10.0.0.130", router_address = "10.0.0.131" },)"
-                              R"({ address = "10.0.0.132", router_address = "10.0.0.133" }], )");
-  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-2/bird.conf"),
-              HasSubstr("local 10.0.0.132 as 64600; neighbor 10.0.0.133 as 64601;"));
-  EXPECT_THAT(read_whole_file(directory_ / "routers/10.0.0.254/bird.conf"),
-              HasSubstr("local 10.0.0.133 as 64601;\n  neighbor 10.0.0.132 as 64600;"));
+  run_init("id = 2,",
+           "id = 2, links = [{ address = '10.0.0.130', router_address = '10.0.0.131', ipv6_address = 'fd00::130', "
+           "router_ipv6_address = 'fd00::131' }, { address = '10.0.0.132', router_address = '10.0.0.133', "
+           "ipv6_address = 'fd00::132', router_ipv6_address = 'fd00::133' }],");
+  EXPECT_THAT(
+      read_file("hosts/core-2/bird.conf"),
+      HasSubstr("local 10.0.0.132 as 64600; neighbor 10.0.0.133 as 64601; ipv6 { next hop address fd00::132; }"));
+  EXPECT_THAT(read_file("routers/10.0.0.254/bird.conf"),
+              AllOf(HasSubstr("local 10.0.0.133 as 64601;\n  neighbor 10.0.0.132 as 64600;"),
+                    HasSubstr("next hop address fd00::133;")));
+  EXPECT_THAT(
+      read_file("routers/10.0.0.254/frr.conf"),
+      AllOf(HasSubstr("neighbor 10.0.0.132 update-source 10.0.0.133\n"), HasSubstr("next-hop global fd00::133\n")));
+  const Ipv6Link link = read_core_port("core-2").ipv6_links.at(1);
+  EXPECT_EQ(link.local_address.to_string() + " " + link.router_address.to_string(), "fd00::132 fd00::133");
 }
 
-TEST_F(InitTest, UsesLinkLocalNextHopsInEverySession) {
-  run_init();
-  for (const auto& [subdirectory, expected_text] :
-       {std::pair{"hosts/core-2", "\n    next hop address fe80::1;"},
-        std::pair{"routers/10.0.0.254", "next hop self; next hop address fe80::1;"}}) {
-    const std::string text = read_whole_file(directory_ / subdirectory / "bird.conf");
-    const size_t template_offset = text.find("template bgp session");
-    EXPECT_THAT(text.substr(template_offset, text.find("\n}\n", template_offset) - template_offset),
-                HasSubstr(expected_text));
+TEST_F(InitTest, NeedsIpv6AddressesUnlessThePrivateNetworkHasAnIpv6Prefix) {
+  std::vector<std::pair<std::string, std::string>> replacements{{"router_ipv6_address", "#"},
+                                                                {R"(ipv6_address = "fd00::2",)", ""}};
+  const GroupPlan plan = read_plan(replacements);
+  EXPECT_EQ(format_missing_ipv6_keys(plan), "bgp.router_ipv6_address, ipv6_address of core-2");
+  write_group_files(plan, directory_.get_path());
+  EXPECT_THAT(read_file("hosts/core-2/bird.conf"), Not(HasSubstr("next hop address")));
+  EXPECT_THAT(read_core_port("core-2").ipv6_links, testing::IsEmpty());
+
+  replacements.emplace_back(R"(["10.0.0.0/24", "fd00::/64"])", "[]");
+  EXPECT_THAT([&] { read_plan(replacements); },
+              ThrowsMessage<ConfigError>(HasSubstr("add these keys: bgp.router_ipv6_address, ipv6_address of core-2")));
+
+  replacements.insert(replacements.end(), {{R"(, "2001:db8::1")", ""}, {R"(, "2001:db8:100::/40")", ""}});
+  EXPECT_EQ(format_missing_ipv6_keys(read_plan(replacements)), "");
+}
+
+TEST_F(InitTest, WritesTheTimersAndThePasswordOfThePlan) {
+  run_init("[bgp]", "[bgp]\nbfd_interval_ms = 300\nhold_time_s = 6\npassword = 'a+B/9='");
+  for (const char* path : {"hosts/core-2/bird.conf", "routers/10.0.0.254/bird.conf"}) {
+    EXPECT_THAT(read_file(path),
+                AllOf(HasSubstr("interval 300 ms;"), HasSubstr("hold time 6;"), HasSubstr(R"(password "a+B/9=";)")));
   }
-}
+  EXPECT_THAT(read_file("routers/10.0.0.254/frr.conf"),
+              AllOf(HasSubstr("receive-interval 300\n"), HasSubstr("10.0.0.2 timers 2 6\n"),
+                    HasSubstr("10.0.0.2 password a+B/9=\n")));
+  EXPECT_EQ(read_server("core-2").bird.bfd_interval_ms, 300);
 
-TEST_F(InitTest, UsesThePreferredSourceAsTheNextHopOnlyOnThePrivateNetwork) {
-  run_init(R"("10.0.0.2", )", R"("10.0.0.2", links = [{ address = "10.0.0.130", router_address = "10.0.0.131" },)"
-                              R"({ address = "10.0.0.132", router_address = "10.0.0.133" }], )");
-  const auto has_rule = HasSubstr("bgp_next_hop = krt_prefsrc;");
-  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-1/bird.conf"), has_rule);
-  EXPECT_THAT(read_whole_file(directory_ / "hosts/core-2/bird.conf"), testing::Not(has_rule));
+  run_init("[bgp]", "[bgp]\nbfd_interval_ms = 0");
+  for (const char* path : {"hosts/core-2/bird.conf", "routers/10.0.0.254/bird.conf", "routers/10.0.0.254/frr.conf"})
+    EXPECT_THAT(read_file(path), Not(HasSubstr("bfd")));
 }
 
 TEST_F(InitTest, DisablesDuplicateAddressDetectionWhereBirdRuns) {
@@ -136,14 +168,26 @@ TEST_F(InitTest, RoutersInstallEachOthersDefaultRouteInAdvance) {
   run_init();
   // BGP's preference is 100.
   EXPECT_THAT(read_whole_file(directory_ / "routers/10.0.0.254/bird.conf"),
-              testing::AllOf(HasSubstr("metric 2000000000;"), HasSubstr("table forwarding4; preference 50;"),
-                             HasSubstr("table forwarding6; preference 50;")));
+              AllOf(HasSubstr("metric 2000000000;"), HasSubstr("table forwarding4; preference 50;"),
+                    HasSubstr("table forwarding6; preference 50;")));
 }
 
 TEST_F(InitTest, NamesTheCauseOfAWrongPlan) {
   const std::vector<std::array<std::string, 3>> cases{
       {"id = 2", "id = 1", "same id, name or address as core-1"},
       {"\"core-2\"", "\"../core-2\"", "expected 1 to 56 letters"},
+      {"private_prefixes", "#", "private_prefixes is missing"},
+      {"fd00::2\"", "fe80::2\"", "expected an IPv6 address in 2000::/3 or fc00::/7, got fe80::2"},
+      {"fd00::2\"", "fd01::2\"", "fd01::2 is outside private_prefixes"},
+      {"fd00::2\"", "fd00::1\"", "core-2 has the same ipv6_address as core-1"},
+      {R"("fd00::253", )", "", "expected one for each router_address: 2, got 1"},
+      {"id = 2,",
+       "id = 2, links = [{ address = '10.0.0.130', router_address = '10.0.0.131' }, { address = '10.0.0.132', "
+       "router_address = '10.0.0.133' }],",
+       "add these keys: ipv6_address and router_ipv6_address in each link of core-2"},
+      {"[bgp]", "[bgp]\npassword = 'a b'", "expected 1 to 80 letters"},
+      {"[bgp]", "[bgp]\nhold_time_s = 2", "hold_time_s"},
+      {"[bgp]", "[bgp]\nbfd_interval_ms = 5", "bfd_interval_ms"},
       {R"(3", roles = ["ledger", )", R"(3", roles = [)", "expected 1, 3 or 5 hosts with the role ledger, got 2"},
       {", \"gateway\"", "", "no host has the role gateway"},
       {"192.0.2.1:4700\"\nanycast_addresses", "bond.example.net:4700\"\n#", "public_address"},
@@ -153,7 +197,7 @@ TEST_F(InitTest, NamesTheCauseOfAWrongPlan) {
       {"10.0.0.253", "10.0.0.254", "10.0.0.254 is listed twice"},
       {"10.0.0.253", "fd00::253", "bgp needs IPv4 addresses"},
       {"64601", "64600", "external BGP"},
-      {"bgp =", "#", "several gateways need bgp"},
+      {"[bgp]", "[other]", "several gateways need bgp"},
       {"id = 2,", "id = 2, links = [{ address = '10.0.0.2', router_address = '10.0.0.253' }],", "links"},
       {"version = 1", "version = 1\ngeneve_device = 'eth0'", "Geneve needs bgp with one router_address"},
       {"100.64.0.0/16", "100.64.0.1/16", "beyond its prefix length"},

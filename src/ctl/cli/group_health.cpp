@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "ctl/cli/process_list.h"
+#include "ctl/cli/routing_health.h"
 #include "ledger/bundle_state.h"
 #include "monitoring/metric_list.h"
 
@@ -255,6 +256,8 @@ Json assess_group(const GroupObservation& observation) {
   const bool has_ready_server = health["servers"]["ready"] > 0;
   health["gateways"] = assess_processes(observation.gateways, has_ready_server, problems);
   health["shards"] = assess_shards(observation, has_ready_server, problems);
+  for (const RoutingProblem& problem : list_routing_problems(observation.servers, observation.gateways))
+    problems.add_problem(ProblemCode::bgp_session, problem.subject, problem.message);
   assess_gateway_drops(observation, problems);
   for (const std::string& warning : observation.layout.pool_warnings) {
     problems.add_problem(ProblemCode::pool_without_gateway, "", warning);

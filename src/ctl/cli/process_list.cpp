@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "ctl/cli/routing_health.h"
 #include "gateway/gateway_counter.h"
 #include "wire/readiness.h"
 
@@ -52,6 +53,7 @@ Json describe_server(ServerId id, const ledger::MemberRecord& member, const Opti
                                    {"buffer_bytes", status.buffer_bytes()},
                                    {"peak_buffer_bytes", status.peak_buffer_bytes()},
                                    {"max_buffer_bytes", status.max_buffer_bytes()},
+                                   {"routing", describe_routing(status.routing())},
                                    {"counters", to_sorted_json(status.counters())},
                                    {"dropped_datagrams", to_sorted_json(status.dropped_datagrams())},
                                    {"refusals", to_sorted_json(status.refusals())}},
@@ -95,6 +97,7 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
                                    {"trunks", status.trunk_count()},
                                    {"reaches_servers", !status.lacks_trunks()},
                                    {"bundles", status.bundle_count()},
+                                   {"routing", describe_routing(status.routing())},
                                    {"counters", to_sorted_json(status.counters())}},
                                   response));
   return json;

@@ -35,15 +35,16 @@ Report run_init(const std::filesystem::path& plan_path, const std::filesystem::p
   Report report{{{"hosts", rows}}, format_table(rows, {"host", "directory", "services"}), std::move(warnings)};
   if (!plan.bgp) return report;
   Json& routers = report.json["routers"];
-  for (const IpAddress& address : plan.bgp->router_addresses) {
-    routers.push_back({{"router", address.to_string()},
-                       {"directory", (output_directory / "routers" / address.to_string()).string()}});
+  for (const RouterPlan& router : plan.bgp->routers) {
+    const std::string address = router.address.to_string();
+    routers.push_back({{"router", address}, {"directory", (output_directory / "routers" / address).string()}});
   }
   report.text += '\n' + format_table(routers, {"router", "directory"});
-  if (plan.private_prefixes.empty()) {
-    report.warnings.emplace_back(
-        "the plan has no private_prefixes, so subscribers can reach every address of the private network that is not "
-        "a server's, a gateway's, a ledger member's or a router's");
+  if (const std::string keys = format_missing_ipv6_keys(plan); !keys.empty()) {
+    report.warnings.push_back(
+        "a BGP session that starts before its link has an IPv6 address carries no IPv6 route, unless the plan has "
+        "these keys: " +
+        keys);
   }
   return report;
 }

@@ -9,6 +9,7 @@
 
 #include "base/host_prefix.h"
 #include "crypto/keys.h"
+#include "ctl/setup/bird_config.h"
 #include "ctl/setup/certificates.h"
 #include "ctl/setup/group_ports.h"
 #include "ctl/setup/routing_files.h"
@@ -72,7 +73,9 @@ key_file = "host.key"
 }
 
 std::string format_announcement(const GroupPlan& plan, const char* device) {
-  return plan.bgp ? fmt::format("announce_device = \"{}\"\n", device) : "";
+  if (!plan.bgp) return "";
+  return fmt::format("announce_device = \"{}\"\nbird = {{ socket = \"/run/bird/bird.ctl\", bfd_interval_ms = {} }}\n",
+                     device, plan.bgp->bfd_interval_ms);
 }
 
 std::string format_monitoring_table(const HostPlan& host, uint16_t port) {
@@ -96,6 +99,16 @@ tunnel_address = "{}"
                      format_address(host, control_port), format_address(host, tunnel_port),
                      format_announcement(plan, "sbserver0"), plan.server_settings,
                      format_monitoring_table(host, server_monitoring_port));
+}
+
+std::string format_ipv6_links(const HostPlan& host) {
+  std::vector<std::string> tables;
+  for (const RouterLink& link : host.links) {
+    if (!link.host_ipv6_address || !link.router_ipv6_address) return "";
+    tables.push_back(fmt::format(R"({{ address = "{}", router_address = "{}" }})", link.host_ipv6_address->to_string(),
+                                 link.router_ipv6_address->to_string()));
+  }
+  return fmt::format("ipv6_links = [{}]\n", fmt::join(tables, ", "));
 }
 
 std::string format_core_port(const GroupPlan& plan, const HostPlan& host) {
@@ -136,7 +149,7 @@ trunk_address = "{}"
 {})",
                      host.id, host.name, host.is_server ? "-gateway" : "", host.name, format_address(host, trunk_port),
                      private_prefixes, format_announcement(plan, "sbgateway0"), format_max_subscribers(plan),
-                     plan.gateway_settings, format_core_port(plan, host),
+                     plan.gateway_settings, format_core_port(plan, host) + format_ipv6_links(host),
                      format_monitoring_table(host, gateway_monitoring_port));
 }
 
@@ -153,15 +166,10 @@ std::string format_gateway_routes(const GroupPlan& plan) {
 
 // stackbondctl needs these before the servers and the gateways have registered them.
 std::vector<IpPrefix> list_planned_prefixes(const GroupPlan& plan) {
-  std::set<IpAddress> addresses;
+  std::set<IpAddress> addresses = list_private_addresses(plan);
   const auto add_addresses = [&](const std::vector<IpAddress>& list) { addresses.insert(list.begin(), list.end()); };
-  if (plan.bgp) add_addresses(plan.bgp->router_addresses);
   if (plan.radius) add_addresses(radius::list_peer_addresses(*plan.radius));
-  for (const HostPlan& host : plan.hosts) {
-    addresses.insert(host.address);
-    add_addresses(host.published_addresses);
-    for (const RouterLink& link : host.links) add_addresses({link.host_address, link.router_address});
-  }
+  for (const HostPlan& host : plan.hosts) add_addresses(host.published_addresses);
   std::vector<IpPrefix> prefixes = plan.private_prefixes;
   std::ranges::transform(addresses, std::back_inserter(prefixes), make_host_prefix);
   return prefixes;
@@ -206,7 +214,7 @@ Files make_host_files(const GroupPlan& plan, const HostPlan& host, const std::fi
     files["monitoring.token"] = read_whole_file(secrets / "monitoring.token");
     if (plan.bgp) {
       files["bird.conf"] = format_host_bird_config(*plan.bgp, host);
-      files["sysctl.conf"] = bird_kernel_settings;
+      files["sysctl.conf"] = bgp_kernel_settings;
     }
   }
   if (host.is_gateway) {

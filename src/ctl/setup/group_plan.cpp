@@ -1,7 +1,7 @@
 #include "ctl/setup/group_plan.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <functional>
@@ -20,6 +20,8 @@ constexpr size_t max_router_count = 4;
 constexpr size_t max_published_address_count = 8;
 // Leaves room for the suffix of a gateway's name.
 constexpr size_t max_host_name_size = 56;
+// TCP_MD5SIG_MAXKEYLEN.
+constexpr size_t max_password_size = 80;
 
 std::string read_host_name(const ConfigValue& value) {
   std::string name = value.to_string();
@@ -58,10 +60,10 @@ bool covers_address(const std::vector<IpPrefix>& prefixes, const IpAddress& addr
   return std::ranges::any_of(prefixes, [&](const IpPrefix& prefix) { return PrefixRange(prefix).overlaps(range); });
 }
 
-std::vector<IpPrefix> read_prefixes(const ConfigValue& array, size_t max_count,
+std::vector<IpPrefix> read_prefixes(const ConfigValue& array, size_t min_count, size_t max_count,
                                     const std::vector<IpPrefix>& subscriber_prefixes) {
   std::vector<IpPrefix> prefixes;
-  for (const ConfigValue& value : array.to_array(1, max_count)) {
+  for (const ConfigValue& value : array.to_array(min_count, max_count)) {
     const IpPrefix prefix = prefixes.emplace_back(read_route_prefix(value));
     if (prefix.length < 1 || prefix.length > 64) value.throw_error("expected a prefix length of 1 to 64");
     for (const IpPrefix& other : subscriber_prefixes) {
@@ -87,31 +89,79 @@ IpAddress read_bgp_address(const ConfigValue& value, const GroupPlan& plan) {
   return read_private_address(value, plan);
 }
 
+IpAddress read_ipv6_next_hop(const ConfigValue& value, const GroupPlan& plan) {
+  const uint64_t first_byte = value.to_ip_address().bytes[0];
+  const bool is_global = first_byte >> 5 == 0x20 >> 5;
+  const bool is_unique_local = first_byte >> 1 == 0xfc >> 1;
+  if (!is_global && !is_unique_local)
+    value.throw_error("expected an IPv6 address in 2000::/3 or fc00::/7, got " + value.to_string());
+  return read_private_address(value, plan);
+}
+
+std::optional<IpAddress> find_ipv6_next_hop(const ConfigValue& table, std::string_view key, const GroupPlan& plan) {
+  const auto value = table.find(key);
+  return value ? std::optional(read_ipv6_next_hop(*value, plan)) : std::nullopt;
+}
+
+std::vector<RouterPlan> read_routers(const ConfigValue& table, const GroupPlan& plan) {
+  std::vector<RouterPlan> routers;
+  const auto read_address = [&](const ConfigValue& element) { return read_bgp_address(element, plan); };
+  for (const IpAddress& address : read_addresses(table.get("router_address"), max_router_count, read_address))
+    routers.push_back({address});
+  const auto value = table.find("router_ipv6_address");
+  if (!value) return routers;
+  const std::vector<IpAddress> addresses = read_addresses(
+      *value, max_router_count, [&](const ConfigValue& element) { return read_ipv6_next_hop(element, plan); });
+  if (addresses.size() != routers.size())
+    value->throw_error(
+        fmt::format("expected one for each router_address: {}, got {}", routers.size(), addresses.size()));
+  for (size_t index = 0; index < routers.size(); ++index) routers[index].ipv6_address = addresses[index];
+  return routers;
+}
+
+// Neither BIRD's nor FRR's file has an escape for other characters.
+std::string read_password(const ConfigValue& value) {
+  std::string password = value.to_string();
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("+-./=@_").find(character) != std::string_view::npos;
+  };
+  if (password.empty() || password.size() > max_password_size || !std::ranges::all_of(password, is_allowed))
+    value.throw_error(fmt::format("expected 1 to {} letters, digits and characters of \"+-./=@_\"", max_password_size));
+  return password;
+}
+
 BgpPlan read_bgp(const ConfigValue& table, const GroupPlan& plan) {
-  BgpPlan bgp{read_addresses(table.get("router_address"), max_router_count,
-                             [&](const ConfigValue& value) { return read_bgp_address(value, plan); }),
-              table.get("router_as").to_integer<uint32_t>(1), table.get("host_as").to_integer<uint32_t>(1)};
+  BgpPlan bgp{read_routers(table, plan), table.get("router_as").to_integer<uint32_t>(1),
+              table.get("host_as").to_integer<uint32_t>(1)};
   if (bgp.host_as == bgp.router_as)
     table.get("host_as").throw_error("expected another number than router_as, because the sessions are external BGP");
+  if (const auto value = table.find("bfd_interval_ms"))
+    bgp.bfd_interval_ms = value->to_integer() == 0 ? 0 : value->to_integer<uint32_t>(10, 10'000);
+  if (const auto value = table.find("hold_time_s")) bgp.hold_time_s = value->to_integer<uint32_t>(3, 240);
+  if (const auto value = table.find("password")) bgp.password = read_password(*value);
   return bgp;
 }
 
-std::vector<RouterLink> read_links(const ConfigValue& host, const GroupPlan& plan, const BgpPlan& bgp) {
-  const IpAddress address = read_bgp_address(host.get("address"), plan);
+std::vector<RouterLink> read_links(const ConfigValue& table, const HostPlan& host, const GroupPlan& plan) {
+  const std::vector<RouterPlan>& routers = plan.bgp.value().routers;
+  const IpAddress address = read_bgp_address(table.get("address"), plan);
   std::vector<RouterLink> links;
-  if (const auto array = host.find("links")) {
-    for (const ConfigValue& link : array->to_array(bgp.router_addresses.size(), bgp.router_addresses.size()))
-      links.push_back(
-          {read_bgp_address(link.get("address"), plan), read_bgp_address(link.get("router_address"), plan)});
+  if (const auto array = table.find("links")) {
+    for (const ConfigValue& link : array->to_array(routers.size(), routers.size())) {
+      links.push_back({read_bgp_address(link.get("address"), plan), read_bgp_address(link.get("router_address"), plan),
+                       find_ipv6_next_hop(link, "ipv6_address", plan),
+                       find_ipv6_next_hop(link, "router_ipv6_address", plan)});
+    }
   } else {
-    for (const IpAddress& router_address : bgp.router_addresses) links.push_back({address, router_address});
+    for (const RouterPlan& router : routers)
+      links.push_back({address, router.address, host.ipv6_address, router.ipv6_address});
   }
   return links;
 }
 
 HostPlan read_host(const ConfigValue& table, const GroupPlan& plan) {
   HostPlan host{table.get("id").to_integer<uint16_t>(1), read_host_name(table.get("name")),
-                read_private_address(table.get("address"), plan)};
+                read_private_address(table.get("address"), plan), find_ipv6_next_hop(table, "ipv6_address", plan)};
   const std::array role_flags{&host.is_ledger_member, &host.is_server, &host.is_gateway};
   for (const ConfigValue& role : table.get("roles").to_array(0, role_flags.size())) {
     *role_flags.at(role.to_choice({"ledger", "server", "gateway"})) = true;
@@ -125,7 +175,7 @@ HostPlan read_host(const ConfigValue& table, const GroupPlan& plan) {
     host.published_addresses = plan.anycast_addresses;
   }
   if (plan.bgp && (host.is_server || host.is_gateway)) {
-    host.links = read_links(table, plan, *plan.bgp);
+    host.links = read_links(table, host, plan);
   } else if (const auto value = table.find("links")) {
     value->throw_error("only a server or a gateway has links, and only if the plan has bgp");
   }
@@ -133,6 +183,8 @@ HostPlan read_host(const ConfigValue& table, const GroupPlan& plan) {
     if (other.id == host.id || other.name == host.name || other.address == host.address) {
       table.throw_error(fmt::format("{} has the same id, name or address as {}", host.name, other.name));
     }
+    if (host.ipv6_address && other.ipv6_address == host.ipv6_address)
+      table.throw_error(fmt::format("{} has the same ipv6_address as {}", host.name, other.name));
     if (other.address.is_ipv4() != host.address.is_ipv4())
       table.get("address").throw_error("expected the address family of " + other.name);
   }
@@ -159,6 +211,39 @@ void read_radius(const ConfigValue& table, GroupPlan& plan) {
   }
 }
 
+bool has_separate_links(const HostPlan& host) {
+  return std::ranges::any_of(host.links, [&](const RouterLink& link) { return link.host_address != host.address; });
+}
+
+bool has_ipv6_prefix(const std::vector<IpPrefix>& prefixes) {
+  return std::ranges::any_of(prefixes, [](const IpPrefix& prefix) { return !prefix.address.is_ipv4(); });
+}
+
+bool announces_ipv6(const HostPlan& host, const GroupPlan& plan) {
+  return (host.is_gateway && has_ipv6_prefix(plan.subscriber_prefixes)) ||
+         !std::ranges::all_of(host.published_addresses, &IpAddress::is_ipv4);
+}
+
+bool lacks_ipv6_next_hop(const HostPlan& host, const GroupPlan& plan) {
+  return announces_ipv6(host, plan) && std::ranges::any_of(host.links, [](const RouterLink& link) {
+           return !link.host_ipv6_address || !link.router_ipv6_address;
+         });
+}
+
+// The keys are optional only where the plan shows that the link has IPv6 addresses, which BIRD can then take.
+void check_ipv6_next_hops(const ConfigValue& root, const GroupPlan& plan) {
+  const std::string keys = format_missing_ipv6_keys(plan);
+  const auto lacks_link_keys = [&](const HostPlan& host) {
+    return has_separate_links(host) && lacks_ipv6_next_hop(host, plan);
+  };
+  if (keys.empty() || (has_ipv6_prefix(plan.private_prefixes) && std::ranges::none_of(plan.hosts, lacks_link_keys)))
+    return;
+  root.get("bgp").throw_error(fmt::format(
+      "IPv6 routes need next hops that are not link-local. Give each host and router such an address on their link, "
+      "for example in fd00::/64, cover it in private_prefixes, and add these keys: {}",
+      keys));
+}
+
 }  // namespace
 
 GroupPlan read_group_plan(const ConfigFile& file) {
@@ -170,12 +255,12 @@ GroupPlan read_group_plan(const ConfigFile& file) {
   const std::optional<IpAddress> dialed_address = IpAddress::parse(plan.published_address.host);
   if (dialed_address && std::ranges::count(plan.anycast_addresses, *dialed_address) == 0)
     plan.anycast_addresses.push_back(*dialed_address);
-  plan.subscriber_prefixes = read_prefixes(root.get("subscriber_prefixes"), max_prefix_count, {});
+  plan.subscriber_prefixes = read_prefixes(root.get("subscriber_prefixes"), 1, max_prefix_count, {});
   if (const auto value = root.find("private_prefixes"))
-    plan.private_prefixes = read_prefixes(*value, max_private_prefix_count, plan.subscriber_prefixes);
+    plan.private_prefixes = read_prefixes(*value, 0, max_private_prefix_count, plan.subscriber_prefixes);
   if (const auto table = root.find("bgp")) plan.bgp = read_bgp(*table, plan);
   if (const auto value = root.find("geneve_device")) {
-    if (!plan.bgp || plan.bgp->router_addresses.size() > 1)
+    if (!plan.bgp || plan.bgp->routers.size() > 1)
       value->throw_error("Geneve needs bgp with one router_address, because a gateway has one tunnel");
     plan.geneve_device = read_interface_name(*value);
   }
@@ -184,9 +269,51 @@ GroupPlan read_group_plan(const ConfigFile& file) {
   const ConfigValue hosts = root.get("hosts");
   for (const ConfigValue& table : hosts.to_array(1, max_host_count)) plan.hosts.push_back(read_host(table, plan));
   check_roles(hosts, plan);
+  if (plan.bgp && !root.find("private_prefixes")) {
+    root.throw_error(
+        "private_prefixes is missing. List the networks that subscribers must not reach, which cover every host and "
+        "router, as in private_prefixes = [\"10.0.0.0/24\", \"fd00::/64\"]. An empty list closes only the "
+        "addresses of the plan");
+  }
+  check_ipv6_next_hops(root, plan);
   if (const auto table = root.find("radius")) read_radius(*table, plan);
   file.reject_unknown_keys();
   return plan;
+}
+
+std::set<IpAddress> list_private_addresses(const GroupPlan& plan) {
+  std::set<IpAddress> addresses;
+  const auto add_addresses = [&](const IpAddress& address, const std::optional<IpAddress>& ipv6_address) {
+    addresses.insert({address, ipv6_address.value_or(address)});
+  };
+  if (plan.bgp) {
+    for (const RouterPlan& router : plan.bgp->routers) add_addresses(router.address, router.ipv6_address);
+  }
+  for (const HostPlan& host : plan.hosts) {
+    add_addresses(host.address, host.ipv6_address);
+    for (const RouterLink& link : host.links) {
+      add_addresses(link.host_address, link.host_ipv6_address);
+      add_addresses(link.router_address, link.router_ipv6_address);
+    }
+  }
+  return addresses;
+}
+
+std::string format_missing_ipv6_keys(const GroupPlan& plan) {
+  if (!plan.bgp) return "";
+  std::vector<std::string> keys;
+  // Several routers also pass IPv6 routes to each other.
+  bool needs_router_key = false;
+  for (const HostPlan& host : plan.hosts) {
+    if (host.links.empty() || !announces_ipv6(host, plan)) continue;
+    needs_router_key |= plan.bgp->routers.size() > 1 || !has_separate_links(host);
+    if (has_separate_links(host) && lacks_ipv6_next_hop(host, plan))
+      keys.push_back("ipv6_address and router_ipv6_address in each link of " + host.name);
+    if (!has_separate_links(host) && !host.links.front().host_ipv6_address)
+      keys.push_back("ipv6_address of " + host.name);
+  }
+  if (needs_router_key && !plan.bgp->routers.front().ipv6_address) keys.insert(keys.begin(), "bgp.router_ipv6_address");
+  return fmt::format("{}", fmt::join(keys, ", "));
 }
 
 }  // namespace stackbond

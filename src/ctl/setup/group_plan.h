@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,9 @@ namespace stackbond {
 struct RouterLink {
   IpAddress host_address;
   IpAddress router_address;
+  // The next hops of the session's IPv6 routes. Without one, BIRD takes the link's address when the session starts.
+  std::optional<IpAddress> host_ipv6_address;
+  std::optional<IpAddress> router_ipv6_address;
 };
 
 struct HostPlan {
@@ -20,9 +24,10 @@ struct HostPlan {
   std::string name;
   // On the private network.
   IpAddress address;
+  std::optional<IpAddress> ipv6_address;
   // The addresses at which sites reach this host. Empty unless it is a server.
   std::vector<IpAddress> published_addresses;
-  // One for each element of BgpPlan::router_addresses. Empty unless the host is a server or a gateway.
+  // One for each element of BgpPlan::routers. Empty unless the host is a server or a gateway.
   std::vector<RouterLink> links;
   bool is_ledger_member = false;
   bool is_server = false;
@@ -30,11 +35,24 @@ struct HostPlan {
   bool is_radius_client = false;
 };
 
+// A router's addresses on the private network.
+struct RouterPlan {
+  // Also its BGP identifier.
+  IpAddress address;
+  std::optional<IpAddress> ipv6_address;
+};
+
 struct BgpPlan {
-  // One for each router. It is also the router's identifier.
-  std::vector<IpAddress> router_addresses;
+  static constexpr uint32_t bfd_multiplier = 4;
+
+  std::vector<RouterPlan> routers;
   uint32_t router_as = 0;
   uint32_t host_as = 0;
+  // 0: the routers run no BFD.
+  uint32_t bfd_interval_ms = 50;
+  uint32_t hold_time_s = 9;
+  // The key of the TCP MD5 signatures (RFC 2385). Empty: none.
+  std::string password;
 };
 
 // The input of `stackbondctl init`.
@@ -59,5 +77,12 @@ struct GroupPlan {
 
 // Throws ConfigError.
 GroupPlan read_group_plan(const ConfigFile& file);
+
+// Returns the addresses of the hosts and the routers, on the private network and on their links.
+std::set<IpAddress> list_private_addresses(const GroupPlan& plan);
+
+// Returns the keys that the plan lacks for the next hops of its IPv6 routes, as a text for the operator. Empty if it
+// lacks none or has no such route.
+std::string format_missing_ipv6_keys(const GroupPlan& plan);
 
 }  // namespace stackbond

@@ -5,12 +5,13 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <set>
 
 #include "gateway/core_port.h"
 #include "gateway/daemon/core_port_config.h"
 #include "gateway/daemon/core_programs.h"
-#include "gateway/daemon/qdisc_guard.h"
+#include "gateway/daemon/device_guard.h"
 #include "gateway/daemon/segmentation_device.h"
 #include "gateway/daemon/tc_filter.h"
 #include "net/route_query.h"
@@ -30,6 +31,12 @@ class CoreLink {
   [[nodiscard]] virtual bool lacks_default_route(uint32_t /*router_index*/) const { return false; }
   [[nodiscard]] virtual bool lacks_bgp_session(uint32_t /*router_index*/) const { return false; }
   [[nodiscard]] bool has_lost_default_route() const { return has_lost_default_route_; }
+  // These two have the latest result of find_silent_drop_cause(). They are thread-safe.
+  [[nodiscard]] bool may_drop_silently() const { return may_drop_silently_; }
+  [[nodiscard]] std::string get_silent_drop_cause() const {
+    const std::scoped_lock lock(mutex_);
+    return silent_drop_cause_;
+  }
   // Returns the index of the core_thread whose deadline applies to `thread_index`.
   [[nodiscard]] virtual size_t get_deadline_index(size_t thread_index) const { return thread_index; }
   // Returns the addresses of both ends.
@@ -39,7 +46,7 @@ class CoreLink {
   // good.
   virtual void refresh_state() {
     for (const TcFilter& filter : filters_) filter.check_attachment();
-    for (QdiscGuard& guard : qdisc_guards_) guard.check_qdiscs();
+    check_devices();
     if (segmentation_device_) segmentation_device_->check_state();
     std::vector<IpAddress> routers = query_.list_default_routers();
     has_lost_default_route_ = routers.empty() && !default_routers_.empty();
@@ -57,13 +64,24 @@ class CoreLink {
     filters_.emplace_back(device_name, hook, handle, program_descriptor, neighbour_queues);
     interface_indexes_.insert(if_nametoindex(device_name.c_str()));
   }
-  void guard_qdiscs(const std::string& device_name) { qdisc_guards_.emplace_back(device_name); }
+  void guard_device(const std::string& device_name) { device_guards_.emplace_back(device_name); }
 
  private:
+  void check_devices() {
+    std::string cause;
+    for (DeviceGuard& guard : device_guards_) cause = std::max(cause, guard.check_devices());
+    may_drop_silently_ = !cause.empty();
+    const std::scoped_lock lock(mutex_);
+    silent_drop_cause_ = cause;
+  }
+
   std::optional<SegmentationDevice> segmentation_device_;
   std::deque<TcFilter> filters_;
   std::set<unsigned> interface_indexes_;
-  std::deque<QdiscGuard> qdisc_guards_;
+  std::deque<DeviceGuard> device_guards_;
+  std::atomic<bool> may_drop_silently_ = false;
+  mutable std::mutex mutex_;
+  std::string silent_drop_cause_;
   RouteQuery query_;
   std::vector<IpAddress> default_routers_;
   std::atomic<bool> has_lost_default_route_ = false;

@@ -24,8 +24,16 @@ struct GeneveLinkConfig {
   std::string device;
 };
 
+// The IPv6 addresses of this host and of a router on their link.
+struct Ipv6Link {
+  IpAddress local_address;
+  IpAddress router_address;
+};
+
 struct CorePortConfig {
   std::variant<IpLinkConfig, TunLinkConfig, GeneveLinkConfig> link;
+  // Empty, or one for each router of `link`.
+  std::vector<Ipv6Link> ipv6_links;
   // No subscriber's packet is sent to these prefixes or hosts, nor to either end of the link. A host may be a name.
   std::vector<IpPrefix> private_prefixes;
   std::vector<std::string> private_hosts;

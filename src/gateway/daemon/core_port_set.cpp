@@ -143,7 +143,8 @@ class CorePortSet::Port final : public CoreInterface {
       packet.result = is_private ? WriteResult::private_destination : WriteResult::failed;
       if (destination && !is_private) output_.push_back(&packet);
     }
-    if (output_.empty() || state_.has_link_error) return;
+    // A write that may be dropped silently would count as delivered. The probes fail too, so the shards move.
+    if (output_.empty() || state_.has_link_error || state_.link->may_drop_silently()) return;
     state_.link->write_packets(thread_index_, output_, options);
     if (std::ranges::count(output_, WriteResult::written, &CorePacket::result) > 0) {
       int& count = unfiltered_write_counts_[options.path_index % unfiltered_write_counts_.size()];
@@ -333,6 +334,8 @@ void CorePortSet::add_group_addresses(std::span<const IpAddress> addresses) {
 void CorePortSet::add_published_address(const IpAddress& address) {
   state_->update_policy([&](AddressPolicy::Inputs& inputs) { inputs.published_addresses.insert(address); });
 }
+
+std::string CorePortSet::get_silent_drop_cause() const { return state_->link->get_silent_drop_cause(); }
 
 std::shared_ptr<const AddressPolicy> CorePortSet::get_address_policy() const {
   const std::scoped_lock lock(state_->mutex);

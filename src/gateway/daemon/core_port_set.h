@@ -27,6 +27,8 @@ class CorePortSet {
   void add_published_address(const IpAddress& address);
   // Returns another pointer after each change.
   [[nodiscard]] std::shared_ptr<const AddressPolicy> get_address_policy() const;
+  // See find_silent_drop_cause(). Unless it is empty, every write fails.
+  [[nodiscard]] std::string get_silent_drop_cause() const;
 
  private:
   class Port;

@@ -36,6 +36,19 @@ GeneveLinkConfig read_geneve_link(const ConfigValue& table) {
   return config;
 }
 
+std::vector<Ipv6Link> read_ipv6_links(const ConfigValue& array, const CorePortConfig& config) {
+  const auto read_address = [](const ConfigValue& value) {
+    if (value.to_ip_address().is_ipv4()) value.throw_error("expected an IPv6 address, got " + value.to_string());
+    return value.to_ip_address();
+  };
+  const auto* ip_link = std::get_if<IpLinkConfig>(&config.link);
+  const size_t router_count = ip_link != nullptr ? ip_link->routers.size() : 1;
+  std::vector<Ipv6Link> links;
+  for (const ConfigValue& table : array.to_array(router_count, router_count))
+    links.push_back({read_address(table.get("address")), read_address(table.get("router_address"))});
+  return links;
+}
+
 CorePortConfig read_core_port(const ConfigValue& root, const GatewayConfig& gateway) {
   enum class Kind : uint8_t { ip, tun, geneve };
   const ConfigValue table = root.get("core_port");
@@ -51,6 +64,7 @@ CorePortConfig read_core_port(const ConfigValue& root, const GatewayConfig& gate
       config.link = read_geneve_link(table);
       break;
   }
+  if (const auto array = table.find("ipv6_links")) config.ipv6_links = read_ipv6_links(*array, config);
   if (const auto prefixes = root.find("private_prefixes")) {
     for (const ConfigValue& value : prefixes->to_array(0, max_private_prefix_count))
       config.private_prefixes.push_back(read_route_prefix(value));
@@ -70,6 +84,8 @@ std::vector<IpPrefix> list_group_prefixes(const CorePortConfig& config) {
     for (const SocketAddress& end : {link->local_address, link->remote_address})
       prefixes.push_back(make_host_prefix(end.address));
   }
+  for (const Ipv6Link& link : config.ipv6_links)
+    prefixes.insert(prefixes.end(), {make_host_prefix(link.local_address), make_host_prefix(link.router_address)});
   return prefixes;
 }
 
@@ -104,6 +120,7 @@ GatewayConfig read_gateway_config(const ConfigFile& file) {
   config.core_port.max_bundle_count = config.options.max_bundle_count;
   config.options.group_prefixes = list_group_prefixes(config.core_port);
   if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
+  config.bird = read_bird_options(root);
   config.monitoring = read_monitoring_config(root);
   config.file = file;
   file.reject_unknown_keys();

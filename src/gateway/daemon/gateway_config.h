@@ -5,6 +5,7 @@
 #include "gateway/gateway.h"
 #include "ledger/etcd/etcd_options.h"
 #include "monitoring/monitoring_service.h"
+#include "net/bird_monitor.h"
 
 namespace stackbond {
 
@@ -15,6 +16,7 @@ struct GatewayConfig {
   CorePortConfig core_port;
   // Empty: the gateway announces no route.
   std::string announce_device;
+  BirdOptions bird;
   MonitoringConfig monitoring;
   // What a reload is compared with.
   std::optional<ConfigFile> file;

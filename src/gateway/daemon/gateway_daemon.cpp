@@ -26,6 +26,8 @@ constexpr Duration min_withdrawal_stall = RouteAnnouncer::watchdog_timeout - pro
 // After a restore, the owners' last checkpoints arrive within this time of the end of their terms.
 constexpr Duration restart_delay = 300ms;
 constexpr Duration final_write_timeout = 2s;
+// The highest rank has the metric 1.
+constexpr uint32_t max_route_metric = 2 * max_takeover_number + 2;
 
 static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
 
@@ -33,18 +35,22 @@ static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
 class GatewayDaemon {
  public:
   explicit GatewayDaemon(const GatewayConfig& config)
-      : announcer_(config.announce_device.empty() ? nullptr
-                                                  : std::make_unique<RouteAnnouncer>(
-                                                        config.announce_device, config.options.trunk_address.address)),
+      : announcer_(config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device)),
+        bird_(config.bird),
         ports_(config.core_port, config.options.thread_count),
         store_(config.ledger),
         address_watcher_(ports_, store_) {
     const uint32_t thread_count = config.options.thread_count;
+    GatewayConfig thread_config = config;
+    thread_config.options.fill_host_status = [this](management::GatewayStatus& status) {
+      *status.mutable_routing() = bird_.get_status();
+      status.set_silent_drop_cause(ports_.get_silent_drop_cause());
+    };
     for (uint32_t index = 0; index < thread_count; ++index) query_queues_.emplace_back(query_queue_capacity);
     for (uint32_t index = 0; index < thread_count; ++index) {
       const GatewayThread::Connections connections{ports_.get_port(index), query_queues_[index],
                                                    query_queues_[(index + 1) % thread_count], notifier_};
-      threads_.push_back({std::make_unique<GatewayThread>(config, index, connections)});
+      threads_.push_back({std::make_unique<GatewayThread>(thread_config, index, connections)});
     }
     loop_.add_descriptor(store_.get_event_descriptor(), [this] { run_store_callbacks(store_, is_cluster_replaced_); });
     loop_.add_descriptor(notifier_.get_descriptor(), [this] { notifier_.reset(); });
@@ -112,35 +118,36 @@ class GatewayDaemon {
     if (!announcer_) return next_check_time_;
     // The leases may have ended during the stall, and restored routes would compete with those of the successors.
     if (has_stale_routes) return now + 1ms;
-    const TimePoint deadline = announcer_->update(preferred_prefixes_, now, backup_prefixes_);
+    const TimePoint deadline = announcer_->update(preferred_routes_, now, backup_routes_);
     for (const ThreadSlot& slot : threads_) slot.thread->set_lacks_ipv6(announcer_->lacks_ipv6());
     return std::min(next_check_time_, deadline);
   }
 
   void merge_routes() {
-    preferred_prefixes_.clear();
-    backup_prefixes_.clear();
+    preferred_routes_.clear();
+    backup_routes_.clear();
     for (const ThreadSlot& slot : threads_) {
       if (slot.is_stalled()) continue;
-      append_routes(slot.routes.preferred, preferred_prefixes_);
-      append_routes(slot.routes.backup, backup_prefixes_);
+      append_routes(slot.routes.preferred, /*is_preferred=*/true, preferred_routes_);
+      append_routes(slot.routes.backup, /*is_preferred=*/false, backup_routes_);
     }
   }
 
-  void append_routes(const std::vector<RankedRoute>& prefixes, std::vector<IpPrefix>& output) {
-    for (const IpPrefix& prefix : prefixes) {
-      if (policy_->may_announce(prefix)) {
-        output.push_back(prefix);
-      } else if (rejected_prefixes_.insert(prefix.to_string()).second) {
-        spdlog::error("not announcing a prefix that covers an address of the group: prefix={}", prefix.to_string());
+  void append_routes(const std::vector<RankedRoute>& routes, bool is_preferred, std::vector<AnnouncedRoute>& output) {
+    for (const RankedRoute& route : routes) {
+      if (policy_->may_announce(route)) {
+        output.push_back({route, max_route_metric - get_route_rank(route, is_preferred)});
+      } else if (rejected_prefixes_.insert(route.to_string()).second) {
+        spdlog::error("not announcing a prefix that covers an address of the group: prefix={}", route.to_string());
       }
     }
   }
 
   // Null without announce_device.
   std::unique_ptr<RouteAnnouncer> announcer_;
-  std::vector<IpPrefix> preferred_prefixes_;
-  std::vector<IpPrefix> backup_prefixes_;
+  BirdMonitor bird_;
+  std::vector<AnnouncedRoute> preferred_routes_;
+  std::vector<AnnouncedRoute> backup_routes_;
   std::shared_ptr<const AddressPolicy> policy_;
   // Each is logged once.
   std::set<std::string> rejected_prefixes_;

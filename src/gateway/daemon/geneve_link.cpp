@@ -136,7 +136,7 @@ class GeneveLink final : public CoreLink {
         static_cast<uint32_t>(config.local_address.address.get_word(1) << 16 | config.local_address.port);
     attach_filter(device, TcFilter::Hook::egress, handle, programs.get_program_descriptor(CoreProgram::deadline),
                   TcFilter::NeighbourQueues::discard);
-    guard_qdiscs(device);
+    guard_device(device);
     // Bound to the device, a socket cannot evade the filter when the route changes.
     const unsigned interface_index = device == loopback_name ? 0 : if_nametoindex(device.c_str());
     while (writers_.size() < thread_count) writers_.emplace_back(config, interface_index, programs, writers_.size());

@@ -78,7 +78,7 @@ class IpLink final : public CoreLink {
     open_segmentation_device(programs);
     for (const std::string& name : device_names) {
       attach_filter(name, TcFilter::Hook::egress, 1, programs.get_program_descriptor(CoreProgram::deadline));
-      guard_qdiscs(name);
+      guard_device(name);
       attach_filter(name, TcFilter::Hook::ingress, 1, programs.get_program_descriptor(CoreProgram::receive_frame));
     }
   }

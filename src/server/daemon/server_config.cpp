@@ -74,6 +74,7 @@ ServerConfig read_server_config(const ConfigFile& file) {
   read_optional_settings(root, options);
   ServerConfig config{std::move(options), read_etcd_options(root.get("ledger")), root.get("group_key_file").to_path()};
   if (const auto value = root.find("announce_device")) config.announce_device = read_interface_name(*value);
+  config.bird = read_bird_options(root);
   config.monitoring = read_monitoring_config(root);
   config.file = file;
   file.reject_unknown_keys();

@@ -3,6 +3,7 @@
 #include "base/config_file.h"
 #include "ledger/etcd/etcd_options.h"
 #include "monitoring/monitoring_service.h"
+#include "net/bird_monitor.h"
 #include "server/server_options.h"
 
 namespace stackbond {
@@ -13,6 +14,7 @@ struct ServerConfig {
   std::filesystem::path group_key_path;
   // The device of the RouteAnnouncer. Empty: announce nothing.
   std::string announce_device;
+  BirdOptions bird;
   MonitoringConfig monitoring;
   // What a reload is compared with.
   std::optional<ConfigFile> file;

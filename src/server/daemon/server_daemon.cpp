@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/host_prefix.h"
 #include "ledger/etcd/etcd_store.h"
 #include "net/bpf/tcp_timer_backport.h"
 #include "net/group_key_watcher.h"
@@ -26,18 +27,16 @@ constexpr size_t max_control_datagrams_per_iteration = 1024;
 constexpr size_t max_events_per_iteration = 64;
 
 std::unique_ptr<RouteAnnouncer> create_announcer(const ServerConfig& config) {
-  return config.announce_device.empty()
-             ? nullptr
-             : std::make_unique<RouteAnnouncer>(config.announce_device, config.options.control_address.address);
+  return config.announce_device.empty() ? nullptr : std::make_unique<RouteAnnouncer>(config.announce_device);
 }
 
-std::vector<IpPrefix> list_published_prefixes(const ServerOptions& options) {
-  std::vector<IpPrefix> prefixes;
+std::vector<AnnouncedRoute> list_published_routes(const ServerOptions& options) {
+  std::vector<AnnouncedRoute> routes;
   for (const SocketAddress& published : options.published_addresses) {
-    const IpPrefix prefix{published.address, static_cast<uint8_t>(8 * published.address.get_bytes().size())};
-    if (std::ranges::count(prefixes, prefix) == 0) prefixes.push_back(prefix);
+    const AnnouncedRoute route{make_host_prefix(published.address)};
+    if (std::ranges::count(routes, route) == 0) routes.push_back(route);
   }
-  return prefixes;
+  return routes;
 }
 
 // The control thread, which owns the worker threads.
@@ -46,7 +45,8 @@ class ServerDaemon {
   explicit ServerDaemon(ServerConfig& config)
       : options_(config.options),
         announcer_(create_announcer(config)),
-        published_prefixes_(list_published_prefixes(config.options)),
+        bird_(config.bird),
+        published_routes_(list_published_routes(config.options)),
         loop_(control_batch_interval),
         channel_quota_(config.options.max_channels),
         limit_reloader_(loop_, config.options, channel_quota_),
@@ -115,9 +115,12 @@ class ServerDaemon {
             .management_streams = management_streams_,
             .store = store_,
             .random = random_,
-            .post_command = [this](uint16_t worker_index, WorkerCommand command) {
-              workers_.at(worker_index)->get_commands().push(std::move(command));
-            }};
+            .post_command =
+                [this](uint16_t worker_index, WorkerCommand command) {
+                  workers_.at(worker_index)->get_commands().push(std::move(command));
+                },
+            .fill_host_status =
+                [this](management::ServerStatus& status) { *status.mutable_routing() = bird_.get_status(); }};
   }
 
   void add_descriptors() {
@@ -148,18 +151,19 @@ class ServerDaemon {
     management_streams_.flush();
     for (const auto& worker : workers_) deadline = std::min(deadline, worker->get_commands().flush(now));
     if (!announcer_) return deadline;
-    const std::vector<IpPrefix> no_prefixes;
-    const auto select_prefixes = [&](RouteState state) -> const auto& {
-      return control_plane_.get_route_state() == state ? published_prefixes_ : no_prefixes;
+    const std::vector<AnnouncedRoute> no_routes;
+    const auto select_routes = [&](RouteState state) -> const auto& {
+      return control_plane_.get_route_state() == state ? published_routes_ : no_routes;
     };
-    return std::min(
-        deadline, announcer_->update(select_prefixes(RouteState::preferred), now, select_prefixes(RouteState::backup)));
+    return std::min(deadline,
+                    announcer_->update(select_routes(RouteState::preferred), now, select_routes(RouteState::backup)));
   }
 
   const ServerOptions& options_;
   // Null without announce_device.
   std::unique_ptr<RouteAnnouncer> announcer_;
-  std::vector<IpPrefix> published_prefixes_;
+  BirdMonitor bird_;
+  std::vector<AnnouncedRoute> published_routes_;
   bool has_termination_signal_ = false;
   EventLoop loop_;
   UdpReceiver receiver_;

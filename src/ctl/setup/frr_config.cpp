@@ -1,0 +1,141 @@
+#include "ctl/setup/frr_config.h"
+
+#include <fmt/core.h>
+
+#include "ctl/setup/address_family.h"
+
+namespace stackbond {
+namespace {
+
+// A host or another router.
+struct FrrPeer {
+  std::string name;
+  IpAddress address;
+  // The router's own end of the session.
+  IpAddress local_address;
+  std::optional<IpAddress> local_ipv6_address;
+  // Null for a router.
+  const HostPlan* host = nullptr;
+};
+
+std::vector<FrrPeer> list_frr_peers(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
+  std::vector<FrrPeer> peers;
+  for (const HostPlan& host : plan.hosts) {
+    if (host.links.empty()) continue;
+    const RouterLink& link = host.links.at(router_index);
+    peers.push_back({host.name, link.host_address, link.router_address, link.router_ipv6_address, &host});
+  }
+  const RouterPlan& router = bgp.routers[router_index];
+  for (const RouterPlan& peer : bgp.routers) {
+    if (peer.address != router.address)
+      peers.push_back({"router-" + peer.address.to_string(), peer.address, router.address, router.ipv6_address});
+  }
+  return peers;
+}
+
+// Returns the prefixes that the router accepts from `host`, which are only those of its roles.
+std::vector<std::string> list_accepted_prefixes(const GroupPlan& plan, const HostPlan& host,
+                                                const AddressFamily& family) {
+  std::vector<std::string> prefixes = family.select_host_prefixes(host.published_addresses);
+  if (!host.is_gateway) return prefixes;
+  for (const std::string& prefix : family.select_prefixes(plan.subscriber_prefixes))
+    prefixes.push_back(prefix + (family.is_ipv4 ? " le 32" : " le 128"));
+  return prefixes;
+}
+
+// Defines the route maps NAME-inDIGIT and NAME-outDIGIT. Neither changes the MED.
+std::string format_route_maps(const GroupPlan& plan, const FrrPeer& peer, const AddressFamily& family) {
+  std::string text;
+  std::string import_lines;
+  std::string export_lines;
+  if (peer.host != nullptr) {
+    for (const std::string& prefix : list_accepted_prefixes(plan, *peer.host, family))
+      text += fmt::format("{} prefix-list {}-routes permit {}\n", family.frr_keyword, peer.name, prefix);
+    if (text.empty()) text = fmt::format("{} prefix-list {}-routes deny any\n", family.frr_keyword, peer.name);
+    import_lines = fmt::format(" match {} address prefix-list {}-routes\n", family.frr_keyword, peer.name);
+    export_lines = fmt::format(" match {} address prefix-list default\n", family.frr_keyword);
+  }
+  if (!family.is_ipv4) import_lines += " set ipv6 next-hop prefer-global\n";
+  if (!family.is_ipv4 && peer.local_ipv6_address)
+    export_lines += fmt::format(" set ipv6 next-hop global {}\n", peer.local_ipv6_address->to_string());
+  return text + fmt::format("route-map {0}-in{1} permit 1\n{2}exit\nroute-map {0}-out{1} permit 1\n{3}exit\n",
+                            peer.name, family.digit, import_lines, export_lines);
+}
+
+std::string format_neighbor(const BgpPlan& bgp, const FrrPeer& peer) {
+  std::vector<std::string> settings{fmt::format("remote-as {}", peer.host != nullptr ? bgp.host_as : bgp.router_as),
+                                    "description " + peer.name, "update-source " + peer.local_address.to_string(),
+                                    fmt::format("timers {} {}", bgp.hold_time_s / 3, bgp.hold_time_s),
+                                    "timers connect 2"};
+  if (bgp.bfd_interval_ms > 0) settings.insert(settings.end(), {"bfd", "bfd profile stackbond"});
+  if (!bgp.password.empty()) settings.push_back("password " + bgp.password);
+  std::string text;
+  for (const std::string& setting : settings)
+    text += fmt::format(" neighbor {} {}\n", peer.address.to_string(), setting);
+  return text;
+}
+
+std::string format_bfd_profile(const BgpPlan& bgp) {
+  if (bgp.bfd_interval_ms == 0) return "";
+  return fmt::format(R"(
+bfd
+ profile stackbond
+  receive-interval {0}
+  transmit-interval {0}
+  detect-multiplier {1}
+ exit
+exit
+)",
+                     bgp.bfd_interval_ms, BgpPlan::bfd_multiplier);
+}
+
+}  // namespace
+
+std::string format_router_frr_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
+  const std::vector<FrrPeer> peers = list_frr_peers(plan, bgp, router_index);
+  std::string policies;
+  std::string sessions;
+  for (const FrrPeer& peer : peers) sessions += format_neighbor(bgp, peer);
+  for (const AddressFamily& family : address_families) {
+    policies += "\n! A packet for an address that no gateway announces must not follow the default route and return.\n";
+    for (const std::string& prefix : family.select_prefixes(plan.subscriber_prefixes))
+      policies += fmt::format("{} route {} blackhole 254\n", family.frr_keyword, prefix);
+    policies += fmt::format(
+        "{0} prefix-list default permit {1}\nroute-map default{2} permit 1\n match {0} address prefix-list "
+        "default\nexit\n",
+        family.frr_keyword, family.default_prefix, family.digit);
+    sessions += fmt::format(R"( address-family {0} unicast
+  ! The router's own default route, which the hosts and the other routers get.
+  redistribute kernel route-map default{1}
+  redistribute static route-map default{1}
+)",
+                            family.name, family.digit);
+    for (const FrrPeer& peer : peers) {
+      policies += format_route_maps(plan, peer, family);
+      sessions += fmt::format(R"(  neighbor {0} route-map {1}-in{2} in
+  neighbor {0} route-map {1}-out{2} out
+  neighbor {0} next-hop-self
+  neighbor {0} activate
+)",
+                              peer.address.to_string(), peer.name, family.digit);
+    }
+    sessions += " exit-address-family\n";
+  }
+  return fmt::format(R"(! Written by `stackbondctl init`. routing.md explains it.
+log syslog informational
+ip forwarding
+ipv6 forwarding
+{}{}
+router bgp {}
+ bgp router-id {}
+ bgp log-neighbor-changes
+ no bgp default ipv4-unicast
+ ! Graceful restart would keep the routes of a host that has failed.
+ bgp graceful-restart-disable
+{}exit
+)",
+                     format_bfd_profile(bgp), policies, bgp.router_as, bgp.routers[router_index].address.to_string(),
+                     sessions);
+}
+
+}  // namespace stackbond
