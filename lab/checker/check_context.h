@@ -42,10 +42,11 @@ struct DeploymentHistory {
   std::vector<std::pair<GatewayId, Interval>> gateway_impairments;
   std::vector<std::pair<GatewayId, Interval>> gateway_faults;
   std::vector<std::pair<GatewayId, Interval>> gateway_crashes;
+  std::vector<std::pair<GatewayId, Interval>> core_link_failures;
+  std::vector<Interval> route_delays;
   std::vector<std::pair<ShardId, Interval>> listed_outages;
   // In the order of time.
   std::vector<std::pair<Duration, ShardObserved>> shard_records;
-  std::vector<std::pair<Duration, RouteObserved>> routes;
   Duration time_tolerance{};
 };
 
@@ -58,6 +59,10 @@ std::vector<Interval> select_intervals(const std::vector<std::pair<Key, Interval
     if (key.value_or(entry_key) == entry_key) intervals.push_back(interval);
   }
   return intervals;
+}
+
+inline bool contains_time(std::span<const Interval> intervals, Duration time) {
+  return std::ranges::any_of(intervals, [&](const Interval& interval) { return interval.contains(time); });
 }
 
 inline std::vector<Interval> intersect_intervals(std::span<const Interval> first, std::span<const Interval> second) {

@@ -7,6 +7,7 @@
 #include "lab/checker/ownership_check.h"
 #include "lab/checker/packet_check.h"
 #include "lab/checker/shard_history.h"
+#include "lab/checker/usage_check.h"
 
 namespace stackbond::lab {
 namespace {
@@ -24,6 +25,7 @@ class SiteChecks {
     forward_event(joins_);
     forward_event(continuity_);
     forward_event(ownership_);
+    forward_event(usage_);
   }
 
   void handle_event(const PacketOffered& event, const CheckContext& context) {
@@ -96,11 +98,10 @@ class SiteChecks {
         counters_.down.failover_count > 0
             ? find_uncounted_intervals(history, continuity_.get_shard(), has_lost_power, context)
             : std::vector<Interval>();
-    const std::vector<Interval> excuses =
-        find_loss_excuses(history, continuity_.get_shard(), intervals, context.plan.scenario);
+    const LossExcuses excuses(history, continuity_.get_shard(), intervals, context.plan.scenario);
     const bool has_gateway_failed = has_gateway_fault || !intervals.empty();
     const CounterAllowance allowance{continuity_.is_settled(history, context), has_lost_power || has_gateway_failed,
-                                     has_lost_power && !intervals.empty() && !excuses.empty()};
+                                     has_lost_power && !excuses.get_failover_intervals().empty()};
     const LossBounds down = downstream_.compute_loss_bounds(excuses);
     context.findings.site_deliveries.push_back({context.get_site().bursts.down.peak_rate,
                                                 downstream_.get_matcher().get_offered_bytes(),
@@ -108,8 +109,10 @@ class SiteChecks {
     check_counters(counters_.down, down, allowance, context);
     // A dead link from the core excuses no upstream packet.
     const LossBounds up =
-        upstream_.compute_loss_bounds(context.time, allowance.is_settled, intersect_intervals(intervals, excuses));
+        upstream_.compute_loss_bounds(context.time, allowance.is_settled, excuses.get_failover_intervals());
     check_counters(counters_.up, up, allowance, context);
+    usage_.finish(counters_.down, downstream_.get_matcher().get_byte_totals(), history, context);
+    usage_.finish(counters_.up, upstream_.get_matcher().get_byte_totals(), history, context);
     upstream_.finish(allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count,
                      list_gateway_failures(history, intervals), context);
   }
@@ -119,6 +122,7 @@ class SiteChecks {
   JoinCheck joins_;
   ContinuityCheck continuity_;
   OwnershipCheck ownership_;
+  UsageCheck usage_;
   // Counters that an operator cannot read count nothing.
   PerDirection<CountersRead> counters_{{Direction::down}, {Direction::up}};
   std::optional<Duration> counter_read_time_;
@@ -169,7 +173,14 @@ class Sink final : public EventSink {
   void handle_event(const Event& event, const ShardObserved& data) {
     history_.shard_records.emplace_back(event.time, data);
   }
-  void handle_event(const Event& event, const RouteObserved& data) { history_.routes.emplace_back(event.time, data); }
+
+  void handle_event(const Event& event, const CoreLinkFailed& data) {
+    history_.core_link_failures.emplace_back(data.gateway, Interval{event.time, data.end});
+  }
+
+  void handle_event(const Event& event, const RoutesDelayed& data) {
+    history_.route_delays.push_back({event.time, data.end});
+  }
 
   void handle_event(const Event& event, const OutageListed& data) {
     const std::pair outage(data.shard, Interval{event.time, data.end});

@@ -27,11 +27,25 @@ struct PacketSummary {
   uint16_t size = 0;
 };
 
+// The IP packets of one site and direction over a whole run.
+struct ByteTotals {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+};
+
 // The site (up) or the core (down) handed a packet to the service.
 struct PacketOffered {
   Direction direction{};
   uint8_t flow = 0;
   PacketSummary packet;
+};
+
+// The core sent a downstream packet to this gateway, or with 0 had no route. Only the simulator records it.
+struct PacketRouted {
+  uint32_t packet_id = 0;
+  GatewayId gateway{};
+  // It reached the gateway's interface.
+  uint8_t has_arrived = 0;
 };
 
 // The agent gave an upstream packet its sequence number.
@@ -134,6 +148,14 @@ struct CountersRead {
   uint64_t sequence_error_count = 0;
   // Downstream: the bundle's gateway_failovers.
   uint64_t failover_count = 0;
+  uint64_t billed_bytes = 0;
+};
+
+// The usage of one direction that the shard's holder reported to an operator, at any time of the run.
+struct UsageRead {
+  Direction direction{};
+  uint64_t packet_count = 0;
+  uint64_t byte_count = 0;
 };
 
 // A site host checks its packets itself. In its record, the next six events replace those of single packets.
@@ -178,6 +200,7 @@ struct PacketsCounted {
   // What the agent has skipped (down) or dropped (up), and the part of the latter in its latest session.
   uint64_t discarded_count = 0;
   uint64_t session_dropped_count = 0;
+  ByteTotals bytes;
 };
 
 // The remaining events concern the whole deployment, and their site index is ignored.
@@ -233,11 +256,16 @@ struct ShardObserved {
   uint64_t tenure = 0;
 };
 
-// From the event's time on, the core sent the shard's packets to this gateway, or with 0 to none. Without such events
-// the checker assumes the holder.
-struct RouteObserved {
-  ShardId shard{};
+// From the event's time until `end`, a link from the core to this gateway dropped some or all packets. The faults of
+// the scenario have no such event.
+struct CoreLinkFailed {
+  Duration end{};
   GatewayId gateway{};
+};
+
+// From the event's time until `end`, a router followed changes of the routes late.
+struct RoutesDelayed {
+  Duration end{};
 };
 
 // The shard's record lists an outage from the event's time until `end`.
@@ -259,7 +287,7 @@ using EventData =
                  TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
                  ShardAssigned, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketMissing,
                  PacketSkippedEarly, PacketsCounted, OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused,
-                 RouteObserved, OutageListed>;
+                 PacketRouted, OutageListed, CoreLinkFailed, RoutesDelayed, UsageRead>;
 
 struct Event {
   Duration time{};

@@ -13,7 +13,7 @@ namespace stackbond::lab {
 // docs/checker.md defines each.
 STACKBOND_NAMED_ENUM(ViolationKind, single_owner, epoch_order, sequence_order, duplicate, corrupt_payload, early_skip,
                      uncounted_loss, overcounted_loss, acknowledged_lost, address_reuse, join_time, resume_time,
-                     silent_refusal);
+                     silent_refusal, unbilled_bytes, overbilled_bytes, falling_usage);
 
 // How a fault affected a bundle.
 STACKBOND_NAMED_ENUM(StallClass, owner_faulted, channel_affected, unaffected, gateway_faulted,

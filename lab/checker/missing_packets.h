@@ -11,6 +11,7 @@ namespace stackbond::lab {
 // An offered packet that has not been delivered.
 struct MissingPacket {
   static constexpr uint32_t no_session = UINT32_MAX;
+  static constexpr GatewayId unknown_gateway{UINT16_MAX};
 
   Duration offer_time{};
   uint32_t digest = 0;
@@ -19,6 +20,9 @@ struct MissingPacket {
   bool is_present = false;
   // Upstream only: set when the agent numbers the packet.
   uint32_t session_index = no_session;
+  // Downstream only: those of PacketRouted.
+  GatewayId gateway = unknown_gateway;
+  bool has_arrived = false;
   SequenceNumber sequence = 0;
   // Upstream only: when a later packet reached the core, or an acknowledgement called this one undelivered.
   Duration skip_time = Duration::max();

@@ -14,7 +14,8 @@ CountersRead convert_counters(Direction direction, const management::DirectionCo
           .unconfirmed_count = unconfirmed == reasons.end() ? 0 : unconfirmed->second,
           .queue_dropped_count = counters.queue_dropped_packets(),
           .pending_count = counters.pending_packets(),
-          .source_rejected_count = counters.source_rejected_packets()};
+          .source_rejected_count = counters.source_rejected_packets(),
+          .billed_bytes = counters.delivered_bytes()};
 }
 
 }  // namespace
@@ -54,8 +55,21 @@ void record_server_response(ServerId server_id, const management::Response& resp
   }
 }
 
+void record_usage(const management::BundleCounters& bundle, Duration time, EventSink& sink) {
+  // The commands report only what the checkpoint has.
+  if (bundle.is_checkpoint_unknown()) return;
+  UsageRead down{Direction::down, bundle.down().delivered_packets(), bundle.down().delivered_bytes()};
+  UsageRead up{Direction::up, bundle.up().delivered_packets(), bundle.up().delivered_bytes()};
+  if (const management::SavedUsage& saved = bundle.saved_usage(); bundle.has_saved_usage()) {
+    down = {Direction::down, saved.down_packets(), saved.down_bytes()};
+    up = {Direction::up, saved.up_packets(), saved.up_bytes()};
+  }
+  for (const UsageRead& usage : {down, up}) sink.record_event({time, get_site_index(bundle.bundle_id()), usage});
+}
+
 void record_gateway_response(const management::Response& response, Duration time, EventSink& sink) {
   for (const management::BundleCounters& bundle : response.bundle_counters()) {
+    record_usage(bundle, time, sink);
     CountersRead up = convert_counters(Direction::up, bundle.up());
     up.sequence_error_count = bundle.sequence_errors();
     sink.record_event({time, get_site_index(bundle.bundle_id()), up});

@@ -16,6 +16,8 @@ void record_shard_record(ShardId shard_id, const ledger::ShardRecord& record, Du
                          EventSink& sink);
 // Call it at any time with a server's answer to a query, with or without bundles.
 void record_server_response(ServerId server_id, const management::Response& response, Duration time, EventSink& sink);
+// Call it at any time with the answer of the gateway that the ledger names as the bundle's holder.
+void record_usage(const management::BundleCounters& bundle, Duration time, EventSink& sink);
 // Call it once per gateway, after the drain, with its answer to a query for all bundles.
 void record_gateway_response(const management::Response& response, Duration time, EventSink& sink);
 

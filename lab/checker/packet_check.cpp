@@ -13,15 +13,12 @@ constexpr Duration counter_delay = 2s;
 
 uint64_t compute_excess(uint64_t value, uint64_t limit) { return value > limit ? value - limit : 0; }
 
-bool contains_time(std::span<const Interval> intervals, Duration time) {
-  return std::ranges::any_of(intervals, [&](const Interval& interval) { return interval.contains(time); });
-}
-
 }  // namespace
 
 void PacketMatcher::add_offer(const PacketOffered& event, const CheckContext& context) {
   missing_.add_packet(event.packet.id, {.offer_time = context.time, .digest = event.packet.digest, .flow = event.flow});
   next_id_ = event.packet.id + 1;
+  byte_totals_.sent += event.packet.size;
   Counters<TrafficCounter>& traffic = context.findings.traffic[event.direction];
   ++traffic[TrafficCounter::offered_packets];
   if (context.time < context.plan.scenario.warmup) return;
@@ -47,6 +44,7 @@ std::optional<MissingPacket> PacketMatcher::match_delivery(const PacketDelivered
   const MissingPacket packet = *match;
   missing_.remove_packet(id);
   ++delivered_count_;
+  byte_totals_.received += event.packet.size;
 
   uint32_t& position = flow_positions_[packet.flow % flow_count];
   if (id < position) {
@@ -159,7 +157,7 @@ void UpstreamCheck::handle_event(const PacketMissing& event, const CheckContext&
 
 void UpstreamCheck::handle_event(const PacketsCounted& event, const CheckContext& /*context*/) {
   if (event.direction != Direction::up) return;
-  matcher_.import_delivered_count(event.delivered_count);
+  matcher_.import_totals(event);
   dropped_count_ = event.discarded_count;
   if (!sessions_.empty()) sessions_.back().dropped_count = event.session_dropped_count;
 }
@@ -177,7 +175,7 @@ void UpstreamCheck::export_state(uint32_t site_index, EventSink& sink) {
     sink.record_event({time, site_index, PacketSkippedEarly{packet.sequence, packet.time}});
   }
   const PacketsCounted counted{Direction::up, matcher_.get_delivered_count(), dropped_count_,
-                               sessions_.empty() ? 0 : sessions_.back().dropped_count};
+                               sessions_.empty() ? 0 : sessions_.back().dropped_count, matcher_.get_byte_totals()};
   sink.record_event({{}, site_index, counted});
 }
 
@@ -237,6 +235,13 @@ std::optional<MissingPacket> DownstreamCheck::handle_delivery(const PacketDelive
   return packet;
 }
 
+void DownstreamCheck::handle_event(const PacketRouted& event, const CheckContext& /*context*/) {
+  MissingPacket* const packet = matcher_.get_missing().find_packet(event.packet_id);
+  if (packet == nullptr) return;
+  packet->gateway = event.gateway;
+  packet->has_arrived = event.has_arrived != 0;
+}
+
 void DownstreamCheck::handle_event(const PacketsSkipped& event, const CheckContext& context) {
   advance_sequence(event.range, context);
   skipped_count_ += event.range.size();
@@ -267,7 +272,7 @@ void DownstreamCheck::handle_event(const PacketMissing& event, const CheckContex
 
 void DownstreamCheck::handle_event(const PacketsCounted& event, const CheckContext& /*context*/) {
   if (event.direction != Direction::down) return;
-  matcher_.import_delivered_count(event.delivered_count);
+  matcher_.import_totals(event);
   skipped_count_ = event.discarded_count;
 }
 
@@ -275,7 +280,10 @@ void DownstreamCheck::export_state(uint32_t site_index, EventSink& sink) {
   for (const auto& [id, packet] : matcher_.get_missing().list_packets()) {
     sink.record_event({packet.offer_time, site_index, PacketMissing{Direction::down}});
   }
-  sink.record_event({{}, site_index, PacketsCounted{Direction::down, matcher_.get_delivered_count(), skipped_count_}});
+  sink.record_event(
+      {{},
+       site_index,
+       PacketsCounted{Direction::down, matcher_.get_delivered_count(), skipped_count_, 0, matcher_.get_byte_totals()}});
 }
 
 void DownstreamCheck::advance_sequence(SequenceRange range, const CheckContext& context) {
@@ -286,12 +294,10 @@ void DownstreamCheck::advance_sequence(SequenceRange range, const CheckContext& 
   next_sequence_ = std::max(next_sequence_, range.end);
 }
 
-LossBounds DownstreamCheck::compute_loss_bounds(std::span<const Interval> uncounted_intervals) {
+LossBounds DownstreamCheck::compute_loss_bounds(const LossExcuses& excuses) {
   const uint64_t missing_count = matcher_.get_missing().list_packets().size();
-  const auto excused_count =
-      static_cast<uint64_t>(std::ranges::count_if(matcher_.get_missing().list_packets(), [&](const auto& entry) {
-        return contains_time(uncounted_intervals, entry.second.offer_time);
-      }));
+  const auto excused_count = static_cast<uint64_t>(std::ranges::count_if(
+      matcher_.get_missing().list_packets(), [&](const auto& entry) { return excuses.covers_packet(entry.second); }));
   return {matcher_.get_delivered_count(), compute_excess(skipped_count_, excused_count), missing_count,
           missing_count - excused_count, missing_count};
 }

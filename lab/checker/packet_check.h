@@ -6,6 +6,7 @@
 
 #include "lab/checker/check_context.h"
 #include "lab/checker/missing_packets.h"
+#include "lab/checker/shard_history.h"
 
 namespace stackbond::lab {
 
@@ -27,10 +28,14 @@ class PacketMatcher {
   // Returns the offer of a packet's first delivery, and nothing for a duplicate or a corrupt packet.
   std::optional<MissingPacket> match_delivery(const PacketDelivered& event, const CheckContext& context);
   void import_packet(const MissingPacket& packet) { missing_.add_packet(next_id_++, packet); }
-  void import_delivered_count(uint64_t count) { delivered_count_ = count; }
+  void import_totals(const PacketsCounted& event) {
+    delivered_count_ = event.delivered_count;
+    byte_totals_ = event.bytes;
+  }
 
   [[nodiscard]] MissingPackets& get_missing() { return missing_; }
   [[nodiscard]] uint64_t get_delivered_count() const { return delivered_count_; }
+  [[nodiscard]] const ByteTotals& get_byte_totals() const { return byte_totals_; }
   // Of the packets offered after the warm-up.
   [[nodiscard]] uint64_t get_offered_bytes() const { return offered_bytes_; }
   [[nodiscard]] uint64_t get_delivered_bytes() const { return delivered_bytes_; }
@@ -40,6 +45,7 @@ class PacketMatcher {
   MissingPackets missing_;
   uint32_t next_id_ = 0;
   uint64_t delivered_count_ = 0;
+  ByteTotals byte_totals_;
   uint64_t offered_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
   // One more than the highest delivered identifier of each flow.
@@ -67,6 +73,7 @@ class UpstreamCheck {
   // Records the events that give another instance the same loss bounds and early skips.
   void export_state(uint32_t site_index, EventSink& sink);
 
+  [[nodiscard]] const PacketMatcher& get_matcher() const { return matcher_; }
   // Reports what only the end of the run can show. Up to `unconfirmed_count` packets may be skipped early, if
   // they were in flight in one of the `gateway_failures`.
   void finish(uint64_t unconfirmed_count, std::span<const Interval> gateway_failures, const CheckContext& context);
@@ -116,6 +123,7 @@ class DownstreamCheck {
     level == 0 ? prefetch_object(*this) : matcher_.prefetch_packet(id);
   }
   std::optional<MissingPacket> handle_delivery(const PacketDelivered& event, const CheckContext& context);
+  void handle_event(const PacketRouted& event, const CheckContext& context);
   void handle_event(const PacketsSkipped& event, const CheckContext& context);
   void handle_event(const TermStarted& event, const CheckContext& context);
   void handle_event(const PacketMissing& event, const CheckContext& context);
@@ -124,8 +132,7 @@ class DownstreamCheck {
   void export_state(uint32_t site_index, EventSink& sink);
 
   [[nodiscard]] const PacketMatcher& get_matcher() const { return matcher_; }
-  // The packets offered in `uncounted_intervals` need not be counted.
-  LossBounds compute_loss_bounds(std::span<const Interval> uncounted_intervals = {});
+  LossBounds compute_loss_bounds(const LossExcuses& excuses);
 
  private:
   void advance_sequence(SequenceRange range, const CheckContext& context);

@@ -19,6 +19,8 @@ constexpr Duration load_duration = 1s;
 constexpr Duration route_change_duration = 200ms;
 // A gateway has connected to the servers again this long after a fault.
 constexpr Duration reconnection_duration = 1s;
+// Probes cannot detect a shorter failure of a link.
+constexpr Duration min_detected_link_failure = 50ms;
 // A bundle may be without an owner for this long after another fault.
 constexpr Duration recovery_duration = 3s;
 
@@ -40,22 +42,6 @@ std::vector<Period> list_periods(const DeploymentHistory& history, ShardId shard
   return periods;
 }
 
-// Returns each gateway to which the core sent the shard's packets, and when.
-std::vector<std::pair<GatewayId, Interval>> list_routes(const DeploymentHistory& history, ShardId shard) {
-  std::vector<std::pair<GatewayId, Interval>> routes;
-  for (const auto& [time, route] : history.routes) {
-    if (route.shard != shard) continue;
-    if (!routes.empty()) routes.back().second.end = time;
-    routes.push_back({route.gateway, {time, Duration::max()}});
-  }
-  if (!routes.empty() || shard == ShardId{}) return routes;
-  for (const auto& [record, interval] : list_periods(history, shard)) {
-    const Duration end = std::min(interval.end, Duration::max() - route_change_duration) + route_change_duration;
-    routes.push_back({record.holder, {interval.begin, end}});
-  }
-  return routes;
-}
-
 // Returns the crashes of `gateway`, each with the preceding faults that kept it from reporting its counts.
 std::vector<Interval> find_crash_intervals(const DeploymentHistory& history, GatewayId gateway) {
   std::vector<Interval> intervals = select_intervals(history.gateway_crashes, gateway);
@@ -69,10 +55,10 @@ std::vector<Interval> find_crash_intervals(const DeploymentHistory& history, Gat
   return intervals;
 }
 
-// Returns the intervals in which a packet that the core sent to `gateway` can be known to no surviving process.
-std::vector<Interval> find_dead_intervals(const DeploymentHistory& history, GatewayId gateway,
-                                          const Scenario& scenario) {
-  std::vector<Interval> intervals = find_crash_intervals(history, gateway);
+// Returns the intervals in which a link from the core to `gateway` dropped packets. None overlaps another.
+std::vector<Interval> find_link_failures(const DeploymentHistory& history, GatewayId gateway,
+                                         const Scenario& scenario) {
+  std::vector<Interval> intervals = select_intervals(history.core_link_failures, gateway);
   for (const Fault& fault : scenario.faults) {
     const bool cuts_link =
         fault.is_gateway_fault() && fault.peers == PartitionPeers::core && fault.direction != FaultDirection::outbound;
@@ -81,8 +67,16 @@ std::vector<Interval> find_dead_intervals(const DeploymentHistory& history, Gate
       intervals.push_back(get_fault_interval(scenario, fault));
     }
   }
-  return intervals;
+  std::ranges::sort(intervals, {}, &Interval::begin);
+  std::vector<Interval> merged;
+  for (const Interval& interval : intervals) {
+    if (merged.empty() || merged.back().end < interval.begin) merged.push_back(interval);
+    merged.back().end = std::max(merged.back().end, interval.end);
+  }
+  return merged;
 }
+
+Interval widen_interval(Interval interval, Duration margin) { return {interval.begin - margin, interval.end + margin}; }
 
 // Returns the earliest start of a fault that overlaps `interval`, of `gateway` or of any gateway.
 std::optional<Duration> find_fault_start(const DeploymentHistory& history, std::optional<GatewayId> gateway,
@@ -100,6 +94,7 @@ bool has_other_fault(const DeploymentHistory& history, Duration fault_start, Int
                      const Scenario& scenario) {
   const auto overlaps = [&](const Interval& other) { return other.overlaps(interval); };
   return std::ranges::any_of(select_intervals(history.server_impairments), overlaps) ||
+         std::ranges::any_of(history.route_delays, overlaps) ||
          std::ranges::any_of(
              history.gateway_faults,
              [&](const auto& fault) { return fault.second.begin != fault_start && overlaps(fault.second); }) ||
@@ -110,8 +105,7 @@ bool has_other_fault(const DeploymentHistory& history, Duration fault_start, Int
 
 std::vector<Interval> list_outages(const DeploymentHistory& history, ShardId shard) {
   std::vector<Interval> outages = select_intervals(history.listed_outages, shard);
-  for (Interval& outage : outages)
-    outage = {outage.begin - history.time_tolerance, outage.end + history.time_tolerance};
+  for (Interval& outage : outages) outage = widen_interval(outage, history.time_tolerance);
   return outages;
 }
 
@@ -183,20 +177,40 @@ const Fault* find_single_gateway_fault(const DeploymentHistory& history, ShardId
   return &*fault;
 }
 
-std::vector<Interval> find_loss_excuses(const DeploymentHistory& history, ShardId shard,
-                                        std::span<const Interval> uncounted_intervals, const Scenario& scenario) {
-  const std::vector<Interval> listed = list_outages(history, shard);
-  std::vector<Interval> excuses = intersect_intervals(uncounted_intervals, listed);
-  for (const auto& [gateway, route] : list_routes(history, shard)) {
-    const std::vector<Interval> faults =
-        gateway == GatewayId{} ? std::vector{route} : find_dead_intervals(history, gateway, scenario);
-    for (const Interval& dead : intersect_intervals(faults, {&route, 1})) {
-      const Interval interval{dead.begin - takeover_duration,
-                              std::min(dead.end, get_run_end(scenario)) + takeover_duration};
-      std::ranges::copy(intersect_intervals({&interval, 1}, listed), std::back_inserter(excuses));
+LossExcuses::LossExcuses(const DeploymentHistory& history, ShardId shard, std::span<const Interval> uncounted_intervals,
+                         const Scenario& scenario)
+    : listed_outages_(list_outages(history, shard)),
+      failover_intervals_(intersect_intervals(uncounted_intervals, listed_outages_)) {
+  for (const auto& [gateway, fault] : history.gateway_faults) gateways_.try_emplace(gateway);
+  for (const auto& [record, interval] : list_periods(history, shard)) {
+    const Duration end = std::min(interval.end, get_run_end(scenario)) + route_change_duration;
+    gateways_[record.holder].routes.push_back(
+        widen_interval({std::max<Duration>(interval.begin, {}), end}, takeover_duration));
+  }
+  for (auto& [gateway, intervals] : gateways_) {
+    for (const Interval& crash : find_crash_intervals(history, gateway)) {
+      const Interval interval = widen_interval(crash, takeover_duration);
+      std::ranges::copy(intersect_intervals({&interval, 1}, listed_outages_), std::back_inserter(intervals.crashes));
+    }
+    for (const Interval& failure : find_link_failures(history, gateway, scenario)) {
+      const Interval interval = widen_interval(failure, history.time_tolerance);
+      const bool is_detected = failure.get_length() >= min_detected_link_failure;
+      std::ranges::copy(is_detected ? intersect_intervals({&interval, 1}, listed_outages_) : std::vector{interval},
+                        std::back_inserter(intervals.link_failures));
     }
   }
-  return excuses;
+}
+
+bool LossExcuses::covers_packet(const MissingPacket& packet) const {
+  const Duration time = packet.offer_time;
+  if (contains_time(packet.gateway == GatewayId{} ? listed_outages_ : failover_intervals_, time)) return true;
+  return std::ranges::any_of(gateways_, [&](const auto& entry) {
+    const auto& [gateway, intervals] = entry;
+    const bool is_routed = packet.gateway == MissingPacket::unknown_gateway ? contains_time(intervals.routes, time)
+                                                                            : packet.gateway == gateway;
+    return is_routed && (contains_time(intervals.crashes, time) ||
+                         (!packet.has_arrived && contains_time(intervals.link_failures, time)));
+  });
 }
 
 std::vector<Interval> find_shard_outages(const DeploymentHistory& history, ShardId shard) {

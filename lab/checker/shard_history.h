@@ -3,7 +3,10 @@
 // What gateway faults meant for the bundles of one shard. Without an observed record, a shard stays with the gateway of
 // its identifier and has no standby.
 
+#include <map>
+
 #include "lab/checker/check_context.h"
+#include "lab/checker/missing_packets.h"
 
 namespace stackbond::lab {
 
@@ -29,9 +32,29 @@ std::vector<Interval> find_shard_outages(const DeploymentHistory& history, Shard
 std::vector<Interval> find_uncounted_intervals(const DeploymentHistory& history, ShardId shard, bool has_lost_power,
                                                const CheckContext& context);
 
-// Returns the intervals in which a packet need not be counted: those parts of `uncounted_intervals`, and of
-// the core's routes to a dead host or link, for which the shard's record lists an outage.
-std::vector<Interval> find_loss_excuses(const DeploymentHistory& history, ShardId shard,
-                                        std::span<const Interval> uncounted_intervals, const Scenario& scenario);
+// The downstream packets of one site that need not be counted. They ended with a gateway's process or before its
+// interface, and either the shard's record lists an outage for that time, or a link failed for under 50 ms.
+class LossExcuses {
+ public:
+  // `uncounted_intervals` is the result of find_uncounted_intervals().
+  LossExcuses(const DeploymentHistory& history, ShardId shard, std::span<const Interval> uncounted_intervals,
+              const Scenario& scenario);
+
+  [[nodiscard]] bool covers_packet(const MissingPacket& packet) const;
+  // Returns the listed parts of `uncounted_intervals`.
+  [[nodiscard]] std::span<const Interval> get_failover_intervals() const { return failover_intervals_; }
+
+ private:
+  struct GatewayIntervals {
+    // When the core is assumed to have sent the shard's packets to the gateway.
+    std::vector<Interval> routes;
+    std::vector<Interval> crashes;
+    std::vector<Interval> link_failures;
+  };
+
+  std::vector<Interval> listed_outages_;
+  std::vector<Interval> failover_intervals_;
+  std::map<GatewayId, GatewayIntervals> gateways_;
+};
 
 }  // namespace stackbond::lab

@@ -24,6 +24,9 @@ class RandomStream {
   size_t draw_index(size_t count) { return draw_uint64() % count; }
   double draw_exponential(double mean) { return -mean * std::log(1 - draw_uniform()); }
   Duration draw_duration(Duration max) { return std::chrono::duration_cast<Duration>(max * draw_uniform()); }
+  Duration draw_log_uniform(Duration min, Duration max) {
+    return std::chrono::duration_cast<Duration>(min * std::pow(to_seconds(max) / to_seconds(min), draw_uniform()));
+  }
 
   template <typename T>
   void shuffle(std::vector<T>& values) {

@@ -80,6 +80,8 @@ struct TrafficModel {
   double interactive_sites_percent = 0;
   size_t interactive_packet_size = 0;
   Duration interactive_interval{};
+  // Every second UDP flow uses IPv6, and so does the interactive flow of every second site. Only the simulator sets it.
+  bool has_ipv6 = false;
 };
 
 STACKBOND_NAMED_ENUM(FaultKind, server_crash, server_pause, server_partition, channel_stall, channel_blackhole,

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "lab/workload/packets.h"
 #include "wire/channel_header.h"
 
 namespace stackbond::lab {
@@ -44,6 +45,7 @@ AccessShard::AccessShard(const RunPlan& plan, VirtualGroup& group, Rotation& rot
     : group_(group),
       rotation_(rotation),
       faults_(faults),
+      sink_(sink),
       random_(group.infrastructure.seeds.draw_uint64()),
       agent_random_(random_.draw_uint64()),
       thread_("sites", group.infrastructure.events, clock_, random_.draw_uint64(),
@@ -72,9 +74,17 @@ void AccessShard::send_site_datagram(const DatagramPath& path, ByteView datagram
   route_to_server(path, datagram);
 }
 
-void AccessShard::send_core_packet(size_t /*site_index*/, ByteView packet) {
-  group_.infrastructure.events.run_exclusively(
-      [this, copy = Bytes(packet.begin(), packet.end())] { group_.core.route_packet(copy); });
+void AccessShard::send_core_packet(size_t site_index, ByteView packet) {
+  group_.infrastructure.events.run_exclusively([this, site_index, copy = Bytes(packet.begin(), packet.end())] {
+    const auto [gateway_index, has_arrived] = group_.core.route_packet(copy);
+    const PacketRouted event{read_packet_id(copy), static_cast<GatewayId>(gateway_index ? *gateway_index + 1 : 0),
+                             static_cast<uint8_t>(has_arrived)};
+    // The checker needs all events of a site from one lane.
+    const auto record_event = [this, site_index, event] {
+      sink_.record_event({{}, static_cast<uint32_t>(site_index), event});
+    };
+    group_.infrastructure.events.schedule_after({}, record_event, thread_.get_lane());
+  });
 }
 
 void AccessShard::set_tcp_site_online(size_t site_index, bool is_online) {

@@ -47,6 +47,7 @@ class AccessShard final : private WorkloadNetwork {
   VirtualGroup& group_;
   Rotation& rotation_;
   const FaultScheduler& faults_;
+  EventSink& sink_;
   RandomStream random_;
   SeededRandom agent_random_;
   HostClock clock_;

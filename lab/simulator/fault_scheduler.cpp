@@ -66,6 +66,10 @@ DeploymentState FaultScheduler::get_state() const {
       }
     }
   }
+  for (const VirtualGateway& gateway : group_.gateways) {
+    const FabricHost host = gateway.get_host();
+    if (!group_.core.is_connected(host.index)) state.effects.blocked_pairs.emplace(host, core_host);
+  }
   return state;
 }
 
@@ -73,15 +77,28 @@ void FaultScheduler::record_faults(std::span<const DeploymentState> states, Even
   record_deployment_faults(plan_.scenario, selections_, group_.infrastructure.ledger.get_host_indexes(), states, sink);
   for (const auto& [index, start] : start_times_) {
     const Disturbance& disturbance = plan_.disturbances[index];
-    if (disturbance.kind >= DisturbanceKind::ledger_degradation) continue;
-    const Interval interval{start, disturbance.start + disturbance.duration};
-    const bool has_peer = disturbance.kind == DisturbanceKind::one_way_partition;
-    for (const FabricHost host : std::set{disturbance.host, has_peer ? disturbance.peer : disturbance.host}) {
-      record_impairment(host, interval, sink);
-      if (host.role != FabricHost::Role::gateway) continue;
-      sink.record_event({start, 0,
-                         GatewayFaulted{interval.end, static_cast<GatewayId>(host.index + 1),
-                                        static_cast<uint8_t>(disturbance.kind == DisturbanceKind::process_kill)}});
+    record_disturbance(disturbance, {start, disturbance.start + disturbance.duration}, sink);
+  }
+}
+
+void FaultScheduler::record_disturbance(const Disturbance& disturbance, Interval interval, EventSink& sink) const {
+  using enum DisturbanceKind;
+  const DisturbanceKind kind = disturbance.kind;
+  if (kind == route_delay) sink.record_event({interval.begin, 0, RoutesDelayed{interval.end}});
+  if (kind >= ledger_degradation && kind <= route_delay) return;
+  std::set hosts{disturbance.host, kind == one_way_partition ? disturbance.peer : disturbance.host};
+  if (kind == router_failure) {
+    hosts.clear();
+    for (const VirtualGateway& gateway : group_.gateways) hosts.insert(gateway.get_host());
+  }
+  for (const FabricHost host : hosts) {
+    record_impairment(host, interval, sink);
+    if (host.role != FabricHost::Role::gateway) continue;
+    const auto gateway_id = static_cast<GatewayId>(host.index + 1);
+    sink.record_event(
+        {interval.begin, 0, GatewayFaulted{interval.end, gateway_id, static_cast<uint8_t>(kind == process_kill)}});
+    if (disturbance.is_core_fault() && disturbance.core_scope.direction != FaultDirection::outbound) {
+      sink.record_event({interval.begin, 0, CoreLinkFailed{interval.end, gateway_id}});
     }
   }
 }
@@ -156,15 +173,7 @@ void FaultScheduler::apply_effects() {
   }
   group_.infrastructure.fabric.set_blocked_pairs(effects.blocked_pairs);
   group_.infrastructure.fabric.set_filters(effects.filters);
-  std::set<size_t> unannounced_indexes = effects.unannounced_gateway_indexes;
-  // BFD needs both directions.
-  for (const VirtualGateway& gateway : group_.gateways) {
-    const FabricHost host = gateway.get_host();
-    if (effects.blocked_pairs.contains({host, core_host}) || effects.blocked_pairs.contains({core_host, host})) {
-      unannounced_indexes.insert(host.index);
-    }
-  }
-  group_.core.set_unannounced_gateways(std::move(unannounced_indexes));
+  apply_core_effects(effects);
 
   LedgerModel& ledger = group_.infrastructure.ledger;
   const auto* slow = find_disturbance(DisturbanceKind::ledger_degradation, [](const Disturbance&) { return true; });
@@ -175,24 +184,49 @@ void FaultScheduler::apply_effects() {
   handle_change_();
 }
 
-// The operator's command waits for a quorum. Returns true if a server's drain has begun or ended.
+void FaultScheduler::apply_core_effects(const FaultEffects& effects) {
+  std::set<size_t> unannounced_indexes = effects.unannounced_gateway_indexes;
+  // BFD needs both directions.
+  for (const VirtualGateway& gateway : group_.gateways) {
+    const FabricHost host = gateway.get_host();
+    if (effects.blocked_pairs.contains({host, core_host}) || effects.blocked_pairs.contains({core_host, host})) {
+      unannounced_indexes.insert(host.index);
+    }
+  }
+  std::vector<Disturbance> disturbances;
+  for (const size_t index : active_indexes_) {
+    if (plan_.disturbances[index].is_core_fault()) disturbances.push_back(plan_.disturbances[index]);
+  }
+  group_.core.set_faults(std::move(unannounced_indexes), std::move(disturbances));
+}
+
+// The operator's command waits for a quorum. Returns true if a drain has begun or ended.
 bool FaultScheduler::apply_drains() {
   const std::set<size_t> drained_indexes = combine_effects().drained_server_indexes;
   LedgerModel& ledger = group_.infrastructure.ledger;
   bool has_change = false;
-  for (VirtualServer& server : group_.servers) {
-    const bool is_drained = drained_indexes.contains(server.get_host().index);
-    if (server.is_drained == is_drained) continue;
-    if (!ledger.get_leader_host_index()) {
-      events_.schedule_after(drain_retry_interval, [this] {
-        if (apply_drains()) handle_change_();
-      });
-      break;
-    }
-    server.is_drained = is_drained;
+  bool needs_retry = false;
+  const auto set_drained = [&](VirtualProcess& process, const std::string& key, bool is_drained) {
+    if (process.is_drained == is_drained) return;
+    needs_retry = !ledger.get_leader_host_index();
+    if (needs_retry) return;
+    process.is_drained = is_drained;
     has_change = true;
-    const std::string key = make_drain_key(static_cast<ServerId>(server.get_host().index + 1));
     ledger.apply_transaction({.writes = {{key, is_drained ? std::optional(std::string()) : std::nullopt}}});
+  };
+  for (VirtualServer& server : group_.servers) {
+    const size_t index = server.get_host().index;
+    set_drained(server, make_drain_key(static_cast<ServerId>(index + 1)), drained_indexes.contains(index));
+  }
+  for (VirtualGateway& gateway : group_.gateways) {
+    const auto is_on_host = [&](const Disturbance& disturbance) { return disturbance.host == gateway.get_host(); };
+    set_drained(gateway, make_drain_key(static_cast<GatewayId>(gateway.get_host().index + 1)),
+                find_disturbance(DisturbanceKind::gateway_drain, is_on_host) != nullptr);
+  }
+  if (needs_retry) {
+    events_.schedule_after(drain_retry_interval, [this] {
+      if (apply_drains()) handle_change_();
+    });
   }
   return has_change;
 }

@@ -23,11 +23,13 @@ class FaultScheduler {
   void record_faults(std::span<const DeploymentState> states, EventSink& sink) const;
 
  private:
+  void record_disturbance(const Disturbance& disturbance, Interval interval, EventSink& sink) const;
   void schedule_disturbance(size_t index);
   void start_fault(size_t fault_index);
   [[nodiscard]] std::vector<ServerCandidate> collect_candidates() const;
   [[nodiscard]] FaultEffects combine_effects() const;
   void apply_effects();
+  void apply_core_effects(const FaultEffects& effects);
   bool apply_drains();
   void apply_host_effects(VirtualProcess& process, RunState state);
   // Returns the first active disturbance of `kind` that satisfies `predicate`, or null.

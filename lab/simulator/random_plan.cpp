@@ -1,7 +1,5 @@
 #include "lab/simulator/random_plan.h"
 
-#include <cmath>
-
 #include "gateway/gateway.h"
 
 namespace stackbond::lab {
@@ -17,6 +15,8 @@ constexpr Duration max_long_fault_duration = 70s;
 constexpr Duration max_shutdown_duration = 6s;
 constexpr size_t max_fault_count = 10;
 constexpr size_t ample_max_bundles = 100;
+// From the end of the last fault until every site must carry traffic.
+constexpr Duration recovery_limit = 5s;
 // How long the traffic continues after the recovery deadline.
 constexpr Duration observation_duration = 2s;
 
@@ -41,29 +41,45 @@ std::vector<ChannelProfile> make_profiles() {
   return profiles;
 }
 
+Duration find_last_fault_end(const SimulationPlan& plan) {
+  Duration end{};
+  for (const SiteGroup& group : plan.scenario.groups) end = std::max(end, group.dial_start + group.dial_window);
+  for (const Disturbance& disturbance : plan.disturbances)
+    end = std::max(end, disturbance.start + disturbance.duration);
+  for (const Fault& fault : plan.scenario.faults) {
+    const size_t restart_count = fault.restarts_gateways ? plan.scenario.servers.gateway_count.value() : 0;
+    const Duration restart_duration =
+        max_shutdown_duration + Gateway::shutdown_timeout * static_cast<int>(restart_count);
+    end = std::max(
+        end, fault.start + fault.redial_window +
+                 (fault.kind == FaultKind::rolling_restart ? restart_duration : fault.duration.value_or(Duration{})));
+  }
+  return end;
+}
+
 class PlanGenerator {
  public:
   explicit PlanGenerator(uint64_t seed) : random_(mix_bits(~seed)) { scenario_.seed = seed; }
 
-  SimulationPlan generate_plan() {
+  SimulationPlan generate_plan(PlanFamily family) {
     scenario_.profiles = make_profiles();
     draw_sites();
     draw_traffic();
     draw_servers();
     const bool has_disturbances = draw_chance(0.5);
-    for (size_t count = draw_between(1, max_fault_count); count > 0; --count) {
+    for (size_t count = draw_between(1, family == PlanFamily::core ? 3 : max_fault_count); count > 0; --count) {
       has_disturbances&& draw_chance(0.5) ? draw_disturbance() : draw_fault();
     }
-    if (draw_chance(0.25)) plan_.disturbances.push_back({DisturbanceKind::replay, {}, last_fault_end_});
+    if (draw_chance(0.25)) plan_.disturbances.push_back({DisturbanceKind::replay, {}, find_last_fault_end(plan_)});
     plan_.max_clock_drift = 1e-3;
     plan_.is_crash_announced = draw_chance(0.5);
     if (draw_chance(0.4)) draw_maintenance();
     // New kinds of faults are drawn last, so that a seed keeps the rest of its plan.
     while (draw_chance(0.3)) draw_partial_fault();
     while (draw_chance(0.5)) draw_change();
+    draw_core(family);
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::start);
-    plan_.recovery_deadline = last_fault_end_ + recovery_limit;
-    scenario_.duration = *plan_.recovery_deadline + observation_duration;
+    set_run_end(plan_);
     return plan_;
   }
 
@@ -76,10 +92,7 @@ class PlanGenerator {
     return static_cast<Enum>(random_.draw_index(enumerator_count<Enum>));
   }
 
-  Duration draw_log_uniform(Duration min, Duration max) {
-    const double ratio = to_seconds(max) / to_seconds(min);
-    return std::chrono::duration_cast<Duration>(min * std::pow(ratio, random_.draw_uniform()));
-  }
+  Duration draw_log_uniform(Duration min, Duration max) { return random_.draw_log_uniform(min, max); }
 
   void draw_sites() {
     for (size_t group_count = draw_between(1, 3); group_count > 0; --group_count) {
@@ -89,7 +102,6 @@ class PlanGenerator {
       }
       group.dial_start = draw_chance(0.5) ? Duration{} : draw_start();
       group.dial_window = draw_log_uniform(1ms, 1s);
-      last_fault_end_ = std::max(last_fault_end_, group.dial_start + group.dial_window);
       site_count_ += group.count;
       channel_count_ += group.count * group.profile_indexes.size();
       scenario_.groups.push_back(group);
@@ -125,9 +137,7 @@ class PlanGenerator {
     if (draw_chance(0.25)) servers.seed_bids = {"offload"};
     if (draw_chance(0.15)) servers.max_channels = channel_count_;
     if (draw_chance(0.15)) servers.max_buffer_mib = 1;
-    if (draw_chance(0.25)) {
-      plan_.configure_server = [](ServerOptions& options) { options.idle_timeout = 3s; };
-    }
+    if (draw_chance(0.25)) plan_.idle_timeout = 3s;
   }
 
   // A third of the faults follow another one closely, while the group still reacts to it.
@@ -136,12 +146,10 @@ class PlanGenerator {
     return starts_.emplace_back(starts_[random_.draw_index(starts_.size())] + draw_log_uniform(1ms, 1s));
   }
 
-  Duration draw_fault_duration(Duration start) {
+  Duration draw_fault_duration() {
     const Duration max_duration = draw_chance(0.01) ? max_long_fault_duration : max_fault_duration;
-    const Duration duration = draw_chance(0.5) ? draw_log_uniform(min_fault_duration, max_duration)
-                                               : min_fault_duration + random_.draw_duration(max_duration);
-    last_fault_end_ = std::max(last_fault_end_, start + duration);
-    return duration;
+    return draw_chance(0.5) ? draw_log_uniform(min_fault_duration, max_duration)
+                            : min_fault_duration + random_.draw_duration(max_duration);
   }
 
   std::vector<size_t> draw_server_indexes() {
@@ -159,7 +167,7 @@ class PlanGenerator {
                                FaultKind::gateway_crash,    FaultKind::gateway_crash,    FaultKind::gateway_pause,
                                FaultKind::gateway_partition};
     Fault fault{.kind = kinds[random_.draw_index(kinds.size())], .start = draw_start()};
-    fault.duration = draw_fault_duration(fault.start);
+    fault.duration = draw_fault_duration();
     if (fault.is_server_fault()) draw_server_arguments(fault);
     if (fault.is_site_fault()) draw_site_arguments(fault);
     if (fault.is_gateway_fault()) fault.gateway_index = draw_gateway().index;
@@ -174,7 +182,7 @@ class PlanGenerator {
     constexpr std::array kinds{FaultKind::fabric_loss, FaultKind::fabric_mtu_mismatch, FaultKind::port_block,
                                FaultKind::port_block,  FaultKind::gateway_partition,   FaultKind::gateway_route_loss};
     Fault fault{.kind = kinds[random_.draw_index(kinds.size())], .start = draw_start()};
-    fault.duration = draw_fault_duration(fault.start);
+    fault.duration = draw_fault_duration();
     fault.gateway_index = draw_gateway().index;
     if (fault.has_peers() && draw_chance(0.5)) fault.direction = draw_enumerator<FaultDirection>();
     if (fault.kind == FaultKind::gateway_partition) fault.peers = PartitionPeers::core;
@@ -214,7 +222,7 @@ class PlanGenerator {
     for (size_t count = draw_between(1, 2); count > 0; --count) {
       Fault fault{.kind = draw_chance(0.67) ? FaultKind::server_drain : FaultKind::rebalance,
                   .start = draw_maintenance_start()};
-      fault.duration = draw_fault_duration(fault.start);
+      fault.duration = draw_fault_duration();
       if (fault.is_server_fault()) draw_server_arguments(fault);
       scenario_.faults.push_back(fault);
     }
@@ -223,16 +231,8 @@ class PlanGenerator {
                                   .start = draw_maintenance_start(),
                                   .server_indexes = {random_.draw_index(scenario_.servers.count)}});
       scenario_.faults.back().restarts_gateways = *scenario_.servers.gateway_count > 1 && draw_chance(0.5);
-      const size_t gateway_count = scenario_.faults.back().restarts_gateways ? *scenario_.servers.gateway_count : 0;
-      last_fault_end_ = std::max(last_fault_end_, scenario_.faults.back().start + max_shutdown_duration +
-                                                      Gateway::shutdown_timeout * static_cast<int>(gateway_count));
     }
-    if (draw_chance(0.25)) {
-      plan_.configure_server = [configure_server = plan_.configure_server](ServerOptions& options) {
-        if (configure_server) configure_server(options);
-        options.max_term_datagram_count = 200;
-      };
-    }
+    if (draw_chance(0.25)) plan_.max_term_datagram_count = 200;
   }
 
   // Even the lowest rate plan has room for the interactive flow.
@@ -259,7 +259,6 @@ class PlanGenerator {
     fault.sites_percent = 1 + 99 * random_.draw_uniform();
     if (fault.kind == FaultKind::site_power_loss) {
       fault.redial_window = draw_log_uniform(1ms, 1s);
-      last_fault_end_ = std::max(last_fault_end_, fault.start + fault.duration.value() + fault.redial_window);
       return;
     }
     fault.direction = draw_enumerator<FaultDirection>();
@@ -274,8 +273,9 @@ class PlanGenerator {
   }
 
   void draw_disturbance() {
-    Disturbance disturbance{.kind = draw_enumerator<DisturbanceKind>(), .start = draw_start()};
-    disturbance.duration = draw_fault_duration(disturbance.start);
+    const auto kind = static_cast<DisturbanceKind>(draw_between(0, to_underlying(DisturbanceKind::replay)));
+    Disturbance disturbance{.kind = kind, .start = draw_start()};
+    disturbance.duration = draw_fault_duration();
     disturbance.host = draw_host();
     if (disturbance.host.role == FabricHost::Role::server) {
       disturbance.thread_index = draw_between(0, scenario_.servers.get_worker_count());
@@ -297,17 +297,52 @@ class PlanGenerator {
     plan_.disturbances.push_back(disturbance);
   }
 
+  void draw_core(PlanFamily family) {
+    plan_.router_count = draw_chance(0.6) ? 2 : 1;
+    scenario_.traffic.has_ipv6 = draw_chance(0.6);
+    while (draw_chance(0.15)) {
+      plan_.disturbances.push_back(
+          {DisturbanceKind::gateway_drain, draw_maintenance_start(), draw_fault_duration(), draw_gateway()});
+    }
+    if (family != PlanFamily::core) return;
+    for (size_t count = draw_between(1, 3); count > 0; --count) draw_core_fault();
+  }
+
+  void draw_core_fault() {
+    using enum DisturbanceKind;
+    constexpr std::array kinds{route_delay, router_failure, core_link_failure, core_blackhole, core_blackhole};
+    Disturbance fault{kinds[random_.draw_index(kinds.size())], draw_start(), draw_fault_duration(), draw_gateway()};
+    CoreScope& scope = fault.core_scope;
+    if (fault.kind == router_failure || draw_chance(0.6)) scope.router_index = random_.draw_index(plan_.router_count);
+    if ((fault.kind == route_delay || fault.kind == core_blackhole) && draw_chance(0.5))
+      scope.family = draw_enumerator<RouteFamily>();
+    // A router that is later sends packets to a failed gateway for longer than a stall may last.
+    if (fault.kind == route_delay) fault.route_delay = draw_log_uniform(10ms, 1s);
+    if (fault.kind == core_blackhole) {
+      scope.direction = draw_enumerator<FaultDirection>();
+      if (draw_chance(0.4)) scope.bucket_count = size_t{2} << random_.draw_index(2);
+      scope.bucket_index = random_.draw_index(scope.bucket_count);
+    }
+    plan_.disturbances.push_back(fault);
+  }
+
   RandomStream random_;
   SimulationPlan plan_;
   Scenario& scenario_ = plan_.scenario;
   size_t site_count_ = 0;
   size_t channel_count_ = 0;
   std::vector<Duration> starts_;
-  Duration last_fault_end_{};
 };
 
 }  // namespace
 
-SimulationPlan make_random_plan(uint64_t seed) { return PlanGenerator(seed).generate_plan(); }
+SimulationPlan make_random_plan(uint64_t seed, PlanFamily family) {
+  return family == PlanFamily::drains ? make_random_drain_plan(seed) : PlanGenerator(seed).generate_plan(family);
+}
+
+void set_run_end(SimulationPlan& plan) {
+  plan.recovery_deadline = find_last_fault_end(plan) + recovery_limit;
+  plan.scenario.duration = *plan.recovery_deadline + observation_duration;
+}
 
 }  // namespace stackbond::lab

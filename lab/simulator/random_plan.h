@@ -4,10 +4,16 @@
 
 namespace stackbond::lab {
 
-// Every site must carry traffic again this long after the last fault of a random plan has ended.
-inline constexpr Duration recovery_limit = 5s;
+// faults Overlapping faults and disturbances of servers, gateways, channels and the ledger, which all end.
+// core   Fewer of those, with faults of the routers and of their links.
+// drains Drains of gateways while routers follow late or never. No packet may be lost.
+STACKBOND_NAMED_ENUM(PlanFamily, faults, core, drains);
 
-// Returns a small group with overlapping faults. The result depends only on `seed`.
-SimulationPlan make_random_plan(uint64_t seed);
+// Returns a small group with a few sites.
+SimulationPlan make_random_plan(uint64_t seed, PlanFamily family = PlanFamily::faults);
+SimulationPlan make_random_drain_plan(uint64_t seed);
+
+// Sets the recovery deadline to 5 s after the last fault or dial, and lets the traffic continue for 2 s more.
+void set_run_end(SimulationPlan& plan);
 
 }  // namespace stackbond::lab

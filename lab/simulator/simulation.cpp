@@ -17,6 +17,8 @@ constexpr Duration monitor_interval = 500ms;
 constexpr Duration query_timeout = 50ms;
 constexpr Duration query_check_interval = 100us;
 constexpr size_t max_gateway_query_size = 2000;
+// In a larger run, the usage is read only at the end.
+constexpr size_t max_monitored_site_count = 100;
 // From a shard's commit until the core has followed it.
 constexpr Duration route_delay = 20ms;
 // The core's link, and the rounding of a listed outage to milliseconds.
@@ -45,6 +47,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   changes_.emplace(plan_, group_, origin_);
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
   monitor_servers();
+  if (run_plan_.sites.size() <= max_monitored_site_count) monitor_usage();
   rotation_.follow_announcements();
 }
 
@@ -102,9 +105,6 @@ void Simulation::follow_shards() {
     }
     record_shard_record(static_cast<ShardId>(shard_id), record, get_elapsed_time(), origin_.time_since_epoch(), *this);
   };
-  group_.core.observe_routes([this](ShardId shard_id, GatewayId gateway_id) {
-    record_event({get_elapsed_time(), 0, RouteObserved{shard_id, gateway_id}});
-  });
   LedgerModel& ledger = group_.infrastructure.ledger;
   for (const KeyValue& entry : ledger.read_prefix(shard_prefix)) follow_record(entry);
   ledger.add_observer(std::string(shard_prefix), [this, follow_record](const KeyValue& entry) {
@@ -134,17 +134,26 @@ Report Simulation::finish() {
   const DeploymentMeasurements measurements = read_server_statuses();
   faults_->record_faults(states_, *this);
 
-  Report report = make_report(run_plan_, checker_.finish(), measurements);
-  if (liveness_) {
-    for (const std::string& failure : liveness_->finish()) report["failures"].push_back(failure);
-  }
-  if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {
-    report["failures"].push_back(fmt::format("a rolling_restart has {} processes left at the end of the run", count));
-  }
+  const Findings findings = checker_.finish();
+  Report report = make_report(run_plan_, findings, measurements);
   report["simulation"] = {
       {"event_count", events_.get_event_count()},
       {"ledger_transaction_count", group_.infrastructure.ledger.get_transaction_count()},
       {"traffic_digest", fmt::format("{:016x}", group_.infrastructure.fabric.get_traffic_digest())}};
+  if (liveness_) {
+    for (const std::string& failure : liveness_->finish()) report["failures"].push_back(failure);
+  }
+  for (const Direction direction : both_directions) {
+    const Counters<TrafficCounter>& traffic = findings.traffic[direction];
+    const uint64_t count = traffic[TrafficCounter::offered_packets] - traffic[TrafficCounter::delivered_packets];
+    if (!plan_.is_lossless || count == 0) continue;
+    report["failures"].push_back(
+        fmt::format("{} {} packets are missing in a lossless plan", count, get_name(direction)));
+    report["simulation"]["unexpected_loss"] = count;
+  }
+  if (const size_t count = maintenance_->get_pending_restart_count(); count > 0) {
+    report["failures"].push_back(fmt::format("a rolling_restart has {} processes left at the end of the run", count));
+  }
   return report;
 }
 
@@ -162,14 +171,7 @@ std::optional<management::Response> Simulation::query_process(FabricHost host, s
 }
 
 void Simulation::write_packets(std::span<CorePacket> packets, const WriteOptions& /*options*/) {
-  for (CorePacket& packet : packets) {
-    packet.result = WriteResult::written;
-    if (packet.bundle_id == BundleId{}) {
-      group_.core.route_packet(packet.packet);
-    } else {
-      access_->receive_core_packet(packet);
-    }
-  }
+  for (const CorePacket& packet : packets) access_->receive_core_packet(packet);
 }
 
 void Simulation::record_event(const Event& event) {
@@ -187,6 +189,26 @@ void Simulation::monitor_servers() {
                          [this, &server, start_count = server.get_start_count()](const auto& response) {
                            if (!response || start_count != server.get_start_count()) return;
                            record_server_status(server.get_host().index, *response);
+                         });
+  }
+}
+
+// An answer counts if its gateway was the shard's holder from the query until the response.
+void Simulation::monitor_usage() {
+  events_.schedule_after(monitor_interval, [this] { monitor_usage(); });
+  std::map<ShardId, management::Request> requests;
+  for (size_t index = 0; index < run_plan_.sites.size(); ++index) {
+    const auto shard_id = static_cast<ShardId>(group_.read_bundle_record(index).gateway_id());
+    requests[shard_id].add_bundle_ids(to_underlying(get_bundle_id(index)));
+  }
+  for (const auto& [shard_id, request] : requests) {
+    const ledger::ShardRecord record = group_.read_shard_record(shard_id);
+    if (record.holder_id() == 0 || !group_.gateways.at(record.holder_id() - 1).is_running()) continue;
+    group_.query_process(get_gateway_host(record.holder_id() - 1), request,
+                         [this, id = shard_id, tenure = record.tenure()](const auto& response) {
+                           if (!response || group_.read_shard_record(id).tenure() != tenure) return;
+                           for (const auto& bundle : response->bundle_counters())
+                             record_usage(bundle, get_elapsed_time(), *this);
                          });
   }
 }

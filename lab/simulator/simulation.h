@@ -47,6 +47,7 @@ class Simulation final : private CorePort, private EventSink {
   void handle_group_change();
   void record_state();
   void monitor_servers();
+  void monitor_usage();
   void record_server_status(size_t server_index, const management::Response& response);
   void read_gateway_counters(size_t gateway_index);
   DeploymentMeasurements read_server_statuses();

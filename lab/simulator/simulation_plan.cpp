@@ -27,6 +27,14 @@ std::string describe_fault(const Scenario& scenario, const Fault& fault) {
   return text;
 }
 
+std::string describe_scope(const CoreScope& scope) {
+  std::string text = scope.router_index ? fmt::format("router={}", *scope.router_index) : "router=all";
+  if (scope.family) text += fmt::format(" family={}", get_name(*scope.family));
+  if (scope.direction != FaultDirection::both) text += fmt::format(" direction={}", get_name(scope.direction));
+  if (scope.bucket_count > 1) text += fmt::format(" bucket={}/{}", scope.bucket_index, scope.bucket_count);
+  return text;
+}
+
 std::string describe_arguments(const Disturbance& disturbance) {
   const std::string host = get_host_name(disturbance.host);
   switch (disturbance.kind) {
@@ -45,6 +53,16 @@ std::string describe_arguments(const Disturbance& disturbance) {
                          to_milliseconds(disturbance.ledger_degradation.max_delay),
                          disturbance.ledger_degradation.lost_response_probability,
                          disturbance.ledger_degradation.watch_restart_probability);
+    case DisturbanceKind::gateway_drain:
+      return get_host_name(disturbance.host);
+    case DisturbanceKind::route_delay:
+      return fmt::format("{} delay_ms={:.0f}", describe_scope(disturbance.core_scope),
+                         to_milliseconds(disturbance.route_delay));
+    case DisturbanceKind::router_failure:
+      return describe_scope(disturbance.core_scope);
+    case DisturbanceKind::core_link_failure:
+    case DisturbanceKind::core_blackhole:
+      return fmt::format("{} {}", host, describe_scope(disturbance.core_scope));
     case DisturbanceKind::replay:
       break;
   }
@@ -76,10 +94,11 @@ std::string describe_plan(const SimulationPlan& plan) {
   }
   std::string text = fmt::format(
       "servers={} workers={} gateways={} max_bundles={} max_channels={} publication={} direct_return={} "
-      "announced_crashes={}\n",
+      "announced_crashes={} routers={} session_timeout_ms={:.0f} ipv6={}\n",
       servers.count, servers.get_worker_count(), servers.gateway_count.value_or(min_default_gateway_count),
       servers.max_bundles, servers.max_channels.value_or(ServerOptions().max_channels), get_name(servers.publication),
-      servers.is_direct_return_enabled, plan.is_crash_announced);
+      servers.is_direct_return_enabled, plan.is_crash_announced, plan.router_count,
+      to_milliseconds(plan.session_timeout), scenario.traffic.has_ipv6);
   for (const SiteGroup& group : scenario.groups) {
     text += fmt::format("  {} sites with", group.count);
     for (const size_t index : group.profile_indexes) text += " " + scenario.profiles[index].name;

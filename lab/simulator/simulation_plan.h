@@ -10,6 +10,7 @@
 #include "lab/scenario/plan.h"
 #include "lab/simulator/fabric_model.h"
 #include "lab/simulator/ledger_model.h"
+#include "lab/simulator/route_table.h"
 #include "lab/simulator/virtual_thread.h"
 #include "server/server_options.h"
 
@@ -21,8 +22,30 @@ namespace stackbond::lab {
 // fabric_degradation The packets of `host` are delayed, reordered, lost and duplicated.
 // ledger_degradation The ledger is slow, loses responses and restarts watches.
 // replay             Earlier datagrams between sites and servers are sent again, some from another address.
+// gateway_drain      The operator drains the gateway `host`.
+// route_delay        The routers apply each change of their routes late, and catch up at the end.
+// router_failure     The routers are off.
+// core_link_failure  The links between the gateway `host` and the routers are down, which ends their BGP sessions.
+// core_blackhole     Those links drop packets, and the sessions stay up.
 STACKBOND_NAMED_ENUM(DisturbanceKind, process_kill, thread_pause, one_way_partition, fabric_degradation,
-                     ledger_degradation, replay);
+                     ledger_degradation, replay, gateway_drain, route_delay, router_failure, core_link_failure,
+                     core_blackhole);
+
+// The routers of a disturbance in the core, and the packets of a core_blackhole.
+struct CoreScope {
+  // Empty: all.
+  std::optional<size_t> router_index;
+  // Empty: both. It also applies to a route_delay.
+  std::optional<RouteFamily> family;
+  // As seen from the gateway.
+  FaultDirection direction = FaultDirection::both;
+  // The flows whose hash has this remainder, as on one member of a link aggregate.
+  size_t bucket_index = 0;
+  size_t bucket_count = 1;
+
+  [[nodiscard]] bool covers_router(size_t index) const { return router_index.value_or(index) == index; }
+  [[nodiscard]] bool covers_family(RouteFamily value) const { return family.value_or(value) == value; }
+};
 
 // A fault that only the simulator can apply.
 struct Disturbance {
@@ -37,6 +60,10 @@ struct Disturbance {
   std::optional<StepKind> trigger;
   Degradation degradation;
   LedgerDegradation ledger_degradation;
+  CoreScope core_scope;
+  Duration route_delay{};
+
+  [[nodiscard]] bool is_core_fault() const { return kind >= DisturbanceKind::route_delay; }
 };
 
 // rate_plan      The site gets `rate_kbps` in both directions.
@@ -57,16 +84,24 @@ struct SimulationPlan {
   Scenario scenario;
   std::vector<Disturbance> disturbances;
   std::vector<OperatorChange> changes;
+  size_t router_count = 1;
+  // A router withdraws a silent gateway's routes after this time. The default is that of BFD in the files of `init`.
+  Duration session_timeout = 200ms;
   // Each host draws a drift between the negative and the positive value.
   double max_clock_drift = 0;
   // A crashing host closes its TCP connections, as after SIGKILL. Otherwise it is silent, as after a power loss.
   bool is_crash_announced = false;
   // If set, every site must carry its interactive flow in both directions from this time on.
   std::optional<Duration> recovery_deadline;
+  // Every offered packet must be delivered.
+  bool is_lossless = false;
   // The parallel lanes of the EventQueue, over which the servers and the sites are distributed.
   size_t lane_count = 0;
   // More than one excludes a trace, a recovery deadline and an event observer.
   size_t thread_count = 1;
+  // If set, these replace the defaults of ServerOptions.
+  std::optional<Duration> idle_timeout;
+  std::optional<uint64_t> max_term_datagram_count;
   // Changes the options of each server before its first start.
   std::function<void(ServerOptions&)> configure_server;
 };

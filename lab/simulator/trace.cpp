@@ -58,6 +58,10 @@ struct EventTracer {
   void operator()(const PacketOffered& data) const {
     spdlog::trace("site-{} offered {} id={}", site_index, get_name(data.direction), data.packet.id);
   }
+  void operator()(const PacketRouted& data) const {
+    spdlog::trace("site-{} routed down id={} gateway_id={} has_arrived={}", site_index, data.packet_id,
+                  to_underlying(data.gateway), data.has_arrived);
+  }
   void operator()(const PacketNumbered& data) const {
     spdlog::trace("site-{} numbered up id={} sequence={}", site_index, data.packet_id, data.sequence);
   }

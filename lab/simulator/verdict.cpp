@@ -8,7 +8,8 @@ namespace {
 FailureClass classify_violation(ViolationKind kind) {
   using enum ViolationKind;
   if (kind == join_time || kind == resume_time || kind == silent_refusal) return FailureClass::time_limit;
-  return kind == uncounted_loss || kind == overcounted_loss ? FailureClass::counter : FailureClass::safety;
+  return kind == uncounted_loss || kind == overcounted_loss || kind >= unbilled_bytes ? FailureClass::counter
+                                                                                      : FailureClass::safety;
 }
 
 template <typename Kind, typename Visitor>
@@ -44,7 +45,9 @@ Verdict make_verdict(const Report& report) {
     const Report& count = report.at("violations").at(std::string(get_name(static_cast<ViolationKind>(index))));
     verdict.violations.values[index] = count.is_null() ? 0 : count.get<uint64_t>();
   }
-  verdict.failures[SimulationFailure::late_recovery] = report.at("failures").size();
+  verdict.failures[SimulationFailure::unexpected_loss] = report.at("simulation").value("unexpected_loss", 0U);
+  if (verdict.failures.get_total() == 0)
+    verdict.failures[SimulationFailure::late_recovery] = report.at("failures").size();
   verdict.longest_miss = std::chrono::duration_cast<Duration>(report.at("longest_miss_ms").get<double>() * 1ms);
   return verdict;
 }

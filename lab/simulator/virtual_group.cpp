@@ -37,7 +37,8 @@ std::vector<PoolBlock> write_pools(const ServerSettings& settings, LedgerModel& 
 VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
     : infrastructure(list_ledger_hosts(plan.scenario.servers.count), mix_bits(plan.scenario.seed), plan.lane_count,
                      plan.thread_count),
-      core(infrastructure.events, gateways, write_pools(plan.scenario.servers, infrastructure.ledger)),
+      core(plan, infrastructure, gateways, core_port),
+      blocks_(write_pools(plan.scenario.servers, infrastructure.ledger)),
       random_(infrastructure.seeds.draw_uint64()),
       group_key_(random_.generate_array<sizeof(Key)>()),
       identity_(KeyPair::from_private_key(random_.generate_array<sizeof(Key)>())),
@@ -48,7 +49,7 @@ VirtualGroup::VirtualGroup(const SimulationPlan& plan, CorePort& core_port)
   const ServerSettings& settings = plan.scenario.servers;
   infrastructure.streams.mtu = settings.fabric_mtu;
   for (size_t index = 0; index < get_gateway_count(settings); ++index) {
-    gateways.emplace_back(infrastructure, index, group_key_, core_port, plan.max_clock_drift).set_running(true);
+    gateways.emplace_back(infrastructure, index, group_key_, core, plan.max_clock_drift).set_running(true);
   }
   for (size_t index = 0; index < settings.count; ++index) {
     servers.emplace_back(infrastructure, index, make_server_options(plan, index), plan.max_clock_drift)
@@ -78,14 +79,15 @@ ServerOptions VirtualGroup::make_server_options(const SimulationPlan& plan, size
   if (index < settings.seed_bids.size()) options.seed_bid = SeedBid::parse(settings.seed_bids[index]).value();
   if (settings.max_channels) options.max_channels = static_cast<uint32_t>(*settings.max_channels);
   if (settings.max_buffer_mib) options.max_buffer_bytes = *settings.max_buffer_mib << 20;
+  if (plan.idle_timeout) options.idle_timeout = *plan.idle_timeout;
+  if (plan.max_term_datagram_count) options.max_term_datagram_count = *plan.max_term_datagram_count;
   if (plan.configure_server) plan.configure_server(options);
   return options;
 }
 
 void VirtualGroup::add_subscriber(size_t site_index, const Key& public_key) {
-  const std::vector<PoolBlock>& blocks = core.get_blocks();
-  const PoolBlock& block = blocks[site_index % blocks.size()];
-  const auto offset = static_cast<uint32_t>(first_address_offset + site_index / blocks.size());
+  const PoolBlock& block = blocks_[site_index % blocks_.size()];
+  const auto offset = static_cast<uint32_t>(first_address_offset + site_index / blocks_.size());
   ledger::BundleRecord record;
   record.set_name(fmt::format("site-{}", site_index));
   record.set_public_key(to_byte_string(public_key));
@@ -99,6 +101,12 @@ ledger::BundleRecord VirtualGroup::read_bundle_record(size_t site_index) const {
   ledger::BundleRecord record;
   STACKBOND_CHECK(
       record.ParseFromString(infrastructure.ledger.read_key(make_bundle_key(get_bundle_id(site_index))).value));
+  return record;
+}
+
+ledger::ShardRecord VirtualGroup::read_shard_record(ShardId shard_id) const {
+  ledger::ShardRecord record;
+  STACKBOND_CHECK(record.ParseFromString(infrastructure.ledger.read_key(make_shard_key(shard_id)).value));
   return record;
 }
 

@@ -4,10 +4,11 @@
 #include <functional>
 #include <map>
 
-#include "lab/simulator/core_routes.h"
+#include "lab/simulator/core_model.h"
 #include "lab/simulator/simulation_plan.h"
 #include "lab/simulator/virtual_process.h"
 #include "ledger/records.pb.h"
+#include "ledger/shard_layout.h"
 #include "wire/management.pb.h"
 #include "wire/secure_stream.h"
 
@@ -19,12 +20,13 @@ class VirtualGroup {
   // Receives nothing if the connection closed first. It is not called while the process is paused or has no power.
   using ResponseHandler = std::function<void(std::optional<management::Response>)>;
 
-  // Starts every process. Gateways write to `core_port`.
+  // Starts every process. `core_port` receives the subscribers' packets that reach the core.
   VirtualGroup(const SimulationPlan& plan, CorePort& core_port);
 
   // Binds the next address of the site's shard, as `stackbondctl add subscriber` does.
   void add_subscriber(size_t site_index, const Key& public_key);
   [[nodiscard]] ledger::BundleRecord read_bundle_record(size_t site_index) const;
+  [[nodiscard]] ledger::ShardRecord read_shard_record(ShardId shard_id) const;
   void write_bundle_record(size_t site_index, const ledger::BundleRecord& record);
   // Returns, for each server, the number of bundles that the ledger assigns to it.
   [[nodiscard]] std::vector<size_t> count_bundles() const;
@@ -40,7 +42,7 @@ class VirtualGroup {
   Infrastructure infrastructure;
   std::deque<VirtualServer> servers;
   std::deque<VirtualGateway> gateways;
-  CoreRoutes core;
+  CoreModel core;
 
  private:
   struct Query {
@@ -54,6 +56,8 @@ class VirtualGroup {
   void handle_query_data(StreamId stream_id, ByteView data);
   void finish_query(StreamId stream_id, std::optional<management::Response> response);
 
+  // One for each shard, in order.
+  std::vector<PoolBlock> blocks_;
   SeededRandom random_;
   GroupKeyring group_key_;
   KeyPair identity_;

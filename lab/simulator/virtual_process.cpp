@@ -176,11 +176,10 @@ void VirtualServer::receive_datagram(const DatagramPath& path, Bytes datagram) {
 }
 
 VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, const GroupKeyring& group_key,
-                               CorePort& core_port, double max_clock_drift)
+                               CoreUplink& uplink, double max_clock_drift)
     : VirtualProcess(infrastructure, get_gateway_host(index), 1, max_clock_drift),
       options_{static_cast<GatewayId>(index + 1), get_host_name(get_host()), group_key, get_trunk_address(index)},
-      fabric_(infrastructure.fabric),
-      core_port_(core_port),
+      uplink_(uplink),
       thread_(get_thread(0)),
       streams_(infrastructure.streams, get_host(), get_thread(0),
                {[this](StreamId stream_id, ByteView data, TimePoint now) {
@@ -194,7 +193,6 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
 }
 
 void VirtualGateway::send_core_packet(ByteView packet) {
-  if (fabric_.draw_loss(core_host, get_host(), {.size = packet.size()})) return;
   // The core port reserves ring space for probes.
   if (thread_.is_paused() && queued_count_ >= core_queue_length && !parse_path_probe(packet)) {
     IpAddress address = read_ip_destination(packet).value_or(IpAddress());
@@ -214,10 +212,9 @@ void VirtualGateway::write_packets(std::span<CorePacket> packets, const WriteOpt
   for (CorePacket& packet : packets) {
     if (thread_.get_local_time() >= options.deadline) {
       packet.result = WriteResult::unconfirmed;
-    } else if (fabric_.draw_loss(get_host(), core_host, {.size = packet.packet.size()})) {
-      packet.result = WriteResult::written;
     } else {
-      core_port_.write_packets({&packet, 1}, options);
+      packet.result = WriteResult::written;
+      uplink_.send_packet(get_host().index, options.path_index % get_router_count(), packet);
     }
   }
 }

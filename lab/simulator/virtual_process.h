@@ -7,6 +7,7 @@
 
 #include "gateway/gateway.h"
 #include "lab/simulator/modelled_store.h"
+#include "lab/simulator/route_table.h"
 #include "lab/simulator/stream_network.h"
 #include "server/control_plane.h"
 #include "server/worker.h"
@@ -46,6 +47,9 @@ class VirtualProcess {
   [[nodiscard]] VirtualThread& get_thread(size_t index) { return threads_.at(index); }
   [[nodiscard]] uint64_t get_start_count() const { return start_count_; }
 
+  // The ledger has the daemon's drain key.
+  bool is_drained = false;
+
  protected:
   virtual void start_components() = 0;
   virtual void destroy_components() = 0;
@@ -77,9 +81,6 @@ class VirtualServer final : public VirtualProcess {
   [[nodiscard]] bool is_shutting_down() const { return is_shutting_down_; }
   [[nodiscard]] bool is_draining() const { return is_drained || is_shutting_down_; }
 
-  // The ledger has the server's drain key.
-  bool is_drained = false;
-
  private:
   struct WorkerSlot {
     WorkerSlot(Infrastructure& infrastructure, FabricHost host, VirtualThread& worker_thread);
@@ -108,9 +109,19 @@ class VirtualServer final : public VirtualProcess {
   bool is_shutting_down_ = false;
 };
 
+// The routers, as a gateway's port sees them.
+class CoreUplink {
+ public:
+  virtual ~CoreUplink() = default;
+  [[nodiscard]] virtual uint32_t get_router_count() const = 0;
+  [[nodiscard]] virtual IpAddress get_link_address(size_t gateway_index, size_t router_index,
+                                                   RouteFamily family) const = 0;
+  virtual void send_packet(size_t gateway_index, size_t router_index, const CorePacket& packet) = 0;
+};
+
 class VirtualGateway final : public VirtualProcess, private CorePort {
  public:
-  VirtualGateway(Infrastructure& infrastructure, size_t index, const GroupKeyring& group_key, CorePort& core_port,
+  VirtualGateway(Infrastructure& infrastructure, size_t index, const GroupKeyring& group_key, CoreUplink& uplink,
                  double max_clock_drift);
 
   // The queue of a paused gateway overflows.
@@ -124,13 +135,16 @@ class VirtualGateway final : public VirtualProcess, private CorePort {
   void start_components() override;
   void destroy_components() override;
   void write_packets(std::span<CorePacket> packets, const WriteOptions& options) override;
+  [[nodiscard]] uint32_t get_router_count() const override { return uplink_.get_router_count(); }
+  [[nodiscard]] std::optional<IpAddress> find_link_address(uint32_t router_index, bool is_ipv4) const override {
+    return uplink_.get_link_address(get_host().index, router_index, is_ipv4 ? RouteFamily::ipv4 : RouteFamily::ipv6);
+  }
   void add_destination(const IpPrefix& prefix, BundleId bundle_id) override {
     destinations_[prefix.address] = bundle_id;
   }
 
   GatewayOptions options_;
-  FabricModel& fabric_;
-  CorePort& core_port_;
+  CoreUplink& uplink_;
   VirtualThread& thread_;
   StreamEndpoint streams_;
   std::unique_ptr<Gateway> gateway_;

@@ -133,8 +133,8 @@ void Site::start_agent() {
 
 void Site::stop_agent() {
   agent_.reset();
-  if (address_) set_tcp_online(false);
-  address_.reset();
+  if (addresses_) set_tcp_online(false);
+  addresses_.reset();
   set_connected(false);
   for (Channel& channel : channels_) {
     change_port(channel, ++channel.newest_port_generation);
@@ -154,7 +154,7 @@ void Site::set_tcp_online(bool is_online) {
 }
 
 bool Site::offer_planned_packet(Direction direction, uint8_t flow, size_t size) {
-  if (!address_) return false;
+  if (!addresses_) return false;
   if (direction == Direction::up) {
     offer_udp_packet(direction, flow, size);
     return true;
@@ -164,15 +164,17 @@ bool Site::offer_planned_packet(Direction direction, uint8_t flow, size_t size) 
 }
 
 void Site::offer_udp_packet(Direction direction, uint8_t flow, size_t size) {
-  if (!address_) return;
+  if (!addresses_) return;
   std::array<uint8_t, max_packet_size> buffer;
-  const MutableByteView packet = MutableByteView(buffer).first(size);
-  write_udp_packet({direction, *address_, flow, next_packet_ids_[direction]++}, packet);
+  const bool is_ipv6 = environment_.plan.scenario.traffic.has_ipv6 && (index_ + flow) % 2 == 1;
+  const auto packet = MutableByteView(buffer).first(is_ipv6 ? std::max(size, min_ipv6_packet_size) : size);
+  const UdpPacketFields fields{direction, addresses_->ipv4_address, flow, next_packet_ids_[direction]++};
+  is_ipv6 ? write_ipv6_udp_packet(fields, addresses_->get_ipv6_address(), packet) : write_udp_packet(fields, packet);
   offer_packet(direction, flow, packet);
 }
 
 void Site::offer_tcp_packet(Direction direction, Direction connection, MutableByteView packet) {
-  const bool is_offered = address_ && get_elapsed_time() < environment_.plan.scenario.duration;
+  const bool is_offered = addresses_ && get_elapsed_time() < environment_.plan.scenario.duration;
   if (!is_offered || !is_tcp_packet(packet) || packet.size() > max_packet_size) return;
   write_tcp_packet_id(next_packet_ids_[direction]++, packet);
   offer_packet(direction, first_tcp_flow + to_underlying(connection), packet);
@@ -301,8 +303,8 @@ void Site::restore_previous_port(ChannelIndex channel) {
 }
 
 void Site::handle_session_started(const SubscriberAddresses& addresses) {
-  if (!address_) set_tcp_online(true);
-  address_ = addresses.ipv4_address;
+  if (!addresses_) set_tcp_online(true);
+  addresses_ = addresses;
   set_connected(true);
   record_event(SessionStarted{addresses.ipv4_address, addresses.ipv6_prefix});
 }

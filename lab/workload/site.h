@@ -145,7 +145,7 @@ class Site final : public AgentListener {
   ChannelIndex last_send_channel_ = 0;
   OwnerObserved latest_owner_;
   // From the first accepted join until the site loses power. Traffic is offered only then.
-  std::optional<uint32_t> address_;
+  std::optional<SubscriberAddresses> addresses_;
 
   // The latest first.
   std::vector<PowerChange> power_changes_;

@@ -74,7 +74,7 @@ TEST_F(GatewayCheck, ExcusesAtACrashedStandbyOnlyWhatArrivedAfterTheCrash) {
   list_outage(7s);
   events_.push_back({10s, 0, GatewayFaulted{11s, GatewayId{2}, /*is_crash=*/1}});
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
-  events_.push_back({7s, 0, RouteObserved{shard, GatewayId{2}}});
+  for (uint32_t id = 0; id < 3; ++id) record_event(PacketRouted{id, GatewayId{2}, /*has_arrived=*/1});
   EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
   EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
 }
@@ -101,9 +101,32 @@ TEST_F(GatewayCheck, ExcusesNothingBeforeTheListedOutage) {
   EXPECT_EQ(check_events({.lost_count = 2, .failover_count = 1}), one_uncounted);
 }
 
-TEST_F(GatewayCheck, ExcusesNoShortInterruptionThatIsNotListed) {
-  fault_text_ = "[[faults]]\nkind = 'gateway_partition'\npeers = 'core'\nat_s = 10.19\nduration_s = 0.02\n";
+TEST_F(GatewayCheck, ExcusesAnUnlistedLinkFailureOnlyBelow50Milliseconds) {
+  const std::string fault = "[[faults]]\nkind = 'gateway_partition'\npeers = 'core'\nat_s = 10.19\nduration_s = ";
+  fault_text_ = fault + "0.049";
+  EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
+  EXPECT_EQ(check_events({.lost_count = 1}), one_uncounted);
+  events_.push_back({10230ms, 0, CoreLinkFailed{10250ms, GatewayId{1}}});
   EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+  events_.pop_back();
+  fault_text_ = fault + "0.05";
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+}
+
+TEST_F(GatewayCheck, ExcusesNoPacketThatPassedAPartlyFailedLink) {
+  events_.push_back({10s, 0, CoreLinkFailed{11s, GatewayId{1}}});
+  list_outage();
+  record_event(PacketRouted{1, GatewayId{1}, /*has_arrived=*/0});
+  EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
+  record_event(PacketRouted{1, GatewayId{1}, /*has_arrived=*/1});
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+}
+
+TEST_F(GatewayCheck, ExcusesAPacketWithoutARouteOnlyInAListedOutage) {
+  record_event(PacketRouted{1, GatewayId{}});
+  EXPECT_EQ(check_events({.lost_count = 2}), one_uncounted);
+  list_outage();
+  EXPECT_EQ(check_events({.lost_count = 2}), Violations{});
 }
 
 TEST_F(GatewayCheck, AllowsAnEarlySkipOnlyOfAPacketInFlightAtTheFault) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "lab/checker/checker.h"
 #include "tests/scenario/sample_scenario.h"
@@ -43,14 +44,30 @@ class HistoryTest : public testing::Test {
     record_event(PacketDelivered{Direction::down, make_packet(id), {}, sequence});
   }
 
-  // Checks the history with the given final counters, and returns the violations above 0.
+  // Only intact first deliveries count.
+  [[nodiscard]] uint64_t sum_received_bytes(Direction direction) const {
+    std::set<uint32_t> digests;
+    uint64_t byte_count = 0;
+    for (const Event& event : events_) {
+      if (const auto* offer = std::get_if<PacketOffered>(&event.data); offer && offer->direction == direction)
+        digests.insert(offer->packet.digest);
+      const auto* delivery = std::get_if<PacketDelivered>(&event.data);
+      if (delivery && delivery->direction == direction)
+        byte_count += digests.erase(delivery->packet.digest) * delivery->packet.size;
+    }
+    return byte_count;
+  }
+
+  // Checks the history with the given final counters, and returns the violations above 0. By default, the received
+  // bytes are billed.
   Violations check_events(CountersRead down = {}, CountersRead up = {}) {
     up.direction = Direction::up;
     const RunPlan plan = make_sample_plan(replacements_, fault_text_);
     Checker checker(plan);
     EventSink& sink = checker.add_sink();
     for (const Event& event : events_) sink.record_event(event);
-    for (const CountersRead& counters : {down, up}) {
+    for (CountersRead counters : {down, up}) {
+      if (counters.billed_bytes == 0) counters.billed_bytes = sum_received_bytes(counters.direction);
       if (has_counters_) sink.record_event({35s, 0, counters});
     }
     findings_ = checker.finish();

@@ -21,7 +21,7 @@ TEST_F(ReportTest, HasNullForWhatDoesNotApply) {
   deliver_downstream(0, 0);
   check_events({.delivered_count = 1});
   Report report = make_report(make_sample_plan(), findings_, {.cpu_seconds = 2});
-  EXPECT_EQ(report.at("violations").size(), 13);
+  EXPECT_EQ(report.at("violations").size(), 16);
   EXPECT_EQ(report.at("delivery_ratio").dump(), R"({"down":1.0,"up":null})");
   EXPECT_DOUBLE_EQ(report.at("gbit_per_cpu_second"), 400e-9);
   EXPECT_TRUE(report.at("orphan_stall_ms").at("max").is_null());

@@ -1,5 +1,6 @@
 # The test program links mutated copies of these files ahead of the libraries, whose originals it then does not use.
-set(mutated_files agent/agent_dial.cpp gateway/forwarding/forwarder_records.cpp gateway/shard/standby_role.cpp group/failure_detector.cpp
+set(mutated_files agent/agent_dial.cpp gateway/counters/fence_report.cpp
+  gateway/forwarding/forwarder_records.cpp gateway/shard/standby_role.cpp group/failure_detector.cpp
   multilink/reassembler.cpp server/handshaker.cpp server/owned_bundle.cpp server/bundle_lifecycle.cpp
   server/request_router.cpp server/session_admission.cpp wire/trunk_account.cpp)
 

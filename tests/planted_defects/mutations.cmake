@@ -63,4 +63,9 @@ mutate(server/handshaker.cpp "++refusals_[reason];" "if (is_planted(Defect::refu
 mutate(gateway/shard/standby_role.cpp "silence_start + standby::lease_duration"
   "@ + (is_planted(Defect::slow_takeover) ? 1200ms : 0ms) + (is_planted(Defect::very_slow_takeover) ? 2700ms : 0ms)")
 
+mutate(gateway/counters/fence_report.cpp "output.set_delivered_bytes(counts.delivered_bytes);"
+  "@ if (is_planted(Defect::half_of_bytes_billed)) output.set_delivered_bytes(output.delivered_bytes() / 2);
+   if (is_planted(Defect::bytes_billed_twice)) output.set_delivered_bytes(output.delivered_bytes() * 2);
+   if (is_planted(Defect::usage_reported_modulo)) output.set_delivered_bytes(output.delivered_bytes() % 7000);")
+
 file(WRITE ${OUTPUT} "#include \"tests/planted_defects/defect.h\"\n${text}")

@@ -65,6 +65,9 @@ constexpr std::array<DefectCase, enumerator_count<ViolationKind>> defect_cases{{
     {ViolationKind::join_time, Defect::slow_join_retry, drop_first_requests},
     {ViolationKind::resume_time, Defect::slow_failure_detection, crash_owner},
     {ViolationKind::silent_refusal, Defect::refusal_not_sent, fill_group},
+    {ViolationKind::unbilled_bytes, Defect::half_of_bytes_billed, add_loss},
+    {ViolationKind::overbilled_bytes, Defect::bytes_billed_twice, add_loss},
+    {ViolationKind::falling_usage, Defect::usage_reported_modulo, add_loss},
 }};
 
 TEST(PlantedDefectCases, CoverEveryViolationKind) {

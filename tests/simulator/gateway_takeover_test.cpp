@@ -413,11 +413,19 @@ TEST_F(UncountedLossTest, StandbyExitsWhileCutOff) {
   EXPECT_GE(finish_with_known_issue(simulation), 2s);
 }
 
+// Only the router has seen those packets, and every other one is counted.
 TEST_F(UncountedLossTest, CoreLinkFailsBetweenTwoProbes) {
   for (const Duration start : {2000ms, 3008ms, 4016ms})
     add_fault(plan, FaultKind::gateway_partition, start, 4ms).peers = PartitionPeers::core;
   Simulation simulation(plan);
-  finish_with_known_issue(simulation);
+  uint64_t dropped_count = 0;
+  simulation.set_event_observer([&](const Event& event) {
+    if (const auto* routed = std::get_if<PacketRouted>(&event.data)) dropped_count += routed->has_arrived == 0 ? 1 : 0;
+  });
+  const Report down = finish_and_expect_pass(simulation)["traffic"]["down"];
+  EXPECT_GT(dropped_count, 0);
+  EXPECT_EQ(down["offered_packets"], down["delivered_packets"].get<uint64_t>() + dropped_count);
+  EXPECT_EQ(down["lost_packets"], 0);
 }
 
 class OneWayPartitionTest : public testing::TestWithParam<std::tuple<PartitionPeers, FaultDirection>> {};

@@ -98,6 +98,7 @@ TEST_F(ShardTest, CountersOfABundleWithoutOwnerSurviveTheOnlyGateway) {
 TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedGateway) {
   plan.scenario.servers.gateway_count = 1;
   add_fault(plan, FaultKind::gateway_pause, 2s, 1s);
+  freeze_routes(plan, 2s, 1100ms);
   Simulation simulation(plan);
   const Report report = finish_and_expect_pass(simulation);
   const management::BundleCounters counters = read_first_site(simulation);
@@ -118,6 +119,7 @@ TEST_F(ShardTest, CountsWhatTheKernelDropsAtAPausedSuccessor) {
     while (read_first_shard(simulation).holder_id() == 1 && commit_time < 3s) simulation.run_until(commit_time += 50us);
   }
   add_fault(plan, FaultKind::gateway_pause, commit_time, 3s).gateway_index = 1;
+  freeze_routes(plan, commit_time, 3100ms);
   Simulation simulation(plan);
   finish_and_expect_pass(simulation);
   EXPECT_GT(count_dropped_packets(simulation), 100);

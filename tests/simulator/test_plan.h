@@ -80,6 +80,12 @@ inline void add_blackhole(SimulationPlan& plan, Duration start, Duration duratio
   }
 }
 
+// The routers apply no change of their routes in this interval.
+inline void freeze_routes(SimulationPlan& plan, Duration start, Duration duration) {
+  plan.disturbances.push_back(
+      {.kind = DisturbanceKind::route_delay, .start = start, .duration = duration, .route_delay = duration});
+}
+
 // Runs the simulation to its end and expects no violation and no failure.
 inline Report finish_and_expect_pass(Simulation& simulation) {
   Report report = simulation.finish();
