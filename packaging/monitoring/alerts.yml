@@ -89,6 +89,11 @@ groups:
         for: 1m
         annotations: *problem
 
+      - alert: StackbondCorePath
+        expr: max without (message) (stackbond_problem{code="core_path"})
+        for: 1m
+        annotations: *problem
+
       - alert: StackbondRadius
         expr: max without (message) (stackbond_problem{code="radius"})
         for: 5m

@@ -125,6 +125,13 @@ void add_gateway_metrics(const management::GatewayStatus& status, const ShardTot
   metrics.add_gauge("stackbond_gateway_trunks", "Connections from the servers' workers.", status.trunk_count());
   metrics.add_gauge("stackbond_gateway_bundles", "Bundles that an owner has claimed.", status.bundle_count());
   for (const management::ShardStatus& shard : status.shards()) add_shard_metrics(shard, totals, metrics);
+  for (const management::PathStatus& path : status.paths()) {
+    const MetricList::Labels labels{{"router", path.router()}, {"family", path.is_ipv6() ? "ipv6" : "ipv4"}};
+    metrics.add_counter("stackbond_gateway_probes_total", "Full-size path probes whose result is known.",
+                        path.sent_probes(), labels);
+    metrics.add_counter("stackbond_gateway_lost_probes_total", "Those that have not returned.", path.lost_probes(),
+                        labels);
+  }
   add_named_counters("gateway", status.counters(), metrics);
 }
 

@@ -166,8 +166,9 @@ Json list_gateway_outages(const GroupView& group, const ledger::BundleRecord& re
     rows.insert(rows.begin(),
                 Json{{"gateway", gateway != group.gateways.end() ? gateway->second.name() : fallback_name},
                      {"start", has_start ? Json(format_time(outage.start_unix_ms())) : Json()},
-                     {"end", format_time(outage.end_unix_ms())},
-                     {"duration_ms", has_start ? Json(outage.end_unix_ms() - outage.start_unix_ms()) : Json()}});
+                     {"end", outage.is_open() ? Json() : Json(format_time(outage.end_unix_ms()))},
+                     {"duration_ms",
+                      has_start && !outage.is_open() ? Json(outage.end_unix_ms() - outage.start_unix_ms()) : Json()}});
   }
   return rows;
 }
@@ -185,6 +186,8 @@ HolderQueryResult query_bundle(const Context& context, const GroupView& group, c
     json[key] = nullptr;
   json["channels"] = Json::array();
   json["gateway_outages"] = list_gateway_outages(group, subscriber.record);
+  const ledger::ShardRecord* const shard = group.find_shard(subscriber.record);
+  json["unobserved_ms"] = shard != nullptr ? shard->unobserved_ms() : 0;
   const HolderQueryResult holder_result = query_gateway(context, group, subscriber, report);
   query_servers(context, group, subscriber, report);
   json["diagnosis"] = diagnose_bundle(json);

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "ctl/cli/path_health.h"
 #include "ctl/cli/process_list.h"
 #include "ctl/cli/routing_health.h"
 #include "ledger/bundle_state.h"
@@ -258,6 +259,8 @@ Json assess_group(const GroupObservation& observation) {
   health["shards"] = assess_shards(observation, has_ready_server, problems);
   for (const RoutingProblem& problem : list_routing_problems(observation.servers, observation.gateways))
     problems.add_problem(ProblemCode::bgp_session, problem.subject, problem.message);
+  for (const RoutingProblem& problem : list_path_problems(observation.gateways))
+    problems.add_problem(ProblemCode::core_path, problem.subject, problem.message);
   assess_gateway_drops(observation, problems);
   for (const std::string& warning : observation.layout.pool_warnings) {
     problems.add_problem(ProblemCode::pool_without_gateway, "", warning);

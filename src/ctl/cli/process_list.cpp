@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "ctl/cli/path_health.h"
 #include "ctl/cli/routing_health.h"
 #include "gateway/gateway_counter.h"
 #include "wire/readiness.h"
@@ -74,10 +75,12 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
   Json shard_ids = Json::array();
   Json same_host_shard_ids = Json::array();
   Json cut_off_shard_ids = Json::array();
+  Json ipv4_only_shard_ids = Json::array();
   for (const management::ShardStatus& shard : status.shards()) {
     shard_ids.push_back(shard.shard_id());
     if (shard.is_standby_on_same_host()) same_host_shard_ids.push_back(shard.shard_id());
     if (shard.is_core_path_down()) cut_off_shard_ids.push_back(shard.shard_id());
+    if (shard.lacks_ipv6()) ipv4_only_shard_ids.push_back(shard.shard_id());
   }
   Json standby_shard_ids = Json::array();
   for (const auto& [shard_id, shard] : group.shards) {
@@ -94,6 +97,8 @@ Json describe_gateway(GatewayId id, const GroupView& group, const OptionalRespon
                                    {"standby_for", std::move(standby_shard_ids)},
                                    {"shards_with_standby_on_same_host", std::move(same_host_shard_ids)},
                                    {"shards_without_core_path", std::move(cut_off_shard_ids)},
+                                   {"shards_without_ipv6", std::move(ipv4_only_shard_ids)},
+                                   {"core_paths", describe_core_paths(status)},
                                    {"trunks", status.trunk_count()},
                                    {"reaches_servers", !status.lacks_trunks()},
                                    {"bundles", status.bundle_count()},

@@ -75,6 +75,10 @@ std::string format_bundle(const Json& bundle) {
     text += "\n  what the core sent to a failed gateway in these intervals is in no counter:\n" +
             format_table(bundle["gateway_outages"], {"gateway", "start", "end", "duration_ms"}, "  ");
   }
+  if (bundle["unobserved_ms"] > 0) {
+    text += fmt::format("  the shard's probes did not observe the core for {} ms in total\n",
+                        format_value(bundle["unobserved_ms"]));
+  }
   return text;
 }
 

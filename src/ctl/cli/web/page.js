@@ -175,7 +175,7 @@ function renderBundle(bundle, plots) {
   getElement("outage-card").hidden = bundle.gateway_outages.length === 0;
   updateTable("outages", bundle.gateway_outages, [
     textColumn("Gateway", "gateway"), textColumn("Start", "start"), textColumn("End", "end"),
-    numberColumn("Duration ms", "duration_ms")], outage => outage.end);
+    numberColumn("Duration ms", "duration_ms")], outage => outage.end ?? "open");
 }
 
 function renderHistory({times, step_s: stepS, channels}) {
