@@ -53,6 +53,10 @@ class UpgradeTest(ReleaseTest):
         if self.has_history:
             self.start_radius()
 
+    def add_ipv6_addresses(self) -> None:
+        for name, number in zip((*CORE_NAMES, self.group.router.name), (1, 2, 3, 254), strict=True):
+            self.group.hosts[name].run_script(f"ip address replace fd00::{number}/64 dev eth0 nodad")
+
     def test_upgrade_steps(self) -> None:
         commit, version = RELEASES[Path(os.environ["STACKBOND_FIXTURE_DIRECTORY"]).name]
         self.install_programs(commit)
@@ -68,6 +72,9 @@ class UpgradeTest(ReleaseTest):
             flow.wait_for_delivery()
 
         for block in read_upgrade_blocks(version):
+            if "stackbondctl init" in block:
+                self.add_ipv6_addresses()
+                self.add_plan_keys()
             names = re.findall(r"core-\d|router-\d", block.partition("\n")[0])
             if "restart stackbond-ledger" in block:
                 for name in names:
