@@ -106,6 +106,16 @@ TEST_F(InitTest, WritesThePlainIpPortUnlessGeneveIsNamed) {
   EXPECT_THAT(read_whole_file(directory_ / "routers/10.0.0.254/geneve.ip"), HasSubstr("remote 10.0.0.2 "));
 }
 
+TEST_F(InitTest, WritesTheTunPortWithoutBgp) {
+  const char* plan = R"(version = 1
+published_address = "192.0.2.1:4700"
+subscriber_prefixes = ["100.64.0.0/16"]
+hosts = [{ id = 1, name = "core-1", address = "127.0.0.2", roles = ["ledger", "server", "gateway"] }])";
+  write_group_files(read_group_plan(ConfigFile("plan.toml", plan)), directory_.get_path());
+  EXPECT_EQ(std::get<TunLinkConfig>(read_core_port("core-1").link).device, "sbcore0");
+  EXPECT_EQ(read_server("core-1").bird.socket_path, "");
+}
+
 TEST_F(InitTest, UsesAHostsOwnLinksAtBothEnds) {
   run_init("id = 2,",
            "id = 2, links = [{ address = '10.0.0.130', router_address = '10.0.0.131', ipv6_address = 'fd00::130', "

@@ -108,7 +108,7 @@ std::string format_ipv6_links(const HostPlan& host) {
     tables.push_back(fmt::format(R"({{ address = "{}", router_address = "{}" }})", link.host_ipv6_address->to_string(),
                                  link.router_ipv6_address->to_string()));
   }
-  return fmt::format("ipv6_links = [{}]\n", fmt::join(tables, ", "));
+  return tables.empty() ? "" : fmt::format("ipv6_links = [{}]\n", fmt::join(tables, ", "));
 }
 
 std::string format_core_port(const GroupPlan& plan, const HostPlan& host) {

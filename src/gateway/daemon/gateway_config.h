@@ -4,8 +4,8 @@
 #include "gateway/daemon/core_port_config.h"
 #include "gateway/gateway.h"
 #include "ledger/etcd/etcd_options.h"
+#include "monitoring/bird_monitor.h"
 #include "monitoring/monitoring_service.h"
-#include "net/bird_monitor.h"
 
 namespace stackbond {
 

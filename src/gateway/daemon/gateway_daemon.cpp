@@ -27,7 +27,7 @@ constexpr Duration min_withdrawal_stall = RouteAnnouncer::watchdog_timeout - pro
 constexpr Duration restart_delay = 300ms;
 constexpr Duration final_write_timeout = 2s;
 // The highest rank has the metric 1.
-constexpr uint32_t max_route_metric = 2 * max_takeover_number + 2;
+constexpr uint32_t max_route_metric = get_route_rank({{}, max_takeover_number}, /*is_preferred=*/true) + 1;
 
 static_assert(max_gateway_thread_count <= CorePortSet::max_thread_count);
 

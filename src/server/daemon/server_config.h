@@ -2,8 +2,8 @@
 
 #include "base/config_file.h"
 #include "ledger/etcd/etcd_options.h"
+#include "monitoring/bird_monitor.h"
 #include "monitoring/monitoring_service.h"
-#include "net/bird_monitor.h"
 #include "server/server_options.h"
 
 namespace stackbond {

@@ -1,4 +1,4 @@
-#include "net/bird_monitor.h"
+#include "monitoring/bird_monitor.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
