@@ -29,7 +29,8 @@ set_tests_properties(Faults.rtnl_wait_withdraws_routes PROPERTIES RUN_SERIAL ON)
 # and delete namespaces.
 set_tests_properties(Faults.drain_reorders_packets Faults.reboot_stalls_traffic PROPERTIES RUN_SERIAL ON)
 # These also run with FRR as the routers.
-foreach(name routers_loop_packets_in_handover slow_bfd_prolongs_takeover status_hides_router_sessions)
+foreach(name router_carrier_loss_acknowledges_lost_packets routers_loop_packets_in_handover
+    slow_bfd_prolongs_takeover status_hides_router_sessions)
   add_test(NAME Faults.${name}.frr COMMAND /usr/bin/python3 -B tests/faults/${name}.py --compare
     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   set_tests_properties(Faults.${name}.frr PROPERTIES LABELS faults PROCESSORS 3 PROCESSOR_AFFINITY ON

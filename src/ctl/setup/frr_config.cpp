@@ -75,6 +75,19 @@ std::string format_neighbor(const BgpPlan& bgp, const FrrPeer& peer) {
   return text;
 }
 
+// FRR keeps a kernel route whose link has no carrier, and installs no second route for a prefix in one table. The
+// kernel skips the dead route, and then searches table 253.
+std::string format_fallback_routes(const BgpPlan& bgp, size_t router_index) {
+  if (bgp.routers.size() == 1) return "";
+  const RouterPlan& next_router = bgp.routers[(router_index + 1) % bgp.routers.size()];
+  std::string text =
+      fmt::format("\n! For the time in which the uplink has no carrier.\nip route 0.0.0.0/0 {} table 253\n",
+                  next_router.address.to_string());
+  if (next_router.ipv6_address)
+    text += fmt::format("ipv6 route ::/0 {} table 253\n", next_router.ipv6_address->to_string());
+  return text;
+}
+
 std::string format_bfd_profile(const BgpPlan& bgp) {
   if (bgp.bfd_interval_ms == 0) return "";
   return fmt::format(R"(
@@ -93,7 +106,7 @@ exit
 
 std::string format_router_frr_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index) {
   const std::vector<FrrPeer> peers = list_frr_peers(plan, bgp, router_index);
-  std::string policies;
+  std::string policies = format_fallback_routes(bgp, router_index);
   std::string sessions;
   for (const FrrPeer& peer : peers) sessions += format_neighbor(bgp, peer);
   for (const AddressFamily& family : address_families) {

@@ -20,6 +20,12 @@ bfdd_options="-A 127.0.0.1"
 staticd_options="-A 127.0.0.1"
 )";
 
+// A drop-in for frr.service. Only IPv4 has this rule by default.
+inline constexpr const char* frr_service_drop_in = R"(# Written by `stackbondctl init`.
+[Service]
+ExecStartPre=-ip -6 rule add priority 32767 table 253
+)";
+
 std::string format_router_frr_config(const GroupPlan& plan, const BgpPlan& bgp, size_t router_index);
 
 }  // namespace stackbond
