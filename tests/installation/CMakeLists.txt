@@ -13,7 +13,7 @@ endfunction()
 
 stackbond_add_installation_tests(installation_test
   QuickStartTest AnycastGuideTest SiteRouterTest DnsGuideTest LedgerMemberTest LedgerRestoreTest)
-stackbond_add_installation_tests(gateway_test GatewayTrafficTest GatewayMaintenanceTest)
+stackbond_add_installation_tests(gateway_test GatewayTrafficTest FrrRouterTest GatewayMaintenanceTest)
 foreach(fault crashed_gateway crashed_host failed_router lost_core_links lost_link_to_one_router stopped_bird)
   stackbond_add_installation_tests(gateway_test GatewayFailureTest.test_${fault})
 endforeach()

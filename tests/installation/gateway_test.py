@@ -98,6 +98,20 @@ class GatewayTrafficTest(GatewayTest):
         self.assertNotIn("exceeded", send_ping(), address)
 
 
+class FrrRouterTest(GatewayTest):
+    def test_guide_with_frr(self) -> None:
+        self.run_blocks([*read_guide_blocks("deployment.md", "[1-3]"), read_guide_blocks("deployment.md", "4")[0],
+                         *read_guide_blocks("routing.md", "FRR"), *read_guide_blocks("deployment.md", "[56]")])
+        self.wait_for_placement(3)
+        for row in self.run_ctl("show gateways")["gateways"] + self.run_ctl("show servers")["servers"]:
+            self.assertEqual(row["routing"]["sessions"], [
+                {"router": address, "is_established": True, "bfd_interval_ms": 50}
+                for address in ROUTER_ADDRESSES.values()])
+        self.open_subscriber_streams(self.site, "farm")
+        self.run_ctl(f"drain {self.get_holder_name('farm')}-gateway")
+        self.expect_no_loss()
+
+
 class GatewayFailureTest(GatewayTest):
     """Each host has a link of its own to each router, so that it can lose the core and keep the private network."""
 
