@@ -30,7 +30,7 @@ class Gateway::Impl {
     context_.forwarder.set_claim_hook(
         [this](ShardId shard_id, BundleId bundle_id) { shards_.at(shard_id).prepare_claim(bundle_id); });
     context_.witnesses.set_count_handler([this](const witness::Counts& counts) {
-      if (shards_.contains(counts.shard_id)) shards_.at(counts.shard_id).handle_returned_counts(counts);
+      if (shards_.contains(counts.shard_id)) shards_.at(counts.shard_id).get_counters().merge_counts(counts);
     });
     if (options_.thread_index == 0) register_gateway(0);
   }
@@ -40,11 +40,7 @@ class Gateway::Impl {
     context_.forwarder.handle_core_packets(packets, next_bytes);
   }
 
-  void count_core_drops(const CoreDrops& drops) {
-    const std::optional<ShardId> shard_id = context_.forwarder.count_core_drops(drops);
-    if (shard_id)
-      shards_.at(*shard_id).count_dropped_packets(drops.bundle_id, drops.flood_count + drops.overflow_count);
-  }
+  void count_core_drops(const CoreDrops& drops) { context_.forwarder.count_core_drops(drops); }
 
   void set_core_lag(Duration lag) { context_.core_lag = lag; }
 
@@ -122,7 +118,7 @@ class Gateway::Impl {
     for (const auto& [shard_id, shard] : shards_) {
       if (!shard.has_current_fence()) continue;
       for (const FencedBundle& bundle : shard.get_fence().get_bundles()) {
-        if (bundle.account.is_empty()) continue;
+        if (bundle.counters.get_account().is_empty()) continue;
         *accounts[{shard_id, to_underlying(bundle.id) / account_chunk_size}].add_accounts() = export_account(bundle);
       }
     }
@@ -211,9 +207,7 @@ class Gateway::Impl {
       if constexpr (requires { record.shard_id; }) {
         const auto entry = shards_.find(record.shard_id);
         if (entry == shards_.end() || standby_streams_.contains(stream_id)) return;
-        if constexpr (std::is_same_v<Record, standby::LossReport>) {
-          is_accepted = entry->second.handle_loss_report(stream, record);
-        } else if constexpr (std::is_same_v<Record, standby::PositionReport>) {
+        if constexpr (std::is_same_v<Record, standby::PositionReport>) {
           is_accepted = entry->second.handle_position_report(stream, record);
         } else {
           is_accepted = standby_streams_.emplace(stream_id, &entry->second).second;

@@ -38,17 +38,21 @@ void extend_records(const Shard& shard, const management::RecordRequest& request
 void extend_counters(Shard& shard, TimePoint now, GatewayQuery& query) {
   auto& rows = *query.response.mutable_bundle_counters();
   const int first_index = rows.size();
+  const AccountReader reader = shard.get_counters().make_reader();
+  AccountStore& store = shard.get_counters().get_store();
   for (const uint32_t id : query.request->bundle_ids())
-    add_bundle_counters(shard.get_fence(), BundleId{id}, now, query.response);
+    add_bundle_counters(shard.get_fence(), reader, BundleId{id}, now, query.response);
   for (int index = first_index; index < rows.size(); ++index) {
-    rows[index].set_is_checkpoint_unknown(!shard.get_accounts().is_merged());
+    rows[index].set_is_checkpoint_unknown(!store.is_merged());
+    rows[index].set_shard_unattributed_packets(store.get_unattributed_count());
     if (query.request->saves_usage() && rows[index].has_saved_usage())
-      shard.get_accounts().request_write(BundleId{rows[index].bundle_id()});
+      store.request_write(BundleId{rows[index].bundle_id()});
   }
 }
 
 // The indexes run through the served shards in turn, and a page ends with its shard.
-void extend_scan(ShardId shard_id, const EpochFence& fence, TimePoint now, GatewayQuery& query) {
+void extend_scan(Shard& shard, TimePoint now, GatewayQuery& query) {
+  const EpochFence& fence = shard.get_fence();
   management::BundleScan& scan = *query.response.mutable_scan();
   const auto bundle_count = static_cast<uint32_t>(fence.get_bundle_count());
   if (!query.scanned_bundle_count || bundle_count == 0) return;
@@ -58,8 +62,8 @@ void extend_scan(ShardId shard_id, const EpochFence& fence, TimePoint now, Gatew
     scan.set_next_index(first_index);
   } else if (request.start_index() - first_index < bundle_count) {
     request.set_start_index(request.start_index() - first_index);
-    scan.set_shard_id(to_underlying(shard_id));
-    scan_fence_bundles(fence, request, now, scan);
+    scan.set_shard_id(to_underlying(fence.get_shard_id()));
+    scan_fence_bundles(fence, shard.get_counters().make_reader(), request, now, scan);
     if (scan.next_index() != 0) scan.set_next_index(first_index + scan.next_index());
   }
   if (scan.next_index() != 0) query.scanned_bundle_count.reset();
@@ -104,7 +108,7 @@ void extend_query_response(ShardContext& context, std::map<ShardId, Shard>& shar
     for (const management::Fence& entry : request.fences())
       fence.apply_fence(BundleId{entry.bundle_id()}, Epoch{entry.epoch()}, {entry.ipv4_address(), entry.ipv6_prefix()});
     extend_counters(shard, context.now, query);
-    if (request.has_scan()) extend_scan(shard_id, fence, context.now, query);
+    if (request.has_scan()) extend_scan(shard, context.now, query);
   }
   if (request.has_capture()) extend_capture(context.capture, query);
 }

@@ -20,7 +20,9 @@ void AgentLink::start_term(const TermParameters& parameters, TimePoint now) {
   Connection::start_term(parameters, now);
   path_manager_.start_term();
   rate_plan_expiry_time_ = no_deadline;
-  report_.settled_before_term = report_.delivered_count + report_.passed_count + report_.gap_timeout_count;
+  report_.settled_before_term = report_.count_settled_packets();
+  has_unsent_totals_ = totals_ != SiteTotals();
+  if (has_unsent_totals_) get_attachments().set_site_totals(totals_, now);
   retained_ = get_sender().get_source().get_buffer().get_range();
   settings_version_ = 0;
   change_settings(now);
@@ -120,7 +122,11 @@ void AgentLink::apply_acknowledgement(const AcknowledgementFrame& acknowledgemen
     const SequenceRange range{report_.acknowledged_below, std::min(sequence, limit)};
     if (range.end <= range.begin) return;
     report_.acknowledged_below = range.end;
-    buffer.release_below(range.end);
+    const size_t released_bytes = buffer.release_below(range.end);
+    if (is_delivered) {
+      totals_.acknowledged_count += range.size();
+      totals_.acknowledged_bytes += released_bytes;
+    }
     get_listener().handle_packets_acknowledged(range, is_delivered);
   };
   for (const SequenceRange& range : acknowledgement.undelivered) {
@@ -156,6 +162,8 @@ void AgentLink::write_state_items(uint8_t items, ByteWriter& writer) {
 }
 
 void AgentLink::mark_changed_state(TimePoint now) {
+  if (has_unsent_totals_ && settings_state_ == SettingsState::confirmed && send_attachment(now))
+    has_unsent_totals_ = false;
   if (make_report() != announced_report_) get_state_timers().mark_changed(StateItem::report, now);
   Connection::mark_changed_state(now);
 }
@@ -168,6 +176,7 @@ SiteReport AgentLink::make_report() const {
 
 void AgentLink::deliver_packet(SequenceNumber sequence, ByteView packet) {
   ++report_.delivered_count;
+  totals_.delivered_bytes += packet.size();
   Connection::deliver_packet(sequence, packet);
 }
 

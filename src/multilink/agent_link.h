@@ -73,6 +73,8 @@ class AgentLink final : public Connection {
   // All counters but queue_dropped_count.
   SiteReport report_;
   SiteReport announced_report_;
+  SiteTotals totals_;
+  bool has_unsent_totals_ = false;
   uint64_t settings_version_ = 0;
   TimePoint settings_change_time_;
   // The rate limit of the previous term applies until the owner's attachment arrives, or until this time.

@@ -25,8 +25,14 @@ class AttachmentExchange {
     change_time_ = now;
   }
 
+  // At an agent, for the current term.
+  void set_site_totals(const SiteTotals& totals, TimePoint now) {
+    site_totals_ = totals;
+    change_time_ = now;
+  }
+
   [[nodiscard]] bool is_confirmed() const { return change_time_ == no_deadline; }
-  [[nodiscard]] AttachmentFrame make_frame() const { return {own_version_, own_value_}; }
+  [[nodiscard]] AttachmentFrame make_frame() const { return {own_version_, own_value_, site_totals_}; }
   // The frame that was sent at `send_time` has arrived.
   void confirm_frame(TimePoint send_time) {
     if (send_time >= change_time_) change_time_ = no_deadline;
@@ -44,6 +50,7 @@ class AttachmentExchange {
  private:
   Bytes own_value_;
   Bytes peer_value_;
+  std::optional<SiteTotals> site_totals_;
   uint64_t own_version_ = 0;
   uint64_t peer_version_ = 0;
   // Since when the peer lacks own_value_, or no_deadline.

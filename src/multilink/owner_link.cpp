@@ -67,6 +67,7 @@ void OwnerLink::apply_role_frames(const Frames& frames, TimePoint now) {
   if (frames.settings) apply_settings(*frames.settings, now);
   if (frames.usage) apply_usage(*frames.usage);
   if (frames.report) apply_report(*frames.report, now);
+  if (frames.attachment && frames.attachment->site_totals) site_totals_ = *frames.attachment->site_totals;
 }
 
 void OwnerLink::apply_settings(const SettingsFrame& settings, TimePoint now) {

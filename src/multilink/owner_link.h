@@ -60,6 +60,7 @@ class OwnerLink final : public Connection {
   void acknowledge_packets(SequenceNumber settled_below, std::span<const SequenceRange> undelivered, TimePoint now);
   // The agent's latest report. It becomes exact within a second after traffic stops.
   [[nodiscard]] const std::optional<SiteReport>& get_site_report() const { return site_report_; }
+  [[nodiscard]] const SiteTotals& get_site_totals() const { return site_totals_; }
   // Returns whether the site has occupied more than its guaranteed memory for seconds, with data that cannot be
   // delivered. A new term frees it, and the agent then sends again what it still has.
   [[nodiscard]] bool has_expired_data() const { return has_expired_data_; }
@@ -120,6 +121,7 @@ class OwnerLink final : public Connection {
   // What the agent has been told.
   HintsFrame hints_;
   CountMark count_mark_;
+  SiteTotals site_totals_;
   SequenceNumber write_bound_ = UINT64_MAX;
   TimePoint write_bound_deadline_ = distant_past;
 };

@@ -196,9 +196,14 @@ void SendBuffer::advance_peer(SequenceNumber sequence) {
   if (!retains_packets_) entries_.discard_front(sequence - std::exchange(begin_, sequence));
 }
 
-void SendBuffer::release_below(SequenceNumber sequence) {
+size_t SendBuffer::release_below(SequenceNumber sequence) {
   advance_peer(sequence);
-  for (; begin_ < sequence; ++begin_) account_.release_packet(entries_.pop_front());
+  size_t released_bytes = 0;
+  for (; begin_ < sequence; ++begin_) {
+    released_bytes += entries_[0].size;
+    account_.release_packet(entries_.pop_front());
+  }
+  return released_bytes;
 }
 
 void SendBuffer::restart() {

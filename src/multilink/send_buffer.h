@@ -135,8 +135,8 @@ class SendBuffer {
   void repair_piece(const Piece& piece, RepairCause cause);
   // The peer has delivered or skipped every packet below `sequence`.
   void advance_peer(SequenceNumber sequence);
-  // Requires sequence <= get_range().end.
-  void release_below(SequenceNumber sequence);
+  // Requires sequence <= get_range().end. Returns the bytes of the packets that it has freed.
+  size_t release_below(SequenceNumber sequence);
   // Makes every retained packet pending, for a new term.
   void restart();
   void trim() { entries_.trim(); }

@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
+#include "ledger/account_record.h"
 #include "ledger/keys.h"
 #include "provisioning/address_pools.h"
 #include "provisioning/subscriber_change.h"
@@ -98,10 +99,11 @@ std::optional<UsageMap> read_lost_shard_usage(LedgerClient& client, ShardId shar
     const auto chunk = parse_ledger_record<ledger::AccountChunk>(entry);
     for (const ledger::Account& account : chunk.accounts()) {
       UsageTotals& usage = totals[BundleId{account.bundle_id()}];
-      usage.set_down_bytes(account.closed_down().delivered_bytes() + account.sent_bytes());
-      usage.set_up_bytes(account.closed_up().delivered_bytes());
-      usage.set_down_packets(account.closed_down().delivered() + account.site_delivered_count());
-      usage.set_up_packets(account.closed_up().delivered());
+      const AccountUsage stored = read_account(account).compute_totals().get_usage();
+      usage.set_down_bytes(stored.down_bytes);
+      usage.set_up_bytes(stored.up_bytes);
+      usage.set_down_packets(stored.down_packets);
+      usage.set_up_packets(stored.up_packets);
     }
   }
   return totals;

@@ -76,17 +76,11 @@ void AccountTracker::store_accounts(GroupKnowledge knowledge) const {
   EtcdStore store(ledger_options_);
   LedgerClient client(store, ledger_timeout_);
   std::vector<Transaction> transactions;
-  bool has_restarted = false;
   for (const KeyValue& entry : client.read_keys(keys)) {
-    // The final write of a gateway leaves first_tenure unchanged.
-    has_restarted |=
-        parse_ledger_record<ledger::AccountChunk>(entry).first_tenure() !=
-        parse_ledger_record<ledger::AccountChunk>({entry.key, get_restored_value(entry.key)}).first_tenure();
     if (entry.value == get_restored_value(entry.key))
       transactions.push_back(make_replacement(entry, merged_accounts.at(entry.key)));
   }
   client.commit_transactions(transactions);
-  if (has_restarted) throw std::runtime_error("it had restarted before they were stored");
 }
 
 }  // namespace stackbond

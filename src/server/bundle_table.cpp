@@ -9,6 +9,9 @@ namespace {
 
 // By then the orphans have resumed and the router has withdrawn the server, so one probe moves a channel.
 constexpr Duration ingress_check_delay = 900ms;
+// Covers the replacement of a holder and its standby, even behind a pause of this worker.
+constexpr Duration final_account_retention_time = 30s;
+constexpr size_t max_final_account_count = size_t{1} << 16;
 constexpr size_t record_prefetch_distance = 4;
 // One or two milliseconds of work, after which the worker reads its sockets again.
 constexpr size_t max_polled_bundle_count = 256;
@@ -55,7 +58,7 @@ void BundleTable::install_bundle(const InstallBundle& installation, TimePoint no
   std::unique_ptr<OwnedBundle>& bundle = slots_[entry->second].bundle;
   if (bundle) {
     bundle->end_session(installation.session_id);
-    bundle->send_final_checkpoint();
+    report_final_account(bundle->finish_account());
     bundle->release_slots();
   }
   bundle = std::make_unique<OwnedBundle>(installation, bundle.get(), environment_, trunk, now);
@@ -66,9 +69,16 @@ void BundleTable::remove_bundle(BundleId bundle_id) {
   const std::optional<SlotIndex> index = find_slot(bundle_id);
   if (!index) return;
   slot_indexes_.erase(bundle_id);
-  slots_[*index].bundle->send_final_checkpoint();
+  report_final_account(slots_[*index].bundle->finish_account());
   slots_[*index].bundle.reset();
   free_slots_.push_back(*index);
+}
+
+void BundleTable::report_final_account(trunk::FinalAccount record) {
+  if (record.account.empty()) return;
+  if (TrunkClient& trunk = trunks_.get_client(record.shard_id); trunk.is_connected()) trunk.send_record(record);
+  if (final_accounts_.size() == max_final_account_count) final_accounts_.pop_front();
+  final_accounts_.push_back({std::move(record)});
 }
 
 [[gnu::always_inline]] inline std::optional<BundleTable::SlotIndex> BundleTable::find_slot(BundleId bundle_id) const {
@@ -79,6 +89,14 @@ void BundleTable::remove_bundle(BundleId bundle_id) {
 OwnedBundle* BundleTable::find_bundle(BundleId bundle_id) const {
   const std::optional<SlotIndex> index = find_slot(bundle_id);
   return index ? slots_[*index].bundle.get() : nullptr;
+}
+
+std::vector<BundleId> BundleTable::list_silent_bundles(TimePoint now, Duration duration) const {
+  std::vector<BundleId> bundle_ids;
+  for (const Slot& slot : slots_) {
+    if (slot.bundle && slot.bundle->is_silent(now, duration)) bundle_ids.push_back(slot.bundle->get_id());
+  }
+  return bundle_ids;
 }
 
 void BundleTable::request_poll(BundleId bundle_id) {
@@ -110,6 +128,10 @@ void BundleTable::poll_due_bundles(TimePoint now) {
 }
 
 TimePoint BundleTable::poll(TimePoint now) {
+  for (auto entry = final_accounts_.rbegin(); entry != final_accounts_.rend() && entry->expiry_time == no_deadline;
+       ++entry)
+    entry->expiry_time = now + final_account_retention_time;
+  while (!final_accounts_.empty() && final_accounts_.front().expiry_time <= now) final_accounts_.pop_front();
   if (now >= ingress_check_time_) check_ingress_servers();
   deadlines_.remove_expired(now, [this](size_t index) { request_poll(static_cast<SlotIndex>(index)); });
   poll_due_bundles(now);
@@ -121,6 +143,9 @@ std::vector<ShardId> BundleTable::get_reachable_shards() const { return trunks_.
 TrunkSet::Callbacks BundleTable::make_trunk_callbacks() {
   return {.handle_connected =
               [this](ShardId shard_id) {
+                for (const auto& [record, expiry_time] : final_accounts_) {
+                  if (record.shard_id == shard_id) trunks_.get_client(shard_id).send_record(record);
+                }
                 for (OwnedBundle* bundle : list_bundles(shard_id)) bundle->send_claim();
               },
           .handle_disconnected =

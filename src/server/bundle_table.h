@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -27,6 +28,7 @@ class BundleTable {
   void install_bundle(const InstallBundle& installation, TimePoint now);
   void remove_bundle(BundleId bundle_id);
   [[nodiscard]] OwnedBundle* find_bundle(BundleId bundle_id) const;
+  [[nodiscard]] std::vector<BundleId> list_silent_bundles(TimePoint now, Duration duration) const;
   // Makes the next poll() poll the bundle. Call it after changing the result of find_bundle().
   void request_poll(BundleId bundle_id);
 
@@ -54,7 +56,14 @@ class BundleTable {
   template <typename Record>
   using RecordBatch = std::vector<std::pair<SlotIndex, Record>>;
 
+  struct FinalAccount {
+    trunk::FinalAccount record;
+    // The next poll() sets it.
+    TimePoint expiry_time = no_deadline;
+  };
+
   TrunkSet::Callbacks make_trunk_callbacks();
+  void report_final_account(trunk::FinalAccount record);
   // Returns the bundles of `shard_id`, or all, in identifier order.
   std::vector<OwnedBundle*> list_bundles(std::optional<ShardId> shard_id);
   [[nodiscard]] std::optional<SlotIndex> find_slot(BundleId bundle_id) const;
@@ -80,6 +89,8 @@ class BundleTable {
   std::vector<SlotIndex> due_slots_;
   DeadlineTable deadlines_;
   std::tuple<RecordBatch<trunk::DownstreamPacket>, RecordBatch<trunk::Confirmation>> record_batches_;
+  // Of the removed bundles, oldest first. Each new attachment gets them again, because a holder may fail with them.
+  std::deque<FinalAccount> final_accounts_;
   // The arrival time of the trunk data being handled.
   TimePoint receive_time_;
   TimePoint ingress_check_time_ = no_deadline;

@@ -13,12 +13,14 @@ constexpr Duration idle_event_interval = 2s;
 // Longer than a takeover, and short enough to reach a geostationary site within the resume limit.
 constexpr Duration confirmation_timeout = timing::resume_limit / 2;
 
-// Each step of the position adds to one count, so the result is constant within a session.
-CountMark make_count_mark(const BundleAccount::State& account) {
-  const PacketCounts& counts = account.closed_up;
-  return CountMark::from_totals(
-      counts.delivered + counts.undelivered.get_total() + counts.queue_dropped - account.position,
-      account.gateway_counts[GatewayEvent::failover]);
+// The account's latest session is that of the term.
+CountMark make_count_mark(const Account& account) {
+  const AccountTotals totals = account.compute_totals();
+  const SessionSummary session = account.summarize_last_session();
+  const uint64_t session_count =
+      std::max(session.position, session.up_delivered.get_total() + session.up_undelivered_count) +
+      session.report.value_or(SiteReport()).queue_dropped_count;
+  return CountMark::from_totals(totals.up.count_packets() - session_count, totals.failover_count);
 }
 
 }  // namespace
@@ -37,9 +39,10 @@ OwnedBundle::OwnedBundle(const InstallBundle& installation, const OwnedBundle* p
     preload_budget_ =
         predecessor->link_ ? predecessor->link_->get_final_preload_budget() : predecessor->preload_budget_;
     rate_plan_ = predecessor->rate_plan_;
+    if (predecessor->installation_.shard_id == installation.shard_id) account_ = predecessor->account_;
     if (predecessor->installation_.session_id != installation.session_id) {
       upstream_policer_.start_session();
-      inherit_account(*predecessor);
+      inherit_position(*predecessor);
     }
   } else if (installation.is_stall_move) {
     // A site can cause such a move, so it gets no more credit than the longest stall needs.
@@ -48,18 +51,14 @@ OwnedBundle::OwnedBundle(const InstallBundle& installation, const OwnedBundle* p
   }
 }
 
-// If the gateway has failed, only this copy has the end of the previous session. With consecutive epochs no other owner
-// has served either session, so the new one starts at position 0.
-void OwnedBundle::inherit_account(const OwnedBundle& predecessor) {
-  if (!predecessor.account_ || to_underlying(predecessor.get_epoch()) + 1 != to_underlying(get_epoch()) ||
+// With consecutive epochs no other owner has served the new session, so it starts at position 0 even if the gateway
+// has failed.
+void OwnedBundle::inherit_position(const OwnedBundle& predecessor) {
+  if (!predecessor.position_ || to_underlying(predecessor.get_epoch()) + 1 != to_underlying(get_epoch()) ||
       predecessor.installation_.shard_id != installation_.shard_id) {
     return;
   }
-  account_ = predecessor.account_;
-  account_->record_unconfirmed_returns(predecessor.returned_enqueue_times_.size());
-  if (const auto position = account_->get_position(); predecessor.link_ && position && predecessor.forwarded_below_)
-    account_->record_undelivered({*position, *predecessor.forwarded_below_}, LossReason::unconfirmed);
-  account_->start_session(installation_.session_id);
+  position_.emplace().start_session(installation_.session_id);
 }
 
 void OwnedBundle::set_rate_plan(RatePlan plan, TimePoint now) {
@@ -78,7 +77,7 @@ void OwnedBundle::send_claim() {
   term_ = {get_epoch(), claim_count_++};
   write_bound_ = {};
   trunk_.send_record(trunk::Claim{get_id(), term_, installation_.incarnation, installation_.session_id,
-                                  installation_.addresses, account_, installation_.shard_id});
+                                  installation_.addresses, position_, installation_.shard_id, account_.encode_bytes()});
 }
 
 void OwnedBundle::end_session(SessionId next_session_id) {
@@ -91,18 +90,36 @@ void OwnedBundle::end_session(SessionId next_session_id) {
   if (range.begin < range.end) skip_packets(range, LossReason::unconfirmed);
 }
 
-void OwnedBundle::handle_trunk_disconnected() {
-  // If the gateway has failed, its successor learns from this copy that the returned packets are gone.
-  if (const size_t count = std::exchange(returned_enqueue_times_, {}).size())
-    account_->record_unconfirmed_returns(count);
-  if (!link_) return;
-  account_->apply_checkpoint(link_->get_queue_dropped_count(), sent_bytes_, link_->get_site_report());
+trunk::FinalAccount OwnedBundle::finish_account() {
+  if (link_) finish_counts();
+  return {installation_.shard_id, get_id(), account_.encode_bytes()};
+}
+
+void OwnedBundle::update_counts() {
+  OwnerCounts& counts = term_row_.owner;
+  counts.queue_dropped_count = link_->get_queue_dropped_count();
+  counts.earlier_totals = site_limiter_.limit_totals(link_->get_site_totals());
+  const std::optional<SiteReport>& report = link_->get_site_report();
+  if (!report) return;
+  counts.report = site_limiter_.limit_report(*report, sent_count_);
+  position_->release_ranges(report->acknowledged_below);
+}
+
+void OwnedBundle::finish_counts() {
+  update_counts();
   if (held_records_ && held_records_->release_count == trunk_.get_release_count()) {
     forwarded_below_ = held_records_->first_sequence;
   }
-  if (const auto position = account_->get_position(); position && forwarded_below_) {
-    account_->record_undelivered({*position, *forwarded_below_}, LossReason::unconfirmed);
-  }
+  term_row_.owner.forwarded_position = position_->get_position() ? forwarded_below_.value_or(0) : 0;
+  term_row_.owner.is_final = true;
+  account_.merge_term(generation_, term_row_);
+}
+
+void OwnedBundle::handle_trunk_disconnected() {
+  returned_enqueue_times_.clear();
+  if (!link_) return;
+  finish_counts();
+  if (position_->get_position() && forwarded_below_) position_->record_unanswered(*forwarded_below_);
   // The next term announces itself on these channels, because a site that only receives would not ask for it.
   installation_.handover = export_handover();
   preload_budget_ = link_->get_final_preload_budget();
@@ -114,16 +131,21 @@ void OwnedBundle::handle_trunk_disconnected() {
 }
 
 void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint now) {
-  if (record.term != term_) return;
-  if (link_) return account_->merge_earlier_bytes(record.account);
+  if (record.term != term_ || link_) return;
   // No gateway has written a packet of a session before its first term.
-  if (std::exchange(installation_.is_new_session, false) && !record.account.get_position()) report_write_bound(0);
-  account_ = record.account;
-  forwarded_below_ = account_->get_position();
+  if (std::exchange(installation_.is_new_session, false) && !record.position.get_position()) report_write_bound(0);
+  position_ = record.position;
+  generation_ = Generation{record.generation};
+  term_row_ = {term_, position_->get_session_id()};
+  account_.merge_account(Account::decode_bytes(record.account).value_or(Account()));
+  account_.merge_term(generation_, term_row_);
+  site_limiter_ = SiteLimiter(account_, generation_);
+  forwarded_below_ = position_->get_position();
   held_records_.reset();
   last_checkpoint_ = {};
   term_start_time_ = now;
-  sent_bytes_ = 0;
+  last_report_.reset();
+  sent_count_ = reported_bytes_ = 0;
   const Announcement announcement{get_id(), environment_.options.server_id, term_,
                                   environment_.random.generate_array<sizeof(Announcement::salt)>()};
   const TermParameters parameters{.bundle_id = get_id(),
@@ -131,12 +153,12 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
                                   .term = term_,
                                   .send_key = announcement.derive_downstream_key(get_session_secret()),
                                   .receive_key = announcement.derive_upstream_key(get_session_secret()),
-                                  .first_receive_sequence = account_->get_position()};
+                                  .first_receive_sequence = position_->get_position()};
   link_ = std::make_unique<OwnerLink>(environment_.options.link, parameters, environment_.pool,
                                       static_cast<LinkListener&>(*this), now);
   link_->get_preload_budget() = preload_budget_;
   link_->set_write_bound(write_bound_.bound, write_bound_.deadline);
-  link_->set_count_mark(make_count_mark(account_->get_state()));
+  link_->set_count_mark(make_count_mark(account_));
   set_rate_plan(rate_plan_, now);
   rate_meter_.emplace(now);
   acknowledge_packets(now);
@@ -147,19 +169,24 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
 
 void OwnedBundle::handle_record(const trunk::DownstreamPacket& record, TimePoint now) {
   if (!link_ || record.packet.empty() || record.packet.size() > max_packet_size) return;
-  account_->record_handed_to_owner();
+  ++term_row_.owner.received_count;
   link_->enqueue_packet(record.packet, returned_enqueue_times_.empty() ? now : take_returned_enqueue_time());
 }
 
 void OwnedBundle::handle_record(const trunk::Skip& record, TimePoint now) {
   if (!link_) return;
-  account_->record_undelivered(record.range, record.reason);
+  term_row_.holder.count_undelivered(record.range, record.reason, position_->get_position().has_value());
+  position_->record_undelivered(record.range);
   acknowledge_packets(now);
 }
 
 void OwnedBundle::handle_record(const trunk::Confirmation& record, TimePoint now) {
   if (!link_) return;
-  account_->record_delivered(record.next_sequence, record.delivered_bytes);
+  HolderCounts& counts = term_row_.holder;
+  counts.up_delivered_count += record.next_sequence - position_->get_position().value_or(record.next_sequence);
+  counts.up_delivered_bytes = record.delivered_bytes;
+  counts.position = record.next_sequence;
+  position_->record_delivered(record.next_sequence);
   acknowledge_packets(now);
 }
 
@@ -170,8 +197,8 @@ void OwnedBundle::handle_record(const trunk::WriteBound& record, TimePoint now) 
 
 void OwnedBundle::acknowledge_packets(TimePoint now) {
   refusal_time_ = no_deadline;
-  if (const auto position = account_->get_position()) {
-    link_->acknowledge_packets(*position, account_->get_undelivered_ranges(), now);
+  if (const auto position = position_->get_position()) {
+    link_->acknowledge_packets(*position, position_->get_undelivered_ranges(), now);
   }
 }
 
@@ -232,13 +259,14 @@ bool OwnedBundle::needs_new_term() const {
 
 bool OwnedBundle::has_unreported_counts() const {
   return link_->get_queue_dropped_count() != last_checkpoint_.queue_dropped_count ||
-         link_->get_site_report() != last_checkpoint_.report || sent_bytes_ != last_checkpoint_.sent_bytes;
+         link_->get_site_report() != last_report_ || term_row_.owner.sent_bytes != last_checkpoint_.sent_bytes ||
+         site_limiter_.limit_totals(link_->get_site_totals()) != last_checkpoint_.earlier_totals.value_or(SiteTotals());
 }
 
 TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
   if (!has_unreported_counts()) return no_deadline;
   if (now < next_checkpoint_time_) {
-    if (sent_bytes_ != account_->get_state().sent_bytes_in_term) send_byte_count();
+    if (term_row_.owner.sent_bytes != reported_bytes_) send_byte_count();
     return next_checkpoint_time_;
   }
   next_checkpoint_time_ = now + trunk::checkpoint_interval;
@@ -248,22 +276,25 @@ TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
 }
 
 void OwnedBundle::send_checkpoint() {
-  last_checkpoint_ = {get_id(), get_epoch(), link_->get_queue_dropped_count(), link_->get_site_report(), sent_bytes_};
-  account_->apply_checkpoint(last_checkpoint_.queue_dropped_count, sent_bytes_, last_checkpoint_.report);
+  update_counts();
+  const OwnerCounts& counts = term_row_.owner;
+  last_report_ = link_->get_site_report();
+  reported_bytes_ = counts.sent_bytes;
+  last_checkpoint_ = {get_id(),          get_epoch(),           counts.queue_dropped_count, counts.report,
+                      counts.sent_bytes, counts.earlier_totals, term_.claim_index};
   trunk_.send_record(last_checkpoint_);
 }
 
 // A worker writes to its trunks before it sends its datagrams, so the gateway can bill them after a crash.
 void OwnedBundle::send_byte_count() {
-  const trunk::Checkpoint checkpoint{get_id(), get_epoch(), link_->get_queue_dropped_count(), std::nullopt,
-                                     sent_bytes_};
-  account_->apply_checkpoint(checkpoint.queue_dropped_count, sent_bytes_, std::nullopt);
-  trunk_.send_record(checkpoint);
+  reported_bytes_ = term_row_.owner.sent_bytes;
+  trunk_.send_record(trunk::Checkpoint{get_id(), get_epoch(), link_->get_queue_dropped_count(), std::nullopt,
+                                       reported_bytes_, std::nullopt, term_.claim_index});
 }
 
 // A holder without its lease keeps its trunks, and the site's channels work, so nothing else shows that stall.
 TimePoint OwnedBundle::poll_confirmation(TimePoint now) {
-  if (forwarded_below_ <= account_->get_position()) return refusal_time_ = no_deadline;
+  if (forwarded_below_ <= position_->get_position()) return refusal_time_ = no_deadline;
   if (refusal_time_ == no_deadline) refusal_time_ = now + confirmation_timeout;
   if (now < refusal_time_) return refusal_time_;
   ChannelHeader header{.owner = environment_.options.server_id,
@@ -292,16 +323,14 @@ void OwnedBundle::prefetch_state(LinkAccess access, int level) const {
     if (!link_) return;
     link_->prefetch_state(access, level - 1);
     if (level > 1) return;
-    const BundleAccount::State& account = account_->get_state();
-    if (access == LinkAccess::enqueue) return prefetch_object(account.handed_count);
-    if (access == LinkAccess::acknowledge) prefetch_range(&account.position, &account.closed_up.queue_dropped);
+    if (access == LinkAccess::enqueue) return prefetch_object(term_row_.owner.received_count);
     link_->prefetch_role_state();
   } else if (access == LinkAccess::poll) {
     prefetch_range(this, &channels_[usual_channel_count]);
   } else if (access == LinkAccess::receive) {
     prefetch_range(this, &channels_);
   } else {
-    prefetch_range(this, &datagram_count_);
+    prefetch_range(this, access == LinkAccess::acknowledge ? &term_row_.holder.returned_count : &datagram_count_);
   }
 }
 
@@ -363,12 +392,9 @@ management::OwnedBundle OwnedBundle::describe(TimePoint now) const {
   management::OwnedBundle description;
   description.set_bundle_id(to_underlying(get_id()));
   description.set_epoch(to_underlying(get_epoch()));
-  if (account_) {
-    ledger::Account account;
-    account.set_bundle_id(description.bundle_id());
-    write_account(account_->get_state(), account);
-    description.set_account(account.SerializeAsString());
-  }
+  Account account = account_;
+  if (link_) account.merge_term(generation_, term_row_);
+  if (!account.is_empty()) description.set_account(make_account_record(get_id(), account).SerializeAsString());
   if (!link_) return description;
   description.set_queued_bytes(link_->get_queued_bytes());
   description.set_term_start_time_us(term_start_time_.time_since_epoch().count());

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "accounting/site_limiter.h"
 #include "base/token_bucket.h"
 #include "multilink/owner_link.h"
 #include "server/channel_rate_meter.h"
@@ -49,9 +50,10 @@ class OwnedBundle final : private LinkListener {
   [[nodiscard]] const TrunkClient& get_trunk() const { return trunk_; }
   [[nodiscard]] const Key& get_session_secret() const { return installation_.session_secret; }
   [[nodiscard]] bool has_term(const ChannelHeader& header) const { return link_ && header.matches_term(term_); }
-  [[nodiscard]] bool is_idle(TimePoint now) const {
-    return link_ && now - link_->get_last_receive_time() >= environment_.options.idle_timeout;
+  [[nodiscard]] bool is_silent(TimePoint now, Duration duration) const {
+    return link_ && now - link_->get_last_receive_time() >= duration;
   }
+  [[nodiscard]] bool is_idle(TimePoint now) const { return is_silent(now, environment_.options.idle_timeout); }
 
   // Shapes downstream packets and polices upstream ones, which the agent is asked to shape.
   void set_rate_plan(RatePlan plan, TimePoint now);
@@ -60,10 +62,8 @@ class OwnedBundle final : private LinkListener {
 
   // Counts the upstream packets that wait in reassembly, unless the site sends them again in `next_session_id`.
   void end_session(SessionId next_session_id);
-  // Reports the counts since the latest checkpoint. Call it before the bundle is destroyed.
-  void send_final_checkpoint() {
-    if (link_ && has_unreported_counts()) send_checkpoint();
-  }
+  // Ends the term's counts. Call it before the bundle is destroyed or becomes a predecessor.
+  trunk::FinalAccount finish_account();
   // Asks the gateway for a new term. Requires a connected trunk.
   void send_claim();
   // Ends the term. Upstream packets that the gateway has not confirmed may or may not have reached the core.
@@ -124,7 +124,10 @@ class OwnedBundle final : private LinkListener {
   bool try_acquire_receipt_copy() override { return environment_.receipt_copy_budget.try_acquire_token(link_time_); }
   void deliver_packet(SequenceNumber sequence, ByteView packet) override;
   void skip_packets(SequenceRange range, LossReason reason) override;
-  void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override { sent_bytes_ += packet.size(); }
+  void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override {
+    ++sent_count_;
+    term_row_.owner.sent_bytes += packet.size();
+  }
 
   void record_forwarded(SequenceNumber end);
   void set_channel_path(ChannelIndex index, const ChannelPath& channel, TimePoint now);
@@ -138,7 +141,10 @@ class OwnedBundle final : private LinkListener {
   TimePoint poll_idle_timeout(TimePoint now);
   void release_slot(ChannelIndex channel);
   [[nodiscard]] bool has_unreported_counts() const;
-  void inherit_account(const OwnedBundle& predecessor);
+  void inherit_position(const OwnedBundle& predecessor);
+  void update_counts();
+  // Requires a link.
+  void finish_counts();
   void send_checkpoint();
   void send_byte_count();
 
@@ -165,7 +171,11 @@ class OwnedBundle final : private LinkListener {
   // Sent and received in this term.
   uint64_t datagram_count_ = 0;
   // The downstream packets that have received a sequence number in this term.
-  uint64_t sent_bytes_ = 0;
+  uint64_t sent_count_ = 0;
+  // A copy of the gateway's.
+  std::optional<UpstreamPosition> position_;
+  // While `link_` exists: this owner's counts, and a copy of the holder's upstream counts.
+  TermRow term_row_;
   // Every lower upstream sequence number of this term has been given to the trunk.
   std::optional<SequenceNumber> forwarded_below_;
   UpstreamPolicer upstream_policer_;
@@ -176,9 +186,14 @@ class OwnedBundle final : private LinkListener {
   // When the site is told that the gateway confirms none of its packets.
   TimePoint refusal_time_ = no_deadline;
   trunk::Checkpoint last_checkpoint_;
+  // The site's report at that checkpoint, without the limits.
+  std::optional<SiteReport> last_report_;
+  uint64_t reported_bytes_ = 0;
   std::array<std::optional<ChannelPath>, max_channel_count> channels_;
-  // A copy of the gateway's account.
-  std::optional<BundleAccount> account_;
+  // A copy of the gateway's account from the start of the latest term, with the ended terms of this owner.
+  Account account_;
+  Generation generation_{};
+  SiteLimiter site_limiter_;
   std::optional<HeldRecords> held_records_;
   WriteBoundState write_bound_;
   InstallBundle installation_;

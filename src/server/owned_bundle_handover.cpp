@@ -36,7 +36,7 @@ void OwnedBundle::handle_record(const trunk::Hold& record, TimePoint /*now*/) {
   returned_enqueue_times_.clear();
   link_->start_flush([this](ByteView packet, TimePoint enqueue_time) {
     returned_enqueue_times_.push_back(enqueue_time);
-    account_->record_returned_by_owner();
+    ++term_row_.owner.returned_count;
     trunk_.send_record(trunk::DownstreamPacket{get_id(), get_epoch(), packet});
   });
   std::ranges::reverse(returned_enqueue_times_);

@@ -5,13 +5,11 @@
 namespace stackbond {
 namespace {
 
-// The owners have given a new holder their copies of the accounts by then, so totals are compared with those.
-constexpr int return_heartbeat_count = timing::resume_limit / 2 / witness::heartbeat_interval;
-// The holder has replicated the returned counts by then.
-constexpr int removal_heartbeat_count = return_heartbeat_count + timing::progress_timeout / witness::heartbeat_interval;
-// Each holder compares the totals of all its recent predecessors, so these stay longer.
-constexpr int total_removal_heartbeat_count = std::chrono::minutes(5) / witness::heartbeat_interval;
-constexpr size_t max_returned_source_count = 4;
+// Counts in the holder's heartbeats, so it does not pass while this server is paused or cut off.
+constexpr int removal_heartbeat_count = witness::count_retention_time / witness::heartbeat_interval;
+constexpr size_t max_source_count = 16;
+// Merging them takes the holder's thread about a millisecond.
+constexpr size_t max_accounts_per_heartbeat = 1024;
 // Applies while a shard has no holder.
 constexpr Duration max_count_age = std::chrono::hours(1);
 
@@ -54,25 +52,16 @@ bool ShardWitness::handle_message(StreamId stream_id, SecureStream& stream, Byte
 
 void ShardWitness::handle_heartbeat(StreamId stream_id, SecureStream& stream, const witness::Heartbeat& heartbeat,
                                     TimePoint now) {
-  const auto renew_counts = [now](Shard& shard, Incarnation source) {
-    const auto entry = shard.counts_by_source.find(source);
-    if (entry == shard.counts_by_source.end()) return;
-    entry->second.source_time = now;
-    entry->second.holder_heartbeat_count = 0;
-  };
   stream.send_message(witness::Records::encode_message(grant_leases(heartbeat, now)));
   for (auto& [shard_id, shard] : shards_) {
-    if (!heartbeat.is_count_keeper) shard.counts_by_source.erase(heartbeat.sender);
-    renew_counts(shard, heartbeat.sender);
-    std::erase_if(shard.counts_by_source,
-                  [&](const auto& entry) { return now - entry.second.source_time > max_count_age; });
+    std::erase_if(shard.counts_by_source, [&](const auto& entry) {
+      return now - entry.second.source_time > max_count_age ||
+             entry.second.holder_heartbeat_count >= removal_heartbeat_count;
+    });
   }
   for (const witness::HeldShard& held : heartbeat.shards) {
     Shard& shard = shards_[held.shard_id];
-    if (held.tenure != shard.tenure || held.first_tenure == Incarnation{}) continue;
-    renew_counts(shard, held.first_tenure);
-    return_counts(held.shard_id, shard, stream_id, stream);
-    remove_returned_counts(shard);
+    if (held.tenure == shard.tenure) return_counts(held.shard_id, shard, heartbeat.sender, stream_id, stream);
   }
 }
 
@@ -100,44 +89,44 @@ witness::Answer ShardWitness::grant_leases(const witness::Heartbeat& heartbeat, 
 }
 
 void ShardWitness::keep_counts(const witness::Counts& record, TimePoint now) {
-  KeptCounts& kept = shards_[record.shard_id].counts_by_source[record.source];
-  if (record.version < kept.version) return;
-  if (record.version > std::exchange(kept.version, record.version)) kept.counts.clear();
-  kept.kind = record.kind;
+  std::map<Incarnation, KeptCounts>& sources = shards_[record.shard_id].counts_by_source;
+  if (sources.size() == max_source_count && !sources.contains(record.source))
+    sources.erase(std::ranges::min_element(sources, {}, [](const auto& entry) { return entry.second.source_time; }));
+  KeptCounts& kept = sources[record.source];
+  // The source repeats its accounts on a new connection.
+  if (record.number < kept.number) return;
+  kept.number = record.number;
   kept.source_time = now;
   kept.holder_heartbeat_count = 0;
-  for (const auto& [bundle_id, packet_count] : record.counts) {
-    uint64_t& count = kept.counts[bundle_id];
-    count = std::max(count, packet_count);
+  for (const auto& [bundle_id, bytes] : record.accounts) {
+    KeptAccount& account = kept.accounts[bundle_id];
+    account.bytes = bytes;
+    if (!std::exchange(account.is_unsent, true)) kept.unsent_ids.push_back(bundle_id);
   }
 }
 
-// Silence is measured in the holder's heartbeats, so it does not count while this server is paused or cut off.
-void ShardWitness::return_counts(ShardId shard_id, Shard& shard, StreamId stream_id, SecureStream& stream) {
+void ShardWitness::return_counts(ShardId shard_id, Shard& shard, Incarnation holder, StreamId stream_id,
+                                 SecureStream& stream) {
   const bool is_new_connection = std::exchange(shard.holder_stream_id, stream_id) != stream_id;
+  size_t budget = max_accounts_per_heartbeat;
   for (auto& [source, kept] : shard.counts_by_source) {
     kept.holder_heartbeat_count = is_new_connection ? 0 : kept.holder_heartbeat_count + 1;
-    // Empty counts go first, so that the holder ignores an older version from a witness that has missed them.
-    if (kept.holder_heartbeat_count != (kept.counts.empty() ? return_heartbeat_count / 2 : return_heartbeat_count))
-      continue;
-    // The entries of one bundle are adjacent, so that the holder reads them together.
-    std::vector<std::pair<BundleId, uint64_t>> sorted_counts(kept.counts.begin(), kept.counts.end());
-    std::ranges::sort(sorted_counts, {}, [](const auto& entry) { return witness::parse_total_key(entry.first); });
-    witness::send_counts({shard_id, kept.kind, source, kept.version}, sorted_counts, stream);
+    if (source == holder) continue;
+    if (is_new_connection) {
+      for (auto& [bundle_id, account] : kept.accounts) {
+        if (!std::exchange(account.is_unsent, true)) kept.unsent_ids.push_back(bundle_id);
+      }
+      // The order of the hash table differs between runs.
+      std::ranges::sort(kept.unsent_ids);
+    }
+    witness::CountWriter writer(shard_id, source, kept.number, stream);
+    for (; budget > 0 && !kept.unsent_ids.empty(); --budget, kept.unsent_ids.pop_front()) {
+      KeptAccount& account = kept.accounts.at(kept.unsent_ids.front());
+      account.is_unsent = false;
+      writer.add_account(kept.unsent_ids.front(), account.bytes);
+    }
+    writer.flush();
   }
-}
-
-void ShardWitness::remove_returned_counts(Shard& shard) {
-  std::erase_if(shard.counts_by_source, [](const auto& entry) {
-    const bool is_total = entry.second.kind == witness::CountKind::total;
-    return entry.second.holder_heartbeat_count == (is_total ? total_removal_heartbeat_count : removal_heartbeat_count);
-  });
-  std::vector<std::pair<TimePoint, Incarnation>> returned_sources;
-  for (const auto& [source, kept] : shard.counts_by_source) {
-    if (kept.holder_heartbeat_count >= removal_heartbeat_count) returned_sources.emplace_back(kept.source_time, source);
-  }
-  if (returned_sources.size() > max_returned_source_count)
-    shard.counts_by_source.erase(std::ranges::min(returned_sources).second);
 }
 
 }  // namespace stackbond

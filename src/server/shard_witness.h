@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 
 #include "ledger/store.h"
@@ -18,10 +19,18 @@ class ShardWitness {
   bool handle_message(StreamId stream_id, SecureStream& stream, ByteView message, uint64_t cluster_id, TimePoint now);
 
  private:
+  struct KeptAccount {
+    Bytes bytes;
+    // It is in `unsent_ids`.
+    bool is_unsent = false;
+  };
+
+  // The latest accounts of one gateway thread.
   struct KeptCounts {
-    witness::CountKind kind{};
-    uint64_t version = 0;
-    absl::flat_hash_map<BundleId, uint64_t> counts;
+    uint64_t number = 0;
+    absl::flat_hash_map<BundleId, KeptAccount> accounts;
+    // Those that the holder's connection has not carried.
+    std::deque<BundleId> unsent_ids;
     // The latest message from the source, and how many heartbeats the holder's connection has carried since.
     TimePoint source_time;
     int holder_heartbeat_count = 0;
@@ -44,8 +53,8 @@ class ShardWitness {
   void handle_heartbeat(StreamId stream_id, SecureStream& stream, const witness::Heartbeat& heartbeat, TimePoint now);
   witness::Answer grant_leases(const witness::Heartbeat& heartbeat, TimePoint now);
   void keep_counts(const witness::Counts& record, TimePoint now);
-  static void return_counts(ShardId shard_id, Shard& shard, StreamId stream_id, SecureStream& stream);
-  static void remove_returned_counts(Shard& shard);
+  static void return_counts(ShardId shard_id, Shard& shard, Incarnation holder, StreamId stream_id,
+                            SecureStream& stream);
 
   std::map<ShardId, Shard> shards_;
 };

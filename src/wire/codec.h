@@ -48,6 +48,8 @@ auto tie_fields(T& value) {
   } else if constexpr (Is<T, SiteReport>) {
     return std::tie(value.delivered_count, value.passed_count, value.gap_timeout_count, value.settled_before_term,
                     value.queue_dropped_count, value.acknowledged_below);
+  } else if constexpr (Is<T, SiteTotals>) {
+    return std::tie(value.delivered_bytes, value.acknowledged_count, value.acknowledged_bytes);
   } else if constexpr (requires { value.values; }) {
     return std::tie(value.values);
   } else {
@@ -75,7 +77,7 @@ void encode_value(Writer& writer, const T& value) {
     writer.write(static_cast<uint8_t>(value));
   } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
     writer.write(value);
-  } else if constexpr (std::is_same_v<T, ByteView>) {
+  } else if constexpr (std::is_same_v<T, ByteView> || std::is_same_v<T, Bytes>) {
     writer.write(static_cast<uint16_t>(value.size()));
     writer.write_bytes(value);
   } else if constexpr (std::is_same_v<T, IpAddress>) {
@@ -104,6 +106,9 @@ void decode_value(ByteReader& reader, T& value) {
     }
   } else if constexpr (std::is_same_v<T, ByteView>) {
     value = reader.read_bytes(reader.read<uint16_t>());
+  } else if constexpr (std::is_same_v<T, Bytes>) {
+    const ByteView bytes = reader.read_bytes(reader.read<uint16_t>());
+    value.assign(bytes.begin(), bytes.end());
   } else if constexpr (std::is_same_v<T, IpAddress>) {
     value = IpAddress::from_bytes(reader.read_bytes(reader.read<uint8_t>()));
   } else if constexpr (codec_detail::Optional<T>) {

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "wire/channel_report.h"
+#include "wire/varint.h"
 
 namespace stackbond {
 namespace {
@@ -24,6 +25,8 @@ enum class FrameType : uint8_t {
 
 // Follows the type of padding, whose other bytes are 0.
 constexpr uint8_t attachment_marker = 1;
+// Follows an attachment.
+constexpr uint8_t site_totals_marker = 2;
 
 constexpr uint64_t usage_unit = 1024;
 // Five bytes of a varint.
@@ -41,24 +44,6 @@ constexpr uint64_t max_age_us = (1 << 28) - 1;
 constexpr uint8_t max_policy = 2;
 // Leaves room for arithmetic on sequence numbers.
 constexpr uint64_t max_sequence = uint64_t{1} << 62;
-
-// Unsigned LEB128.
-void write_varint(uint64_t value, ByteWriter& writer) {
-  for (; value >= 0x80; value >>= 7) writer.write(static_cast<uint8_t>(value | 0x80));
-  writer.write(static_cast<uint8_t>(value));
-}
-
-uint64_t read_varint(ByteReader& reader, uint64_t max_value = std::numeric_limits<uint64_t>::max()) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64; shift += 7) {
-    const auto byte = reader.read<uint8_t>();
-    value |= uint64_t{byte & 0x7fU} << shift;
-    if (value > max_value) break;
-    if (byte < 0x80) return value;
-  }
-  reader.invalidate();
-  return 0;
-}
 
 void write_number(TruncatedNumber number, ByteWriter& writer) {
   boost::endian::store_big_u24(writer.reserve(3).data(), to_underlying(number));
@@ -188,6 +173,8 @@ UsageFrame read_usage(ByteReader& reader) {
 void read_padding(ByteReader& reader, Frames& frames) {
   if (reader.get_remaining_size() > 0 && reader.read<uint8_t>() == attachment_marker) {
     frames.attachment = {read_varint(reader), reader.read_bytes(read_varint(reader, max_channel_report_size))};
+    if (reader.get_remaining_size() > 0 && reader.read<uint8_t>() == site_totals_marker)
+      frames.attachment->site_totals = {read_varint(reader), read_varint(reader), read_varint(reader)};
   }
   reader.read_remaining();
 }
@@ -350,6 +337,10 @@ void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
   write_varint(frame.version, writer);
   write_varint(frame.value.size(), writer);
   writer.write_bytes(frame.value);
+  if (!frame.site_totals) return;
+  writer.write(site_totals_marker);
+  const auto& [delivered_bytes, acknowledged_count, acknowledged_bytes] = *frame.site_totals;
+  for (const uint64_t value : {delivered_bytes, acknowledged_count, acknowledged_bytes}) write_varint(value, writer);
 }
 
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer) {

@@ -156,6 +156,8 @@ struct AttachmentFrame {
   uint64_t version = 0;
   // From an agent, the result of encode_channel_report(). From an owner, the upstream rate limit in kbit/s.
   ByteView value;
+  // Only from an agent. Earlier releases take it for padding.
+  std::optional<SiteTotals> site_totals;
 };
 
 struct Frames {

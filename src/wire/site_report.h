@@ -19,7 +19,19 @@ struct SiteReport {
   // The agent has seen the acknowledgement of every lower upstream sequence number.
   SequenceNumber acknowledged_below = 0;
 
+  [[nodiscard]] uint64_t count_settled_packets() const { return delivered_count + passed_count + gap_timeout_count; }
   friend bool operator==(const SiteReport&, const SiteReport&) = default;
+};
+
+// What the site has seen in the earlier terms of its session. Their owner and holder may have failed with these counts.
+// Agents before release 0.4.0 send none.
+struct SiteTotals {
+  uint64_t delivered_bytes = 0;
+  // The upstream packets that were acknowledged as delivered.
+  uint64_t acknowledged_count = 0;
+  uint64_t acknowledged_bytes = 0;
+
+  friend bool operator==(const SiteTotals&, const SiteTotals&) = default;
 };
 
 }  // namespace stackbond

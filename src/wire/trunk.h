@@ -7,9 +7,10 @@
 #include <variant>
 
 #include "base/timing.h"
+#include "wire/reasons.h"
 #include "wire/record_list.h"
 #include "wire/secure_stream.h"
-#include "wire/trunk_account.h"
+#include "wire/upstream_position.h"
 
 namespace stackbond::trunk {
 
@@ -55,7 +56,7 @@ inline std::optional<Signal> parse_signal(ByteView message) {
   return !message.empty() && message[0] == signal_type ? decode_from_bytes<Signal>(message.subspan(1)) : std::nullopt;
 }
 
-// For a term whose account has no position. No earlier holder has written an upstream packet from `bound` on.
+// For a term without a position. No earlier holder has written an upstream packet from `bound` on.
 // From the gateway: it precedes ClaimAccepted, and a lower bound may follow within `timeout_ms`.
 // From the owner: it waits for that, and `bound` is the end of what the site retained at the start of the term.
 struct WriteBound {
@@ -74,9 +75,19 @@ struct Claim {
   SubscriberAddresses addresses;
   // The owner's copy from an earlier term of this epoch, or from the session before it. Only the successor of a failed
   // gateway uses it.
-  std::optional<BundleAccount> account;
+  std::optional<UpstreamPosition> position;
   ShardId shard_id{};
-  STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, account, shard_id);
+  // The owner's copy of the bundle's Account.
+  Bytes account;
+  STACKBOND_FIELDS(bundle_id, term, incarnation, session_id, addresses, position, shard_id, account);
+};
+
+// The copy of the Account of an owner that has lost the bundle. Any gateway thread of the shard takes it, in any role.
+struct FinalAccount {
+  ShardId shard_id{};
+  BundleId bundle_id{};
+  Bytes account;
+  STACKBOND_FIELDS(shard_id, bundle_id, account);
 };
 
 struct UpstreamPacket {
@@ -99,22 +110,26 @@ struct Skip {
 // An owner sends a Checkpoint this often while its values change, and one without a report when sent_bytes changes.
 inline constexpr Duration checkpoint_interval = 500ms;
 
+// See OwnerCounts.
 struct Checkpoint {
   BundleId bundle_id{};
   Epoch epoch{};
   uint64_t queue_dropped_count = 0;
   std::optional<SiteReport> report;
-  // The bytes of the downstream packets that have received a sequence number in this term.
   uint64_t sent_bytes = 0;
-  STACKBOND_FIELDS(bundle_id, epoch, queue_dropped_count, report, sent_bytes);
+  std::optional<SiteTotals> earlier_totals;
+  uint32_t claim_index = 0;
+  STACKBOND_FIELDS(bundle_id, epoch, queue_dropped_count, report, sent_bytes, earlier_totals, claim_index);
 };
 
-// The gateway repeats it during the term if the previous owner reports more bytes.
 struct ClaimAccepted {
   BundleId bundle_id{};
   Term term;
-  BundleAccount account;
-  STACKBOND_FIELDS(bundle_id, term, account);
+  UpstreamPosition position;
+  // The bundle's Account, with a row for `term` in `generation`.
+  Bytes account;
+  uint64_t generation = 0;
+  STACKBOND_FIELDS(bundle_id, term, position, account, generation);
 };
 
 // The gateway accepts nothing more for `epoch` from this owner.
@@ -137,7 +152,7 @@ struct Confirmation {
   BundleId bundle_id{};
   Epoch epoch{};
   SequenceNumber next_sequence = 0;
-  // The bundle's total.
+  // The term's total.
   uint64_t delivered_bytes = 0;
   STACKBOND_FIELDS(bundle_id, epoch, next_sequence, delivered_bytes);
 };
@@ -157,7 +172,8 @@ struct Credit {
   STACKBOND_FIELDS(handled_bytes);
 };
 
-using OwnerRecords = RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket, Credit, WriteBound>;
+using OwnerRecords =
+    RecordList<Claim, UpstreamPacket, Skip, Checkpoint, Hold, DownstreamPacket, Credit, WriteBound, FinalAccount>;
 using GatewayRecords = RecordList<ClaimAccepted, Fenced, DownstreamPacket, Skip, Confirmation, Hold, WriteBound>;
 
 }  // namespace stackbond::trunk

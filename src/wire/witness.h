@@ -1,8 +1,8 @@
 #pragma once
 
 // The records between a gateway thread and a server's control thread, in the encoding of a trunk. The gateway connects.
-// The server is a *witness* of every shard: it votes on the holder's lease, and keeps packet counts that would
-// otherwise end with a gateway.
+// The server is a *witness* of every shard: it votes on the holder's lease, and passes the gateways' counts
+// on to the holder.
 
 #include "wire/trunk.h"
 
@@ -14,11 +14,9 @@ inline constexpr Duration heartbeat_interval = 2 * timing::heartbeat_interval;
 struct HeldShard {
   ShardId shard_id{};
   Incarnation tenure{};
-  // See ledger::ShardRecord. It is 0 until the sender serves the shard.
-  Incarnation first_tenure{};
   // Until then, every packet from the core is counted or within a listed outage. 0 means unknown.
   uint64_t accounted_unix_ms = 0;
-  STACKBOND_FIELDS(shard_id, tenure, first_tenure, accounted_unix_ms);
+  STACKBOND_FIELDS(shard_id, tenure, accounted_unix_ms);
 };
 
 struct Heartbeat {
@@ -26,10 +24,8 @@ struct Heartbeat {
   uint64_t send_time = 0;
   // A random number that the thread draws at its start.
   Incarnation sender{};
-  // False if other witnesses keep the sender's `unreported` counts.
-  bool is_count_keeper = false;
   std::vector<HeldShard> shards;
-  STACKBOND_FIELDS(send_time, sender, is_count_keeper, shards);
+  STACKBOND_FIELDS(send_time, sender, shards);
 };
 
 // The two ages are in microseconds.
@@ -67,67 +63,51 @@ struct Answer {
   STACKBOND_FIELDS(send_time, votes, needs_tenure_notice);
 };
 
-struct BundleCount {
+// A witness keeps a source's counts for this long after it has passed them on, in case that holder fails too.
+inline constexpr Duration count_retention_time = std::chrono::minutes(5);
+
+struct AccountCopy {
   BundleId bundle_id{};
-  uint64_t packet_count = 0;
-  STACKBOND_FIELDS(bundle_id, packet_count);
+  // An encoded Account.
+  Bytes account;
+  STACKBOND_FIELDS(bundle_id, account);
 };
 
-// total       One TotalKind of the bundle's account. The source is the holder's `first_tenure`.
-// unreported  The downstream packets that have reached a thread and no account. The source is that `sender`.
-STACKBOND_NAMED_ENUM(CountKind, total, unreported);
-
-// The two highest bits of a total's `bundle_id`. Earlier releases keep an entry that has one of them, and ignore it as
-// that of an unknown bundle.
-enum class TotalKind : uint8_t {
-  // All downstream packets in the bundle's account.
-  downstream = 0,
-  // Those that the source's holders have read themselves.
-  read = 1,
-  // Like `downstream`, from a replaced holder that started no term. No owner's copy has the packets that it has read.
-  unclaimed = 2,
-  // BundleAccount::encode_upstream_total().
-  upstream = 3,
-};
-inline constexpr int total_kind_shift = 30;
-
-constexpr BundleId make_total_key(BundleId bundle_id, TotalKind kind) {
-  return BundleId{to_underlying(bundle_id) | uint32_t{to_underlying(kind)} << total_kind_shift};
-}
-
-constexpr std::pair<BundleId, TotalKind> parse_total_key(BundleId key) {
-  return {BundleId{to_underlying(key) % (uint32_t{1} << total_kind_shift)},
-          static_cast<TotalKind>(to_underlying(key) >> total_kind_shift)};
-}
-
-// From a gateway: keep these counts. From a witness to the shard's holder: their source has fallen silent.
+// From a gateway thread to a witness, and from there to the shard's holder.
 struct Counts {
   ShardId shard_id{};
-  CountKind kind{};
+  // That thread's Heartbeat::sender.
   Incarnation source{};
-  // A higher version replaces the source's counts, and records with the same version merge by the maximum.
-  uint64_t version = 0;
-  std::vector<BundleCount> counts;
-  STACKBOND_FIELDS(shard_id, kind, source, version, counts);
+  // The source's copy of an account includes those that it has sent with a lower number.
+  uint64_t number = 0;
+  std::vector<AccountCopy> accounts;
+  STACKBOND_FIELDS(shard_id, source, number, accounts);
 };
 
 using Records = RecordList<Heartbeat, Answer, Counts, TenureNotice>;
 
-// Keeps a message far below max_stream_message_size.
-inline constexpr size_t max_counts_per_record = 4096;
+// Sends accounts in Counts records that are far below max_stream_message_size. `Stream` has send_message(ByteView).
+template <typename Stream>
+class CountWriter {
+ public:
+  CountWriter(ShardId shard_id, Incarnation source, uint64_t number, Stream& stream)
+      : record_{shard_id, source, number}, stream_(stream) {}
 
-// Sends at least one record. `counts` has pairs of a BundleId and a packet count, and `record.counts` is ignored.
-template <typename Range, typename Stream>
-void send_counts(Counts record, const Range& counts, Stream& stream) {
-  auto position = counts.begin();
-  do {
-    record.counts.clear();
-    for (; position != counts.end() && record.counts.size() < max_counts_per_record; ++position) {
-      const auto& [bundle_id, packet_count] = *position;
-      record.counts.push_back({bundle_id, packet_count});
-    }
-    stream.send_message(Records::encode_message(record));
-  } while (position != counts.end());
-}
+  void add_account(BundleId bundle_id, Bytes account) {
+    constexpr size_t max_size = size_t{32} << 10;
+    size_ += sizeof(AccountCopy) + account.size();
+    record_.accounts.push_back({bundle_id, std::move(account)});
+    if (size_ >= max_size) flush();
+  }
+  void flush() {
+    if (std::exchange(size_, 0) > 0) stream_.send_message(Records::encode_message(record_));
+    record_.accounts.clear();
+  }
+
+ private:
+  Counts record_;
+  Stream& stream_;
+  size_t size_ = 0;
+};
 
 }  // namespace stackbond::witness

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/account_record.h"
 #include "ledger/etcd/etcd_store.h"
 #include "ledger/keys.h"
 #include "provisioning/ledger_client.h"
@@ -51,22 +52,13 @@ TEST(AccountTracker, StoresTheHoldersLastAccountsUnlessItHasWrittenOthers) {
   EXPECT_THAT(AccountTracker(options, {}, cluster.get_options(), 10s).wait_for_gateways(), testing::IsEmpty());
   const std::vector<KeyValue> entries = client.read_prefix(make_account_prefix(ShardId{1}));
   ASSERT_EQ(entries.size(), 1);
-  EXPECT_EQ(parse_ledger_record<ledger::AccountChunk>(entries[0]).accounts(0).sent_bytes(), 300);
+  EXPECT_EQ(sum_traffic_bytes(parse_ledger_record<ledger::AccountChunk>(entries[0]).accounts(0)), 300);
   EXPECT_TRUE(client.read_prefix(make_account_prefix(ShardId{2})).empty());
 
   // The gateway has stored its final accounts.
   sent_bytes = 0;
   EXPECT_THAT(AccountTracker(options, {}, cluster.get_options(), 10s).wait_for_gateways(), testing::IsEmpty());
   EXPECT_EQ(client.read_keys({entries[0].key})[0].revision, entries[0].revision);
-
-  // The gateway has written the chunk after its restart.
-  auto chunk = parse_ledger_record<ledger::AccountChunk>(entries[0]);
-  chunk.set_first_tenure(7);
-  const Revision revision =
-      client.commit_transactions({make_replacement(entries[0], chunk.SerializeAsString())})[0].revision;
-  sent_bytes = 0;
-  EXPECT_THAT(AccountTracker(options, {}, cluster.get_options(), 10s).wait_for_gateways(), testing::SizeIs(1));
-  EXPECT_EQ(client.read_keys({entries[0].key})[0].revision, revision);
 }
 
 }  // namespace

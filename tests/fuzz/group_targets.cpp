@@ -130,7 +130,7 @@ std::vector<Bytes> make_stream_seeds() {
   request.add_bundle_ids(1);
   Bytes hello(64);
   hello[0] = stream_version;
-  const trunk::Claim claim{id, {epoch}, Incarnation{1}, SessionId{1}, {.ipv4_address = 9}, BundleAccount()};
+  const trunk::Claim claim{id, {epoch}, Incarnation{1}, SessionId{1}, {.ipv4_address = 9}, UpstreamPosition()};
   const std::string request_bytes = request.SerializeAsString();
   return {hello, Bytes(request_bytes.begin(), request_bytes.end()),
           encode_records<trunk::OwnerRecords>(claim, trunk::Skip{id, epoch, {0, 1}},

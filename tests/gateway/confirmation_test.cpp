@@ -12,11 +12,11 @@ class ConfirmationTest : public ForwarderTest {
     run_for(duration, [this](int /*index*/) { send_upstream(1); });
   }
 
-  uint64_t count_unconfirmed() { return get_account(1).get_upstream_counts().undelivered[LossReason::unconfirmed]; }
+  uint64_t count_unconfirmed() { return get_totals(1).up.undelivered[LossReason::unconfirmed]; }
 
   // Every packet is settled once, and only those in doubt are not counted as delivered.
   void expect_conservation() {
-    const uint64_t delivered_count = get_account(1).get_upstream_counts().delivered;
+    const uint64_t delivered_count = get_totals(1).up.delivered;
     EXPECT_EQ(owned_[1].settled_below, owned_[1].next_sequence);
     EXPECT_EQ(delivered_count + count_unconfirmed(), owned_[1].next_sequence);
     EXPECT_LE(delivered_count, core_.received[1].size());
@@ -25,7 +25,7 @@ class ConfirmationTest : public ForwarderTest {
 
   management::BundleCounters report_counters() {
     management::Response response;
-    add_bundle_counters(forwarder_.get_fence(first_shard), BundleId{1}, now_, response);
+    add_bundle_counters(forwarder_.get_fence(first_shard), {}, BundleId{1}, now_, response);
     return response.bundle_counters(0);
   }
 };
@@ -35,7 +35,7 @@ TEST_F(ConfirmationTest, SlowCoreDelaysTheConfirmationAndLeavesNoDoubt) {
   send_every_millisecond(1s);
   EXPECT_FALSE(core_.received[1].empty());
   EXPECT_EQ(owned_[1].settled_below, 0);
-  EXPECT_EQ(get_account(1).get_upstream_counts().delivered, 0);
+  EXPECT_EQ(get_totals(1).up.delivered, 0);
   core_.is_returning_probes = true;
   run_for(50ms);
   expect_conservation();
@@ -163,7 +163,7 @@ TEST_F(ConfirmationTest, HandoverThatEndsTheTermsLeavesNoDoubtOnAWorkingPath) {
   run_for(2ms);
   EXPECT_TRUE(forwarder_.is_suspended(first_shard));
   EXPECT_THAT(forwarder_.finish_suspension(first_shard).trunk_tokens, testing::IsEmpty());
-  EXPECT_EQ(get_account(1).get_upstream_counts().delivered, 3);
+  EXPECT_EQ(get_totals(1).up.delivered, 3);
 }
 
 TEST_F(ConfirmationTest, UpstreamFloodDelaysNoOtherBundleAndLosesNothing) {
@@ -185,14 +185,14 @@ TEST_F(ConfirmationTest, HandoverWaitsForABacklog) {
   forwarder_.suspend_shard(first_shard, now_, 100ms);
   for (int count = 0; count < 20 && !forwarder_.is_suspended(first_shard); ++count) run_for(1ms);
   EXPECT_THAT(forwarder_.finish_suspension(first_shard).trunk_tokens, testing::SizeIs(1));
-  EXPECT_EQ(get_account(1).get_upstream_counts().delivered, 5000);
+  EXPECT_EQ(get_totals(1).up.delivered, 5000);
 }
 
 TEST_F(ConfirmationTest, SiteThatIgnoresItsWindowLosesCountedPackets) {
   const Bytes packet = make_ip_packet(get_address(1), get_address(0), 1500);
   for (int count = 0; count < 25'000; ++count) send_upstream(1, packet);
   run_for(100ms);
-  const PacketCounts counts = get_account(1).get_upstream_counts();
+  const PacketCounts counts = get_totals(1).up;
   EXPECT_GT(counts.undelivered[LossReason::core_port], 0);
   EXPECT_EQ(counts.delivered, core_.received[1].size());
   EXPECT_EQ(counts.delivered + counts.undelivered[LossReason::core_port], 25'000);

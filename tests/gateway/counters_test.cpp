@@ -31,7 +31,7 @@ TEST_F(GatewayCounters, KeepsSkippedRangesUntilAgentHasSeenThem) {
                      trunk::Checkpoint{bundle_id, Epoch{1}, 0, SiteReport{.acknowledged_below = 3}});
   TrunkPeer second = connect_trunk(second_owner);
   EXPECT_THAT(second.send_claim(2), ElementsAre("accepted at 6"));
-  EXPECT_THAT(second.account.get_undelivered_ranges(), ElementsAre(SequenceRange{3, 6}));
+  EXPECT_THAT(second.copy.position.get_undelivered_ranges(), ElementsAre(SequenceRange{3, 6}));
   const management::DirectionCounters counters = get_counters().up();
   EXPECT_EQ(counters.lost_packets(), 5);
   EXPECT_EQ(counters.lost_packets_by_reason().at("passed"), 2);
@@ -98,28 +98,22 @@ TEST_F(GatewayCounters, DropsAndCountsPacketsForCongestedTrunk) {
   EXPECT_EQ(received_count + dropped_count + get_counters().down().lost_packets(), packet_count);
 }
 
-TEST(BundleAccountTest, CountsEachOfTwoFailoversBeforeAClaim) {
-  BundleAccount original;
-  original.start_session(SessionId{1});
-  BundleAccount replica = original;
-  replica.start_recovery(0);
-  BundleAccount claimed = replica;
-  claimed.start_term(SessionId{1}, original);
-  replica.start_recovery(0);
-  // The owner has claimed at the first successor, which the replica has not seen, or it has not.
-  for (const BundleAccount& owner_copy : {claimed, original}) {
-    BundleAccount account = replica;
-    account.start_term(SessionId{1}, owner_copy);
-    EXPECT_EQ(account.get_state().gateway_counts[GatewayEvent::failover], 2);
-  }
+TEST_F(GatewayCounters, CountsEachOfTwoFailoversBeforeAClaim) {
+  commit_epoch(1, first_owner);
+  TrunkPeer owner = connect_trunk(first_owner);
+  owner.send_claim(1);
+  restart_gateway();
+  restart_gateway();
+  connect_trunk(first_owner).send_claim(1, 1, first_session, owner.copy);
+  EXPECT_EQ(get_counters().gateway_failovers(), 2);
 }
 
 TEST_F(GatewayCounters, BillsTheBytesThatOnlyTheOwnersCopyHas) {
   TrunkPeer owner = connect_trunk(first_owner);
   owner.send_claim(1);
   owner.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 300});
-  owner.account.apply_checkpoint(0, 500, std::nullopt);
-  owner.send_claim(1, 1, first_session, owner.account);
+  owner.copy.term.owner.sent_bytes = 500;
+  owner.send_claim(1, 1, first_session, owner.copy);
   EXPECT_EQ(get_counters().down().delivered_bytes(), 500);
 }
 
@@ -130,11 +124,12 @@ TEST_F(GatewayCounters, BillsAFencedOwnersLastBytesOnce) {
   first.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 300});
   second.send_claim(2);
   second.send_records(trunk::Checkpoint{.bundle_id = bundle_id, .epoch = Epoch{2}, .sent_bytes = 20});
-  const trunk::Checkpoint final_checkpoint{.bundle_id = bundle_id, .epoch = Epoch{1}, .sent_bytes = 500};
-  first.send_records(final_checkpoint, final_checkpoint);
+  first.copy.term.owner.sent_bytes = 500;
+  const trunk::FinalAccount final_account{ShardId{1}, bundle_id, first.copy.encode_account()};
+  first.send_records(final_account, final_account);
   EXPECT_EQ(get_counters().down().delivered_bytes(), 520);
-  first.account.apply_checkpoint(0, 600, std::nullopt);
-  first.send_claim(1, 1, first_session, first.account);
+  first.copy.term.owner.sent_bytes = 600;
+  first.send_claim(1, 1, first_session, first.copy);
   EXPECT_EQ(get_counters().down().delivered_bytes(), 620);
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/account_record.h"
 #include "ledger/keys.h"
 #include "tests/support/memory_store.h"
 
@@ -11,9 +12,10 @@ namespace {
 ledger::AccountChunk make_account_chunk(const std::map<uint32_t, uint64_t>& sent_bytes_by_id) {
   ledger::AccountChunk chunk;
   for (const auto& [bundle_id, sent_bytes] : sent_bytes_by_id) {
-    ledger::Account& account = *chunk.add_accounts();
+    ledger::Account account;
     account.set_bundle_id(bundle_id);
     account.set_sent_bytes(sent_bytes);
+    merge_account(account, chunk);
   }
   return chunk;
 }

@@ -127,15 +127,18 @@ class ForwarderTest : public testing::Test {
     }
   }
 
-  const BundleAccount& get_account(uint32_t id) {
-    return forwarder_.get_fence(owned_.at(id).shard_id).find_bundle(BundleId{id})->account;
+  AccountTotals get_totals(uint32_t id) {
+    return forwarder_.get_fence(owned_.at(id).shard_id)
+        .find_bundle(BundleId{id})
+        ->counters.get_account()
+        .compute_totals({Incarnation{1}});
   }
 
   template <typename Record>
   void handle_record(const Record& record) {
     const uint32_t id = to_underlying(record.bundle_id);
     if constexpr (std::is_same_v<Record, trunk::ClaimAccepted>) {
-      owned_[id].accepted_position = record.account.get_position();
+      owned_[id].accepted_position = record.position.get_position();
     } else if constexpr (std::is_same_v<Record, trunk::Confirmation>) {
       owned_[id].settled_below = record.next_sequence;
     } else if constexpr (std::is_same_v<Record, trunk::Skip>) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "accounting/account.h"
 #include "gateway/gateway.h"
 #include "ledger/keys.h"
 #include "ledger/shard_notice.h"
@@ -18,6 +19,14 @@ inline constexpr SessionId first_session{11};
 inline constexpr SubscriberAddresses site_addresses{0x64400002, 0x20010db800000002};
 inline const IpAddress site_address = IpAddress::from_ipv4(site_addresses.ipv4_address);
 inline const IpAddress core_address = *IpAddress::parse("198.18.0.1");
+
+// What an owner keeps of its latest term.
+struct OwnerCopy {
+  UpstreamPosition position;
+  TermRow term;
+
+  [[nodiscard]] Bytes encode_account() const { return Account({.key = Generation{1}, .terms = {term}}).encode_bytes(); }
+};
 
 // An owner's end of a trunk. Each function returns the gateway's records as text.
 class TrunkPeer {
@@ -41,9 +50,14 @@ class TrunkPeer {
   }
 
   Transcript send_claim(uint32_t epoch, uint32_t claim_index = 0, SessionId session_id = first_session,
-                        const std::optional<BundleAccount>& copy = std::nullopt) {
-    return send_records(trunk::Claim{
-        bundle_id, {Epoch{epoch}, claim_index}, incarnation_, session_id, site_addresses, copy, ShardId{1}});
+                        const std::optional<OwnerCopy>& owner_copy = std::nullopt) {
+    trunk::Claim claim{bundle_id, {Epoch{epoch}, claim_index}, incarnation_, session_id, site_addresses, {},
+                       ShardId{1}};
+    if (owner_copy) {
+      claim.position = owner_copy->position;
+      claim.account = owner_copy->encode_account();
+    }
+    return send_records(claim);
   }
 
   Transcript send_packet(uint32_t epoch, SequenceNumber sequence, const IpAddress& source = site_address) {
@@ -69,13 +83,13 @@ class TrunkPeer {
   StreamId stream_id;
   StreamClient client;
   // From the latest accepted claim.
-  BundleAccount account;
+  OwnerCopy copy;
 
  private:
   std::string describe_record(const trunk::ClaimAccepted& record) {
-    account = record.account;
-    return account.get_position() ? fmt::format("accepted at {}", *account.get_position())
-                                  : "accepted without position";
+    copy = {record.position, {record.term, record.position.get_session_id()}};
+    const std::optional<SequenceNumber> position = record.position.get_position();
+    return position ? fmt::format("accepted at {}", *position) : "accepted without position";
   }
   static std::string describe_record(const trunk::Hold& /*record*/) { return "held"; }
   static std::string describe_record(const trunk::Fenced& record) {

@@ -34,7 +34,7 @@ class TrunkOverloadTest : public ForwarderTest {
     return count;
   }
 
-  uint64_t count_dropped_packets(uint32_t id) { return get_account(id).get_downstream_counts().queue_dropped; }
+  uint64_t count_dropped_packets(uint32_t id) { return get_totals(id).down.queue_dropped; }
 };
 
 TEST_F(TrunkOverloadTest, HeaviestBundlesPayAndCallsStayFast) {

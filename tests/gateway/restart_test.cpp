@@ -51,11 +51,12 @@ TEST_F(GatewayRestart, ResumesAboveEverythingThatOwnerHadSent) {
   commit_epoch(1, first_owner);
   TrunkPeer before = connect_trunk(first_owner);
   before.send_claim(1);
-  before.account.record_delivered(3, 300);
-  before.account.record_undelivered({3, 5}, LossReason::unconfirmed);
+  before.copy.term.holder = {.up_delivered_count = 3, .up_delivered_bytes = 300, .position = 3};
+  before.copy.position.record_delivered(3);
+  before.copy.position.record_unanswered(5);
   restart_gateway();
   TrunkPeer after = connect_trunk(first_owner);
-  EXPECT_THAT(after.send_claim(1, 1, first_session, before.account), ElementsAre("accepted at 5"));
+  EXPECT_THAT(after.send_claim(1, 1, first_session, before.copy), ElementsAre("accepted at 5"));
   EXPECT_THAT(after.send_packet(1, 4), IsEmpty());
   after.send_packet(1, 5);
   EXPECT_THAT(core_port_.written, ElementsAre(Pair(1, 5)));
@@ -67,8 +68,9 @@ TEST_F(GatewayRestart, RunningGatewayIgnoresOwnerCopy) {
   TrunkPeer before = connect_trunk(first_owner);
   before.send_claim(1);
   before.send_packet(1, 0);
-  before.account.record_undelivered({0, 5}, LossReason::unconfirmed);
-  EXPECT_THAT(connect_trunk(first_owner).send_claim(1, 1, first_session, before.account), ElementsAre("accepted at 1"));
+  before.copy.term.owner.forwarded_position = 5;
+  before.copy.position.record_unanswered(5);
+  EXPECT_THAT(connect_trunk(first_owner).send_claim(1, 1, first_session, before.copy), ElementsAre("accepted at 1"));
   EXPECT_EQ(get_counters().up().lost_packets(), 0);
 }
 

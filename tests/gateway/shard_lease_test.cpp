@@ -339,8 +339,8 @@ TEST_F(ShardLeaseTest, PacketsOfAPausedFormerStandbyCountOnceAcrossAHandover) {
   standby->is_paused = false;
   group.run_for(3s);
   const management::DirectionCounters down = read_downstream_counters(*other);
-  EXPECT_EQ(down.lost_packets(), 5);
-  EXPECT_EQ(down.queue_dropped_packets(), 0);
+  EXPECT_EQ(down.lost_packets(), 0);
+  EXPECT_EQ(down.queue_dropped_packets(), 5);
 }
 
 }  // namespace

@@ -38,6 +38,12 @@ class ShardRoleTest : public testing::Test {
     startup_transcript = group.take_transcript();
   }
 
+  // It passes the other gateway's counts on to the holder.
+  void start_witness() {
+    group.start_witness(1);
+    group.run_for(1s);
+  }
+
   static void send_core_packets(GatewayGroup::Node& node, size_t count, uint32_t source = first_pool_address) {
     const Bytes packet = make_ip_packet(IpAddress::from_ipv4(source), IpAddress::from_ipv4(first_pool_address));
     for (size_t index = 0; index < count; ++index) node.gateway->handle_core_packet(packet);
@@ -120,6 +126,7 @@ TEST_F(ShardRoleTest, DrainedHolderHandsOverAndBecomesIdle) {
 }
 
 TEST_F(ShardRoleTest, HolderResumesIfTheLedgerFailsDuringAHandover) {
+  start_witness();
   group.store.write_key(make_drain_key(GatewayId{1}), "");
   while (first.gateway->get_role_name(ShardId{1}) == "holder") group.run_for(5ms);
   group.has_quorum = false;
@@ -453,6 +460,7 @@ TEST_F(ShardRoleTest, ShutdownWaitsUntilTheCorePortIsEmpty) {
 }
 
 TEST_F(ShardRoleTest, StandbyReportsWhatItDropsToAHolderThatRemains) {
+  start_witness();
   send_core_packets(second, 5);
   group.run_for(1200ms);
   EXPECT_EQ(read_down_counters(first).queue_dropped_packets(), 5);
@@ -540,6 +548,7 @@ TEST_F(ShardRoleTest, StandbyNeverAnnouncesALongerPrefixThanTheHolder) {
 }
 
 TEST_F(ShardRoleTest, PreviousHolderCountsLatePacketsForARoutedPrefix) {
+  start_witness();
   ledger::BundleRecord record = make_subscriber(first_pool_address);
   record.add_routed_prefixes("203.0.113.0/28");
   group.write_subscriber(BundleId{1}, record);

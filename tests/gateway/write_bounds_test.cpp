@@ -13,10 +13,11 @@ class WriteBoundsTest : public ForwarderTest {
   WriteBoundsTest() {
     owner_copy_.start_term(claimed_session_id, std::nullopt);
     Replicator& replicator = forwarder_.get_replicator(first_shard);
-    replicator.import_bundle({.bundle_id = reported_bundle_id, .account = owner_copy_});
-    replicator.start_recovery(replaced_tenure, replaced_tenure);
+    replicator.import_bundle({.bundle_id = reported_bundle_id, .position = owner_copy_});
+    replicator.start_recovery(/*is_exact=*/false);
     forwarder_.get_write_bounds(first_shard) = WriteBounds(replaced_tenure);
-    owner_copy_.record_undelivered({10, 20}, LossReason::unconfirmed);
+    owner_copy_.record_delivered(10);
+    owner_copy_.record_unanswered(20);
     owned_[1] = {first_shard};
   }
 
@@ -27,26 +28,29 @@ class WriteBoundsTest : public ForwarderTest {
 
   // Returns the position of the new term.
   std::optional<SequenceNumber> claim_with_copy() {
+    const TermRow term{
+        {Epoch{1}, 0}, claimed_session_id, {.up_delivered_count = 10, .position = 10}, {.forwarded_position = 20}};
     send_record(trunk::Claim{reported_bundle_id,
                              {Epoch{1}, claim_count_++},
                              Incarnation{1},
                              claimed_session_id,
                              {get_address(1).to_ipv4()},
                              owner_copy_,
-                             first_shard});
+                             first_shard,
+                             Account({.key = Generation{1}, .terms = {term}}).encode_bytes()});
     run_for(10ms);
     return owned_[1].accepted_position;
   }
 
-  BundleAccount owner_copy_;
-  uint32_t claim_count_ = 0;
+  UpstreamPosition owner_copy_;
+  uint32_t claim_count_ = 1;
 };
 
 TEST_F(WriteBoundsTest, TermStartsAtTheReportedPosition) {
   EXPECT_TRUE(report_position(replaced_tenure, claimed_session_id, 13));
   EXPECT_EQ(claim_with_copy(), 13);
-  EXPECT_EQ(get_account(1).get_upstream_counts().delivered, 10);
-  EXPECT_EQ(get_account(1).get_upstream_counts().undelivered.get_total(), 3);
+  EXPECT_EQ(get_totals(1).up.delivered, 10);
+  EXPECT_EQ(get_totals(1).up.undelivered.get_total(), 3);
 }
 
 TEST_F(WriteBoundsTest, IgnoresTheReportOfAnEarlierTenure) {

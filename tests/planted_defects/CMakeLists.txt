@@ -2,7 +2,7 @@
 set(mutated_files agent/agent_dial.cpp gateway/counters/fence_report.cpp
   gateway/forwarding/forwarder_records.cpp gateway/shard/standby_role.cpp group/failure_detector.cpp
   multilink/reassembler.cpp server/handshaker.cpp server/owned_bundle.cpp server/bundle_lifecycle.cpp
-  server/request_router.cpp server/session_admission.cpp wire/trunk_account.cpp)
+  server/request_router.cpp server/session_admission.cpp wire/upstream_position.cpp accounting/term_summary.cpp)
 
 stackbond_add_tests(planted_defect stackbond_simulator)
 # The linker may load an original for one of its template instances. The first definition, which is the copy, then counts.

@@ -26,7 +26,7 @@ mutate(gateway/forwarding/forwarder_records.cpp "packet.sequence != bundle.expec
 
 mutate(multilink/reassembler.cpp "number == window.get_begin()" "(is_planted(Defect::delivery_on_arrival) || @)")
 
-mutate(wire/trunk_account.cpp "session_id != state_.session_id"
+mutate(wire/upstream_position.cpp "session_id != session_id_"
   "is_planted(Defect::position_reset_by_claim) || @")
 
 mutate(multilink/reassembler.cpp "subspan(frame.offset)"
@@ -37,11 +37,11 @@ mutate(multilink/reassembler.cpp "if (number < window.get_begin()) return true;"
      advance_to(number, LossReason::passed);
    @")
 
-mutate(wire/trunk_account.cpp "+= state_.owner_failure_count;"
-  "+= is_planted(Defect::owner_failure_not_counted) ? 0 : state_.owner_failure_count;")
+mutate(accounting/term_summary.cpp "+= lost_count - unconfirmed_count;"
+  "+= is_planted(Defect::owner_failure_not_counted) ? 0 : lost_count - unconfirmed_count;")
 
-mutate(wire/trunk_account.cpp "totals.acknowledged_below = report->acknowledged_below;"
-  "@ if (is_planted(Defect::delivered_counted_as_lost)) state_.owner_failure_count = state_.handed_before_term;")
+mutate(accounting/term_summary.cpp "subtract_settled_packets(packets, settled_count, corrections);"
+  "subtract_settled_packets(packets, is_planted(Defect::delivered_counted_as_lost) ? 0 : settled_count, corrections);")
 
 mutate(server/owned_bundle.cpp "const TimePoint link_deadline ="
   "if (is_planted(Defect::acknowledgement_before_delivery)) { link_->acknowledge_packets(*forwarded_below_, {}, now); } @")

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "ledger/account_record.h"
 #include "ledger/keys.h"
 
 namespace stackbond {
@@ -12,9 +13,10 @@ TEST(MemberAccountsTest, KeepsEachBundlesHighestCounters) {
     ledger::AccountChunk chunk;
     chunk.set_unattributed_count(unattributed_count);
     for (const auto& [id, sent_bytes] : bytes_by_id) {
-      ledger::Account& account = *chunk.add_accounts();
+      ledger::Account account;
       account.set_bundle_id(id);
       account.set_sent_bytes(sent_bytes);
+      merge_account(account, chunk);
     }
     return chunk.SerializeAsString();
   };

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/shard/notice_reader.h"
+#include "ledger/account_record.h"
 #include "ledger/fenced_records.h"
 #include "ledger/keys.h"
 #include "ledger/record_page.h"
@@ -120,7 +121,7 @@ TEST_F(RestoreTest, TakesEachBundlesHighestCounters) {
   const auto list_bytes = [&](const std::string& key) {
     const auto restored = parse_ledger_record<ledger::AccountChunk>({key, result_.accounts.at(key)});
     std::vector<uint64_t> bytes;
-    for (const ledger::Account& account : restored.accounts()) bytes.push_back(account.sent_bytes());
+    for (const ledger::Account& account : restored.accounts()) bytes.push_back(sum_traffic_bytes(account));
     return bytes;
   };
   EXPECT_THAT(list_bytes(prefix + "0"), ElementsAre(429'632, 812, 812));

@@ -1,6 +1,6 @@
 #include "gateway/counters/fence_report.h"
 
-#include "gateway/counters/account_store.h"
+#include "ledger/account_record.h"
 #include "ledger/record_page.h"
 
 namespace stackbond {
@@ -8,13 +8,6 @@ namespace {
 
 // A page takes the data-plane thread about as long as one batch of packets.
 constexpr size_t page_size = 2048;
-
-void add_packet_counts(const PacketCounts& counts, PacketCounts& total) {
-  total.delivered += counts.delivered;
-  total.delivered_bytes += counts.delivered_bytes;
-  total.queue_dropped += counts.queue_dropped;
-  total.undelivered += counts.undelivered;
-}
 
 uint64_t count_lost_packets(const PacketCounts& counts) {
   return counts.undelivered.get_total() - counts.undelivered[LossReason::source_address] -
@@ -49,8 +42,7 @@ void fill_direction_counters(const PacketCounts& counts, management::DirectionCo
 }  // namespace
 
 ledger::Account export_account(const FencedBundle& bundle) {
-  return make_account_record(
-      {.bundle_id = bundle.id, .sequence_error_count = bundle.sequence_error_count, .account = bundle.account});
+  return make_account_record(bundle.id, bundle.counters.get_account());
 }
 
 void export_fence_records(const EpochFence& fence, const management::RecordRequest& request,
@@ -64,33 +56,30 @@ void export_fence_records(const EpochFence& fence, const management::RecordReque
     record.set_ipv6_prefix(bundle.addresses.ipv6_prefix);
     management::CachedRecord& entry = writer.add_record(bundle.id, record, 0);
     entry.set_shard_id(to_underlying(fence.get_shard_id()));
-    if (!bundle.account.is_empty()) entry.set_account(export_account(bundle).SerializeAsString());
+    if (!bundle.counters.get_account().is_empty()) entry.set_account(export_account(bundle).SerializeAsString());
   }
 }
 
-void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint now, management::Response& response) {
+void add_bundle_counters(const EpochFence& fence, const AccountReader& reader, BundleId bundle_id, TimePoint now,
+                         management::Response& response) {
   const FencedBundle* const found = fence.find_bundle(bundle_id);
   if (found == nullptr) return;
   const FencedBundle& bundle = *found;
   management::BundleCounters& output = *response.add_bundle_counters();
   output.set_bundle_id(to_underlying(bundle_id));
   output.set_epoch(to_underlying(bundle.epoch));
-  output.set_sequence_errors(bundle.sequence_error_count);
-  output.set_gateway_failovers(bundle.account.get_state().gateway_counts[GatewayEvent::failover]);
-  output.set_shard_unattributed_packets(fence.get_unattributed_count());
+  AccountTotals totals = bundle.counters.get_account().compute_totals(reader);
+  output.set_sequence_errors(totals.sequence_error_count);
+  output.set_gateway_failovers(totals.failover_count);
   if (bundle.rejection_time != distant_past) {
     output.set_rejected_source_address(bundle.rejected_source.to_string());
     output.set_rejected_source_age_ms((now - bundle.rejection_time) / 1ms);
   }
-  fill_direction_counters(bundle.account.get_upstream_counts(), *output.mutable_up());
-  PacketCounts down = bundle.account.get_downstream_counts();
-  if (bundle.is_released) {
-    down.undelivered[LossReason::unconfirmed] += bundle.account.get_pending_count();
-  } else {
-    output.mutable_down()->set_pending_packets(bundle.account.get_pending_count());
-  }
-  fill_direction_counters(down, *output.mutable_down());
-  if (bundle.saved_usage == AccountUsage(bundle.account)) return;
+  fill_direction_counters(totals.up, *output.mutable_up());
+  if (bundle.is_released) totals.down.undelivered[LossReason::unconfirmed] += std::exchange(totals.pending_count, 0);
+  output.mutable_down()->set_pending_packets(totals.pending_count + totals.queued_count);
+  fill_direction_counters(totals.down, *output.mutable_down());
+  if (bundle.saved_usage == totals.get_usage()) return;
   management::SavedUsage& saved = *output.mutable_saved_usage();
   saved.set_down_bytes(bundle.saved_usage.down_bytes);
   saved.set_up_bytes(bundle.saved_usage.up_bytes);
@@ -100,18 +89,19 @@ void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint 
 
 // Unlike add_bundle_counters(), it leaves out the pending packets of released bundles. Their site may yet report them
 // as delivered, and the sums must never decrease.
-void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, TimePoint now,
-                        management::BundleScan& scan) {
+void scan_fence_bundles(const EpochFence& fence, const AccountReader& reader, const management::ScanRequest& request,
+                        TimePoint now, management::BundleScan& scan) {
   const size_t end_index = std::min(fence.get_bundle_count(), request.start_index() + page_size);
   PacketCounts total_up;
   PacketCounts total_down;
   for (size_t index = request.start_index(); index < end_index; ++index) {
     const FencedBundle& bundle = fence.get_bundles()[index];
-    const PacketCounts up = limit_unverified_counts(bundle.account.get_upstream_counts());
-    const PacketCounts down = bundle.account.get_downstream_counts();
-    add_packet_counts(up, total_up);
-    add_packet_counts(down, total_down);
-    if (!request.includes_rows() || (bundle.trunk == nullptr && bundle.account.is_empty())) continue;
+    const AccountTotals totals = bundle.counters.get_account().compute_totals(reader);
+    const PacketCounts up = limit_unverified_counts(totals.up);
+    const PacketCounts& down = totals.down;
+    total_up += up;
+    total_down += down;
+    if (!request.includes_rows() || (bundle.trunk == nullptr && bundle.counters.get_account().is_empty())) continue;
     management::BundleRows& rows = *scan.mutable_rows();
     rows.add_bundle_ids(to_underlying(bundle.id));
     rows.add_owner_incarnations(bundle.trunk != nullptr ? to_underlying(bundle.incarnation) : 0);

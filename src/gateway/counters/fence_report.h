@@ -12,8 +12,9 @@ ledger::Account export_account(const FencedBundle& bundle);
 void export_fence_records(const EpochFence& fence, const management::RecordRequest& request,
                           management::RecordPage& page);
 // Adds nothing for an unknown bundle.
-void add_bundle_counters(const EpochFence& fence, BundleId bundle_id, TimePoint now, management::Response& response);
-void scan_fence_bundles(const EpochFence& fence, const management::ScanRequest& request, TimePoint now,
-                        management::BundleScan& scan);
+void add_bundle_counters(const EpochFence& fence, const AccountReader& reader, BundleId bundle_id, TimePoint now,
+                         management::Response& response);
+void scan_fence_bundles(const EpochFence& fence, const AccountReader& reader, const management::ScanRequest& request,
+                        TimePoint now, management::BundleScan& scan);
 
 }  // namespace stackbond

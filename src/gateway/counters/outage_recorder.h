@@ -7,7 +7,7 @@ namespace stackbond {
 // The standby's replica and the witnesses' totals are this old at most. Without an owner's copy, the outage starts
 // there.
 inline constexpr Duration max_copy_age =
-    (ChangeLog<FencedBundle>::replication_tick_count + 2) * standby::heartbeat_interval;
+    (ChangeQueue<FencedBundle>::tick_count_per_copy + 2) * standby::heartbeat_interval;
 
 // Adds the intervals in which the core's packets reached no running gateway to the record of a shard that this gateway
 // holds: the failure of the previous holder, and the gaps of this gateway's own links.

@@ -25,11 +25,11 @@ void DownstreamSender::queue_packet(FencedBundle& bundle, ByteView packet, TimeP
     if (admit_held_packet(bundle, packet)) bundle.queue->add_held_packet(packet);
     return;
   }
-  if (bundle.trunk == nullptr) return bundle.record_event(GatewayEvent::no_owner);
+  if (bundle.trunk == nullptr) return bundle.count_ownerless_packet();
   if (BundleQueue::is_call_packet(flow, packet) && send_with_priority(bundle, flow.hash, packet, now)) return;
   if (add_flow_packet(bundle, flow, packet, now)) return;
   ++counters_[GatewayCounter::trunk_dropped_packets];
-  bundle.record_event(GatewayEvent::queue_dropped);
+  bundle.count_queue_drops();
 }
 
 bool DownstreamSender::send_with_priority(FencedBundle& bundle, uint64_t flow_hash, ByteView packet, TimePoint now) {
@@ -76,7 +76,7 @@ bool DownstreamSender::admit_held_packet(FencedBundle& bundle, ByteView packet) 
   const size_t cost = BundleQueue::get_cost(packet.size());
   if (!is_held(bundle) || bundle.queue->get_held_bytes() + packet.size() > max_held_bytes ||
       total_cost_ + cost > max_total_cost) {
-    bundle.record_event(GatewayEvent::queue_dropped);
+    bundle.count_queue_drops();
     return false;
   }
   peak_cost_ = std::max(peak_cost_, total_cost_ += cost);
@@ -113,7 +113,7 @@ void DownstreamSender::start_hold(FencedBundle& bundle, BundleQueue::State state
 }
 
 void DownstreamSender::add_returned_packet(FencedBundle& bundle, ByteView packet) {
-  bundle.account.record_returned_by_owner();
+  bundle.counters.count_returned_packet();
   if (admit_held_packet(bundle, packet)) bundle.queue->add_returned_packet(packet);
 }
 
@@ -151,7 +151,7 @@ void DownstreamSender::take_packets(FencedBundle& bundle, const std::function<vo
 }
 
 void DownstreamSender::discard_packets(FencedBundle& bundle) {
-  take_packets(bundle, [&](ByteView /*packet*/) { bundle.record_event(GatewayEvent::no_owner); });
+  take_packets(bundle, [&](ByteView /*packet*/) { bundle.count_ownerless_packet(); });
 }
 
 BundleQueue& DownstreamSender::create_queue(FencedBundle& bundle) {

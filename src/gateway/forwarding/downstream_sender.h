@@ -50,7 +50,7 @@ class DownstreamSender {
  private:
   void hand_to_owner(FencedBundle& bundle, ByteView packet) {
     ++counters_[GatewayCounter::downstream_packets];
-    bundle.account.record_handed_to_owner();
+    bundle.counters.count_handed_packet();
     bundle.trunk->send_record(trunk::DownstreamPacket{bundle.id, bundle.epoch, packet});
   }
   void queue_packet(FencedBundle& bundle, ByteView packet, TimePoint now);

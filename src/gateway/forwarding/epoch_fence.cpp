@@ -13,8 +13,8 @@ void EpochFence::apply_record(BundleId bundle_id, const ledger::BundleRecord& re
   set_routed_prefixes(bundle, absl::StrJoin(record.routed_prefixes(), " "));
   bundle.mark_changed();
   const SessionId session_id{record.session().id()};
-  if (is_initial && session_id != SessionId{} && session_id != bundle.account.get_session_id()) {
-    bundle.account.start_recovered_session(session_id);
+  if (is_initial && session_id != SessionId{} && session_id != bundle.position.get_session_id()) {
+    bundle.position.start_recovered_session(session_id);
   }
   const bool has_owner = record.owner_id() != 0;
   // An owner that commits a new session keeps its term until it claims the new epoch.
@@ -45,12 +45,17 @@ FencedBundle* EpochFence::admit_claim(const trunk::Claim& claim) {
   return &bundle;
 }
 
-FencedBundle& EpochFence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses) {
+FencedBundle& EpochFence::get_bundle(BundleId bundle_id) {
   FencedBundle*& entry = bundles_by_id_[bundle_id];
   if (entry == nullptr) {
-    entry = &bundles_.emplace_back(FencedBundle{.id = bundle_id, .shard_id = shard_id_, .changes = &changes_});
+    entry = &bundles_.emplace_back(FencedBundle{
+        .id = bundle_id, .shard_id = shard_id_, .counters = BundleCounters(counter_writer_), .changes = &changes_});
   }
-  FencedBundle& bundle = *entry;
+  return *entry;
+}
+
+FencedBundle& EpochFence::get_or_create_bundle(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses) {
+  FencedBundle& bundle = get_bundle(bundle_id);
   // Every change of a binding raises the epoch, and an older one may name an address that another subscriber has now.
   if (epoch >= bundle.epoch && bundle.addresses != addresses) {
     addresses_.erase(bundle.addresses, bundle);
@@ -69,17 +74,6 @@ void EpochFence::set_routed_prefixes(FencedBundle& bundle, std::string prefixes)
   addresses_.set_routed_prefixes(std::vector<std::string>(absl::StrSplit(bundle.routed_prefixes, ' ')), bundle);
 }
 
-void EpochFence::remove_bundles() {
-  for (FencedBundle& bundle : bundles_) {
-    addresses_.erase(bundle.addresses, bundle);
-    set_routed_prefixes(bundle, "");
-  }
-  bundles_.clear();
-  bundles_by_id_.clear();
-  changes_ = {};
-  unattributed_count_ = 0;
-}
-
 FencedBundle* EpochFence::find_bundle(BundleId bundle_id) const {
   const auto entry = bundles_by_id_.find(bundle_id);
   return entry == bundles_by_id_.end() ? nullptr : entry->second;
@@ -87,8 +81,7 @@ FencedBundle* EpochFence::find_bundle(BundleId bundle_id) const {
 
 void EpochFence::raise_epoch(FencedBundle& bundle, Epoch epoch, Incarnation incarnation) {
   fence_owner_(bundle);
-  if (bundle.incarnation != Incarnation{} && bundle.incarnation != incarnation &&
-      bundle.account.get_state().recovered_counts)
+  if (bundle.incarnation != Incarnation{} && bundle.incarnation != incarnation && bundle.position.is_recovering())
     has_lost_owner_copy_ = true;
   bundle.trunk_token = {};
   bundle.epoch = epoch;

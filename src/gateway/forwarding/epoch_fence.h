@@ -28,9 +28,10 @@ class EpochFence {
   FencedBundle* admit_claim(const trunk::Claim& claim);
   // `addresses` apply unless the bundle has an epoch above `epoch`.
   FencedBundle& get_or_create_bundle(BundleId bundle_id, Epoch epoch, const SubscriberAddresses& addresses);
+  // Creates an unknown bundle without an epoch and addresses.
+  FencedBundle& get_bundle(BundleId bundle_id);
   // `prefixes` are separated by spaces.
   void set_routed_prefixes(FencedBundle& bundle, std::string prefixes);
-  void remove_bundles();
 
   [[nodiscard]] ShardId get_shard_id() const { return shard_id_; }
   [[nodiscard]] FencedBundle* find_bundle(BundleId bundle_id) const;
@@ -39,13 +40,10 @@ class EpochFence {
   [[nodiscard]] const std::deque<FencedBundle>& get_bundles() const { return bundles_; }
   [[nodiscard]] size_t get_bundle_count() const { return bundles_.size(); }
   [[nodiscard]] ChangeLog<FencedBundle>& get_changes() { return changes_; }
-  // Returns whether a bundle has lost its owner while its account awaited that owner's copy, since the previous call.
+  // Returns whether a bundle has lost its owner while its position awaited that owner's copy, since the previous call.
   bool take_owner_copy_loss() { return std::exchange(has_lost_owner_copy_, false); }
   void record_owner_copy_loss() { has_lost_owner_copy_ = true; }
-
-  // The shard's downstream packets that a kernel dropped under release 0.2.0, which knew no bundle for them.
-  [[nodiscard]] uint64_t get_unattributed_count() const { return unattributed_count_; }
-  void set_unattributed_count(uint64_t count) { unattributed_count_ = count; }
+  CounterWriter& get_counter_writer() { return counter_writer_; }
 
  private:
   void raise_epoch(FencedBundle& bundle, Epoch epoch, Incarnation incarnation);
@@ -56,7 +54,7 @@ class EpochFence {
   std::deque<FencedBundle> bundles_;
   absl::flat_hash_map<BundleId, FencedBundle*> bundles_by_id_;
   ChangeLog<FencedBundle> changes_;
-  uint64_t unattributed_count_ = 0;
+  CounterWriter counter_writer_;
   bool has_lost_owner_copy_ = false;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/io.h"
 #include "base/prefetch.h"
+#include "gateway/counters/bundle_counters.h"
 #include "gateway/forwarding/change_log.h"
 #include "gateway/forwarding/flood_limit.h"
 #include "gateway/forwarding/record_backlog.h"
@@ -16,39 +17,15 @@ namespace stackbond {
 class BundleQueue;
 struct GatewayTrunk;
 
-// The figures of an account that bills use.
-struct AccountUsage {
-  AccountUsage() = default;
-  explicit AccountUsage(const BundleAccount& account)
-      : down_bytes(account.get_downstream_bytes()),
-        up_bytes(account.get_upstream_bytes()),
-        down_packets(account.get_downstream_counts().delivered),
-        up_packets(account.get_upstream_counts().delivered) {}
-  bool operator==(const AccountUsage&) const = default;
-
-  uint64_t down_bytes = 0;
-  uint64_t up_bytes = 0;
-  uint64_t down_packets = 0;
-  uint64_t up_packets = 0;
-};
-
-// A term whose owner may still report downstream bytes.
-struct EndedTerm {
-  Epoch epoch{};
-  StreamId stream_id{};
-  // The account's total at the start of the term, and with the owner's latest report.
-  uint64_t start_bytes = 0;
-  uint64_t reported_bytes = 0;
-};
-
 // What a gateway knows of one bundle. A downstream packet uses only the cache line that starts at `id`, and an upstream
 // packet also the lines before and after it.
 struct alignas(cache_line_size) FencedBundle {
   // Null unless the owner's records wait. It ends with the term.
   std::unique_ptr<RecordBacklog> backlog;
-  // The account's position plus the unsettled upstream packets.
+  // The position plus the unsettled upstream packets.
   std::optional<SequenceNumber> expected_sequence;
   SubscriberAddresses addresses;
+  UpstreamPosition position;
   alignas(cache_line_size) BundleId id{};
   // The highest epoch seen in the ledger or in a claim. It never decreases.
   Epoch epoch{};
@@ -62,9 +39,7 @@ struct alignas(cache_line_size) FencedBundle {
   GatewayTrunk* trunk = nullptr;
   // Null unless downstream packets wait or are held. The DownstreamSender owns it.
   BundleQueue* queue = nullptr;
-  // The downstream packets that the shard's holders have read since its first_tenure began.
-  uint64_t read_count = 0;
-  BundleAccount account;
+  BundleCounters counters;
   // Its packets may pass a full trunk's queues from this time on.
   TimePoint priority_time = distant_past;
   // The shard's.
@@ -72,20 +47,12 @@ struct alignas(cache_line_size) FencedBundle {
   // The only incarnation that may claim `epoch`, or 0.
   Incarnation incarnation{};
   uint32_t min_claim_index = 0;
-  // The argument of the latest Replicator::start_recovery() since the import.
-  std::optional<Incarnation> recovered_tenure;
-  // After a takeover: the downstream packets of the account that the failed holders had not read themselves, if known.
-  std::optional<uint64_t> inherited_count;
-  std::optional<EndedTerm> ended_term;
   // What the ledger's checkpoint has.
   AccountUsage saved_usage;
   // The attachment of the latest accepted claim, until the epoch rises.
   trunk::Token trunk_token{};
   // Separated by spaces.
   std::string routed_prefixes;
-  // In a replica: the packets in the holder's queue.
-  uint64_t replica_held_count = 0;
-  uint64_t sequence_error_count = 0;
   FloodLimit flood_limit;
   uint32_t packet_rate_limit = CorePort::max_bundle_packet_rate;
   // The site's skipped sequence numbers take until then at the highest packet rate.
@@ -103,16 +70,20 @@ struct alignas(cache_line_size) FencedBundle {
   // For a change that the owner has no copy of.
   void mark_urgent() { changes->mark_urgent(*this); }
 
-  void record_event(GatewayEvent event, uint64_t count = 1) {
-    account.record_event(event, count);
+  void count_queue_drops(uint64_t count = 1) {
+    counters.count_queue_drops(count);
     mark_urgent();
   }
-
-  // `total_bytes` is the downstream total that the owner of `ended_term` has reached. Returns whether it has risen.
-  bool record_final_bytes(uint64_t total_bytes) {
-    if (total_bytes <= ended_term->reported_bytes) return false;
-    account.record_earlier_bytes(total_bytes - std::exchange(ended_term->reported_bytes, total_bytes));
+  void count_ownerless_packet() {
+    counters.count_ownerless_packet();
     mark_urgent();
+  }
+  // Returns whether the encoded Account has added anything.
+  bool merge_account(ByteView bytes) {
+    const std::optional<Account> copy = Account::decode_bytes(bytes);
+    if (!copy || !counters.merge_account(*copy)) return false;
+    changes->get_replica_queue().mark_urgent(*this);
+    changes->mark_for_ledger(*this);
     return true;
   }
 };

@@ -21,8 +21,7 @@ class FloodLimit {
   // A shorter interval would measure single bursts. It is below the interval of an owner's periodic checkpoints.
   [[nodiscard]] bool is_update_due(TimePoint now) const { return now >= time_ + 400ms; }
 
-  // `handed_count` is the account's total, and `dropped_count` that of the owner's queue in this term. Returns packets
-  // per second.
+  // The counts are those of the term, and `dropped_count` is that of the owner's queue. Returns packets per second.
   uint32_t update_limit(uint64_t handed_count, uint64_t dropped_count, TimePoint now) {
     constexpr double rate_multiple = 4;
     const FloodLimit previous = std::exchange(*this, FloodLimit(handed_count, dropped_count, now));

@@ -47,19 +47,15 @@ void Forwarder::close_shard(ShardId shard_id) {
   Shard& shard = get_shard(shard_id);
   upstream_.settle_shard(shard_id);
   detach_owners(shard, std::nullopt, trunk::SignalKind::close);
-  for (FencedBundle& bundle : shard.fence.get_bundles()) downstream_.discard_packets(bundle);
+  for (FencedBundle& bundle : shard.fence.get_bundles()) {
+    downstream_.discard_packets(bundle);
+    end_term(bundle);
+  }
   shard.state = ShardState::closed;
   shard.open_time = distant_past;
   shard.suspension_deadline = no_deadline;
   shard.suspended_terms.clear();
   shard.write_bounds = {};
-}
-
-void Forwarder::reset_shard(ShardId shard_id) {
-  close_shard(shard_id);
-  Shard& shard = get_shard(shard_id);
-  shard.fence.remove_bundles();
-  shard.replicator = Replicator(shard.fence);
 }
 
 bool Forwarder::handle_trunk_message(StreamId stream_id, SecureStream& stream, ByteView message, TimePoint now) {
@@ -112,7 +108,12 @@ void Forwarder::handle_core_packets(std::span<const ByteView> packets, ByteView 
     FencedBundle* const bundle = packet_bundles_[index];
     if (bundle == nullptr) {
       ++counters_[GatewayCounter::unknown_destination_packets];
-    } else if (Shard& shard = get_shard(*bundle); shard.divert_packet) {
+      continue;
+    }
+    bundle->counters.count_entered_packets(1);
+    if (Shard& shard = get_shard(*bundle); shard.divert_packet) {
+      // The ledger does not get this change, so that a stopping holder can finish its writes.
+      bundle->changes->get_witness_queue().mark_urgent(*bundle);
       shard.divert_packet(bundle->id, packet);
     } else {
       forward_packet(shard, *bundle, packet);
@@ -138,10 +139,9 @@ bool Forwarder::has_full_trunk() const {
 void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView packet) {
   capture_.record_packet(bundle.id, bundle.epoch, /*is_upstream=*/false, packet);
   bundle.mark_changed();
-  ++bundle.read_count;
   if (packet.size() > max_packet_size) [[unlikely]] {
     ++counters_[GatewayCounter::oversized_packets];
-    return bundle.record_event(GatewayEvent::queue_dropped);
+    return bundle.count_queue_drops();
   }
   if (bundle.trunk == nullptr && bundle.queue == nullptr && now_ < shard.open_time + reclaim_period &&
       bundle.incarnation != Incarnation{} && (bundle.trunk_token == trunk::Token{} || !shard.suspended_terms.empty()))
@@ -151,27 +151,20 @@ void Forwarder::forward_packet(Shard& shard, FencedBundle& bundle, ByteView pack
   downstream_.send_packet(bundle, packet, now_);
 }
 
-void Forwarder::count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint64_t count) {
-  FencedBundle* const bundle = get_fence(shard_id).find_bundle(bundle_id);
-  if (bundle == nullptr) return;
-  bundle->read_count += count;
-  bundle->record_event(GatewayEvent::queue_dropped, count);
-}
-
-std::optional<ShardId> Forwarder::count_core_drops(const CoreDrops& drops) {
+void Forwarder::count_core_drops(const CoreDrops& drops) {
   const uint64_t count = drops.flood_count + drops.overflow_count;
   counters_[GatewayCounter::core_packets_received] += count;
   const auto shard = std::ranges::find_if(
       shards_, [&](Shard& candidate) { return candidate.fence.find_bundle(drops.bundle_id) != nullptr; });
   if (shard == shards_.end()) {
     counters_[GatewayCounter::unknown_destination_packets] += count;
-    return std::nullopt;
+    return;
   }
   counters_[GatewayCounter::flood_dropped_packets] += drops.flood_count;
   counters_[GatewayCounter::core_port_dropped_packets] += drops.overflow_count;
-  if (shard->divert_packet) return shard->fence.get_shard_id();
-  count_dropped_packets(shard->fence.get_shard_id(), drops.bundle_id, count);
-  return std::nullopt;
+  FencedBundle& bundle = shard->fence.get_bundle(drops.bundle_id);
+  bundle.counters.count_entered_packets(count);
+  bundle.count_queue_drops(count);
 }
 
 TimePoint Forwarder::poll(TimePoint now) {

@@ -49,11 +49,9 @@ class Forwarder {
   [[nodiscard]] bool may_have_waiting_writes(ShardId shard_id) const {
     return path_.is_usable() && upstream_.has_unsettled_entry(shard_id);
   }
-  // Closes the shard and removes its bundles.
-  void reset_shard(ShardId shard_id);
   // From `deadline` on, nothing of the shard reaches the core, and its records wait for a later deadline.
   void set_lease_deadline(ShardId shard_id, TimePoint deadline) { get_shard(shard_id).lease_deadline = deadline; }
-  // Gives the shard's packets from the core to `handle_packet`, uncounted. An empty function ends that.
+  // Gives the shard's packets from the core to `handle_packet`, counted as read. An empty function ends that.
   void divert_packets(ShardId shard_id, PacketHandler handle_packet) {
     get_shard(shard_id).divert_packet = std::move(handle_packet);
   }
@@ -81,10 +79,8 @@ class Forwarder {
   void forward_packets(std::span<const ByteView> packets);
   // Returns whether packets wait for the window of a trunk.
   [[nodiscard]] bool has_full_trunk() const;
-  // Counts downstream packets that reached this host and were dropped before forward_packets(), as queue drops.
-  void count_dropped_packets(ShardId shard_id, BundleId bundle_id, uint64_t count);
-  // Returns the bundle's shard if that diverts its packets, so that the caller must count them.
-  std::optional<ShardId> count_core_drops(const CoreDrops& drops);
+  // Counts them as queue drops, also for a closed shard.
+  void count_core_drops(const CoreDrops& drops);
   // Writes to the core and to the trunks. Call it after the functions above.
   TimePoint poll(TimePoint now);
 
@@ -164,11 +160,12 @@ class Forwarder {
   bool dispatch_records(GatewayTrunk& trunk, ByteView message);
   void dispatch_record(GatewayTrunk& trunk, const trunk::Credit& credit);
   void dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim);
+  void dispatch_record(GatewayTrunk& trunk, const trunk::FinalAccount& record);
   template <typename Record>
   void dispatch_record(GatewayTrunk& trunk, const Record& record);
   // Returns the bundle if `trunk` holds its current term in `epoch`.
   FencedBundle* find_claimed_bundle(const GatewayTrunk& trunk, BundleId bundle_id, Epoch epoch);
-  void handle_final_checkpoint(const GatewayTrunk& trunk, const trunk::Checkpoint& checkpoint);
+  void handle_late_checkpoint(const trunk::Checkpoint& checkpoint);
   void handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Claim& claim);
   void accept_pending_claims(Shard& shard);
   void start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim);

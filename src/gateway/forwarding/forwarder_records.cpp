@@ -31,13 +31,6 @@ bool is_link_scope_packet(ByteView packet) {
 template <typename Record>
 constexpr bool is_upstream_packet = std::is_same_v<Record, trunk::UpstreamPacket>;
 
-// A successor takes the maximum of its own total and the current owner's, so the owner's must include these bytes.
-void apply_final_bytes(FencedBundle& bundle, uint64_t total_bytes) {
-  if (!bundle.record_final_bytes(total_bytes) || bundle.trunk == nullptr) return;
-  bundle.trunk->send_record(
-      trunk::ClaimAccepted{bundle.id, {bundle.epoch, bundle.min_claim_index - 1}, bundle.account});
-}
-
 }  // namespace
 
 void Forwarder::prefetch_record_bundles(const GatewayTrunk& trunk, ByteView message) {
@@ -50,7 +43,7 @@ void Forwarder::prefetch_record_bundles(const GatewayTrunk& trunk, ByteView mess
   });
   for (const BundleId bundle_id : record_bundle_ids_) {
     const auto entry = trunk.bundles.find(bundle_id);
-    if (entry != trunk.bundles.end()) prefetch_range(entry->second, &entry->second->account);
+    if (entry != trunk.bundles.end()) prefetch_range(entry->second, &entry->second->counters);
   }
 }
 
@@ -72,11 +65,17 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) 
   handle_claim(shard, trunk, claim);
 }
 
+// This thread may have lost the shard, and then passes the account on through the witnesses.
+void Forwarder::dispatch_record(GatewayTrunk& /*trunk*/, const trunk::FinalAccount& record) {
+  FencedBundle& bundle = get_fence(record.shard_id).get_bundle(record.bundle_id);
+  if (bundle.merge_account(record.account)) bundle.mark_urgent();
+}
+
 template <typename Record>
 void Forwarder::dispatch_record(GatewayTrunk& trunk, const Record& record) {
   FencedBundle* const bundle = find_claimed_bundle(trunk, record.bundle_id, record.epoch);
   if constexpr (std::is_same_v<Record, trunk::Checkpoint>) {
-    if (bundle == nullptr) return handle_final_checkpoint(trunk, record);
+    if (bundle == nullptr) handle_late_checkpoint(record);
   }
   if (bundle == nullptr) return;
   Shard& shard = get_shard(*bundle);
@@ -100,13 +99,10 @@ FencedBundle* Forwarder::find_claimed_bundle(const GatewayTrunk& trunk, BundleId
 }
 
 // The owner learns of the end of its term after the gateway, and has sent packets to the site until then.
-void Forwarder::handle_final_checkpoint(const GatewayTrunk& trunk, const trunk::Checkpoint& checkpoint) {
+void Forwarder::handle_late_checkpoint(const trunk::Checkpoint& checkpoint) {
   for (const Shard& shard : shards_) {
     FencedBundle* const bundle = shard.fence.find_bundle(checkpoint.bundle_id);
-    if (shard.state == ShardState::closed || bundle == nullptr) continue;
-    const std::optional<EndedTerm>& term = bundle->ended_term;
-    if (term && term->epoch == checkpoint.epoch && term->stream_id == trunk.stream_id)
-      apply_final_bytes(*bundle, term->start_bytes + checkpoint.sent_bytes);
+    if (bundle != nullptr && bundle->counters.merge_checkpoint(checkpoint)) bundle->mark_urgent();
   }
 }
 
@@ -146,11 +142,9 @@ void Forwarder::handle_deferred_messages(Shard& shard) {
 void Forwarder::handle_claim(Shard& shard, GatewayTrunk& trunk, const trunk::Claim& claim) {
   if (prepare_claim_) prepare_claim_(claim.shard_id, claim.bundle_id);
   FencedBundle* const bundle = shard.fence.admit_claim(claim);
+  shard.fence.get_bundle(claim.bundle_id).merge_account(claim.account);
   if (bundle == nullptr) {
     ++counters_[GatewayCounter::claims_rejected];
-    FencedBundle& fenced = *shard.fence.find_bundle(claim.bundle_id);
-    if (claim.account && fenced.ended_term && fenced.ended_term->epoch == claim.term.epoch)
-      apply_final_bytes(fenced, claim.account->get_downstream_bytes());
     return trunk.send_record(trunk::Fenced{claim.bundle_id, claim.term.epoch});
   }
   end_term(*bundle);
@@ -169,13 +163,18 @@ void Forwarder::accept_pending_claims(Shard& shard) {
 }
 
 void Forwarder::start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bundle, const trunk::Claim& claim) {
-  const bool had_position = bundle.account.get_position().has_value();
-  bundle.account.start_term(claim.session_id, claim.account);
-  const std::optional<SequenceNumber> bound = shard.write_bounds.find_bound(bundle.id, bundle.account.get_session_id());
-  if (bound && !had_position) bundle.account.rewind_position(*bound);
-  if (bundle.account.is_incomplete() && bundle.account.get_pending_count() > 0) shard.fence.record_owner_copy_loss();
-  if (bundle.ended_term && bundle.ended_term->epoch == claim.term.epoch) bundle.ended_term.reset();
-  bundle.expected_sequence = bundle.account.get_position();
+  UpstreamPosition& position = bundle.position;
+  const bool had_position = position.get_position().has_value();
+  const bool follows_takeover = position.is_recovering();
+  if (follows_takeover && !claim.position && claim.session_id == position.get_session_id() &&
+      bundle.counters.get_account().compute_totals().pending_count > 0) {
+    shard.fence.record_owner_copy_loss();
+  }
+  position.start_term(claim.session_id, claim.position);
+  const std::optional<SequenceNumber> bound = shard.write_bounds.find_bound(bundle.id, position.get_session_id());
+  if (bound && !had_position) position.rewind_position(*bound);
+  bundle.expected_sequence = position.get_position();
+  bundle.counters.start_term(claim.term, position.get_session_id(), bundle.expected_sequence, follows_takeover);
   bundle.trunk_token = shard.attachments.at(trunk.stream_id).token;
   bundle.mark_urgent();
   set_trunk(bundle, trunk);
@@ -183,7 +182,9 @@ void Forwarder::start_term(Shard& shard, GatewayTrunk& trunk, FencedBundle& bund
   ++counters_[GatewayCounter::claims_accepted];
   if (!bundle.expected_sequence && (bound || shard.write_bounds.get_report_timeout(now_) > 0s))
     send_write_bound(bundle);
-  trunk.send_record(trunk::ClaimAccepted{claim.bundle_id, claim.term, bundle.account});
+  trunk.send_record(trunk::ClaimAccepted{claim.bundle_id, claim.term, position,
+                                         bundle.counters.get_account().encode_bytes(),
+                                         to_underlying(shard.fence.get_counter_writer().generation)});
 }
 
 void Forwarder::set_trunk(FencedBundle& bundle, GatewayTrunk& trunk) {
@@ -191,7 +192,7 @@ void Forwarder::set_trunk(FencedBundle& bundle, GatewayTrunk& trunk) {
   if (const auto entry = trunk.bundles.find(bundle.id); entry != trunk.bundles.end()) end_term(*entry->second);
   trunk.bundles.emplace(bundle.id, &bundle);
   bundle.trunk = &trunk;
-  bundle.flood_limit.start_term(bundle.account.get_state().handed_count, now_);
+  bundle.flood_limit.start_term(bundle.counters.get_term_counts().handed_count, now_);
 }
 
 void Forwarder::fence_owner(FencedBundle& bundle) {
@@ -202,10 +203,8 @@ void Forwarder::fence_owner(FencedBundle& bundle) {
 }
 
 void Forwarder::end_term(FencedBundle& bundle) {
+  if (bundle.counters.end_term()) bundle.mark_urgent();
   if (bundle.trunk == nullptr) return;
-  const BundleAccount& account = bundle.account;
-  bundle.ended_term = {bundle.epoch, bundle.trunk->stream_id, account.get_state().closed_down.delivered_bytes,
-                       account.get_downstream_bytes()};
   downstream_.leave_trunk(bundle);
   remove_backlog(bundle);
   set_packet_rate_limit(bundle, CorePort::max_bundle_packet_rate);
@@ -244,10 +243,11 @@ void Forwarder::handle_record(FencedBundle& bundle, const trunk::Skip& skip) {
 }
 
 void Forwarder::handle_record(FencedBundle& bundle, const trunk::Checkpoint& checkpoint) {
-  bundle.account.apply_checkpoint(checkpoint.queue_dropped_count, checkpoint.sent_bytes, checkpoint.report);
+  bundle.counters.merge_checkpoint(checkpoint);
+  if (checkpoint.report) bundle.position.release_ranges(checkpoint.report->acknowledged_below);
   bundle.checkpoint_time = now_;
   if (!bundle.flood_limit.is_update_due(now_)) return;
-  set_packet_rate_limit(bundle, bundle.flood_limit.update_limit(bundle.account.get_state().handed_count,
+  set_packet_rate_limit(bundle, bundle.flood_limit.update_limit(bundle.counters.get_term_counts().handed_count,
                                                                 checkpoint.queue_dropped_count, now_));
 }
 
@@ -267,7 +267,7 @@ void Forwarder::handle_record(FencedBundle& bundle, const trunk::DownstreamPacke
 }
 
 void Forwarder::count_sequence_error(FencedBundle& bundle) {
-  ++bundle.sequence_error_count;
+  bundle.counters.count_sequence_error();
   ++counters_[GatewayCounter::sequence_errors];
 }
 

@@ -95,7 +95,7 @@ standby::Handover Forwarder::finish_suspension(ShardId shard_id) {
   Shard& shard = get_shard(shard_id);
   upstream_.settle_shard(shard_id);
   accept_pending_claims(shard);
-  standby::Handover handover{.unattributed_count = shard.fence.get_unattributed_count()};
+  standby::Handover handover;
   for (const auto& [stream_id, attachment] : shard.attachments) {
     if (attachment.state == AttachmentState::suspended) handover.trunk_tokens.push_back(attachment.token);
   }
@@ -110,11 +110,8 @@ standby::Handover Forwarder::finish_suspension(ShardId shard_id) {
 void Forwarder::detach_shard(ShardId shard_id, const PacketHandler& handle_packet) {
   Shard& shard = get_shard(shard_id);
   for (FencedBundle& bundle : shard.fence.get_bundles()) {
-    downstream_.take_packets(bundle, [&](ByteView packet) {
-      // Whoever counts the packet reads it again.
-      if (bundle.read_count > 0) --bundle.read_count;
-      handle_packet(bundle.id, packet);
-    });
+    downstream_.take_packets(bundle, [&](ByteView packet) { handle_packet(bundle.id, packet); });
+    bundle.counters.release_term();
   }
   detach_owners(shard, AttachmentState::suspended, trunk::SignalKind::detach);
   close_shard(shard_id);
@@ -122,10 +119,8 @@ void Forwarder::detach_shard(ShardId shard_id, const PacketHandler& handle_packe
 
 void Forwarder::import_handover(ShardId shard_id, const standby::Handover& handover, TimePoint now) {
   Shard& shard = get_shard(shard_id);
-  shard.fence.set_unattributed_count(handover.unattributed_count);
   for (const trunk::Token token : handover.trunk_tokens) shard.suspended_terms[token] = {};
   for (FencedBundle& bundle : shard.fence.get_bundles()) {
-    bundle.replica_held_count = 0;
     const auto terms = shard.suspended_terms.find(bundle.trunk_token);
     if (terms != shard.suspended_terms.end()) terms->second.emplace_back(&bundle, bundle.epoch);
   }

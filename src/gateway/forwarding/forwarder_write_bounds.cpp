@@ -19,7 +19,7 @@ bool Forwarder::apply_position_report(const standby::PositionReport& report) {
 
 void Forwarder::send_write_bound(const FencedBundle& bundle) {
   const WriteBounds& bounds = get_shard(bundle).write_bounds;
-  const std::optional<SequenceNumber> bound = bounds.find_bound(bundle.id, bundle.account.get_session_id());
+  const std::optional<SequenceNumber> bound = bounds.find_bound(bundle.id, bundle.position.get_session_id());
   const auto timeout_ms = static_cast<uint32_t>(bounds.get_report_timeout(now_) / 1ms);
   bundle.trunk->send_message(
       trunk::GatewayRecords::encode_message(trunk::WriteBound{bundle.id, bundle.epoch, bound, timeout_ms}));
@@ -29,7 +29,7 @@ void Forwarder::send_write_bound(const FencedBundle& bundle) {
 void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::WriteBound& record) {
   const FencedBundle* const bundle = find_claimed_bundle(trunk, record.bundle_id, record.epoch);
   if (bundle == nullptr || !record.bound) return;
-  get_shard(*bundle).write_bounds.add_bound(bundle->id, bundle->account.get_session_id(), *record.bound);
+  get_shard(*bundle).write_bounds.add_bound(bundle->id, bundle->position.get_session_id(), *record.bound);
 }
 
 }  // namespace stackbond

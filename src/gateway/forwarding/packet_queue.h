@@ -3,7 +3,7 @@
 #include <deque>
 #include <unordered_map>
 
-#include "gateway/counters/loss_reporter.h"
+#include "gateway/counters/shard_counters.h"
 #include "multilink/ip_packet.h"
 
 namespace stackbond {
@@ -14,15 +14,13 @@ class PacketQueue {
   // For all queues of one thread: 700 ms at 3 Gbit/s.
   static constexpr size_t max_queued_bytes = size_t{256} << 20;
 
-  // `has_pending_packets` is true if `reporter` counts the queue's packets as pending.
-  PacketQueue(ShardContext& context, LossReporter& reporter, bool has_pending_packets)
-      : context_(context), reporter_(reporter), has_pending_packets_(has_pending_packets) {}
+  PacketQueue(ShardContext& context, ShardCounters& counters) : context_(context), counters_(counters) {}
   PacketQueue(const PacketQueue&) = delete;
   PacketQueue& operator=(const PacketQueue&) = delete;
 
   void add_packet(BundleId bundle_id, ByteView packet) {
     last_arrival_time_ = context_.now;
-    if (context_.queued_bytes + packet.size() > max_queued_bytes) return reporter_.count_dropped_packets(bundle_id, 1);
+    if (context_.queued_bytes + packet.size() > max_queued_bytes) return counters_.count_dropped_packet(bundle_id);
     context_.queued_bytes += packet.size();
     if (chunks_.empty() || chunks_.back().size() + packet.size() > chunks_.back().capacity()) {
       chunks_.emplace_back().reserve(std::max(chunk_size, packet.size()));
@@ -51,12 +49,9 @@ class PacketQueue {
         prefetch_memory(packets[ordered_count].data(), packets[ordered_count].size());
       }
       context_.forwarder.forward_packets({packets.data(), ordered_count});
-      for (size_t index = 0; index < ordered_count; ++index) {
-        if (has_pending_packets_) reporter_.remove_pending_packets(entries_.front().bundle_id, 1);
-        remove_first_packet();
-      }
+      for (size_t index = 0; index < ordered_count; ++index) remove_first_packet();
       if (ordered_count == packet_count) continue;
-      reporter_.count_dropped_packets(entries_.front().bundle_id, 1);
+      counters_.count_dropped_packet(entries_.front().bundle_id);
       remove_first_packet();
     }
     if (empty()) unreleased_count_ = SIZE_MAX;
@@ -64,13 +59,8 @@ class PacketQueue {
 
   void drop_packets_before(TimePoint time) {
     for (; !empty() && entries_.front().arrival_time < time; remove_first_packet()) {
-      reporter_.count_dropped_packets(entries_.front().bundle_id, 1);
+      counters_.count_dropped_packet(entries_.front().bundle_id);
     }
-  }
-
-  // For forwarded packets, which the totals or the previous holder count.
-  void discard_packets() {
-    for (; !empty(); remove_first_packet()) ++context_.counters[GatewayCounter::misrouted_packets];
   }
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
@@ -111,8 +101,7 @@ class PacketQueue {
   }
 
   ShardContext& context_;
-  LossReporter& reporter_;
-  bool has_pending_packets_;
+  ShardCounters& counters_;
   std::deque<Entry> entries_;
   // The entries' packets, none of which is empty. A chunk is never reallocated.
   std::deque<Bytes> chunks_;

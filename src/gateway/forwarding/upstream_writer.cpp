@@ -27,8 +27,7 @@ std::optional<LossReason> get_loss_reason(WriteResult result) {
 }
 
 void prefetch_upstream_counts(const FencedBundle& bundle) {
-  prefetch_line(&bundle.id);
-  prefetch_line(&bundle.account.get_state().closed_up);
+  prefetch_range(&bundle.position, &bundle.counters.get_term_counts().returned_count);
 }
 
 // The packets of a batch share their probe.
@@ -128,24 +127,25 @@ void UpstreamWriter::settle_entries(std::span<const Entry> entries) {
     }
     const Entry& entry = entries[index];
     FencedBundle& bundle = *entry.bundle;
-    BundleAccount& account = bundle.account;
     --bundle.unsettled_count;
     bundle.mark_changed();
     if (entry.loss || verdicts.get_verdict(entry.probe_number) != PathMonitor::Verdict::confirmed) {
       const LossReason reason = entry.loss.value_or(LossReason::unconfirmed);
-      account.record_undelivered(entry.range, reason);
+      bundle.counters.count_undelivered_packets(entry.range, reason, bundle.position.get_position().has_value());
+      bundle.position.record_undelivered(entry.range);
       if (bundle.trunk != nullptr) bundle.trunk->send_record(trunk::Skip{bundle.id, bundle.epoch, entry.range, reason});
       continue;
     }
     ++counters_[GatewayCounter::upstream_packets];
-    account.record_delivered(entry.range.end, account.get_upstream_bytes() + entry.size);
+    bundle.counters.count_delivered_packet(entry.range.begin, entry.size);
+    bundle.position.record_delivered(entry.range.end);
     // One record confirms a run of packets.
     const Entry* const next = index + 1 < entries.size() ? &entries[index + 1] : nullptr;
     const bool is_run_continued =
         next != nullptr && next->bundle == &bundle && !next->loss && next->probe_number == entry.probe_number;
     if (bundle.trunk != nullptr && !is_run_continued) {
-      bundle.trunk->send_record(
-          trunk::Confirmation{bundle.id, bundle.epoch, entry.range.end, account.get_upstream_bytes()});
+      bundle.trunk->send_record(trunk::Confirmation{bundle.id, bundle.epoch, entry.range.end,
+                                                    bundle.counters.get_term_counts().up_delivered_bytes});
     }
   }
 }

@@ -21,7 +21,7 @@ class WriteBounds {
     SequenceNumber& known_bound = bounds_.try_emplace({bundle_id, session_id}, bound).first->second;
     known_bound = std::min(known_bound, bound);
   }
-  // The result is valid only until the bundle's account gets a position.
+  // The result is valid only until the bundle gets a position.
   [[nodiscard]] std::optional<SequenceNumber> find_bound(BundleId bundle_id, SessionId session_id) const {
     const auto entry = bounds_.find({bundle_id, session_id});
     return entry == bounds_.end() ? std::nullopt : std::optional(entry->second);

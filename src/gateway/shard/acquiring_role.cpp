@@ -56,14 +56,12 @@ AcquiringRole::AcquiringRole(ShardState& shard, std::unique_ptr<HolderLink> pred
       predecessor_(std::move(predecessor)),
       previous_holder_id_(shard.record.get_holder_id()),
       previous_tenure_(shard.record.get_tenure()),
-      previous_first_tenure_(Incarnation{shard.record.get_record().first_tenure()}),
       tenure_(Incarnation{shard.context.random.generate_uint64() | 1}),
       source_(select_source(shard, predecessor_ != nullptr)),
+      // No other gateway serves without a commit, which would make that of this gateway fail.
+      is_own_state_(previous_holder_id_ == shard.get_self_id() && shard.replicated_tenure == previous_tenure_),
       start_time_(shard.context.now) {
-  // No other gateway serves without a commit, which would make that of this gateway fail.
-  const bool is_own_state = previous_holder_id_ == shard.get_self_id() && shard.replicated_tenure == previous_tenure_;
-  if (source_ == ledger::ShardRecord::REPLICA)
-    shard.replicator.start_recovery(previous_tenure_, previous_first_tenure_, /*is_exact=*/is_own_state);
+  if (source_ == ledger::ShardRecord::REPLICA) shard.replicator.start_recovery(/*is_exact=*/is_own_state_);
   if (!predecessor_) shard.context.forwarder.get_write_bounds(shard.id) = WriteBounds(get_replaced_tenure(shard));
   // The previous holder may have delivered later packets than those that arrived before it stopped, or during a stall.
   const TimePoint stop_time = source_ == ledger::ShardRecord::REPLICA ? shard.last_grant_time : distant_past;
@@ -84,6 +82,7 @@ void AcquiringRole::propose_tenure() {
                                                     options.convert_to_unix_ms(shard_.context.now)));
   record.set_first_tenure(predecessor_ ? shard_.record.get_record().first_tenure() : record.tenure());
   const ledger::ShardRecord& previous = shard_.record.get_record();
+  record.set_tenure_index(previous.tenure_index() + 1);
   *record.mutable_outages() = previous.outages();
   // After an abort of a handover, the previous holder uses its lease again.
   list_earlier_leases(shard_, record);
@@ -124,7 +123,10 @@ TimePoint AcquiringRole::poll() {
   }
   if (phase_ == Phase::committing) start_loading();
   if (phase_ == Phase::loading_accounts) {
-    if (!load_accounts()) return account_chunks_ ? now + 1us : no_deadline;
+    AccountStore& accounts = shard_.counters.get_store();
+    const TimePoint merge_time = accounts.merge_next_chunk();
+    if (!accounts.is_merged()) return merge_time;
+    shard_.replicator.start_recovery(/*is_exact=*/false);
     phase_ = Phase::awaiting_barrier;
   }
   if (phase_ == Phase::awaiting_barrier && shard_.notices->has_barrier(tenure_)) {
@@ -213,10 +215,9 @@ TimePoint AcquiringRole::find_settling_time() const {
 void AcquiringRole::start_loading() {
   ShardContext& context = shard_.context;
   commit_time_ = context.now;
-  shard_.replicator.set_first_tenure(Incarnation{shard_.record.get_record().first_tenure()});
   spdlog::info("acquired a shard: shard_id={} source={}", to_underlying(shard_.id),
                ledger::ShardRecord::Source_Name(source_));
-  shard_.accounts.start_tenure(/*is_loading=*/source_ == ledger::ShardRecord::LEDGER);
+  shard_.counters.get_store().start_merge();
   if (source_ == ledger::ShardRecord::HANDOVER) {
     ++context.counters[GatewayCounter::handovers];
     start_notice_delivery();
@@ -226,24 +227,8 @@ void AcquiringRole::start_loading() {
     phase_ = Phase::awaiting_barrier;
   } else {
     shard_.replicated_tenure = {};
-    account_watch_.emplace(context.store, make_account_prefix(shard_.id), [this](WatchUpdate update) {
-      if (!account_chunks_) account_chunks_ = std::move(update.entries);
-    });
     phase_ = Phase::loading_accounts;
   }
-}
-
-bool AcquiringRole::load_accounts() {
-  if (!account_chunks_) return false;
-  account_watch_.reset();
-  if (!account_chunks_->empty()) {
-    shard_.accounts.load_chunk(account_chunks_->back(), previous_first_tenure_, shard_.replicator);
-    account_chunks_->pop_back();
-    has_stored_accounts_ = true;
-  }
-  if (!account_chunks_->empty()) return false;
-  shard_.replicator.start_recovery(previous_tenure_, previous_first_tenure_);
-  return true;
 }
 
 void AcquiringRole::start_notice_delivery() {

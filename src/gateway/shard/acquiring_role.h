@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "gateway/shard/holder_link.h"
-#include "ledger/scoped_watch.h"
 
 namespace stackbond {
 
@@ -30,11 +29,14 @@ class AcquiringRole {
   }
   std::unique_ptr<HolderLink> take_predecessor() { return std::move(predecessor_); }
   [[nodiscard]] GatewayId get_previous_holder_id() const { return previous_holder_id_; }
-  // Returns whether the core may have sent packets to that gateway in vain.
+  // Returns whether the core may have sent packets to that gateway in vain. Stored accounts show an earlier holder even
+  // if a restore has removed the shard's record.
   [[nodiscard]] bool has_outage() const {
     return predecessor_ ? predecessor_->has_unlisted_outage()
-                        : previous_holder_id_ != GatewayId{} || has_stored_accounts_;
+                        : previous_holder_id_ != GatewayId{} || shard_.counters.get_store().has_stored_chunk();
   }
+  // Returns whether the fence has all of the previous holder's state.
+  [[nodiscard]] bool has_exact_state() const { return source_ == ledger::ShardRecord::HANDOVER || is_own_state_; }
 
  private:
   enum class Phase : uint8_t { committing, loading_accounts, awaiting_barrier, loading_notices, settling, ready };
@@ -44,8 +46,6 @@ class AcquiringRole {
   // Gives the shard back to the previous holder if the commit takes too long. Returns when to call it again.
   TimePoint abort_slow_handover();
   void start_loading();
-  // Returns whether the accounts are complete.
-  bool load_accounts();
   void start_notice_delivery();
   [[nodiscard]] TimePoint find_offer_time(uint32_t gateway_id) const;
   // Returns since when the gateway has neither used nor granted an earlier lease, or no_deadline if that is unknown.
@@ -62,18 +62,13 @@ class AcquiringRole {
   std::unique_ptr<HolderLink> predecessor_;
   GatewayId previous_holder_id_;
   Incarnation previous_tenure_;
-  Incarnation previous_first_tenure_;
   Incarnation tenure_;
   ledger::ShardRecord::Source source_;
+  bool is_own_state_;
   Phase phase_ = Phase::committing;
-  // They show an earlier holder even if a restore has removed the shard's record.
-  bool has_stored_accounts_ = false;
   TimePoint start_time_;
   TimePoint commit_time_;
   std::map<GatewayId, TimePoint> first_offer_times_;
-  std::optional<ScopedWatch> account_watch_;
-  // The chunks that are not yet imported, once the ledger has answered.
-  std::optional<std::vector<KeyValue>> account_chunks_;
 };
 
 }  // namespace stackbond

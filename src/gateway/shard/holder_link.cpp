@@ -41,7 +41,6 @@ void HolderLink::handle_record(const standby::Heartbeat& heartbeat) {
   shard_.start_reading_notices();
   if (heartbeat.is_replica_complete) shard_.replicated_tenure = tenure_;
   is_standby_required_ = heartbeat.is_standby_required;
-  shard_.replicator.get_fence().set_unattributed_count(heartbeat.unattributed_count);
   const bool may_lose_path = shard_.context.path.may_use_withdrawn_route(context.now);
   stream_.send_message(standby::StandbyRecords::encode_message(
       standby::Grant{.send_time = heartbeat.send_time,
@@ -81,16 +80,13 @@ void HolderLink::handle_record(const standby::Handover& handover) {
   if (has_unlisted_outage_ || phase_time_ > heartbeat_time_ + standby::heartbeat_interval)
     shard_.accounted_time = std::min(shard_.accounted_time, min_accounted_time);
   shard_.replicated_tenure = tenure_;
-  // The next call can collect totals, which no longer belong to this gateway's earlier tenure.
-  shard_.replicator.set_first_tenure(Incarnation{shard_.record.get_record().first_tenure()});
-  shard_.reporter.start_forwarding(tenure_);
   shard_.context.forwarder.import_handover(shard_.id, handover, shard_.context.now);
 }
 
 void HolderLink::handle_record(const standby::ForwardedPacket& record) {
   // The core's route has returned to the previous holder, so this packet is newer than those.
   if (shard_.context.now > handover_time_) shard_.core_packets.drop_packets_before(handover_time_);
-  shard_.reporter.count_received_packet(record.bundle_id);
+  shard_.counters.count_received_packet(record.bundle_id, record.sender);
   shard_.core_packets.record_forwarded_packet(record.packet);
   shard_.forwarded_packets.add_packet(record.bundle_id, record.packet);
 }

@@ -46,7 +46,6 @@ class HolderLink {
     shard_.start_reading_notices();
     shard_.replicator.import_bundle(state);
   }
-  void handle_record(const standby::SourceState& state) { shard_.reporter.import_source(state); }
   void handle_record(const standby::Handover& handover);
   void handle_record(const standby::ForwardedPacket& record);
   void handle_record(const standby::ForwardedProbe& record);

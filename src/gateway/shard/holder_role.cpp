@@ -48,7 +48,6 @@ HolderRole::HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<Ho
       tenure_(tenure),
       start_time_(context_.now),
       predecessor_(std::move(predecessor)),
-      has_all_forwarded_packets_(!predecessor_),
       outages_(shard, previous_holder_id, has_outage),
       adequate_trunks_time_(context_.now) {
   shard.replicated_tenure = tenure;
@@ -190,13 +189,7 @@ TimePoint HolderRole::poll() {
   }
   update_lease();
   renew_own_grant();
-  // In the totals, each drop would hide a forwarded packet that has not arrived.
-  if (has_all_forwarded_packets_ || context_.is_stopping || (!predecessor_ && !may_be_replaced()))
-    shard_.reporter.apply_dropped_counts(tenure_);
-  apply_returned_counts();
   TimePoint deadline = std::min(release_queued_packets(), shard_.quarantine.poll(context_.now));
-  if (shard_.forwarded_packets.empty() && (has_all_forwarded_packets_ || !predecessor_))
-    shard_.reporter.settle_received_counts(has_all_forwarded_packets_);
   outages_.update(predecessor_ != nullptr, !may_be_replaced() || context_.is_stopping);
   if (!is_suspending()) {
     compare_trunks();
@@ -204,8 +197,7 @@ TimePoint HolderRole::poll() {
     update_witnesses();
     // The commit of the standby goes first.
     if (!shard_.record.is_committing() && (!link_ || shard_.record.may_have_standby())) outages_.commit_outages();
-    deadline =
-        std::min(deadline, shard_.accounts.poll(shard_.replicator, shard_.record.get_revision(), context_.is_stopping));
+    deadline = std::min(deadline, shard_.counters.get_store().poll(shard_.record.get_revision()));
     if (const char* reason = detect_failure()) {
       start_handover(reason, 0s);
     } else if (prepare_planned_handover()) {
@@ -216,21 +208,7 @@ TimePoint HolderRole::poll() {
   }
   update_lease();
   context_.forwarder.set_lease_deadline(shard_.id, get_lease_deadline());
-  return std::min(deadline, link_ ? link_->poll() : collect_totals());
-}
-
-// A witness that has not read a takeover returns the successor's counts to the holder that it has replaced.
-void HolderRole::apply_returned_counts() {
-  if (returned_counts_.empty() || (may_be_replaced() && !context_.is_stopping)) return;
-  for (const witness::Counts& counts : std::exchange(returned_counts_, {}))
-    shard_.reporter.apply_returned_counts(counts);
-}
-
-// The witnesses need the totals most while no standby receives the changes.
-TimePoint HolderRole::collect_totals() {
-  if (context_.now < next_collection_time_) return next_collection_time_;
-  shard_.replicator.export_changes(standby::max_replication_batch_size, nullptr);
-  return next_collection_time_ = context_.now + standby::heartbeat_interval;
+  return link_ ? std::min(deadline, link_->poll()) : deadline;
 }
 
 TimePoint HolderRole::release_queued_packets() {
@@ -242,7 +220,6 @@ TimePoint HolderRole::release_queued_packets() {
   if (context_.forwarder.has_unresumed_trunk(shard_.id) && context_.now < start_time_ + resumption_timeout) {
     return std::min(deadline, start_time_ + resumption_timeout);
   }
-  if (predecessor_) has_all_forwarded_packets_ = predecessor_->is_forwarding_finished();
   const bool awaits_probe = predecessor_ && !shard_.core_packets.empty() && !context_.health.has_path_after_stall();
   if (predecessor_ && predecessor_->is_closed() && !awaits_probe) {
     // The previous holder has failed with an unknown number of packets.

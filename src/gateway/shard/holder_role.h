@@ -16,7 +16,6 @@ class HolderRole {
   HolderRole(ShardState& shard, Incarnation tenure, std::unique_ptr<HolderLink> predecessor,
              GatewayId previous_holder_id, bool has_outage);
 
-  void handle_returned_counts(const witness::Counts& counts) { returned_counts_.push_back(counts); }
   void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
   TimePoint poll();
 
@@ -41,8 +40,6 @@ class HolderRole {
 
  private:
   TimePoint release_queued_packets();
-  void apply_returned_counts();
-  TimePoint collect_totals();
   void update_lease();
   void renew_own_grant();
   [[nodiscard]] TimePoint find_lease_start(const ledger::ShardRecord& record) const;
@@ -83,11 +80,8 @@ class HolderRole {
   Incarnation tenure_;
   TimePoint start_time_;
   std::unique_ptr<HolderLink> predecessor_;
-  bool has_all_forwarded_packets_ = false;
   OutageRecorder outages_;
-  std::vector<witness::Counts> returned_counts_;
   std::unique_ptr<StandbyLink> link_;
-  TimePoint next_collection_time_ = distant_past;
   // The latest grant of the gateway that `link_` leads or last led to.
   GatewayId granting_standby_id_{};
   TimePoint standby_grant_time_ = distant_past;

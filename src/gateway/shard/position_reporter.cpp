@@ -1,6 +1,12 @@
 #include "gateway/shard/position_reporter.h"
 
 namespace stackbond {
+namespace {
+
+// Keeps a message far below max_stream_message_size.
+constexpr size_t max_positions_per_report = 4096;
+
+}  // namespace
 
 void PositionReporter::collect_positions(Incarnation tenure) {
   stream_.reset();
@@ -8,8 +14,8 @@ void PositionReporter::collect_positions(Incarnation tenure) {
   positions_.clear();
   const EpochFence& fence = context_.forwarder.get_fence(shard_id_);
   for (const FencedBundle& bundle : fence.get_bundles()) {
-    if (const auto position = bundle.account.get_position())
-      positions_.push_back({bundle.id, bundle.account.get_session_id(), *position});
+    if (const auto position = bundle.position.get_position())
+      positions_.push_back({bundle.id, bundle.position.get_session_id(), *position});
   }
   expiry_time_ = fence.get_bundle_count() > 0 ? context_.now + timing::resume_limit : distant_past;
 }
@@ -30,7 +36,7 @@ TimePoint PositionReporter::send_positions(const ShardRecordCopy& record) {
   return retry_time_ = now + standby::response_timeout;
 }
 
-size_t PositionReporter::get_batch_size() const { return std::min(positions_.size(), witness::max_counts_per_record); }
+size_t PositionReporter::get_batch_size() const { return std::min(positions_.size(), max_positions_per_report); }
 
 Bytes PositionReporter::encode_batch() const {
   const std::span batch = std::span(positions_).last(get_batch_size());

@@ -35,6 +35,7 @@ Shard::Shard(ShardContext& context, ShardId shard_id, const ShardDirectory::Entr
 TimePoint Shard::poll() {
   follow_ledger();
   follow_votes();
+  state_.counters.poll(is_serving());
   if (state_.replicated_tenure != Incarnation{}) has_had_replica_ = true;
   const bool has_unread_notices = state_.notices && state_.notices->poll(context_.notice_budget);
   std::optional<TimePoint> deadline;
@@ -47,7 +48,6 @@ TimePoint Shard::poll() {
   // The routers may have lost this gateway's routes, and get them back one by one.
   const TimePoint return_time = context_.path.get_any_router_return_time();
   if (is_serving() && return_time < context_.now - timing::progress_timeout) check_sources();
-  report_counts();
   request_lease();
   update_diversion();
   update_probes();
@@ -81,27 +81,15 @@ void Shard::follow_votes() {
 void Shard::end_served_tenure() {
   const Incarnation tenure = std::exchange(served_tenure_, {});
   const bool is_handover =
-      Incarnation{state_.record.get_record().first_tenure()} == state_.replicator.get_first_tenure() && !is_serving();
+      Incarnation{state_.record.get_record().first_tenure()} == served_first_tenure_ && !is_serving();
   if (is_named_holder() || is_handover) return;
   // An offer tells the successor that no packet can follow, but one may wait in the kernel until its deadline.
   if (context_.forwarder.may_have_waiting_writes(state_.id))
     state_.min_offer_time = context_.now + standby::lease_duration;
   context_.forwarder.close_shard(state_.id);
   state_.position_reporter.collect_positions(tenure);
-  // Only this gateway knows of the packets that the core sent until its route changed.
-  state_.replicator.collect_all_totals();
-  // The empty report would declare the queued packets a part of those totals.
   state_.core_packets.drop_packets_before(no_deadline);
-  state_.reporter.handle_replacement();
-}
-
-void Shard::report_counts() {
-  if (state_.core_packets.empty() && state_.forwarded_packets.empty() && !has_role<ForwardingRole>() &&
-      !context_.is_stopping) {
-    state_.reporter.clear_pending_counts();
-  }
-  if (!is_named_holder()) state_.reporter.send_report(state_.record);
-  state_.reporter.update_witnesses();
+  state_.counters.handle_replacement();
 }
 
 void Shard::request_lease() {
@@ -109,7 +97,7 @@ void Shard::request_lease() {
   witness::HeldShard held{state_.id};
   // Without its requests, the witnesses report an unreachable holder as silent and another gateway replaces it.
   if (const auto* holder = std::get_if<HolderRole>(&role_); holder != nullptr && !holder->is_unreachable())
-    held = {state_.id, served_tenure_, state_.replicator.get_first_tenure()};
+    held = {state_.id, served_tenure_};
   if (acquiring != nullptr && acquiring->is_committed()) held.tenure = acquiring->get_tenure();
   context_.witnesses.set_held_shard(held, is_serving() ? state_.accounted_time : distant_past);
 }
@@ -176,8 +164,7 @@ std::nullopt_t Shard::set_role(Arguments... arguments) {
 // The fence keeps its bundles, so that packets can still be counted and a later replica costs no table updates.
 std::nullopt_t Shard::become_idle() {
   context_.forwarder.close_shard(state_.id);
-  state_.reporter.finish_forwarding(/*are_counts_confirmed=*/state_.forwarded_packets.empty());
-  state_.forwarded_packets.discard_packets();
+  state_.forwarded_packets.drop_packets_before(no_deadline);
   state_.core_packets.drop_packets_before(no_deadline);
   if (state_.notices) prefix_expiry_time_ = context_.now + prefix_retention_time;
   state_.notices.reset();
@@ -188,7 +175,7 @@ std::nullopt_t Shard::become_idle() {
 
 std::nullopt_t Shard::resume_tenure() {
   spdlog::warn("resuming a shard after an aborted handover: shard_id={}", to_underlying(state_.id));
-  state_.reporter.count_aborted_packets();
+  state_.counters.start_tenure(/*is_exact=*/true);
   // A draining holder waits for the standby's next offer.
   state_.change_time = context_.now;
   return set_role<HolderRole>(served_tenure_, nullptr, state_.get_self_id(), /*has_outage=*/false);
@@ -215,6 +202,8 @@ std::optional<TimePoint> Shard::poll_role(AcquiringRole& role) {
   if (!role.is_ready()) return deadline;
   spdlog::info("serving a shard: shard_id={}", to_underlying(state_.id));
   served_tenure_ = role.get_tenure();
+  served_first_tenure_ = Incarnation{state_.record.get_record().first_tenure()};
+  state_.counters.start_tenure(role.has_exact_state());
   served_takeover_number_ = state_.record.get_record().takeover_number();
   const bool has_outage = role.has_outage();
   set_role<HolderRole>(role.get_tenure(), role.take_predecessor(), role.get_previous_holder_id(), has_outage);
@@ -270,19 +259,12 @@ void Shard::update_diversion() {
 }
 
 void Shard::divert_packet(BundleId bundle_id, ByteView packet) {
-  state_.reporter.count_pending_packets(bundle_id, 1);
   // A stopping gateway's accounts must stop changing.
   if (context_.is_stopping) return;
   if (const auto* forwarding = std::get_if<ForwardingRole>(&role_)) {
     return forwarding->link->forward_packet(bundle_id, packet);
   }
   state_.core_packets.add_packet(bundle_id, packet);
-}
-
-void Shard::count_dropped_packets(BundleId bundle_id, uint64_t count) {
-  if (is_serving()) return context_.forwarder.count_dropped_packets(state_.id, bundle_id, count);
-  state_.reporter.count_pending_packets(bundle_id, count);
-  state_.reporter.count_dropped_packets(bundle_id, count);
 }
 
 void Shard::prepare_claim(BundleId bundle_id) { state_.notices->deliver_stored_notice(bundle_id); }
@@ -294,22 +276,11 @@ void Shard::handle_offer(StreamId stream_id, SecureStream& stream, const standby
   if (context_.store.has_quorum()) stream.send_message(standby::HolderRecords::encode_message(standby::Refusal{}));
 }
 
-bool Shard::handle_loss_report(SecureStream& stream, const standby::LossReport& report) {
-  if (!is_serving()) return false;
-  state_.reporter.apply_report(report, served_tenure_);
-  stream.send_message({});
-  return true;
-}
-
 // The sender repeats a report that has arrived before the takeover.
 bool Shard::handle_position_report(SecureStream& stream, const standby::PositionReport& report) {
   if (!context_.forwarder.apply_position_report(report) && !is_serving()) return false;
   stream.send_message({});
   return true;
-}
-
-void Shard::handle_returned_counts(const witness::Counts& counts) {
-  if (auto* holder = std::get_if<HolderRole>(&role_)) holder->handle_returned_counts(counts);
 }
 
 StandbyLink* Shard::find_standby_link(StreamId stream_id) const {
@@ -438,14 +409,6 @@ bool Shard::is_blocked_by_ledger() const {
   return has_role<ForwardingRole>() && !context_.store.has_quorum();
 }
 
-bool Shard::is_saved() const {
-  if (is_serving() && context_.store.has_quorum()) return state_.accounts.is_idle(state_.replicator);
-  // A holder that is cut off may have been replaced. Only a witness can take its totals to the successor.
-  if (is_serving()) return !state_.replicator.has_totals() || context_.directory.get_gateway_count() <= 1;
-  if (state_.replicator.has_totals_before(Incarnation{state_.record.get_record().first_tenure()})) return false;
-  return is_named_holder() || !state_.reporter.has_unreported_drops();
-}
-
 void Shard::add_status(management::GatewayStatus& status) const {
   if (!is_serving()) return;
   const GatewayId standby_id = state_.record.get_standby_id();
@@ -457,7 +420,7 @@ void Shard::add_status(management::GatewayStatus& status) const {
   shard.set_standby_id(to_underlying(standby_id));
   *shard.mutable_witness_ids() = state_.record.get_record().witness_ids();
   shard.set_is_takeover_allowed(state_.record.get_record().is_takeover_allowed());
-  shard.set_unattributed_packets(get_fence().get_unattributed_count());
+  shard.set_unattributed_packets(state_.counters.get_store().get_unattributed_count());
   shard.set_is_standby_on_same_host(directory.share_host(state_.get_self_id(), standby_id));
   context_.path.fill_status(state_.id, shard);
   shard.set_has_preferred_gateways(directory.get_rank(state_.id, state_.get_self_id()) == 0 &&

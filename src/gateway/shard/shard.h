@@ -54,16 +54,12 @@ class Shard {
   Shard& operator=(const Shard&) = delete;
 
   void handle_offer(StreamId stream_id, SecureStream& stream, const standby::Offer& offer);
-  // These three return false if the stream should be closed.
+  // These two return false if the stream should be closed.
   bool handle_position_report(SecureStream& stream, const standby::PositionReport& report);
-  bool handle_loss_report(SecureStream& stream, const standby::LossReport& report);
   bool handle_standby_message(StreamId stream_id, ByteView message);
-  void handle_returned_counts(const witness::Counts& counts);
   void handle_stream_closed(StreamId stream_id);
   void forward_probe(const ForeignProbe& probe);
   void prepare_claim(BundleId bundle_id);
-  // Counts downstream packets that this host has dropped before the thread read them.
-  void count_dropped_packets(BundleId bundle_id, uint64_t count);
   TimePoint poll();
 
   [[nodiscard]] std::string_view get_role_name() const;
@@ -74,7 +70,7 @@ class Shard {
   [[nodiscard]] bool has_current_fence() const;
   [[nodiscard]] const EpochFence& get_fence() const { return state_.replicator.get_fence(); }
   EpochFence& get_fence() { return state_.replicator.get_fence(); }
-  AccountStore& get_accounts() { return state_.accounts; }
+  ShardCounters& get_counters() { return state_.counters; }
   void export_routed_prefixes(management::CachedRecord& cached) const {
     if (state_.notices) state_.notices->export_routed_prefixes(cached);
   }
@@ -93,7 +89,7 @@ class Shard {
   // Returns whether the shard's traffic depends on this process until the other gateway has a ledger quorum.
   [[nodiscard]] bool is_blocked_by_ledger() const;
   // Returns whether this gateway's counts would survive it, or nobody can take them.
-  [[nodiscard]] bool is_saved() const;
+  [[nodiscard]] bool is_saved() const { return state_.counters.is_saved(is_serving()); }
   void add_status(management::GatewayStatus& status) const;
 
  private:
@@ -105,7 +101,6 @@ class Shard {
   void follow_ledger();
   void follow_votes();
   void end_served_tenure();
-  void report_counts();
   void request_lease();
   void expire_routed_prefixes();
   void check_sources();
@@ -140,6 +135,7 @@ class Shard {
   uint64_t followed_vote_version_ = 0;
   // This gateway's latest tenure, until the record names another.
   Incarnation served_tenure_{};
+  Incarnation served_first_tenure_{};
   uint32_t served_takeover_number_ = 0;
   // The latest poll in which this gateway did not announce the shard.
   TimePoint unannounced_time_ = distant_past;

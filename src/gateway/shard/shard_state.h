@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/counters/account_store.h"
+#include "gateway/counters/shard_counters.h"
 #include "gateway/forwarding/packet_queue.h"
 #include "gateway/shard/address_quarantine.h"
 #include "gateway/shard/notice_reader.h"
@@ -91,13 +91,12 @@ struct ShardState {
   // Until then, every packet from the core is counted or within an outage of the record. distant_past means unknown.
   TimePoint accounted_time = distant_past;
   std::optional<NoticeReader> notices;
-  LossReporter reporter{context, id};
+  ShardCounters counters{context, id, record};
   PositionReporter position_reporter{context, id};
-  AccountStore accounts{context, id, reporter};
   AddressQuarantine quarantine{context.store};
   // The packets that the previous holder has forwarded are older than those that the core has sent here.
-  PacketQueue forwarded_packets{context, reporter, /*has_pending_packets=*/false};
-  PacketQueue core_packets{context, reporter, /*has_pending_packets=*/true};
+  PacketQueue forwarded_packets{context, counters};
+  PacketQueue core_packets{context, counters};
 };
 
 }  // namespace stackbond

@@ -50,13 +50,9 @@ void StandbyLink::handle_record(const standby::RouteChanged& /*record*/) {
 void StandbyLink::handle_record(const standby::ForwardingFinished& /*record*/) {
   if (phase_ != Phase::finishing || is_aborted_) return;
   phase_ = Phase::finished;
-  shard_.reporter.finish_forwarding(/*are_counts_confirmed=*/true);
 }
 
-void StandbyLink::handle_stream_closed() {
-  stream_ = nullptr;
-  if (phase_ != Phase::replicating) shard_.reporter.finish_forwarding(/*are_counts_confirmed=*/false);
-}
+void StandbyLink::handle_stream_closed() { stream_ = nullptr; }
 
 void StandbyLink::close() {
   if (is_closed()) return;
@@ -84,20 +80,17 @@ TimePoint StandbyLink::poll_replication() {
   const bool has_stalled_trunk = context_.forwarder.count_trunks_silent_since(context_.now - max_trunk_silence) > 0;
   const TimePoint accounted_time =
       has_stalled_trunk ? std::min(shard_.accounted_time, context_.now - max_copy_age) : shard_.accounted_time;
-  writer_.append_record(standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
-                                           shard_.replicator.is_replica_complete(),
-                                           shard_.replicator.get_fence().get_unattributed_count(),
-                                           !context_.is_draining && !context_.store.has_quorum(),
-                                           standby::encode_age(accounted_time, context_.now)},
-                        *stream_);
+  writer_.append_record(
+      standby::Heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()),
+                         shard_.replicator.is_replica_complete(), !context_.is_draining && !context_.store.has_quorum(),
+                         standby::encode_age(accounted_time, context_.now)},
+      *stream_);
   return next_heartbeat_time_;
 }
 
 void StandbyLink::send_bundles(size_t max_count) {
   shard_.replicator.export_changes(
       max_count, [this](const standby::BundleState& state) { writer_.append_record(state, *stream_); });
-  for (const standby::SourceState& state : shard_.reporter.export_sources(!std::exchange(has_sent_sources_, true)))
-    writer_.append_record(state, *stream_);
 }
 
 void StandbyLink::hand_over() {
@@ -111,7 +104,6 @@ void StandbyLink::hand_over() {
   send_bundles(SIZE_MAX);
   writer_.append_record(handover, *stream_);
   phase_ = Phase::forwarding;
-  shard_.reporter.start_forwarding(shard_.record.get_tenure());
   context_.forwarder.detach_shard(shard_.id,
                                   [this](BundleId bundle_id, ByteView packet) { forward_packet(bundle_id, packet); });
   next_heartbeat_time_ = context_.now + forwarding_keepalive_interval;
@@ -122,11 +114,11 @@ void StandbyLink::forward_packet(BundleId bundle_id, ByteView packet) {
   has_forwarded_packet_ = true;
   if (is_closed() || phase_ != Phase::forwarding || packet.size() > max_packet_size ||
       context_.streams.get_backlog_size(stream_id_) > max_forwarding_backlog_size) {
-    return shard_.reporter.count_dropped_packets(bundle_id, 1);
+    return shard_.counters.count_dropped_packet(bundle_id);
   }
   ++context_.counters[GatewayCounter::forwarded_packets];
-  shard_.reporter.count_sent_packet(bundle_id);
-  writer_.append_record(standby::ForwardedPacket{bundle_id, packet}, *stream_);
+  writer_.append_record(standby::ForwardedPacket{bundle_id, shard_.counters.count_passed_packet(bundle_id), packet},
+                        *stream_);
 }
 
 void StandbyLink::forward_probe(const ForeignProbe& probe) {

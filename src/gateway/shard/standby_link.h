@@ -49,7 +49,6 @@ class StandbyLink {
   void handle_record(const standby::HandoverAborted& /*record*/) { is_aborted_ = phase_ != Phase::replicating; }
   // They only start a connection.
   void handle_record(const standby::Offer& /*offer*/) {}
-  void handle_record(const standby::LossReport& /*report*/) {}
   void handle_record(const standby::PositionReport& /*report*/) {}
   TimePoint poll_replication();
   TimePoint poll_forwarding();
@@ -71,7 +70,6 @@ class StandbyLink {
   int unanswered_heartbeat_count_ = 0;
 
   bool has_forwarded_packet_ = false;
-  bool has_sent_sources_ = false;
   bool has_keepalive_answer_ = false;
   bool is_aborted_ = false;
   // At hand_over(). The successor then lists an outage by itself.

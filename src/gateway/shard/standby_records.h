@@ -1,8 +1,9 @@
 #pragma once
 
 // The records between the gateway that holds a shard and the other gateways, in the encoding of a trunk. The other
-// gateway connects, and starts with an Offer, a LossReport or a PositionReport.
+// gateway connects, and starts with an Offer or a PositionReport.
 
+#include "accounting/counter_rows.h"
 #include "base/timing.h"
 #include "gateway/path/path_state.h"
 #include "wire/witness.h"
@@ -74,22 +75,6 @@ struct RouteChanged {
   STACKBOND_FIELDS();
 };
 
-// Downstream packets that have reached another gateway than the holder. The holder answers with an empty message.
-struct LossReport {
-  ShardId shard_id{};
-  // See witness::Heartbeat::sender.
-  Incarnation source{};
-  // Rises with each report of the source, and stays the same in a repeat.
-  uint64_t number = 0;
-  // The only tenure that can have received the report, or 0 if there are several or some packets may have been
-  // delivered.
-  Incarnation exact_tenure{};
-  // What the sender has dropped while it did not hold the shard. If empty, every other packet of its earlier
-  // `unreported` counts is in its totals.
-  std::vector<witness::BundleCount> dropped_counts;
-  STACKBOND_FIELDS(shard_id, source, number, exact_tenure, dropped_counts);
-};
-
 struct FinalPosition {
   BundleId bundle_id{};
   SessionId session_id{};
@@ -116,12 +101,11 @@ struct Heartbeat {
   uint64_t send_time = 0;
   // Every bundle has been sent on this connection.
   bool is_replica_complete = false;
-  uint64_t unattributed_count = 0;
   // The holder is not draining and has no ledger quorum, so it cannot remove a standby that ends.
   bool is_standby_required = false;
   // Of ShardState::accounted_time.
   std::optional<uint64_t> accounted_age;
-  STACKBOND_FIELDS(send_time, is_replica_complete, unattributed_count, is_standby_required, accounted_age);
+  STACKBOND_FIELDS(send_time, is_replica_complete, is_standby_required, accounted_age);
 };
 
 struct BundleState {
@@ -131,25 +115,14 @@ struct BundleState {
   uint32_t min_claim_index = 0;
   trunk::Token trunk_token{};
   bool is_released = false;
-  // The packets in its BundleQueue.
-  uint64_t held_count = 0;
-  uint64_t read_count = 0;
   SubscriberAddresses addresses;
   // Separated by spaces.
   ByteView routed_prefixes;
-  uint64_t sequence_error_count = 0;
-  BundleAccount account;
-  STACKBOND_FIELDS(bundle_id, epoch, incarnation, min_claim_index, trunk_token, is_released, held_count, read_count,
-                   addresses, routed_prefixes, sequence_error_count, account);
-};
-
-// Follows the bundles: what the accounts already include of one source's LossReport and witness::Counts records.
-struct SourceState {
-  Incarnation source{};
-  uint64_t report_number = 0;
-  uint64_t version = 0;
-  std::vector<witness::BundleCount> counts;
-  STACKBOND_FIELDS(source, report_number, version, counts);
+  UpstreamPosition position;
+  // An encoded Account.
+  ByteView account;
+  STACKBOND_FIELDS(bundle_id, epoch, incarnation, min_claim_index, trunk_token, is_released, addresses, routed_prefixes,
+                   position, account);
 };
 
 // The holder writes nothing more to the core, and the replica is exact.
@@ -158,18 +131,18 @@ struct Handover {
   std::vector<trunk::Token> trunk_tokens;
   // The bundles whose downstream packets stay held until their next claim.
   std::vector<BundleId> held_bundle_ids;
-  uint64_t unattributed_count = 0;
   std::optional<uint64_t> accounted_age;
   // For how many microseconds the core has sent the holder nothing, if its path is down.
   uint64_t core_silence_duration = 0;
-  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, unattributed_count, accounted_age, core_silence_duration);
+  STACKBOND_FIELDS(trunk_tokens, held_bundle_ids, accounted_age, core_silence_duration);
 };
 
 // After a Handover: a downstream packet that reached the previous holder.
 struct ForwardedPacket {
   BundleId bundle_id{};
+  RowKey sender;
   ByteView packet;
-  STACKBOND_FIELDS(bundle_id, packet);
+  STACKBOND_FIELDS(bundle_id, sender, packet);
 };
 
 // After a Handover: a probe of the successor that reached the previous holder.
@@ -190,9 +163,8 @@ struct HandoverAborted {
   STACKBOND_FIELDS();
 };
 
-using StandbyRecords =
-    RecordList<Offer, Grant, RouteChanged, LossReport, ForwardingFinished, HandoverAborted, PositionReport>;
-using HolderRecords = RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished,
-                                 SourceState, ForwardedProbe>;
+using StandbyRecords = RecordList<Offer, Grant, RouteChanged, ForwardingFinished, HandoverAborted, PositionReport>;
+using HolderRecords =
+    RecordList<Refusal, Heartbeat, BundleState, Handover, ForwardedPacket, ForwardingFinished, ForwardedProbe>;
 
 }  // namespace stackbond::standby

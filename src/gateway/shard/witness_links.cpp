@@ -112,8 +112,7 @@ void WitnessLinks::select_count_keepers() {
 }
 
 Bytes WitnessLinks::make_heartbeat(const Link& link) const {
-  witness::Heartbeat heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), sender_,
-                               link.is_count_keeper};
+  witness::Heartbeat heartbeat{static_cast<uint64_t>(context_.now.time_since_epoch().count()), sender_};
   // The server may still read the heartbeat. A grant that this thread cannot read would only prevent a takeover.
   if (link.is_answer_unreadable) return witness::Records::encode_message(heartbeat);
   for (const auto& [shard_id, entry] : held_shards_) {
@@ -168,6 +167,14 @@ void WitnessLinks::send_message(ByteView message) {
 bool WitnessLinks::has_responsive_keeper() const {
   return std::ranges::any_of(
       links_, [this](const auto& entry) { return entry.second.is_count_keeper && is_responsive(entry.second); });
+}
+
+TimePoint WitnessLinks::get_keeper_answer_time() const {
+  TimePoint time = distant_past;
+  for (const auto& [server_id, link] : links_) {
+    if (link.is_count_keeper) time = std::max(time, link.answered_time);
+  }
+  return time;
 }
 
 bool WitnessLinks::is_established(const Link& link) {

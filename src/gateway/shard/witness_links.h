@@ -50,6 +50,8 @@ class WitnessLinks {
   // A few witnesses, the *count keepers*, receive the thread's witness::Counts.
   void send_message(ByteView message);
   [[nodiscard]] bool has_responsive_keeper() const;
+  // Returns the send time of the latest heartbeat that a count keeper has answered.
+  [[nodiscard]] TimePoint get_keeper_answer_time() const;
   // Rises when a count keeper may lack earlier records.
   [[nodiscard]] uint64_t get_keeper_version() const { return keeper_version_; }
   [[nodiscard]] Incarnation get_sender() const { return sender_; }

@@ -1,0 +1,1 @@
+stackbond_add_library(accounting . stackbond_wire)

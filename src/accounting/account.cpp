@@ -1,0 +1,286 @@
+#include "accounting/account.h"
+
+#include "accounting/compact_codec.h"
+
+namespace stackbond {
+namespace {
+
+// A chunk of 512 accounts with this many rows stays below etcd's limit for a request.
+constexpr size_t max_term_count = 8;
+constexpr size_t max_gateway_row_count = 32;
+
+template <typename Row>
+Row& get_row(std::vector<Row>& rows, const decltype(Row::key)& key) {
+  const auto position = std::ranges::lower_bound(rows, key, {}, &Row::key);
+  return position != rows.end() && position->key == key ? *position : *rows.insert(position, Row{key});
+}
+
+template <typename Row>
+bool has_ascending_keys(const std::vector<Row>& rows) {
+  return std::ranges::adjacent_find(rows, std::greater_equal(), &Row::key) == rows.end();
+}
+
+bool is_folded(const TermRow& row, const AccountSection& section) { return row.key < section.term_base.end_term; }
+bool is_folded(const GatewayRow& row, const AccountSection& section) {
+  return row.key.tenure_index < section.gateway_base.end_index;
+}
+bool is_folded(const ReceiptRow& row, const AccountSection& section) {
+  return row.key.sender.tenure_index < section.gateway_base.end_index;
+}
+
+void erase_folded_rows(AccountSection& section) {
+  const auto is_row_folded = [&](const auto& row) { return is_folded(row, section); };
+  std::erase_if(section.terms, is_row_folded);
+  std::erase_if(section.gateways, is_row_folded);
+  std::erase_if(section.receipts, is_row_folded);
+}
+
+// Returns whether `rows` have changed.
+template <typename Row>
+bool merge_rows(std::vector<Row>& rows, std::span<const std::type_identity_t<Row>> other_rows,
+                const AccountSection& section) {
+  bool has_changed = false;
+  const size_t row_count = rows.size();
+  for (const Row& other : other_rows) {
+    if (is_folded(other, section)) continue;
+    Row& row = get_row(rows, other.key);
+    const Row previous = row;
+    merge_counts(row, other);
+    has_changed |= row != previous;
+  }
+  return has_changed || rows.size() > row_count;
+}
+
+// Two holders can fold the same terms from different copies. A total order selects one base, the better informed first.
+bool is_older_base(const TermBase& base, const TermBase& other) {
+  if (base.end_term != other.end_term) return base.end_term < other.end_term;
+  if (base == other) return false;
+  const auto get_rank = [](TermSummary summary) {
+    Bytes bytes;
+    append_compact(summary, bytes);
+    std::vector<HolderCorrection> corrections;
+    const uint64_t pending_count = summary.close_sessions(corrections);
+    return std::tuple(summary.down.delivered_bytes + summary.up.delivered_bytes,
+                      summary.down.delivered + summary.up.delivered,
+                      summary.down.count_packets() + summary.up.count_packets() + pending_count, bytes);
+  };
+  return get_rank(base.summary) < get_rank(other.summary);
+}
+
+// A gateway row's packets that nobody has counted further.
+struct Remainder {
+  uint64_t queued_count = 0;
+  uint64_t passed_count = 0;
+};
+
+// Lowers both arguments by the smaller one.
+void cancel_counts(uint64_t& first, uint64_t& second) {
+  const uint64_t count = std::min(first, second);
+  first -= count;
+  second -= count;
+}
+
+// The last copy of a failed gateway's row is stale. What others have received from it beyond that copy was in its
+// queue, or on its way from another gateway, or is a packet that no copy has.
+std::vector<Remainder> compute_remainders(const AccountSection& section,
+                                          std::span<const HolderCorrection> corrections) {
+  const std::vector<GatewayRow>& rows = section.gateways;
+  std::vector<Remainder> remainders;
+  for (const GatewayRow& row : rows) {
+    Remainder remainder{row.get_queued_count(), row.passed_count};
+    for (auto [key, received_count] : section.receipts) {
+      if (key.sender != row.key) continue;
+      cancel_counts(remainder.passed_count, received_count);
+      cancel_counts(remainder.queued_count, received_count);
+    }
+    remainders.push_back(remainder);
+  }
+  // The latest rows go first, so that a fold of the earliest ones changes nothing for them.
+  for (const auto& [holder, handed_count] : corrections) {
+    const auto row = std::ranges::find(rows.rbegin(), rows.rend(), holder.process,
+                                       [](const GatewayRow& candidate) { return candidate.key.process; });
+    if (handed_count < 0 && row != rows.rend())
+      remainders[rows.rend() - row - 1].queued_count += static_cast<uint64_t>(-handed_count);
+  }
+  for (const auto& [holder, handed_count] : corrections) {
+    auto excess_count = static_cast<uint64_t>(std::max<int64_t>(handed_count, 0));
+    for (size_t index = rows.size(); index-- > 0;) {
+      if (rows[index].key.process == holder.process) cancel_counts(remainders[index].queued_count, excess_count);
+    }
+    for (size_t index = rows.size(); index-- > 0;) {
+      // If no copy shows that a handover's successor has continued the term, `holder` is the gateway that forwarded.
+      const auto [tenure_index, process] = rows[index].key;
+      if (tenure_index == holder.tenure_index || (process == holder.process && tenure_index == holder.tenure_index + 1))
+        cancel_counts(remainders[index].passed_count, excess_count);
+    }
+  }
+  return remainders;
+}
+
+void add_gateway_row(const GatewayRow& row, uint64_t unconfirmed_count, GatewayBase& base) {
+  base.queue_dropped_count += row.queue_dropped_count;
+  base.no_owner_count += row.no_owner_count;
+  base.unconfirmed_count += unconfirmed_count;
+  base.failover_count += row.failover_count;
+  base.sequence_error_count += row.sequence_error_count;
+}
+
+}  // namespace
+
+std::optional<Account> Account::decode_bytes(ByteView bytes) {
+  Account account;
+  if (!read_compact(bytes, account.sections_) || !has_ascending_keys(account.sections_)) return std::nullopt;
+  for (AccountSection& section : account.sections_) {
+    if (!has_ascending_keys(section.terms) || !has_ascending_keys(section.gateways) ||
+        !has_ascending_keys(section.receipts)) {
+      return std::nullopt;
+    }
+    erase_folded_rows(section);
+  }
+  return account;
+}
+
+void Account::append_bytes(Bytes& output) const {
+  if (!is_empty()) append_compact(sections_, output);
+}
+
+Bytes Account::encode_bytes() const {
+  Bytes bytes;
+  append_bytes(bytes);
+  return bytes;
+}
+
+bool Account::merge_account(const Account& other) {
+  bool has_changed = false;
+  for (const AccountSection& copy : other.sections_) {
+    AccountSection& section = get_row(sections_, copy.key);
+    if (section.gateway_base < copy.gateway_base) {
+      section.gateway_base = copy.gateway_base;
+      has_changed = true;
+    }
+    if (is_older_base(section.term_base, copy.term_base)) {
+      section.term_base = copy.term_base;
+      has_changed = true;
+    }
+    erase_folded_rows(section);
+    has_changed |= merge_rows(section.terms, copy.terms, section);
+    has_changed |= merge_rows(section.gateways, copy.gateways, section);
+    has_changed |= merge_rows(section.receipts, copy.receipts, section);
+  }
+  return has_changed;
+}
+
+void Account::merge_term(Generation generation, const TermRow& row) {
+  AccountSection& section = get_row(sections_, generation);
+  if (!is_folded(row, section)) merge_counts(get_row(section.terms, row.key), row);
+}
+
+GatewayRow& Account::get_gateway_row(Generation generation, RowKey writer) {
+  AccountSection& section = get_row(sections_, generation);
+  for (GatewayRow& row : section.gateways) {
+    if (row.key.process == writer.process && row.get_queued_count() > 0) return row;
+  }
+  return get_row(section.gateways, {std::max(writer.tenure_index, section.gateway_base.end_index), writer.process});
+}
+
+void Account::count_received_packet(Generation generation, ReceiptRow::Key key) {
+  AccountSection& section = get_row(sections_, generation);
+  if (!is_folded(ReceiptRow{key}, section)) ++get_row(section.receipts, key).received_count;
+}
+
+void Account::fold_rows(Generation generation, uint64_t end_index, Term end_term, Incarnation process) {
+  const auto section = std::ranges::find(sections_, generation, &AccountSection::key);
+  if (section == sections_.end()) return;
+  for (const GatewayRow& row : section->gateways) {
+    if (row.key.process == process && row.get_queued_count() > 0) end_index = std::min(end_index, row.key.tenure_index);
+  }
+  std::vector<HolderCorrection> corrections;
+  if (!section->gateways.empty() && section->gateways.front().key.tenure_index < end_index) {
+    summarize_terms(corrections).close_sessions(corrections);
+    const std::vector<Remainder> remainders = compute_remainders(*section, corrections);
+    section->gateway_base.end_index = end_index;
+    for (size_t index = 0; index < remainders.size() && is_folded(section->gateways[index], *section); ++index) {
+      add_gateway_row(section->gateways[index], remainders[index].queued_count + remainders[index].passed_count,
+                      section->gateway_base);
+    }
+    erase_folded_rows(*section);
+  }
+  TermBase& base = section->term_base;
+  for (size_t index = 0; index + 1 < section->terms.size() && section->terms[index].key < end_term; ++index) {
+    const TermRow& term = section->terms[index];
+    const auto is_corrected = [&](const GatewayRow& row) {
+      return row.key.process == term.holder.writer.process || row.key.tenure_index == term.holder.writer.tenure_index;
+    };
+    const bool is_limit_exceeded = section->terms.size() - index > max_term_count;
+    if (!term.holder.is_final && !is_limit_exceeded && std::ranges::any_of(section->gateways, is_corrected)) break;
+    base.summary.append_term(term, corrections);
+    base.end_term = {term.key.epoch, term.key.claim_index + 1};
+  }
+  base.summary.close_inner_sessions();
+  erase_folded_rows(*section);
+}
+
+void Account::limit_rows(Generation generation, Incarnation process) {
+  const auto section = std::ranges::find(sections_, generation, &AccountSection::key);
+  if (section == sections_.end()) return;
+  const std::vector<TermRow>& terms = section->terms;
+  const std::vector<GatewayRow>& gateways = section->gateways;
+  const bool has_excess_gateways = gateways.size() + section->receipts.size() > max_gateway_row_count;
+  if (terms.size() <= max_term_count && !has_excess_gateways) return;
+  fold_rows(generation,
+            has_excess_gateways && !gateways.empty() ? gateways[gateways.size() / 2].key.tenure_index + 1 : 0,
+            terms.size() > max_term_count ? terms[terms.size() - max_term_count].key : Term(), process);
+}
+
+std::span<const TermRow> Account::get_terms(Generation generation) const {
+  const auto section = std::ranges::find(sections_, generation, &AccountSection::key);
+  return section != sections_.end() ? std::span(section->terms) : std::span<const TermRow>();
+}
+
+// A restore raises the epochs, so they order the generations.
+TermSummary Account::summarize_terms(std::vector<HolderCorrection>& corrections) const {
+  std::vector<const AccountSection*> sections;
+  for (const AccountSection& section : sections_) sections.push_back(&section);
+  std::ranges::sort(sections, {}, [](const AccountSection* section) {
+    return std::pair(section->terms.empty() ? section->term_base.end_term : section->terms.back().key, section->key);
+  });
+  TermSummary summary;
+  for (const AccountSection* section : sections) {
+    summary.append_summary(section->term_base.summary, corrections);
+    for (const TermRow& term : section->terms) summary.append_term(term, corrections);
+  }
+  return summary;
+}
+
+SessionSummary Account::summarize_last_session() const {
+  std::vector<HolderCorrection> corrections;
+  const TermSummary summary = summarize_terms(corrections);
+  return summary.sessions.empty() ? SessionSummary() : summary.sessions.back();
+}
+
+AccountTotals Account::compute_totals(const AccountReader& reader) const {
+  std::vector<HolderCorrection> corrections;
+  TermSummary summary = summarize_terms(corrections);
+  const uint64_t pending_count = summary.close_sessions(corrections);
+  AccountTotals totals{summary.up, summary.down, pending_count};
+  for (const AccountSection& section : sections_) {
+    GatewayBase sum = section.gateway_base;
+    const std::vector<Remainder> remainders = compute_remainders(section, corrections);
+    for (size_t index = 0; index < remainders.size(); ++index) {
+      const GatewayRow& row = section.gateways[index];
+      const auto [queued_count, passed_count] = remainders[index];
+      uint64_t moving_count = row.key.process == reader.process ? queued_count : 0;
+      if (reader.is_active && reader.is_active(row.key.process)) moving_count = queued_count + passed_count;
+      totals.queued_count += moving_count;
+      add_gateway_row(row, queued_count + passed_count - moving_count, sum);
+    }
+    totals.down.queue_dropped += sum.queue_dropped_count;
+    totals.down.undelivered[LossReason::no_owner] += sum.no_owner_count;
+    totals.down.undelivered[LossReason::unconfirmed] += sum.unconfirmed_count;
+    totals.failover_count += sum.failover_count;
+    totals.sequence_error_count += sum.sequence_error_count;
+  }
+  return totals;
+}
+
+}  // namespace stackbond

@@ -1,0 +1,125 @@
+#include "gateway/counters/shard_counters.h"
+
+namespace stackbond {
+namespace {
+
+// No copy of a row is expected this long after its writer has stopped. It exceeds the witnesses' retention.
+constexpr Duration sweep_interval = 2 * witness::count_retention_time;
+constexpr size_t max_swept_bundles_per_tick = 64;
+// Packets that another gateway still has after this long without a change count as `unconfirmed`.
+constexpr Duration activity_timeout = timing::stall_timeout;
+
+}  // namespace
+
+ShardCounters::ShardCounters(ShardContext& context, ShardId shard_id, const ShardRecordCopy& record)
+    : context_(context), record_(record), fence_(context.forwarder.get_fence(shard_id)) {
+  writer_.key.process = context.witnesses.get_sender();
+}
+
+FencedBundle& ShardCounters::get_counted_bundle(BundleId bundle_id) {
+  FencedBundle& bundle = fence_.get_bundle(bundle_id);
+  bundle.mark_urgent();
+  has_unique_counts_ = true;
+  return bundle;
+}
+
+void ShardCounters::count_dropped_packet(BundleId bundle_id) {
+  ++context_.counters[GatewayCounter::misrouted_packets];
+  get_counted_bundle(bundle_id).counters.count_queue_drops(1);
+}
+
+RowKey ShardCounters::count_passed_packet(BundleId bundle_id) {
+  activity_times_[writer_.key.process] = context_.now;
+  return get_counted_bundle(bundle_id).counters.count_passed_packet();
+}
+
+void ShardCounters::count_received_packet(BundleId bundle_id, RowKey sender) {
+  get_counted_bundle(bundle_id).counters.count_received_packet(sender);
+}
+
+void ShardCounters::start_tenure(bool is_exact) {
+  const ledger::ShardRecord& record = record_.get_record();
+  const uint64_t index = writer_.key.tenure_index = record.tenure_index();
+  const bool is_resumed = std::exchange(served_tenure_index_, index) == index;
+  const bool is_failover = !is_resumed && record.source() != ledger::ShardRecord::HANDOVER;
+  for (FencedBundle& bundle : fence_.get_bundles()) {
+    BundleCounters& counters = bundle.counters;
+    if (!is_exact) {
+      counters.release_term();
+    } else if (counters.adopt_term(is_resumed ? index : index - 1)) {
+      bundle.mark_changed();
+    }
+    if (is_failover && (bundle.position.get_session_id() != SessionId{} || !counters.get_account().is_empty())) {
+      counters.count_failover();
+      bundle.mark_changed();
+    }
+  }
+  sweep_time_ = context_.now;
+  sweep_index_ = SIZE_MAX;
+}
+
+void ShardCounters::merge_counts(const witness::Counts& counts) {
+  for (const auto& [bundle_id, account] : counts.accounts) {
+    if (fence_.get_bundle(bundle_id).merge_account(account)) activity_times_[counts.source] = context_.now;
+  }
+}
+
+void ShardCounters::poll(bool is_serving) {
+  writer_.generation = Generation{context_.store.get_cluster_id()};
+  writer_.key.tenure_index = record_.get_record().tenure_index();
+  if (context_.now < next_report_time_ && !context_.is_stopping) return;
+  next_report_time_ = context_.now + standby::heartbeat_interval;
+  std::erase_if(activity_times_, [&](const auto& entry) { return entry.second <= context_.now - activity_timeout; });
+  report_counts();
+  if (is_serving && store_.is_merged()) fold_rows();
+}
+
+void ShardCounters::report_counts() {
+  WitnessLinks& witnesses = context_.witnesses;
+  ChangeQueue<FencedBundle>& queue = fence_.get_changes().get_witness_queue();
+  if (queue.empty() && witnesses.get_keeper_answer_time() > report_time_) {
+    confirmation_time_ = std::min(confirmation_time_, context_.now);
+    has_unique_counts_ = false;
+  }
+  if (!witnesses.has_responsive_keeper()) return;
+  // A keeper can fail before it has passed the counts on.
+  if (std::exchange(keeper_version_, witnesses.get_keeper_version()) != witnesses.get_keeper_version() &&
+      confirmation_time_ > context_.now - witness::count_retention_time) {
+    queue.restart_queue(fence_.get_bundles(),
+                        [](const FencedBundle& bundle) { return bundle.counters.has_own_counts(); });
+  }
+  witness::CountWriter writer(fence_.get_shard_id(), writer_.key.process, ++report_number_, witnesses);
+  queue.take_changes(context_.is_stopping ? SIZE_MAX : standby::max_replication_batch_size,
+                     [&](const FencedBundle& bundle) {
+                       if (!bundle.counters.has_own_counts()) return;
+                       writer.add_account(bundle.id, bundle.counters.get_account().encode_bytes());
+                       report_time_ = context_.now;
+                       confirmation_time_ = no_deadline;
+                     });
+  writer.flush();
+}
+
+void ShardCounters::fold_rows() {
+  if (context_.now >= sweep_time_) {
+    is_first_sweep_ = sweep_index_ == SIZE_MAX;
+    sweep_time_ = context_.now + sweep_interval;
+    sweep_index_ = 0;
+  }
+  const size_t end_index = std::min(sweep_index_ + max_swept_bundles_per_tick, fence_.get_bundle_count());
+  for (; sweep_index_ < end_index; ++sweep_index_)
+    fence_.get_bundles()[sweep_index_].counters.fold_rows(is_first_sweep_ ? 0 : served_tenure_index_);
+}
+
+bool ShardCounters::is_saved(bool is_serving) const {
+  if (is_serving && context_.store.has_quorum()) return store_.is_idle();
+  if (context_.directory.get_gateway_count() <= 1) return true;
+  // A holder that is cut off may have been replaced. Only a witness can take its counts to the successor.
+  const bool is_confirmed = fence_.get_changes().get_witness_queue().empty() && confirmation_time_ != no_deadline;
+  return is_confirmed || (!is_serving && !has_unique_counts_);
+}
+
+AccountReader ShardCounters::make_reader() const {
+  return {writer_.key.process, [this](Incarnation process) { return activity_times_.contains(process); }};
+}
+
+}  // namespace stackbond

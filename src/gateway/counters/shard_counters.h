@@ -1,0 +1,68 @@
+#pragma once
+
+#include "gateway/counters/account_store.h"
+#include "gateway/shard/shard_record_copy.h"
+
+namespace stackbond {
+
+// One gateway thread's part in the accounts of one shard. In every role it sends the accounts in which it has counted
+// to a few witnesses, which pass them on to the holder. The holder also writes them to the ledger, and folds their
+// rows.
+class ShardCounters {
+ public:
+  // The store must run no callback after the destruction of this object.
+  ShardCounters(ShardContext& context, ShardId shard_id, const ShardRecordCopy& record);
+
+  // The Forwarder counts each packet that it reads from the core or is given. A packet that it has diverted, or that
+  // count_received_packet() has counted, must be given to it, dropped or passed to another gateway.
+  void count_dropped_packet(BundleId bundle_id);
+  // Returns the `sender` for the other gateway.
+  RowKey count_passed_packet(BundleId bundle_id);
+  void count_received_packet(BundleId bundle_id, RowKey sender);
+
+  AccountStore& get_store() { return store_; }
+  [[nodiscard]] const AccountStore& get_store() const { return store_; }
+  // Call it before the forwarder opens the shard, also to resume a tenure. The state `is_exact` after a handover, or if
+  // this process has served the previous tenure.
+  void start_tenure(bool is_exact);
+  // A takeover has replaced this holder, so only this thread has its last counts.
+  void handle_replacement() { has_unique_counts_ = true; }
+  void merge_counts(const witness::Counts& counts);
+  // In every role.
+  void poll(bool is_serving);
+
+  // Returns whether this thread's counts would survive its end, or nobody can take them.
+  [[nodiscard]] bool is_saved(bool is_serving) const;
+  [[nodiscard]] AccountReader make_reader() const;
+
+ private:
+  FencedBundle& get_counted_bundle(BundleId bundle_id);
+  void report_counts();
+  void fold_rows();
+
+  ShardContext& context_;
+  const ShardRecordCopy& record_;
+  EpochFence& fence_;
+  CounterWriter& writer_ = fence_.get_counter_writer();
+  AccountStore store_{context_, fence_};
+  uint64_t served_tenure_index_ = 0;
+  // When each process, also this one, was last seen to move packets between gateways.
+  std::map<Incarnation, TimePoint> activity_times_;
+
+  TimePoint next_report_time_ = distant_past;
+  uint64_t report_number_ = 0;
+  uint64_t keeper_version_ = 0;
+  // When the latest report with a change was sent, and when a count keeper confirmed it, or no_deadline.
+  TimePoint report_time_ = distant_past;
+  TimePoint confirmation_time_ = distant_past;
+  // No successor has received some counts of this thread with a handover, and no count keeper has confirmed them.
+  bool has_unique_counts_ = false;
+
+  // A sweep visits every bundle. It folds the rows that the previous one saw.
+  TimePoint sweep_time_ = no_deadline;
+  // SIZE_MAX before the first sweep of a tenure.
+  size_t sweep_index_ = SIZE_MAX;
+  bool is_first_sweep_ = true;
+};
+
+}  // namespace stackbond

@@ -1,0 +1,1 @@
+stackbond_add_tests(accounting stackbond_ledger)
