@@ -26,4 +26,4 @@ set(CMAKE_CROSSCOMPILING_EMULATOR qemu-${CMAKE_SYSTEM_PROCESSOR} -L /usr/${tripl
 
 set(CPACK_DEBIAN_PACKAGE_ARCHITECTURE ${STACKBOND_ARCHITECTURE})
 set(STACKBOND_LIBRARY_PACKAGES
-  "libabsl20220623, libc6 (>= 2.36), libfmt9, libmnl0, libsodium23, libspdlog1.10, libssl3, libstdc++6 (>= 12), libtomlplusplus3")
+  "libabsl20220623, libc-ares2, libc6 (>= 2.36), libfmt9, libmnl0, libsodium23, libspdlog1.10, libssl3, libstdc++6 (>= 12), libtomlplusplus3")

@@ -13,6 +13,7 @@ else()
   pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
 endif()
 find_package(OpenSSL REQUIRED)
+pkg_check_modules(cares REQUIRED IMPORTED_TARGET libcares)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 if(NOT STACKBOND_AGENT_ONLY)

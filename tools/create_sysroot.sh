@@ -6,10 +6,11 @@ set -euo pipefail
 
 architecture=$1 group=$2
 sysroot=$(realpath --canonicalize-missing "$3")
-[[ ! -e $sysroot/complete ]] || exit 0
 list_packages() { sed -En "s/^$1(-$architecture)? //p" "$(dirname "$0")/packages.txt" | xargs; }
 read -r -a packages < <(list_packages "$group")
 read -r -a source_packages < <(list_packages "$group-source")
+contents="${packages[*]} ${source_packages[*]}"
+[[ ! -e $sysroot/complete || $(<"$sysroot/complete") != "$contents" ]] || exit 0
 
 state=$sysroot/apt
 mkdir -p "$state"/{lists/partial,cache,packages}
@@ -30,4 +31,4 @@ for package in "${source_packages[@]}"; do
   tar --extract --file "$package"_*.orig.tar.bz2 --directory "$sysroot/usr/src/$package" --strip-components=1
 done
 rm -r "$state"
-touch "$sysroot/complete"
+echo "$contents" >"$sysroot/complete"

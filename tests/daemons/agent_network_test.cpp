@@ -35,7 +35,7 @@ class UplinkTest : public PrivateNetworkTest {
       received_bytes_.push_back(datagram[0]);
       return datagram[0] == answer_byte;
     };
-    return {0, std::move(config), {loop_, receiver_, random_, server_addresses_, store_datagram}};
+    return {0, std::move(config), {loop_, receiver_, random_, address_lists_, store_datagram}};
   }
 
   // Returns the path on which a datagram of `uplink` reaches `server`.
@@ -48,7 +48,8 @@ class UplinkTest : public PrivateNetworkTest {
   EventLoop loop_;
   UdpReceiver receiver_;
   SeededRandom random_{1};
-  std::vector<SocketAddress> server_addresses_{parse_address("127.0.0.1:4700")};
+  AddressLists address_lists_{{parse_address("127.0.0.1:4700")}};
+  std::vector<SocketAddress>& server_addresses_ = address_lists_.front();
   Bytes received_bytes_;
 };
 
@@ -101,6 +102,26 @@ TEST_F(UplinkTest, DialsEveryRecordOfItsAddressFamily) {
     uplink.change_port();
   }
   EXPECT_THAT(dialed_addresses, ElementsAre(server_addresses_[1], server_addresses_[2]));
+}
+
+TEST_F(UplinkTest, AlternatesBetweenItsListsAndStartsWithTheNewestAfterAnAnswer) {
+  const UdpSocket server({.local_address = parse_address("0.0.0.0:4700"), .has_per_datagram_address = true});
+  address_lists_.push_back({parse_address("127.0.0.2:4700"), parse_address("127.0.0.3:4700")});
+  Uplink uplink = create_uplink({.source_address = IpAddress::parse("127.0.0.1")});
+  uplink.refresh_state();
+  std::vector<SocketAddress> dialed_addresses;
+  for (int count = 0; count < 4; ++count) {
+    dialed_addresses.push_back(probe_path(uplink, server).local);
+    uplink.change_port();
+  }
+  const SocketAddress newest_address = address_lists_[0][0];
+  EXPECT_THAT(dialed_addresses, ElementsAre(newest_address, testing::_, newest_address, testing::_));
+  EXPECT_THAT(dialed_addresses, testing::IsSupersetOf(address_lists_[1]));
+
+  send_byte(server, probe_path(uplink, server).remote, answer_byte);
+  ASSERT_TRUE(run_until(loop_, [&] { return !received_bytes_.empty(); }));
+  uplink.change_port();
+  EXPECT_EQ(probe_path(uplink, server).local, newest_address);
 }
 
 TEST_F(UplinkTest, AlternatesBetweenItsRoutableFamiliesAndUsesItsOwnDeprecatedAddress) {

@@ -1,7 +1,6 @@
 #include "agent/daemon/name_services.h"
 
 #include <gtest/gtest.h>
-#include <netdb.h>
 #include <pwd.h>
 #include <unistd.h>
 
@@ -9,9 +8,9 @@ namespace stackbond {
 namespace {
 
 bool can_resolve_names_after_module_configuration() {
-  for (const char* database : {"passwd", "hosts"}) __nss_configure_lookup(database, "missing");
+  __nss_configure_lookup("passwd", "missing");
   select_builtin_name_services();
-  return getpwnam("root") != nullptr && gethostbyname("localhost") != nullptr;
+  return getpwnam("root") != nullptr;
 }
 
 // The configuration applies to a whole process, so the lookups run in a child.

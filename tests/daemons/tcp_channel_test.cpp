@@ -199,12 +199,13 @@ TEST_F(TcpChannelTest, DialerUsesMinSegmentsAfterAnOldConnectionStallsButNotAfte
 
 TEST_F(TcpChannelTest, UplinkPingsTheServerOfItsConnectionInEachRound) {
   const UdpSocket udp_server({.local_address = options_.published_addresses[0]});
-  std::vector<SocketAddress> addresses{options_.published_addresses[0]};
+  AddressLists lists{{options_.published_addresses[0]}};
+  std::vector<SocketAddress>& addresses = lists.front();
   UdpReceiver receiver;
   SeededRandom random(1);
   bool has_data = false;
   Uplink uplink(0, {.source_address = IpAddress::parse("127.0.0.2")},
-                {loop_, receiver, random, addresses, [&](auto...) { return has_data = true; }, BundleId{1}});
+                {loop_, receiver, random, lists, [&](auto...) { return has_data = true; }, BundleId{1}});
   uplink.refresh_state();
   uplink.change_port();
   TimePoint now = read_monotonic_clock() + 2s;

@@ -9,7 +9,7 @@ answers SERVFAIL.
 import re
 import time
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, get_lan_path, set_isp_filter
 from fixture.system import log_message, measure_time_until, run_command, wait_until
 
@@ -46,4 +46,4 @@ def check_return():
     return delay_s is not None, format_result(f"service within {RETURN_TIMEOUT_S} s", delay_s)
 
 
-run_test(check_return, Expected.FAILURE)
+run_test(check_return)

@@ -9,7 +9,7 @@ former record. UDP is blocked unless --udp is given. The delay depends on a rand
 import sys
 import threading
 
-from fixture.runner import IS_CONTROL, Expected, format_result, run_test
+from fixture.runner import IS_CONTROL, format_result, run_test
 from fixture.site_router import Fixture, get_lan_path, set_isp_filter
 from fixture.system import log_message, measure_time_until, poll_until, run_command, wait_until
 
@@ -67,4 +67,4 @@ def check_return_time():
     return delay_s is not None and delay_s <= MAX_DELAY_S, format_result(f"service within {MAX_DELAY_S} s", delay_s)
 
 
-run_test(check_return_time, Expected.INTERMITTENT_FAILURE)
+run_test(check_return_time)

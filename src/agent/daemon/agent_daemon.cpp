@@ -44,7 +44,7 @@ class AgentDaemon final : private AgentListener {
     const UplinkEnvironment environment{loop_,
                                         receiver_,
                                         random_,
-                                        resolver_.get_addresses(),
+                                        resolver_.get_address_lists(),
                                         std::bind_front(&Agent::handle_datagram, &agent_),
                                         config.options.bundle_id,
                                         std::bind_front(&Agent::set_channel_transport, &agent_)};

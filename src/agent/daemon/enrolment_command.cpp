@@ -58,13 +58,18 @@ class EnrolmentDialer {
         is_ipv4_(is_ipv4),
         server_index_(environment.random.generate_uint64()) {}
 
-  // Returns false if the uplink cannot dial any of `servers`.
-  bool send_request(std::vector<SocketAddress> servers, TimePoint now) {
-    std::erase_if(servers, [this](const SocketAddress& server) { return server.address.is_ipv4() != is_ipv4_; });
+  // Returns false if the uplink cannot dial any address of `lists`.
+  bool send_request(AddressLists lists, TimePoint now) {
+    for (std::vector<SocketAddress>& list : lists)
+      std::erase_if(list, [this](const SocketAddress& server) { return server.address.is_ipv4() != is_ipv4_; });
+    std::erase(lists, std::vector<SocketAddress>());
     const unsigned interface_index = if_nametoindex(uplink_.interface.c_str());
-    if (servers.empty() || interface_index == 0) return false;
+    if (lists.empty() || interface_index == 0) return false;
     const size_t repeat_index = send_count_++ % (2 * repeats_per_path);
-    if (repeat_index == 0) server_ = servers[server_index_++ % servers.size()];
+    if (repeat_index == 0) {
+      const std::vector<SocketAddress>& list = lists[server_index_ % lists.size()];
+      server_ = list[server_index_++ / lists.size() % list.size()];
+    }
     const std::optional<IpAddress> source =
         is_ipv4_ ? IpAddress::from_ipv4(0) : find_ipv6_source(read_uplink_state(uplink_), server_);
     try {
@@ -140,7 +145,7 @@ class EnrolmentClient {
     TimePoint send_time = distant_past;
     for (TimePoint now = read_monotonic_clock(); now < deadline; now = read_monotonic_clock()) {
       if (environment_.result && environment_.result != EnrolmentResult::unavailable) break;
-      if (now >= send_time && !resolver_.get_addresses().empty()) {
+      if (now >= send_time && !resolver_.get_address_lists().empty()) {
         send_requests(now);
         send_time = now + enrolment_repeat_interval;
       }
@@ -154,7 +159,7 @@ class EnrolmentClient {
   void send_requests(TimePoint now) {
     size_t remaining_count = 1 + round_count_++ / repeats_per_dialer_start;
     for (EnrolmentDialer& dialer : dialers_) {
-      if (dialer.send_request(resolver_.get_addresses(), now) && --remaining_count == 0) return;
+      if (dialer.send_request(resolver_.get_address_lists(), now) && --remaining_count == 0) return;
     }
   }
 

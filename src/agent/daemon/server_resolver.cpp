@@ -1,160 +1,151 @@
 #include "agent/daemon/server_resolver.h"
 
-#include <netdb.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
+#include <fstream>
+#include <sstream>
 
-#include "net/native_address.h"
+#include "agent/daemon/uplink_state.h"
 
 namespace stackbond {
 namespace {
 
-constexpr Duration lookup_interval = 30s;
-constexpr Duration retry_interval = 1s;
-// Exceeds a geostationary round trip plus a recursive lookup.
-constexpr Duration dns_answer_timeout = 3s;
-constexpr size_t max_merged_address_count = 128;
-
-bool has_family(const std::vector<SocketAddress>& addresses, int family) {
-  return std::ranges::any_of(addresses, [=](const auto& entry) { return get_address_family(entry.address) == family; });
-}
-
-bool is_answer_confirmed(std::vector<SocketAddress> answer, const std::vector<SocketAddress>& working_addresses) {
-  std::erase_if(answer, [&](const SocketAddress& entry) { return std::ranges::count(working_addresses, entry) == 0; });
-  return !answer.empty() && std::ranges::all_of(working_addresses, [&](const SocketAddress& entry) {
-    return has_family(answer, get_address_family(entry.address));
-  });
-}
-
-// Redials must not try every withdrawn record. If `answer` is wrong, the queries through the uplinks add them again.
-void remove_unused_addresses(const std::vector<SocketAddress>& answer,
-                             const std::vector<SocketAddress>& working_addresses,
-                             std::vector<SocketAddress>& addresses) {
-  if (std::ranges::find_first_of(answer, working_addresses) != answer.end()) return;
-  std::erase_if(addresses, [&](const SocketAddress& entry) {
-    const int family = get_address_family(entry.address);
-    return has_family(answer, family) && has_family(working_addresses, family) &&
-           std::ranges::count(working_addresses, entry) == 0;
-  });
-}
+// After a failed lookup, and at first after the start or a channel's failure, whose cause may be a new record.
+constexpr Duration min_lookup_interval = 1s;
+constexpr Duration max_lookup_interval = 30s;
+constexpr const char* system_source = "system";
 
 }  // namespace
 
+std::set<IpAddress> read_name_servers(const std::vector<std::filesystem::path>& paths) {
+  // Each takes one socket per uplink.
+  constexpr size_t max_name_server_count = 16;
+  std::set<IpAddress> name_servers;
+  for (const std::filesystem::path& path : paths) {
+    if (std::error_code error; !std::filesystem::is_regular_file(path, error)) continue;
+    std::ifstream file(path);
+    for (std::string line; name_servers.size() < max_name_server_count && std::getline(file, line);) {
+      std::string keyword;
+      std::string value;
+      std::istringstream(line) >> keyword >> value;
+      // The interface of the socket replaces the zone of a link-local address.
+      const auto address = IpAddress::parse(value.substr(0, value.find('%')));
+      if (keyword == "nameserver" && address && !address->is_loopback()) name_servers.insert(*address);
+    }
+  }
+  return name_servers;
+}
+
+void ServerResolver::Schedule::restart(Duration first_interval, TimePoint now) {
+  interval = first_interval;
+  due_time = std::min(due_time, now + interval);
+}
+
+void ServerResolver::Schedule::advance(TimePoint now) {
+  due_time = now + interval;
+  interval = std::min(2 * interval, max_lookup_interval);
+}
+
 ServerResolver::ServerResolver(HostAndPort server, std::vector<UplinkConfig> uplinks, EventLoop& loop,
-                               EventLoop::Handler handle_resolved, std::vector<std::filesystem::path> resolver_paths)
+                               EventLoop::Handler handle_change, std::vector<std::filesystem::path> resolver_paths)
     : server_(std::move(server)),
       uplinks_(std::move(uplinks)),
       resolver_paths_(std::move(resolver_paths)),
-      dns_client_(loop, std::bind_front(&ServerResolver::merge_uplink_answer, this)),
-      handle_resolved_(std::move(handle_resolved)) {
+      loop_(loop),
+      handle_change_(std::move(handle_change)) {
   if (const auto address = IpAddress::parse(server_.host)) {
-    addresses_.push_back({*address, server_.port});
+    book_.set_addresses(system_source, address->is_ipv4(), {{*address, server_.port}});
     return;
   }
-  next_lookup_time_ = distant_past;
-  loop.add_descriptor(notifier_->get_descriptor(), [this] {
-    notifier_->reset();
-    handle_result(pending_result_.get());
-  });
+  system_schedule_ = {distant_past, min_lookup_interval};
+  check_time_ = distant_past;
 }
 
 TimePoint ServerResolver::poll(TimePoint now) {
-  if (now >= next_lookup_time_) start_system_lookup(now);
-  if (now >= next_uplink_query_time_ && !try_replace_addresses()) query_uplinks(now);
-  return std::min(next_lookup_time_, next_uplink_query_time_);
+  if (now >= check_time_) check_working_addresses(now);
+  if (!system_lookup_ && now >= system_schedule_.due_time) start_system_lookup(now);
+  TimePoint deadline = no_deadline;
+  if (system_lookup_) {
+    deadline = system_lookup_->poll(now);
+    if (apply_answer(system_source, *system_lookup_)) uplink_schedule_.restart(DnsLookup::answer_timeout, now);
+    if (system_lookup_->is_complete()) finish_system_lookup(now);
+  }
+  if (now >= uplink_schedule_.due_time) start_uplink_lookups(now);
+  for (auto& [source, lookup] : uplink_lookups_) {
+    deadline = std::min(deadline, lookup.poll(now));
+    apply_answer(source, lookup);
+  }
+  return std::min(
+      {deadline, check_time_, system_lookup_ ? no_deadline : system_schedule_.due_time, uplink_schedule_.due_time});
+}
+
+void ServerResolver::check_working_addresses(TimePoint now) {
+  check_time_ = now + min_lookup_interval;
+  const std::vector<SocketAddress> working_addresses = list_working_addresses_();
+  book_.confirm_answer(working_addresses);
+  if (std::exchange(working_channel_count_, working_addresses.size()) <= working_addresses.size()) return;
+  system_schedule_.restart(min_lookup_interval, now);
+  uplink_schedule_.restart(DnsLookup::answer_timeout, now);
 }
 
 void ServerResolver::start_system_lookup(TimePoint now) {
-  next_uplink_query_time_ = std::min(next_uplink_query_time_, now + dns_answer_timeout);
-  next_lookup_time_ = no_deadline;
-  system_answer_.clear();
-  std::promise<LookupResult> promise;
-  pending_result_ = promise.get_future();
-  // The thread is detached because getaddrinfo() cannot be cancelled and must not delay the exit.
-  std::thread([server = server_, previous = addresses_, notifier = notifier_, promise = std::move(promise)]() mutable {
-    promise.set_value(resolve_name(server, previous));
-    notifier->notify();
-  }).detach();
+  if (uplink_schedule_.due_time == no_deadline) uplink_schedule_.restart(DnsLookup::answer_timeout, now);
+  system_lookup_.emplace(loop_, server_.host, DnsLookup::Database::hosts_file);
+  if (!system_lookup_->get_error().empty()) system_lookup_.emplace(loop_, server_.host, DnsLookup::Database::dns);
 }
 
-void ServerResolver::query_uplinks(TimePoint now) {
-  next_uplink_query_time_ = now + (addresses_.empty() ? dns_answer_timeout : lookup_interval);
-  dns_client_.cancel_queries();
+void ServerResolver::finish_system_lookup(TimePoint now) {
+  const std::string error = system_lookup_->get_error();
+  system_lookup_.reset();
+  if (std::exchange(last_error_, error) != error && !error.empty())
+    spdlog::warn("cannot resolve {}: {}", server_.host, error);
+  system_schedule_.advance(now);
+  if (error.empty()) return;
+  system_schedule_.due_time = now + min_lookup_interval;
+  // c-ares skips the link-local name servers of resolv.conf, and the uplinks' lookups do not.
+  if (get_address_lists().empty() && uplink_lookups_.empty()) uplink_schedule_.due_time = now;
+}
+
+void ServerResolver::start_uplink_lookups(TimePoint now) {
+  uplink_lookups_.clear();
+  if (!system_lookup_ && last_error_.empty() && book_.try_trust_source(system_source, list_working_addresses_())) {
+    uplink_schedule_.due_time = no_deadline;
+    return;
+  }
+  if (get_address_lists().empty()) uplink_schedule_.interval = DnsLookup::answer_timeout;
+  uplink_schedule_.advance(now);
   const std::set<IpAddress> name_servers = read_name_servers(resolver_paths_);
-  for (const UplinkConfig& uplink : uplinks_) dns_client_.send_queries(server_.host, uplink, name_servers);
-}
-
-void ServerResolver::merge_uplink_answer(const std::vector<IpAddress>& answer) {
-  for (const IpAddress& address : answer) add_address({address, server_.port});
-  handle_resolved_();
-}
-
-void ServerResolver::add_address(const SocketAddress& address) {
-  std::erase(addresses_, address);
-  if (addresses_.size() >= max_merged_address_count) addresses_.erase(addresses_.begin());
-  addresses_.push_back(address);
-}
-
-bool ServerResolver::try_replace_addresses() {
-  if (!is_answer_confirmed(system_answer_, list_working_addresses_())) return false;
-  next_uplink_query_time_ = no_deadline;
-  dns_client_.cancel_queries();
-  addresses_ = system_answer_;
-  return true;
-}
-
-ServerResolver::LookupResult ServerResolver::query_addresses(const HostAndPort& server, int family) {
-  const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_DGRAM};
-  addrinfo* records = nullptr;
-  const int status = getaddrinfo(server.host.c_str(), nullptr, &hints, &records);
-  if (status != 0) {
-    return {.error = gai_strerror(status),
-            .is_negative_answer = status == EAI_NONAME || status == EAI_NODATA || status == EAI_ADDRFAMILY};
-  }
-  LookupResult result;
-  for (const addrinfo* record = records; record != nullptr; record = record->ai_next) {
-    result.addresses.push_back({from_native_address(record->ai_addr).address, server.port});
-  }
-  freeaddrinfo(records);
-  return result;
-}
-
-// getaddrinfo() succeeds if one of its two queries does. Only a query for the missing family shows whether it failed.
-ServerResolver::LookupResult ServerResolver::resolve_name(const HostAndPort& server,
-                                                          const std::vector<SocketAddress>& previous_addresses) {
-  LookupResult result = query_addresses(server, AF_UNSPEC);
-  if (result.addresses.empty()) return result;
-  for (const int family : {AF_INET, AF_INET6}) {
-    if (has_family(result.addresses, family) || !has_family(previous_addresses, family)) continue;
-    const LookupResult repeated = query_addresses(server, family);
-    if (repeated.is_negative_answer) continue;
-    result.error = repeated.error;
-    std::ranges::copy_if(repeated.error.empty() ? repeated.addresses : previous_addresses,
-                         std::back_inserter(result.addresses),
-                         [=](const SocketAddress& entry) { return get_address_family(entry.address) == family; });
-  }
-  return result;
-}
-
-void ServerResolver::handle_result(LookupResult result) {
-  Duration delay = result.error.empty() ? lookup_interval : retry_interval;
-  // A query for a family that has never been seen may have failed as well.
-  if (result.error.empty() && !(has_family(result.addresses, AF_INET) && has_family(result.addresses, AF_INET6)))
-    delay = single_family_delay_ = std::clamp(2 * single_family_delay_, retry_interval, lookup_interval);
-  next_lookup_time_ = read_monotonic_clock() + delay;
-  if (!result.error.empty() && result.error != last_error_)
-    spdlog::warn("cannot resolve {}: {}", server_.host, result.error);
-  if (!result.addresses.empty()) {
-    system_answer_ = std::move(result.addresses);
-    if (!try_replace_addresses()) {
-      remove_unused_addresses(system_answer_, list_working_addresses_(), addresses_);
-      for (const SocketAddress& address : system_answer_) add_address(address);
+  for (size_t index = 0; index < uplinks_.size(); ++index) {
+    const UplinkConfig& uplink = uplinks_[index];
+    const UplinkState state = read_uplink_state(uplink);
+    for (const IpAddress& address : name_servers) {
+      if (std::ranges::count(state.addresses, address.is_ipv4(), &IpAddress::is_ipv4) == 0) continue;
+      constexpr uint16_t dns_port = 53;
+      const DnsLookup::Route route{address, uplink.interface,
+                                   select_source_address(uplink, state, {address, dns_port})};
+      uplink_lookups_.try_emplace(fmt::format("{} through channel {}", address.to_string(), index), loop_, server_.host,
+                                  DnsLookup::Database::dns, route);
     }
-    handle_resolved_();
   }
-  last_error_ = std::move(result.error);
+}
+
+bool ServerResolver::apply_answer(const std::string& source, DnsLookup& lookup) {
+  if (!lookup.take_change()) return false;
+  const std::vector<SocketAddress> working_addresses = list_working_addresses_();
+  book_.confirm_answer(working_addresses);
+  bool has_changed = false;
+  for (const bool is_ipv4 : {true, false}) {
+    const auto answer = lookup.get_addresses(is_ipv4);
+    if (!answer) continue;
+    std::vector<SocketAddress> addresses;
+    for (const IpAddress& address : *answer) addresses.push_back({address, server_.port});
+    has_changed = book_.set_addresses(source, is_ipv4, std::move(addresses)) || has_changed;
+  }
+  if (!has_changed) return false;
+  book_.confirm_answer(working_addresses);
+  loop_.defer_call(handle_change_);
+  return true;
 }
 
 }  // namespace stackbond

@@ -18,7 +18,7 @@ Uplink::Uplink(ChannelIndex channel, UplinkConfig config, UplinkEnvironment envi
     : channel_(channel),
       config_(std::move(config)),
       environment_(std::move(environment)),
-      server_index_(environment_.random.generate_uint64()),
+      udp_cursor_{environment_.random.generate_uint64()},
       ping_(make_ping(environment_.bundle_id, environment_.random.generate_uint64())),
       tcp_dialer_(environment_.loop, ping_,
                   {std::bind_front(&Uplink::connect_tcp_socket, this),
@@ -76,16 +76,24 @@ void Uplink::record_failure(UplinkFailure failure) {
   failure_ = std::move(failure);
 }
 
+std::optional<SocketAddress> Uplink::choose_server_address(AddressCursor& cursor) const {
+  const AddressLists& lists = environment_.server_addresses;
+  for (size_t count = 0; count < lists.size(); ++count) {
+    if (cursor.list_index >= lists.size()) cursor.restart_round();
+    if (const auto server = choose_from_list(lists[cursor.list_index++], cursor.address_index)) return server;
+  }
+  return std::nullopt;
+}
+
 // The address families alternate, so that one that is broken costs every second attempt and never many in a row.
-std::optional<SocketAddress> Uplink::choose_server_address(uint64_t& server_index) const {
+std::optional<SocketAddress> Uplink::choose_from_list(const std::vector<SocketAddress>& servers, uint64_t index) const {
   std::vector<SocketAddress> ipv4_servers;
   std::vector<SocketAddress> ipv6_servers;
-  for (const SocketAddress& server : environment_.server_addresses) {
+  for (const SocketAddress& server : servers) {
     if (std::ranges::count(state_.addresses, server.address.is_ipv4(), &IpAddress::is_ipv4) > 0)
       (server.address.is_ipv4() ? ipv4_servers : ipv6_servers).push_back(server);
   }
   if (ipv4_servers.empty() && ipv6_servers.empty()) return std::nullopt;
-  const uint64_t index = server_index++;
   if (ipv4_servers.empty()) return ipv6_servers[index % ipv6_servers.size()];
   if (!ipv6_servers.empty()) {
     const SocketAddress& ipv6_server = ipv6_servers[index / 2 % ipv6_servers.size()];
@@ -106,13 +114,13 @@ IpAddress Uplink::get_source_address(const SocketAddress& server) const {
 }
 
 FileDescriptor Uplink::connect_tcp_socket(bool uses_min_segments) {
-  const SocketAddress server = choose_server_address(tcp_server_index_).value_or(current_port_->server_address);
+  const SocketAddress server = choose_server_address(tcp_cursor_).value_or(current_port_->server_address);
   tcp_server_address_ = server;
   return connect_channel_socket(get_source_address(server), state_.interface_index, server, uses_min_segments);
 }
 
 std::shared_ptr<Uplink::Port> Uplink::try_open_next_port() {
-  const std::optional<SocketAddress> server = choose_server_address(server_index_);
+  const std::optional<SocketAddress> server = choose_server_address(udp_cursor_);
   if (!server) {
     record_failure(state_.addresses.empty()
                        ? state_.failure
@@ -164,6 +172,7 @@ void Uplink::handle_udp_datagram(const std::shared_ptr<Port>& port, ByteView dat
 void Uplink::select_answered_port(const std::shared_ptr<Port>& port) {
   silence_start_time_ = no_deadline;
   is_silence_logged_ = false;
+  udp_cursor_.restart_round();
   if (is_current_port_answered_ || !is_available()) return;
   select_retired_port(port);
   is_current_port_answered_ = port == current_port_;
@@ -206,7 +215,7 @@ MutableByteView Uplink::append_datagram(size_t size) {
 
 void Uplink::send_due_pings() {
   if (selector_.is_confirming_return()) return send_ping(current_port_->server_address);
-  const SocketAddress server = choose_server_address(ping_server_index_).value_or(current_port_->server_address);
+  const SocketAddress server = choose_server_address(ping_cursor_).value_or(current_port_->server_address);
   send_ping(server);
   selector_.handle_ping_sent(server.address.is_ipv4());
   // The server of any other record may have stopped, but that of the connection runs.
@@ -229,6 +238,7 @@ TimePoint Uplink::poll_transport(TimePoint now) {
   const bool needs_connection = selector_.needs_tcp_connection();
   if (!needs_connection) tcp_dialer_.stop_dialing();
   const bool has_new_connection = needs_connection && tcp_dialer_.poll(now);
+  if (tcp_dialer_.has_working_connection()) tcp_cursor_.restart_round();
   if (DatagramStream* stream = tcp_dialer_.get_stream()) stream->flush();
   const bool has_new_transport = std::exchange(transport_, selector_.get_transport()) != selector_.get_transport();
   const bool is_tcp = transport_ == ChannelTransport::tcp;

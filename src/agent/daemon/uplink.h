@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "agent/daemon/server_address_book.h"
 #include "agent/daemon/tcp_dialer.h"
 #include "agent/daemon/transport_selector.h"
 #include "agent/daemon/uplink_state.h"
@@ -18,7 +19,7 @@ struct UplinkEnvironment {
   UdpReceiver& receiver;
   RandomSource& random;
   // The current addresses of the published name.
-  const std::vector<SocketAddress>& server_addresses;
+  const AddressLists& server_addresses;
   // Called for each datagram from a dialed address. Returns the result of Agent::handle_datagram().
   std::function<bool(ChannelIndex, ByteView, TimePoint)> handle_datagram;
   BundleId bundle_id{};
@@ -62,8 +63,19 @@ class Uplink {
     TimePoint close_time = no_deadline;
   };
 
+  // Takes the lists in turn, and the addresses of each list in turn, which bounds the time to find a working one.
+  struct AddressCursor {
+    // Lets the next attempt take the newest list.
+    void restart_round() { address_index += std::exchange(list_index, 0) > 0 ? 1 : 0; }
+
+    uint64_t address_index = 0;
+    size_t list_index = 0;
+  };
+
   [[nodiscard]] bool is_port_valid(const UplinkState& new_state) const;
-  std::optional<SocketAddress> choose_server_address(uint64_t& server_index) const;
+  std::optional<SocketAddress> choose_server_address(AddressCursor& cursor) const;
+  [[nodiscard]] std::optional<SocketAddress> choose_from_list(const std::vector<SocketAddress>& servers,
+                                                              uint64_t index) const;
   [[nodiscard]] IpAddress get_source_address(const SocketAddress& server) const;
   void record_failure(UplinkFailure failure);
   std::shared_ptr<Port> try_open_next_port();
@@ -84,10 +96,10 @@ class Uplink {
   ChannelIndex channel_;
   UplinkConfig config_;
   UplinkEnvironment environment_;
-  // These start at a random value. Taking the addresses in turn bounds the time to find a working one.
-  uint64_t server_index_;
-  uint64_t ping_server_index_ = server_index_;
-  uint64_t tcp_server_index_ = server_index_;
+  // These start at a random address.
+  AddressCursor udp_cursor_;
+  AddressCursor ping_cursor_ = udp_cursor_;
+  AddressCursor tcp_cursor_ = udp_cursor_;
   PingDatagram ping_;
   PingDatagram pong_ = make_pong(ping_).value();
   TransportSelector selector_;

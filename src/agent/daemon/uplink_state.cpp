@@ -19,6 +19,14 @@
 namespace stackbond {
 namespace {
 
+// Throws std::system_error, as when the interface has no route to `server`.
+UdpSocket connect_udp_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server) {
+  UdpSocket socket({.local_address = {source, 0}, .interface_index = interface_index, .is_gro_enabled = false});
+  const NativeAddress native = to_native_address(server);
+  check_system_call(connect(socket.get_descriptor(), &native.generic, native.get_size()), "connect");
+  return socket;
+}
+
 bool is_ipv6_link_local(const IpAddress& address) {
   return address.bytes[0] == 0xfe && (address.bytes[1] & 0xc0) == 0x80;
 }
@@ -80,13 +88,6 @@ std::optional<IpAddress> find_ipv6_source(const UplinkState& state, const Socket
 IpAddress select_source_address(const UplinkConfig& config, const UplinkState& state, const SocketAddress& server) {
   if (config.source_address) return *config.source_address;
   return server.address.is_ipv4() ? IpAddress::from_ipv4(0) : find_ipv6_source(state, server).value_or(IpAddress{});
-}
-
-UdpSocket connect_udp_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server) {
-  UdpSocket socket({.local_address = {source, 0}, .interface_index = interface_index, .is_gro_enabled = false});
-  const NativeAddress native = to_native_address(server);
-  check_system_call(connect(socket.get_descriptor(), &native.generic, native.get_size()), "connect");
-  return socket;
 }
 
 UplinkState read_uplink_state(const UplinkConfig& config) {

@@ -34,7 +34,4 @@ std::optional<IpAddress> find_ipv6_source(const UplinkState& state, const Socket
 // Returns the address to which a socket for `server` is bound. It may be the wildcard.
 IpAddress select_source_address(const UplinkConfig& config, const UplinkState& state, const SocketAddress& server);
 
-// Throws std::system_error, as when the interface has no route to `server`.
-UdpSocket connect_udp_socket(const IpAddress& source, unsigned interface_index, const SocketAddress& server);
-
 }  // namespace stackbond
