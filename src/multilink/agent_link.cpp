@@ -12,7 +12,10 @@ constexpr Duration rate_plan_timeout = 5s;
 AgentLink::AgentLink(const LinkOptions& options, PacketPool& pool, LinkListener& listener, TimePoint now)
     : Connection({.retains_packets = true, .min_datagram_size = announcement_size}, options, pool, listener,
                  path_manager_, now),
-      path_manager_(get_channels(), get_sender(), get_receiver(), listener) {}
+      path_manager_(get_channels(), get_sender(), get_receiver(), listener) {
+  static_assert(sizeof STACKBOND_VERSION <= max_agent_version_size);
+  get_attachments().set_agent_version(view_bytes(STACKBOND_VERSION));
+}
 
 void AgentLink::start_term(const TermParameters& parameters, TimePoint now) {
   settings_state_ = has_term() ? SettingsState::resumed : SettingsState::unknown;

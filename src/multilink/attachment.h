@@ -15,6 +15,7 @@ class AttachmentExchange {
   void start_term(TimePoint now) {
     if (!own_value_.empty()) change_time_ = now;
     peer_value_.clear();
+    peer_agent_version_.clear();
     peer_version_ = 0;
   }
 
@@ -31,8 +32,13 @@ class AttachmentExchange {
     change_time_ = now;
   }
 
+  // At an agent. It accompanies each value. `version` must outlive the exchange.
+  void set_agent_version(ByteView version) { own_agent_version_ = version; }
+
   [[nodiscard]] bool is_confirmed() const { return change_time_ == no_deadline; }
-  [[nodiscard]] AttachmentFrame make_frame() const { return {own_version_, own_value_, site_totals_}; }
+  [[nodiscard]] AttachmentFrame make_frame() const {
+    return {own_version_, own_value_, site_totals_, own_agent_version_};
+  }
   // The frame that was sent at `send_time` has arrived.
   void confirm_frame(TimePoint send_time) {
     if (send_time >= change_time_) change_time_ = no_deadline;
@@ -42,15 +48,19 @@ class AttachmentExchange {
     if (frame.version <= peer_version_) return;
     peer_version_ = frame.version;
     peer_value_.assign(frame.value.begin(), frame.value.end());
+    peer_agent_version_.assign(frame.agent_version.begin(), frame.agent_version.end());
   }
 
   // It is empty until the peer has sent one.
   [[nodiscard]] ByteView get_peer_value() const { return peer_value_; }
+  [[nodiscard]] ByteView get_peer_agent_version() const { return peer_agent_version_; }
 
  private:
   Bytes own_value_;
   Bytes peer_value_;
   std::optional<SiteTotals> site_totals_;
+  ByteView own_agent_version_;
+  Bytes peer_agent_version_;
   uint64_t own_version_ = 0;
   uint64_t peer_version_ = 0;
   // Since when the peer lacks own_value_, or no_deadline.

@@ -66,6 +66,8 @@ class OwnerLink final : public Connection {
   [[nodiscard]] bool has_expired_data() const { return has_expired_data_; }
   // The input of parse_channel_report(). It is empty until the agent has sent one.
   [[nodiscard]] ByteView get_channel_report() const { return get_attachments().get_peer_value(); }
+  // Untrusted. It is empty until the first channel report, and for an agent before release 0.4.0.
+  [[nodiscard]] ByteView get_agent_version() const { return get_attachments().get_peer_agent_version(); }
 
   // For a handover. start_flush() takes the packets that have no sequence number out of the link, in the order of each
   // flow and with their enqueue times, and asks for the receipts of the others. is_flushed() tells when the agent has

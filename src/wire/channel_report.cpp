@@ -19,9 +19,15 @@ std::vector<ReportedChannel> parse_channel_report(ByteView report) {
     channel.failure = reader.read<ChannelFailure>();
     const ByteView name = reader.read_bytes(reader.read<uint8_t>());
     if (!reader.is_valid() || name.size() > max_uplink_name_size || channels.size() > max_channel_count) return {};
-    for (const uint8_t byte : name) channel.uplink_name += byte > ' ' && byte <= '~' ? static_cast<char>(byte) : '?';
+    channel.uplink_name = to_printable_text(name);
   }
   return channels;
+}
+
+std::string to_printable_text(ByteView text) {
+  std::string result;
+  for (const uint8_t byte : text) result += byte > ' ' && byte <= '~' ? static_cast<char>(byte) : '?';
+  return result;
 }
 
 }  // namespace stackbond

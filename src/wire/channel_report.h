@@ -30,7 +30,9 @@ struct ReportedChannel {
 
 // `channels` is in the order of their indexes. A name is cut to max_uplink_name_size.
 Bytes encode_channel_report(std::span<const ReportedChannel> channels);
-// Returns no channel if `report` is malformed. Every byte of a name that is no visible ASCII character becomes "?".
+// Returns no channel if `report` is malformed. The names have passed through to_printable_text().
 std::vector<ReportedChannel> parse_channel_report(ByteView report);
+// Every byte that is no visible ASCII character becomes "?".
+std::string to_printable_text(ByteView text);
 
 }  // namespace stackbond

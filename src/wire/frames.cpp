@@ -25,8 +25,9 @@ enum class FrameType : uint8_t {
 
 // Follows the type of padding, whose other bytes are 0.
 constexpr uint8_t attachment_marker = 1;
-// Follows an attachment.
+// These may follow an attachment, in ascending order.
 constexpr uint8_t site_totals_marker = 2;
+constexpr uint8_t agent_version_marker = 16;
 
 constexpr uint64_t usage_unit = 1024;
 // Five bytes of a varint.
@@ -170,12 +171,22 @@ UsageFrame read_usage(ByteReader& reader) {
   return frame;
 }
 
-void read_padding(ByteReader& reader, Frames& frames) {
-  if (reader.get_remaining_size() > 0 && reader.read<uint8_t>() == attachment_marker) {
-    frames.attachment = {read_varint(reader), reader.read_bytes(read_varint(reader, max_channel_report_size))};
-    if (reader.get_remaining_size() > 0 && reader.read<uint8_t>() == site_totals_marker)
-      frames.attachment->site_totals = {read_varint(reader), read_varint(reader), read_varint(reader)};
+uint8_t read_marker(ByteReader& reader) { return reader.get_remaining_size() > 0 ? reader.read<uint8_t>() : 0; }
+
+AttachmentFrame read_attachment(ByteReader& reader) {
+  AttachmentFrame frame{read_varint(reader), reader.read_bytes(read_varint(reader, max_channel_report_size))};
+  uint8_t marker = read_marker(reader);
+  if (marker == site_totals_marker) {
+    frame.site_totals = {read_varint(reader), read_varint(reader), read_varint(reader)};
+    marker = read_marker(reader);
   }
+  if (marker == agent_version_marker)
+    frame.agent_version = reader.read_bytes(read_varint(reader, max_agent_version_size));
+  return frame;
+}
+
+void read_padding(ByteReader& reader, Frames& frames) {
+  if (read_marker(reader) == attachment_marker) frames.attachment = read_attachment(reader);
   reader.read_remaining();
 }
 
@@ -337,10 +348,15 @@ void write_frame(const AttachmentFrame& frame, ByteWriter& writer) {
   write_varint(frame.version, writer);
   write_varint(frame.value.size(), writer);
   writer.write_bytes(frame.value);
-  if (!frame.site_totals) return;
-  writer.write(site_totals_marker);
-  const auto& [delivered_bytes, acknowledged_count, acknowledged_bytes] = *frame.site_totals;
-  for (const uint64_t value : {delivered_bytes, acknowledged_count, acknowledged_bytes}) write_varint(value, writer);
+  if (frame.site_totals) {
+    writer.write(site_totals_marker);
+    const auto& [delivered_bytes, acknowledged_count, acknowledged_bytes] = *frame.site_totals;
+    for (const uint64_t value : {delivered_bytes, acknowledged_count, acknowledged_bytes}) write_varint(value, writer);
+  }
+  if (frame.agent_version.empty()) return;
+  writer.write(agent_version_marker);
+  write_varint(frame.agent_version.size(), writer);
+  writer.write_bytes(frame.agent_version);
 }
 
 void write_floor_frame(TruncatedNumber floor, ByteWriter& writer) {

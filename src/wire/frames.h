@@ -18,6 +18,7 @@ inline constexpr size_t max_missing_range_count = 6;
 inline constexpr size_t max_undelivered_range_count = 6;
 inline constexpr size_t max_fragment_header_size = 8;
 inline constexpr size_t binding_frame_size = 9;
+inline constexpr size_t max_agent_version_size = 32;
 // The most datagram numbers that one receipt describes for one channel.
 inline constexpr uint32_t max_receipt_span = 16383;
 // A receiver rejects a datagram whose number is this far below the largest one of its channel.
@@ -158,6 +159,8 @@ struct AttachmentFrame {
   ByteView value;
   // Only from an agent. Earlier releases take it for padding.
   std::optional<SiteTotals> site_totals;
+  // Likewise. The text of the agent's software version, of at most max_agent_version_size bytes, or empty.
+  ByteView agent_version;
 };
 
 struct Frames {

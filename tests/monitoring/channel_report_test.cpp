@@ -34,8 +34,28 @@ TEST(ChannelReport, FrameStartsLikePaddingAndMayBePadded) {
   EXPECT_EQ(buffer[1], 0);
   Frames frames;
   ASSERT_TRUE(parse_frames(writer.get_written(), frames));
-  EXPECT_THAT(frames.attachment, testing::Optional(testing::FieldsAre(300, testing::ElementsAreArray(report))));
+  ASSERT_TRUE(frames.attachment);
+  EXPECT_EQ(frames.attachment->version, 300);
+  EXPECT_THAT(frames.attachment->value, testing::ElementsAreArray(report));
+  EXPECT_TRUE(frames.attachment->agent_version.empty());
   EXPECT_FALSE(parse_frames(writer.get_written().first(100), frames));
+}
+
+TEST(ChannelReport, AgentVersionFollowsWithOrWithoutTotalsAndIsBounded) {
+  for (const std::optional<SiteTotals>& totals : {std::optional<SiteTotals>(), std::optional(SiteTotals{1, 2, 3})}) {
+    for (const size_t size : {max_agent_version_size, max_agent_version_size + 1}) {
+      const Bytes agent_version(size, '\n');
+      Bytes buffer(100);
+      ByteWriter writer(buffer);
+      writer.write(encode_flags({}));
+      write_frame(AttachmentFrame{1, {}, totals, agent_version}, writer);
+      Frames frames;
+      ASSERT_EQ(parse_frames(writer.get_written(), frames), size == max_agent_version_size);
+      if (size > max_agent_version_size) continue;
+      EXPECT_EQ(frames.attachment->site_totals, totals);
+      EXPECT_EQ(to_printable_text(frames.attachment->agent_version), std::string(size, '?'));
+    }
+  }
 }
 
 }  // namespace

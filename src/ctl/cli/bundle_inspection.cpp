@@ -52,6 +52,7 @@ void add_owner_state(const management::Response& response, const GroupView& grou
     up_mbps += described["up_mbps"].get<double>();
   }
   json["traffic"] = {{"down_mbps", down_mbps}, {"up_mbps", up_mbps}, {"queued_bytes", bundle.queued_bytes()}};
+  if (!bundle.agent_version().empty()) json["agent_version"] = bundle.agent_version();
   json["owner_utilization_percent"] = 100 * response.server().utilization();
 }
 
@@ -182,7 +183,7 @@ HolderQueryResult query_bundle(const Context& context, const GroupView& group, c
   json["rate_plan"] = {{"down_mbps", describe_rate_limit(subscriber.record.down_rate_kbps())},
                        {"up_mbps", describe_rate_limit(subscriber.record.up_rate_kbps())}};
   for (const char* key : {"up", "down", "sequence_errors", "gateway_failovers", "shard_unattributed_packets", "traffic",
-                          "owner_utilization_percent", "has_core_path", "owner_reaches_gateway"})
+                          "owner_utilization_percent", "has_core_path", "owner_reaches_gateway", "agent_version"})
     json[key] = nullptr;
   json["channels"] = Json::array();
   json["gateway_outages"] = list_gateway_outages(group, subscriber.record);

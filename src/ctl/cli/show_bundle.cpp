@@ -58,12 +58,14 @@ std::string format_bundle(const Json& bundle) {
   std::string text = fmt::format(
       "bundle {} (id {}): {}\n{}"
       "  owner: {}, epoch {}, gateway {}\n"
+      "  agent version: {}\n"
       "  address: {}, IPv6 prefix {}\n{}"
       "  packets up: {}\n"
       "  packets down: {}\n",
       get_text("name"), get_text("id"), get_text("state"), format_diagnosis(bundle["diagnosis"]), get_text("owner"),
-      get_text("epoch"), get_text("gateway"), get_text("address"), get_text("ipv6_prefix"), format_traffic(bundle),
-      format_direction(bundle["up"]), format_direction(bundle["down"]));
+      get_text("epoch"), get_text("gateway"), bundle["agent_version"].is_null() ? "unknown" : get_text("agent_version"),
+      get_text("address"), get_text("ipv6_prefix"), format_traffic(bundle), format_direction(bundle["up"]),
+      format_direction(bundle["down"]));
   if (!bundle["channels"].empty()) {
     text += '\n' + format_table(bundle["channels"],
                                 {"index", "interface", "state", "transport", "policy", "server", "return_path",
