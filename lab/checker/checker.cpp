@@ -6,6 +6,7 @@
 #include "lab/checker/join_check.h"
 #include "lab/checker/ownership_check.h"
 #include "lab/checker/packet_check.h"
+#include "lab/checker/rate_plan_meter.h"
 #include "lab/checker/shard_history.h"
 #include "lab/checker/usage_check.h"
 
@@ -26,6 +27,7 @@ class SiteChecks {
     forward_event(continuity_);
     forward_event(ownership_);
     forward_event(usage_);
+    forward_event(rate_plan_);
   }
 
   void handle_event(const PacketOffered& event, const CheckContext& context) {
@@ -38,7 +40,9 @@ class SiteChecks {
     const std::optional<MissingPacket> packet = event.direction == Direction::up
                                                     ? upstream_.handle_delivery(event, context)
                                                     : downstream_.handle_delivery(event, context);
-    if (packet) continuity_.handle_delivery(event.direction, *packet, context);
+    if (!packet) return;
+    continuity_.handle_delivery(event.direction, *packet, context);
+    if (event.direction == Direction::up) rate_plan_.add_delivery(*packet, event.packet.size, context.time);
   }
 
   void handle_event(const CountersRead& event, const CheckContext& context) {
@@ -113,6 +117,7 @@ class SiteChecks {
     check_counters(counters_.up, up, allowance, context);
     usage_.finish(counters_.down, downstream_.get_matcher().get_byte_totals(), history, context);
     usage_.finish(counters_.up, upstream_.get_matcher().get_byte_totals(), history, context);
+    upstream_.discard_early_skips(counters_.up.policed_count, rate_plan_.get_excesses());
     upstream_.finish(allowance.allows_uncounted_deliveries ? UINT64_MAX : counters_.up.unconfirmed_count,
                      list_gateway_failures(history, intervals), context);
   }
@@ -123,6 +128,7 @@ class SiteChecks {
   ContinuityCheck continuity_;
   OwnershipCheck ownership_;
   UsageCheck usage_;
+  RatePlanMeter rate_plan_;
   // Counters that an operator cannot read count nothing.
   PerDirection<CountersRead> counters_{{Direction::down}, {Direction::up}};
   std::optional<Duration> counter_read_time_;

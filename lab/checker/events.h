@@ -130,6 +130,11 @@ struct OwnerCommitted {
   ServerId owner{};
 };
 
+// The operator changed the site's rate plan. Only the simulator records it.
+struct RatePlanSet {
+  uint32_t up_kbps = 0;
+};
+
 // The ledger named the gateway of the bundle. The time does not matter.
 struct ShardAssigned {
   ShardId shard{};
@@ -149,6 +154,8 @@ struct CountersRead {
   // Downstream: the bundle's gateway_failovers.
   uint64_t failover_count = 0;
   uint64_t billed_bytes = 0;
+  // The part of lost_count that exceeded the rate plan.
+  uint64_t policed_count = 0;
 };
 
 // The usage of one direction that the shard's holder reported to an operator, at any time of the run.
@@ -287,7 +294,7 @@ using EventData =
                  TcpDataRead, OwnerObserved, CountersRead, ServerFaulted, ServiceOutage, ShardObserved, LimitExceeded,
                  ShardAssigned, GatewayFaulted, FlowOffered, FlowDelivered, FlowContinued, PacketMissing,
                  PacketSkippedEarly, PacketsCounted, OwnerCommitted, ServerImpaired, GatewayImpaired, ResumptionRefused,
-                 PacketRouted, OutageListed, CoreLinkFailed, RoutesDelayed, UsageRead>;
+                 PacketRouted, OutageListed, CoreLinkFailed, RoutesDelayed, UsageRead, RatePlanSet>;
 
 struct Event {
   Duration time{};

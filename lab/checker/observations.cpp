@@ -7,15 +7,19 @@ uint32_t get_site_index(uint32_t bundle_id) { return bundle_id - 1; }
 
 CountersRead convert_counters(Direction direction, const management::DirectionCounters& counters) {
   const auto& reasons = counters.lost_packets_by_reason();
-  const auto unconfirmed = reasons.find(std::string(get_name(LossReason::unconfirmed)));
+  const auto count_lost = [&](LossReason reason) {
+    const auto entry = reasons.find(std::string(get_name(reason)));
+    return entry == reasons.end() ? 0 : entry->second;
+  };
   return {.direction = direction,
           .delivered_count = counters.delivered_packets(),
           .lost_count = counters.lost_packets(),
-          .unconfirmed_count = unconfirmed == reasons.end() ? 0 : unconfirmed->second,
+          .unconfirmed_count = count_lost(LossReason::unconfirmed),
           .queue_dropped_count = counters.queue_dropped_packets(),
           .pending_count = counters.pending_packets(),
           .source_rejected_count = counters.source_rejected_packets(),
-          .billed_bytes = counters.delivered_bytes()};
+          .billed_bytes = counters.delivered_bytes(),
+          .policed_count = count_lost(LossReason::rate_plan)};
 }
 
 }  // namespace

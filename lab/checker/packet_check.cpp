@@ -179,6 +179,14 @@ void UpstreamCheck::export_state(uint32_t site_index, EventSink& sink) {
   sink.record_event({{}, site_index, counted});
 }
 
+void UpstreamCheck::discard_early_skips(uint64_t count, std::span<const Interval> intervals) {
+  std::erase_if(early_skips_, [&](const EarlySkip& skip) {
+    const bool is_discarded = count > 0 && contains_time(intervals, skip.time);
+    count -= is_discarded ? 1 : 0;
+    return is_discarded;
+  });
+}
+
 void UpstreamCheck::finish(uint64_t unconfirmed_count, std::span<const Interval> gateway_failures,
                            const CheckContext& context) {
   uint64_t lost_count = 0;

@@ -74,6 +74,8 @@ class UpstreamCheck {
   void export_state(uint32_t site_index, EventSink& sink);
 
   [[nodiscard]] const PacketMatcher& get_matcher() const { return matcher_; }
+  // Forgets up to `count` early skips in `intervals`.
+  void discard_early_skips(uint64_t count, std::span<const Interval> intervals);
   // Reports what only the end of the run can show. Up to `unconfirmed_count` packets may be skipped early, if
   // they were in flight in one of the `gateway_failures`.
   void finish(uint64_t unconfirmed_count, std::span<const Interval> gateway_failures, const CheckContext& context);

@@ -55,7 +55,7 @@ inline void add_simulation_commands(CLI::App& app, int& exit_status) {
         ->check(CLI::Range(1, 1024));
   }
   for (CLI::App* command : {random, reduce}) {
-    command->add_option("--seed", options->first_seed, "The first seed")->check(CLI::NonNegativeNumber);
+    command->add_option("--seed", options->first_seeds, "The first seed, or several")->check(CLI::NonNegativeNumber);
     command
         ->add_option_function<std::string>(
             "--plans", [options, families](const std::string& name) { options->family = families.at(name); },

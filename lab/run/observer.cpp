@@ -83,6 +83,23 @@ void Observer::read_gateways() {
   }
 }
 
+bool Observer::reread_gateways() {
+  const auto sum_counters = [this] {
+    uint64_t sum = 0;
+    for (const TimedResponse& timed : gateway_responses_) {
+      for (const management::BundleCounters& bundle : timed.response.bundle_counters()) {
+        for (const management::DirectionCounters* counters : {&bundle.down(), &bundle.up()})
+          sum += counters->delivered_packets() + counters->lost_packets() + counters->queue_dropped_packets();
+      }
+    }
+    return sum;
+  };
+  const uint64_t previous_sum = sum_counters();
+  gateway_responses_.clear();
+  read_gateways();
+  return sum_counters() != previous_sum;
+}
+
 void Observer::read_servers() {
   polling_thread_ = {};
   for (size_t index = 0; index < plan_.scenario.servers.count; ++index) {

@@ -21,6 +21,8 @@ class Observer {
 
   // Call it after the drain, while the generator still runs.
   void read_gateways();
+  // Reads them again, and returns whether any bundle's counters have changed.
+  bool reread_gateways();
   // Call it as soon as the generator has stopped, before the servers release the silent bundles.
   void read_servers();
   // Call it last. Records all that was read, the ledger and the applied faults.

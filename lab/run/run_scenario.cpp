@@ -8,6 +8,7 @@
 #include "lab/checker/history_file.h"
 #include "lab/run/datagram_flood.h"
 #include "lab/run/generator.h"
+#include "lab/run/generator_report.h"
 #include "lab/run/observer.h"
 #include "lab/timeline/timeline.h"
 
@@ -17,6 +18,9 @@ namespace {
 constexpr Duration progress_interval = 5s;
 // Lets the generator read the packets that a gateway had counted when it answered.
 constexpr Duration stop_delay = 100ms;
+// After a late generator's drain, the counters must stay unchanged for the first time, within the second.
+constexpr Duration settling_interval = 2s;
+constexpr Duration settling_timeout = 60s;
 
 // Waits for points of a run, and logs the progress meanwhile.
 class ProgressLog {
@@ -32,18 +36,28 @@ class ProgressLog {
     for (; next_log_time_ < time; next_log_time_ += progress_interval) {
       std::this_thread::sleep_until(start_time_ + next_log_time_);
       const double cpu_seconds = deployment_.get_cpu_seconds().get_total();
+      const Duration lag = take_lag();
       spdlog::info(
           "{:>4.0f} of {:.0f} s: {} of {} sites connected, {:.1f} CPUs in the deployment, generator lag {:.1f} ms{}",
           to_seconds(next_log_time_), to_seconds(plan_.scenario.duration + drain_duration),
           generator_.get_connected_count(), plan_.sites.size(),
-          (cpu_seconds - previous_cpu_seconds_) / to_seconds(progress_interval),
-          to_milliseconds(generator_.take_recent_lag()), format_active_faults(plan_.scenario, next_log_time_));
+          (cpu_seconds - previous_cpu_seconds_) / to_seconds(progress_interval), to_milliseconds(lag),
+          format_active_faults(plan_.scenario, next_log_time_));
       previous_cpu_seconds_ = cpu_seconds;
     }
     std::this_thread::sleep_until(start_time_ + time);
   }
 
+  // Returns the generator's longest lag since the previous call.
+  Duration take_lag() {
+    const Duration lag = generator_.take_recent_lag();
+    max_lag_ = std::max(max_lag_, lag);
+    return lag;
+  }
+  [[nodiscard]] bool was_generator_late() const { return max_lag_ > max_generator_lag; }
+
  private:
+  Duration max_lag_{};
   const RunPlan& plan_;
   const Deployment& deployment_;
   Generator& generator_;
@@ -64,8 +78,7 @@ struct CpuUse {
 
 // Waits for the end of the drain, and returns the CPU time between the warm-up and the end of the traffic.
 CpuUse wait_for_drain(const RunPlan& plan, const Deployment& deployment, const CpuList& deployment_cpus,
-                      Generator& generator, TimePoint start_time) {
-  ProgressLog progress(plan, deployment, generator, start_time);
+                      Generator& generator, ProgressLog& progress) {
   progress.wait_until(plan.scenario.warmup);
   const CpuSeconds before = deployment.get_cpu_seconds();
   const double busy_before = read_cpu_set_seconds(deployment_cpus).busy;
@@ -81,6 +94,18 @@ CpuUse wait_for_drain(const RunPlan& plan, const Deployment& deployment, const C
           busy_after - busy_before,
           interrupt_seconds,
           lab_seconds - interrupt_seconds};
+}
+
+// A late generator still has packets in flight at the end of the drain, which the counters would seem to omit.
+void read_final_counters(ProgressLog& progress, Observer& observer) {
+  observer.read_gateways();
+  progress.take_lag();
+  if (!progress.was_generator_late()) return;
+  for (const TimePoint deadline = read_monotonic_clock() + settling_timeout; read_monotonic_clock() < deadline;) {
+    std::this_thread::sleep_for(settling_interval);
+    const bool has_changed = observer.reread_gateways();
+    if (progress.take_lag() <= max_generator_lag && !has_changed) return;
+  }
 }
 
 // Geneve shows the checker more, so a run uses it unless the fabric would fragment it.
@@ -125,9 +150,10 @@ Report run_plan(const RunPlan& plan, const RunOptions& options, HistoryWriter* h
   DatagramFlood flood(plan.scenario, deployment, start_time);
   Observer observer(plan, deployment, start_time, add_sink());
 
+  ProgressLog progress(plan, deployment, generator, start_time);
   const auto [cpu_seconds, busy_seconds, interrupt_seconds, generator_seconds] =
-      wait_for_drain(plan, deployment, sizing.cpu_sets.deployment, generator, start_time);
-  observer.read_gateways();
+      wait_for_drain(plan, deployment, sizing.cpu_sets.deployment, generator, progress);
+  read_final_counters(progress, observer);
   std::this_thread::sleep_for(stop_delay);
   generator.stop();
   observer.read_servers();

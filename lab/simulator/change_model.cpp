@@ -17,8 +17,8 @@ constexpr uint8_t routed_prefix_length = 24;
 
 }  // namespace
 
-ChangeModel::ChangeModel(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin)
-    : group_(group), events_(group.infrastructure.events), random_(plan.scenario.seed) {
+ChangeModel::ChangeModel(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin, EventSink& sink)
+    : group_(group), events_(group.infrastructure.events), origin_(origin), sink_(sink), random_(plan.scenario.seed) {
   for (const SiteGroup& site_group : plan.scenario.groups) site_count_ += site_group.count;
   for (const OperatorChange& change : plan.changes)
     events_.schedule_at(origin + change.start, [this, &change] { apply_change(change); });
@@ -41,6 +41,8 @@ void ChangeModel::edit_record(const OperatorChange& change) {
   if (change.kind == ChangeKind::rate_plan) {
     record.set_down_rate_kbps(change.rate_kbps);
     record.set_up_rate_kbps(change.rate_kbps);
+    sink_.record_event(
+        {events_.get_time() - origin_, static_cast<uint32_t>(change.site_index), RatePlanSet{change.rate_kbps}});
   } else if (record.next_public_key().empty()) {
     const Key other_key = KeyPair::from_private_key(random_.generate_array<sizeof(Key)>()).public_key;
     record.set_next_public_key(to_byte_string(other_key));

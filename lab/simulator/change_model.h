@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/checker/events.h"
 #include "lab/simulator/virtual_group.h"
 
 namespace stackbond::lab {
@@ -8,7 +9,7 @@ namespace stackbond::lab {
 class ChangeModel {
  public:
   // `plan` must outlive the model. `origin` is time 0 of the run.
-  ChangeModel(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin);
+  ChangeModel(const SimulationPlan& plan, VirtualGroup& group, TimePoint origin, EventSink& sink);
 
  private:
   void apply_change(const OperatorChange& change);
@@ -20,6 +21,8 @@ class ChangeModel {
 
   VirtualGroup& group_;
   EventQueue& events_;
+  TimePoint origin_;
+  EventSink& sink_;
   size_t site_count_ = 0;
   SeededRandom random_;
   uint32_t routed_prefix_count_ = 0;

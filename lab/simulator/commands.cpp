@@ -94,12 +94,14 @@ std::vector<Verdict> collect_verdicts(std::span<const SimulationPlan> plans, con
 }  // namespace
 
 int simulate_random_plans(const RandomSimulationOptions& options) {
+  const auto get_seed = [&](uint64_t index) {
+    return options.first_seeds[index / options.count] + index % options.count;
+  };
   return judge_plans(
-      options.count, options,
-      [&](uint64_t index) { return make_random_plan(options.first_seed + index, options.family); },
+      options.first_seeds.size() * options.count, options,
+      [&](uint64_t index) { return make_random_plan(get_seed(index), options.family); },
       [&](uint64_t index) {
-        return fmt::format("simulate-random --plans {} --seed {}", get_name(options.family),
-                           options.first_seed + index);
+        return fmt::format("simulate-random --plans {} --seed {}", get_name(options.family), get_seed(index));
       });
 }
 
@@ -121,15 +123,15 @@ int simulate_plan_files(const std::vector<std::filesystem::path>& paths, const R
 }
 
 int reduce_random_plan(const RandomSimulationOptions& options, std::string kind, const std::filesystem::path& path) {
-  const SimulationPlan original = make_random_plan(options.first_seed, options.family);
+  const SimulationPlan original = make_random_plan(options.first_seeds.front(), options.family);
   const Verdict original_verdict = collect_verdicts({&original, 1}, options.limits).front();
   if (kind.empty() && original_verdict.get_failure_class()) kind = original_verdict.list_failures().front().first;
   const auto has_failure = [&](const Verdict& verdict) {
     return std::ranges::any_of(verdict.list_failures(), [&](const auto& failure) { return failure.first == kind; });
   };
   if (!has_failure(original_verdict)) {
-    throw std::runtime_error(
-        fmt::format("seed {} has no failure{}", options.first_seed, kind.empty() ? "" : " of the kind " + kind));
+    throw std::runtime_error(fmt::format("seed {} has no failure{}", options.first_seeds.front(),
+                                         kind.empty() ? "" : " of the kind " + kind));
   }
   const SimulationPlan plan =
       reduce_plan(original, [&](std::span<const SimulationPlan> plans) -> std::optional<size_t> {

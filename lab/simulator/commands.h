@@ -9,7 +9,8 @@ namespace stackbond::lab {
 
 struct RandomSimulationOptions {
   PlanFamily family = PlanFamily::faults;
-  uint64_t first_seed = 1;
+  // Each begins a range of `count` seeds.
+  std::vector<uint64_t> first_seeds{1};
   // Added to the seed of a plan file.
   uint64_t seed_offset = 0;
   uint64_t count = 1;
@@ -24,7 +25,7 @@ struct RandomSimulationOptions {
 int simulate_random_plans(const RandomSimulationOptions& options);
 // Runs each file's plan with `options.count` consecutive seeds.
 int simulate_plan_files(const std::vector<std::filesystem::path>& paths, const RandomSimulationOptions& options);
-// Writes the smallest plan that shows the failure `kind` of `options.first_seed`. An empty `kind` selects the first.
+// Writes the smallest plan that shows the failure `kind` of the first seed. An empty `kind` selects the first.
 int reduce_random_plan(const RandomSimulationOptions& options, std::string kind, const std::filesystem::path& path);
 
 }  // namespace stackbond::lab

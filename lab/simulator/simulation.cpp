@@ -44,7 +44,7 @@ Simulation::Simulation(SimulationPlan plan, int verbosity)
   follow_shards();
   faults_.emplace(plan_, group_, origin_, [this] { handle_group_change(); });
   maintenance_.emplace(plan_.scenario, group_, origin_, [this] { handle_group_change(); });
-  changes_.emplace(plan_, group_, origin_);
+  changes_.emplace(plan_, group_, origin_, static_cast<EventSink&>(*this));
   access_.emplace(run_plan_, group_, rotation_, *faults_, static_cast<EventSink&>(*this));
   monitor_servers();
   if (run_plan_.sites.size() <= max_monitored_site_count) monitor_usage();

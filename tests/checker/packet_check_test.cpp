@@ -128,5 +128,23 @@ TEST_F(PacketCheck, FindsAnAcknowledgedPacketThatNeverArrived) {
   EXPECT_EQ(check_events({}, {.delivered_count = 1, .lost_count = 2}), (Violations{{"acknowledged_lost", 1}}));
 }
 
+// At 1 kbit/s, four packets use up the owner's burst.
+TEST_F(HistoryTest, AcceptsAPolicedPacketOnlyInABacklogAboveAChangedPlan) {
+  const auto check_skip = [&](uint32_t delivered_count, Duration change_time, uint64_t policed_count) {
+    events_.clear();
+    start_session(1);
+    events_.push_back({change_time, 0, RatePlanSet{1}});
+    send_upstream(delivered_count + 1);
+    for (uint32_t id = 0; id < delivered_count; ++id) deliver_upstream(id);
+    record_event(PacketsAcknowledged{{delivered_count, delivered_count + 1}, /*is_delivered=*/0});
+    return check_events({}, {.delivered_count = delivered_count, .lost_count = 1, .policed_count = policed_count});
+  };
+  const Violations early_skip{{"early_skip", 1}};
+  EXPECT_EQ(check_skip(4, 6s, 1), Violations{});
+  EXPECT_EQ(check_skip(3, 6s, 1), early_skip);
+  EXPECT_EQ(check_skip(4, 4s, 1), early_skip);
+  EXPECT_EQ(check_skip(4, 6s, 0), early_skip);
+}
+
 }  // namespace
 }  // namespace stackbond::lab

@@ -11,8 +11,17 @@ if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
 endif()
 add_test(NAME Simulator.PassesRandomSeeds
   COMMAND stackbond-lab simulate-random --seed 1 ${seed_options} --jobs ${seed_job_count})
+# The faults of these seeds have lost packets or given wrong counters. A seed keeps its faults when the code changes.
+add_test(NAME Simulator.PassesRegressionSeeds COMMAND stackbond-lab simulate-random
+  --max-late-percent 20 --max-miscounted-percent 5 --seed
+  1014184 5000786 6002040 7202455 7301134 9005964 11013457 11128343 11140315 27102471 35002039 60015157 70001873 70001937
+  70005065 93001718 130003372 130003983 130005474 130016253 130025992 130026074 130027256 130029575 130036042 130045246
+  140000327 140001261 140010456 731006192 731014425)
+file(GLOB plan_files CONFIGURE_DEPENDS plans/*.json)
+add_test(NAME Simulator.PassesStoredPlans COMMAND stackbond-lab simulate-plan --count 8 --max-late-percent 20 ${plan_files})
 add_test(NAME Simulator.GivesTheSameResultInEveryProcess
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/compare_runs.sh $<TARGET_FILE:stackbond-lab>)
-set_tests_properties(Simulator.PassesRandomSeeds Simulator.GivesTheSameResultInEveryProcess PROPERTIES LABELS simulator)
+set_tests_properties(Simulator.PassesRandomSeeds Simulator.PassesRegressionSeeds Simulator.PassesStoredPlans
+  Simulator.GivesTheSameResultInEveryProcess PROPERTIES LABELS simulator)
 # The longest test starts first, so that the others run beside it.
 set_tests_properties(Simulator.PassesRandomSeeds PROPERTIES COST 100 PROCESSORS ${seed_job_count})
