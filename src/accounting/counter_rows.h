@@ -100,7 +100,7 @@ struct HolderCounts {
 
 // The part of a term that its owner writes.
 struct OwnerCounts {
-  // Of the downstream packets that have left for the site.
+  // Of the downstream packets that have left for the site, with a sequence number or as a payload.
   uint64_t sent_bytes = 0;
   uint64_t queue_dropped_count = 0;
   uint64_t received_count = 0;

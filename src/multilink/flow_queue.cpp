@@ -478,7 +478,10 @@ QueuedPacket FlowQueue::pop_packet(RingBuffer<QueuedPacket>& packets) {
 }
 
 [[gnu::noinline]] void FlowQueue::drop_packet(const QueuedPacket& packet) {
-  if (packet.is_preloaded) listener_.cancel_preload(packet);
+  if (packet.is_preloaded) {
+    dropped_preload_bytes_ += packet.size;
+    listener_.cancel_preload(packet);
+  }
   listener_.handle_packet_dropped(packet.get_bytes());
   account_.release_packet(packet);
 }

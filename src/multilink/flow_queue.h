@@ -50,6 +50,8 @@ class FlowQueue {
   QueuedPacket* preload_packet(size_t lead_bytes);
   // Clears the mark of every preloaded packet, because the peer that had the payloads is gone.
   void reset_preloads();
+  // Of the packets that were dropped after the peer had been sent their payload.
+  [[nodiscard]] uint64_t get_dropped_preload_bytes() const { return dropped_preload_bytes_; }
   // Sets the lead of the slowest channel.
   void set_max_lead(size_t lead_bytes) { max_lead_bytes_ = lead_bytes; }
   [[nodiscard]] bool can_preload(size_t lead_bytes) { return find_preload_flow(lead_bytes) != nullptr; }
@@ -162,6 +164,7 @@ class FlowQueue {
   // It is empty while a flow has a backlog.
   RingBuffer<QueuedPacket> batch_;
   size_t bytes_ = 0;
+  uint64_t dropped_preload_bytes_ = 0;
   size_t direct_bytes_ = 0;
   uint32_t backlogged_flow_count_ = 0;
   uint32_t timed_packet_count_ = 0;

@@ -36,6 +36,12 @@ class OwnerLink final : public Connection {
     get_preload_budget().set_plan_rate(kilobits_per_second, get_sender().get_source().get_preloaded_bytes());
   }
   [[nodiscard]] PreloadBudget& get_preload_budget() { return get_sender().get_source().get_preload_budget(); }
+  // A site can read a preloaded packet that never gets a sequence number. These are the bytes of the dropped ones, and
+  // of those that are still queued.
+  [[nodiscard]] uint64_t get_dropped_preload_bytes() const {
+    return get_sender().get_source().get_queue().get_dropped_preload_bytes();
+  }
+  [[nodiscard]] size_t get_preloaded_bytes() const { return get_sender().get_source().get_preloaded_bytes(); }
   // Returns the budget for the next term.
   [[nodiscard]] PreloadBudget get_final_preload_budget() const {
     return get_sender().get_source().get_final_preload_budget();

@@ -164,7 +164,6 @@ QueuedPacket PacketSource::take_packet(const Context& context) {
   if (!packet) return packet;
   rate_limiter_.set_burst_duration(get_preloaded_bytes() > 0 ? late_binding_burst_duration : plain_burst_duration);
   rate_limiter_.charge_packet(packet.size, context.now);
-  preload_budget_.record_billed_bytes(packet.size);
   // The extra wait lets several packets share a timer and a system call.
   if (rate_limiter_.get_release_time() > context.now) rate_release_time_ = rate_limiter_.get_release_time() + 2ms;
   const SequenceNumber sequence = buffer_.get_range().end;

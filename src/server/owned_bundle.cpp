@@ -97,6 +97,7 @@ trunk::FinalAccount OwnedBundle::finish_account() {
 
 void OwnedBundle::update_counts() {
   OwnerCounts& counts = term_row_.owner;
+  counts.sent_bytes = get_billed_bytes();
   counts.queue_dropped_count = link_->get_queue_dropped_count();
   counts.earlier_totals = site_limiter_.limit_totals(link_->get_site_totals());
   const std::optional<SiteReport>& report = link_->get_site_report();
@@ -106,6 +107,7 @@ void OwnedBundle::update_counts() {
 }
 
 void OwnedBundle::finish_counts() {
+  abandoned_bytes_ += link_->get_preloaded_bytes();
   update_counts();
   if (held_records_ && held_records_->release_count == trunk_.get_release_count()) {
     forwarded_below_ = held_records_->first_sequence;
@@ -145,7 +147,7 @@ void OwnedBundle::handle_record(const trunk::ClaimAccepted& record, TimePoint no
   last_checkpoint_ = {};
   term_start_time_ = now;
   last_report_.reset();
-  sent_count_ = reported_bytes_ = 0;
+  sent_count_ = sent_bytes_ = abandoned_bytes_ = reported_bytes_ = 0;
   const Announcement announcement{get_id(), environment_.options.server_id, term_,
                                   environment_.random.generate_array<sizeof(Announcement::salt)>()};
   const TermParameters parameters{.bundle_id = get_id(),
@@ -259,14 +261,14 @@ bool OwnedBundle::needs_new_term() const {
 
 bool OwnedBundle::has_unreported_counts() const {
   return link_->get_queue_dropped_count() != last_checkpoint_.queue_dropped_count ||
-         link_->get_site_report() != last_report_ || term_row_.owner.sent_bytes != last_checkpoint_.sent_bytes ||
+         link_->get_site_report() != last_report_ || get_billed_bytes() != last_checkpoint_.sent_bytes ||
          site_limiter_.limit_totals(link_->get_site_totals()) != last_checkpoint_.earlier_totals.value_or(SiteTotals());
 }
 
 TimePoint OwnedBundle::poll_checkpoint(TimePoint now) {
   if (!has_unreported_counts()) return no_deadline;
   if (now < next_checkpoint_time_) {
-    if (term_row_.owner.sent_bytes != reported_bytes_) send_byte_count();
+    if (get_billed_bytes() != reported_bytes_) send_byte_count();
     return next_checkpoint_time_;
   }
   next_checkpoint_time_ = now + trunk::checkpoint_interval;
@@ -287,7 +289,7 @@ void OwnedBundle::send_checkpoint() {
 
 // A worker writes to its trunks before it sends its datagrams, so the gateway can bill them after a crash.
 void OwnedBundle::send_byte_count() {
-  reported_bytes_ = term_row_.owner.sent_bytes;
+  reported_bytes_ = get_billed_bytes();
   trunk_.send_record(trunk::Checkpoint{get_id(), get_epoch(), link_->get_queue_dropped_count(), std::nullopt,
                                        reported_bytes_, std::nullopt, term_.claim_index});
 }

@@ -126,7 +126,7 @@ class OwnedBundle final : private LinkListener {
   void skip_packets(SequenceRange range, LossReason reason) override;
   void handle_packet_numbered(SequenceNumber /*sequence*/, ByteView packet) override {
     ++sent_count_;
-    term_row_.owner.sent_bytes += packet.size();
+    sent_bytes_ += packet.size();
   }
 
   void record_forwarded(SequenceNumber end);
@@ -142,6 +142,9 @@ class OwnedBundle final : private LinkListener {
   void release_slot(ChannelIndex channel);
   [[nodiscard]] bool has_unreported_counts() const;
   void inherit_position(const OwnedBundle& predecessor);
+  [[nodiscard]] uint64_t get_billed_bytes() const {
+    return compute_billed_bytes(sent_bytes_, abandoned_bytes_ + link_->get_dropped_preload_bytes());
+  }
   void update_counts();
   // Requires a link.
   void finish_counts();
@@ -172,6 +175,9 @@ class OwnedBundle final : private LinkListener {
   uint64_t datagram_count_ = 0;
   // The downstream packets that have received a sequence number in this term.
   uint64_t sent_count_ = 0;
+  uint64_t sent_bytes_ = 0;
+  // The preloaded packets that have ended with the term.
+  uint64_t abandoned_bytes_ = 0;
   // A copy of the gateway's.
   std::optional<UpstreamPosition> position_;
   // While `link_` exists: this owner's counts, and a copy of the holder's upstream counts.
@@ -200,7 +206,7 @@ class OwnedBundle final : private LinkListener {
   uint32_t claim_count_ = 0;
   RatePlan rate_plan_;
   // For the link of the next term.
-  PreloadBudget preload_budget_ = PreloadBudget::create_billed();
+  PreloadBudget preload_budget_;
   TimePoint term_start_time_;
   TimePoint flush_deadline_;
   std::optional<ChannelRateMeter> rate_meter_;

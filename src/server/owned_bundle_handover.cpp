@@ -33,6 +33,8 @@ void OwnedBundle::start_handover(TimePoint now) {
 void OwnedBundle::handle_record(const trunk::Hold& record, TimePoint /*now*/) {
   if (handover_state_ == HandoverState::returning) handover_state_ = HandoverState::flushing;
   if (handover_state_ != HandoverState::holding) return;
+  // The next term bills the returned packets if it sends them. A site that has caused this one's end could avoid that.
+  if (link_->has_expired_data()) abandoned_bytes_ += link_->get_preloaded_bytes();
   returned_enqueue_times_.clear();
   link_->start_flush([this](ByteView packet, TimePoint enqueue_time) {
     returned_enqueue_times_.push_back(enqueue_time);

@@ -7,8 +7,17 @@ class PreloadBudgetTest : public LinkPairTest {
  protected:
   void start_with_plan(uint32_t kilobits_per_second) {
     start({make_channel(2, 2, 10ms), make_channel(30, 5, 300ms)});
-    pair->get_owner_link().get_preload_budget() = PreloadBudget::create_billed();
     pair->get_owner_link().set_plan_rate(kilobits_per_second);
+  }
+
+  // Returns the billed bytes divided by the numbered ones after a minute, for packets of 1,500 bytes.
+  double measure_bill_ratio() {
+    pair->run_for(60s);
+    const uint64_t numbered_bytes = 1500 * pair->get_counters(Side::owner).numbered_count;
+    const uint64_t dropped_bytes = pair->get_owner_link().get_dropped_preload_bytes();
+    EXPECT_GT(dropped_bytes, 0);
+    return static_cast<double>(compute_billed_bytes(numbered_bytes, dropped_bytes)) /
+           static_cast<double>(numbered_bytes);
   }
 
   // Returns the rate at which `flow` is delivered during 8 s, in Mbit/s.
@@ -57,6 +66,18 @@ TEST_P(PreloadBudgetTest, ChangeOfThePlanLeavesNoDebt) {
   EXPECT_GT(measure_delivery(flow), 14);
 }
 
+TEST_P(PreloadBudgetTest, ManyTcpFlowsRaiseTheBillByUnderOnePercent) {
+  start_with_plan(10'000);
+  add_tcp_flows(sender, 32);
+  EXPECT_LT(measure_bill_ratio(), 1.01);
+}
+
+TEST_P(PreloadBudgetTest, FloodRaisesTheBillByUnderOnePercent) {
+  start_with_plan(0);
+  add_udp_flow(sender, 80);
+  EXPECT_LT(measure_bill_ratio(), 1.01);
+}
+
 INSTANTIATE_TEST_SUITE_P(Directions, PreloadBudgetTest, testing::Values(Side::owner), name_direction);
 
 TEST(PreloadCancellationTest, TakesUnderFourPercentOfThePlan) {
@@ -70,19 +91,6 @@ TEST(PreloadCancellationTest, TakesUnderFourPercentOfThePlan) {
     ++cancelled_seconds;
   }
   EXPECT_THAT(cancelled_seconds, testing::AllOf(testing::Gt(30), testing::Lt(40)));
-}
-
-TEST(PreloadCancellationTest, TakesUnderFourPercentOfTheBilledBytesWithoutAPlan) {
-  constexpr size_t step_bytes = 1'000'000;
-  PreloadBudget budget = PreloadBudget::create_billed();
-  int cancelled_step_count = 0;
-  for (TimePoint now{1000s}; now < TimePoint{3000s}; now += 1s) {
-    budget.record_billed_bytes(step_bytes);
-    if (!budget.check_queue(step_bytes, now)) continue;
-    budget.charge_cancellation(step_bytes, now);
-    ++cancelled_step_count;
-  }
-  EXPECT_THAT(cancelled_step_count, testing::AllOf(testing::Gt(60), testing::Lt(80)));
 }
 
 }  // namespace
