@@ -1,6 +1,7 @@
 #include "lab/simulator/virtual_process.h"
 
 #include <fmt/core.h>
+#include "lab/simulator/memory_count_archive.h"
 
 #include "wire/channel_header.h"
 
@@ -179,6 +180,7 @@ VirtualGateway::VirtualGateway(Infrastructure& infrastructure, size_t index, con
                                CoreUplink& uplink, double max_clock_drift)
     : VirtualProcess(infrastructure, get_gateway_host(index), 1, max_clock_drift),
       options_{static_cast<GatewayId>(index + 1), get_host_name(get_host()), group_key, get_trunk_address(index)},
+      events_(infrastructure.events),
       uplink_(uplink),
       thread_(get_thread(0)),
       streams_(infrastructure.streams, get_host(), get_thread(0),
@@ -229,6 +231,10 @@ void VirtualGateway::start_components() {
   dropped_counts_.clear();
   destinations_.clear();
   routes_ = {};
+  // A longer stop is taken for one of the host.
+  constexpr Duration max_restart_duration = 1s;
+  if (stop_time_ < events_.get_time() - max_restart_duration)
+    options_.count_archive = std::make_shared<MemoryCountArchive>();
   gateway_ = std::make_unique<Gateway>(options_, get_store(), streams_, static_cast<CorePort&>(*this), get_random());
   thread_.start([this](TimePoint now) {
     for (const auto& [bundle_id, count] : std::exchange(dropped_counts_, {})) {
@@ -242,6 +248,7 @@ void VirtualGateway::start_components() {
 }
 
 void VirtualGateway::destroy_components() {
+  stop_time_ = events_.get_time();
   gateway_.reset();
   streams_.abort_streams();
 }

@@ -144,6 +144,8 @@ class VirtualGateway final : public VirtualProcess, private CorePort {
   }
 
   GatewayOptions options_;
+  const EventQueue& events_;
+  TimePoint stop_time_ = distant_past;
   CoreUplink& uplink_;
   VirtualThread& thread_;
   StreamEndpoint streams_;

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "crypto/group_keyring.h"
 #include "gateway/core_port.h"
+#include "gateway/counters/count_archive.h"
 #include "gateway/counters/final_accounts.h"
 #include "ledger/shard_layout.h"
 #include "ledger/store.h"
@@ -35,6 +36,8 @@ struct GatewayOptions {
   uint32_t max_bundle_count = default_gateway_bundle_count;
   // Only reports and takeover numbers use it.
   std::function<int64_t(TimePoint)> convert_to_unix_ms = [](TimePoint time) { return time.time_since_epoch() / 1ms; };
+  // May be null.
+  std::shared_ptr<CountArchive> count_archive;
   // Adds what only the daemon knows. The first thread calls it.
   std::function<void(management::GatewayStatus&)> fill_host_status = [](management::GatewayStatus&) {};
 };

@@ -47,15 +47,18 @@ class Service:
             subprocess.run(self.make_command(line), check=not line.startswith("-"))
 
     def create_state_directories(self) -> None:
-        for name in self.settings["StateDirectory"]:
-            Path("/var/lib", name).mkdir(mode=0o700, exist_ok=True)
-            shutil.chown(Path("/var/lib", name), self.settings["User"][0])
+        for key, parent in (("StateDirectory", "/var/lib"), ("RuntimeDirectory", "/run")):
+            for name in self.settings[key]:
+                Path(parent, name).mkdir(mode=0o700, exist_ok=True)
+                shutil.chown(Path(parent, name), self.settings["User"][0])
 
     def run_once(self, notifications: socket.socket, ready_descriptor: int) -> int:
         self.run_commands("ExecStartPre")
         environment = os.environ | {"NOTIFY_SOCKET": f"@{self.name}", "WATCHDOG_USEC": "4000000"}
         for name in self.settings["StateDirectory"]:
             environment["STATE_DIRECTORY"] = f"/var/lib/{name}"
+        for name in self.settings["RuntimeDirectory"]:
+            environment["RUNTIME_DIRECTORY"] = f"/run/{name}"
         process = subprocess.Popen(self.make_command(self.settings["ExecStart"][0]), env=environment)
 
         def stop_process(*_: object) -> None:

@@ -371,17 +371,6 @@ TEST(OutageStartTest, CoversWhatACrashedHolderCouldNotSendToAnyServer) {
 // The known issues of docs/known-issues.md in which no process survives that has counted the packets.
 class UncountedLossTest : public testing::Test {
  protected:
-  // Returns the length of the outages that the shard lists at the end.
-  static Duration finish_with_known_issue(Simulation& simulation) {
-    const Report report = simulation.finish();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report["violations"]["uncounted_loss"], 0), "uncounted_loss");
-    Duration duration{};
-    const ledger::ShardRecord record = read_first_shard(simulation);
-    for (const ledger::ShardOutage& outage : record.outages())
-      duration += (outage.end_unix_ms() - outage.start_unix_ms()) * 1ms;
-    return duration;
-  }
-
   SimulationPlan plan = make_single_site_plan();
 };
 
@@ -393,7 +382,7 @@ TEST_F(UncountedLossTest, StandbyAndEveryServerCrash) {
   add_fault(plan, FaultKind::server_crash, 4500ms, 1700ms, {1});
   add_fault(plan, FaultKind::gateway_crash, 4600ms, 20ms).gateway_index = 1;
   Simulation simulation(plan);
-  EXPECT_GE(finish_with_known_issue(simulation), 2600ms);
+  finish_and_expect_pass(simulation);
 }
 
 TEST_F(UncountedLossTest, StandbyExitsWhileCutOff) {
@@ -410,7 +399,7 @@ TEST_F(UncountedLossTest, StandbyExitsWhileCutOff) {
   ASSERT_TRUE(standby.is_finished());
   standby.set_running(false);
   standby.set_running(true);
-  EXPECT_GE(finish_with_known_issue(simulation), 2s);
+  finish_and_expect_pass(simulation);
 }
 
 // Only the router has seen those packets, and every other one is counted.

@@ -58,7 +58,9 @@ class BundleCounters {
 
   [[nodiscard]] const Account& get_account() const;
   [[nodiscard]] const HolderCounts& get_term_counts() const { return holder_; }
-  // Returns whether this thread has written any count.
+  // The account has counts of which this thread may have the only copy.
+  void mark_own_counts() { has_own_counts_ = true; }
+  // Returns whether that was called, or this thread has written any count.
   [[nodiscard]] bool has_own_counts() const {
     flush_counts();
     return has_own_counts_;

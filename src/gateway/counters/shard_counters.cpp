@@ -70,33 +70,9 @@ void ShardCounters::poll(bool is_serving) {
   if (context_.now < next_report_time_ && !context_.is_stopping) return;
   next_report_time_ = context_.now + standby::heartbeat_interval;
   std::erase_if(activity_times_, [&](const auto& entry) { return entry.second <= context_.now - activity_timeout; });
-  report_counts();
+  reporter_.send_changes(is_serving);
+  if (reporter_.is_confirmed()) has_unique_counts_ = false;
   if (is_serving && store_.is_merged()) fold_rows();
-}
-
-void ShardCounters::report_counts() {
-  WitnessLinks& witnesses = context_.witnesses;
-  ChangeQueue<FencedBundle>& queue = fence_.get_changes().get_witness_queue();
-  if (queue.empty() && witnesses.get_keeper_answer_time() > report_time_) {
-    confirmation_time_ = std::min(confirmation_time_, context_.now);
-    has_unique_counts_ = false;
-  }
-  if (!witnesses.has_responsive_keeper()) return;
-  // A keeper can fail before it has passed the counts on.
-  if (std::exchange(keeper_version_, witnesses.get_keeper_version()) != witnesses.get_keeper_version() &&
-      confirmation_time_ > context_.now - witness::count_retention_time) {
-    queue.restart_queue(fence_.get_bundles(),
-                        [](const FencedBundle& bundle) { return bundle.counters.has_own_counts(); });
-  }
-  witness::CountWriter writer(fence_.get_shard_id(), writer_.key.process, ++report_number_, witnesses);
-  queue.take_changes(context_.is_stopping ? SIZE_MAX : standby::max_replication_batch_size,
-                     [&](const FencedBundle& bundle) {
-                       if (!bundle.counters.has_own_counts()) return;
-                       writer.add_account(bundle.id, bundle.counters.get_account().encode_bytes());
-                       report_time_ = context_.now;
-                       confirmation_time_ = no_deadline;
-                     });
-  writer.flush();
 }
 
 void ShardCounters::fold_rows() {
@@ -114,8 +90,7 @@ bool ShardCounters::is_saved(bool is_serving) const {
   if (is_serving && context_.store.has_quorum()) return store_.is_idle();
   if (context_.directory.get_gateway_count() <= 1) return true;
   // A holder that is cut off may have been replaced. Only a witness can take its counts to the successor.
-  const bool is_confirmed = fence_.get_changes().get_witness_queue().empty() && confirmation_time_ != no_deadline;
-  return is_confirmed || (!is_serving && !has_unique_counts_);
+  return reporter_.is_confirmed() || (!is_serving && !has_unique_counts_);
 }
 
 AccountReader ShardCounters::make_reader() const {

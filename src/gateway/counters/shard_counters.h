@@ -1,13 +1,13 @@
 #pragma once
 
 #include "gateway/counters/account_store.h"
+#include "gateway/counters/count_reporter.h"
 #include "gateway/shard/shard_record_copy.h"
 
 namespace stackbond {
 
-// One gateway thread's part in the accounts of one shard. In every role it sends the accounts in which it has counted
-// to a few witnesses, which pass them on to the holder. The holder also writes them to the ledger, and folds their
-// rows.
+// One gateway thread's part in the accounts of one shard. It counts and reports in every role. The holder also merges
+// the others' reports, writes the accounts to the ledger, and folds their rows.
 class ShardCounters {
  public:
   // The store must run no callback after the destruction of this object.
@@ -37,7 +37,6 @@ class ShardCounters {
 
  private:
   FencedBundle& get_counted_bundle(BundleId bundle_id);
-  void report_counts();
   void fold_rows();
 
   ShardContext& context_;
@@ -45,16 +44,12 @@ class ShardCounters {
   EpochFence& fence_;
   CounterWriter& writer_ = fence_.get_counter_writer();
   AccountStore store_{context_, fence_};
+  CountReporter reporter_{context_, fence_};
   uint64_t served_tenure_index_ = 0;
   // When each process, also this one, was last seen to move packets between gateways.
   std::map<Incarnation, TimePoint> activity_times_;
 
   TimePoint next_report_time_ = distant_past;
-  uint64_t report_number_ = 0;
-  uint64_t keeper_version_ = 0;
-  // When the latest report with a change was sent, and when a count keeper confirmed it, or no_deadline.
-  TimePoint report_time_ = distant_past;
-  TimePoint confirmation_time_ = distant_past;
   // No successor has received some counts of this thread with a handover, and no count keeper has confirmed them.
   bool has_unique_counts_ = false;
 

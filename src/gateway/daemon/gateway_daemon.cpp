@@ -7,6 +7,7 @@
 
 #include "base/timing.h"
 #include "gateway/daemon/core_address_watcher.h"
+#include "gateway/daemon/count_files.h"
 #include "gateway/daemon/gateway_thread.h"
 #include "net/bpf/tcp_timer_backport.h"
 #include "net/group_key_watcher.h"
@@ -42,6 +43,8 @@ class GatewayDaemon {
         address_watcher_(ports_, store_) {
     const uint32_t thread_count = config.options.thread_count;
     GatewayConfig thread_config = config;
+    if (const char* const directory = std::getenv("RUNTIME_DIRECTORY"))
+      thread_config.options.count_archive = std::make_shared<CountFiles>(directory);
     thread_config.options.fill_host_status = [this](management::GatewayStatus& status) {
       *status.mutable_routing() = bird_.get_status();
       status.set_silent_drop_cause(ports_.get_silent_drop_cause());

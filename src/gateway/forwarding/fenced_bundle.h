@@ -86,6 +86,12 @@ struct alignas(cache_line_size) FencedBundle {
     changes->mark_for_ledger(*this);
     return true;
   }
+  // For a copy that the witnesses need too.
+  void take_account(ByteView bytes) {
+    if (!merge_account(bytes)) return;
+    counters.mark_own_counts();
+    mark_urgent();
+  }
 };
 
 }  // namespace stackbond

@@ -67,8 +67,7 @@ void Forwarder::dispatch_record(GatewayTrunk& trunk, const trunk::Claim& claim) 
 
 // This thread may have lost the shard, and then passes the account on through the witnesses.
 void Forwarder::dispatch_record(GatewayTrunk& /*trunk*/, const trunk::FinalAccount& record) {
-  FencedBundle& bundle = get_fence(record.shard_id).get_bundle(record.bundle_id);
-  if (bundle.merge_account(record.account)) bundle.mark_urgent();
+  get_fence(record.shard_id).get_bundle(record.bundle_id).take_account(record.account);
 }
 
 template <typename Record>
